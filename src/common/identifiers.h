@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+namespace trafmat {
+
+using NodeId = std::uint32_t;
+using FeedId = std::uint32_t;
+using Epoch = std::uint64_t;
+
+// A feed's log has the feed's id.
+using LogId = std::uint32_t;
+inline constexpr LogId kPublisherLog = 0xFFFFFFFF;
+
+inline constexpr std::uint32_t kMaxFeedCount = 1024;
+inline constexpr std::uint32_t kMaxNodeCount = 1024;
+
+}  // namespace trafmat

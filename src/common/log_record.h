@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/clock.h"
+#include "common/cut.h"
+
+namespace trafmat {
+
+// What a log knows about a record without parsing its payload. The ranges of consecutive records
+// are contiguous.
+struct RecordMetadata {
+  OffsetRange sequences;  // Never empty.
+  OffsetRange valid;      // Empty if the record has no valid packet.
+  UnixMicros time = 0;    // Non-decreasing along a log.
+  // For each multiple M of 2^kMinLevel with valid.begin < M <= valid.end, in order: the sequence
+  // number of the packet at valid offset M - 1, plus 1.
+  std::vector<std::uint64_t> boundary_sequences;
+  // The writer's state after this record, opaque to the log. A successor resumes from it.
+  std::string checkpoint;
+
+  bool operator==(const RecordMetadata&) const = default;
+};
+
+struct LogRecord {
+  RecordMetadata metadata;
+  SharedBytes payload;
+};
+
+}  // namespace trafmat

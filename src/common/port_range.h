@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/file.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+// Consecutive loopback TCP ports that no other PortRange on this machine holds.
+struct PortRange {
+  std::uint16_t first_port = 0;
+  std::vector<FileDescriptor> locks;
+};
+
+// Finds `port_count` unused ports below the kernel's default ephemeral range.
+Result<PortRange> reserve_port_range(std::size_t port_count);
+
+}  // namespace trafmat

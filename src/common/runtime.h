@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <future>
+#include <memory>
+#include <vector>
+
+#include "common/async.h"
+
+namespace trafmat {
+
+// A set of single-threaded event loops, running from construction until stop().
+class Runtime {
+ public:
+  // Starts `loop_count` general loops and the control loop.
+  explicit Runtime(std::size_t loop_count);
+  ~Runtime();
+
+  // Returns the general loops in rotation. Thread-safe.
+  [[nodiscard]] Executor get_next_executor();
+
+  // The loop reserved for heartbeats and other short, latency-sensitive work.
+  [[nodiscard]] Executor get_control_executor();
+
+  // Joins the threads and destroys all suspended coroutines and pending handlers. Call it, from
+  // outside the loops, before destroying the objects that they refer to. Idempotent.
+  void stop();
+
+  // Runs `task` on a general loop and blocks the calling thread, which must not be a loop thread.
+  template <typename T>
+  T run_blocking(Task<T> task) {
+    std::promise<T> promise;
+    std::future<T> future = promise.get_future();
+    spawn_task(get_next_executor(), [](Task<T> body, std::promise<T> result) -> Task<> {
+      if constexpr (std::is_void_v<T>) {
+        co_await std::move(body);
+        result.set_value();
+      } else {
+        result.set_value(co_await std::move(body));
+      }
+    }(std::move(task), std::move(promise)));
+    return future.get();
+  }
+
+ private:
+  class EventLoop;
+
+  std::vector<std::unique_ptr<EventLoop>> loops_;  // The last one is the control loop.
+  std::atomic<std::size_t> next_index_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+namespace trafmat {
+
+inline constexpr std::uint32_t kDefaultTopCount = 10;
+inline constexpr std::uint32_t kStoredTopCount = 100;
+inline constexpr std::uint32_t kMaxTopCount = 10'000;
+
+struct QueryOptions {
+  std::uint32_t top_count = kDefaultTopCount;
+  bool count_unique_addresses = false;  // metrics=all
+
+  auto operator<=>(const QueryOptions&) const = default;
+};
+
+struct RankedAddress {
+  std::uint32_t address = 0;  // Anonymized.
+  std::uint64_t value = 0;
+
+  bool operator==(const RankedAddress&) const = default;
+};
+
+// Ordered by value descending, then address ascending.
+using Ranking = std::vector<RankedAddress>;
+
+// The exact metrics of one matrix.
+struct Summary {
+  std::uint64_t valid_packets = 0;
+  std::uint64_t unique_links = 0;
+  std::uint64_t max_link_packets = 0;
+  std::optional<std::uint64_t> unique_sources;  // Set if count_unique_addresses.
+  std::optional<std::uint64_t> unique_destinations;
+  Ranking top_sources;
+  Ranking top_destinations;
+  Ranking top_fan_out;
+  Ranking top_fan_in;
+
+  bool operator==(const Summary&) const = default;
+};
+
+}  // namespace trafmat
