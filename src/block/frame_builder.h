@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "anonymize/crypto_pan.h"
+#include "anonymize/key.h"
+#include "block/frame.h"
+#include "common/bytes.h"
+#include "common/packet_header.h"
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+class BatchDigester;
+
+using HeaderSpan = std::span<const PacketHeader>;
+
+// The position of a header in its feed.
+struct FeedPosition {
+  std::uint64_t sequence = 0;
+  std::uint64_t valid_offset = 0;  // The number of valid headers before it.
+
+  bool operator==(const FeedPosition&) const = default;
+};
+
+// Turns raw batches into encoded frames. Thread-safe, and cheap to construct; share one instance
+// per process. Scratch memory is allocated per call, in proportion to the input: about 12 MiB for
+// 2^20 or more backbone headers, and at most 64 MiB.
+class FrameBuilder {
+ public:
+  explicit FrameBuilder(const AnonymizationKey& key);
+  ~FrameBuilder();
+
+  // Encodes the consecutive `batches`, whose first header is at `position`. The bytes depend only
+  // on the key and the arguments. Aborts unless there are 1 to kMaxFrameBatchCount batches of 1 to
+  // kMaxBatchHeaderCount headers each, and at most kMaxFrameHeaderCount headers in total.
+  [[nodiscard]] SharedBytes build_frame(FeedPosition position,
+                                        std::span<const HeaderSpan> batches) const;
+
+  // Returns the digest that build_frame stores for `batch`.
+  [[nodiscard]] BatchDigest compute_batch_digest(HeaderSpan batch) const;
+
+  [[nodiscard]] KeyFingerprint get_key_fingerprint() const { return key_fingerprint_; }
+  [[nodiscard]] const CryptoPan& get_crypto_pan() const { return crypto_pan_; }
+
+ private:
+  KeyFingerprint key_fingerprint_;
+  CryptoPan crypto_pan_;
+  std::unique_ptr<const BatchDigester> digester_;
+};
+
+// Gives the next frame's FeedPosition before this one is built, so frames can be built in parallel.
+[[nodiscard]] std::uint64_t count_valid_headers(HeaderSpan headers);
+
+// Returns the matrix of the valid `headers`, without encoding it. Addresses stay unchanged if
+// `crypto_pan` is null. Aborts if headers.size() > 2^kBlockLevel.
+[[nodiscard]] LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan);
+
+}  // namespace trafmat
