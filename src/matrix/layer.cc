@@ -1,0 +1,116 @@
+#include "matrix/layer.h"
+
+#include <algorithm>
+#include <cstring>
+#include <new>
+#include <numeric>
+#include <utility>
+
+#include "common/bytes.h"
+#include "common/check.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::align_val_t kChunkAlignment{64};
+
+// A chunk is reallocated if more than 1/kMaxUnusedFraction of its capacity is unused.
+constexpr std::size_t kMaxUnusedFraction = 8;
+
+std::size_t get_padded_capacity(std::size_t capacity) {
+  return round_up(capacity, kLinkPadding) + kLinkPadding;
+}
+
+std::size_t get_storage_bytes(std::size_t capacity) {
+  return get_padded_capacity(capacity) * (sizeof(LinkKey) + sizeof(std::uint32_t));
+}
+
+}  // namespace
+
+Layer::Layer(std::vector<LayerChunk> chunks) : chunks_(std::move(chunks)) {
+  for (const LayerChunk& chunk : chunks_) {
+    TRAFMAT_CHECK(chunk.links.size > 0);
+    link_count_ += chunk.links.size;
+    memory_bytes_ += chunk.storage_bytes;
+  }
+}
+
+std::uint64_t Layer::count_packets() const {
+  std::uint64_t packet_count = 0;
+  for (const LayerChunk& chunk : chunks_) {
+    packet_count =
+        std::accumulate(chunk.links.counts, chunk.links.counts + chunk.links.size, packet_count);
+  }
+  return packet_count;
+}
+
+MutableLinkSpan LayerBuilder::reserve_links(std::size_t link_count) {
+  if (!storage_ || open_chunk_.size - open_link_count_ < link_count) {
+    finish_chunk();
+    const bool is_expected = link_count <= expected_link_count_;
+    allocate_chunk(std::max(
+        link_count, is_expected ? std::min(expected_link_count_, kChunkCapacity) : kChunkCapacity));
+  }
+  return open_chunk_.subspan(open_link_count_);
+}
+
+void LayerBuilder::commit_links(std::size_t link_count) {
+  TRAFMAT_CHECK(link_count <= open_chunk_.size - open_link_count_);
+  open_link_count_ += link_count;
+}
+
+void LayerBuilder::append_links(LinkSpan links) {
+  while (links.size > 0) {
+    const MutableLinkSpan output = reserve_links(1);
+    const std::size_t link_count = std::min(links.size, output.size);
+    copy_links(links.subspan(0, link_count), output);
+    commit_links(link_count);
+    links = links.subspan(link_count);
+  }
+}
+
+LayerPtr LayerBuilder::finish_layer() {
+  finish_chunk();
+  return std::make_shared<const Layer>(std::exchange(chunks_, {}));
+}
+
+void LayerBuilder::allocate_chunk(std::size_t capacity) {
+  storage_.reset(::operator new(get_storage_bytes(capacity), kChunkAlignment),
+                 [](void* storage) { ::operator delete(storage, kChunkAlignment); });
+  auto* const keys = static_cast<LinkKey*>(storage_.get());
+  open_chunk_ = {keys, reinterpret_cast<std::uint32_t*>(keys + get_padded_capacity(capacity)),
+                 capacity};
+}
+
+void LayerBuilder::finish_chunk() {
+  const std::size_t link_count = std::exchange(open_link_count_, 0);
+  if (link_count > 0) {
+    if (open_chunk_.size - link_count > open_chunk_.size / kMaxUnusedFraction) {
+      const LinkSpan links = open_chunk_.first(link_count);
+      const std::shared_ptr<void> oversized_storage = storage_;
+      allocate_chunk(link_count);
+      copy_links(links, open_chunk_);
+    }
+    chunks_.push_back(
+        {open_chunk_.first(link_count), storage_, get_storage_bytes(open_chunk_.size)});
+    expected_link_count_ -= std::min(expected_link_count_, link_count);
+  }
+  storage_.reset();
+  open_chunk_ = {};
+}
+
+LayerPtr make_layer(LinkSpan links) {
+  LayerBuilder builder(links.size);
+  builder.append_links(links);
+  return builder.finish_layer();
+}
+
+void copy_links(LinkSpan links, MutableLinkSpan output) {
+  TRAFMAT_CHECK(links.size <= output.size);
+  if (links.size > 0) {
+    std::memmove(output.keys, links.keys, links.size * sizeof(LinkKey));
+    std::memmove(output.counts, links.counts, links.size * sizeof(std::uint32_t));
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// Writes the sum of `left` and `right` to `output`, adding counts modulo 2^32 where keys are equal.
+// Returns the number of links written.
+//
+// Each input must be strictly increasing by key; the result is too. All three spans must be
+// followed by kLinkPadding accessible entries. `output` must not overlap either input; all of it
+// and its padding may be overwritten. Aborts if output.size < left.size + right.size.
+//
+// Takes O(left.size + right.size) time and does not allocate.
+[[nodiscard]] std::size_t merge_links(LinkSpan left, LinkSpan right, MutableLinkSpan output);
+
+}  // namespace trafmat

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "common/async.h"
+#include "common/cut.h"
+#include "common/result.h"
+#include "common/tile_set.h"
+#include "common/worker_pool.h"
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// The read interface of the hierarchy.
+class LayerSource {
+ public:
+  virtual ~LayerSource() = default;
+
+  // Returns layers whose sum is exactly the matrix of `cut` restricted to `tiles`. Each range must
+  // be committed, and its ends must be multiples of 2^kMinLevel or frame ends. Works on any node
+  // for any `tiles`, but is cheap only for the tiles that this node owns: the rest comes from the
+  // log. The layers stay charged to the node's MemoryBudget until they are released.
+  //
+  // Returns kExpired if a range is below the retention floor and no longer held, and a retryable
+  // error if memory or log replicas are unavailable. Callable from any thread.
+  virtual Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles,
+                                                             Priority priority) = 0;
+};
+
+}  // namespace trafmat
