@@ -1,0 +1,73 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "common/async.h"
+#include "common/bytes.h"
+#include "common/identifiers.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+struct FeedWriterConfig {
+  FeedId feed = 0;
+  // Identifies an input that can be read again, so that a later writer can resume it. Empty for a
+  // stream.
+  std::string input_id;
+  // The limit on headers that are submitted but not acknowledged. An empty buffer accepts any
+  // batch.
+  std::uint64_t max_buffered_headers = std::uint64_t{1} << 24;
+  // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets.
+  int frame_level = 20;
+  // How long a batch waits for others to fill its frame.
+  Duration max_batch_delay = std::chrono::milliseconds(250);
+  // The writer fails after retrying for this long without an acknowledgement.
+  Duration retry_timeout = Duration::max();
+  // Called in order, on an event loop, with the feed's sequence end and valid end after each
+  // acknowledged frame. Must not block.
+  std::function<void(std::uint64_t sequence_end, std::uint64_t valid_end)> on_acknowledged;
+};
+
+struct FeedWriterStatus {
+  // Where the feed ended when the writer was opened.
+  std::uint64_t first_sequence = 0;
+  std::uint64_t first_valid_offset = 0;
+  // The leading headers of config.input_id that were already committed. The caller skips them.
+  std::uint64_t resumed_header_count = 0;
+
+  std::uint64_t acknowledged_header_count = 0;
+  std::uint64_t buffered_header_count = 0;  // Submitted but not acknowledged.
+  std::uint64_t acknowledged_frame_bytes = 0;
+  std::uint64_t retry_count = 0;
+  std::optional<Error> retry_cause;  // Set from a retry until the next acknowledgement.
+  std::optional<Error> failure;      // Permanent, such as kFenced.
+};
+
+// One collector session on one feed. It numbers the submitted batches consecutively and retries
+// through leader failures until each is acknowledged exactly once. Created by
+// CollectorClient::open_feed_writer(). Thread-safe, with one submitter at a time. Destruction
+// abandons unacknowledged batches; on_acknowledged is not called afterward.
+class FeedWriter {
+ public:
+  virtual ~FeedWriter() = default;
+
+  // Submits `headers`, 1 to kMaxBatchHeaderCount PacketHeader records, without copying them, and
+  // releases them once their frame is built. Counts the valid headers on the calling thread.
+  // Returns kOverloaded, retaining nothing, if the buffer is full, or the permanent failure.
+  virtual Status try_submit_batch(const SharedBytes& headers) = 0;
+
+  // Waits until a batch of `header_count` headers fits, or returns the permanent failure.
+  virtual Task<Status> wait_for_capacity(std::size_t header_count) = 0;
+
+  // Sends partial frames without delay and waits until every submitted batch is acknowledged.
+  virtual Task<Status> flush() = 0;
+
+  [[nodiscard]] virtual FeedWriterStatus get_status() const = 0;
+};
+
+}  // namespace trafmat
