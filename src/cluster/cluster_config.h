@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/placement.h"
+#include "common/clock.h"
+#include "common/tls_files.h"
+
+namespace trafmat {
+
+struct ClusterConfig {
+  NodeId node_id = 0;
+  // The host:port addresses that others connect to. An empty rpc_address means the RpcServer's.
+  std::string rpc_address;
+  std::string http_address;
+  std::uint32_t weight = kDefaultNodeWeight;  // See measure_node_weight().
+
+  std::vector<std::string> etcd_endpoints;  // host:port
+  TlsFiles etcd_tls;
+
+  // Must equal the fingerprint given by the node that created the cluster.
+  std::uint64_t key_fingerprint = 0;
+  // The cluster id stored on this node's disk, or 0 for an empty disk. If it is not 0, the node
+  // never creates a cluster and refuses an etcd that holds another one.
+  std::uint64_t expected_cluster_id = 0;
+
+  // The node that finds etcd empty creates nodes and feeds with ids from 0. A node with another id
+  // is added when it first joins.
+  std::uint32_t initial_node_count = 1;
+  std::uint32_t initial_feed_count = 1;
+
+  Duration heartbeat_interval = std::chrono::milliseconds(125);
+  // A peer that is silent this long is marked down once other nodes confirm the silence.
+  Duration failure_timeout = std::chrono::milliseconds(500);
+  // After a cluster starts or restarts, how long after the latest join the nodes that have not
+  // joined are still expected.
+  Duration startup_timeout = std::chrono::seconds(10);
+};
+
+}  // namespace trafmat

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "cluster/cluster_config.h"
+#include "cluster/etcd_client.h"
+#include "cluster/placement.h"
+#include "common/service_context.h"
+#include "rpc/client.h"
+#include "rpc/server.h"
+
+namespace trafmat {
+
+struct ClusterViewStatus {
+  bool is_joined = false;  // The cluster is formed and lists this process as up.
+  bool is_etcd_reachable = false;
+  std::size_t outgoing_connection_count = 0;
+};
+
+// One node's membership in the cluster: its identity, the current Placement, failure detection
+// and calls to other nodes. Thread-safe after start().
+//
+// Startup order: RpcServer::listen(), this constructor, initialize(), the services' constructors,
+// RpcServer::start(), start(), the services' start().
+class ClusterView {
+ public:
+  ClusterView(ServiceContext& context, ClusterConfig config, RpcServer& server);
+  ~ClusterView();
+
+  // Reads the cluster's identity and placement from etcd, creating them if etcd is empty. Returns
+  // kConflict if the key fingerprint or cluster id differs. Call it again after a retryable error,
+  // which means that etcd is unreachable.
+  Task<Status> initialize();
+
+  // Joins the cluster in the background, and rejoins whenever this node was marked down.
+  void start();
+
+  [[nodiscard]] NodeId get_node_id() const;
+  [[nodiscard]] Incarnation get_incarnation() const;
+  [[nodiscard]] std::uint64_t get_cluster_id() const;  // Random and never 0.
+  [[nodiscard]] const ClusterConfig& get_config() const;
+  [[nodiscard]] ClusterViewStatus get_status() const;
+  [[nodiscard]] RpcServer& get_rpc_server();
+  // Keys under "/trafmat/cluster/" belong to this class.
+  [[nodiscard]] EtcdClient& get_etcd();
+
+  // Never null. Versions only increase, and some may be skipped.
+  [[nodiscard]] PlacementPtr get_placement() const;
+
+  // Returns the current placement once its version exceeds `known_version`, or at `deadline`.
+  Task<PlacementPtr> wait_for_placement(std::uint64_t known_version,
+                                        TimePoint deadline = TimePoint::max());
+
+  // Calls `callback` on `executor` with the current placement and then with each newer one.
+  void subscribe(const Executor& executor, std::function<void(PlacementPtr)> callback);
+
+  // Asks for an immediate check of `node`, which is marked down only if the check fails too.
+  // Cheap enough to call after every failed call.
+  void report_unresponsive(NodeId node);
+
+  // As RpcClient::call: the request is queued before this returns. A call to this node bypasses
+  // the network. Pending calls fail with kUnavailable when their node is marked down; new calls to
+  // a node that is down are attempted.
+  template <typename Request, typename Response>
+  Task<RpcResult<Response>> call(NodeId node, const RpcMethod<Request, Response>& method,
+                                 const Request& request, CallOptions options = {}) {
+    RpcPayload payload = serialize_payload(request, std::move(options.attachments));
+    return RpcClient::parse_response<Response>(
+        send_request(node, method.name, method.traffic_class, std::move(payload), options));
+  }
+
+  // Operator commands. Each is idempotent and returns once get_placement() reflects it.
+  // Starting a node with a new id adds that node.
+  Task<Status> add_feed(FeedId feed);
+  Task<Status> retire_feed(FeedId feed);
+  // Returns kConflict if fewer nodes than one replica group would remain.
+  Task<Status> set_node_draining(NodeId node, bool is_draining);
+  // Deletes a node from the placement. Returns kConflict unless it is draining and down.
+  Task<Status> remove_node(NodeId node);
+
+ private:
+  struct State;
+
+  Task<Result<RpcPayload>> send_request(NodeId node, std::string_view method_name,
+                                        TrafficClass traffic_class, RpcPayload request,
+                                        const CallOptions& options);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/async.h"
+#include "common/result.h"
+#include "rpc/tls_context.h"
+
+namespace trafmat {
+
+using EtcdRevision = std::int64_t;
+
+// Keys and values are arbitrary bytes.
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  EtcdRevision mod_revision = 0;  // The revision of the last write to this key.
+};
+
+// The keys in [begin, end), or only `begin` if `end` is empty.
+struct EtcdKeyRange {
+  std::string begin;
+  std::string end;
+
+  // `prefix` must not be empty or end in byte 0xFF.
+  [[nodiscard]] static EtcdKeyRange from_prefix(const std::string& prefix);
+};
+
+struct EtcdRangeResult {
+  std::vector<EtcdEntry> entries;  // In key order.
+  EtcdRevision revision = 0;       // The revision of the snapshot that was read.
+};
+
+// Applies `puts` and `deletes` atomically if every condition holds. etcd allows 128 conditions,
+// 128 operations, 1.5 MiB and one operation per key.
+struct EtcdTransaction {
+  struct Condition {
+    std::string key;
+    EtcdRevision mod_revision = 0;  // 0 requires that the key is absent.
+  };
+  struct Put {
+    std::string key;
+    std::string value;
+  };
+
+  std::vector<Condition> conditions;
+  std::vector<Put> puts;
+  std::vector<EtcdKeyRange> deletes;
+};
+
+struct EtcdTransactionResult {
+  bool succeeded = false;
+  EtcdRevision revision = 0;  // If it succeeded, the mod_revision of the keys that it put.
+};
+
+struct EtcdConfig {
+  std::vector<std::string> endpoints;  // host:port of each member.
+  TlsContext tls;
+  Duration request_timeout = std::chrono::seconds(3);  // Per endpoint.
+};
+
+// A client of etcd's v3 JSON gateway. Thread-safe.
+//
+// Reads are linearizable and try each endpoint once. A write is sent at most once, so
+// `succeeded == false` proves that it was not applied, while after an Error its outcome is unknown
+// and it may still be applied later. Any failure moves later requests to the next endpoint.
+class EtcdClient {
+ public:
+  EtcdClient(Executor executor, EtcdConfig config);
+  ~EtcdClient();
+
+  Task<Result<std::optional<EtcdEntry>>> get_entry(std::string key);
+
+  // Returns the first `limit` entries of one snapshot, or all if `limit` is 0. Reads in pages.
+  Task<Result<EtcdRangeResult>> get_range(EtcdKeyRange range, std::size_t limit = 0);
+
+  Task<Result<EtcdTransactionResult>> commit_transaction(EtcdTransaction transaction);
+
+  // Calls `on_change`, on the client's executor, with the current entry of `key` and then with
+  // newer ones, until it returns false. Intermediate values and deletions may be skipped.
+  // Reconnects after failures. Each watcher slows the writes to its key.
+  Task<> watch_key(std::string key, std::function<bool(const EtcdEntry&)> on_change);
+
+ private:
+  class Gateway;
+
+  std::unique_ptr<Gateway> gateway_;
+};
+
+}  // namespace trafmat

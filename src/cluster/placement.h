@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "common/tile_set.h"
+
+namespace trafmat {
+
+// The holder of a role that is not assigned.
+inline constexpr NodeId kNoNode = 0xFFFFFFFF;
+
+// Identifies one run of a node's process: random, unordered and never 0.
+using Incarnation = std::uint64_t;
+
+inline constexpr std::uint32_t kDefaultNodeWeight = 100;
+
+struct NodeInfo {
+  NodeId id = 0;
+  std::string rpc_address;  // Empty, like the next two fields, until the node first joins.
+  std::string http_address;
+  Incarnation incarnation = 0;
+  bool is_up = false;
+  // A draining node serves what it stores but gets no roles or new replicas. Its replicas should
+  // be copied to other nodes.
+  bool is_draining = false;
+  // False while the node's peers reach etcd and it does not. It then leads no log.
+  bool reaches_etcd = true;
+  std::uint32_t weight = kDefaultNodeWeight;  // Relative capacity, at least 1.
+
+  // Whether the node may be given tiles and new replicas.
+  [[nodiscard]] bool is_eligible() const { return is_up && !is_draining; }
+
+  bool operator==(const NodeInfo&) const = default;
+};
+
+struct FeedInfo {
+  FeedId id = 0;
+  NodeId leader = kNoNode;
+  bool is_retired = false;  // Accepts no more batches, permanently. Its log keeps a leader.
+  bool is_initial = true;   // False if the feed was added to a running cluster.
+
+  bool operator==(const FeedInfo&) const = default;
+};
+
+// The members of a cluster and their roles. Nodes can briefly hold different versions, so it is a
+// hint for liveness and never a basis for safety.
+//
+// A new cluster assigns no role until it is formed: all configured nodes have joined, or a
+// majority has and the others are overdue. From then on every role has a holder.
+struct Placement {
+  std::uint64_t version = 0;    // Increases with every change.
+  std::vector<NodeInfo> nodes;  // All configured nodes, up or down, sorted by id.
+  std::vector<FeedInfo> feeds;  // Sorted by id. A feed is never removed.
+  NodeId publisher = kNoNode;
+  std::vector<NodeId> tile_owners;  // Indexed by tile; empty until the cluster is formed.
+
+  [[nodiscard]] bool is_formed() const { return !tile_owners.empty(); }
+
+  // Return null for an unknown id.
+  [[nodiscard]] const NodeInfo* find_node(NodeId id) const;
+  [[nodiscard]] NodeInfo* find_node(NodeId id);
+  [[nodiscard]] const FeedInfo* find_feed(FeedId id) const;
+  [[nodiscard]] FeedInfo* find_feed(FeedId id);
+
+  [[nodiscard]] bool is_node_up(NodeId id) const;
+  [[nodiscard]] std::vector<NodeId> get_eligible_nodes() const;
+
+  // Returns the leader of a feed's log or of kPublisherLog, or kNoNode.
+  [[nodiscard]] NodeId get_log_leader(LogId log) const;
+
+  // The size of a replica group: min(3, configured nodes).
+  [[nodiscard]] std::size_t get_replica_count() const;
+
+  // Both take O(kTileCount) time.
+  [[nodiscard]] TileSet get_owned_tiles(NodeId id) const;
+  [[nodiscard]] std::map<NodeId, TileSet> get_tiles_by_owner() const;
+
+  bool operator==(const Placement&) const = default;
+};
+
+using PlacementPtr = std::shared_ptr<const Placement>;
+
+}  // namespace trafmat

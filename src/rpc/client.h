@@ -1,0 +1,79 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/async.h"
+#include "common/runtime.h"
+#include "rpc/method.h"
+#include "rpc/tls_context.h"
+
+namespace trafmat {
+
+struct RpcClientConfig {
+  TlsContext tls;
+  std::string token;             // A collector's credential.
+  std::uint64_t cluster_id = 0;  // If not 0, servers of other clusters refuse the connection.
+  Duration connect_timeout = std::chrono::seconds(3);
+  // A call fails with kOverloaded while its connection has more unsent bytes than this.
+  std::size_t max_unsent_bytes = std::size_t{256} << 20;
+  // Called on any loop when `address` refuses a connection or closes an established one.
+  std::function<void(const std::string& address, bool was_refused)> on_connection_failure;
+};
+
+struct CallOptions {
+  Duration timeout = std::chrono::seconds(5);
+  Attachments attachments;
+  // Calls with different indexes use different connections and can use different event loops.
+  std::uint32_t connection_index = 0;
+};
+
+// Calls RPC servers. Opens one connection per (address, traffic class, connection index) on first
+// use, and again after a failure or a long idle period. Thread-safe.
+class RpcClient {
+ public:
+  RpcClient(Runtime& runtime, RpcClientConfig config);
+  ~RpcClient();
+
+  // Queues the request before returning, so requests on one connection are sent in call order, no
+  // argument has to outlive the call, and the task may be awaited later, on any executor, or never.
+  //
+  // A request is sent at most once. Returns the handler's result, kUnavailable if the connection
+  // failed, or kTimeout; after the last two the handler may have run or may still run, and later
+  // requests can arrive although this one did not.
+  template <typename Request, typename Response>
+  Task<RpcResult<Response>> call(const std::string& address,
+                                 const RpcMethod<Request, Response>& method, const Request& request,
+                                 CallOptions options = {}) {
+    RpcPayload payload = serialize_payload(request, std::move(options.attachments));
+    return parse_response<Response>(
+        send_request(address, method.name, method.traffic_class, std::move(payload), options));
+  }
+
+  // Closes the connections to `address`. Their pending calls fail with `reason`.
+  void disconnect(const std::string& address, const Error& reason);
+
+  [[nodiscard]] std::size_t get_connection_count() const;
+
+  // The two halves of call(). send_request ignores options.attachments.
+  Task<Result<RpcPayload>> send_request(const std::string& address, std::string_view method_name,
+                                        TrafficClass traffic_class, RpcPayload request,
+                                        const CallOptions& options);
+  template <typename Response>
+  static Task<RpcResult<Response>> parse_response(Task<Result<RpcPayload>> pending_response) {
+    TRAFMAT_CO_ASSIGN(RpcPayload payload, co_await std::move(pending_response));
+    co_return parse_payload<Response>(std::move(payload));
+  }
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/async.h"
+#include "common/result.h"
+#include "rpc/tls_context.h"
+
+namespace trafmat {
+
+class TlsSession;
+
+// A TCP connection, with or without TLS. It is an Asio AsyncReadStream and AsyncWriteStream, so
+// Beast and asio::async_write accept it. Use it on its executor, with at most one read and one
+// write in progress, and do not move it meanwhile.
+class Stream {
+ public:
+  using executor_type = Executor;  // NOLINT(readability-identifier-naming): required by Asio.
+
+  // Sets TCP_NODELAY, and keepalive options that detect an unreachable peer.
+  explicit Stream(asio::ip::tcp::socket socket);
+  Stream(Stream&& other) noexcept;
+  Stream& operator=(Stream&& other) noexcept;
+  ~Stream();
+
+  // Connects to `address` (host:port) on the caller's executor, with TLS unless `tls` is null.
+  // Returns kUnavailable, kTimeout, or kUnauthenticated if the TLS handshake is rejected.
+  static Task<Result<Stream>> connect(std::string address, TlsContext tls, Duration timeout);
+
+  // Runs the server side of the TLS handshake; does nothing if `tls` is null. A requested client
+  // certificate is optional, but an invalid one fails the handshake.
+  Task<Status> accept_tls(TlsContext tls, Duration timeout, bool request_certificate = false);
+
+  [[nodiscard]] bool has_verified_peer_certificate() const;
+
+  [[nodiscard]] Executor get_executor() { return socket_.get_executor(); }
+  [[nodiscard]] asio::ip::tcp::socket& get_socket() { return socket_; }
+
+  // Sends the end of the stream (TLS close_notify, then FIN). Reading remains possible.
+  Task<> shut_down_sending();
+
+  // Fails the operations in progress. Idempotent.
+  void close();
+
+  // Returns "`operation`: reason" as kTimeout if a StreamTimeout expired, else as kUnavailable.
+  [[nodiscard]] Error describe_failure(std::string_view operation,
+                                       const boost::system::error_code& error) const;
+
+  template <typename Buffers, typename Token>
+  auto async_read_some(const Buffers& buffers, Token&& token) {
+    return asio::async_initiate<Token, void(boost::system::error_code, std::size_t)>(
+        [this](auto handler, const Buffers& target) {
+          if (tls_) {
+            start_transfer(
+                read_tls({asio::buffer_sequence_begin(target), asio::buffer_sequence_end(target)}),
+                std::move(handler));
+          } else {
+            socket_.async_read_some(target, std::move(handler));
+          }
+        },
+        token, buffers);
+  }
+
+  template <typename Buffers, typename Token>
+  auto async_write_some(const Buffers& buffers, Token&& token) {
+    return asio::async_initiate<Token, void(boost::system::error_code, std::size_t)>(
+        [this](auto handler, const Buffers& source) {
+          if (tls_) {
+            start_transfer(
+                write_tls({asio::buffer_sequence_begin(source), asio::buffer_sequence_end(source)}),
+                std::move(handler));
+          } else {
+            socket_.async_write_some(source, std::move(handler));
+          }
+        },
+        token, buffers);
+  }
+
+ private:
+  friend class StreamTimeout;
+
+  struct Transfer {
+    boost::system::error_code error;
+    std::size_t byte_count = 0;
+  };
+
+  template <typename Handler>
+  void start_transfer(Task<Transfer> transfer, Handler handler) {
+    asio::co_spawn(get_executor(), std::move(transfer),
+                   [handler = std::move(handler)](const std::exception_ptr& exception,
+                                                  Transfer result) mutable {
+                     TRAFMAT_CHECK(!exception);
+                     std::move(handler)(result.error, result.byte_count);
+                   });
+  }
+
+  Task<Status> run_tls_handshake();
+  Task<Transfer> read_tls(std::vector<asio::mutable_buffer> buffers);
+  Task<Transfer> write_tls(std::vector<asio::const_buffer> buffers);
+  Task<boost::system::error_code> receive_ciphertext();
+  Task<boost::system::error_code> send_ciphertext();
+
+  asio::ip::tcp::socket socket_;
+  std::unique_ptr<TlsSession> tls_;
+  bool timed_out_ = false;
+};
+
+// Closes `stream` after `timeout` unless it is destroyed first. Must not outlive the stream.
+class StreamTimeout {
+ public:
+  StreamTimeout(Stream& stream, Duration timeout);
+
+ private:
+  struct State;
+
+  std::shared_ptr<State> state_;
+};
+
+// Whether Stream::connect failed because no process listens on the address.
+[[nodiscard]] bool is_connection_refused(const Error& error);
+
+}  // namespace trafmat
