@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "common/clock.h"
+
+namespace trafmat {
+
+// Data is deleted once it exceeds either limit. Zero means no limit.
+struct RetentionLimits {
+  std::uint64_t max_bytes = 0;  // Of one copy of one log.
+  std::chrono::milliseconds max_age{0};
+};
+
+struct LogConfig {
+  // g = min(3, configured nodes). A record commits on min(2, g) copies. The log raises it, up to
+  // 3, when nodes are added to the cluster.
+  std::size_t replica_count = 3;
+
+  RetentionLimits feed_retention;
+  RetentionLimits publisher_retention;
+  // The newest sealed level-27 window stays for this long after its successor seals, because
+  // `at=now` may still resolve to it.
+  Duration retention_delay = std::chrono::seconds(6);
+
+  std::uint64_t segment_bytes = std::uint64_t{256} << 20;
+  // Per log: the limit on uncommitted bytes, and on committed bytes that are kept for a lagging
+  // member. LogService lowers it to 1/16 of the memory limit.
+  std::size_t max_pending_bytes = std::size_t{64} << 20;
+  // The share of the memory limit that caches committed records.
+  double cache_fraction = 1.0 / 16;
+
+  // A member that is this far behind the commit point is replaced.
+  Duration slow_member_timeout = std::chrono::seconds(1);
+  // A node that failed a request joins no new replica group for this long, unless it restarts.
+  Duration exclusion_period = std::chrono::seconds(5);
+  // Copies on a node that is down are replaced after this long.
+  Duration repair_delay = std::chrono::seconds(10);
+  std::uint64_t repair_bytes_per_second = std::uint64_t{64} << 20;  // Per node.
+  std::uint64_t scrub_bytes_per_second = std::uint64_t{16} << 20;   // Per node.
+  // The pause between scrub passes. The first pass starts with the process.
+  Duration scrub_interval = std::chrono::minutes(10);
+};
+
+}  // namespace trafmat

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/cut.h"
+#include "common/identifiers.h"
+
+// The values that LogService returns to readers.
+namespace trafmat {
+
+// The committed extent of a log. All fields but `epoch` are zero or empty for an empty log.
+struct LogTail {
+  Epoch epoch = 0;
+  std::uint64_t sequence_end = 0;
+  std::uint64_t valid_end = 0;
+  UnixMicros time = 0;               // Of the last record.
+  std::string checkpoint;            // Of the last record.
+  std::uint64_t valid_floor = 0;     // The retention floor: a multiple of 2^kMaxLevel.
+  std::uint64_t sequence_floor = 0;  // The first sequence number that is still stored.
+};
+
+enum class Consistency : std::uint8_t {
+  // Committed, but possibly stale: the answering leader may have been replaced.
+  kCommitted,
+  // Includes every record that was committed before the call. Costs one quorum round trip.
+  kConfirmed,
+};
+
+// A valid offset that is a multiple of 2^kMinLevel.
+struct BoundaryKey {
+  LogId log = 0;
+  std::uint64_t valid_offset = 0;
+
+  auto operator<=>(const BoundaryKey&) const = default;
+};
+
+struct Boundary {
+  // The sequence number plus 1, and the time, of the packet at valid_offset - 1. 0 at offset 0.
+  std::uint64_t sequence_end = 0;
+  UnixMicros time_before = 0;
+  // The time of the packet at valid_offset, if it is committed.
+  std::optional<UnixMicros> time_after;
+
+  bool operator==(const Boundary&) const = default;
+};
+
+// The nodes that store a range of valid offsets. The first is the most likely to have it cached.
+struct RangeLocation {
+  OffsetRange valid;
+  std::vector<NodeId> nodes;
+};
+
+// The state of one log, as its leader reports it.
+struct LogStatus {
+  LogId log = 0;
+  NodeId leader = 0;
+  std::string problem;  // Why the log accepts no records; empty if it does.
+  LogTail tail;
+  std::uint64_t pending_bytes = 0;  // Appended but not committed.
+  std::uint64_t stored_bytes = 0;   // Of one copy.
+  std::uint64_t segment_count = 0;
+  std::uint64_t degraded_segment_count = 0;     // With fewer reachable copies than required.
+  std::uint64_t unavailable_segment_count = 0;  // With no reachable intact copy.
+  std::uint64_t repair_pending_bytes = 0;
+  std::uint64_t repaired_bytes = 0;    // In this epoch.
+  std::vector<NodeId> members;         // The replica group of the open segment.
+  std::vector<NodeId> storing_nodes;   // Nodes with a copy. A drained node is in no such list.
+  std::vector<NodeId> critical_nodes;  // Stopping one would block commits, takeover or reads.
+};
+
+// The state of this node's copies.
+struct ReplicaStatus {
+  std::string problem;  // Why this node stores no records; empty if it does.
+  std::uint64_t corrupt_segment_count = 0;
+  std::uint64_t scrubbed_bytes = 0;
+  std::uint64_t cached_bytes = 0;
+};
+
+}  // namespace trafmat
