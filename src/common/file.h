@@ -41,6 +41,9 @@ Status write_all(int descriptor, ByteSpan bytes);
 Result<std::string> read_file(const std::filesystem::path& path,
                               std::size_t max_bytes = std::size_t{16} << 20);
 
+// As read_file, without a UTF-8 byte order mark and surrounding white space.
+Result<std::string> read_text_file(const std::filesystem::path& path);
+
 // Replaces `path` durably: after a crash it has either the old or the new contents.
 Status write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                              mode_t mode = 0600);

@@ -37,6 +37,8 @@ class ChildProcess {
   std::optional<int> wait_for_exit(Duration timeout);
 
  private:
+  void kill_and_reap();
+
   int pid_ = 0;
   std::optional<int> exit_code_ = 0;
 };

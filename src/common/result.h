@@ -120,11 +120,11 @@ using Status = Result<void>;
 
 #define TRAFMAT_CONCAT_TOKENS(left, right) left##right
 #define TRAFMAT_CONCAT(left, right) TRAFMAT_CONCAT_TOKENS(left, right)
-#define TRAFMAT_PROPAGATE(keyword, ...)                            \
-  do {                                                             \
-    if (auto propagated = (__VA_ARGS__); !propagated.ok()) {       \
-      keyword propagated.error();                                  \
-    }                                                              \
+#define TRAFMAT_PROPAGATE(keyword, ...)                      \
+  do {                                                       \
+    if (auto propagated = (__VA_ARGS__); !propagated.ok()) { \
+      keyword propagated.error();                            \
+    }                                                        \
   } while (false)
 #define TRAFMAT_UNWRAP(keyword, temporary, target, ...) \
   auto temporary = (__VA_ARGS__);                       \

@@ -48,6 +48,7 @@ class Runtime {
 
   std::vector<std::unique_ptr<EventLoop>> loops_;  // The last one is the control loop.
   std::atomic<std::size_t> next_index_ = 0;
+  bool stopped_ = false;
 };
 
 }  // namespace trafmat

@@ -1,0 +1,69 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+
+namespace trafmat {
+
+std::map<std::string, Command>& get_commands() {
+  static std::map<std::string, Command> commands;
+  return commands;
+}
+
+namespace {
+
+void configure_process() {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("trafmat"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+
+  // A core dump would write the key and real addresses to disk.
+  const rlimit no_core_dumps{};
+  setrlimit(RLIMIT_CORE, &no_core_dumps);
+
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  open_files.rlim_cur = open_files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &open_files);
+}
+
+int run_command_line(int argc, char** argv) {
+  CLI::App app("Exact, anonymized traffic matrices from packet headers.", "trafmat");
+  app.set_version_flag("--version", "trafmat " TRAFMAT_VERSION);
+  app.require_subcommand(1);
+  std::map<const CLI::App*, CommandAction> actions;
+  for (const auto& [name, command] : get_commands()) {
+    CLI::App* subcommand = app.add_subcommand(name, command.description);
+    subcommand->footer("Examples:\n" + command.examples);
+    actions[subcommand] = command.configure(*subcommand);
+  }
+  CLI11_PARSE(app, argc, argv);
+
+  const CLI::App* subcommand = app.get_subcommands().front();
+  if (const Status status = actions.at(subcommand)(); !status) {
+    fmt::print(stderr, "trafmat {}: {}\n", subcommand->get_name(), status.error().message);
+    return 1;
+  }
+  if (std::fflush(stdout) != 0) {
+    std::perror("trafmat: cannot write standard output");
+    return 1;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace trafmat
+
+int main(int argc, char** argv) try {
+  trafmat::configure_process();
+  return trafmat::run_command_line(argc, argv);
+} catch (const std::exception& exception) {
+  std::fprintf(stderr, "trafmat: %s\n", exception.what());
+  return 1;
+}

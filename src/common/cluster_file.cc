@@ -1,0 +1,90 @@
+#include "common/cluster_file.h"
+
+#include <boost/json.hpp>
+
+#include "common/file.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kFormatVersion = 1;
+
+// Throws if `key` is present with another type.
+template <typename T>
+T get_optional_field(const json::value& object, std::string_view key, T fallback = {}) {
+  const json::value* field = object.as_object().if_contains(key);
+  return field != nullptr ? json::value_to<T>(*field) : fallback;
+}
+
+ClusterFile convert_document(const json::value& document, const std::filesystem::path& directory) {
+  const auto get_path = [&](const json::value& object, std::string_view key) {
+    const auto text = get_optional_field<std::string>(object, key);
+    return text.empty() ? std::filesystem::path() : directory / text;
+  };
+  ClusterFile cluster{.key_file = get_path(document, "key_file"),
+                      .ca_file = get_path(document, "ca_file")};
+  for (const json::value& node : document.at("nodes").as_array()) {
+    cluster.nodes.push_back({.id = json::value_to<NodeId>(node.at("id")),
+                             .pid = get_optional_field<int>(node, "pid"),
+                             .http_address = json::value_to<std::string>(node.at("http_address")),
+                             .rpc_address = json::value_to<std::string>(node.at("rpc_address")),
+                             .config_path = get_path(node, "config_path"),
+                             .data_directory = get_path(node, "data_directory")});
+  }
+  for (const json::value& member : get_optional_field<json::array>(document, "etcd")) {
+    cluster.etcd.push_back(
+        {.pid = get_optional_field<int>(member, "pid"),
+         .client_address = json::value_to<std::string>(member.at("client_address"))});
+  }
+  return cluster;
+}
+
+}  // namespace
+
+Result<ClusterFile> read_cluster_file(const std::filesystem::path& path) {
+  TRAFMAT_ASSIGN(const std::string text, read_text_file(path));
+  try {
+    const json::value document = json::parse(text);
+    const int version = get_optional_field(document, "format_version", kFormatVersion);
+    if (version != kFormatVersion) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has format_version={}, expected {}",
+                        path.string(), version, kFormatVersion);
+    }
+    ClusterFile cluster = convert_document(document, path.parent_path());
+    if (cluster.nodes.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} lists no nodes", path.string());
+    }
+    return cluster;
+  } catch (const std::exception&) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is not a cluster file: expected JSON with a list \"nodes\" of objects "
+                      "with id, http_address and rpc_address",
+                      path.string());
+  }
+}
+
+Status write_cluster_file(const std::filesystem::path& path, const ClusterFile& cluster) {
+  json::array nodes;
+  for (const ClusterFileNode& node : cluster.nodes) {
+    nodes.emplace_back(json::object{{"id", node.id},
+                                    {"pid", node.pid},
+                                    {"http_address", node.http_address},
+                                    {"rpc_address", node.rpc_address},
+                                    {"config_path", node.config_path.string()},
+                                    {"data_directory", node.data_directory.string()}});
+  }
+  json::array etcd;
+  for (const ClusterFileEtcdMember& member : cluster.etcd) {
+    etcd.emplace_back(json::object{{"pid", member.pid}, {"client_address", member.client_address}});
+  }
+  const json::object document{{"format_version", kFormatVersion},
+                              {"nodes", nodes},
+                              {"etcd", etcd},
+                              {"key_file", cluster.key_file.string()},
+                              {"ca_file", cluster.ca_file.string()}};
+  return write_file_atomically(path, json::serialize(document) + "\n", 0644);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,64 @@
+#include "common/runtime.h"
+
+#include <pthread.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <thread>
+
+namespace trafmat {
+
+class Runtime::EventLoop : public asio::io_context {
+ public:
+  explicit EventLoop(const char* thread_name)
+      : asio::io_context(1), thread_([this, thread_name] {
+          pthread_setname_np(pthread_self(), thread_name);
+          const auto work_guard = asio::make_work_guard(*this);
+          run();
+        }) {}
+
+  void join_thread() {
+    stop();
+    thread_.join();
+  }
+
+  using asio::io_context::shutdown;
+
+ private:
+  std::thread thread_;
+};
+
+Runtime::Runtime(std::size_t loop_count) {
+  TRAFMAT_CHECK(loop_count > 0);
+  for (std::size_t index = 0; index < loop_count; ++index) {
+    loops_.push_back(std::make_unique<EventLoop>("io"));
+  }
+  loops_.push_back(std::make_unique<EventLoop>("control"));
+}
+
+Runtime::~Runtime() { stop(); }
+
+Executor Runtime::get_next_executor() {
+  return loops_[next_index_++ % (loops_.size() - 1)]->get_executor();
+}
+
+Executor Runtime::get_control_executor() { return loops_.back()->get_executor(); }
+
+void Runtime::stop() {
+  if (std::exchange(stopped_, true)) {
+    return;
+  }
+  for (const auto& loop : loops_) {
+    loop->join_thread();
+  }
+  // Asio destroys an abandoned coroutine through a handler posted to its executor, which may be a
+  // loop that has already shut down, and each run_on() in a call chain adds one such step.
+  constexpr int kMaxCallChainDepth = 32;
+  for (int pass = 0; pass < kMaxCallChainDepth; ++pass) {
+    for (const auto& loop : loops_) {
+      loop->shutdown();
+    }
+  }
+}
+
+}  // namespace trafmat

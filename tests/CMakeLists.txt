@@ -1,0 +1,30 @@
+find_package(GTest REQUIRED)
+find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)
+include(GoogleTest)
+
+# Each directory builds DIRECTORY_test from its *.cc files and tests/support.
+get_property(libraries GLOBAL PROPERTY TRAFMAT_LIBRARIES)
+file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
+add_library(test_support STATIC ${support_sources})
+target_include_directories(test_support PUBLIC .)
+target_link_libraries(test_support PUBLIC ${libraries} GTest::gmock ${RAPIDCHECK_LIBRARY}
+                      ${GRAPHBLAS_LIBRARY})
+target_compile_definitions(test_support PUBLIC
+                           TRAFMAT_BINARY="${PROJECT_BINARY_DIR}/trafmat"
+                           TRAFMAT_SHARED_DIRECTORY="${PROJECT_SOURCE_DIR}/../shared"
+                           TRAFMAT_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+
+file(GLOB directories CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*_test.cc)
+list(TRANSFORM directories REPLACE "/.*" "")
+list(REMOVE_DUPLICATES directories)
+foreach(directory ${directories})
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  add_executable(${directory}_test ${sources})
+  target_link_libraries(${directory}_test PRIVATE test_support GTest::gmock_main)
+  gtest_discover_tests(${directory}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 900 LABELS ${directory})
+endforeach()
+
+if(TRAFMAT_FUZZ)
+  add_subdirectory(fuzz)
+endif()

@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include <latch>
+#include <numeric>
+
+#include "common/future.h"
+#include "common/service_context.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ConcurrencyTest : public testing::Test {
+ protected:
+  ServiceContext context_{2, 4, 1000};
+};
+
+Task<int> return_after(Duration delay, int value) {
+  co_await sleep_for(delay);
+  co_return value;
+}
+
+TEST_F(ConcurrencyTest, FutureKeepsFirstValueSetFromAnotherThread) {
+  for (int iteration = 0; iteration < 2000; ++iteration) {
+    const Future<int> future;
+    context_.workers.post(Priority::kQuery, [=] {
+      future.set_value(iteration);
+      future.set_value(-1);
+    });
+    ASSERT_EQ(context_.runtime.run_blocking(future.wait()), iteration);
+  }
+}
+
+TEST_F(ConcurrencyTest, UnsetFutureTimesOut) {
+  EXPECT_FALSE(context_.runtime.run_blocking(Future<int>().wait_for(1ms)));
+}
+
+TEST_F(ConcurrencyTest, GatherPreservesTaskOrder) {
+  std::vector<Task<int>> tasks;
+  tasks.push_back(return_after(20ms, 1));
+  tasks.push_back(run_on(context_.runtime.get_control_executor(), return_after(0ms, 2)));
+  tasks.push_back(context_.workers.run(Priority::kSeal, [] { return 3; }));
+  tasks.push_back(call_on(context_.runtime.get_next_executor(), [] { return 4; }));
+  EXPECT_THAT(context_.runtime.run_blocking(gather_results(std::move(tasks))),
+              testing::ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(ConcurrencyTest, ParallelRunVisitsEachIndexOnce) {
+  std::vector<int> visit_counts(5000);
+  context_.runtime.run_blocking(context_.workers.run_parallel(
+      Priority::kQuery, visit_counts.size(), [&](std::size_t index) { ++visit_counts[index]; }));
+  EXPECT_THAT(visit_counts, testing::Each(1));
+}
+
+TEST(WorkerPoolTest, JobsStartInPriorityOrder) {
+  std::latch all_posted(1);
+  std::latch all_finished(3);
+  std::vector<Priority> order;
+  WorkerPool workers(1);
+  workers.post(Priority::kIngest, [&] { all_posted.wait(); });
+  for (const Priority priority : {Priority::kQuery, Priority::kSeal, Priority::kIngest}) {
+    workers.post(priority, [&, priority] {
+      order.push_back(priority);
+      all_finished.count_down();
+    });
+  }
+  all_posted.count_down();
+  all_finished.wait();
+  EXPECT_THAT(order, testing::ElementsAre(Priority::kIngest, Priority::kSeal, Priority::kQuery));
+}
+
+TEST_F(ConcurrencyTest, StopDestroysCoroutinesSuspendedAcrossLoops) {
+  Notifier never_notified;
+  std::latch suspended(1);
+  const auto wait_forever = [&]() -> Task<> {
+    suspended.count_down();
+    co_await never_notified.wait();
+  };
+  spawn_task(context_.runtime.get_next_executor(), [&]() -> Task<> {
+    const MemoryReservation reservation = context_.memory.force_reserve(10);
+    co_await run_on(context_.runtime.get_control_executor(), wait_forever());
+  });
+  suspended.wait();
+  context_.stop();
+  EXPECT_EQ(context_.memory.get_used_bytes(), 0U);
+}
+
+TEST_F(ConcurrencyTest, ReservationReclaimsCacheAndRefusesBeyondLimit) {
+  MemoryReservation cache = context_.memory.force_reserve(800);
+  context_.memory.add_reclaimer([&](std::size_t byte_count) {
+    cache.shrink_to(cache.size() - std::min(byte_count, cache.size()));
+  });
+  const auto reservation = context_.memory.try_reserve(500);
+  EXPECT_TRUE(reservation.has_value());
+  EXPECT_EQ(cache.size(), 500U);
+  EXPECT_EQ(context_.runtime.run_blocking(context_.memory.reserve(501, 1ms)).error().code,
+            ErrorCode::kOverloaded);
+}
+
+}  // namespace
+}  // namespace trafmat
