@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "common/result.h"
+#include "matrix/layer.h"
+
+// Key ranges divide work on large layers into jobs of bounded time and memory.
+namespace trafmat {
+
+// Both ends are inclusive. The default is the whole key space.
+struct KeyRange {
+  LinkKey first = 0;
+  LinkKey last = std::numeric_limits<LinkKey>::max();
+
+  bool operator==(const KeyRange&) const = default;
+};
+
+// Returns consecutive ranges that cover the key space, each with about `target_link_count` of the
+// links in `layers` (a link counts once per layer). A row may span ranges. Uses a sample of the
+// keys, accepts packed layers and performs no I/O.
+[[nodiscard]] std::vector<KeyRange> partition_key_space(std::span<const LayerPtr> layers,
+                                                        std::size_t target_link_count);
+
+// Returns the non-empty restrictions of `layers` to `range`, as unpacked layers. Unpacked chunks
+// are shared, in O(log n) time per layer. Packed ones are decoded, possibly from a spill file, so
+// call this on a worker thread. Fails only if a spill file is unreadable.
+Result<std::vector<LayerPtr>> load_key_range(std::span<const LayerPtr> layers, KeyRange range);
+
+}  // namespace trafmat
