@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "common/address_filter.h"
+
 namespace trafmat {
 
 inline constexpr std::uint32_t kDefaultTopCount = 10;
@@ -14,6 +16,13 @@ inline constexpr std::uint32_t kMaxTopCount = 10'000;
 struct QueryOptions {
   std::uint32_t top_count = kDefaultTopCount;
   bool count_unique_addresses = false;  // metrics=all
+  // In [1, 32]. Below 32, rankings and unique address counts are of prefixes of this length, each
+  // named by its first address. A prefix's value is the sum of its addresses' values, so its
+  // fan-out or fan-in is its number of links.
+  std::uint32_t group_prefix_length = 32;
+  // Every metric describes only the links that pass both filters.
+  AddressFilter source_filter = {};
+  AddressFilter destination_filter = {};
 
   auto operator<=>(const QueryOptions&) const = default;
 };

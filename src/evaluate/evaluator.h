@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+
+#include "common/async.h"
+#include "common/cut.h"
+#include "common/result.h"
+#include "common/service_context.h"
+#include "common/summary.h"
+
+namespace trafmat {
+
+class ClusterView;
+class LayerSource;
+
+struct EvaluatorConfig {
+  // A cut of at most this many packets is evaluated on the calling node alone.
+  std::uint64_t max_local_packets = std::uint64_t{1} << 20;
+  // Ranges shorter than this are not held by tile owners, so a cut made only of such ranges is
+  // spread over as few nodes as its size allows.
+  std::uint64_t min_tiled_range_packets = std::uint64_t{1} << 20;
+  // Limits one evaluation, including its retries.
+  Duration timeout = std::chrono::seconds(60);
+};
+
+// Computes the exact metrics of any cut, from any node.
+class Evaluator {
+ public:
+  virtual ~Evaluator() = default;
+
+  virtual void start() {}
+
+  // Each range of `cut` must be committed, and its ends must be multiples of 2^kMinLevel or frame
+  // ends. A Summary is always complete for `cut`: if a node fails, the evaluation restarts on the
+  // new placement. Returns kInvalidArgument for options out of range, kExpired for a range below
+  // the retention floor, or a retryable error. Nothing is cached or shared between calls, and the
+  // caller limits their number. Callable from any thread.
+  virtual Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) = 0;
+};
+
+// Registers the RPC handlers, so every node needs one. The references must outlive the result.
+[[nodiscard]] std::unique_ptr<Evaluator> make_evaluator(ServiceContext& context,
+                                                        EvaluatorConfig config,
+                                                        ClusterView& cluster, LayerSource& layers);
+
+}  // namespace trafmat
