@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/cluster_file.h"
+#include "common/port_range.h"
+#include "common/process.h"
+
+namespace trafmat {
+
+inline constexpr std::uint16_t kDefaultBasePort = 7400;
+
+struct LocalClusterOptions {
+  std::filesystem::path directory;
+  std::uint32_t node_count = 3;
+  std::uint32_t feed_count = 1;
+  std::filesystem::path key_file;  // If empty: the cluster's existing key, or a generated one.
+  std::uint16_t base_port = 0;     // 0 selects free ports.
+  // Per node. 0 divides half of the machine's memory among the nodes.
+  std::uint64_t memory_limit_bytes = 0;
+  // Further settings for every node, each "key=value" as in the node's configuration file, such as
+  // "retention_size=1GiB".
+  std::vector<std::string> settings;
+  std::filesystem::path executable = "/proc/self/exe";  // The trafmat binary.
+};
+
+// etcd and node processes on loopback, with all their files in one directory:
+//
+//   cluster.json  key  credentials/  config/node-N.toml  logs/  etcd-N/  node-N/
+//
+// The processes end with this object, or with the thread that started them. Not thread-safe.
+class LocalCluster {
+ public:
+  // Creates or reopens options.directory. Returns once the cluster serves and cluster.json exists.
+  static Result<std::unique_ptr<LocalCluster>> start(LocalClusterOptions options);
+
+  explicit LocalCluster(LocalClusterOptions options) : options_(std::move(options)) {}
+  ~LocalCluster();
+
+  [[nodiscard]] const ClusterFile& get_cluster_file() const { return cluster_file_; }
+  [[nodiscard]] std::filesystem::path get_cluster_file_path() const;
+  [[nodiscard]] std::filesystem::path get_node_log_path(NodeId node) const;
+
+  [[nodiscard]] ChildProcess& get_node_process(NodeId node) { return nodes_.at(node); }
+  [[nodiscard]] ChildProcess& get_etcd_process(std::size_t member) { return etcd_.at(member); }
+
+  // Kill the process if it is running, start it again without waiting and update cluster.json.
+  Status restart_node(NodeId node);
+  Status restart_etcd(std::size_t member);
+
+ private:
+  Status prepare_directory();
+  Status assign_addresses();
+  Status write_node_configs() const;
+  Status start_node(NodeId node);
+  Status start_etcd(std::size_t member);
+  Status check_processes_running();
+  Status wait_until_serving();
+
+  LocalClusterOptions options_;
+  FileDescriptor directory_lock_;
+  PortRange ports_;
+  ClusterFile cluster_file_;
+  std::vector<ChildProcess> etcd_;
+  std::vector<ChildProcess> nodes_;
+};
+
+}  // namespace trafmat
