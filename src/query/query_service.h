@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/async.h"
+#include "common/result.h"
+#include "common/service_context.h"
+#include "query/query_config.h"
+#include "query/query_parameters.h"
+#include "query/resolved_cut.h"
+
+namespace trafmat {
+
+class ClusterView;
+class Evaluator;
+class LogService;
+
+struct QueryStatus {
+  bool is_publisher = false;
+  std::uint64_t running_evaluation_count = 0;
+  std::uint64_t queued_evaluation_count = 0;
+  std::uint64_t cached_summary_bytes = 0;
+};
+
+// Answers analysts' queries on any node (docs/queries.md), and runs the publisher while this node
+// leads kPublisherLog. Callable from any thread.
+class QueryService {
+ public:
+  // Construct it before logs.start(). The references must outlive the service.
+  QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster, LogService& logs,
+               Evaluator& evaluator);
+  ~QueryService();
+
+  void start();
+
+  // Return the JSON body of a 200 response to GET /v1/query, /v1/history and /v1/windows. An
+  // unknown or repeated parameter is kInvalidArgument. `analyst` is the unit of fairness: the user
+  // name, or the client's address and port where there are no credentials.
+  Task<Result<std::string>> answer_query(QueryParameters parameters, std::string analyst);
+  Task<Result<std::string>> answer_history(QueryParameters parameters, std::string analyst);
+  Task<Result<std::string>> list_windows(QueryParameters parameters);
+
+  // Resolves the parameters `level`, `index`, `at` and `feeds` as answer_query does, with the same
+  // errors, and ignores all others. query/answer_json.h serializes the result.
+  Task<Result<ResolvedCut>> resolve_cut(QueryParameters parameters);
+
+  Task<QueryStatus> get_status();
+
+ private:
+  class State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace trafmat

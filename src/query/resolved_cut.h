@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/cut.h"
+
+namespace trafmat {
+
+// One feed's part of a cut.
+struct Window {
+  FeedId feed = 0;
+  OffsetRange valid;  // Its index is valid.begin >> level.
+  OffsetRange sequences;
+  UnixMicros time_begin = 0;  // The commit times of its first and last packet; 0 if it is empty.
+  UnixMicros time_end = 0;
+
+  bool operator==(const Window&) const = default;
+};
+
+// What a selector resolved to.
+struct ResolvedCut {
+  int level = kMinLevel;
+  bool is_open = false;
+  std::vector<Window> windows;  // In increasing feed order.
+  // Set for `at` and `index=open` only. `silent_feeds` are the selected feeds that committed no
+  // valid packet recently; `missing_feeds` are those that have no entry in `windows`.
+  std::optional<std::vector<FeedId>> silent_feeds;
+  std::optional<std::vector<FeedId>> missing_feeds;
+
+  [[nodiscard]] Cut get_cut() const {
+    Cut cut;
+    cut.reserve(windows.size());
+    for (const Window& window : windows) {
+      cut.push_back({window.feed, window.valid});
+    }
+    return cut;
+  }
+};
+
+}  // namespace trafmat

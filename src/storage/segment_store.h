@@ -1,0 +1,104 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/future.h"
+#include "common/result.h"
+#include "storage/segment_types.h"
+
+namespace trafmat {
+
+struct SegmentStoreConfig {
+  std::filesystem::path directory;  // Created if absent.
+  // A cluster_id of 0 adopts the one in the files, for recovery without etcd.
+  StoreIdentity identity;
+  // The store is full while its file system has less free space than this, or than 1/8 of its
+  // capacity if that is less.
+  std::uint64_t reserve_bytes = std::uint64_t{1} << 30;
+  // The store is also full while its files occupy this many bytes or more.
+  std::uint64_t quota_bytes = UINT64_MAX;
+  std::size_t write_thread_count = 10;  // The number of segments that can sync concurrently.
+  std::size_t read_thread_count = 4;
+  std::function<int(int descriptor)> sync_file = ::fdatasync;  // Tests inject failures here.
+};
+
+struct SegmentStoreStatus {
+  std::uint64_t segment_count = 0;
+  std::uint64_t file_bytes = 0;       // Including preallocated space.
+  std::uint64_t available_bytes = 0;  // Free on the file system.
+  std::uint64_t written_bytes = 0;    // This and sync_count are totals since open().
+  std::uint64_t sync_count = 0;
+  bool is_full = false;
+  std::string failure;  // Why writes have stopped; empty if they have not.
+};
+
+// One node's segment files (docs/segment-format.md). Thread-safe; only open(), stop() and the
+// destructor block.
+//
+// The four write operations are queued when called and run in call order per segment, so an append
+// need not wait for create_segment or an earlier append. The caller bounds the queued bytes. Each
+// succeeds only once its effect is durable. kDiskFull leaves the segment as it was. After any
+// other write or sync error, all writes fail with kIoError until restart; reads continue.
+//
+// To install a copy of a segment: create, append, close. A crash leaves a valid prefix, not closed.
+class SegmentStore {
+ public:
+  // Runs on a storage thread, or inside append_records if the segment does not exist.
+  using AppendCallback = std::function<void(Status)>;
+
+  // Loads the existing segments and deletes nothing. One without a valid footer is scanned up to
+  // its last valid record, synced, and accepts appends. Returns kConflict if a file has another
+  // identity or an unknown format version.
+  static Result<std::unique_ptr<SegmentStore>> open(SegmentStoreConfig config);
+  ~SegmentStore();
+
+  // Waits for running operations and discards the others. Call it before destroying anything that
+  // an AppendCallback uses. Idempotent.
+  void stop();
+
+  // May use the disk reserve. Fails with kConflict if `id` exists or its removal is unfinished.
+  Future<Status> create_segment(SegmentId id, std::string header);
+
+  // The first record of a segment may start anywhere. Fails with kGap unless `records` continue the
+  // previous record, kConflict if the segment is closed, kNotFound, or kDiskFull if the file must
+  // grow while is_full() and not `use_reserve`. Appends queued behind a kDiskFull fail with it too.
+  void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
+                      AppendCallback callback);
+
+  // Writes the index footer and frees preallocated space. Idempotent. May use the disk reserve.
+  Future<Status> close_segment(SegmentId id);
+
+  // Succeeds if `id` does not exist.
+  Future<Status> remove_segment(SegmentId id);
+
+  // Returns the matching durable records in order, possibly none. Fails with kNotFound for an
+  // unknown segment and kCorrupt for a checksum mismatch.
+  Task<Result<std::vector<LogRecord>>> read_records(SegmentId id, SegmentReadRequest request);
+
+  // A segment is listed once its creation is durable. The list is sorted by id.
+  [[nodiscard]] std::vector<SegmentInfo> list_segments() const;
+  [[nodiscard]] std::optional<SegmentInfo> find_segment(SegmentId id) const;
+
+  [[nodiscard]] StoreIdentity get_identity() const;
+  [[nodiscard]] bool is_full() const;  // One statvfs call.
+  [[nodiscard]] bool is_failed() const;
+  [[nodiscard]] SegmentStoreStatus get_status() const;
+
+ private:
+  class State;
+
+  explicit SegmentStore(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace trafmat

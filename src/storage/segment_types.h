@@ -1,0 +1,60 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "common/identifiers.h"
+#include "common/log_record.h"
+
+namespace trafmat {
+
+struct SegmentId {
+  LogId log = 0;
+  Epoch epoch = 0;
+  std::uint64_t index = 0;
+
+  auto operator<=>(const SegmentId&) const = default;
+};
+
+// Stated by every segment file.
+struct StoreIdentity {
+  std::uint64_t cluster_id = 0;
+  std::uint64_t key_fingerprint = 0;
+
+  bool operator==(const StoreIdentity&) const = default;
+};
+
+// Describes the durable records of one local segment.
+struct SegmentInfo {
+  SegmentId id;
+  std::string header;     // As passed to create_segment.
+  OffsetRange sequences;  // This and the next four fields are zero while there is no record.
+  OffsetRange valid;
+  UnixMicros first_time = 0;
+  RecordMetadata last_record;
+  std::uint64_t byte_count = 0;  // Of the records in the file. Equal in equal copies.
+  bool is_closed = false;
+  bool is_damaged = false;  // The file header is unreadable. Only remove_segment succeeds.
+
+  bool operator==(const SegmentInfo&) const = default;
+};
+
+struct SegmentReadRequest {
+  enum class Key : std::uint8_t {
+    kSequence,     // The records whose `sequences` intersect `range`.
+    kValidOffset,  // The records whose `valid` intersects `range`; never one with empty `valid`.
+    kTime,         // The last record whose time is at most `time`.
+  };
+
+  Key key = Key::kSequence;
+  OffsetRange range = {0, UINT64_MAX};
+  UnixMicros time = 0;
+  std::uint64_t sequence_limit = UINT64_MAX;  // Records that end after it are ignored.
+  // The result ends with the record at which its metadata and payloads reach this size.
+  std::size_t max_bytes = std::size_t{8} << 20;
+  bool with_payload = true;  // If false, payloads are neither read nor verified.
+};
+
+}  // namespace trafmat
