@@ -1,0 +1,1 @@
+trafmat_add_library(workload trafmat_common PkgConfig::highway)

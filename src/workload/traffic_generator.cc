@@ -1,0 +1,101 @@
+#include "workload/traffic_generator.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "workload/flow_model.h"
+#include "workload/random_hash.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kHeadersPerInvalidHeader = 200;
+
+// The number of invalid headers before a chunk is its expected value plus a jitter that is smaller
+// than the expected count per chunk. It therefore increases with chunk_index and needs no scan.
+std::uint64_t count_invalid_before_chunk(std::uint64_t feed_key, std::uint64_t chunk_index) {
+  constexpr std::uint64_t kJitterLimit = kTrafficChunkSize / kHeadersPerInvalidHeader;
+  if (chunk_index == 0) {
+    return 0;
+  }
+  return (chunk_index * kTrafficChunkSize / kHeadersPerInvalidHeader) +
+         (get_random_value(get_random_value(feed_key, 1), chunk_index) % kJitterLimit);
+}
+
+// Calls `visit(sequence, status)` for each invalid header of a chunk.
+template <typename Visitor>
+void visit_invalid_headers(std::uint64_t feed_key, std::uint64_t chunk_index, Visitor visit) {
+  constexpr auto kReasonCount = static_cast<std::uint64_t>(HeaderStatus::kOther);
+  const std::uint64_t first = count_invalid_before_chunk(feed_key, chunk_index);
+  const std::uint64_t count = count_invalid_before_chunk(feed_key, chunk_index + 1) - first;
+  const std::uint64_t stride = kTrafficChunkSize / count;
+  for (std::uint64_t index = 0; index < count; ++index) {
+    const std::uint64_t random = get_random_value(get_random_value(feed_key, 2), first + index);
+    const std::uint64_t offset = (index * stride) + ((random >> 32) * stride >> 32);
+    visit((chunk_index * kTrafficChunkSize) + offset,
+          static_cast<std::uint8_t>(1 + (random % kReasonCount)));
+  }
+}
+
+}  // namespace
+
+std::string_view get_profile_name(TrafficProfile profile) {
+  return kTrafficProfileNames[static_cast<std::size_t>(profile)];
+}
+
+Result<TrafficProfile> parse_traffic_profile(std::string_view name) {
+  const auto* const match = std::ranges::find(kTrafficProfileNames, name);
+  if (match == kTrafficProfileNames.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "profile={} must be backbone, churn, scan or flood", name);
+  }
+  return static_cast<TrafficProfile>(match - kTrafficProfileNames.begin());
+}
+
+TrafficGenerator::TrafficGenerator(std::uint64_t seed, FeedId feed, TrafficProfile profile)
+    : shared_key_(get_random_value(seed, 0)),
+      feed_key_(get_random_value(seed, std::uint64_t{feed} + 1)),
+      profile_(profile) {}
+
+void TrafficGenerator::generate_headers(std::uint64_t first_sequence,
+                                        std::span<PacketHeader> headers) const {
+  const std::uint64_t sequence_end = first_sequence + headers.size();
+  alignas(64) ChunkAddresses addresses;
+  for (std::uint64_t sequence = first_sequence; sequence < sequence_end;) {
+    const std::uint64_t chunk_index = sequence / kTrafficChunkSize;
+    const std::size_t offset = sequence % kTrafficChunkSize;
+    const std::size_t count = std::min(kTrafficChunkSize - offset, sequence_end - sequence);
+    generate_chunk_addresses({shared_key_, feed_key_, chunk_index, profile_}, addresses);
+    PacketHeader* const output = &headers[sequence - first_sequence];
+    for (std::size_t index = 0; index < count; ++index) {
+      std::memcpy(&output[index], &addresses[2 * (offset + index)], 2 * sizeof(std::uint32_t));
+      output[index].status = 0;
+    }
+    visit_invalid_headers(feed_key_, chunk_index, [&](std::uint64_t invalid, std::uint8_t status) {
+      if (invalid >= first_sequence && invalid < sequence_end) {
+        headers[invalid - first_sequence].status = status;
+      }
+    });
+    sequence += count;
+  }
+}
+
+std::uint64_t TrafficGenerator::count_valid_headers(std::uint64_t sequence_end) const {
+  const std::uint64_t chunk_index = sequence_end / kTrafficChunkSize;
+  std::uint64_t invalid_count = count_invalid_before_chunk(feed_key_, chunk_index);
+  visit_invalid_headers(feed_key_, chunk_index, [&](std::uint64_t invalid, std::uint8_t) {
+    invalid_count += invalid < sequence_end ? 1 : 0;
+  });
+  return sequence_end - invalid_count;
+}
+
+std::uint64_t TrafficGenerator::find_sequence_end(std::uint64_t valid_count) const {
+  // Each step adds the missing count, so it never passes the result; the error shrinks 200-fold.
+  std::uint64_t sequence_end = valid_count;
+  while (const std::uint64_t missing_count = valid_count - count_valid_headers(sequence_end)) {
+    sequence_end += missing_count;
+  }
+  return sequence_end;
+}
+
+}  // namespace trafmat
