@@ -27,7 +27,9 @@ std::optional<PortRange> try_reserve_ports(std::size_t first_port, std::size_t p
             fmt::format("{}trafmat-port-{}", '\0', port));
         range.locks.emplace_back(asio::local::datagram_protocol::socket(context, name).release());
       }
-      const asio::ip::tcp::acceptor probe(context, {asio::ip::address_v4::loopback(), port});
+      if (!check_port_is_free(port)) {
+        return std::nullopt;
+      }
     }
   } catch (const boost::system::system_error&) {
     return std::nullopt;
@@ -36,6 +38,16 @@ std::optional<PortRange> try_reserve_ports(std::size_t first_port, std::size_t p
 }
 
 }  // namespace
+
+Status check_port_is_free(std::uint16_t port) {
+  try {
+    asio::io_context context;
+    const asio::ip::tcp::acceptor probe(context, {asio::ip::address_v4::loopback(), port});
+    return {};
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kConflict, "cannot use port={}: {}", port, error.code().message());
+  }
+}
 
 Result<PortRange> reserve_port_range(std::size_t port_count) {
   constexpr int kMaxAttemptCount = 500;

@@ -14,6 +14,9 @@ struct PortRange {
   std::vector<FileDescriptor> locks;
 };
 
+// Returns kConflict if a process listens on the loopback `port`.
+Status check_port_is_free(std::uint16_t port);
+
 // Finds `port_count` unused ports below the kernel's default ephemeral range.
 Result<PortRange> reserve_port_range(std::size_t port_count);
 

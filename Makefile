@@ -1,0 +1,31 @@
+# PRESET selects a preset of CMakePresets.json: release, asan or tsan.
+PRESET ?= release
+BUILD_DIRECTORY := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
+# A multi-process test keeps several cores busy.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+.PHONY: build build-all demo test lint clean dependencies
+
+build: $(BUILD_DIRECTORY)/build.ninja
+	cmake --build $(BUILD_DIRECTORY) --target trafmat
+
+build-all: $(BUILD_DIRECTORY)/build.ninja
+	cmake --build $(BUILD_DIRECTORY)
+
+demo: build
+	scripts/demo.sh
+
+test: build-all
+	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOBS)
+
+lint: build-all
+	scripts/lint.sh
+
+clean:
+	rm -rf build build-asan build-tsan build-fuzz
+
+dependencies:
+	@scripts/install-packages.sh scripts/build-packages.txt
+
+$(BUILD_DIRECTORY)/build.ninja: | dependencies
+	cmake --preset $(PRESET)
