@@ -22,7 +22,7 @@ std::size_t get_padded_capacity(std::size_t capacity) {
 }
 
 std::size_t get_storage_bytes(std::size_t capacity) {
-  return get_padded_capacity(capacity) * (sizeof(LinkKey) + sizeof(std::uint32_t));
+  return get_padded_capacity(capacity) * kBytesPerLink;
 }
 
 }  // namespace
@@ -36,12 +36,21 @@ Layer::Layer(std::vector<LayerChunk> chunks) : chunks_(std::move(chunks)) {
 }
 
 std::uint64_t Layer::count_packets() const {
+  TRAFMAT_CHECK(!is_packed());
   std::uint64_t packet_count = 0;
   for (const LayerChunk& chunk : chunks_) {
     packet_count =
         std::accumulate(chunk.links.counts, chunk.links.counts + chunk.links.size, packet_count);
   }
   return packet_count;
+}
+
+std::size_t count_stored_links(std::span<const LayerPtr> layers) {
+  std::size_t link_count = 0;
+  for (const LayerPtr& layer : layers) {
+    link_count += layer->get_link_count();
+  }
+  return link_count;
 }
 
 MutableLinkSpan LayerBuilder::reserve_links(std::size_t link_count) {
@@ -103,6 +112,20 @@ LayerPtr make_layer(LinkSpan links) {
   LayerBuilder builder(links.size);
   builder.append_links(links);
   return builder.finish_layer();
+}
+
+LayerPtr concatenate_layers(std::span<const LayerPtr> parts) {
+  std::vector<LayerChunk> chunks;
+  for (const LayerPtr& part : parts) {
+    chunks.insert(chunks.end(), part->get_chunks().begin(), part->get_chunks().end());
+  }
+  return std::make_shared<const Layer>(std::move(chunks));
+}
+
+LinkSpan restrict_links(LinkSpan links, LinkKey first_key, LinkKey last_key) {
+  const LinkKey* const begin = std::lower_bound(links.keys, links.keys + links.size, first_key);
+  const LinkKey* const end = std::upper_bound(begin, links.keys + links.size, last_key);
+  return links.subspan(begin - links.keys, end - begin);
 }
 
 void copy_links(LinkSpan links, MutableLinkSpan output) {

@@ -25,6 +25,8 @@ using LinkKey = std::uint64_t;
 // LayerBuilder::reserve_links, overwrite). Their values are unspecified.
 inline constexpr std::size_t kLinkPadding = 16;
 
+inline constexpr std::size_t kBytesPerLink = sizeof(LinkKey) + sizeof(std::uint32_t);
+
 // Parallel arrays: link keys[i] has counts[i] packets.
 struct LinkSpan {
   const LinkKey* keys = nullptr;
@@ -50,11 +52,20 @@ struct MutableLinkSpan {
   [[nodiscard]] LinkSpan first(std::size_t length) const { return {keys, counts, length}; }
 };
 
-// A non-empty run of a layer's links. Copies share the storage.
+class PackedLinks;
+
+// A non-empty run of a layer's links. Copies share the storage. A packed chunk has only
+// links.size; load_key_range() in matrix/key_range.h decodes it. Functions accept packed layers
+// only where they say so.
 struct LayerChunk {
   LinkSpan links;
   std::shared_ptr<const void> storage;
   std::size_t storage_bytes = 0;
+
+  [[nodiscard]] bool is_packed() const { return links.keys == nullptr; }
+  [[nodiscard]] const PackedLinks& get_packed_links() const {
+    return *static_cast<const PackedLinks*>(storage.get());
+  }
 };
 
 // An immutable hypersparse matrix: keys strictly increase across all chunks, every count is
@@ -68,6 +79,8 @@ class Layer {
   [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
   [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
   [[nodiscard]] bool empty() const { return link_count_ == 0; }
+  // Either all chunks are packed or none is.
+  [[nodiscard]] bool is_packed() const { return !empty() && chunks_.front().is_packed(); }
 
   // Takes O(get_link_count()) time.
   [[nodiscard]] std::uint64_t count_packets() const;
@@ -80,6 +93,9 @@ class Layer {
 
 // Never null. A std::vector<LayerPtr> denotes the sum of its layers.
 using LayerPtr = std::shared_ptr<const Layer>;
+
+// A link counts once per layer that holds it.
+[[nodiscard]] std::size_t count_stored_links(std::span<const LayerPtr> layers);
 
 // Builds a Layer from links supplied in increasing key order, which it does not verify.
 class LayerBuilder {
@@ -117,6 +133,12 @@ class LayerBuilder {
 
 // Copies `links`, which must satisfy the Layer invariants.
 [[nodiscard]] LayerPtr make_layer(LinkSpan links);
+
+// Shares the chunks of `parts`, whose keys must increase from each part to the next.
+[[nodiscard]] LayerPtr concatenate_layers(std::span<const LayerPtr> parts);
+
+// Returns the part of the sorted `links` with keys in [first_key, last_key].
+[[nodiscard]] LinkSpan restrict_links(LinkSpan links, LinkKey first_key, LinkKey last_key);
 
 // Copies `links` to the start of `output`. The two may overlap.
 void copy_links(LinkSpan links, MutableLinkSpan output);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 
 #include "matrix/layer.h"
 
@@ -15,5 +16,10 @@ namespace trafmat {
 //
 // Takes O(left.size + right.size) time and does not allocate.
 [[nodiscard]] std::size_t merge_links(LinkSpan left, LinkSpan right, MutableLinkSpan output);
+
+// Returns the sum of `inputs`, computed by a tree of merge_links calls. The result is in `output`
+// unless there is only one input. `output` and `scratch` must each have the inputs' total size.
+[[nodiscard]] LinkSpan sum_link_spans(std::span<const LinkSpan> inputs, MutableLinkSpan output,
+                                      MutableLinkSpan scratch);
 
 }  // namespace trafmat

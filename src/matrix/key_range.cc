@@ -1,0 +1,110 @@
+#include "matrix/key_range.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "matrix/packed_links.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kSamplesPerRange = 32;
+
+// Returns the key at `index` or, in a packed chunk, the first key of its block.
+LinkKey sample_key(const LayerChunk& chunk, std::size_t index) {
+  if (chunk.is_packed()) {
+    return chunk.get_packed_links().get_blocks()[index / PackedLinks::kBlockLinkCount].first_key;
+  }
+  return chunk.links.keys[index];
+}
+
+// Returns every `stride`th key of each layer, sorted.
+std::vector<LinkKey> sample_keys(std::span<const LayerPtr> layers, std::size_t stride) {
+  std::vector<LinkKey> samples;
+  // Golden-ratio steps stagger the first indices, so that similar layers give distinct samples.
+  std::uint32_t phase = 0;
+  for (const LayerPtr& layer : layers) {
+    phase += 0x9E3779B9;
+    auto index = static_cast<std::size_t>(phase * 0x1p-32 * static_cast<double>(stride));
+    for (const LayerChunk& chunk : layer->get_chunks()) {
+      for (; index < chunk.links.size; index += stride) {
+        samples.push_back(sample_key(chunk, index));
+      }
+      index -= chunk.links.size;
+    }
+  }
+  std::ranges::sort(samples);
+  return samples;
+}
+
+std::span<const LayerChunk> find_chunks(const Layer& layer, KeyRange range) {
+  const std::span<const LayerChunk> chunks = layer.get_chunks();
+  const auto get_first_key = [](const LayerChunk& chunk) { return sample_key(chunk, 0); };
+  const auto begin = std::ranges::upper_bound(chunks, range.first, {}, get_first_key);
+  const auto end = std::ranges::upper_bound(chunks, range.last, {}, get_first_key);
+  return {begin == chunks.begin() ? begin : begin - 1, end};
+}
+
+LayerPtr slice_chunks(std::span<const LayerChunk> chunks, KeyRange range) {
+  std::vector<LayerChunk> slices;
+  for (const LayerChunk& chunk : chunks) {
+    const bool is_interior = &chunk != &chunks.front() && &chunk != &chunks.back();
+    const LinkSpan links =
+        is_interior ? chunk.links : restrict_links(chunk.links, range.first, range.last);
+    if (links.size > 0) {
+      slices.push_back({links, chunk.storage, chunk.storage_bytes});
+    }
+  }
+  return std::make_shared<const Layer>(std::move(slices));
+}
+
+Result<LayerPtr> unpack_chunks(std::span<const LayerChunk> chunks, KeyRange range) {
+  std::size_t link_count = 0;
+  for (const LayerChunk& chunk : chunks) {
+    link_count += chunk.get_packed_links().estimate_link_count(range.first, range.last);
+  }
+  LayerBuilder builder(link_count);
+  for (const LayerChunk& chunk : chunks) {
+    TRAFMAT_TRY(chunk.get_packed_links().unpack_links(range.first, range.last, builder));
+  }
+  return builder.finish_layer();
+}
+
+}  // namespace
+
+std::vector<KeyRange> partition_key_space(std::span<const LayerPtr> layers,
+                                          std::size_t target_link_count) {
+  std::vector<KeyRange> ranges(1);
+  if (count_stored_links(layers) <= target_link_count) {
+    return ranges;
+  }
+  const std::size_t stride = std::max<std::size_t>(1, target_link_count / kSamplesPerRange);
+  const std::size_t step = std::max<std::size_t>(1, target_link_count / stride);
+  const std::vector<LinkKey> samples = sample_keys(layers, stride);
+  for (std::size_t index = step; index < samples.size(); index += step) {
+    if (samples[index] > ranges.back().first) {
+      ranges.back().last = samples[index] - 1;
+      ranges.push_back({.first = samples[index]});
+    }
+  }
+  return ranges;
+}
+
+Result<std::vector<LayerPtr>> load_key_range(std::span<const LayerPtr> layers, KeyRange range) {
+  std::vector<LayerPtr> slices;
+  slices.reserve(layers.size());
+  for (const LayerPtr& layer : layers) {
+    LayerPtr slice;
+    if (layer->is_packed()) {
+      TRAFMAT_ASSIGN(slice, unpack_chunks(find_chunks(*layer, range), range));
+    } else {
+      slice = range == KeyRange{} ? layer : slice_chunks(find_chunks(*layer, range), range);
+    }
+    if (!slice->empty()) {
+      slices.push_back(std::move(slice));
+    }
+  }
+  return slices;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,170 @@
+#include "matrix/packed_links.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+// Fields are accessed as 64-bit words at byte offsets, so a word may extend past the last field,
+// and a field that does not start on a byte boundary has at most kMaxUnalignedBits.
+constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+constexpr unsigned kMaxUnalignedBits = 56;
+
+std::size_t get_array_bytes(std::size_t field_count, unsigned field_bits) {
+  return (field_count * field_bits + 7) / 8;
+}
+
+std::size_t get_end_offset(const PackedLinks::Block& block, std::size_t link_count) {
+  return block.byte_offset + get_array_bytes(link_count - 1, block.delta_bits) +
+         get_array_bytes(link_count, block.count_bits);
+}
+
+template <typename GetField>
+std::uint8_t get_field_bits(std::size_t field_count, GetField get_field) {
+  std::uint64_t combined = 0;
+  for (std::size_t index = 0; index < field_count; ++index) {
+    combined |= get_field(index);
+  }
+  const unsigned bits = std::bit_width(combined);
+  return bits > kMaxUnalignedBits ? 64 : bits;
+}
+
+// Returns the end of the array.
+template <typename GetField>
+std::uint8_t* write_fields(std::uint8_t* output, std::size_t field_count, unsigned field_bits,
+                           GetField get_field) {
+  std::uint64_t word = 0;
+  unsigned word_bits = 0;
+  for (std::size_t index = 0; index < field_count; ++index) {
+    word |= get_field(index) << word_bits;
+    store_unaligned(output, word);
+    word_bits += field_bits;
+    output += word_bits / 8;
+    word = field_bits == 64 ? 0 : word >> (word_bits & ~7U);
+    word_bits %= 8;
+  }
+  return output + (word_bits + 7) / 8;
+}
+
+template <typename SetField>
+const std::uint8_t* read_fields(const std::uint8_t* input, std::size_t field_count,
+                                unsigned field_bits, SetField set_field) {
+  const std::uint64_t mask = field_bits == 0 ? 0 : ~std::uint64_t{0} >> (64 - field_bits);
+  for (std::size_t index = 0, bit = 0; index < field_count; ++index, bit += field_bits) {
+    set_field(index, load_unaligned<std::uint64_t>(input + bit / 8) >> bit % 8 & mask);
+  }
+  return input + get_array_bytes(field_count, field_bits);
+}
+
+auto make_delta_getter(LinkSpan links) {
+  return [links](std::size_t index) { return links.keys[index + 1] - links.keys[index]; };
+}
+
+auto make_count_getter(LinkSpan links) {
+  return [links](std::size_t index) { return std::uint64_t{links.counts[index] - 1}; };
+}
+
+void unpack_block(const PackedLinks::Block& block, const std::uint8_t* input,
+                  std::size_t link_count, MutableLinkSpan output) {
+  LinkKey key = block.first_key;
+  output.keys[0] = key;
+  input = read_fields(input, link_count - 1, block.delta_bits,
+                      [&](std::size_t index, std::uint64_t delta) {
+                        key += delta;
+                        output.keys[index + 1] = key;
+                      });
+  read_fields(input, link_count, block.count_bits, [&](std::size_t index, std::uint64_t field) {
+    output.counts[index] = static_cast<std::uint32_t>(field) + 1;
+  });
+}
+
+}  // namespace
+
+LayerChunk PackedLinks::pack_links(LinkSpan links) {
+  const auto packed = std::make_shared<PackedLinks>();
+  packed->link_count_ = links.size;
+  packed->blocks_.resize((links.size + kBlockLinkCount - 1) / kBlockLinkCount);
+  const auto get_block_links = [&](const Block& block) {
+    return links.subspan((&block - packed->blocks_.data()) * kBlockLinkCount,
+                         packed->get_block_size(block));
+  };
+
+  std::size_t byte_count = 0;
+  for (Block& block : packed->blocks_) {
+    const LinkSpan part = get_block_links(block);
+    block = {part.keys[0], static_cast<std::uint32_t>(byte_count),
+             get_field_bits(part.size - 1, make_delta_getter(part)),
+             get_field_bits(part.size, make_count_getter(part))};
+    byte_count = get_end_offset(block, part.size);
+    TRAFMAT_CHECK(byte_count <= UINT32_MAX);
+  }
+  packed->byte_count_ = byte_count + kWordBytes;
+
+  ByteBuffer buffer(packed->byte_count_);
+  store_unaligned<std::uint64_t>(buffer.data() + byte_count, 0);
+  for (const Block& block : packed->blocks_) {
+    const LinkSpan part = get_block_links(block);
+    std::uint8_t* const counts = write_fields(buffer.data() + block.byte_offset, part.size - 1,
+                                              block.delta_bits, make_delta_getter(part));
+    write_fields(counts, part.size, block.count_bits, make_count_getter(part));
+  }
+  packed->reader_ = [bytes = std::move(buffer).share()](std::size_t offset, std::size_t length) {
+    return Result<SharedBytes>(bytes.slice(offset, length));
+  };
+  return {{.size = links.size}, packed, packed->get_blocks().size_bytes() + packed->byte_count_};
+}
+
+LayerChunk PackedLinks::relocate_bytes(ByteReader reader) const {
+  const auto packed = std::make_shared<PackedLinks>(*this);
+  packed->reader_ = std::move(reader);
+  return {{.size = link_count_}, packed, get_blocks().size_bytes()};
+}
+
+Status PackedLinks::unpack_links(LinkKey first_key, LinkKey last_key, LayerBuilder& builder) const {
+  const std::span<const Block> blocks = find_blocks(first_key, last_key);
+  if (blocks.empty()) {
+    return {};
+  }
+  const std::size_t begin_offset = blocks.front().byte_offset;
+  const std::size_t end_offset = get_end_offset(blocks.back(), get_block_size(blocks.back()));
+  TRAFMAT_ASSIGN(const SharedBytes bytes,
+                 reader_(begin_offset, end_offset - begin_offset + kWordBytes));
+  for (const Block& block : blocks) {
+    const std::size_t link_count = get_block_size(block);
+    const MutableLinkSpan output = builder.reserve_links(link_count);
+    unpack_block(block, bytes.data() + (block.byte_offset - begin_offset), link_count, output);
+    LinkSpan links = output.first(link_count);
+    if (&block == &blocks.front() || &block == &blocks.back()) {
+      links = restrict_links(links, first_key, last_key);
+      copy_links(links, output);
+    }
+    builder.commit_links(links.size);
+  }
+  return {};
+}
+
+std::span<const PackedLinks::Block> PackedLinks::find_blocks(LinkKey first_key,
+                                                             LinkKey last_key) const {
+  const auto begin = std::ranges::upper_bound(blocks_, first_key, {}, &Block::first_key);
+  const auto end = std::ranges::upper_bound(blocks_, last_key, {}, &Block::first_key);
+  return {begin == blocks_.begin() ? begin : begin - 1, end};
+}
+
+std::size_t PackedLinks::get_block_size(const Block& block) const {
+  return std::min(kBlockLinkCount, link_count_ - (&block - blocks_.data()) * kBlockLinkCount);
+}
+
+LayerPtr pack_layer(const LayerPtr& layer) {
+  if (layer->is_packed()) {
+    return layer;
+  }
+  std::vector<LayerChunk> chunks;
+  for (const LayerChunk& chunk : layer->get_chunks()) {
+    chunks.push_back(PackedLinks::pack_links(chunk.links));
+  }
+  return std::make_shared<const Layer>(std::move(chunks));
+}
+
+}  // namespace trafmat

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/tile_set.h"
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// Returns the tile of a link, by multiplicative hashing. Every bit of both addresses affects it,
+// so any row or column spreads over all tiles. Part of the wire protocol.
+[[nodiscard]] constexpr std::size_t get_tile(LinkKey key) {
+  return (key * 0x9E3779B97F4A7C15) >> (64 - kTileBits);
+}
+
+// Divides layers among disjoint tile sets.
+class TileSplitter {
+ public:
+  // Aborts if two of `parts` intersect.
+  explicit TileSplitter(std::span<const TileSet> parts);
+
+  // Returns the restriction of `layer` to each part. Takes O(links + parts) time. Thread-safe.
+  [[nodiscard]] std::vector<LayerPtr> split_layer(const Layer& layer) const;
+
+ private:
+  std::size_t part_count_;
+  std::array<std::uint16_t, kTileCount> part_by_tile_;  // part_count_ for a tile in no part.
+};
+
+// Returns the restriction of `layer` to `tiles`. Takes O(links) time.
+[[nodiscard]] LayerPtr filter_layer(const Layer& layer, const TileSet& tiles);
+
+}  // namespace trafmat

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <vector>
+
+#include "common/clock.h"
+
+namespace trafmat {
+
+// A feed leader splits windows of this level among the tile owners. Part of the wire protocol.
+inline constexpr int kSplitLevel = 20;
+
+struct TileConfig {
+  // Holds unnamed spill files. Created on first use. If empty, layers that do not fit are dropped.
+  std::filesystem::path spill_directory;
+
+  // The levels above kSplitLevel at which an owner sums its layers, in increasing order.
+  std::vector<int> cascade_levels = {23, 27};
+
+  // Shares of the memory limit.
+  double layer_memory_fraction = 0.6;
+  double scan_memory_fraction = 0.2;       // For scans of the log; half as much caches them.
+  double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
+
+  // An evictable layer is dropped when it has not been used for this long.
+  Duration layer_cache_timeout = std::chrono::seconds(25);
+  Duration scan_cache_timeout = std::chrono::seconds(2);
+
+  // A feed has no credit while a committed window has waited this long for a responsive owner.
+  Duration max_delivery_lag = std::chrono::seconds(1);
+  // An owner that takes longer to acknowledge a delivery withholds no credit.
+  Duration owner_response_timeout = std::chrono::milliseconds(500);
+  // acquire_layers reads the log if a committed window does not arrive within this time.
+  Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
+};
+
+}  // namespace trafmat

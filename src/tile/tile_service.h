@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "common/service_context.h"
+#include "log/log_service.h"
+#include "tile/layer_source.h"
+#include "tile/tile_config.h"
+
+namespace trafmat {
+
+struct TileStatus {
+  std::size_t owned_tile_count = 0;
+  std::size_t layer_count = 0;
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t spilled_bytes = 0;
+  bool is_rebuilding = false;  // Recent windows of the owned tiles are being read from the log.
+  Duration delivery_lag{};     // The age of the oldest undelivered window that can withhold credit.
+};
+
+// One node's part of the hierarchy. It distributes the committed windows of the feeds that the
+// node leads, cascades the tiles that it owns, and reads missing layers from the log. Thread-safe.
+class TileService final : public LayerSource {
+ public:
+  // Registers RPC handlers, log listeners and memory reclaimers, so it must precede their start().
+  TileService(ServiceContext& context, TileConfig config, ClusterView& cluster, LogService& log);
+  ~TileService() override;
+
+  void start();
+
+  Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles,
+                                                     Priority priority) override;
+
+  // False while the leader of `feed` must admit no frames, because their distribution lags.
+  [[nodiscard]] bool has_credit(FeedId feed) const;
+
+  [[nodiscard]] TileStatus get_status() const;
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace trafmat
