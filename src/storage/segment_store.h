@@ -57,7 +57,7 @@ class SegmentStore {
 
   // Loads the existing segments and deletes nothing. One without a valid footer is scanned up to
   // its last valid record, synced, and accepts appends. Returns kConflict if a file has another
-  // identity or an unknown format version.
+  // identity or an unknown format version, or if another store has the directory open.
   static Result<std::unique_ptr<SegmentStore>> open(SegmentStoreConfig config);
   ~SegmentStore();
 

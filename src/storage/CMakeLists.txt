@@ -1,0 +1,1 @@
+trafmat_add_library(storage trafmat_protocol PkgConfig::xxhash)

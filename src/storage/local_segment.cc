@@ -1,0 +1,186 @@
+#include "storage/local_segment.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "storage/segment_format.h"
+
+namespace trafmat {
+namespace {
+
+using Kind = SegmentOperation::Kind;
+
+// `previous` is null at the start of a segment.
+Status check_continuity(const RecordMetadata* previous, const std::vector<LogRecord>& records) {
+  for (const LogRecord& record : records) {
+    const RecordMetadata& next = record.metadata;
+    if (previous != nullptr && !is_continuation(*previous, next)) {
+      return make_error(ErrorCode::kGap,
+                        "record at sequence={} valid_offset={} time={} does not continue "
+                        "sequence={} valid_offset={} time={}",
+                        next.sequences.begin, next.valid.begin, next.time, previous->sequences.end,
+                        previous->valid.end, previous->time);
+    }
+    previous = &next;
+  }
+  return {};
+}
+
+}  // namespace
+
+Error make_unknown_segment_error(SegmentId id) {
+  return make_error(ErrorCode::kNotFound, "{} does not exist", format_segment_name(id));
+}
+
+LocalSegment::LocalSegment(StoreDirectory& directory, SegmentId id,
+                           std::optional<SegmentIndex> index, std::uint64_t file_bytes)
+    : directory_(directory),
+      id_(id),
+      writer_(directory, id, file_bytes),
+      index_(std::move(index)) {}
+
+std::optional<SegmentInfo> LocalSegment::get_info() const {
+  const std::lock_guard lock(mutex_);
+  return index_ ? std::optional(index_->info) : std::nullopt;
+}
+
+std::optional<OffsetRange> LocalSegment::find_file_range(const SegmentReadRequest& request) const {
+  const std::lock_guard lock(mutex_);
+  return index_ ? std::optional(index_->find_file_range(request)) : std::nullopt;
+}
+
+void LocalSegment::submit_operation(SegmentOperation operation, WorkerPool& threads) {
+  std::unique_lock lock(mutex_);
+  queue_.push_back(std::move(operation));
+  if (!std::exchange(is_scheduled_, true)) {
+    lock.unlock();
+    schedule_next_group(threads);
+  }
+}
+
+void LocalSegment::schedule_next_group(WorkerPool& threads) {
+  threads.post(Priority::kIngest, [this, owner = shared_from_this(), &threads] {
+    std::vector<SegmentOperation> group = take_next_group();
+    if (group[0].kind == Kind::kAppend) {
+      execute_appends(group);
+    } else {
+      group[0].callback(execute_operation(group[0]));
+    }
+    const std::lock_guard lock(mutex_);
+    is_scheduled_ = !queue_.empty();
+    if (is_scheduled_) {
+      schedule_next_group(threads);
+    }
+  });
+}
+
+std::vector<SegmentOperation> LocalSegment::take_next_group() {
+  const std::lock_guard lock(mutex_);
+  std::vector<SegmentOperation> group;
+  do {
+    group.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  } while (group[0].kind == Kind::kAppend && !queue_.empty() &&
+           queue_.front().kind == Kind::kAppend &&
+           queue_.front().use_reserve == group[0].use_reserve);
+  return group;
+}
+
+void LocalSegment::execute_appends(std::vector<SegmentOperation>& group) {
+  std::vector<LogRecord> records;
+  std::vector<Status> admissions;
+  for (SegmentOperation& operation : group) {
+    Status& admission = admissions.emplace_back(check_appendable());
+    if (admission) {
+      const RecordMetadata* durable = index_->entries.empty() ? nullptr : &index_->info.last_record;
+      admission =
+          check_continuity(records.empty() ? durable : &records.back().metadata, operation.records);
+    }
+    if (admission) {
+      std::ranges::move(operation.records, std::back_inserter(records));
+    }
+  }
+
+  const Status result =
+      directory_.record_write_result(id_, write_records(records, group[0].use_reserve));
+  if (!result) {
+    const std::lock_guard lock(mutex_);
+    for (; !queue_.empty() && queue_.front().kind == Kind::kAppend; queue_.pop_front()) {
+      group.push_back(std::move(queue_.front()));
+      admissions.emplace_back();
+    }
+  }
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    group[index].callback(admissions[index] ? result : admissions[index]);
+  }
+}
+
+Status LocalSegment::check_appendable() const {
+  TRAFMAT_TRY(directory_.check_health());
+  if (!index_) {
+    return make_unknown_segment_error(id_);
+  }
+  if (index_->info.is_damaged) {
+    return make_error(ErrorCode::kCorrupt, "{} has an invalid header", format_segment_name(id_));
+  }
+  if (index_->info.is_closed) {
+    return make_error(ErrorCode::kConflict, "{} is closed", format_segment_name(id_));
+  }
+  return {};
+}
+
+Status LocalSegment::write_records(const std::vector<LogRecord>& records, bool use_reserve) {
+  if (records.empty()) {
+    return {};
+  }
+  TRAFMAT_ASSIGN(const std::vector<std::uint64_t> record_ends,
+                 writer_.append_records(index_->records_end, records, use_reserve));
+  const std::lock_guard lock(mutex_);
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    index_->add_record(records[index].metadata, record_ends[index]);
+  }
+  return {};
+}
+
+Status LocalSegment::execute_operation(const SegmentOperation& operation) {
+  TRAFMAT_TRY(directory_.check_health());
+  if (operation.kind == Kind::kCreate) {
+    return directory_.record_write_result(id_, create_file(operation.header));
+  }
+  if (operation.kind == Kind::kRemove) {
+    return directory_.record_write_result(id_, remove_file());
+  }
+  if (index_ && index_->info.is_closed) {
+    return {};
+  }
+  TRAFMAT_TRY(check_appendable());
+  return directory_.record_write_result(id_, close_file());
+}
+
+Status LocalSegment::create_file(const std::string& header) {
+  TRAFMAT_ASSIGN(const std::uint64_t records_begin, writer_.create_file(header));
+  const std::lock_guard lock(mutex_);
+  index_ = SegmentIndex{.info = {.id = id_, .header = header}, .records_end = records_begin};
+  return {};
+}
+
+Status LocalSegment::close_file() {
+  TRAFMAT_TRY(writer_.close_file(*index_));
+  const std::lock_guard lock(mutex_);
+  index_->info.is_closed = true;
+  index_->entries.shrink_to_fit();
+  return {};
+}
+
+Status LocalSegment::remove_file() {
+  if (!index_) {
+    return {};
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    index_.reset();
+  }
+  return writer_.remove_file();
+}
+
+}  // namespace trafmat

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/worker_pool.h"
+#include "storage/segment_file_writer.h"
+#include "storage/segment_index.h"
+
+namespace trafmat {
+
+struct SegmentOperation {
+  enum class Kind : std::uint8_t { kCreate, kAppend, kClose, kRemove };
+
+  Kind kind = Kind::kAppend;
+  std::string header;              // For kCreate.
+  std::vector<LogRecord> records;  // For kAppend, as is use_reserve.
+  bool use_reserve = false;
+  std::function<void(Status)> callback;
+};
+
+// One segment of a SegmentStore: its index and its queue of write operations. Consecutive queued
+// appends share one write and one sync. Thread-safe.
+class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
+ public:
+  // `index` is absent and `file_bytes` is 0 if the file does not exist yet.
+  LocalSegment(StoreDirectory& directory, SegmentId id, std::optional<SegmentIndex> index,
+               std::uint64_t file_bytes);
+
+  void submit_operation(SegmentOperation operation, WorkerPool& threads);
+
+  // Both return nullopt unless the file exists.
+  [[nodiscard]] std::optional<SegmentInfo> get_info() const;
+  [[nodiscard]] std::optional<OffsetRange> find_file_range(const SegmentReadRequest& request) const;
+
+ private:
+  void schedule_next_group(WorkerPool& threads);
+  std::vector<SegmentOperation> take_next_group();
+  void execute_appends(std::vector<SegmentOperation>& group);
+  Status check_appendable() const;
+  Status write_records(const std::vector<LogRecord>& records, bool use_reserve);
+  Status execute_operation(const SegmentOperation& operation);
+  Status create_file(const std::string& header);
+  Status close_file();
+  Status remove_file();
+
+  StoreDirectory& directory_;
+  const SegmentId id_;
+  SegmentFileWriter writer_;  // Used only by the thread that executes operations.
+
+  mutable std::mutex mutex_;
+  // Changed only by the thread that executes operations, which reads it without the mutex.
+  std::optional<SegmentIndex> index_;
+  std::deque<SegmentOperation> queue_;
+  bool is_scheduled_ = false;
+};
+
+[[nodiscard]] Error make_unknown_segment_error(SegmentId id);
+
+}  // namespace trafmat

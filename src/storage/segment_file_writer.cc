@@ -1,0 +1,128 @@
+#include "storage/segment_file_writer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "storage/segment_format.h"
+
+namespace trafmat {
+namespace {
+
+// A file doubles in size, in steps within these bounds.
+constexpr std::uint64_t kMinGrowthBytes = 64 << 10;
+constexpr std::uint64_t kMaxGrowthBytes = 16 << 20;
+
+}  // namespace
+
+SegmentFileWriter::SegmentFileWriter(StoreDirectory& directory, SegmentId id,
+                                     std::uint64_t file_bytes)
+    : directory_(directory), id_(id) {
+  set_file_size(file_bytes);
+}
+
+Result<std::uint64_t> SegmentFileWriter::create_file(const std::string& log_header) {
+  const std::filesystem::path path = directory_.get_path(id_);
+  TRAFMAT_ASSIGN(file_, open_file(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL));
+  Result<std::uint64_t> records_begin = write_header(log_header);
+  if (records_begin) {
+    set_file_size(*records_begin);
+  } else {
+    ::unlink(path.c_str());
+  }
+  return records_begin;
+}
+
+Result<std::uint64_t> SegmentFileWriter::write_header(const std::string& log_header) {
+  DirectWrite output(0);
+  write_file_header(id_, directory_.get_config().identity, log_header, output);
+  TRAFMAT_TRY(output.write_to(file_->get()));
+  TRAFMAT_TRY(directory_.sync_file(file_->get(), output.get_end_offset()));
+  TRAFMAT_TRY(sync_directory(directory_.get_config().directory));
+  return output.get_end_offset();
+}
+
+Result<std::vector<std::uint64_t>> SegmentFileWriter::append_records(
+    std::uint64_t records_end, std::span<const LogRecord> records, bool use_reserve) {
+  TRAFMAT_TRY(open_at(records_end));
+  const std::uint64_t write_begin = records_end - partial_page_.size();
+  DirectWrite output(write_begin);
+  output.add_bytes(write_begin, partial_page_);
+  std::vector<std::uint64_t> record_ends;
+  for (const LogRecord& record : records) {
+    write_record(id_, record, output);
+    record_ends.push_back(output.get_end_offset());
+  }
+  const std::uint64_t write_end = round_up(output.get_end_offset(), kPageSize);
+  TRAFMAT_TRY(preallocate_space(write_end, use_reserve));
+  TRAFMAT_ASSIGN(partial_page_, output.write_to(file_->get()));
+  TRAFMAT_TRY(directory_.sync_file(file_->get(), write_end - write_begin));
+  return record_ends;
+}
+
+Status SegmentFileWriter::close_file(const SegmentIndex& index) {
+  TRAFMAT_TRY(open_at(index.records_end));
+  const std::uint64_t footer_offset = round_up(index.records_end, kPageSize);
+  DirectWrite output(footer_offset);
+  write_footer(index, output);
+  TRAFMAT_TRY(output.write_to(file_->get()));
+  if (::ftruncate(file_->get(), static_cast<off_t>(output.get_end_offset())) != 0) {
+    return make_system_error(errno, "ftruncate");
+  }
+  set_file_size(output.get_end_offset());
+  TRAFMAT_TRY(directory_.sync_file(file_->get(), file_bytes_ - footer_offset));
+  file_.reset();
+  partial_page_ = {};
+  return {};
+}
+
+Status SegmentFileWriter::remove_file() {
+  file_.reset();
+  if (::unlink(directory_.get_path(id_).c_str()) != 0 && errno != ENOENT) {
+    return make_system_error(errno, "unlink");
+  }
+  set_file_size(0);
+  return sync_directory(directory_.get_config().directory);
+}
+
+Status SegmentFileWriter::open_at(std::uint64_t records_end) {
+  if (file_) {
+    return {};
+  }
+  TRAFMAT_ASSIGN(FileDescriptor file, open_file(directory_.get_path(id_), O_RDWR | O_DIRECT));
+  const std::size_t length = records_end % kPageSize;
+  TRAFMAT_ASSIGN(partial_page_,
+                 DirectReader(file.get(), records_end, 0).read_range(records_end - length, length));
+  file_ = std::move(file);
+  return {};
+}
+
+Status SegmentFileWriter::preallocate_space(std::uint64_t required_bytes, bool use_reserve) {
+  if (required_bytes <= file_bytes_) {
+    return {};
+  }
+  const SegmentStoreStatus status = directory_.get_status();
+  if (status.is_full && !use_reserve) {
+    return make_error(ErrorCode::kDiskFull, "the disk is full: available_bytes={} file_bytes={}",
+                      status.available_bytes, status.file_bytes);
+  }
+  // Steps shrink with the free space, so that concurrently growing files leave the reserve intact.
+  const std::uint64_t growth_bytes = std::clamp(std::min(file_bytes_, status.available_bytes / 256),
+                                                kMinGrowthBytes, kMaxGrowthBytes);
+  const std::uint64_t new_size =
+      std::max(required_bytes, round_up(file_bytes_ + growth_bytes, kPageSize));
+  if (::fallocate(file_->get(), 0, static_cast<off_t>(file_bytes_),
+                  static_cast<off_t>(new_size - file_bytes_)) != 0) {
+    return make_system_error(errno, "fallocate");
+  }
+  set_file_size(new_size);
+  return {};
+}
+
+void SegmentFileWriter::set_file_size(std::uint64_t file_bytes) {
+  directory_.record_file_size(std::exchange(file_bytes_, file_bytes), file_bytes);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/file.h"
+#include "storage/direct_io.h"
+#include "storage/segment_index.h"
+#include "storage/store_directory.h"
+
+namespace trafmat {
+
+// Blocking, durable writes to one segment file. Not thread-safe.
+class SegmentFileWriter {
+ public:
+  // `file_bytes` is the size of the existing file, or 0.
+  SegmentFileWriter(StoreDirectory& directory, SegmentId id, std::uint64_t file_bytes);
+
+  // Returns the file offset of the first record. Leaves no file on error.
+  Result<std::uint64_t> create_file(const std::string& log_header);
+
+  // Writes `records` from the file offset `records_end` and returns the end offset of each.
+  Result<std::vector<std::uint64_t>> append_records(std::uint64_t records_end,
+                                                    std::span<const LogRecord> records,
+                                                    bool use_reserve);
+
+  Status close_file(const SegmentIndex& index);
+  Status remove_file();
+
+ private:
+  Status open_at(std::uint64_t records_end);
+  Result<std::uint64_t> write_header(const std::string& log_header);
+  Status preallocate_space(std::uint64_t required_bytes, bool use_reserve);
+  void set_file_size(std::uint64_t file_bytes);
+
+  StoreDirectory& directory_;
+  SegmentId id_;
+  std::uint64_t file_bytes_ = 0;
+  std::optional<FileDescriptor> file_;
+  SharedBytes partial_page_;  // The durable bytes after the last page boundary.
+};
+
+}  // namespace trafmat

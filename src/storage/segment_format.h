@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storage/direct_io.h"
+#include "storage/segment_index.h"
+#include "storage/segment_types.h"
+
+// Encodes and decodes the parts of a segment file. See docs/segment-format.md. Each read function
+// returns kCorrupt for bytes that fail validation.
+namespace trafmat {
+
+[[nodiscard]] std::string format_segment_name(SegmentId id);
+[[nodiscard]] std::optional<SegmentId> parse_segment_name(std::string_view name);
+
+struct DecodedFileHeader {
+  StoreIdentity identity;
+  std::string log_header;
+  std::uint64_t records_begin = 0;
+};
+
+// Leaves `output` at the offset of the first record.
+void write_file_header(SegmentId id, StoreIdentity identity, const std::string& log_header,
+                       DirectWrite& output);
+// Returns kConflict for an unknown format version.
+Result<DecodedFileHeader> read_file_header(SegmentId id, DirectReader& input);
+
+struct PayloadLocation {
+  OffsetRange file_range;  // The next record starts at its end.
+  std::uint64_t checksum = 0;
+};
+
+struct DecodedRecordHeader {
+  RecordMetadata metadata;
+  PayloadLocation payload;
+};
+
+void write_record(SegmentId id, const LogRecord& record, DirectWrite& output);
+Result<DecodedRecordHeader> read_record_header(SegmentId id, std::uint64_t offset,
+                                               DirectReader& input);
+Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectReader& input);
+
+// Leaves `output` at a page boundary, which must become the end of the file.
+void write_footer(const SegmentIndex& index, DirectWrite& output);
+// Adds all records to `index`, which must describe the empty segment. Leaves it unchanged on error.
+Status read_footer(std::uint64_t file_size, DirectReader& input, SegmentIndex& index);
+
+}  // namespace trafmat

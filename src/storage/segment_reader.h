@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+#include "common/result.h"
+#include "storage/segment_index.h"
+
+// Blocking reads of one segment file.
+namespace trafmat {
+
+struct LoadedSegment {
+  StoreIdentity identity;  // Zero if index.info.is_damaged.
+  SegmentIndex index;
+  std::uint64_t file_bytes = 0;
+};
+
+// Builds the index from the footer, or else from the longest valid prefix of the records, which
+// it then syncs: a crashed process may have written them without syncing.
+Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, SegmentId id);
+
+// Returns the records in `file_range` that match `request`.
+Result<std::vector<LogRecord>> read_segment_file(const std::filesystem::path& path, SegmentId id,
+                                                 OffsetRange file_range,
+                                                 const SegmentReadRequest& request);
+
+}  // namespace trafmat

@@ -1,0 +1,253 @@
+#include "storage/segment_store.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <atomic>
+#include <cerrno>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "common/file.h"
+#include "storage/local_segment.h"
+#include "storage/segment_format.h"
+#include "storage/segment_reader.h"
+
+namespace trafmat {
+namespace {
+
+using Kind = SegmentOperation::Kind;
+
+constexpr std::size_t kLoadThreadCount = 16;
+
+Error add_path(const std::filesystem::path& path, const Error& error) {
+  return make_error(error.code, "{}: {}", path.string(), error.message);
+}
+
+// Creates `directory` durably and locks it until the descriptor is closed.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
+  TRAFMAT_TRY(make_directories(directory));
+  TRAFMAT_ASSIGN(FileDescriptor descriptor, open_file(directory, O_RDONLY | O_DIRECTORY));
+  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK ? make_error(ErrorCode::kConflict,
+                                             "{} is in use by another process", directory.string())
+                                : add_path(directory, make_system_error(errno, "flock"));
+  }
+  TRAFMAT_TRY(sync_directory(directory));
+  TRAFMAT_TRY(sync_directory(directory / ".."));
+  return descriptor;
+}
+
+Result<std::vector<SegmentId>> list_segment_files(const std::filesystem::path& directory) {
+  std::vector<SegmentId> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (const auto id = parse_segment_name(entry->path().filename().string())) {
+      ids.push_back(*id);
+    }
+  }
+  if (error) {
+    return add_path(directory, make_system_error(error.value(), "readdir"));
+  }
+  return ids;
+}
+
+std::vector<Result<LoadedSegment>> load_segment_files(const std::filesystem::path& directory,
+                                                      const std::vector<SegmentId>& ids) {
+  std::vector<Result<LoadedSegment>> segments(ids.size());
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(kLoadThreadCount, ids.size())) {
+    threads.emplace_back([&] {
+      for (std::size_t index = next_index++; index < ids.size(); index = next_index++) {
+        segments[index] =
+            load_segment_file(directory / format_segment_name(ids[index]), ids[index]);
+      }
+    });
+  }
+  threads.clear();
+  return segments;
+}
+
+// Adopts the identity of `segment` if expected.cluster_id is 0.
+Status check_identity(const LoadedSegment& segment, StoreIdentity& expected) {
+  if (segment.index.info.is_damaged) {
+    return {};
+  }
+  if (expected.cluster_id == 0) {
+    expected.cluster_id = segment.identity.cluster_id;
+  }
+  if (segment.identity.key_fingerprint != expected.key_fingerprint) {
+    return make_error(ErrorCode::kConflict,
+                      "written with another anonymization key: key_fingerprint={:016x}, expected "
+                      "{:016x}",
+                      segment.identity.key_fingerprint, expected.key_fingerprint);
+  }
+  if (segment.identity.cluster_id != expected.cluster_id) {
+    return make_error(ErrorCode::kConflict,
+                      "written by another cluster: cluster_id={:016x}, expected {:016x}; if etcd "
+                      "lost its data, run `trafmat recover`",
+                      segment.identity.cluster_id, expected.cluster_id);
+  }
+  return {};
+}
+
+}  // namespace
+
+class SegmentStore::State {
+ public:
+  State(const SegmentStoreConfig& config, FileDescriptor lock)
+      : directory_lock(std::move(lock)),
+        directory(config),
+        write_threads(config.write_thread_count, "disk-write"),
+        read_threads(config.read_thread_count, "disk-read") {}
+
+  std::shared_ptr<LocalSegment> find_segment(SegmentId id) {
+    const std::lock_guard lock(mutex);
+    const auto entry = segments.find(id);
+    return entry == segments.end() ? nullptr : entry->second;
+  }
+
+  // Queues `operation`, and afterwards forgets `segment` if it has no file.
+  Future<Status> submit_operation(SegmentId id, LocalSegment& segment, SegmentOperation operation) {
+    Future<Status> result;
+    operation.callback = [this, id, &segment, result](Status status) {
+      if (!segment.get_info() && find_segment(id).get() == &segment) {
+        const std::lock_guard lock(mutex);
+        segments.erase(id);
+      }
+      result.set_value(std::move(status));
+    };
+    segment.submit_operation(std::move(operation), write_threads);
+    return result;
+  }
+
+  FileDescriptor directory_lock;
+  StoreDirectory directory;
+  std::mutex mutex;
+  std::map<SegmentId, std::shared_ptr<LocalSegment>> segments;
+  WorkerPool write_threads;  // Declared last, so that they stop first.
+  WorkerPool read_threads;
+};
+
+Result<std::unique_ptr<SegmentStore>> SegmentStore::open(SegmentStoreConfig config) {
+  TRAFMAT_ASSIGN(FileDescriptor lock, lock_directory(config.directory));
+  TRAFMAT_ASSIGN(const std::vector<SegmentId> ids, list_segment_files(config.directory));
+  std::vector<Result<LoadedSegment>> loaded = load_segment_files(config.directory, ids);
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    const Status status =
+        loaded[index] ? check_identity(*loaded[index], config.identity) : loaded[index].error();
+    if (!status) {
+      return add_path(config.directory / format_segment_name(ids[index]), status.error());
+    }
+  }
+  auto state = std::make_unique<State>(config, std::move(lock));
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    state->segments[ids[index]] = std::make_shared<LocalSegment>(
+        state->directory, ids[index], std::move(loaded[index]->index), loaded[index]->file_bytes);
+  }
+  return std::unique_ptr<SegmentStore>(new SegmentStore(std::move(state)));
+}
+
+SegmentStore::SegmentStore(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+SegmentStore::~SegmentStore() { stop(); }
+
+void SegmentStore::stop() {
+  state_->write_threads.stop();
+  state_->read_threads.stop();
+}
+
+Future<Status> SegmentStore::create_segment(SegmentId id, std::string header) {
+  const std::lock_guard lock(state_->mutex);
+  std::shared_ptr<LocalSegment>& segment = state_->segments[id];
+  if (segment) {
+    Future<Status> result;
+    result.set_value(make_error(ErrorCode::kConflict, "{} exists", format_segment_name(id)));
+    return result;
+  }
+  segment = std::make_shared<LocalSegment>(state_->directory, id, std::nullopt, 0);
+  return state_->submit_operation(id, *segment,
+                                  {.kind = Kind::kCreate, .header = std::move(header)});
+}
+
+void SegmentStore::append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
+                                  AppendCallback callback) {
+  if (const auto segment = state_->find_segment(id)) {
+    segment->submit_operation({.kind = Kind::kAppend,
+                               .records = std::move(records),
+                               .use_reserve = use_reserve,
+                               .callback = std::move(callback)},
+                              state_->write_threads);
+  } else {
+    callback(make_unknown_segment_error(id));
+  }
+}
+
+Future<Status> SegmentStore::close_segment(SegmentId id) {
+  if (const auto segment = state_->find_segment(id)) {
+    return state_->submit_operation(id, *segment, {.kind = Kind::kClose});
+  }
+  Future<Status> result;
+  result.set_value(make_unknown_segment_error(id));
+  return result;
+}
+
+Future<Status> SegmentStore::remove_segment(SegmentId id) {
+  if (const auto segment = state_->find_segment(id)) {
+    return state_->submit_operation(id, *segment, {.kind = Kind::kRemove});
+  }
+  Future<Status> result;
+  result.set_value({});
+  return result;
+}
+
+Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
+                                                                SegmentReadRequest request) {
+  const auto segment = state_->find_segment(id);
+  const auto file_range = segment ? segment->find_file_range(request) : std::nullopt;
+  if (!file_range) {
+    co_return make_unknown_segment_error(id);
+  }
+  // The job owns copies of its inputs because shutdown can destroy this coroutine first.
+  const Future<Result<std::vector<LogRecord>>> result;
+  state_->read_threads.post(Priority::kIngest, [=, path = state_->directory.get_path(id)] {
+    auto records = read_segment_file(path, id, *file_range, request);
+    result.set_value(records ? std::move(records) : add_path(path, records.error()));
+  });
+  co_await result.wait_until(TimePoint::max());
+  co_return std::move(result.get_value());
+}
+
+std::vector<SegmentInfo> SegmentStore::list_segments() const {
+  const std::lock_guard lock(state_->mutex);
+  std::vector<SegmentInfo> infos;
+  for (const auto& [id, segment] : state_->segments) {
+    if (auto info = segment->get_info()) {
+      infos.push_back(std::move(*info));
+    }
+  }
+  return infos;
+}
+
+std::optional<SegmentInfo> SegmentStore::find_segment(SegmentId id) const {
+  const auto segment = state_->find_segment(id);
+  return segment ? segment->get_info() : std::nullopt;
+}
+
+StoreIdentity SegmentStore::get_identity() const { return state_->directory.get_config().identity; }
+
+bool SegmentStore::is_full() const { return state_->directory.get_status().is_full; }
+
+bool SegmentStore::is_failed() const { return !state_->directory.check_health(); }
+
+SegmentStoreStatus SegmentStore::get_status() const {
+  SegmentStoreStatus status = state_->directory.get_status();
+  const std::lock_guard lock(state_->mutex);
+  status.segment_count = state_->segments.size();
+  return status;
+}
+
+}  // namespace trafmat
