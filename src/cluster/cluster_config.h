@@ -37,7 +37,7 @@ struct ClusterConfig {
   Duration failure_timeout = std::chrono::milliseconds(500);
   // After a cluster starts or restarts, how long after the latest join the nodes that have not
   // joined are still expected.
-  Duration startup_timeout = std::chrono::seconds(10);
+  Duration startup_timeout = std::chrono::seconds(5);
 };
 
 }  // namespace trafmat

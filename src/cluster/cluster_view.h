@@ -73,6 +73,11 @@ class ClusterView {
         send_request(node, method.name, method.traffic_class, std::move(payload), options));
   }
 
+  // As call(), for a serialized request. See RpcClient::send_request.
+  Task<Result<RpcPayload>> send_request(NodeId node, std::string_view method_name,
+                                        TrafficClass traffic_class, RpcPayload request,
+                                        const CallOptions& options);
+
   // Operator commands. Each is idempotent and returns once get_placement() reflects it.
   // Starting a node with a new id adds that node.
   Task<Status> add_feed(FeedId feed);
@@ -84,10 +89,6 @@ class ClusterView {
 
  private:
   struct State;
-
-  Task<Result<RpcPayload>> send_request(NodeId node, std::string_view method_name,
-                                        TrafficClass traffic_class, RpcPayload request,
-                                        const CallOptions& options);
 
   std::unique_ptr<State> state_;
 };

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -65,6 +64,8 @@ struct EtcdConfig {
   Duration request_timeout = std::chrono::seconds(3);  // Per endpoint.
 };
 
+class EtcdGateway;
+
 // A client of etcd's v3 JSON gateway. Thread-safe.
 //
 // Reads are linearizable and try each endpoint once. A write is sent at most once, so
@@ -82,15 +83,8 @@ class EtcdClient {
 
   Task<Result<EtcdTransactionResult>> commit_transaction(EtcdTransaction transaction);
 
-  // Calls `on_change`, on the client's executor, with the current entry of `key` and then with
-  // newer ones, until it returns false. Intermediate values and deletions may be skipped.
-  // Reconnects after failures. Each watcher slows the writes to its key.
-  Task<> watch_key(std::string key, std::function<bool(const EtcdEntry&)> on_change);
-
  private:
-  class Gateway;
-
-  std::unique_ptr<Gateway> gateway_;
+  std::unique_ptr<EtcdGateway> gateway_;
 };
 
 }  // namespace trafmat

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/identifiers.h"
 #include "common/tile_set.h"
 
@@ -59,6 +60,10 @@ struct Placement {
   std::vector<FeedInfo> feeds;  // Sorted by id. A feed is never removed.
   NodeId publisher = kNoNode;
   std::vector<NodeId> tile_owners;  // Indexed by tile; empty until the cluster is formed.
+  // Tile -> the node that owned it before going down. The tile returns when that node does.
+  std::map<std::uint32_t, NodeId> displaced_tiles;
+  NodeId writer = kNoNode;  // The node that committed this version.
+  UnixMicros write_time = 0;
 
   [[nodiscard]] bool is_formed() const { return !tile_owners.empty(); }
 
@@ -69,6 +74,8 @@ struct Placement {
   [[nodiscard]] FeedInfo* find_feed(FeedId id);
 
   [[nodiscard]] bool is_node_up(NodeId id) const;
+  [[nodiscard]] bool is_process_up(NodeId id, Incarnation incarnation) const;
+  [[nodiscard]] std::vector<NodeId> get_up_nodes() const;
   [[nodiscard]] std::vector<NodeId> get_eligible_nodes() const;
 
   // Returns the leader of a feed's log or of kPublisherLog, or kNoNode.

@@ -22,8 +22,8 @@ struct RpcClientConfig {
   Duration connect_timeout = std::chrono::seconds(3);
   // A call fails with kOverloaded while its connection has more unsent bytes than this.
   std::size_t max_unsent_bytes = std::size_t{256} << 20;
-  // Called on any loop when `address` refuses a connection or closes an established one.
-  std::function<void(const std::string& address, bool was_refused)> on_connection_failure;
+  // Called on any loop when a connection to `address` fails, except through disconnect().
+  std::function<void(const std::string& address)> on_connection_failure;
 };
 
 struct CallOptions {

@@ -18,7 +18,12 @@ inline constexpr std::size_t kMaxRpcMessageBytes = std::size_t{256} << 20;  // W
 inline constexpr std::size_t kMaxRpcAttachmentCount = 16384;
 
 // Each class has its own connection to a peer, so its calls never queue behind another class.
-enum class TrafficClass : std::uint8_t { kControl = 0, kReplication = 1, kBulk = 2 };
+enum class TrafficClass : std::uint8_t {
+  kControl = 0,
+  kReplication = 1,
+  kBulk = 2,
+  kMembership = 3,  // Runs on the control loop at both ends. Reserved for ClusterView.
+};
 
 enum class RpcAccess : std::uint8_t { kNodes, kNodesAndCollectors };
 

@@ -41,6 +41,12 @@ class Stream {
   [[nodiscard]] Executor get_executor() { return socket_.get_executor(); }
   [[nodiscard]] asio::ip::tcp::socket& get_socket() { return socket_; }
 
+  // Moves the stream to another event loop. No operation may be in progress.
+  void set_executor(const Executor& executor);
+
+  // Fails the connection when the peer accepts no data for `timeout` (TCP_USER_TIMEOUT).
+  void set_send_timeout(std::chrono::milliseconds timeout);
+
   // Sends the end of the stream (TLS close_notify, then FIN). Reading remains possible.
   Task<> shut_down_sending();
 
@@ -120,8 +126,5 @@ class StreamTimeout {
 
   std::shared_ptr<State> state_;
 };
-
-// Whether Stream::connect failed because no process listens on the address.
-[[nodiscard]] bool is_connection_refused(const Error& error);
 
 }  // namespace trafmat

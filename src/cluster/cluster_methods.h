@@ -1,0 +1,17 @@
+#pragma once
+
+#include "protocol/cluster.pb.h"
+#include "rpc/method.h"
+
+namespace trafmat {
+
+inline constexpr RpcMethod<wire::PeerHeartbeatRequest, wire::PeerHeartbeatResponse>
+    kPeerHeartbeatMethod{"cluster.heartbeat", TrafficClass::kMembership};
+inline constexpr RpcMethod<wire::PeerProbeRequest, wire::PeerProbeResponse> kPeerProbeMethod{
+    "cluster.probe", TrafficClass::kMembership};
+inline constexpr RpcMethod<wire::ClusterJoinRequest, wire::ClusterJoinResponse> kClusterJoinMethod{
+    "cluster.join", TrafficClass::kMembership};
+inline constexpr RpcMethod<wire::PlacementPushRequest, wire::PlacementPushResponse>
+    kPlacementPushMethod{"cluster.push_placement", TrafficClass::kMembership};
+
+}  // namespace trafmat

@@ -1,0 +1,229 @@
+#include "cluster/cluster_view.h"
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <optional>
+
+#include "cluster/membership.h"
+#include "cluster/placement_changes.h"
+#include "rpc/address.h"
+
+namespace trafmat {
+namespace {
+
+Status check_range(std::string_view name, std::uint32_t value, std::uint32_t minimum,
+                   std::uint32_t maximum) {
+  if (value < minimum || value > maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} must be in [{}, {}]", name, value,
+                      minimum, maximum);
+  }
+  return {};
+}
+
+Status validate_config(const ClusterConfig& config) {
+  TRAFMAT_TRY(check_range("node_id", config.node_id, 0, kMaxNodeCount - 1));
+  TRAFMAT_TRY(check_range("node_count", config.initial_node_count, 1, kMaxNodeCount));
+  TRAFMAT_TRY(check_range("feed_count", config.initial_feed_count, 0, kMaxFeedCount));
+  TRAFMAT_TRY(check_range("weight", config.weight, 1, UINT32_MAX));
+  TRAFMAT_ASSIGN(const HostPort address, parse_host_port(config.rpc_address));
+  if (address.host == "0.0.0.0" || address.host == "::") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "rpc_address={} must be an address that other nodes can connect to",
+                      config.rpc_address);
+  }
+  return {};
+}
+
+Result<EtcdConfig> create_etcd_config(const ClusterConfig& config) {
+  EtcdConfig etcd{.endpoints = config.etcd_endpoints};
+  if (etcd.endpoints.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "etcd_endpoints must not be empty"};
+  }
+  TRAFMAT_ASSIGN(etcd.tls, create_tls_context(config.etcd_tls));
+  for (const std::string& endpoint : etcd.endpoints) {
+    TRAFMAT_ASSIGN(const HostPort address, parse_host_port(endpoint));
+    if (!etcd.tls && !address.is_loopback()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "etcd endpoint={} is not a loopback address, so it requires TLS", endpoint);
+    }
+  }
+  // Spreads the nodes over the members.
+  std::ranges::rotate(etcd.endpoints,
+                      etcd.endpoints.begin() + (config.node_id % std::ssize(etcd.endpoints)));
+  return etcd;
+}
+
+// Returns kConflict if a process at another address is running with this node's id.
+Task<Status> check_node_id_is_free(const ClusterConfig* config, const Placement* placement,
+                                   RpcClient* client) {
+  const NodeInfo* listed = placement->find_node(config->node_id);
+  if (listed == nullptr || !listed->is_up || listed->rpc_address == config->rpc_address) {
+    co_return Status{};
+  }
+  wire::PeerHeartbeatRequest request;
+  request.set_sender(config->node_id);
+  request.set_receiver(config->node_id);
+  if (co_await client->call(listed->rpc_address, kPeerHeartbeatMethod, request)) {
+    co_return make_error(ErrorCode::kConflict, "node_id={} is in use by the process at {}",
+                         config->node_id, listed->rpc_address);
+  }
+  co_return Status{};
+}
+
+void export_placement_metrics(Metrics& metrics, NodeId node_id, const Placement& placement) {
+  const auto set_gauge = [&](const char* name, const char* help, auto value) {
+    metrics.get_gauge(name, help).Set(static_cast<double>(value));
+  };
+  set_gauge("placement_version", "The version of this node's placement.", placement.version);
+  set_gauge("cluster_nodes", "Configured nodes.", placement.nodes.size());
+  set_gauge("cluster_nodes_up", "Nodes that are up.", placement.get_up_nodes().size());
+  set_gauge("placement_tiles", "Tiles assigned to this node.",
+            std::ranges::count(placement.tile_owners, node_id));
+  set_gauge("placement_feeds", "Feeds assigned to this node.",
+            std::ranges::count(placement.feeds, node_id, &FeedInfo::leader));
+}
+
+}  // namespace
+
+struct ClusterView::State {
+  // The components that need the cluster's identity.
+  struct Member {
+    Member(State& state, const RpcClientConfig& client_config)
+        : peers(state.services.runtime, state.config.node_id, state.placements, state.server,
+                client_config),
+          context{state.config,   client_config.cluster_id, state.incarnation,
+                  state.executor, state.services.metrics,   state.server,
+                  *state.etcd,    state.placements,         peers} {}
+
+    PeerTransport peers;
+    MemberContext context;
+    PlacementReplicator replicator{context};
+    PeerMonitor monitor{context, replicator};
+    Membership membership{context, replicator, monitor};
+  };
+
+  Member& get_member() {
+    TRAFMAT_CHECK(member != nullptr, "ClusterView::initialize() has not succeeded");
+    return *member;
+  }
+
+  void report_failed_address(const std::string& address) {
+    asio::post(executor, [this, address] {
+      const PlacementPtr placement = placements.get_placement();
+      const auto node = std::ranges::find(placement->nodes, address, &NodeInfo::rpc_address);
+      if (node != placement->nodes.end()) {
+        get_member().monitor.report_unresponsive(node->id);
+      }
+    });
+  }
+
+  Task<Status> commit_change(PlacementReplicator::Change change) {
+    return run_on(executor, get_member().replicator.commit_change(std::move(change)));
+  }
+
+  ServiceContext& services;
+  ClusterConfig config;
+  RpcServer& server;
+  const Executor executor = services.runtime.get_control_executor();
+  const Incarnation incarnation = generate_random_id();
+  PlacementCache placements;
+  std::optional<EtcdClient> etcd;
+  std::unique_ptr<Member> member;
+};
+
+ClusterView::ClusterView(ServiceContext& context, ClusterConfig config, RpcServer& server)
+    : state_(new State{context, std::move(config), server}) {}
+
+ClusterView::~ClusterView() = default;
+
+Task<Status> ClusterView::initialize() {
+  State& state = *state_;
+  if (state.config.rpc_address.empty()) {
+    state.config.rpc_address = state.server.get_address();
+  }
+  TRAFMAT_CO_TRY(validate_config(state.config));
+  if (!state.etcd) {
+    TRAFMAT_CO_ASSIGN(EtcdConfig etcd_config, create_etcd_config(state.config));
+    state.etcd.emplace(state.services.runtime.get_next_executor(), std::move(etcd_config));
+  }
+  TRAFMAT_CO_ASSIGN(ClusterRecord record, co_await open_cluster_record(*state.etcd, state.config));
+
+  RpcClientConfig client_config{.cluster_id = record.cluster_id};
+  TRAFMAT_CO_ASSIGN(client_config.tls, create_tls_context(state.server.get_config().tls));
+  RpcClient client(state.services.runtime, client_config);
+  TRAFMAT_CO_TRY(co_await check_node_id_is_free(&state.config, &record.placement, &client));
+
+  state.server.set_cluster_id(record.cluster_id);
+  state.placements.install_placement(std::move(record.placement));
+  client_config.on_connection_failure = std::bind_front(&State::report_failed_address, &state);
+  state.member = std::make_unique<State::Member>(state, client_config);
+  co_return Status{};
+}
+
+void ClusterView::start() {
+  State::Member& member = state_->get_member();
+  member.monitor.start();
+  member.replicator.start(std::bind_front(&PeerMonitor::record_etcd_poll, &member.monitor));
+  member.membership.start();
+  subscribe(state_->executor, [this](const PlacementPtr& placement) {
+    export_placement_metrics(state_->services.metrics, get_node_id(), *placement);
+  });
+}
+
+NodeId ClusterView::get_node_id() const { return state_->config.node_id; }
+Incarnation ClusterView::get_incarnation() const { return state_->incarnation; }
+std::uint64_t ClusterView::get_cluster_id() const {
+  return state_->get_member().context.cluster_id;
+}
+const ClusterConfig& ClusterView::get_config() const { return state_->config; }
+RpcServer& ClusterView::get_rpc_server() { return state_->server; }
+EtcdClient& ClusterView::get_etcd() { return state_->get_member().context.etcd; }
+PlacementPtr ClusterView::get_placement() const { return state_->placements.get_placement(); }
+
+ClusterViewStatus ClusterView::get_status() const {
+  const State::Member& member = state_->get_member();
+  const PlacementPtr placement = get_placement();
+  return {.is_joined = placement->is_formed() && member.context.is_listed_up(*placement),
+          .is_etcd_reachable = member.replicator.is_etcd_reachable(),
+          .outgoing_connection_count = member.peers.get_connection_count()};
+}
+
+Task<PlacementPtr> ClusterView::wait_for_placement(std::uint64_t known_version,
+                                                   TimePoint deadline) {
+  return state_->placements.wait_for_placement(known_version, deadline);
+}
+
+void ClusterView::subscribe(const Executor& executor, std::function<void(PlacementPtr)> callback) {
+  state_->placements.subscribe(executor, std::move(callback));
+}
+
+void ClusterView::report_unresponsive(NodeId node) {
+  asio::post(state_->executor,
+             [this, node] { state_->get_member().monitor.report_unresponsive(node); });
+}
+
+Task<Result<RpcPayload>> ClusterView::send_request(NodeId node, std::string_view method_name,
+                                                   TrafficClass traffic_class, RpcPayload request,
+                                                   const CallOptions& options) {
+  return state_->get_member().peers.send_request(node, method_name, traffic_class,
+                                                 std::move(request), options);
+}
+
+Task<Status> ClusterView::add_feed(FeedId feed) {
+  return state_->commit_change([=](Placement& next) { return apply_feed_addition(next, feed); });
+}
+
+Task<Status> ClusterView::retire_feed(FeedId feed) {
+  return state_->commit_change([=](Placement& next) { return apply_feed_retirement(next, feed); });
+}
+
+Task<Status> ClusterView::set_node_draining(NodeId node, bool is_draining) {
+  return state_->commit_change(
+      [=](Placement& next) { return apply_node_draining(next, node, is_draining); });
+}
+
+Task<Status> ClusterView::remove_node(NodeId node) {
+  return state_->commit_change([=](Placement& next) { return apply_node_removal(next, node); });
+}
+
+}  // namespace trafmat

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cluster/cluster_config.h"
+#include "cluster/etcd_client.h"
+#include "cluster/peer_transport.h"
+#include "cluster/placement_cache.h"
+
+namespace trafmat {
+
+// What the components of a ClusterView share.
+struct MemberContext {
+  const ClusterConfig& config;
+  std::uint64_t cluster_id;
+  Incarnation incarnation;
+  Executor executor;  // The control loop, to which the components confine their state.
+  Metrics& metrics;
+  RpcServer& server;
+  EtcdClient& etcd;
+  PlacementCache& placements;
+  PeerTransport& peers;
+
+  [[nodiscard]] bool is_listed_up(const Placement& placement) const {
+    return placement.is_process_up(config.node_id, incarnation);
+  }
+};
+
+}  // namespace trafmat

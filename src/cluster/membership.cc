@@ -1,0 +1,207 @@
+#include "cluster/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <iterator>
+
+#include "cluster/placement_changes.h"
+#include "cluster/placement_codec.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A join goes to the writer of a placement that is younger than this.
+constexpr std::chrono::microseconds kRecentWriteAge = 3s;
+constexpr Duration kJoinTimeout = 3s;
+// Bounds the placement pushes that joins cause to 500 per second in the whole cluster.
+constexpr Duration kJoinBatchIntervalPerNode = 2ms;
+
+// A node that is marked down sooner than this after rejoining waits longer each time.
+constexpr Duration kStableUptime = 10s;
+constexpr Duration kMaxRejoinDelay = 16s;
+
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr std::size_t kUpSampleSize = 4;
+constexpr std::size_t kMajoritySampleSize = 8;
+
+}  // namespace
+
+Membership::Membership(const MemberContext& context, PlacementReplicator& replicator,
+                       PeerMonitor& monitor)
+    : context_(context), replicator_(replicator), monitor_(monitor) {
+  context_.server.register_handler(kClusterJoinMethod, context_.executor, [this](auto request) {
+    return handle_join(std::move(request.message));
+  });
+}
+
+void Membership::start() {
+  spawn_task(context_.executor, commit_join_batches());
+  spawn_task(context_.executor, run_lifecycle());
+}
+
+Task<> Membership::run_lifecycle() {
+  while (!co_await try_join()) {
+    co_await sleep_for(context_.config.heartbeat_interval / 4);
+  }
+  Duration rejoin_delay{};
+  while (true) {
+    spdlog::info("node={} joined cluster_id={:016x}", context_.config.node_id, context_.cluster_id);
+    const TimePoint join_time = Clock::now();
+    co_await maintain_while_up();
+    if (Clock::now() - join_time >= kStableUptime) {
+      rejoin_delay = {};
+    }
+    spdlog::warn("node={} was marked down; it rejoins once reachable, after at least {:.1f} s",
+                 context_.config.node_id, to_seconds(rejoin_delay));
+    co_await sleep_for(rejoin_delay);
+    rejoin_delay =
+        std::min(std::max(2 * rejoin_delay, context_.config.failure_timeout), kMaxRejoinDelay);
+    co_await rejoin_when_reachable();
+  }
+}
+
+Task<Status> Membership::try_join() {
+  const ClusterConfig& config = context_.config;
+  const NodeInfo self{.id = config.node_id,
+                      .rpc_address = config.rpc_address,
+                      .http_address = config.http_address,
+                      .incarnation = context_.incarnation,
+                      .weight = config.weight};
+  TRAFMAT_CO_TRY(co_await replicator_.refresh_placement());
+  const PlacementPtr placement = context_.placements.get_placement();
+  if (placement->writer != self.id && placement->is_node_up(placement->writer) &&
+      std::abs(get_unix_micros() - placement->write_time) < kRecentWriteAge.count()) {
+    wire::ClusterJoinRequest request;
+    *request.mutable_node() = encode_node_info(self);
+    const auto response =
+        co_await context_.peers.call(placement->writer, kClusterJoinMethod, request, kJoinTimeout);
+    if (response.ok()) {
+      co_return replicator_.accept_placement(response->message.placement());
+    }
+  }
+  // After a conflict, the next attempt goes through the node that won it.
+  co_return co_await replicator_.commit_change(
+      [&self](Placement& next) {
+        apply_node_join(next, self);
+        return Status{};
+      },
+      /*max_attempt_count=*/1);
+}
+
+Task<> Membership::maintain_while_up() {
+  const NodeId node_id = context_.config.node_id;
+  PlacementPtr placement = context_.placements.get_placement();
+  TimePoint change_time = Clock::now();
+  while (context_.is_listed_up(*placement)) {
+    const bool is_startup_over = !placement->is_formed() &&
+                                 placement->get_up_nodes().front() == node_id &&
+                                 Clock::now() - change_time >= context_.config.startup_timeout;
+    const bool has_regained_etcd =
+        !placement->find_node(node_id)->reaches_etcd && replicator_.is_etcd_reachable();
+    if (is_startup_over || has_regained_etcd) {
+      // A failed commit is repeated in the next iteration.
+      std::ignore = co_await replicator_.commit_change([&](Placement& next) {
+        if (is_startup_over) {
+          apply_startup_timeout(next);
+        }
+        if (context_.is_listed_up(next)) {
+          next.find_node(node_id)->reaches_etcd = true;
+        }
+        return Status{};
+      });
+    }
+    const std::uint64_t version = placement->version;
+    placement = co_await context_.placements.wait_for_placement(
+        version, Clock::now() + kMaintenanceInterval);
+    if (placement->version != version) {
+      change_time = Clock::now();
+    }
+  }
+}
+
+Task<> Membership::rejoin_when_reachable() {
+  while (true) {
+    const PlacementPtr placement = context_.placements.get_placement();
+    if (context_.is_listed_up(*placement)) {
+      co_return;
+    }
+    if (!is_superseded(*placement) && co_await check_connectivity(placement)) {
+      std::ignore = co_await try_join();
+    }
+    co_await context_.placements.wait_for_placement(
+        placement->version, Clock::now() + context_.config.failure_timeout / 2);
+  }
+}
+
+// Whether this node was removed, or another process at another address now has its id.
+bool Membership::is_superseded(const Placement& placement) const {
+  const NodeInfo* entry = placement.find_node(context_.config.node_id);
+  return entry == nullptr || entry->rpc_address != context_.config.rpc_address;
+}
+
+Task<bool> Membership::check_connectivity(PlacementPtr placement) {
+  std::vector<NodeId> required = sample_peers(placement->get_up_nodes(), kUpSampleSize);
+  std::ranges::copy_if(monitor_.get_disconnected_nodes(), std::back_inserter(required),
+                       [&](NodeId node) { return placement->is_node_up(node); });
+  if (const std::size_t count = co_await count_connected_nodes(required); count > 0) {
+    co_return count == required.size();
+  }
+  // The nodes that are listed up may all have failed. A connected majority replaces them.
+  std::vector<NodeId> all_nodes;
+  std::ranges::transform(placement->nodes, std::back_inserter(all_nodes), &NodeInfo::id);
+  const std::vector<NodeId> sample = sample_peers(std::move(all_nodes), kMajoritySampleSize);
+  co_return 2 * co_await count_connected_nodes(sample) >= sample.size();
+}
+
+// Counts the nodes with which calls succeed in both directions.
+Task<std::size_t> Membership::count_connected_nodes(std::vector<NodeId> nodes) {
+  std::vector<Task<ProbeOutcome>> probes;
+  probes.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    probes.push_back(monitor_.request_probe(node, context_.config.node_id));
+  }
+  const std::vector<ProbeOutcome> outcomes = co_await gather_results(std::move(probes));
+  co_return std::ranges::count(outcomes, ProbeOutcome::kReachable);
+}
+
+std::vector<NodeId> Membership::sample_peers(std::vector<NodeId> nodes, std::size_t count) {
+  std::erase(nodes, context_.config.node_id);
+  std::ranges::shuffle(nodes, random_);
+  nodes.resize(std::min(nodes.size(), count));
+  return nodes;
+}
+
+Task<RpcResult<wire::ClusterJoinResponse>> Membership::handle_join(
+    wire::ClusterJoinRequest request) {
+  TRAFMAT_CO_ASSIGN(const NodeInfo node, decode_node_info(request.node()));
+  join_batch_[node.id] = node;
+  join_requested_.notify_all();
+  TRAFMAT_CO_TRY(co_await join_batch_result_.wait());
+  wire::ClusterJoinResponse response;
+  *response.mutable_placement() = encode_placement(*context_.placements.get_placement());
+  co_return response;
+}
+
+Task<> Membership::commit_join_batches() {
+  while (true) {
+    while (join_batch_.empty()) {
+      co_await join_requested_.wait();
+    }
+    const std::map<NodeId, NodeInfo> batch = std::exchange(join_batch_, {});
+    const Future<Status> result = std::exchange(join_batch_result_, {});
+    result.set_value(co_await replicator_.commit_change([&batch](Placement& placement) {
+      for (const auto& [id, node] : batch) {
+        apply_node_join(placement, node);
+      }
+      return Status{};
+    }));
+    co_await sleep_for(kJoinBatchIntervalPerNode *
+                       std::ssize(context_.placements.get_placement()->nodes));
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,65 @@
+#include "cluster/peer_transport.h"
+
+#include "common/future.h"
+
+namespace trafmat {
+namespace {
+
+Task<Result<RpcPayload>> wait_for_response(Future<Result<RpcPayload>> response,
+                                           std::string method_name, TimePoint deadline) {
+  if (!co_await response.wait_until(deadline)) {
+    co_return make_error(ErrorCode::kTimeout, "{} to the local node: timed out", method_name);
+  }
+  co_return std::move(response.get_value());
+}
+
+}  // namespace
+
+PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& placements,
+                             RpcServer& server, RpcClientConfig client_config)
+    : node_id_(node_id),
+      placements_(placements),
+      server_(server),
+      client_(runtime, std::move(client_config)) {
+  placements_.subscribe(
+      runtime.get_control_executor(),
+      [this, previous = placements_.get_placement()](PlacementPtr current) mutable {
+        close_obsolete_connections(*previous, *current);
+        previous = std::move(current);
+      });
+}
+
+Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_view method_name,
+                                                     TrafficClass traffic_class, RpcPayload request,
+                                                     const CallOptions& options) {
+  const PlacementPtr placement = placements_.get_placement();
+  const NodeInfo* target = placement->find_node(node);
+  if (node != node_id_ && target != nullptr && !target->rpc_address.empty()) {
+    return client_.send_request(target->rpc_address, method_name, traffic_class, std::move(request),
+                                options);
+  }
+  const Future<Result<RpcPayload>> response;
+  if (node == node_id_) {
+    server_.dispatch_local_request(
+        compute_method_id(method_name), std::move(request),
+        [response](Result<RpcPayload> result) { response.set_value(std::move(result)); });
+  } else {
+    response.set_value(make_error(ErrorCode::kUnavailable, "node={} has not joined", node));
+  }
+  return wait_for_response(response, std::string(method_name), Clock::now() + options.timeout);
+}
+
+void PeerTransport::close_obsolete_connections(const Placement& previous,
+                                               const Placement& current) {
+  // After a partition of this node, new connections recover sooner than retransmitting ones.
+  const bool was_marked_down = previous.is_node_up(node_id_) && !current.is_node_up(node_id_);
+  for (const NodeInfo& node : previous.nodes) {
+    if (node.is_up && (was_marked_down || !current.is_process_up(node.id, node.incarnation))) {
+      client_.disconnect(node.rpc_address,
+                         make_error(ErrorCode::kUnavailable, "node={} was marked down or restarted",
+                                    was_marked_down ? node_id_ : node.id));
+    }
+  }
+}
+
+}  // namespace trafmat

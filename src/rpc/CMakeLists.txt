@@ -1,0 +1,1 @@
+trafmat_add_library(rpc trafmat_common OpenSSL::SSL PkgConfig::xxhash)

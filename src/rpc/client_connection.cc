@@ -1,0 +1,138 @@
+#include "rpc/client_connection.h"
+
+#include <boost/asio/post.hpp>
+
+#include "rpc/handshake.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::chrono::seconds kIdleCheckInterval{30};
+
+}  // namespace
+
+ClientConnection::ClientConnection(Executor executor, std::string address,
+                                   TrafficClass traffic_class,
+                                   std::shared_ptr<const RpcClientConfig> config)
+    : executor_(std::move(executor)),
+      address_(std::move(address)),
+      traffic_class_(traffic_class),
+      config_(std::move(config)),
+      idle_timer_(executor_) {}
+
+void ClientConnection::submit_call(OutgoingCall call) {
+  asio::post(executor_, [self = shared_from_this(), call = std::move(call)]() mutable {
+    self->start_call(std::move(call));
+  });
+}
+
+void ClientConnection::disconnect(Error reason) {
+  asio::post(executor_, [self = shared_from_this(), reason = std::move(reason)] {
+    self->close_channel(reason);
+  });
+}
+
+void ClientConnection::start_call(OutgoingCall call) {
+  const std::size_t unsent_bytes = channel_ ? channel_->get_unsent_bytes() : held_request_bytes_;
+  if (unsent_bytes > config_->max_unsent_bytes) {
+    call.response.set_value(
+        make_error(ErrorCode::kOverloaded, "{} to {}: unsent_bytes={} exceeds the limit of {}",
+                   call.method_name, address_, unsent_bytes, config_->max_unsent_bytes));
+    return;
+  }
+  const std::uint64_t call_id = next_call_id_++;
+  held_request_bytes_ += call.request.get_byte_count();
+  asio::steady_timer timer(executor_, call.timeout);
+  PendingCall& pending =
+      pending_calls_.emplace(call_id, PendingCall{std::move(call), std::move(timer)}).first->second;
+  pending.timer.async_wait(
+      [self = shared_from_this(), call_id](const auto& /*error*/) { self->expire_call(call_id); });
+  if (channel_) {
+    send_request(call_id, pending.call);
+  } else if (!std::exchange(is_open_, true)) {
+    spawn_task(executor_, [self = shared_from_this(), generation = generation_] {
+      return self->run_channel(generation);
+    });
+  }
+}
+
+void ClientConnection::send_request(std::uint64_t call_id, OutgoingCall& call) {
+  held_request_bytes_ -= call.request.get_byte_count();
+  channel_->send_envelope(
+      {call_id, compute_method_id(call.method_name), std::exchange(call.request, {})});
+}
+
+void ClientConnection::expire_call(std::uint64_t call_id) {
+  if (const auto entry = pending_calls_.find(call_id); entry != pending_calls_.end()) {
+    const OutgoingCall& call = entry->second.call;
+    complete_call(call_id, make_error(ErrorCode::kTimeout, "{} to {}: no response in {:.3f} s",
+                                      call.method_name, address_, to_seconds(call.timeout)));
+  }
+}
+
+void ClientConnection::complete_call(std::uint64_t call_id, Result<RpcPayload> response) {
+  if (const auto entry = pending_calls_.extract(call_id)) {
+    held_request_bytes_ -= entry.mapped().call.request.get_byte_count();
+    entry.mapped().call.response.set_value(std::move(response));
+  }
+}
+
+Task<> ClientConnection::run_channel(std::uint64_t generation) {
+  const auto channel = co_await open_channel(address_, traffic_class_, config_.get());
+  Error failure;
+  if (!channel.ok()) {
+    failure = channel.error();
+  } else if (generation == generation_) {
+    channel_ = *channel;
+    for (auto& [call_id, pending] : pending_calls_) {
+      send_request(call_id, pending.call);
+    }
+    schedule_idle_check();
+    failure = co_await receive_responses(*channel);
+  }
+  if (generation == generation_) {
+    close_channel(failure);
+    if (config_->on_connection_failure) {
+      config_->on_connection_failure(address_);
+    }
+  }
+}
+
+Task<Error> ClientConnection::receive_responses(std::shared_ptr<Channel> channel) {
+  while (true) {
+    Result<Envelope> envelope = co_await channel->receive_envelope();
+    if (!envelope.ok()) {
+      co_return make_error(ErrorCode::kUnavailable, "connection to {}: {}", address_,
+                           envelope.error().message);
+    }
+    complete_call(envelope->call_id, std::move(envelope->payload));
+  }
+}
+
+void ClientConnection::schedule_idle_check() {
+  idle_timer_.expires_after(kIdleCheckInterval);
+  idle_timer_.async_wait([self = shared_from_this(), call_id = next_call_id_](const auto& error) {
+    if (error || !self->channel_) {
+      return;
+    }
+    if (self->next_call_id_ == call_id && self->pending_calls_.empty()) {
+      self->close_channel({});
+    } else {
+      self->schedule_idle_check();
+    }
+  });
+}
+
+void ClientConnection::close_channel(const Error& reason) {
+  ++generation_;
+  is_open_ = false;
+  idle_timer_.cancel();
+  if (channel_) {
+    std::exchange(channel_, nullptr)->get_stream().close();
+  }
+  while (!pending_calls_.empty()) {
+    complete_call(pending_calls_.begin()->first, reason);
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,98 @@
+#include "rpc/handshake.h"
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/write.hpp>
+
+#include "rpc/wire_format.h"
+
+namespace trafmat {
+namespace {
+
+Task<Status> read_bytes(Stream* stream, asio::mutable_buffer target) {
+  boost::system::error_code error;
+  co_await asio::async_read(*stream, target, asio::redirect_error(asio::use_awaitable, error));
+  co_return error ? stream->describe_failure("receive hello", error) : Status{};
+}
+
+Status check_token_size(std::size_t token_bytes) {
+  if (token_bytes > kMaxRpcTokenBytes) {
+    return make_error(ErrorCode::kUnauthenticated, "token_bytes={} exceeds the limit of {}",
+                      token_bytes, kMaxRpcTokenBytes);
+  }
+  return {};
+}
+
+Status check_hello_format(const RpcHello& hello) {
+  if (hello.magic != kRpcMagic) {
+    return Error{ErrorCode::kInvalidArgument, "this port serves the trafmat RPC protocol"};
+  }
+  if (hello.version != kRpcVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "RPC version={} is not supported: the server has version {}", hello.version,
+                      kRpcVersion);
+  }
+  return check_token_size(hello.token_bytes);
+}
+
+Result<Caller> authenticate_caller(const Stream& stream, const RpcServerConfig& config,
+                                   std::string_view token) {
+  if (!token.empty() && config.authenticate_collector) {
+    TRAFMAT_ASSIGN(auto feeds, config.authenticate_collector(token));
+    return Caller{.is_node = false, .feeds = std::move(feeds)};
+  }
+  if (!config.tls.is_enabled() || stream.has_verified_peer_certificate()) {
+    return Caller{.is_node = true, .feeds = {}};
+  }
+  return Error{ErrorCode::kUnauthenticated, "a node certificate or a collector token is required"};
+}
+
+}  // namespace
+
+Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, TrafficClass traffic_class,
+                                                    const RpcClientConfig* config) {
+  TRAFMAT_CO_TRY(check_token_size(config->token.size()));
+  const TimePoint deadline = Clock::now() + config->connect_timeout;
+  TRAFMAT_CO_ASSIGN(Stream connected,
+                    co_await Stream::connect(address, config->tls, config->connect_timeout));
+  const auto channel = std::make_shared<Channel>(std::move(connected));
+  Stream& stream = channel->get_stream();
+  const StreamTimeout timeout(stream, deadline - Clock::now());
+
+  const RpcHello hello{.traffic_class = traffic_class,
+                       .token_bytes = static_cast<std::uint16_t>(config->token.size()),
+                       .cluster_id = config->cluster_id};
+  const std::array<asio::const_buffer, 2> buffers = {asio::buffer(&hello, sizeof(hello)),
+                                                     asio::buffer(config->token)};
+  boost::system::error_code error;  // After a failed write, the read fails too.
+  co_await asio::async_write(stream, buffers, asio::redirect_error(asio::use_awaitable, error));
+  const Result<Envelope> reply = co_await channel->receive_envelope();
+  if (!reply.ok()) {
+    const bool timed_out = reply.error().code == ErrorCode::kTimeout;
+    co_return make_error(timed_out ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+                         "handshake with {}: {}", address, reply.error().message);
+  }
+  if (!reply->payload.ok()) {
+    co_return make_error(reply->payload.error().code, "{} refused the connection: {}", address,
+                         reply->payload.error().message);
+  }
+  co_return channel;
+}
+
+Task<Result<AcceptedClient>> receive_hello(Stream* stream, const RpcServerConfig* config,
+                                           std::uint64_t cluster_id) {
+  RpcHello hello;
+  TRAFMAT_CO_TRY(co_await read_bytes(stream, asio::buffer(&hello, sizeof(hello))));
+  TRAFMAT_CO_TRY(check_hello_format(hello));
+  std::string token(hello.token_bytes, '\0');
+  TRAFMAT_CO_TRY(co_await read_bytes(stream, asio::buffer(token)));
+  TRAFMAT_CO_ASSIGN(Caller caller, authenticate_caller(*stream, *config, token));
+  if (hello.cluster_id != 0 && cluster_id != 0 && hello.cluster_id != cluster_id) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "cluster_id={:016x} differs from the server's {:016x}", hello.cluster_id,
+                         cluster_id);
+  }
+  co_return AcceptedClient{std::move(caller), hello.traffic_class};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,211 @@
+#include "rpc/server.h"
+
+#include <boost/asio/dispatch.hpp>
+#include <boost/asio/post.hpp>
+#include <unordered_map>
+
+#include "rpc/channel.h"
+#include "rpc/handshake.h"
+#include "rpc/listener.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::chrono::seconds kHandshakeTimeout{10};
+
+// An accepted connection. Confined to `executor`.
+struct ServerConnection {
+  Executor executor;
+  std::shared_ptr<Channel> channel;
+  std::shared_ptr<const Caller> caller;
+  std::size_t running_request_count = 0;
+  std::size_t running_request_bytes = 0;
+
+  [[nodiscard]] bool exceeds_limits(const RpcServerConfig& config) const {
+    return running_request_count >= config.max_connection_requests ||
+           running_request_bytes + channel->get_unsent_bytes() > config.max_connection_bytes;
+  }
+};
+
+// Counts a request as running until the returned function is called, from any thread.
+RpcServer::Responder begin_request(const std::shared_ptr<ServerConnection>& connection,
+                                   std::uint64_t call_id, std::size_t byte_count) {
+  ++connection->running_request_count;
+  connection->running_request_bytes += byte_count;
+  return [connection, call_id, byte_count](Result<RpcPayload> response) {
+    asio::dispatch(connection->executor,
+                   [connection, call_id, byte_count, response = std::move(response)]() mutable {
+                     --connection->running_request_count;
+                     connection->running_request_bytes -= byte_count;
+                     connection->channel->send_envelope({call_id, 0, std::move(response)});
+                   });
+  };
+}
+
+}  // namespace
+
+struct RpcServer::State {
+  struct Method {
+    std::string name;
+    RpcAccess access;
+    std::optional<Executor> executor;
+    PayloadHandler handler;
+    prometheus::Counter* request_count;
+    prometheus::Counter* request_bytes;
+    prometheus::Counter* response_bytes;
+  };
+
+  State(ServiceContext& service_context, RpcServerConfig settings)
+      : context(service_context),
+        config(std::move(settings)),
+        listener(context.runtime),
+        local_executor(context.runtime.get_next_executor()) {}
+
+  [[nodiscard]] Result<const Method*> find_method(std::uint32_t method_id,
+                                                  const Caller& caller) const {
+    const auto entry = methods.find(method_id);
+    if (entry == methods.end()) {
+      return make_error(ErrorCode::kInternal, "method_id={:08x} has no handler", method_id);
+    }
+    if (!caller.is_node && entry->second.access == RpcAccess::kNodes) {
+      return make_error(ErrorCode::kPermissionDenied, "method={} is restricted to nodes",
+                        entry->second.name);
+    }
+    return &entry->second;
+  }
+
+  static Task<> run_handler(const Method* method, RpcPayload request,
+                            std::shared_ptr<const Caller> caller, Responder respond) {
+    method->request_count->Increment();
+    method->request_bytes->Increment(static_cast<double>(request.get_byte_count()));
+    Result<RpcPayload> response = co_await method->handler(std::move(request), std::move(caller));
+    if (response.ok()) {
+      method->response_bytes->Increment(static_cast<double>(response->get_byte_count()));
+      if (const Status status = check_payload_size(*response); !status.ok()) {
+        response = status.error();
+      }
+    }
+    respond(std::move(response));
+  }
+
+  void dispatch_request(std::uint32_t method_id, RpcPayload request,
+                        std::shared_ptr<const Caller> caller, const Executor& default_executor,
+                        Responder respond) const {
+    const Result<const Method*> method = find_method(method_id, *caller);
+    if (!method.ok()) {
+      respond(method.error());
+      return;
+    }
+    // Posting keeps the order of requests and never runs a handler inside its local caller.
+    const Executor executor = (*method)->executor.value_or(default_executor);
+    Task<> task = run_handler(*method, std::move(request), std::move(caller), std::move(respond));
+    asio::post(executor, [executor, task = std::move(task)]() mutable {
+      spawn_task(executor, std::move(task));
+    });
+  }
+
+  Task<> accept_connection(Stream stream) {
+    if (!co_await stream.accept_tls(tls, kHandshakeTimeout, /*request_certificate=*/true)) {
+      co_return;
+    }
+    Result<AcceptedClient> client;
+    {
+      const StreamTimeout timeout(stream, kHandshakeTimeout);
+      client = co_await receive_hello(&stream, &config, cluster_id);
+    }
+    if (!client.ok()) {
+      std::make_shared<Channel>(std::move(stream))->send_envelope({.payload = client.error()});
+      co_return;
+    }
+    if (client->caller.is_node && client->traffic_class == TrafficClass::kMembership) {
+      stream.set_executor(context.runtime.get_control_executor());
+    }
+    const Executor executor = stream.get_executor();
+    spawn_task(executor, serve_requests(std::move(stream), std::move(client->caller)));
+  }
+
+  Task<> serve_requests(Stream stream, Caller caller) const {
+    const auto channel = std::make_shared<Channel>(std::move(stream));
+    const auto connection = std::make_shared<ServerConnection>(
+        ServerConnection{channel->get_stream().get_executor(), channel,
+                         std::make_shared<const Caller>(std::move(caller))});
+    channel->send_envelope({.payload = RpcPayload{}});
+    while (true) {
+      while (connection->exceeds_limits(config)) {
+        co_await channel->get_progress_notifier().wait();
+      }
+      Result<Envelope> request = co_await channel->receive_envelope();
+      if (!request.ok() || !request->payload.ok()) {
+        channel->get_stream().close();
+        co_return;
+      }
+      Responder respond =
+          begin_request(connection, request->call_id, request->payload->get_byte_count());
+      dispatch_request(request->method_id, std::move(*request->payload), connection->caller,
+                       connection->executor, std::move(respond));
+    }
+  }
+
+  ServiceContext& context;
+  const RpcServerConfig config;
+  Listener listener;
+  const Executor local_executor;  // Runs the local requests of methods without an executor.
+  const std::shared_ptr<const Caller> local_caller =
+      std::make_shared<const Caller>(Caller{.is_node = true, .feeds = {}});
+  TlsContext tls;
+  std::uint64_t cluster_id = 0;
+  bool is_started = false;
+  std::unordered_map<std::uint32_t, Method> methods;  // Constant after start().
+};
+
+RpcServer::RpcServer(ServiceContext& context, RpcServerConfig config)
+    : state_(std::make_unique<State>(context, std::move(config))) {}
+
+RpcServer::~RpcServer() = default;
+
+Status RpcServer::listen() {
+  TRAFMAT_ASSIGN(state_->tls, create_tls_context(state_->config.tls));
+  return state_->listener.listen(state_->config.listen_address, state_->tls != nullptr);
+}
+
+void RpcServer::start() {
+  state_->is_started = true;
+  state_->listener.start([state = state_.get()](Stream stream) {
+    return state->accept_connection(std::move(stream));
+  });
+}
+
+const std::string& RpcServer::get_address() const { return state_->listener.get_address(); }
+
+const RpcServerConfig& RpcServer::get_config() const { return state_->config; }
+
+void RpcServer::set_cluster_id(std::uint64_t cluster_id) { state_->cluster_id = cluster_id; }
+
+void RpcServer::register_payload_handler(std::string_view name, RpcAccess access,
+                                         std::optional<Executor> executor, PayloadHandler handler) {
+  TRAFMAT_CHECK(!state_->is_started, "method={} is registered after start()", name);
+  Metrics& metrics = state_->context.metrics;
+  const prometheus::Labels labels = {{"method", std::string(name)}};
+  State::Method method{
+      std::string(name),
+      access,
+      std::move(executor),
+      std::move(handler),
+      &metrics.get_counter("rpc_requests_total", "RPC requests received.", labels),
+      &metrics.get_counter("rpc_request_bytes_total", "Bytes of RPC requests received.", labels),
+      &metrics.get_counter("rpc_response_bytes_total", "Bytes of RPC responses sent.", labels)};
+  const bool is_new = state_->methods.emplace(compute_method_id(name), std::move(method)).second;
+  TRAFMAT_CHECK(is_new, "the id of method={} is already registered", name);
+}
+
+void RpcServer::dispatch_local_request(std::uint32_t method_id, RpcPayload request,
+                                       Responder respond) {
+  if (const Status status = check_payload_size(request); !status.ok()) {
+    respond(status.error());
+    return;
+  }
+  state_->dispatch_request(method_id, std::move(request), state_->local_caller,
+                           state_->local_executor, std::move(respond));
+}
+
+}  // namespace trafmat

@@ -1,0 +1,238 @@
+#include "rpc/stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "rpc/address.h"
+#include "rpc/tls_session.h"
+
+namespace trafmat {
+namespace {
+
+using asio::ip::tcp;
+using boost::system::error_code;
+using Progress = TlsSession::Progress;
+
+// Plaintext per TLS write: large enough to amortize the system call, small enough for the cache.
+constexpr std::size_t kMaxTlsWriteBytes = std::size_t{240} << 10;
+
+// Failure means that the connection is already broken, which the next operation reports.
+void set_socket_option(tcp::socket& socket, int level, int name, int value) {
+  ::setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
+}
+
+Task<Result<std::vector<tcp::endpoint>>> resolve_address(HostPort address) {
+  error_code error;
+  const auto literal = asio::ip::make_address(address.host, error);
+  if (!error) {
+    co_return std::vector{tcp::endpoint(literal, address.port)};
+  }
+  tcp::resolver resolver(co_await asio::this_coro::executor);
+  const auto entries = co_await resolver.async_resolve(
+      address.host, std::to_string(address.port), asio::redirect_error(asio::use_awaitable, error));
+  if (error) {
+    co_return make_error(ErrorCode::kUnavailable, "resolve {}: {}", address.host, error.message());
+  }
+  co_return std::vector<tcp::endpoint>(entries.begin(), entries.end());
+}
+
+Task<Result<Stream>> connect_endpoint(tcp::endpoint endpoint, std::string operation,
+                                      TimePoint deadline) {
+  tcp::socket socket(co_await asio::this_coro::executor);
+  error_code error;
+  const bool is_open = !socket.open(endpoint.protocol(), error);
+  Stream stream(std::move(socket));
+  if (is_open) {
+    const StreamTimeout timeout(stream, deadline - Clock::now());
+    co_await stream.get_socket().async_connect(endpoint,
+                                               asio::redirect_error(asio::use_awaitable, error));
+  }
+  if (error) {
+    co_return stream.describe_failure(operation, error);
+  }
+  co_return stream;
+}
+
+}  // namespace
+
+struct StreamTimeout::State {
+  asio::steady_timer timer;
+};
+
+StreamTimeout::StreamTimeout(Stream& stream, Duration timeout)
+    : state_(std::make_shared<State>(State{asio::steady_timer(stream.get_executor(), timeout)})) {
+  state_->timer.async_wait([&stream, state = std::weak_ptr(state_)](const error_code& /*error*/) {
+    if (!state.expired()) {
+      stream.timed_out_ = true;
+      stream.close();
+    }
+  });
+}
+
+Stream::Stream(tcp::socket socket) : socket_(std::move(socket)) {
+  set_socket_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 90);
+  set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+}
+
+Stream::Stream(Stream&& other) noexcept = default;
+Stream& Stream::operator=(Stream&& other) noexcept = default;
+Stream::~Stream() = default;
+
+Task<Result<Stream>> Stream::connect(std::string address, TlsContext tls, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  TRAFMAT_CO_ASSIGN(const HostPort target, parse_host_port(address));
+  TRAFMAT_CO_ASSIGN(const auto endpoints, co_await resolve_address(target));
+  Result<Stream> stream;
+  for (const tcp::endpoint& endpoint : endpoints) {
+    stream = co_await connect_endpoint(endpoint, "connect to " + address, deadline);
+    if (stream.ok()) {
+      break;
+    }
+  }
+  if (stream.ok() && tls) {
+    stream->tls_ = TlsSession::create_client(tls, target.host);
+    const StreamTimeout handshake_timeout(*stream, deadline - Clock::now());
+    if (const Status status = co_await stream->run_tls_handshake(); !status.ok()) {
+      co_return make_error(status.error().code, "connect to {}: {}", address,
+                           status.error().message);
+    }
+  }
+  co_return stream;
+}
+
+Task<Status> Stream::accept_tls(TlsContext tls, Duration timeout, bool request_certificate) {
+  if (!tls) {
+    co_return Status{};
+  }
+  tls_ = TlsSession::create_server(tls, request_certificate);
+  const StreamTimeout handshake_timeout(*this, timeout);
+  co_return co_await run_tls_handshake();
+}
+
+Task<Status> Stream::run_tls_handshake() {
+  while (true) {
+    const Progress progress = tls_->advance_handshake();
+    error_code error = co_await send_ciphertext();  // After a failure, this sends the alert.
+    if (progress == Progress::kFailed || progress == Progress::kClosed) {
+      co_return make_error(ErrorCode::kUnauthenticated, "TLS handshake: {}",
+                           tls_->get_failure_reason());
+    }
+    if (!error && progress == Progress::kNeedsInput) {
+      error = co_await receive_ciphertext();
+    }
+    if (error) {
+      co_return describe_failure("TLS handshake", error);
+    }
+    if (progress == Progress::kDone) {
+      co_return Status{};
+    }
+  }
+}
+
+bool Stream::has_verified_peer_certificate() const {
+  return tls_ && tls_->has_verified_peer_certificate();
+}
+
+void Stream::set_executor(const Executor& executor) {
+  tcp::socket moved(executor);
+  error_code error;
+  const tcp protocol = socket_.local_endpoint(error).protocol();
+  if (!error) {
+    moved.assign(protocol, socket_.release());
+  }
+  socket_ = std::move(moved);
+}
+
+void Stream::set_send_timeout(std::chrono::milliseconds timeout) {
+  set_socket_option(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout.count()));
+}
+
+Task<> Stream::shut_down_sending() {
+  if (tls_) {
+    tls_->write_close_notify();
+    co_await send_ciphertext();
+  }
+  ::shutdown(socket_.native_handle(), SHUT_WR);
+}
+
+void Stream::close() {
+  error_code error;
+  std::ignore = socket_.close(error);
+}
+
+Error Stream::describe_failure(std::string_view operation, const error_code& error) const {
+  if (timed_out_) {
+    return make_error(ErrorCode::kTimeout, "{}: timed out", operation);
+  }
+  if (tls_ && !tls_->get_failure_reason().empty()) {
+    return make_error(ErrorCode::kUnavailable, "{}: {}", operation, tls_->get_failure_reason());
+  }
+  return make_error(ErrorCode::kUnavailable, "{}: {}", operation,
+                    error == asio::error::eof ? "connection closed by peer" : error.message());
+}
+
+Task<error_code> Stream::receive_ciphertext() {
+  const std::span<std::uint8_t> space = tls_->prepare_input();
+  error_code error;
+  tls_->commit_input(co_await socket_.async_read_some(
+      asio::buffer(space.data(), space.size()), asio::redirect_error(asio::use_awaitable, error)));
+  co_return error;
+}
+
+Task<error_code> Stream::send_ciphertext() {
+  const std::string output = tls_->take_output();
+  error_code error;
+  // asio::async_write would limit each system call to 64 KiB.
+  for (asio::const_buffer unsent = asio::buffer(output); unsent.size() > 0 && !error;) {
+    unsent +=
+        co_await socket_.async_write_some(unsent, asio::redirect_error(asio::use_awaitable, error));
+  }
+  co_return error;
+}
+
+Task<Stream::Transfer> Stream::read_tls(std::vector<asio::mutable_buffer> buffers) {
+  Transfer transfer;
+  while (!transfer.error) {
+    Progress progress = Progress::kDone;
+    for (std::size_t index = 0; index < buffers.size() && progress == Progress::kDone; ++index) {
+      progress = tls_->decrypt_bytes(
+          {static_cast<std::uint8_t*>(buffers[index].data()), buffers[index].size()},
+          transfer.byte_count);
+    }
+    if (transfer.byte_count > 0 || progress == Progress::kDone) {
+      break;
+    }
+    if (progress == Progress::kNeedsInput) {
+      transfer.error = co_await receive_ciphertext();
+    } else if (progress == Progress::kClosed) {
+      transfer.error = asio::error::eof;
+    } else {
+      transfer.error = asio::error::connection_aborted;
+    }
+  }
+  co_return transfer;
+}
+
+Task<Stream::Transfer> Stream::write_tls(std::vector<asio::const_buffer> buffers) {
+  tls_->reserve_output(std::min(asio::buffer_size(buffers), kMaxTlsWriteBytes));
+  std::size_t byte_count = 0;
+  for (const asio::const_buffer& buffer : buffers) {
+    const ByteSpan plaintext(static_cast<const std::uint8_t*>(buffer.data()),
+                             std::min(buffer.size(), kMaxTlsWriteBytes - byte_count));
+    if (!plaintext.empty() && tls_->encrypt_bytes(plaintext) != Progress::kDone) {
+      co_return Transfer{asio::error::connection_aborted, 0};
+    }
+    byte_count += plaintext.size();
+  }
+  const error_code error = co_await send_ciphertext();
+  co_return Transfer{error, error ? 0 : byte_count};
+}
+
+}  // namespace trafmat

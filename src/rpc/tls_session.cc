@@ -1,0 +1,170 @@
+#include "rpc/tls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "common/check.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kMinInputBytes = 2048;
+constexpr std::size_t kMaxInputBytes = std::size_t{256} << 10;
+
+// NOLINTNEXTLINE(google-runtime-int): the signature is OpenSSL's.
+long control_bio(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+  return command == BIO_CTRL_FLUSH ? 1 : 0;
+}
+
+}  // namespace
+
+std::string take_openssl_error() {
+  std::array<char, 256> text{};
+  ERR_error_string_n(ERR_get_error(), text.data(), text.size());
+  ERR_clear_error();
+  return text.data();
+}
+
+TlsSession::TlsSession(const TlsContext& context) : ssl_(SSL_new(context.get())) {
+  TRAFMAT_CHECK(ssl_ != nullptr, "{}", take_openssl_error());
+  BIO* bio = create_bio(this);
+  SSL_set_bio(ssl_, bio, bio);
+}
+
+TlsSession::~TlsSession() { SSL_free(ssl_); }
+
+std::unique_ptr<TlsSession> TlsSession::create_client(const TlsContext& context,
+                                                      const std::string& host) {
+  auto session = std::make_unique<TlsSession>(context);
+  SSL_set_connect_state(session->ssl_);
+  SSL_set_verify(session->ssl_, SSL_VERIFY_PEER, nullptr);
+  // OpenSSL 3 matches an IP address literal against the certificate's IP addresses.
+  TRAFMAT_CHECK(SSL_set1_host(session->ssl_, host.c_str()) == 1, "{}", take_openssl_error());
+  return session;
+}
+
+std::unique_ptr<TlsSession> TlsSession::create_server(const TlsContext& context,
+                                                      bool request_certificate) {
+  auto session = std::make_unique<TlsSession>(context);
+  SSL_set_accept_state(session->ssl_);
+  SSL_set_verify(session->ssl_, request_certificate ? SSL_VERIFY_PEER : SSL_VERIFY_NONE, nullptr);
+  return session;
+}
+
+BIO* TlsSession::create_bio(TlsSession* session) {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "trafmat");
+    BIO_meth_set_read_ex(method, read_input);
+    BIO_meth_set_write_ex(method, write_output);
+    BIO_meth_set_ctrl(method, control_bio);
+    return method;
+  }();
+  BIO* bio = BIO_new(kMethod);
+  TRAFMAT_CHECK(bio != nullptr, "{}", take_openssl_error());
+  BIO_set_data(bio, session);
+  return bio;
+}
+
+int TlsSession::read_input(BIO* bio, char* data, std::size_t size, std::size_t* byte_count) {
+  ByteSpan& unread = static_cast<TlsSession*>(BIO_get_data(bio))->unread_input_;
+  BIO_clear_retry_flags(bio);
+  *byte_count = std::min(size, unread.size());
+  if (*byte_count == 0) {
+    BIO_set_retry_read(bio);
+    return 0;
+  }
+  std::memcpy(data, unread.data(), *byte_count);
+  unread = unread.subspan(*byte_count);
+  return 1;
+}
+
+int TlsSession::write_output(BIO* bio, const char* data, std::size_t size,
+                             std::size_t* byte_count) {
+  static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(data, size);
+  *byte_count = size;
+  return 1;
+}
+
+TlsSession::Progress TlsSession::interpret_result(int result) {
+  switch (SSL_get_error(ssl_, result)) {
+    case SSL_ERROR_NONE:
+      return Progress::kDone;
+    case SSL_ERROR_WANT_READ:
+      return Progress::kNeedsInput;
+    case SSL_ERROR_ZERO_RETURN:
+      return Progress::kClosed;
+    default:
+      failure_reason_ = take_openssl_error();
+      if (const auto verdict = SSL_get_verify_result(ssl_); verdict != X509_V_OK) {
+        failure_reason_ =
+            fmt::format("invalid certificate: {}", X509_verify_cert_error_string(verdict));
+      }
+      return Progress::kFailed;
+  }
+}
+
+TlsSession::Progress TlsSession::advance_handshake() {
+  ERR_clear_error();
+  return interpret_result(SSL_do_handshake(ssl_));
+}
+
+TlsSession::Progress TlsSession::decrypt_bytes(std::span<std::uint8_t> plaintext,
+                                               std::size_t& byte_count) {
+  ERR_clear_error();
+  Progress progress = failure_reason_.empty() ? Progress::kDone : Progress::kFailed;
+  while (progress == Progress::kDone && !plaintext.empty()) {
+    std::size_t read_count = 0;
+    progress = interpret_result(SSL_read_ex(ssl_, plaintext.data(), plaintext.size(), &read_count));
+    plaintext = plaintext.subspan(read_count);
+    byte_count += read_count;
+  }
+  return progress;
+}
+
+void TlsSession::reserve_output(std::size_t plaintext_bytes) {
+  // A record adds 22 bytes to at most 16 KiB.
+  output_.reserve(output_.size() + plaintext_bytes + (plaintext_bytes / 256) + 128);
+}
+
+TlsSession::Progress TlsSession::encrypt_bytes(ByteSpan plaintext) {
+  ERR_clear_error();
+  std::size_t written_count = 0;
+  return interpret_result(SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written_count));
+}
+
+void TlsSession::write_close_notify() {
+  if (failure_reason_.empty()) {
+    SSL_shutdown(ssl_);
+  }
+}
+
+std::string TlsSession::take_output() { return std::exchange(output_, {}); }
+
+std::span<std::uint8_t> TlsSession::prepare_input() {
+  TRAFMAT_CHECK(unread_input_.empty());
+  // The size follows the traffic, so a connection with small messages holds little memory.
+  const std::size_t size =
+      std::clamp(4 * std::bit_floor(last_input_bytes_), kMinInputBytes, kMaxInputBytes);
+  if (input_.size() != size) {
+    input_ = ByteBuffer(size);
+  }
+  return input_.span();
+}
+
+void TlsSession::commit_input(std::size_t byte_count) {
+  last_input_bytes_ = byte_count;
+  unread_input_ = input_.span().first(byte_count);
+}
+
+bool TlsSession::has_verified_peer_certificate() const {
+  return SSL_get0_peer_certificate(ssl_) != nullptr && SSL_get_verify_result(ssl_) == X509_V_OK;
+}
+
+}  // namespace trafmat

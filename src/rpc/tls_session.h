@@ -1,0 +1,73 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "common/bytes.h"
+#include "rpc/tls_context.h"
+
+namespace trafmat {
+
+// The TLS state of one connection. Performs no I/O: the caller moves ciphertext between it and the
+// socket, many records per system call. Not thread-safe.
+class TlsSession {
+ public:
+  enum class Progress : std::uint8_t { kDone, kNeedsInput, kClosed, kFailed };
+
+  // Verifies that the server's certificate names `host`.
+  static std::unique_ptr<TlsSession> create_client(const TlsContext& context,
+                                                   const std::string& host);
+  static std::unique_ptr<TlsSession> create_server(const TlsContext& context,
+                                                   bool request_certificate);
+
+  explicit TlsSession(const TlsContext& context);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
+
+  [[nodiscard]] Progress advance_handshake();
+
+  // Adds the number of bytes written to `byte_count`. Returns kDone if it filled `plaintext`.
+  [[nodiscard]] Progress decrypt_bytes(std::span<std::uint8_t> plaintext, std::size_t& byte_count);
+
+  // These append to the output. reserve_output avoids reallocating it.
+  void reserve_output(std::size_t plaintext_bytes);
+  [[nodiscard]] Progress encrypt_bytes(ByteSpan plaintext);
+  void write_close_notify();
+
+  // Returns and clears the ciphertext to send.
+  [[nodiscard]] std::string take_output();
+
+  // After kNeedsInput, receive ciphertext into prepare_input() and pass its size to commit_input().
+  [[nodiscard]] std::span<std::uint8_t> prepare_input();
+  void commit_input(std::size_t byte_count);
+
+  [[nodiscard]] bool has_verified_peer_certificate() const;
+
+  // Empty unless an operation returned kFailed.
+  [[nodiscard]] const std::string& get_failure_reason() const { return failure_reason_; }
+
+ private:
+  static BIO* create_bio(TlsSession* session);
+  static int read_input(BIO* bio, char* data, std::size_t size, std::size_t* byte_count);
+  static int write_output(BIO* bio, const char* data, std::size_t size, std::size_t* byte_count);
+
+  Progress interpret_result(int result);
+
+  SSL* ssl_;
+  ByteBuffer input_;
+  ByteSpan unread_input_;
+  std::size_t last_input_bytes_ = 0;
+  std::string output_;
+  std::string failure_reason_;
+};
+
+// Returns the oldest error in this thread's OpenSSL error queue, and clears the queue.
+[[nodiscard]] std::string take_openssl_error();
+
+}  // namespace trafmat
