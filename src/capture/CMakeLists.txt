@@ -1,0 +1,1 @@
+trafmat_add_library(capture trafmat_common PkgConfig::pcap ZLIB::ZLIB)

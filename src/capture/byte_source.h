@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "capture/header_source.h"
+#include "common/bytes.h"
+#include "common/file.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+// Setting it, from any thread or a signal handler, ends an input within kStopPollMilliseconds.
+using StopFlag = std::atomic<bool>;
+inline constexpr int kStopPollMilliseconds = 100;
+
+// Returns true once `descriptor` is readable, or false once `stop` is set.
+Result<bool> wait_until_readable(int descriptor, const StopFlag& stop);
+
+class ByteSource {
+ public:
+  virtual ~ByteSource() = default;
+
+  // Fills a prefix of the non-empty `output` and returns its size, which is 0 only at the end.
+  virtual Result<std::size_t> read_bytes(std::span<std::uint8_t> output) = 0;
+
+  [[nodiscard]] virtual InputStatistics get_statistics() const { return {}; }
+};
+
+// Reads a file or a pipe. `stop` must outlive the source.
+[[nodiscard]] std::unique_ptr<ByteSource> make_descriptor_source(FileDescriptor descriptor,
+                                                                 const StopFlag& stop);
+
+}  // namespace trafmat

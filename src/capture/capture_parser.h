@@ -1,0 +1,44 @@
+#pragma once
+
+#include <boost/endian/conversion.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "capture/packet_decoder.h"
+#include "common/bytes.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+// Splits a capture file into packets. Performs no I/O.
+class CaptureParser {
+ public:
+  virtual ~CaptureParser() = default;
+
+  // Removes all leading complete records from `bytes` and appends their packets to `packets`. On
+  // error, `bytes` starts at the malformed record, and another call returns the same error. The
+  // first call starts at the beginning of the file.
+  virtual Status parse_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) = 0;
+
+ protected:
+  // Reads a field in the file's byte order.
+  template <typename T>
+  [[nodiscard]] T load_field(ByteSpan bytes, std::size_t offset) const {
+    const T value = load_unaligned<T>(bytes.subspan(offset, sizeof(T)).data());
+    return is_big_endian_ ? boost::endian::endian_reverse(value) : value;
+  }
+
+  void set_big_endian(bool is_big_endian) { is_big_endian_ = is_big_endian; }
+
+ private:
+  bool is_big_endian_ = false;
+};
+
+// Each returns null unless `magic`, the file's first four bytes as a little-endian integer,
+// belongs to its format.
+[[nodiscard]] std::unique_ptr<CaptureParser> make_pcap_parser(std::uint32_t magic);
+[[nodiscard]] std::unique_ptr<CaptureParser> make_pcapng_parser(std::uint32_t magic);
+
+}  // namespace trafmat

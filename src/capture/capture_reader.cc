@@ -1,0 +1,49 @@
+#include "capture/capture_reader.h"
+
+namespace trafmat {
+
+Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
+  if (!parser_) {
+    TRAFMAT_TRY(select_parser());
+  }
+  packets_.clear();
+  for (bool has_more = true; has_more;) {
+    ByteSpan bytes = input_.get_bytes();
+    const Status status = parser_->parse_records(bytes, packets_);
+    input_.consume_bytes(input_.get_bytes().size() - bytes.size());
+    if (!packets_.empty()) {
+      break;  // The next call reports any error.
+    }
+    if (!status.ok()) {
+      return make_error(status.error().code, "{} (after {} packets)", status.error().message,
+                        packet_count_);
+    }
+    TRAFMAT_ASSIGN(has_more, input_.read_more());
+  }
+  packet_count_ += packets_.size();
+  return packets_;
+}
+
+Status CaptureReader::select_parser() {
+  constexpr std::size_t kMinFileBytes = 24;
+  TRAFMAT_ASSIGN(const bool has_file_header, input_.read_at_least(kMinFileBytes));
+  if (!has_file_header) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not a pcap or pcapng capture: {} bytes are too few for a file header",
+                      input_.get_bytes().size());
+  }
+  const auto magic = load_unaligned<std::uint32_t>(input_.get_bytes().data());
+  parser_ = make_pcap_parser(magic);
+  if (!parser_) {
+    parser_ = make_pcapng_parser(magic);
+  }
+  if (!parser_) {
+    // The message omits the bytes, which are a real address if this is a .hdr stream.
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not a pcap or pcapng capture: unknown magic number; a .hdr stream needs "
+                      "--input-format hdr");
+  }
+  return {};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "common/packet_header.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+struct SflowStatistics {
+  std::uint64_t datagram_count = 0;            // Of sFlow version 5.
+  std::uint64_t malformed_datagram_count = 0;  // Of those; their intact records are still used.
+  std::uint64_t ignored_packet_count = 0;      // Packets that are not sFlow version 5.
+  // Jumps in an agent's datagram sequence, and the datagrams that they skipped.
+  std::uint64_t sequence_gap_count = 0;
+  std::uint64_t missing_datagram_count = 0;
+  std::uint64_t late_datagram_count = 0;  // Repeated or out of order.
+  // One packet in this many was sampled. 0 before the first flow sample.
+  std::uint32_t min_sampling_rate = 0;
+  std::uint32_t max_sampling_rate = 0;
+};
+
+struct InputStatistics {
+  bool is_truncated = false;  // The input ended within a record or a gzip member.
+  // Packets that the kernel or the interface discarded. Set for live inputs only.
+  std::optional<std::uint64_t> kernel_drop_count;
+  std::optional<SflowStatistics> sflow;
+  // The fraction of a regular file that has been read.
+  std::optional<double> progress;
+};
+
+// A stream of packet headers, one for each packet. Not thread-safe.
+class HeaderSource {
+ public:
+  virtual ~HeaderSource() = default;
+
+  // Returns the next headers, valid until the next call, or an empty span at the end. Blocks only
+  // until one header is available. All headers before a malformed record precede its error.
+  virtual Result<std::span<const PacketHeader>> read_headers() = 0;
+
+  [[nodiscard]] virtual InputStatistics get_statistics() = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,126 @@
+#include "capture/input.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "capture/interface_source.h"
+#include "capture/sflow_listener.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::string_view kUdpScheme = "udp://";
+
+Error prefix_error(const std::string& name, const Error& error) {
+  return make_error(error.code, "{}: {}", name, error.message);
+}
+
+class NamedSource final : public HeaderSource {
+ public:
+  NamedSource(std::string name, std::unique_ptr<HeaderSource> source)
+      : name_(std::move(name)), source_(std::move(source)) {}
+
+  Result<std::span<const PacketHeader>> read_headers() override {
+    Result<std::span<const PacketHeader>> headers = source_->read_headers();
+    if (!headers.ok()) {
+      return prefix_error(name_, headers.error());
+    }
+    return headers;
+  }
+
+  InputStatistics get_statistics() override { return source_->get_statistics(); }
+
+ private:
+  std::string name_;
+  std::unique_ptr<HeaderSource> source_;
+};
+
+Result<InputKind> detect_kind(const std::string& name) {
+  if (name == "-") {
+    return InputKind::kStream;
+  }
+  if (name.starts_with(kUdpScheme)) {
+    return InputKind::kUdpSocket;
+  }
+  if (struct stat status{}; stat(name.c_str(), &status) == 0) {
+    return S_ISREG(status.st_mode) ? InputKind::kFile : InputKind::kStream;
+  }
+  const int error_number = errno;
+  if (is_network_interface(name)) {
+    return InputKind::kInterface;
+  }
+  return make_system_error(error_number, name);
+}
+
+Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input,
+                                                          const StopFlag& stop) {
+  if (input.kind == InputKind::kInterface) {
+    return open_interface_source(input.name, stop);
+  }
+  if (input.kind == InputKind::kUdpSocket) {
+    return open_sflow_listener(input.name.substr(kUdpScheme.size()), input.sflow_senders, stop);
+  }
+  FileDescriptor descriptor(input.name == "-" ? dup(STDIN_FILENO)
+                                              : open(input.name.c_str(), O_RDONLY | O_CLOEXEC));
+  if (descriptor.get() < 0) {
+    return make_system_error(errno, "open");
+  }
+  return open_stream_source(make_descriptor_source(std::move(descriptor), stop), input.format,
+                            input.name);
+}
+
+}  // namespace
+
+Result<Input> Input::resolve(const std::string& name, std::optional<InputFormat> format) {
+  Input input{.name = name};
+  TRAFMAT_ASSIGN(input.kind, detect_kind(name));
+  if (input.kind == InputKind::kUdpSocket) {
+    input.format = InputFormat::kSflow;
+  } else if (name.ends_with(".hdr") || name.ends_with(".hdr.gz")) {
+    input.format = InputFormat::kHdr;
+  }
+  if (input.is_live() && format && format != input.format) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: an interface has input format pcap, and a UDP socket has sflow", name);
+  }
+  input.format = format.value_or(input.format);
+  return input;
+}
+
+Result<std::unique_ptr<HeaderSource>> Input::open_source(const StopFlag& stop) const {
+  Result<std::unique_ptr<HeaderSource>> source = open_unnamed_source(*this, stop);
+  if (!source.ok()) {
+    return prefix_error(get_display_name(), source.error());
+  }
+  return std::make_unique<NamedSource>(get_display_name(), std::move(*source));
+}
+
+std::vector<std::string> describe_losses(const InputStatistics& statistics) {
+  std::vector<std::string> losses;
+  if (statistics.is_truncated) {
+    losses.emplace_back("the input is truncated; its incomplete last record was ignored");
+  }
+  if (const std::uint64_t count = statistics.kernel_drop_count.value_or(0); count != 0) {
+    losses.push_back(fmt::format("the kernel dropped {} packets", count));
+  }
+  const SflowStatistics sflow = statistics.sflow.value_or(SflowStatistics{});
+  if (sflow.sequence_gap_count != 0) {
+    losses.push_back(fmt::format("{} sFlow sequence gaps skipped {} datagrams; {} arrived late",
+                                 sflow.sequence_gap_count, sflow.missing_datagram_count,
+                                 sflow.late_datagram_count));
+  }
+  if (sflow.malformed_datagram_count != 0) {
+    losses.push_back(fmt::format("{} sFlow datagrams were malformed or truncated",
+                                 sflow.malformed_datagram_count));
+  }
+  if (sflow.ignored_packet_count != 0) {
+    losses.push_back(fmt::format("{} packets were not sFlow version 5 from a permitted sender",
+                                 sflow.ignored_packet_count));
+  }
+  return losses;
+}
+
+}  // namespace trafmat

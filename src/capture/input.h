@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capture/stream_source.h"
+
+namespace trafmat {
+
+enum class InputKind : std::uint8_t {
+  kFile,    // A regular file, which can be read again.
+  kStream,  // Standard input, a named pipe or a device.
+  kInterface,
+  kUdpSocket,
+};
+
+// An input as a user names it.
+struct Input {
+  // `name` is "-", "udp://[address]:port", a path or, if no such path exists, a network interface.
+  // Without `format`, a socket is sFlow, a name that ends in ".hdr" or ".hdr.gz" is a .hdr stream,
+  // and anything else is a capture.
+  static Result<Input> resolve(const std::string& name, std::optional<InputFormat> format);
+
+  // `stop` must outlive the source. Errors, including the source's, begin with the input's name.
+  [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop) const;
+
+  // Whether the input ends only by a StopFlag.
+  [[nodiscard]] bool is_live() const {
+    return kind == InputKind::kInterface || kind == InputKind::kUdpSocket;
+  }
+  [[nodiscard]] std::string get_display_name() const {
+    return name == "-" ? "standard input" : name;
+  }
+
+  std::string name;
+  InputKind kind = InputKind::kFile;
+  InputFormat format = InputFormat::kPcap;
+  std::vector<std::uint32_t> sflow_senders;  // See open_sflow_listener().
+};
+
+// Returns one sentence for each kind of packet loss in `statistics`.
+[[nodiscard]] std::vector<std::string> describe_losses(const InputStatistics& statistics);
+
+}  // namespace trafmat

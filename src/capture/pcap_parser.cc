@@ -1,0 +1,68 @@
+#include "capture/capture_parser.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint32_t kMicrosecondMagic = 0xA1B2C3D4;
+constexpr std::uint32_t kNanosecondMagic = 0xA1B23C4D;
+constexpr std::size_t kFileHeaderBytes = 24;
+constexpr std::size_t kRecordHeaderBytes = 16;
+// Four times libpcap's largest snapshot length for the supported link types.
+constexpr std::size_t kMaxPacketBytes = std::size_t{1} << 20;
+
+bool is_pcap_magic(std::uint32_t magic) {
+  return magic == kMicrosecondMagic || magic == kNanosecondMagic;
+}
+
+class PcapParser final : public CaptureParser {
+ public:
+  explicit PcapParser(bool is_big_endian) { set_big_endian(is_big_endian); }
+
+  Status parse_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) override {
+    if (!has_file_header_) {
+      if (bytes.size() < kFileHeaderBytes) {
+        return {};
+      }
+      TRAFMAT_TRY(parse_file_header(bytes));
+      bytes = bytes.subspan(kFileHeaderBytes);
+    }
+    while (bytes.size() >= kRecordHeaderBytes) {
+      const std::size_t captured_bytes = load_field<std::uint32_t>(bytes, 8);
+      if (captured_bytes > kMaxPacketBytes) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "corrupt pcap record: captured length {} exceeds {}", captured_bytes,
+                          kMaxPacketBytes);
+      }
+      if (bytes.size() < kRecordHeaderBytes + captured_bytes) {
+        break;
+      }
+      packets.push_back({link_layer_, bytes.subspan(kRecordHeaderBytes, captured_bytes)});
+      bytes = bytes.subspan(kRecordHeaderBytes + captured_bytes);
+    }
+    return {};
+  }
+
+ private:
+  Status parse_file_header(ByteSpan header) {
+    if (const auto version = load_field<std::uint16_t>(header, 4); version != 2) {
+      return make_error(ErrorCode::kInvalidArgument, "unsupported pcap major version {}", version);
+    }
+    // The upper half of the field describes frame check sequences.
+    TRAFMAT_ASSIGN(link_layer_, get_link_layer(load_field<std::uint32_t>(header, 20) & 0xFFFF));
+    has_file_header_ = true;
+    return {};
+  }
+
+  bool has_file_header_ = false;
+  LinkLayer link_layer_ = LinkLayer::kEthernet;
+};
+
+}  // namespace
+
+std::unique_ptr<CaptureParser> make_pcap_parser(std::uint32_t magic) {
+  const bool is_big_endian = is_pcap_magic(boost::endian::endian_reverse(magic));
+  return is_big_endian || is_pcap_magic(magic) ? std::make_unique<PcapParser>(is_big_endian)
+                                               : nullptr;
+}
+
+}  // namespace trafmat

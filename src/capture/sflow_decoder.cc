@@ -1,0 +1,127 @@
+#include "capture/sflow_decoder.h"
+
+#include <algorithm>
+#include <array>
+
+#include "capture/packet_decoder.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint32_t kVersion = 5;
+// Data formats of enterprise 0.
+constexpr std::uint32_t kFlowSample = 1;
+constexpr std::uint32_t kExpandedFlowSample = 3;
+constexpr std::uint32_t kRawPacketHeaderRecord = 1;
+
+constexpr std::size_t kWordBytes = 4;
+constexpr std::array<std::size_t, 3> kAddressBytes = {0, 4, 16};  // Unknown, IPv4, IPv6.
+constexpr std::size_t kMaxTrackedAgentCount = std::size_t{1} << 16;
+// A sequence number further behind means that the agent restarted.
+constexpr std::int32_t kMaxReorderDistance = 64;
+
+// Calls `visit(format, data)` for each element of a counted list of (format, length, data).
+// Returns whether the list is complete and every call returned true.
+template <typename Visitor>
+bool visit_elements(ByteReader& reader, Visitor visit) {
+  bool is_well_formed = true;
+  for (std::uint32_t count = reader.read_u32(); count > 0 && !reader.is_overrun(); --count) {
+    const std::uint32_t format = reader.read_u32();
+    const ByteSpan data = reader.read_bytes(round_up(reader.read_u32(), kWordBytes));
+    is_well_formed &= visit(format, ByteReader(data));
+  }
+  return is_well_formed && !reader.is_overrun();
+}
+
+PacketHeader decode_sampled_header(std::uint32_t header_protocol, ByteSpan bytes) {
+  switch (header_protocol) {
+    case 1:
+      return decode_packet({LinkLayer::kEthernet, bytes});
+    case 7:
+    case 14:  // Packet over SONET.
+      return decode_packet({LinkLayer::kPpp, bytes});
+    case 11:
+      return decode_packet({LinkLayer::kIpv4, bytes});
+    case 12:
+      return decode_packet({LinkLayer::kIpv6, bytes});
+    case 13:
+      return decode_packet({LinkLayer::kMpls, bytes});
+    default:
+      return {0, 0, static_cast<std::uint8_t>(HeaderStatus::kUnsupportedEncapsulation)};
+  }
+}
+
+bool decode_header_record(ByteReader record, std::vector<PacketHeader>& headers) {
+  const std::uint32_t header_protocol = record.read_u32();
+  record.skip_bytes(2 * kWordBytes);  // Frame length and stripped bytes.
+  const std::uint32_t header_bytes = record.read_u32();
+  if (!record.is_overrun()) {
+    headers.push_back(decode_sampled_header(header_protocol, record.read_bytes(header_bytes)));
+  }
+  return !record.is_overrun();
+}
+
+}  // namespace
+
+void SflowDecoder::decode_datagram(ByteSpan datagram, std::vector<PacketHeader>& headers) {
+  ByteReader reader(datagram);
+  const std::uint32_t version = reader.read_u32();
+  const std::uint32_t address_type = reader.read_u32();
+  if (version != kVersion || address_type >= kAddressBytes.size()) {
+    ++statistics_.ignored_packet_count;
+    return;
+  }
+  ++statistics_.datagram_count;
+  const ByteSpan agent = reader.read_bytes(kAddressBytes[address_type] + kWordBytes);
+  const std::uint32_t sequence = reader.read_u32();
+  reader.skip_bytes(kWordBytes);  // Uptime.
+  if (!reader.is_overrun()) {
+    track_sequence(as_string_view(agent), sequence);
+  }
+  const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteReader sample) {
+    return (format != kFlowSample && format != kExpandedFlowSample) ||
+           decode_flow_sample(sample, format == kExpandedFlowSample, headers);
+  });
+  if (!is_well_formed) {
+    ++statistics_.malformed_datagram_count;
+  }
+}
+
+bool SflowDecoder::decode_flow_sample(ByteReader sample, bool is_expanded,
+                                      std::vector<PacketHeader>& headers) {
+  // An expanded sample has two words for the source id and for each interface.
+  const std::size_t id_bytes = is_expanded ? 2 * kWordBytes : kWordBytes;
+  sample.skip_bytes(kWordBytes + id_bytes);  // Sequence number and source id.
+  const std::uint32_t rate = sample.read_u32();
+  sample.skip_bytes(2 * (kWordBytes + id_bytes));  // Sample pool, drops, input and output.
+  if (rate != 0) {
+    statistics_.min_sampling_rate =
+        statistics_.min_sampling_rate == 0 ? rate : std::min(statistics_.min_sampling_rate, rate);
+    statistics_.max_sampling_rate = std::max(statistics_.max_sampling_rate, rate);
+  }
+  return visit_elements(sample, [&](std::uint32_t format, ByteReader record) {
+    return format != kRawPacketHeaderRecord || decode_header_record(record, headers);
+  });
+}
+
+void SflowDecoder::track_sequence(std::string_view agent, std::uint32_t sequence) {
+  const auto entry = last_sequences_.find(agent);
+  if (entry == last_sequences_.end()) {
+    if (last_sequences_.size() < kMaxTrackedAgentCount) {
+      last_sequences_.emplace(agent, sequence);
+    }
+    return;
+  }
+  const auto distance = static_cast<std::int32_t>(sequence - entry->second);
+  if (distance <= 0 && distance >= -kMaxReorderDistance) {
+    ++statistics_.late_datagram_count;
+    return;
+  }
+  if (distance > 1) {
+    ++statistics_.sequence_gap_count;
+    statistics_.missing_datagram_count += static_cast<std::uint64_t>(distance - 1);
+  }
+  entry->second = sequence;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "capture/byte_reader.h"
+#include "capture/header_source.h"
+#include "common/bytes.h"
+
+namespace trafmat {
+
+// Extracts sampled packet headers from sFlow version 5 datagrams. Performs no I/O.
+class SflowDecoder {
+ public:
+  // Appends one header per raw packet header record. Accepts arbitrary bytes: an unknown or
+  // malformed sample or record is skipped by its length.
+  void decode_datagram(ByteSpan datagram, std::vector<PacketHeader>& headers);
+
+  [[nodiscard]] const SflowStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  // Returns whether the sample is well formed.
+  bool decode_flow_sample(ByteReader sample, bool is_expanded, std::vector<PacketHeader>& headers);
+  void track_sequence(std::string_view agent, std::uint32_t sequence);
+
+  SflowStatistics statistics_;
+  // By agent address and sub-agent id.
+  std::map<std::string, std::uint32_t, std::less<>> last_sequences_;
+};
+
+}  // namespace trafmat

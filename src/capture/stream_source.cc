@@ -1,0 +1,109 @@
+#include "capture/stream_source.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "capture/capture_reader.h"
+#include "capture/gzip_source.h"
+#include "capture/sflow_decoder.h"
+
+namespace trafmat {
+namespace {
+
+class HdrSource final : public HeaderSource {
+ public:
+  explicit HdrSource(InputBuffer input) : input_(std::move(input)) {}
+
+  Result<std::span<const PacketHeader>> read_headers() override {
+    TRAFMAT_TRY(input_.read_at_least(sizeof(PacketHeader)));
+    const ByteSpan bytes = input_.get_bytes();
+    const std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
+                            bytes.size() / sizeof(PacketHeader));
+    input_.consume_bytes(headers.size_bytes());
+    return headers;
+  }
+
+  InputStatistics get_statistics() override { return input_.get_statistics(); }
+
+ private:
+  InputBuffer input_;
+};
+
+class CaptureSource final : public HeaderSource {
+ public:
+  explicit CaptureSource(InputBuffer input) : reader_(std::move(input)) {}
+
+  Result<std::span<const PacketHeader>> read_headers() override {
+    TRAFMAT_ASSIGN(const std::span<const CapturedPacket> packets, reader_.read_packets());
+    headers_.resize(packets.size());
+    std::ranges::transform(packets, headers_.begin(), decode_packet);
+    return headers_;
+  }
+
+  InputStatistics get_statistics() override { return reader_.get_statistics(); }
+
+ private:
+  CaptureReader reader_;
+  std::vector<PacketHeader> headers_;
+};
+
+class SflowCaptureSource final : public HeaderSource {
+ public:
+  explicit SflowCaptureSource(InputBuffer input) : reader_(std::move(input)) {}
+
+  Result<std::span<const PacketHeader>> read_headers() override {
+    headers_.clear();
+    while (headers_.empty()) {
+      TRAFMAT_ASSIGN(const std::span<const CapturedPacket> packets, reader_.read_packets());
+      if (packets.empty()) {
+        break;
+      }
+      for (const CapturedPacket& packet : packets) {
+        decoder_.decode_datagram(find_udp_payload(packet).value_or(ByteSpan()), headers_);
+      }
+    }
+    return headers_;
+  }
+
+  InputStatistics get_statistics() override {
+    InputStatistics statistics = reader_.get_statistics();
+    statistics.sflow = decoder_.get_statistics();
+    return statistics;
+  }
+
+ private:
+  CaptureReader reader_;
+  SflowDecoder decoder_;
+  std::vector<PacketHeader> headers_;
+};
+
+Result<bool> detect_gzip(InputBuffer& input, InputFormat format, std::string_view file_name) {
+  if (format != InputFormat::kHdr || file_name.ends_with(".gz")) {
+    return has_gzip_signature(input);
+  }
+  if (file_name.ends_with(".hdr")) {
+    return false;
+  }
+  return has_gzip_content(input);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSource> bytes,
+                                                         InputFormat format,
+                                                         std::string_view file_name) {
+  InputBuffer input(std::move(bytes));
+  TRAFMAT_ASSIGN(const bool is_gzip, detect_gzip(input, format, file_name));
+  if (is_gzip) {
+    input = InputBuffer(make_gzip_source(std::move(input)));
+  }
+  if (format == InputFormat::kHdr) {
+    return std::make_unique<HdrSource>(std::move(input));
+  }
+  if (format == InputFormat::kSflow) {
+    return std::make_unique<SflowCaptureSource>(std::move(input));
+  }
+  return std::make_unique<CaptureSource>(std::move(input));
+}
+
+}  // namespace trafmat
