@@ -182,14 +182,16 @@ HWY_INLINE void replace_with_churn_pairs(const Column& randoms, const ChunkKeys&
 // The scanner repeats no destination within an aligned range of 2^32 sequence numbers.
 HWY_INLINE void draw_scan_pairs(const Column& randoms, const Column& sequences,
                                 const ChunkKeys& keys, Column& sources, Column& destinations) {
-  const auto draw_destination = [&](Vector sequence) HWY_ATTR {
-    return mix_bits(mix_bits(sequence) ^ broadcast_low_bits(keys.scan_order));
+  const auto draw_destination = [&](Vector random, Vector sequence) HWY_ATTR {
+    const Vector key = hn::IfThenElse(random < broadcast_low_bits(kScannerThreshold),
+                                      broadcast_low_bits(keys.scan_order), random);
+    return mix_bits(mix_bits(sequence) ^ key);
   };
   const auto draw_source = [&](Vector random, Vector destination) HWY_ATTR {
     return hn::IfThenElse(random < broadcast_low_bits(kScannerThreshold),
                           broadcast_low_bits(keys.feed_source), mix_bits(random + destination));
   };
-  transform_columns(destinations, draw_destination, sequences);
+  transform_columns(destinations, draw_destination, randoms, sequences);
   transform_columns(sources, draw_source, randoms, destinations);
 }
 

@@ -1,0 +1,300 @@
+// Three parallel hash aggregations: packets to links within each slice of a feed, links across
+// slices within each link bucket, and totals across link buckets within each address bucket.
+#include "workload/oracle.h"
+
+#include <algorithm>
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <mutex>
+#include <numeric>
+#include <thread>
+
+#include "workload/random_hash.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kSlicePacketCount = 1 << 20;
+constexpr std::uint64_t kEntriesPerBucket = 1 << 15;
+constexpr std::uint64_t kMaxBucketCount = 2048;
+
+enum Side : std::uint8_t { kSource = 0, kDestination = 1 };
+
+struct [[gnu::packed]] LinkTotal {
+  std::uint64_t key;  // Source in the low half, destination in the high half.
+  std::uint32_t packet_count;
+};
+
+struct AddressTotal {
+  std::uint32_t key;
+  std::uint32_t degree;
+  std::uint64_t packet_count;
+};
+
+std::uint32_t get_address(std::uint64_t link_key, Side side) {
+  return static_cast<std::uint32_t>(link_key >> (32 * side));
+}
+
+std::size_t hash_to_range(std::uint64_t key, std::uint64_t salt, std::size_t range_size) {
+  return (get_random_value(key, salt) >> 32) * range_size >> 32;
+}
+
+// Entries grouped by the hash of their key.
+template <typename Entry>
+class BucketedEntries {
+ public:
+  BucketedEntries() = default;
+
+  template <typename Map, typename Converter>
+  BucketedEntries(const Map& map, std::size_t bucket_count, Converter make_entry)
+      : entries_(map.size()), offsets_(bucket_count + 1) {
+    for (const auto& [key, value] : map) {
+      ++offsets_[hash_to_range(key, 0, bucket_count)];
+    }
+    std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+    for (const auto& [key, value] : map) {
+      entries_[--offsets_[hash_to_range(key, 0, bucket_count)]] = make_entry(key, value);
+    }
+  }
+
+  [[nodiscard]] std::span<const Entry> get_bucket(std::size_t bucket) const {
+    return std::span(entries_).subspan(offsets_[bucket], offsets_[bucket + 1] - offsets_[bucket]);
+  }
+
+ private:
+  std::vector<Entry> entries_;
+  std::vector<std::uint32_t> offsets_;
+};
+
+using LinkRuns = std::vector<BucketedEntries<LinkTotal>>;
+using AddressRuns = std::vector<BucketedEntries<AddressTotal>>;
+using LinkCounts = boost::unordered_flat_map<std::uint64_t, std::uint64_t>;
+
+// Keeps the links whose address on sides[0] hashes to `index`, and ranks the addresses of `sides`.
+struct Pass {
+  std::vector<Side> sides = {kSource, kDestination};
+  std::size_t index = 0;
+  std::size_t count = 1;
+};
+
+LinkCounts count_slice_links(const TrafficGenerator& generator, OffsetRange range,
+                             const Pass& pass) {
+  constexpr std::uint64_t kStepSize = 1 << 14;
+  std::vector<PacketHeader> headers;
+  std::vector<std::uint64_t> keys(kStepSize);
+  LinkCounts counts(range.size() / 6 / pass.count);
+  const std::uint64_t sequence_end = generator.find_sequence_end(range.end);
+  for (std::uint64_t sequence = generator.find_sequence_end(range.begin); sequence < sequence_end;
+       sequence += headers.size()) {
+    headers.resize(std::min(kStepSize - (sequence % kStepSize), sequence_end - sequence));
+    generator.generate_headers(sequence, headers);
+    std::size_t key_count = 0;
+    for (const PacketHeader& header : headers) {
+      const std::uint64_t key = header.source | (std::uint64_t{header.destination} << 32);
+      const bool is_in_pass = pass.count == 1 || hash_to_range(get_address(key, pass.sides[0]), 1,
+                                                               pass.count) == pass.index;
+      keys[key_count] = key;
+      key_count += header.status == 0 && is_in_pass ? 1 : 0;
+    }
+    for (const std::uint64_t key : std::span(keys).first(key_count)) {
+      ++counts[key];
+    }
+  }
+  return counts;
+}
+
+void keep_top_entries(Ranking& ranking, std::size_t top_count) {
+  std::ranges::sort(ranking, [](const RankedAddress& left, const RankedAddress& right) {
+    return std::tie(right.value, left.address) < std::tie(left.value, right.address);
+  });
+  ranking.resize(std::min(ranking.size(), top_count));
+}
+
+// Ties are ordered by anonymized address, so every tie at the cutoff is anonymized.
+Ranking rank_addresses(Ranking candidates, std::size_t top_count, const KeyBytes& key) {
+  if (candidates.size() > top_count && top_count > 0) {
+    const auto last = candidates.begin() + static_cast<std::ptrdiff_t>(top_count - 1);
+    std::ranges::nth_element(candidates, last, std::greater(), &RankedAddress::value);
+    std::erase_if(candidates, [cutoff = last->value](const RankedAddress& entry) {
+      return entry.value < cutoff;
+    });
+  }
+  ReferenceCryptoPan anonymizer(key);
+  for (RankedAddress& entry : candidates) {
+    entry.address = anonymizer.anonymize_address(entry.address);
+  }
+  keep_top_entries(candidates, top_count);
+  return candidates;
+}
+
+class CutSummarizer {
+ public:
+  CutSummarizer(const Oracle& oracle, const Cut& cut, const QueryOptions& options)
+      : oracle_(oracle), cut_(cut), options_(options) {
+    for (const auto& [feed, range] : cut) {
+      for (std::uint64_t begin = range.begin; begin < range.end; begin += kSlicePacketCount) {
+        slices_.push_back({feed, {begin, std::min(begin + kSlicePacketCount, range.end)}});
+      }
+    }
+  }
+
+  Summary compute_summary() && {
+    const std::uint64_t entry_count = estimate_entry_count();
+    const auto count_passes = [&](std::size_t side_count) {
+      const std::size_t entry_bytes = sizeof(LinkTotal) + (side_count * sizeof(AddressTotal));
+      return 1 + (entry_count * entry_bytes / oracle_.memory_limit_bytes);
+    };
+    bucket_count_ =
+        std::min(1 + (entry_count / count_passes(1) / kEntriesPerBucket), kMaxBucketCount);
+    if (count_passes(2) == 1) {
+      run_pass({});
+    } else {
+      for (const Side side : {kSource, kDestination}) {
+        for (std::size_t index = 0; index < count_passes(1); ++index) {
+          run_pass({{side}, index, count_passes(1)});
+        }
+      }
+    }
+    if (options_.count_unique_addresses) {
+      summary_.unique_sources = address_counts_[kSource];
+      summary_.unique_destinations = address_counts_[kDestination];
+    }
+    return std::move(summary_);
+  }
+
+ private:
+  void run_in_parallel(std::size_t count, const std::function<void(std::size_t)>& function) const {
+    std::atomic<std::size_t> next_index = 0;
+    std::vector<std::jthread> threads;
+    while (threads.size() < std::min(count, oracle_.thread_count)) {
+      threads.emplace_back([&] {
+        for (std::size_t index = next_index++; index < count; index = next_index++) {
+          function(index);
+        }
+      });
+    }
+  }
+
+  // Extrapolates the number of LinkTotal entries from the first slice of each feed.
+  [[nodiscard]] std::uint64_t estimate_entry_count() const {
+    std::atomic<std::uint64_t> entry_count = 0;
+    run_in_parallel(cut_.size(), [&](std::size_t index) {
+      const auto& [feed, range] = cut_[index];
+      const OffsetRange sample = {range.begin,
+                                  std::min(range.begin + kSlicePacketCount, range.end)};
+      if (!sample.empty()) {
+        entry_count += count_slice_links(oracle_.generators.at(feed), sample, {}).size() *
+                       range.size() / sample.size();
+      }
+    });
+    return entry_count;
+  }
+
+  void run_pass(const Pass& pass) {
+    const std::array<AddressRuns, 2> address_runs = sum_links(count_links(pass), pass);
+    for (const Side side : pass.sides) {
+      run_in_parallel(bucket_count_, [&](std::size_t bucket) {
+        rank_address_bucket(address_runs[side], bucket, side);
+      });
+    }
+  }
+
+  [[nodiscard]] LinkRuns count_links(const Pass& pass) const {
+    LinkRuns runs(slices_.size());
+    run_in_parallel(slices_.size(), [&](std::size_t index) {
+      const auto& [feed, range] = slices_[index];
+      runs[index] = {count_slice_links(oracle_.generators.at(feed), range, pass), bucket_count_,
+                     [](std::uint64_t key, std::uint64_t packet_count) {
+                       return LinkTotal{key, static_cast<std::uint32_t>(packet_count)};
+                     }};
+    });
+    return runs;
+  }
+
+  std::array<AddressRuns, 2> sum_links(const LinkRuns& link_runs, const Pass& pass) {
+    std::array<AddressRuns, 2> address_runs = {AddressRuns(bucket_count_),
+                                               AddressRuns(bucket_count_)};
+    run_in_parallel(bucket_count_, [&](std::size_t bucket) {
+      LinkCounts counts(kEntriesPerBucket);
+      for (const auto& run : link_runs) {
+        for (const LinkTotal& link : run.get_bucket(bucket)) {
+          counts[std::uint64_t{link.key}] += link.packet_count;
+        }
+      }
+      for (const Side side : pass.sides) {
+        address_runs[side][bucket] = total_addresses(counts, side);
+      }
+      if (pass.sides[0] == kSource) {
+        add_link_metrics(counts);
+      }
+    });
+    return address_runs;
+  }
+
+  [[nodiscard]] BucketedEntries<AddressTotal> total_addresses(const LinkCounts& counts,
+                                                              Side side) const {
+    boost::unordered_flat_map<std::uint32_t, AddressTotal> totals(counts.size() / 2);
+    for (const auto& [key, packet_count] : counts) {
+      AddressTotal& total = totals[get_address(key, side)];
+      total = {get_address(key, side), total.degree + 1, total.packet_count + packet_count};
+    }
+    return {totals, bucket_count_, [](std::uint32_t, const AddressTotal& total) { return total; }};
+  }
+
+  void add_link_metrics(const LinkCounts& counts) {
+    std::uint64_t total_packets = 0;
+    std::uint64_t max_packets = 0;
+    for (const auto& [key, packet_count] : counts) {
+      total_packets += packet_count;
+      max_packets = std::max(max_packets, packet_count);
+    }
+    const std::lock_guard lock(mutex_);
+    summary_.valid_packets += total_packets;
+    summary_.unique_links += counts.size();
+    summary_.max_link_packets = std::max(summary_.max_link_packets, max_packets);
+  }
+
+  void rank_address_bucket(const AddressRuns& runs, std::size_t bucket, Side side) {
+    // Packet count, then degree.
+    boost::unordered_flat_map<std::uint32_t, std::array<std::uint64_t, 2>> totals;
+    for (const auto& run : runs) {
+      for (const AddressTotal& part : run.get_bucket(bucket)) {
+        auto& total = totals[part.key];
+        total = {total[0] + part.packet_count, total[1] + part.degree};
+      }
+    }
+    const auto rankings = side == kSource
+                              ? std::array{&summary_.top_sources, &summary_.top_fan_out}
+                              : std::array{&summary_.top_destinations, &summary_.top_fan_in};
+    for (std::size_t metric = 0; metric < rankings.size(); ++metric) {
+      Ranking candidates;
+      candidates.reserve(totals.size());
+      for (const auto& [address, total] : totals) {
+        candidates.push_back({address, total[metric]});
+      }
+      const Ranking top = rank_addresses(std::move(candidates), options_.top_count, oracle_.key);
+      const std::lock_guard lock(mutex_);
+      rankings[metric]->insert(rankings[metric]->end(), top.begin(), top.end());
+      keep_top_entries(*rankings[metric], options_.top_count);
+    }
+    address_counts_[side] += totals.size();
+  }
+
+  const Oracle& oracle_;
+  const Cut& cut_;
+  QueryOptions options_;
+  std::vector<FeedRange> slices_;
+  std::size_t bucket_count_ = 1;
+  std::array<std::atomic<std::uint64_t>, 2> address_counts_{};  // Indexed by Side.
+  std::mutex mutex_;                                            // Guards summary_.
+  Summary summary_;
+};
+
+}  // namespace
+
+Summary Oracle::summarize_cut(const Cut& cut, const QueryOptions& options) const {
+  return CutSummarizer(*this, cut, options).compute_summary();
+}
+
+}  // namespace trafmat
