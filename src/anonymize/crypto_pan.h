@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -20,6 +21,9 @@ enum class AesTarget : std::uint8_t { kVaes, kAesNi, kOpenSsl };
 // anonymized enough addresses to amortize it, so share one instance per process.
 class CryptoPan {
  public:
+  // The number of anonymized addresses at which the prefix table is built.
+  static constexpr std::size_t kPrefixTableThreshold = std::size_t{1} << 20;
+
   explicit CryptoPan(const AnonymizationKey& key,
                      AesTarget target = get_supported_aes_targets().front());
   ~CryptoPan();

@@ -1,0 +1,198 @@
+// Times frame construction, stage by stage, and the frame and layer codecs. The first argument of
+// each benchmark is an index into kShapeNames. Setup is excluded from the `ns_per_*` counters.
+#include <benchmark/benchmark.h>
+
+#include <ctime>
+#include <random>
+#include <vector>
+
+#include "block/block_codec.h"
+#include "block/entry_sort.h"
+#include "block/frame_builder.h"
+#include "block/layer_codec.h"
+#include "block/link_table.h"
+#include "workload/traffic_generator.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kBlockSize = get_window_size(kBlockLevel);
+
+// The generator's profiles, followed by shapes that it does not produce.
+constexpr std::array<std::string_view, 8> kShapeNames = {
+    "backbone", "churn",           "scan",        "flood",
+    "bursts",   "sequential_scan", "single_link", "half_invalid"};
+
+// Returns the headers of one whole block.
+std::vector<PacketHeader> make_headers(benchmark::State& state) {
+  const std::string_view shape = kShapeNames.at(state.range(0));
+  state.SetLabel(std::string(shape));
+  const Result<TrafficProfile> profile = parse_traffic_profile(shape);
+  const TrafficGenerator generator(1, state.thread_index(),
+                                   profile ? *profile : TrafficProfile::kBackbone);
+  std::vector<PacketHeader> headers(3 * kBlockSize);
+  generator.generate_headers(0, headers);
+
+  std::mt19937 random(1);
+  std::uint32_t size = 0;
+  for (std::size_t valid_count = 0; valid_count < kBlockSize; ++size) {
+    PacketHeader& header = headers[size];
+    if (shape == "bursts" && size >= 4 && random() % 8 != 0) {
+      header = headers[size - 1 - random() % 4];
+    } else if (shape == "sequential_scan") {
+      header = {1, size, 0};
+    } else if (shape == "single_link") {
+      header = {1, 2, 0};
+    } else if (shape == "half_invalid") {
+      header.status = random() % 2;
+    }
+    valid_count += header.status == 0 ? 1 : 0;
+  }
+  return {headers.begin(), headers.begin() + size};
+}
+
+const FrameBuilder& get_builder() {
+  static const FrameBuilder builder({{1}});
+  return builder;
+}
+
+SharedBytes build_single_batch_frame(HeaderSpan headers) {
+  return get_builder().build_frame({}, {&headers, 1});
+}
+
+TableEntries run_link_table(HeaderSpan headers) {
+  LinkTable table(kBlockSize);
+  StatusCounts status_counts{};
+  for (std::size_t slice = 0; slice < kMaxSliceCount; ++slice) {
+    const std::size_t size = headers.size() / kMaxSliceCount;
+    table.add_headers(headers.subspan(slice * size, size), slice, status_counts);
+  }
+  return std::move(table).take_entries();
+}
+
+// Accumulates the thread's CPU time into counters.
+class StageTimer {
+ public:
+  StageTimer(benchmark::State& state, std::size_t item_count)
+      : state_(state), item_count_(item_count) {}
+
+  // Adds the nanoseconds per item since the previous call to the counter `name`.
+  void finish_stage(const char* name) {
+    benchmark::Counter& counter = state_.counters[name];
+    counter.flags = benchmark::Counter::kAvgIterations;
+    const double now = read_cpu_nanoseconds();
+    counter.value += (now - std::exchange(stage_start_, now)) / item_count_;
+  }
+
+ private:
+  static double read_cpu_nanoseconds() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return 1e9 * time.tv_sec + time.tv_nsec;
+  }
+
+  benchmark::State& state_;
+  std::size_t item_count_;
+  double stage_start_ = read_cpu_nanoseconds();
+};
+
+void report_ratio(benchmark::State& state, const char* name, double numerator, double denominator) {
+  state.counters[name] = {numerator / denominator, benchmark::Counter::kAvgThreads};
+}
+
+void build_prefix_table(const benchmark::State&) {
+  std::vector<std::uint32_t> addresses(CryptoPan::kPrefixTableThreshold);
+  get_builder().get_crypto_pan().anonymize_addresses(addresses);
+}
+
+// Counters are nanoseconds per valid packet.
+void time_builder_stages(benchmark::State& state) {
+  const std::vector<PacketHeader> headers = make_headers(state);
+  StageTimer timer(state, kBlockSize);
+  for (auto _ : state) {
+    benchmark::DoNotOptimize(count_valid_headers(headers));
+    timer.finish_stage("count_valid");
+    benchmark::DoNotOptimize(get_builder().compute_batch_digest(headers));
+    timer.finish_stage("digest");
+    TableEntries entries = run_link_table(headers);
+    report_ratio(state, "entries_per_packet", entries.size, kBlockSize);
+    timer.finish_stage("table");
+    get_builder().get_crypto_pan().anonymize_links({entries.keys.get(), entries.size});
+    timer.finish_stage("anonymize");
+    sort_entries(entries);
+    timer.finish_stage("sort");
+    const BlockLinks links = combine_entries(std::move(entries));
+    timer.finish_stage("combine");
+    ByteWriter writer;
+    encode_block(links, {0, kBlockSize}, writer);
+    timer.finish_stage("encode");
+  }
+}
+
+// The second argument is the header count, or 0 for a whole block.
+void time_build_frame(benchmark::State& state) {
+  const std::vector<PacketHeader> headers = make_headers(state);
+  const std::size_t header_count = state.range(1) == 0 ? headers.size() : state.range(1);
+  const std::size_t frame_count = std::min<std::size_t>(headers.size() / header_count, 1000);
+  StageTimer timer(state, frame_count * header_count);
+  for (auto _ : state) {
+    std::size_t byte_count = 0;
+    for (std::size_t i = 0; i < frame_count; ++i) {
+      byte_count += build_single_batch_frame({&headers[i * header_count], header_count}).size();
+    }
+    timer.finish_stage("ns_per_header");
+    report_ratio(state, "bytes_per_header", byte_count, frame_count * header_count);
+  }
+}
+
+// Counters are nanoseconds per link of the block.
+void time_codecs(benchmark::State& state) {
+  const SharedBytes bytes = build_single_batch_frame(make_headers(state));
+  const FrameView frame = *FrameView::parse(bytes.span());
+  const std::size_t link_count = decode_frame(frame, frame.valid)->front()->get_link_count();
+  report_ratio(state, "frame_bytes_per_link", bytes.size(), link_count);
+  StageTimer timer(state, link_count);
+  for (auto _ : state) {
+    TRAFMAT_CHECK(validate_frame(frame).ok());
+    timer.finish_stage("validate");
+    TRAFMAT_CHECK(decode_frame(frame, get_window_range(kMinLevel, 1)).ok());
+    timer.finish_stage("decode_slice");
+    const LayerPtr layer = decode_frame(frame, frame.valid)->front();
+    timer.finish_stage("decode_frame");
+    const SharedBytes layer_bytes = encode_layer(*layer);
+    timer.finish_stage("encode_layer");
+    TRAFMAT_CHECK(decode_layer(layer_bytes.span()).ok());
+    timer.finish_stage("decode_layer");
+    report_ratio(state, "layer_bytes_per_link", layer_bytes.size(), link_count);
+  }
+}
+
+// The argument is an index into get_supported_aes_targets(). Counters are nanoseconds per address;
+// `with_table_build` includes the construction of the prefix table.
+void time_crypto_pan(benchmark::State& state) {
+  std::vector<std::uint32_t> addresses(CryptoPan::kPrefixTableThreshold - 1);
+  std::ranges::generate(addresses, std::mt19937(1));
+  StageTimer timer(state, addresses.size());
+  for (auto _ : state) {
+    const CryptoPan crypto_pan({}, get_supported_aes_targets().at(state.range(0)));
+    for (const char* name : {"without_table", "with_table_build", "with_table"}) {
+      crypto_pan.anonymize_addresses(addresses);
+      timer.finish_stage(name);
+    }
+  }
+}
+
+const std::vector<std::int64_t> kShapeIndexes =
+    benchmark::CreateDenseRange(0, kShapeNames.size() - 1, 1);
+
+BENCHMARK(time_builder_stages)->Setup(build_prefix_table)->ArgsProduct({kShapeIndexes});
+BENCHMARK(time_build_frame)
+    ->Setup(build_prefix_table)
+    ->ArgsProduct({kShapeIndexes, {0}})
+    ->ArgsProduct({{0}, {1, 100, 10000, 1 << 17}});
+BENCHMARK(time_build_frame)->Setup(build_prefix_table)->Args({0, 0})->Threads(8)->ThreadPerCpu();
+BENCHMARK(time_codecs)->ArgsProduct({{0, 1, 2, 3, 4, 5}});
+BENCHMARK(time_crypto_pan)->DenseRange(0, get_supported_aes_targets().size() - 1);
+
+}  // namespace
+}  // namespace trafmat

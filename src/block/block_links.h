@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "block/slice.h"
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// Parallel arrays of links and their slice counts, in which a link may occur more than once.
+struct TableEntries {
+  // Leaves the arrays uninitialized, with kLinkPadding elements beyond `capacity`.
+  explicit TableEntries(std::size_t capacity)
+      : keys(std::make_unique_for_overwrite<LinkKey[]>(capacity + kLinkPadding)),
+        slice_counts(std::make_unique_for_overwrite<PackedSliceCounts[]>(capacity + kLinkPadding)) {
+  }
+
+  std::unique_ptr<LinkKey[]> keys;
+  std::unique_ptr<PackedSliceCounts[]> slice_counts;
+  std::size_t size = 0;
+};
+
+// The distinct links of a block, in increasing order.
+struct BlockLinks {
+  [[nodiscard]] LinkSpan get_links() const {
+    return {entries.keys.get(), counts.get(), entries.size};
+  }
+
+  TableEntries entries;  // Slice counts are unspecified above kMaxPackedCount packets.
+  std::unique_ptr<std::uint32_t[]> counts;
+  std::vector<SliceCounts> wide_slice_counts;  // One per link above kMaxPackedCount packets.
+};
+
+// Sums the entries that have equal keys. `entries` must be sorted. Takes O(entries.size) time.
+[[nodiscard]] BlockLinks combine_entries(TableEntries entries);
+
+}  // namespace trafmat

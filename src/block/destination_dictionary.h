@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// The destinations that occur in many links, most frequent first. It is estimated from a sample,
+// and is empty if no destination repeats enough to pay for the lookups.
+class DestinationDictionary {
+ public:
+  // Samples at most about `sample_size` of the links in `runs`.
+  DestinationDictionary(std::span<const LinkSpan> runs, std::size_t sample_size);
+
+  [[nodiscard]] std::span<const std::uint32_t> get_destinations() const { return destinations_; }
+
+  // Sets references[i] to 1 plus the index of the destination of keys[i], or to 0 if it is absent.
+  void find_references(std::span<const LinkKey> keys, std::uint32_t* references) const;
+
+ private:
+  struct Slot {
+    std::uint32_t destination;
+    std::uint32_t value;  // A vote count during construction, and then the reference.
+  };
+
+  void count_votes(std::span<const LinkKey> keys);
+  void assign_references(std::size_t vote_count);
+
+  int slot_bits_;
+  std::vector<Slot> slots_;  // Direct-mapped.
+  std::vector<std::uint32_t> destinations_;
+};
+
+}  // namespace trafmat

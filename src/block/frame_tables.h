@@ -1,0 +1,11 @@
+#pragma once
+
+#include "block/byte_stream.h"
+#include "block/frame.h"
+
+namespace trafmat {
+
+// Appends everything that precedes the blocks of `frame`: the inverse of FrameView::parse.
+void encode_frame_tables(const FrameView& frame, ByteWriter& writer);
+
+}  // namespace trafmat

@@ -1,0 +1,201 @@
+#include "block/group_codec.h"
+
+#include <algorithm>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "block/group_codec.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "block/vector_ops-inl.h"
+
+// The compiler vectorizes the plain loops of this namespace for each target.
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
+namespace {
+
+// Every link has a source delta and a reference. A link whose reference is 0 also has a literal if
+// its source delta is nonzero, and otherwise a gap.
+struct KeyColumns {
+  GroupColumn source_deltas;
+  GroupColumn references;  // 1 plus the destination's dictionary index, or 0.
+  GroupColumn literals;    // The destination.
+  GroupColumn gaps;        // The destination minus the previous link's, minus 1.
+};
+
+void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
+                const DestinationDictionary& dictionary, ByteWriter& writer) {
+  // Element i + 1 belongs to link i.
+  ColumnArray<kMaxGroupSize + 1> sources;
+  ColumnArray<kMaxGroupSize + 1> destinations;
+  sources[0] = get_source(previous_key);
+  destinations[0] = get_destination(previous_key);
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    sources[i + 1] = get_source(keys[i]);
+    destinations[i + 1] = get_destination(keys[i]);
+  }
+
+  KeyColumns columns;
+  dictionary.find_references(keys, columns.references.data());
+  std::uint32_t* literals_end = columns.literals.data();
+  std::uint32_t* gaps_end = columns.gaps.data();
+  const WordTag d;
+  visit_vectors(keys.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
+    const Words source_delta = hn::Sub(hn::LoadU(d, &sources[i + 1]), hn::Load(d, &sources[i]));
+    const Words destination = hn::LoadU(d, &destinations[i + 1]);
+    const Words gap = hn::Add(destination, hn::Not(hn::Load(d, &destinations[i])));
+    const WordMask in_row = hn::Eq(source_delta, hn::Zero(d));
+    // In a dense row, a gap is shorter than a reference.
+    const Words found = hn::Load(d, &columns.references[i]);
+    const Words reference = hn::IfThenZeroElse(hn::And(in_row, hn::Lt(gap, found)), found);
+    const WordMask is_unreferenced = hn::And(in_range, hn::Eq(reference, hn::Zero(d)));
+    hn::Store(source_delta, d, &columns.source_deltas[i]);
+    hn::Store(reference, d, &columns.references[i]);
+    append_selected(destination, hn::AndNot(in_row, is_unreferenced), literals_end);
+    append_selected(gap, hn::And(in_row, is_unreferenced), gaps_end);
+  });
+
+  encode_column(columns.source_deltas.first(keys.size()), writer);
+  encode_column(columns.references.first(keys.size()), writer);
+  encode_column({columns.literals.data(), literals_end}, writer);
+  encode_column({columns.gaps.data(), gaps_end}, writer);
+}
+
+// Fills `columns`, and `referenced` with the destination of each nonzero reference.
+Status read_key_columns(ByteReader& reader, std::size_t size,
+                        std::span<const std::uint32_t> dictionary, KeyColumns& columns,
+                        GroupColumn& referenced) {
+  TRAFMAT_TRY(decode_column(reader, columns.source_deltas.first(size)));
+  TRAFMAT_TRY(decode_column(reader, columns.references.first(size)));
+
+  const WordTag d;
+  std::uint32_t* referenced_end = referenced.data();
+  std::size_t gap_count = 0;
+  Words max_references = hn::Zero(d);
+  visit_vectors(size, [&](std::size_t i, WordMask in_range) HWY_ATTR {
+    const Words reference = hn::IfThenElseZero(in_range, hn::Load(d, &columns.references[i]));
+    const Words source_delta = hn::Load(d, &columns.source_deltas[i]);
+    max_references = hn::Max(max_references, reference);
+    append_selected(reference, hn::Ne(reference, hn::Zero(d)), referenced_end);
+    gap_count +=
+        hn::CountTrue(d, hn::And(in_range, hn::Eq(hn::Or(reference, source_delta), hn::Zero(d))));
+  });
+  const std::uint32_t max_reference = hn::GetLane(hn::MaxOfLanes(d, max_references));
+  if (max_reference > dictionary.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "a reference exceeds dictionary_size={}",
+                      dictionary.size());
+  }
+  const std::size_t referenced_count = referenced_end - referenced.data();
+  for (std::uint32_t& value : referenced.first(referenced_count)) {
+    value = dictionary[std::size_t{value} - 1];
+  }
+
+  TRAFMAT_TRY(decode_column(reader, columns.literals.first(size - referenced_count - gap_count)));
+  return decode_column(reader, columns.gaps.first(gap_count));
+}
+
+// Returns prefix sums that restart in each lane where `is_relative` is 0 rather than all ones.
+// `carry` is the sum before lane 0.
+HWY_INLINE Words compute_segmented_sums(Words values, Words is_relative, Words carry) {
+  Words is_absolute = hn::Not(is_relative);
+  HWY_UNROLL(4)
+  for (std::uint32_t distance = 1; distance < hn::Lanes(WordTag()); distance *= 2) {
+    values = hn::Add(values, hn::AndNot(is_absolute, shift_lanes_up(values, distance)));
+    is_absolute = hn::Or(is_absolute, shift_lanes_up(is_absolute, distance));
+  }
+  return hn::Add(values, hn::AndNot(is_absolute, carry));
+}
+
+Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
+                       std::span<const std::uint32_t> dictionary, std::span<LinkKey> keys) {
+  KeyColumns columns;
+  GroupColumn referenced;
+  TRAFMAT_TRY(read_key_columns(reader, keys.size(), dictionary, columns, referenced));
+
+  // The addresses replace the first two columns.
+  GroupColumn& sources = columns.source_deltas;
+  GroupColumn& destinations = columns.references;
+  const WordTag d;
+  const std::uint32_t* next_referenced = referenced.data();
+  const std::uint32_t* next_literal = columns.literals.data();
+  const std::uint32_t* next_gap = columns.gaps.data();
+  Words previous_source = hn::Set(d, get_source(previous_key));
+  Words previous_destination = hn::Set(d, get_destination(previous_key));
+  for (std::size_t i = 0; i < keys.size(); i += hn::Lanes(d)) {
+    const Words source_delta = hn::Load(d, &columns.source_deltas[i]);
+    const WordMask in_row = hn::Eq(source_delta, hn::Zero(d));
+    const WordMask is_unreferenced = hn::Eq(hn::Load(d, &columns.references[i]), hn::Zero(d));
+    const WordMask has_gap = hn::And(in_row, is_unreferenced);
+    const Words is_relative = hn::VecFromMask(d, has_gap);
+    const Words values = hn::Or3(expand_selected(hn::Not(is_unreferenced), next_referenced),
+                                 expand_selected(hn::AndNot(in_row, is_unreferenced), next_literal),
+                                 hn::Sub(expand_selected(has_gap, next_gap), is_relative));
+    const Words source = hn::Add(previous_source, compute_prefix_sums(source_delta));
+    const Words destination = compute_segmented_sums(values, is_relative, previous_destination);
+    hn::Store(source, d, &sources[i]);
+    hn::Store(destination, d, &destinations[i]);
+    previous_source = broadcast_last_lane(source);
+    previous_destination = broadcast_last_lane(destination);
+  }
+
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    keys[i] = make_link_key(sources[i], destinations[i]);
+  }
+  bool is_increasing = true;
+  for (std::size_t i = 1; i < keys.size(); ++i) {
+    is_increasing &= keys[i - 1] < keys[i];
+  }
+  return is_increasing;
+}
+
+void write_counts(std::span<const std::uint32_t> counts, ByteWriter& writer) {
+  GroupColumn column;
+  for (std::size_t i = 0; i < counts.size(); ++i) {
+    column[i] = counts[i] - 1;
+  }
+  encode_column(column.first(counts.size()), writer);
+}
+
+Result<std::uint64_t> read_counts(ByteReader& reader, std::span<std::uint32_t> counts) {
+  GroupColumn column;
+  TRAFMAT_TRY(decode_column(reader, column.first(counts.size())));
+  std::uint64_t packet_count = counts.size();
+  for (std::size_t i = 0; i < counts.size(); ++i) {
+    packet_count += column[i];
+    counts[i] = column[i] + 1;
+  }
+  return packet_count;
+}
+
+}  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace trafmat {
+
+HWY_EXPORT(write_keys);
+HWY_EXPORT(read_keys);
+HWY_EXPORT(write_counts);
+HWY_EXPORT(read_counts);
+
+void encode_group_keys(std::span<const LinkKey> keys, LinkKey previous_key,
+                       const DestinationDictionary& dictionary, ByteWriter& writer) {
+  HWY_DYNAMIC_DISPATCH(write_keys)(keys, previous_key, dictionary, writer);
+}
+
+Result<bool> decode_group_keys(ByteReader& reader, LinkKey previous_key,
+                               std::span<const std::uint32_t> dictionary, std::span<LinkKey> keys) {
+  return HWY_DYNAMIC_DISPATCH(read_keys)(reader, previous_key, dictionary, keys);
+}
+
+void encode_group_counts(std::span<const std::uint32_t> counts, ByteWriter& writer) {
+  HWY_DYNAMIC_DISPATCH(write_counts)(counts, writer);
+}
+
+Result<std::uint64_t> decode_group_counts(ByteReader& reader, std::span<std::uint32_t> counts) {
+  return HWY_DYNAMIC_DISPATCH(read_counts)(reader, counts);
+}
+
+}  // namespace trafmat
+#endif

@@ -1,0 +1,92 @@
+#include "block/link_codec.h"
+
+#include <algorithm>
+
+#include "block/destination_dictionary.h"
+#include "block/group_codec.h"
+
+namespace trafmat {
+namespace {
+
+// Decoded groups of this size fill the chunks of a LayerBuilder.
+constexpr std::size_t kEncodedGroupSize =
+    LayerBuilder::kChunkCapacity /
+    (round_up(LayerBuilder::kChunkCapacity, kMaxGroupSize) / kMaxGroupSize);
+
+// Enough for uniformly random links, so that the buffer rarely grows.
+constexpr std::size_t kReservedBytesPerLink = 8;
+
+constexpr std::size_t kMaxDictionarySampleSize = std::size_t{1} << 18;
+
+}  // namespace
+
+void encode_link_stream(std::span<const LinkSpan> runs, ByteWriter& writer,
+                        const std::function<void(LinkSpan)>& finish_group) {
+  std::vector<LinkSpan> groups;
+  std::size_t link_count = 0;
+  for (const LinkSpan& run : runs) {
+    for (std::size_t offset = 0; offset < run.size; offset += kEncodedGroupSize) {
+      groups.push_back(run.subspan(offset, std::min(kEncodedGroupSize, run.size - offset)));
+    }
+    link_count += run.size;
+  }
+
+  const DestinationDictionary dictionary(groups, std::min(link_count, kMaxDictionarySampleSize));
+  writer.reserve_bytes(kReservedBytesPerLink * link_count);
+  writer.write_value<std::uint32_t>(link_count);
+  writer.write_value<std::uint16_t>(dictionary.get_destinations().size());
+  for (const std::uint32_t destination : dictionary.get_destinations()) {
+    writer.write_value(destination);
+  }
+
+  LinkKey previous_key = 0;
+  for (const LinkSpan& group : groups) {
+    writer.write_value<std::uint16_t>(group.size);
+    encode_group_keys({group.keys, group.size}, previous_key, dictionary, writer);
+    encode_group_counts({group.counts, group.size}, writer);
+    finish_group(group);
+    previous_key = group.keys[group.size - 1];
+  }
+}
+
+Result<LinkStreamDecoder> LinkStreamDecoder::open(ByteReader& reader) {
+  LinkStreamDecoder decoder;
+  TRAFMAT_ASSIGN(decoder.link_count_, reader.read_value<std::uint32_t>());
+  TRAFMAT_ASSIGN(const std::size_t dictionary_size, reader.read_value<std::uint16_t>());
+  TRAFMAT_ASSIGN(const ByteSpan bytes, reader.read_bytes(dictionary_size * sizeof(std::uint32_t)));
+  decoder.dictionary_.resize(dictionary_size);
+  std::ranges::copy(bytes, reinterpret_cast<std::uint8_t*>(decoder.dictionary_.data()));
+  return decoder;
+}
+
+Result<std::size_t> LinkStreamDecoder::read_group_size(ByteReader& reader) const {
+  TRAFMAT_ASSIGN(const std::size_t group_size, reader.read_value<std::uint16_t>());
+  const std::size_t max_size = std::min(kMaxGroupSize, link_count_ - decoded_link_count_);
+  if (group_size == 0 || group_size > max_size) {
+    return make_error(ErrorCode::kInvalidArgument, "group_size={} must be in [1, {}]", group_size,
+                      max_size);
+  }
+  return group_size;
+}
+
+Result<LinkSpan> LinkStreamDecoder::decode_group(ByteReader& reader, std::size_t group_size,
+                                                 MutableLinkSpan output) {
+  TRAFMAT_ASSIGN(const bool is_increasing,
+                 decode_group_keys(reader, previous_key_, dictionary_, {output.keys, group_size}));
+  if (!is_increasing || (decoded_link_count_ > 0 && output.keys[0] <= previous_key_)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the group at link_index={} is not strictly increasing", decoded_link_count_);
+  }
+  TRAFMAT_ASSIGN(const std::uint64_t packet_count,
+                 decode_group_counts(reader, {output.counts, group_size}));
+  packet_count_ += packet_count;
+  if (packet_count_ > UINT32_MAX) {
+    return make_error(ErrorCode::kInvalidArgument, "packet_count={} must be below 2^32",
+                      packet_count_);
+  }
+  previous_key_ = output.keys[group_size - 1];
+  decoded_link_count_ += group_size;
+  return output.first(group_size);
+}
+
+}  // namespace trafmat

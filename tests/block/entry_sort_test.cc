@@ -1,0 +1,51 @@
+#include "block/entry_sort.h"
+
+#include <functional>
+
+#include "block/block_test_support.h"
+
+namespace trafmat {
+namespace {
+
+void check_sort(std::size_t size, const std::function<LinkKey(std::size_t)>& make_key) {
+  std::vector<LinkKey> keys;
+  TableEntries entries(size);
+  for (; entries.size < size; ++entries.size) {
+    entries.keys[entries.size] = keys.emplace_back(make_key(entries.size));
+    entries.slice_counts[entries.size] = entries.size;
+  }
+  sort_entries(entries);
+
+  ASSERT_TRUE(std::is_sorted(entries.keys.get(), entries.keys.get() + size)) << "size=" << size;
+  std::vector<bool> is_present(size);
+  for (std::size_t i = 0; i < size; ++i) {
+    ASSERT_EQ(entries.keys[i], keys.at(entries.slice_counts[i])) << "size=" << size;
+    is_present[entries.slice_counts[i]] = true;
+  }
+  ASSERT_EQ(is_present, std::vector<bool>(size, true));
+}
+
+using EntrySortTest = SimdTargetTest;
+
+TEST_P(EntrySortTest, SortsEveryDistributionAndKeepsValuesWithTheirKeys) {
+  std::mt19937_64 random(1);
+  const std::vector<std::function<LinkKey(std::size_t)>> distributions = {
+      [&](std::size_t) { return random(); },
+      [&](std::size_t index) { return random() >> index % 64; },
+      [&](std::size_t) { return random() % 4 - 2; },
+      [&](std::size_t index) { return (LinkKey{index % 3} << 57) - random() % 2; },
+      [](std::size_t index) { return index; },
+      [](std::size_t index) { return ~index; },
+      [](std::size_t) { return 42; }};
+  for (const auto& make_key : distributions) {
+    for (std::size_t size = 0; size < 300; ++size) {
+      check_sort(size, make_key);
+    }
+    check_sort(50000, make_key);
+  }
+}
+
+INSTANTIATE_FOR_SIMD_TARGETS(EntrySortTest);
+
+}  // namespace
+}  // namespace trafmat
