@@ -15,10 +15,6 @@ struct RetentionLimits {
 };
 
 struct LogConfig {
-  // g = min(3, configured nodes). A record commits on min(2, g) copies. The log raises it, up to
-  // 3, when nodes are added to the cluster.
-  std::size_t replica_count = 3;
-
   RetentionLimits feed_retention;
   RetentionLimits publisher_retention;
   // The newest sealed level-27 window stays for this long after its successor seals, because
@@ -29,8 +25,8 @@ struct LogConfig {
   // Per log: the limit on uncommitted bytes, and on committed bytes that are kept for a lagging
   // member. LogService lowers it to 1/16 of the memory limit.
   std::size_t max_pending_bytes = std::size_t{64} << 20;
-  // The share of the memory limit that caches committed records.
-  double cache_fraction = 1.0 / 16;
+  // Per node: the cache of committed records. Also at most 1/16 of the memory limit.
+  std::size_t max_cache_bytes = std::size_t{192} << 20;
 
   // A member that is this far behind the commit point is replaced.
   Duration slow_member_timeout = std::chrono::seconds(1);

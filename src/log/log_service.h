@@ -64,6 +64,10 @@ class LogService {
 
   // Asks every leader. A log whose leader does not answer has only `log`, `leader` and `problem`.
   virtual Task<std::vector<LogStatus>> get_log_statuses() = 0;
+  // Only the logs that this node leads; sends no request.
+  virtual Task<std::vector<LogStatus>> get_local_log_statuses() {
+    co_return std::vector<LogStatus>{};
+  }
   virtual Task<ReplicaStatus> get_replica_status() = 0;
 };
 

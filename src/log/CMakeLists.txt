@@ -1,0 +1,1 @@
+trafmat_add_library(log trafmat_cluster trafmat_storage PkgConfig::xxhash)

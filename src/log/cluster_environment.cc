@@ -1,0 +1,35 @@
+#include "log/cluster_environment.h"
+
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+#include <utility>
+
+#include "log/metadata_store.h"
+#include "log/replica_service.h"
+#include "log/task_callback.h"
+
+namespace trafmat {
+
+void ClusterEnvironment::schedule_callback(Duration delay, std::function<void()> callback) {
+  const auto timer = std::make_shared<asio::steady_timer>(executor_, delay);
+  timer->async_wait(
+      [timer, callback = std::move(callback)](const boost::system::error_code&) { callback(); });
+}
+
+void ClusterEnvironment::call_replica(NodeId node, ReplicaRequest request, Duration timeout,
+                                      ReplicaCallback done) {
+  spawn_with_callback(executor_, send_replica_request(cluster_, node, request, timeout),
+                      std::move(done));
+}
+
+void ClusterEnvironment::load_metadata(LogId log, bool with_closed_segments, LoadCallback done) {
+  spawn_with_callback(executor_, load_log_metadata(cluster_.get_etcd(), log, with_closed_segments),
+                      std::move(done));
+}
+
+void ClusterEnvironment::update_metadata(MetadataUpdate update, UpdateCallback done) {
+  spawn_with_callback(executor_, update_log_metadata(cluster_.get_etcd(), std::move(update)),
+                      std::move(done));
+}
+
+}  // namespace trafmat

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "log/leader_environment.h"
+
+namespace trafmat {
+
+// The real clocks, network and etcd. Callbacks run on `executor`.
+class ClusterEnvironment final : public LeaderEnvironment {
+ public:
+  ClusterEnvironment(Executor executor, ClusterView& cluster)
+      : executor_(std::move(executor)), cluster_(cluster) {}
+
+  [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
+  [[nodiscard]] UnixMicros get_wall_time() const override { return get_unix_micros(); }
+  void schedule_callback(Duration delay, std::function<void()> callback) override;
+  void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
+                    ReplicaCallback done) override;
+  void load_metadata(LogId log, bool with_closed_segments, LoadCallback done) override;
+  void update_metadata(MetadataUpdate update, UpdateCallback done) override;
+
+ private:
+  Executor executor_;
+  ClusterView& cluster_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "log/leader.h"
+#include "log/log_writer.h"
+
+namespace trafmat {
+
+// The thread-safe handle to a ready Leader that runs on `executor`. It can outlive the Leader.
+class EpochWriter final : public LogWriter, public std::enable_shared_from_this<EpochWriter> {
+ public:
+  EpochWriter(Executor executor, LogId log, Leader& leader, std::size_t max_pending_bytes);
+
+  [[nodiscard]] LogId get_log() const override { return log_; }
+  [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
+  [[nodiscard]] LogTail get_tail() const override;
+  Result<Future<Status>> append(LogRecord record) override;
+  Task<Status> confirm_leadership() override;
+  [[nodiscard]] Future<Error> get_loss() const override { return loss_; }
+
+  // The remaining methods run on the executor.
+
+  // Publishes the Leader's tail and whether its disks are full.
+  void refresh_state();
+  void complete_oldest_append();
+  // Call it before destroying the Leader.
+  void end_epoch(const Error& reason);
+
+ private:
+  struct PendingAppend {
+    Future<Status> commit;
+    std::size_t byte_count = 0;
+  };
+
+  static Task<Status> confirm_on_executor(std::shared_ptr<EpochWriter> self);
+  void flush_queue();
+
+  const Executor executor_;
+  const LogId log_;
+  const Epoch epoch_;
+  const std::size_t max_pending_bytes_;
+  const Future<Error> loss_;
+  Leader* leader_;  // Confined to executor_; null after end_epoch().
+
+  mutable std::mutex mutex_;
+  LogTail tail_;
+  Status admission_;
+  std::vector<LogRecord> queue_;  // Not yet passed to the Leader.
+  std::deque<PendingAppend> pending_;
+  std::size_t pending_bytes_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,228 @@
+#include "log/leader.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
+// Probing an idle log reveals a fence, a restarted member or a failed disk.
+constexpr Duration kProbeInterval = std::chrono::seconds(2);
+
+}  // namespace
+
+Leader::Leader(LogId log, Member self, const LogConfig& config, PlacementPtr placement,
+               LeaderEnvironment& environment, RateLimiter& repair_limiter, Callbacks callbacks)
+    : context_{log,         self,           config,
+               environment, repair_limiter, NodeSelector(self.node, std::move(placement))},
+      environment_(environment),
+      callbacks_(std::move(callbacks)) {
+  environment_.load_metadata(log, true, [this](Result<LogMetadata> metadata) {
+    metadata.ok() ? claim_epoch(std::move(*metadata)) : stop_leading(metadata.error());
+  });
+}
+
+Leader::~Leader() {
+  repairer_.reset();  // Its pending confirmations must not start new requests.
+  if (probe_) {
+    probe_->fail_requests(make_error(ErrorCode::kNotLeader, "epoch {} of log {} has ended",
+                                     context_.get_epoch(), context_.log));
+  }
+}
+
+void Leader::set_placement(PlacementPtr placement) {
+  const PlacementPtr previous = context_.selector.exchange_placement(std::move(placement));
+  if (!is_ready() || previous->nodes == context_.get_placement().nodes) {
+    return;
+  }
+  repairer_->get_auditor().handle_placement_change(*previous);
+  // Either side may be stale, so only the member itself can tell whether it restarted.
+  for (const MemberProgress& progress : replicator_->get_segments().back().members) {
+    const NodeInfo* info = context_.get_placement().find_node(progress.member.node);
+    if (info == nullptr || info->incarnation != progress.member.incarnation) {
+      confirm_leadership([](const Status&) {});
+    }
+  }
+  check_segments();
+}
+
+void Leader::append_records(std::vector<LogRecord> records) {
+  replicator_->append_records(std::move(records));
+}
+
+LogTail Leader::get_tail() const {
+  const RecordMetadata& last = replicator_->get_last_committed();
+  return {.epoch = context_.get_epoch(),
+          .sequence_end = last.sequences.end,
+          .valid_end = last.valid.end,
+          .time = last.time,
+          .checkpoint = last.checkpoint,
+          .valid_floor = chain_->get_head().valid_floor,
+          .sequence_floor = chain_->get_head().sequence_floor};
+}
+
+LogStatus Leader::get_status() const {
+  LogStatus status{.log = context_.log,
+                   .leader = context_.self.node,
+                   .tail = get_tail(),
+                   .pending_bytes = replicator_->get_pending_bytes(),
+                   .stored_bytes = get_stored_bytes()};
+  if (const Status quorum = check_quorum(); !quorum.ok()) {
+    status.problem = quorum.error().message;
+  }
+  for (const SegmentProgress& segment : replicator_->get_segments()) {
+    std::vector<NodeId> healthy;
+    status.members.clear();
+    for (const MemberProgress& progress : segment.members) {
+      const NodeId node = progress.member.node;
+      status.members.push_back(node);
+      status.storing_nodes.push_back(node);
+      if (progress.is_healthy() && context_.get_placement().is_node_up(node)) {
+        healthy.push_back(node);
+      }
+    }
+    ++status.segment_count;
+    status.degraded_segment_count += healthy.size() < context_.get_group_size() ? 1 : 0;
+    if (healthy.size() <= get_quorum_size(segment.members.size())) {
+      std::ranges::copy(healthy, std::back_inserter(status.critical_nodes));
+    }
+  }
+  repairer_->add_status(status);
+  return status;
+}
+
+Status Leader::check_quorum() const {
+  const SegmentProgress* segment = replicator_->find_stalled_segment();
+  if (segment == nullptr) {
+    return {};
+  }
+  Error error = make_error(ErrorCode::kUnavailable, "log {} has no write quorum", context_.log);
+  for (const MemberProgress& progress : segment->members) {
+    if (progress.error) {
+      error.message += fmt::format("; node {}: {}", progress.member.node, progress.error->message);
+      if (progress.error->code == ErrorCode::kDiskFull) {
+        error.code = ErrorCode::kDiskFull;
+      }
+    }
+  }
+  return error;
+}
+
+Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadRequest& query,
+                                                         std::size_t limit) const {
+  const LogHead& head = chain_->get_head();
+  if (query.key != RecordKey::kTime) {
+    const bool is_sequence = query.key == RecordKey::kSequence;
+    const OffsetRange stored{is_sequence ? head.sequence_floor : head.valid_floor,
+                             select_range(query, replicator_->get_last_committed()).end};
+    // The metadata of the last packet below the floor defines the first window's sequence_begin.
+    const std::uint64_t margin = is_sequence || query.with_payload ? 0 : 1;
+    const bool is_expired = query.range.begin + margin < stored.begin;
+    if (is_expired || query.range.end > stored.end) {
+      return make_error(is_expired ? ErrorCode::kExpired : ErrorCode::kUnavailable,
+                        "log {} has the {} [{}, {}), not [{}, {})", context_.log,
+                        is_sequence ? "sequence numbers" : "valid offsets", stored.begin,
+                        stored.end, query.range.begin, query.range.end);
+    }
+  }
+  std::vector<StoredSegment> open_segments;
+  for (const SegmentProgress& segment : replicator_->get_segments()) {
+    if (!segment.committed.empty()) {
+      open_segments.push_back(segment.describe_committed());
+    }
+  }
+  std::vector<StoredSegment> matches;
+  match_segments(chain_->get_closed_segments(), query, limit, matches);
+  match_segments(open_segments, query, limit, matches);
+  if (query.key == RecordKey::kTime && matches.empty()) {
+    return make_error(head.sequence_floor == 0 ? ErrorCode::kNotFound : ErrorCode::kExpired,
+                      "log {} has no record at or before {}", context_.log,
+                      format_time(query.time));
+  }
+  return matches;
+}
+
+// The claim makes every later metadata change of the previous leader fail, so the open segments
+// that it lists are all that need a fence.
+void Leader::claim_epoch(LogMetadata metadata) {
+  context_.stamp.epoch = metadata.head.epoch + 1;
+  chain_ = std::make_unique<SegmentChain>(context_, std::move(metadata), [this] {
+    stop_leading(make_error(ErrorCode::kNotLeader, "another leader has claimed log {} in etcd",
+                            context_.log));
+  });
+  const auto set_leader = [this](LogHead& head) {
+    head.epoch = context_.get_epoch();
+    head.leader = context_.self;
+  };
+  const auto start_takeover = [this] {
+    takeover_ = std::make_unique<Takeover>(
+        context_, chain_->get_head(), [this](Result<RecoveredTail> tail) {
+          takeover_.reset();
+          tail.ok() ? start_writing(std::move(*tail)) : stop_leading(tail.error());
+        });
+  };
+  chain_->submit_change({.edit_head = set_leader, .on_applied = start_takeover});
+}
+
+void Leader::start_writing(RecoveredTail tail) {
+  const auto handle_fence = [this] {
+    stop_leading(make_error(ErrorCode::kNotLeader, "another leader has fenced epoch {} of log {}",
+                            context_.get_epoch(), context_.log));
+  };
+  replicator_ = std::make_unique<Replicator>(
+      context_, tail.last_record,
+      Replicator::Callbacks{callbacks_.on_commit, [this] { check_segments(); }, handle_fence});
+  roller_ = std::make_unique<SegmentRoller>(
+      context_, *chain_, *replicator_,
+      [this](const SegmentProgress& segment) { repairer_->add_closed_segment(segment); });
+  roller_->open_first_segment(std::move(tail), [this](const Status& status) {
+    status.ok() ? start_maintenance() : stop_leading(status.error());
+  });
+}
+
+void Leader::start_maintenance() {
+  probe_ = std::make_unique<LeadershipProbe>(context_, *replicator_);
+  repairer_ = std::make_unique<Repairer>(context_, *chain_, *probe_);
+  retention_ = std::make_unique<RetentionEnforcer>(context_, *chain_);
+  callbacks_.on_ready();
+  run_periodic_checks();
+}
+
+void Leader::check_segments() {
+  if (!is_ready()) {
+    return;
+  }
+  roller_->check_segments();
+  if (callbacks_.on_change) {
+    callbacks_.on_change();
+  }
+}
+
+void Leader::run_periodic_checks() {
+  replicator_->check_lagging_members();
+  check_segments();
+  retention_->enforce_limits(replicator_->get_last_committed().valid.end, get_stored_bytes());
+  if (environment_.get_time() >= next_probe_time_) {
+    next_probe_time_ = environment_.get_time() + kProbeInterval;
+    confirm_leadership([](const Status&) {});
+  }
+  environment_.schedule_callback(kCheckInterval, [this] { run_periodic_checks(); });
+}
+
+void Leader::stop_leading(const Error& reason) {
+  if (!std::exchange(is_stopped_, true)) {
+    environment_.finish_with([on_stopped = callbacks_.on_stopped, reason] { on_stopped(reason); });
+  }
+}
+
+std::uint64_t Leader::get_stored_bytes() const {
+  std::uint64_t byte_count = chain_->get_closed_bytes();
+  for (const SegmentProgress& segment : replicator_->get_segments()) {
+    byte_count += segment.committed.byte_count;
+  }
+  return byte_count;
+}
+
+}  // namespace trafmat

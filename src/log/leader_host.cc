@@ -1,0 +1,163 @@
+#include "log/leader_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+// Lets a replaced leader see the new placement before it could claim the log again.
+constexpr Duration kRestartDelay = std::chrono::milliseconds(250);
+// After a failure that only an operator can resolve.
+constexpr Duration kConflictRestartDelay = std::chrono::seconds(2);
+
+}  // namespace
+
+std::vector<LogId> list_logs(const Placement& placement) {
+  std::vector<LogId> logs;
+  logs.reserve(placement.feeds.size() + 1);
+  for (const FeedInfo& feed : placement.feeds) {
+    logs.push_back(feed.id);
+  }
+  logs.push_back(kPublisherLog);
+  return logs;
+}
+
+LeaderHost::LeaderHost(const Executor& executor, const LogConfig& config, ClusterView& cluster)
+    : executor_(executor),
+      config_(config),
+      self_{cluster.get_node_id(), cluster.get_incarnation()},
+      environment_(executor, cluster),
+      repair_limiter_(config.repair_bytes_per_second) {}
+
+void LeaderHost::add_writer_listener(LogService::WriterListener listener) {
+  writer_listeners_.push_back(std::move(listener));
+}
+
+void LeaderHost::add_commit_listener(LogService::CommitListener listener) {
+  commit_listeners_.push_back(std::move(listener));
+}
+
+void LeaderHost::set_placement(PlacementPtr placement) {
+  placement_ = std::move(placement);
+  // Until this process has joined, the roles of its node are those of its predecessor.
+  const NodeInfo* node = placement_->find_node(self_.node);
+  const bool is_joined = node != nullptr && node->incarnation == self_.incarnation;
+  for (const LogId log : list_logs(*placement_)) {
+    const bool is_assigned = is_joined && placement_->get_log_leader(log) == self_.node;
+    const auto entry = logs_.find(log);
+    if (entry == logs_.end()) {
+      if (is_assigned) {
+        logs_.try_emplace(log);
+        start_leader(log);
+      }
+    } else if (!is_assigned) {
+      stop_leader(log, entry->second,
+                  make_error(ErrorCode::kNotLeader, "log {} was assigned to node {}", log,
+                             placement_->get_log_leader(log)));
+      logs_.erase(entry);
+    } else if (entry->second.leader) {
+      entry->second.leader->set_placement(placement_);
+    }
+  }
+}
+
+std::shared_ptr<LogWriter> LeaderHost::find_writer(LogId log) const {
+  const std::lock_guard lock(writers_mutex_);
+  const auto entry = writers_.find(log);
+  return entry == writers_.end() ? nullptr : entry->second;
+}
+
+Result<Leader*> LeaderHost::find_leader(LogId log) {
+  const auto entry = logs_.find(log);
+  if (entry == logs_.end()) {
+    return make_error(ErrorCode::kUnavailable, "node {} does not lead log {}", self_.node, log);
+  }
+  const AssignedLog& state = entry->second;
+  if (!state.leader || !state.leader->is_ready()) {
+    return make_error(ErrorCode::kUnavailable, "node {} is taking over log {}{}{}", self_.node, log,
+                      state.problem.empty() ? "" : "; last failure: ", state.problem);
+  }
+  return state.leader.get();
+}
+
+std::vector<LogStatus> LeaderHost::get_statuses() const {
+  std::vector<LogStatus> statuses;
+  for (const auto& [log, state] : logs_) {
+    if (state.leader && state.leader->is_ready()) {
+      statuses.push_back(state.leader->get_status());
+    }
+  }
+  return statuses;
+}
+
+std::optional<Boundary> LeaderHost::find_recent_boundary(BoundaryKey key) const {
+  return logs_.at(key.log).boundaries.find_boundary(key.valid_offset);
+}
+
+void LeaderHost::start_leader(LogId log) {
+  const auto entry = logs_.find(log);
+  if (entry == logs_.end() || entry->second.leader) {
+    return;
+  }
+  AssignedLog& state = entry->second;
+  const auto restart_leader = [this, log, &state](const Error& reason) {
+    stop_leader(log, state, reason);
+    environment_.schedule_callback(
+        reason.code == ErrorCode::kConflict ? kConflictRestartDelay : kRestartDelay,
+        [this, log] { start_leader(log); });
+  };
+  Leader::Callbacks callbacks{
+      .on_ready = [this, log, &state] { handle_ready(log, state); },
+      .on_commit = [this, log,
+                    &state](const LogRecord& record) { handle_commit(log, state, record); },
+      .on_change = [&state] { state.writer->refresh_state(); },
+      .on_stopped = restart_leader};
+  state.start_time = Clock::now();
+  state.leader = std::make_unique<Leader>(log, self_, config_, placement_, environment_,
+                                          repair_limiter_, std::move(callbacks));
+}
+
+void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
+  state.problem.clear();
+  state.writer =
+      std::make_shared<EpochWriter>(executor_, log, *state.leader, config_.max_pending_bytes);
+  spdlog::info("leading log {}: epoch={} sequence_end={} takeover_seconds={:.3f}", log,
+               state.writer->get_epoch(), state.writer->get_tail().sequence_end,
+               to_seconds(Clock::now() - state.start_time));
+  {
+    const std::lock_guard lock(writers_mutex_);
+    writers_[log] = state.writer;
+  }
+  for (const LogService::WriterListener& listener : writer_listeners_) {
+    listener(state.writer);
+  }
+}
+
+void LeaderHost::handle_commit(LogId log, AssignedLog& state, const LogRecord& record) {
+  state.boundaries.add_record(record.metadata);
+  state.writer->refresh_state();
+  for (const LogService::CommitListener& listener : commit_listeners_) {
+    listener(log, state.writer->get_epoch(), record);
+  }
+  state.writer->complete_oldest_append();
+}
+
+void LeaderHost::stop_leader(LogId log, AssignedLog& state, const Error& reason) {
+  if (std::exchange(state.problem, reason.message) != reason.message) {
+    spdlog::log(reason.code == ErrorCode::kNotLeader ? spdlog::level::info : spdlog::level::warn,
+                "not leading log {}: {}", log, reason.message);
+  }
+  if (const std::shared_ptr<EpochWriter> writer = std::exchange(state.writer, nullptr)) {
+    writer->end_epoch(reason);
+    const std::lock_guard lock(writers_mutex_);
+    writers_.erase(log);
+  }
+  state.leader.reset();
+  state.boundaries = {};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,123 @@
+#include "log/log_reader.h"
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <utility>
+
+#include "log/leader_client.h"
+#include "log/node_selector.h"
+#include "log/replica_service.h"
+#include "log/wire_format.h"
+
+namespace trafmat {
+
+namespace {
+
+constexpr Duration kReadTimeout = std::chrono::seconds(5);
+constexpr std::size_t kMaxKnownSegments = 128;  // Per log.
+
+}  // namespace
+
+Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentReadRequest query) {
+  if (query.key != RecordKey::kTime) {
+    if (query.range.begin >= query.range.end) {
+      co_return make_error(ErrorCode::kInvalidArgument, "the range [{}, {}) of log {} is empty",
+                           query.range.begin, query.range.end, log);
+    }
+    if (std::vector<LogRecord> cached = cache_.find_records(log, query); !cached.empty()) {
+      co_return cached;
+    }
+    // Repair or retention may have moved the copies, so a failure here is not final.
+    if (const std::vector<StoredSegment> known = find_known_segments(log, query); !known.empty()) {
+      if (auto records = co_await read_segment(known.front(), query); records.ok()) {
+        co_return records;
+      }
+    }
+  }
+  TRAFMAT_CO_ASSIGN(const auto segments, co_await fetch_segments(log, query));
+  co_return co_await read_segment(segments.front(), query);
+}
+
+Task<Result<std::vector<RangeLocation>>> LogReader::locate_range(LogId log, OffsetRange valid) {
+  SegmentReadRequest query{.key = RecordKey::kValidOffset, .range = valid};
+  std::vector<RangeLocation> locations;
+  while (query.range.begin < valid.end) {
+    std::vector<StoredSegment> segments = find_known_segments(log, query);
+    if (segments.empty() || segments.back().extent.valid.end < valid.end) {
+      TRAFMAT_CO_ASSIGN(segments, co_await fetch_segments(log, query));
+    }
+    for (StoredSegment& segment : segments) {
+      sort_by_proximity(segment.nodes, kNoNode, *cluster_.get_placement());
+      locations.push_back(
+          {intersect_ranges(segment.extent.valid, query.range), std::move(segment.nodes)});
+    }
+    query.range.begin = locations.back().valid.end;
+  }
+  co_return locations;
+}
+
+std::vector<StoredSegment> LogReader::find_known_segments(LogId log,
+                                                          const SegmentReadRequest& query) {
+  std::vector<StoredSegment> segments;
+  match_segments(locations_[log], query, kMaxKnownSegments, segments);
+  std::size_t count = 0;
+  std::uint64_t position = query.range.begin;
+  while (count < segments.size() &&
+         select_range(query, segments[count].extent).contains(position)) {
+    position = select_range(query, segments[count++].extent).end;
+  }
+  segments.resize(count);
+  return segments;
+}
+
+Task<Result<std::vector<StoredSegment>>> LogReader::fetch_segments(LogId log,
+                                                                   SegmentReadRequest query) {
+  std::vector queries{make_leader_query(log)};
+  *queries.front().mutable_segments() = to_wire(query);
+  auto answers = co_await query_leaders(cluster_, std::move(queries));
+  TRAFMAT_CO_ASSIGN(const wire::log::LeaderAnswer answer, std::move(answers.front()));
+  std::vector<StoredSegment> segments;
+  for (const wire::log::StoredSegment& message : answer.segments()) {
+    remember_segment(segments.emplace_back(from_wire(message)));
+  }
+  if (segments.empty()) {
+    co_return make_error(ErrorCode::kInternal, "the leader of log {} listed no segment", log);
+  }
+  co_return segments;
+}
+
+void LogReader::remember_segment(const StoredSegment& segment) {
+  std::vector<StoredSegment>& known = locations_[segment.id.log];
+  std::erase_if(known, [&](const StoredSegment& entry) { return entry.id == segment.id; });
+  if (known.size() == kMaxKnownSegments) {
+    known.erase(known.begin());
+  }
+  known.insert(std::ranges::lower_bound(known, segment.id, {}, &StoredSegment::id), segment);
+}
+
+Task<Result<std::vector<LogRecord>>> LogReader::read_segment(StoredSegment segment,
+                                                             SegmentReadRequest query) {
+  query.sequence_limit = segment.extent.sequences.end;
+  const ReplicaRequest request{
+      .operation = ReplicaOperation::kRead, .segment = segment.id, .query = query};
+  sort_by_proximity(segment.nodes, cluster_.get_node_id(), *cluster_.get_placement());
+  std::string failures;
+  for (const NodeId node : segment.nodes) {
+    auto response = co_await send_replica_request(cluster_, node, request, kReadTimeout);
+    if (!response.ok()) {
+      failures += fmt::format("; node {}: {}", node, response.error().message);
+      continue;
+    }
+    if (query.with_payload) {
+      for (const LogRecord& record : response->records) {
+        cache_.insert_record(segment.id.log, record);
+      }
+    }
+    co_return std::move(response->records);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "no copy of segment {} is readable{}",
+                       format_segment_id(segment.id), failures);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "log/log_types.h"
+#include "log/record_cache.h"
+
+namespace trafmat {
+
+// Reads committed records of any log: asks the leader where they are, remembers the answer, and
+// tries the copies in turn. LogService states the contracts. Confined to one executor.
+class LogReader {
+ public:
+  LogReader(ClusterView& cluster, RecordCache& cache) : cluster_(cluster), cache_(cache) {}
+
+  // Returns records of one segment. Ignores query.sequence_limit.
+  Task<Result<std::vector<LogRecord>>> read_records(LogId log, SegmentReadRequest query);
+
+  Task<Result<std::vector<RangeLocation>>> locate_range(LogId log, OffsetRange valid);
+
+ private:
+  // Both return consecutive segments, starting with the one that has the first selected record.
+  [[nodiscard]] std::vector<StoredSegment> find_known_segments(LogId log,
+                                                               const SegmentReadRequest& query);
+  Task<Result<std::vector<StoredSegment>>> fetch_segments(LogId log, SegmentReadRequest query);
+
+  void remember_segment(const StoredSegment& segment);
+  Task<Result<std::vector<LogRecord>>> read_segment(StoredSegment segment,
+                                                    SegmentReadRequest query);
+
+  ClusterView& cluster_;
+  RecordCache& cache_;
+  std::map<LogId, std::vector<StoredSegment>> locations_;  // In id order, with gaps.
+};
+
+}  // namespace trafmat

@@ -1,0 +1,73 @@
+#include "log/metadata_store.h"
+
+#include <string>
+#include <vector>
+
+#include "log/wire_format.h"
+
+namespace trafmat {
+
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+
+std::string format_log_prefix(LogId log) { return fmt::format("/trafmat/logs/{}/", log); }
+
+std::string format_head_key(LogId log) { return format_log_prefix(log) + "head"; }
+
+std::string format_segment_key(LogId log, std::uint64_t sequence_begin) {
+  return fmt::format("{}segments/{:020}", format_log_prefix(log), sequence_begin);
+}
+
+Status parse_entry(LogId log, const EtcdEntry& entry, LogMetadata& metadata) {
+  wire::log::LogHead head;
+  wire::log::StoredSegment segment;
+  const bool is_head = entry.key == format_head_key(log);
+  if (is_head && head.ParseFromString(entry.value) && head.format_version() == kFormatVersion) {
+    metadata.head = from_wire(head);
+    metadata.revision = entry.mod_revision;
+  } else if (!is_head && segment.ParseFromString(entry.value)) {
+    metadata.closed_segments.push_back(from_wire(segment));
+  } else {
+    return make_error(ErrorCode::kCorrupt, "etcd key {} does not hold format version {}", entry.key,
+                      kFormatVersion);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<LogMetadata>> load_log_metadata(EtcdClient& etcd, LogId log,
+                                            bool with_closed_segments) {
+  EtcdKeyRange keys = with_closed_segments ? EtcdKeyRange::from_prefix(format_log_prefix(log))
+                                           : EtcdKeyRange{.begin = format_head_key(log)};
+  TRAFMAT_CO_ASSIGN(const EtcdRangeResult range, co_await etcd.get_range(std::move(keys)));
+  LogMetadata metadata;
+  for (const EtcdEntry& entry : range.entries) {
+    TRAFMAT_CO_TRY(parse_entry(log, entry, metadata));
+  }
+  co_return metadata;
+}
+
+Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
+                                                              MetadataUpdate update) {
+  const LogId log = update.log;
+  wire::log::LogHead head = to_wire(update.head);
+  head.set_format_version(kFormatVersion);
+  EtcdTransaction transaction;
+  transaction.conditions.push_back({format_head_key(log), update.expected_revision});
+  transaction.puts.push_back({format_head_key(log), head.SerializeAsString()});
+  for (const StoredSegment& segment : update.closed_segments) {
+    transaction.puts.push_back({format_segment_key(log, segment.extent.sequences.begin),
+                                to_wire(segment).SerializeAsString()});
+  }
+  if (update.deletes_expired_segments) {
+    transaction.deletes.push_back(
+        {format_segment_key(log, 0), format_segment_key(log, update.head.sequence_floor)});
+  }
+  TRAFMAT_CO_ASSIGN(const EtcdTransactionResult result,
+                    co_await etcd.commit_transaction(std::move(transaction)));
+  co_return result.succeeded ? std::optional(result.revision) : std::nullopt;
+}
+
+}  // namespace trafmat

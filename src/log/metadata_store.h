@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "cluster/etcd_client.h"
+#include "log/metadata.h"
+
+// Stores log metadata in etcd, under "/trafmat/logs/". LeaderEnvironment states the contracts.
+namespace trafmat {
+
+Task<Result<LogMetadata>> load_log_metadata(EtcdClient& etcd, LogId log, bool with_closed_segments);
+
+// `update` may have up to kMaxUpdateSegments closed segments.
+inline constexpr std::size_t kMaxUpdateSegments = 120;
+Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
+                                                              MetadataUpdate update);
+
+}  // namespace trafmat

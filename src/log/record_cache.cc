@@ -1,0 +1,69 @@
+#include "log/record_cache.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace trafmat {
+
+namespace {
+
+// The tree node, the queue slot and the payload's control block.
+constexpr std::size_t kEntryOverheadBytes = 160;
+
+}  // namespace
+
+RecordCache::RecordCache(MemoryBudget& memory, std::size_t max_bytes)
+    : memory_(memory), max_bytes_(max_bytes) {
+  memory.add_reclaimer([this](std::size_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    shrink_to(byte_count_ - std::min(byte_count_, byte_count));
+  });
+}
+
+void RecordCache::insert_record(LogId log, const LogRecord& record) {
+  const std::size_t size = SegmentExtent::estimate_record_bytes(record) + kEntryOverheadBytes;
+  std::optional<MemoryReservation> reservation =
+      size <= max_bytes_ ? memory_.try_reserve(size) : std::nullopt;
+  if (!reservation) {
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  const auto [position, is_new] = entries_.insert({log, record, std::move(*reservation)});
+  if (is_new) {
+    insertion_order_.push_back(position);
+    byte_count_ += size;
+    shrink_to(max_bytes_);
+  }
+}
+
+std::vector<LogRecord> RecordCache::find_records(LogId log, SegmentReadRequest query) const {
+  std::vector<LogRecord> records;
+  std::size_t byte_count = 0;
+  const std::lock_guard lock(mutex_);
+  while (query.range.begin < query.range.end && (records.empty() || byte_count < query.max_bytes)) {
+    const auto entry = entries_.upper_bound(Lookup{log, query});
+    if (entry == entries_.end() || entry->log != log ||
+        !select_range(query, entry->record.metadata).contains(query.range.begin)) {
+      break;
+    }
+    records.push_back(entry->record);
+    byte_count += SegmentExtent::estimate_record_bytes(entry->record);
+    query.range.begin = select_range(query, entry->record.metadata).end;
+  }
+  return records;
+}
+
+std::size_t RecordCache::get_byte_count() const {
+  const std::lock_guard lock(mutex_);
+  return byte_count_;
+}
+
+void RecordCache::shrink_to(std::size_t byte_count) {
+  while (byte_count_ > byte_count) {
+    byte_count_ -= insertion_order_.front()->reservation.size();
+    entries_.erase(insertion_order_.front());
+    insertion_order_.pop_front();
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <mutex>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "common/memory_budget.h"
+#include "log/record_query.h"
+
+namespace trafmat {
+
+// Recently committed or read records, evicted in insertion order. It stands in for the page cache,
+// which direct I/O bypasses. Thread-safe.
+class RecordCache {
+ public:
+  // Registers a reclaimer with `memory`.
+  RecordCache(MemoryBudget& memory, std::size_t max_bytes);
+
+  // `record` must be committed.
+  void insert_record(LogId log, const LogRecord& record);
+
+  // Returns the cached prefix, possibly empty, of the records that a range query selects.
+  [[nodiscard]] std::vector<LogRecord> find_records(LogId log, SegmentReadRequest query) const;
+
+  [[nodiscard]] std::size_t get_byte_count() const;
+
+ private:
+  struct Entry {
+    LogId log;
+    LogRecord record;
+    MemoryReservation reservation;
+  };
+
+  struct Lookup {
+    LogId log;
+    const SegmentReadRequest& query;
+  };
+
+  // Sequence numbers and valid offsets order the records of a log alike.
+  struct EntryOrder {
+    using is_transparent = void;
+
+    bool operator()(const Entry& left, const Entry& right) const {
+      return std::pair(left.log, left.record.metadata.sequences.end) <
+             std::pair(right.log, right.record.metadata.sequences.end);
+    }
+    bool operator()(const Lookup& left, const Entry& right) const {
+      return std::pair(left.log, left.query.range.begin) <
+             std::pair(right.log, select_range(left.query, right.record.metadata).end);
+    }
+  };
+
+  using Entries = std::set<Entry, EntryOrder>;
+
+  // Requires mutex_.
+  void shrink_to(std::size_t byte_count);
+
+  MemoryBudget& memory_;
+  const std::size_t max_bytes_;
+  mutable std::mutex mutex_;
+  Entries entries_;
+  std::deque<Entries::iterator> insertion_order_;
+  std::size_t byte_count_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,351 @@
+#include "log/replica.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+bool carries_records(const ReplicaRequest& request) {
+  return request.operation == ReplicaOperation::kAppend ||
+         request.operation == ReplicaOperation::kRestore;
+}
+
+Error make_missing_error(SegmentId id) {
+  return make_error(ErrorCode::kNotFound, "no copy of segment {}", format_segment_id(id));
+}
+
+}  // namespace
+
+Replica::Replica(Incarnation incarnation, ReplicaDisk& disk, std::vector<CopyState> copies)
+    : incarnation_(incarnation), disk_(disk) {
+  for (CopyState& state : copies) {
+    state.is_original = false;
+    Copy& copy = copies_[state.id];
+    copy.state = std::move(state);
+  }
+}
+
+void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
+  switch (request.operation) {
+    case ReplicaOperation::kRead:
+      return read_records(request, std::move(respond));
+    case ReplicaOperation::kList:
+      return respond(
+          ReplicaResponse{.incarnation = incarnation_, .copies = list_copies(request.segment.log)});
+    case ReplicaOperation::kProbe:
+      if (const Status status = check_appendable(request); !status.ok()) {
+        return respond(status.error());
+      }
+      return respond(ReplicaResponse{.incarnation = incarnation_});
+    case ReplicaOperation::kFence:
+    case ReplicaOperation::kFenceOpen:
+      return respond(fence_copy(request));
+    default:
+      break;
+  }
+  const Result<Copy*> copy = admit_write(request);
+  if (!copy.ok()) {
+    return respond(copy.error());
+  }
+  (*copy)->queue.push_back({std::move(request), std::move(respond)});
+  start_writes(**copy);
+}
+
+std::vector<CopyState> Replica::list_copies(std::optional<LogId> log) const {
+  std::vector<CopyState> states;
+  for (auto entry = copies_.lower_bound({.log = log.value_or(0)});
+       entry != copies_.end() && (!log || entry->first.log == *log); ++entry) {
+    if (entry->second.has_file) {
+      states.push_back(entry->second.state);
+      states.back().last_record = {};
+    }
+  }
+  return states;
+}
+
+std::vector<SegmentId> Replica::list_corrupt_copies() const {
+  std::vector<SegmentId> ids;
+  for (const auto& [id, copy] : copies_) {
+    if (copy.state.is_corrupt) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+// Records are appended only to segments that etcd lists, so records in a newer one prove that etcd
+// has lost updates, or that the caller was replaced.
+Status Replica::check_not_ahead(const ReplicaRequest& request) const {
+  SegmentId newest = request.newest_segment;
+  newest.log = request.segment.log;
+  for (auto entry = copies_.upper_bound(newest);
+       entry != copies_.end() && entry->first.log == newest.log; ++entry) {
+    if (!entry->second.state.extent.empty()) {
+      return make_error(ErrorCode::kConflict,
+                        "the disk is ahead of etcd: segment {} is newer than etcd's newest; if "
+                        "etcd lost data, stop all nodes and run `trafmat recover`",
+                        format_segment_id(entry->first));
+    }
+  }
+  return {};
+}
+
+Status Replica::check_appendable(const ReplicaRequest& request) const {
+  if (failure_) {
+    return make_error(ErrorCode::kNotFound, "the disk failed: {}", failure_->message);
+  }
+  const auto entry = copies_.find(request.segment);
+  if (request.incarnation != incarnation_ || entry == copies_.end() ||
+      !entry->second.state.is_original || entry->second.state.is_corrupt) {
+    return make_error(ErrorCode::kNotFound, "the node restarted or lost its copy of segment {}",
+                      format_segment_id(request.segment));
+  }
+  if (entry->second.is_fenced) {
+    return make_error(ErrorCode::kFenced, "segment {} is fenced",
+                      format_segment_id(request.segment));
+  }
+  return {};
+}
+
+// Does not wait for a disk write in progress: finish_append withholds its acknowledgement.
+Result<ReplicaResponse> Replica::fence_copy(const ReplicaRequest& request) {
+  const bool expects_open = request.operation == ReplicaOperation::kFenceOpen;
+  if (expects_open) {
+    TRAFMAT_TRY(check_not_ahead(request));
+  }
+  ReplicaResponse response{.incarnation = incarnation_};
+  const auto entry = copies_.find(request.segment);
+  if (entry == copies_.end()) {
+    return response;
+  }
+  Copy& copy = entry->second;
+  if (expects_open && copy.state.is_closed) {
+    return make_error(ErrorCode::kConflict,
+                      "the disk is ahead of etcd: segment {} is closed but etcd lists it as open; "
+                      "if etcd lost data, stop all nodes and run `trafmat recover`",
+                      format_segment_id(request.segment));
+  }
+  copy.is_fenced = true;
+  copy.stamp = std::max(copy.stamp, request.stamp);
+  if (copy.is_writing && copy.queue.front().request.operation == ReplicaOperation::kRemove) {
+    return response;
+  }
+  response.copies.push_back(copy.state);
+  return response;
+}
+
+Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
+  if (carries_records(request) && request.records.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "an append must have records");
+  }
+  if (request.operation == ReplicaOperation::kAppend) {
+    TRAFMAT_TRY(check_appendable(request));
+  }
+  if (failure_) {
+    return *failure_;
+  }
+  if (request.operation == ReplicaOperation::kCreate) {
+    return admit_creation(request);
+  }
+  if (request.operation == ReplicaOperation::kRestore) {
+    Copy& copy = find_or_add_copy(request.segment);
+    copy.is_fenced = true;
+    copy.stamp = std::max(copy.stamp, request.stamp);
+    return &copy;
+  }
+  const auto entry = copies_.find(request.segment);
+  if (entry == copies_.end()) {
+    return make_missing_error(request.segment);
+  }
+  return &entry->second;
+}
+
+Result<Replica::Copy*> Replica::admit_creation(const ReplicaRequest& request) {
+  TRAFMAT_TRY(check_not_ahead(request));
+  SegmentId& newest = newest_created_[request.segment.log];
+  const auto entry = copies_.find(request.segment);
+  if (entry != copies_.end() && !entry->second.is_fenced) {
+    return &entry->second;
+  }
+  // A delayed duplicate must not replace a removed copy with an empty original.
+  if (entry != copies_.end() || request.segment <= newest) {
+    return make_error(ErrorCode::kUnavailable, "segment {} or a newer one was already created",
+                      format_segment_id(request.segment));
+  }
+  newest = request.segment;
+  Copy& copy = find_or_add_copy(request.segment);
+  copy.state.is_original = true;
+  copy.is_fenced = false;
+  return &copy;
+}
+
+Replica::Copy& Replica::find_or_add_copy(SegmentId id) {
+  return copies_.try_emplace(id, Copy{.state = {.id = id}, .has_file = false}).first->second;
+}
+
+void Replica::read_records(const ReplicaRequest& request, ReplicaCallback respond) {
+  const SegmentId id = request.segment;
+  if (!copies_.contains(id)) {
+    return respond(make_missing_error(id));
+  }
+  disk_.read_records(
+      id, request.query,
+      [this, id, respond = std::move(respond)](Result<std::vector<LogRecord>> records) {
+        if (records.ok() && !records->empty()) {
+          return respond(
+              ReplicaResponse{.incarnation = incarnation_, .records = std::move(*records)});
+        }
+        if (records.ok()) {
+          return respond(make_error(ErrorCode::kNotFound, "the copy of segment {} is incomplete",
+                                    format_segment_id(id)));
+        }
+        const ErrorCode code = records.error().code;
+        const auto entry = copies_.find(id);
+        if (entry != copies_.end() && code == ErrorCode::kCorrupt) {
+          entry->second.state.is_corrupt = true;
+        }
+        respond(records.error());
+      });
+}
+
+void Replica::start_writes(Copy& copy) {
+  while (!copy.is_writing && !copy.queue.empty()) {
+    const ReplicaRequest& request = copy.queue.front().request;
+    if (failure_) {
+      complete_first_write(copy, *failure_);
+    } else if (!copy.has_file) {
+      disk_.create_segment(copy.state.id, begin_disk_write(copy, [&copy](const Status& status) {
+                             copy.has_file = status.ok();
+                           }));
+    } else if (carries_records(request)) {
+      start_append(copy);
+    } else if (request.operation == ReplicaOperation::kClose) {
+      start_close(copy);
+    } else if (request.operation == ReplicaOperation::kRemove) {
+      start_removal(copy);
+    } else {
+      complete_first_write(copy, {});
+    }
+  }
+}
+
+// Writes the records of all leading appends with one fdatasync. Records that do not continue the
+// copy are skipped: they are duplicates, or follow a lost request.
+void Replica::start_append(Copy& copy) {
+  SegmentExtent extent = copy.state.extent;
+  std::vector<LogRecord> records;
+  std::size_t write_count = 0;
+  // Queries must stay fresh while a full disk pushes back on ingest.
+  bool use_reserve = copy.state.id.log == kPublisherLog;
+  const bool is_writable = !copy.state.is_closed && !copy.state.is_corrupt;
+  for (const QueuedWrite& write : copy.queue) {
+    if (!carries_records(write.request)) {
+      break;
+    }
+    ++write_count;
+    use_reserve = use_reserve || write.request.is_urgent;
+    for (const LogRecord& record : write.request.records) {
+      const std::uint64_t next_sequence =
+          extent.empty() ? write.request.sequences.begin : extent.sequences.end;
+      if (is_writable && record.metadata.sequences.begin == next_sequence) {
+        extent.add_record(record);
+        records.push_back(record);
+      }
+    }
+  }
+  if (records.empty()) {
+    return finish_append(copy, write_count, {});
+  }
+  ReplicaDisk::Callback done = begin_disk_write(
+      copy,
+      [this, &copy, extent, write_count, last = records.back().metadata](const Status& status) {
+        if (status.ok()) {
+          copy.state.extent = extent;
+          copy.state.last_record = last;
+        }
+        finish_append(copy, write_count, status);
+      });
+  disk_.append_records(copy.state.id, std::move(records), use_reserve, std::move(done));
+}
+
+void Replica::finish_append(Copy& copy, std::size_t write_count, const Status& status) {
+  for (; write_count > 0; --write_count) {
+    const ReplicaRequest& request = copy.queue.front().request;
+    Status result = status;
+    if (result.ok() && request.operation == ReplicaOperation::kAppend) {
+      result = check_appendable(request);
+    }
+    if (result.ok() && !copy.state.covers(request.records.back().metadata.sequences.end)) {
+      result = make_error(ErrorCode::kGap, "sequence {} does not continue the copy of segment {}",
+                          request.records.front().metadata.sequences.begin,
+                          format_segment_id(copy.state.id));
+    }
+    complete_first_write(copy, result);
+  }
+}
+
+void Replica::start_close(Copy& copy) {
+  copy.is_fenced = true;
+  if (copy.state.is_closed || !copy.state.covers(copy.queue.front().request.sequences.end)) {
+    return complete_first_write(copy, {});
+  }
+  disk_.close_segment(copy.state.id, begin_disk_write(copy, [this, &copy](const Status& status) {
+                        if (status.ok()) {
+                          copy.state.is_closed = true;
+                          copy.state.last_record = {};
+                        }
+                        complete_first_write(copy, status);
+                      }));
+}
+
+void Replica::start_removal(Copy& copy) {
+  const ReplicaRequest& request = copy.queue.front().request;
+  if (request.incarnation != incarnation_ || request.stamp < copy.stamp) {
+    return complete_first_write(
+        copy, make_error(ErrorCode::kFenced, "the request to remove segment {} is outdated",
+                         format_segment_id(copy.state.id)));
+  }
+  copy.is_fenced = true;
+  disk_.remove_segment(copy.state.id, begin_disk_write(copy, [this, &copy](const Status& status) {
+                         copy.has_file = !status.ok();
+                         complete_first_write(copy, status);
+                       }));
+}
+
+void Replica::complete_first_write(Copy& copy, const Status& status) {
+  const ReplicaCallback respond = std::move(copy.queue.front().respond);
+  copy.queue.erase(copy.queue.begin());
+  if (!status.ok()) {
+    return respond(status.error());
+  }
+  respond(
+      ReplicaResponse{.incarnation = incarnation_, .durable_end = copy.state.extent.sequences.end});
+}
+
+void Replica::erase_copy(Copy& copy, const Error& reason) {
+  while (!copy.queue.empty()) {
+    complete_first_write(copy, reason);
+  }
+  copies_.erase(SegmentId(copy.state.id));
+}
+
+ReplicaDisk::Callback Replica::begin_disk_write(Copy& copy,
+                                                std::function<void(const Status&)> finish) {
+  copy.is_writing = true;
+  return [this, &copy, finish = std::move(finish)](const Status& status) {
+    if (!status.ok() && status.error().code == ErrorCode::kIoError) {
+      failure_ = status.error();
+    }
+    finish(status);
+    copy.is_writing = false;
+    if (copy.has_file) {
+      start_writes(copy);
+    } else {
+      erase_copy(copy, status.ok() ? make_missing_error(copy.state.id) : status.error());
+    }
+  };
+}
+
+}  // namespace trafmat

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "log/replica_messages.h"
+
+namespace trafmat {
+
+// The disk of a Replica. Callbacks run later, never inside the call. A Replica has at most one
+// operation other than read_records in progress per segment.
+class ReplicaDisk {
+ public:
+  using Callback = std::function<void(Status)>;
+  using ReadCallback = std::function<void(Result<std::vector<LogRecord>>)>;
+
+  virtual ~ReplicaDisk() = default;
+
+  // Success means durable. After kDiskFull the segment is unchanged.
+  virtual void create_segment(SegmentId id, Callback done) = 0;
+  virtual void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
+                              Callback done) = 0;
+  virtual void close_segment(SegmentId id, Callback done) = 0;
+  virtual void remove_segment(SegmentId id, Callback done) = 0;
+  // Returns durable records only, or kCorrupt.
+  virtual void read_records(SegmentId id, SegmentReadRequest query, ReadCallback done) = 0;
+};
+
+// One process's side of the replica protocol, for all logs. Performs no I/O and is deterministic.
+// Not thread-safe.
+//
+// A fence needs no disk write: only the process that created a copy appends to it, so a restart
+// fences every copy.
+class Replica {
+ public:
+  // `copies` are those found on `disk`, which must have made them durable.
+  Replica(Incarnation incarnation, ReplicaDisk& disk, std::vector<CopyState> copies);
+
+  // Calls `respond` exactly once, possibly before returning.
+  void handle_request(ReplicaRequest request, ReplicaCallback respond);
+
+  [[nodiscard]] std::vector<CopyState> list_copies(std::optional<LogId> log = std::nullopt) const;
+  [[nodiscard]] std::vector<SegmentId> list_corrupt_copies() const;
+
+  // The disk error, such as a failed fsync, after which this replica only serves reads.
+  [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+
+ private:
+  struct QueuedWrite {
+    ReplicaRequest request;
+    ReplicaCallback respond;
+  };
+
+  struct Copy {
+    CopyState state;
+    RequestStamp stamp;
+    bool has_file = true;
+    bool is_fenced = true;
+    bool is_writing = false;
+    std::vector<QueuedWrite> queue;
+  };
+
+  Status check_not_ahead(const ReplicaRequest& request) const;
+  Status check_appendable(const ReplicaRequest& request) const;
+  Result<ReplicaResponse> fence_copy(const ReplicaRequest& request);
+  Result<Copy*> admit_write(const ReplicaRequest& request);
+  Result<Copy*> admit_creation(const ReplicaRequest& request);
+  Copy& find_or_add_copy(SegmentId id);
+  void read_records(const ReplicaRequest& request, ReplicaCallback respond);
+
+  void start_writes(Copy& copy);
+  void start_append(Copy& copy);
+  void start_close(Copy& copy);
+  void start_removal(Copy& copy);
+  void finish_append(Copy& copy, std::size_t write_count, const Status& status);
+  void complete_first_write(Copy& copy, const Status& status);
+  void erase_copy(Copy& copy, const Error& reason);
+  // Returns the callback of a disk operation on `copy`, which is busy until then.
+  ReplicaDisk::Callback begin_disk_write(Copy& copy, std::function<void(const Status&)> finish);
+
+  Incarnation incarnation_;
+  ReplicaDisk& disk_;
+  std::map<SegmentId, Copy> copies_;
+  std::map<LogId, SegmentId> newest_created_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "common/log_record.h"
+#include "common/result.h"
+#include "log/metadata.h"
+#include "log/record_query.h"
+
+// The protocol between leaders or readers and replicas. Requests may be lost, delayed, reordered
+// and duplicated.
+namespace trafmat {
+
+// The numeric values are part of the wire format.
+enum class ReplicaOperation : std::uint8_t {
+  // Creates an empty copy that accepts kAppend until it is fenced or the process ends.
+  kCreate = 1,
+  // Answers, with durable_end, once `records` are durable.
+  kAppend = 2,
+  // Succeeds if the copy still accepts kAppend.
+  kProbe = 3,
+  // Makes the copy refuse kAppend, including those in progress, and returns its state, if any.
+  kFence = 4,
+  // As kFence, for a segment that etcd lists as open. Fails with kConflict if the disk is ahead.
+  kFenceOpen = 5,
+  // As kAppend, for records read from another copy. Creates a missing copy, fenced.
+  kRestore = 6,
+  // Finalizes the file of a segment that is closed in etcd, if it reaches `sequences.end`.
+  kClose = 7,
+  kRemove = 8,
+  // Returns the state of each copy of `segment.log`.
+  kList = 9,
+  kRead = 10,
+};
+
+// Orders the maintenance requests of successive leaders, so that a delayed kRemove cannot delete
+// a copy that a later request has counted on.
+struct RequestStamp {
+  Epoch epoch = 0;
+  std::uint64_t counter = 0;
+
+  auto operator<=>(const RequestStamp&) const = default;
+};
+
+struct ReplicaRequest {
+  ReplicaOperation operation = ReplicaOperation::kProbe;
+  SegmentId segment;
+  Incarnation incarnation = 0;     // kAppend, kProbe, kRemove: the process that must execute it.
+  SegmentId newest_segment;        // kCreate, kFenceOpen: LogHead::newest_segment.
+  OffsetRange sequences;           // Of the segment. kAppend, kRestore: begin; kClose: end.
+  RequestStamp stamp;              // kFence, kFenceOpen, kRestore, kRemove.
+  std::vector<LogRecord> records;  // kAppend, kRestore: consecutive.
+  // kRead, kRestore: part of a takeover, which neither bulk traffic nor a full disk may block.
+  bool is_urgent = false;
+  SegmentReadRequest query;  // kRead.
+};
+
+// The durable contents of one node's copy of a segment.
+struct CopyState {
+  SegmentId id;
+  SegmentExtent extent;
+  RecordMetadata last_record;  // Omitted by kList and for closed copies.
+  // Created by kCreate in the running process, so it has every record that it ever acknowledged.
+  bool is_original = false;
+  bool is_closed = false;
+  bool is_corrupt = false;
+
+  [[nodiscard]] bool covers(std::uint64_t sequence_end) const {
+    return !is_corrupt && extent.sequences.end >= sequence_end;
+  }
+};
+
+struct ReplicaResponse {
+  Incarnation incarnation = 0;
+  std::uint64_t durable_end = 0;
+  std::vector<CopyState> copies;
+  std::vector<LogRecord> records;
+};
+
+// kAppend and kProbe fail with kFenced after a fence, and with kNotFound if the copy will never
+// accept records again for another reason: a restart, corruption or a failed disk.
+using ReplicaCallback = std::function<void(Result<ReplicaResponse>)>;
+
+}  // namespace trafmat

@@ -1,0 +1,82 @@
+#include "log/segment_creation.h"
+
+#include <utility>
+
+namespace trafmat {
+
+SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentId newest_segment,
+                                 Duration grace_period, Callback done)
+    : context_(context),
+      environment_(context.environment),
+      newest_segment_(newest_segment),
+      grace_period_(grace_period),
+      done_(std::move(done)),
+      segment_{.id = id} {
+  const std::vector<NodeId> nodes = context.rank_nodes(id);
+  candidates_.assign(nodes.begin(), nodes.end());
+  request_copies();
+}
+
+// A node that is not preferred joins only to complete a quorum.
+void SegmentCreation::request_copies() {
+  const std::size_t group_size = context_.get_group_size();
+  while (!candidates_.empty()) {
+    const NodeId node = candidates_.front();
+    const std::size_t limit =
+        context_.is_preferred(node) ? group_size : get_quorum_size(group_size);
+    if (segment_.members.size() + pending_nodes_.size() >= limit) {
+      break;
+    }
+    candidates_.pop_front();
+    pending_nodes_.push_back(node);
+    environment_.call_replica(
+        node,
+        {.operation = ReplicaOperation::kCreate,
+         .segment = segment_.id,
+         .newest_segment = newest_segment_},
+        context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
+        [this, node](const Result<ReplicaResponse>& response) { handle_response(node, response); });
+  }
+  if (pending_nodes_.empty()) {
+    finish_creation();
+  }
+}
+
+void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>& response) {
+  std::erase(pending_nodes_, node);
+  if (response.ok()) {
+    segment_.members.insert(
+        node == context_.self.node ? segment_.members.begin() : segment_.members.end(),
+        {node, response->incarnation});
+    if (segment_.members.size() == get_quorum_size(context_.get_group_size())) {
+      environment_.schedule_callback(grace_period_, [this] { finish_creation(); });
+    }
+  } else {
+    last_error_ = make_error(response.error().code, "node {}: {}", node, response.error().message);
+    context_.exclude_node(node);
+    if (last_error_.code == ErrorCode::kConflict) {
+      return finish_creation();
+    }
+  }
+  request_copies();
+}
+
+void SegmentCreation::finish_creation() {
+  for (const NodeId node : pending_nodes_) {
+    context_.remove_copy(node, segment_.id);
+    if (grace_period_ >= context_.config.slow_member_timeout) {
+      context_.exclude_node(node);
+    }
+  }
+  Result<OpenSegment> result = segment_;
+  if (segment_.members.size() < get_quorum_size(context_.get_group_size()) ||
+      last_error_.code == ErrorCode::kConflict) {
+    for (const Member& member : segment_.members) {
+      context_.remove_copy(member, segment_.id);
+    }
+    result = make_error(last_error_.code, "cannot form a replica group: {}", last_error_.message);
+  }
+  environment_.finish_with([done = done_, result] { done(result); });
+}
+
+}  // namespace trafmat

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+
+#include "log/leader_context.h"
+
+namespace trafmat {
+
+// Forms a replica group by creating an empty copy of a segment on each member, trying other nodes
+// after failures. Copies exist before etcd lists the segment, so a member without one has lost it.
+class SegmentCreation {
+ public:
+  using Callback = std::function<void(Result<OpenSegment>)>;
+
+  // Once a quorum has copies, waits at most `grace_period` for the remaining members. `done` may
+  // destroy this object.
+  SegmentCreation(LeaderContext& context, SegmentId id, SegmentId newest_segment,
+                  Duration grace_period, Callback done);
+
+ private:
+  void request_copies();
+  void handle_response(NodeId node, const Result<ReplicaResponse>& response);
+  void finish_creation();
+
+  LeaderContext& context_;
+  ScopedEnvironment environment_;
+  SegmentId newest_segment_;
+  Duration grace_period_;
+  Callback done_;
+  OpenSegment segment_;
+  std::deque<NodeId> candidates_;
+  std::vector<NodeId> pending_nodes_;
+  Error last_error_{ErrorCode::kUnavailable, "too few nodes"};
+};
+
+}  // namespace trafmat

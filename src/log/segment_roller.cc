@@ -1,0 +1,145 @@
+#include "log/segment_roller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+constexpr std::size_t kMaxOpenSegments = 16;
+// How long a roll that acknowledgements wait for lets the third member take.
+constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(100);
+constexpr Duration kFailedRollDelay = std::chrono::milliseconds(500);
+
+void add_open_segment(LogHead& head, const OpenSegment& segment) {
+  head.open_segments.push_back(segment);
+  head.newest_segment = segment.id;
+}
+
+}  // namespace
+
+void SegmentRoller::open_first_segment(RecoveredTail tail, StatusCallback done) {
+  create_segment(true, [this, tail = std::move(tail),
+                        done = std::move(done)](const Result<OpenSegment>& segment) {
+    if (!segment.ok()) {
+      return done(segment.error());
+    }
+    const auto replace_open_segments = [segment, last_record = tail.last_record](LogHead& head) {
+      head.open_segments.clear();
+      head.last_closed_record = last_record;
+      head.accepts_data_loss = false;
+      add_open_segment(head, *segment);
+    };
+    chain_.submit_change({replace_open_segments, tail.segments, [this, segment, done] {
+                            replicator_.start_segment(*segment);
+                            done({});
+                          }});
+  });
+}
+
+void SegmentRoller::check_segments() {
+  if (!is_closing_ && replicator_.can_close_oldest_segment()) {
+    close_oldest_segment();
+  }
+  if (!is_rolling_ && should_roll()) {
+    roll_segment();
+  }
+}
+
+bool SegmentRoller::should_roll() const {
+  const TimePoint now = context_.environment.get_time();
+  const SegmentProgress& newest = replicator_.get_segments().back();
+  const SegmentProgress* stalled = replicator_.find_stalled_segment();
+  // A roll after a stall ends every earlier segment at the commit point, so all can close.
+  if (now < next_roll_time_ || (replicator_.get_segments().size() >= kMaxOpenSegments &&
+                                (stalled == nullptr || is_closing_))) {
+    return false;
+  }
+  const Duration max_age = context_.get_retention_limits().max_age;
+  const bool is_overage =
+      max_age != Duration::zero() && !newest.committed.empty() && now - newest.start_time > max_age;
+  return newest.committed.byte_count >= context_.config.segment_bytes || is_overage ||
+         (stalled != nullptr && stalled != &newest) || can_improve_group(newest);
+}
+
+bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
+  const std::size_t available_count =
+      context_.selector.get_preferred_group_size(context_.environment.get_time());
+  const bool has_preferred_quorum = available_count >= get_quorum_size(context_.get_group_size());
+  std::size_t preferred_count = 0;
+  for (const MemberProgress& progress : segment.members) {
+    // Even a smaller group is better than one with a dead member, which could block a takeover.
+    if (progress.is_dropped ||
+        (has_preferred_quorum && !context_.get_placement().is_node_up(progress.member.node))) {
+      return true;
+    }
+    preferred_count += context_.is_preferred(progress.member.node) ? 1 : 0;
+  }
+  return preferred_count < available_count;
+}
+
+void SegmentRoller::create_segment(bool is_urgent, SegmentCreation::Callback done) {
+  creation_ = std::make_unique<SegmentCreation>(
+      context_, SegmentId{context_.log, context_.get_epoch(), next_index_++},
+      chain_.get_head().newest_segment,
+      is_urgent ? kUrgentGracePeriod : context_.config.slow_member_timeout, std::move(done));
+}
+
+void SegmentRoller::roll_segment() {
+  is_rolling_ = true;
+  const bool is_stalled = replicator_.find_stalled_segment() != nullptr;
+  const auto finish_roll = [this](Duration delay) {
+    is_rolling_ = false;
+    next_roll_time_ = context_.environment.get_time() + delay;
+    check_segments();
+  };
+  create_segment(is_stalled, [this, is_stalled, finish_roll](const Result<OpenSegment>& segment) {
+    if (!segment.ok()) {
+      return finish_roll(kFailedRollDelay);
+    }
+    chain_.submit_change(
+        {.edit_head = [segment](LogHead& head) { add_open_segment(head, *segment); },
+         .on_applied =
+             [this, segment, is_stalled, finish_roll] {
+               replicator_.start_segment(*segment);
+               finish_roll(is_stalled ? kRetryDelay : Duration::zero());
+             }});
+  });
+}
+
+void SegmentRoller::close_oldest_segment() {
+  is_closing_ = true;
+  const SegmentProgress& segment = replicator_.get_segments().front();
+  ChainChange change{.on_applied = [this] { finish_close(); }};
+  change.edit_head = [&segment](LogHead& head) {
+    TRAFMAT_CHECK(head.open_segments.front().id == segment.id);
+    head.open_segments.erase(head.open_segments.begin());
+    if (!segment.committed.empty()) {
+      head.last_closed_record = segment.last_committed;
+    }
+  };
+  if (!segment.committed.empty()) {
+    change.closed_segments.push_back(segment.describe_committed());
+  }
+  chain_.submit_change(std::move(change));
+}
+
+void SegmentRoller::finish_close() {
+  const SegmentProgress& segment = replicator_.get_segments().front();
+  for (const MemberProgress& progress : segment.members) {
+    if (segment.committed.empty()) {
+      context_.remove_copy(progress.member, segment.id);
+    } else {
+      context_.close_copy(progress.member.node, segment.id, segment.sequences);
+    }
+  }
+  if (!segment.committed.empty()) {
+    on_closed_(segment);
+  }
+  replicator_.forget_oldest_segment();
+  is_closing_ = false;
+  check_segments();
+}
+
+}  // namespace trafmat

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "log/replicator.h"
+#include "log/segment_chain.h"
+#include "log/segment_creation.h"
+#include "log/takeover.h"
+
+namespace trafmat {
+
+// Opens and closes the segments of a writer. A roll creates the copies and lists the segment in
+// etcd while records still go to its predecessor, so no acknowledgement waits for either step.
+class SegmentRoller {
+ public:
+  // `on_closed` is called for each segment with records, as soon as the chain lists it as closed.
+  SegmentRoller(LeaderContext& context, SegmentChain& chain, Replicator& replicator,
+                std::function<void(const SegmentProgress&)> on_closed)
+      : context_(context),
+        chain_(chain),
+        replicator_(replicator),
+        on_closed_(std::move(on_closed)) {}
+
+  // Records `tail` and the first segment of the epoch in one change.
+  void open_first_segment(RecoveredTail tail, StatusCallback done);
+
+  // Starts a roll if the newest segment is full or a better replica group is available, and
+  // closes the oldest segment if it is finished.
+  void check_segments();
+
+ private:
+  [[nodiscard]] bool should_roll() const;
+  [[nodiscard]] bool can_improve_group(const SegmentProgress& segment) const;
+  void create_segment(bool is_urgent, SegmentCreation::Callback done);
+  void roll_segment();
+  void close_oldest_segment();
+  void finish_close();
+
+  LeaderContext& context_;
+  SegmentChain& chain_;
+  Replicator& replicator_;
+  std::function<void(const SegmentProgress&)> on_closed_;
+  std::unique_ptr<SegmentCreation> creation_;
+  std::uint64_t next_index_ = 0;
+  TimePoint next_roll_time_;
+  bool is_rolling_ = false;
+  bool is_closing_ = false;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,195 @@
+#include "log/takeover.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+// After this long the caller starts over, which also picks up an operator's override.
+constexpr Duration kFenceTimeout = std::chrono::seconds(3);
+
+std::string describe_members(const OpenSegment& segment, const FenceResponses& responses) {
+  std::string text;
+  for (const Member& member : segment.members) {
+    const auto response = responses.find(member.node);
+    const char* state = response == responses.end()     ? "is unreachable"
+                        : !response->second             ? "lost its copy"
+                        : response->second->is_original ? "is fenced"
+                        : response->second->is_corrupt  ? "has a corrupt copy"
+                                                        : "restarted";
+    text += fmt::format("{}node {} {}", text.empty() ? "" : ", ", member.node, state);
+  }
+  return text;
+}
+
+}  // namespace
+
+bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses) {
+  std::size_t original_count = 0;
+  std::size_t intact_count = 0;
+  for (const auto& [node, copy] : responses) {
+    original_count += copy && copy->is_original ? 1 : 0;
+    intact_count += copy && (copy->is_original || !copy->is_corrupt) ? 1 : 0;
+  }
+  const std::size_t member_count = segment.members.size();
+  const std::size_t required_count = member_count - get_quorum_size(member_count) + 1;
+  return original_count >= required_count ||
+         (responses.size() == member_count && intact_count >= required_count);
+}
+
+Takeover::Takeover(LeaderContext& context, LogHead head, Callback done)
+    : context_(context),
+      environment_(context.environment),
+      head_(std::move(head)),
+      done_(std::move(done)),
+      tail_{.last_record = head_.last_closed_record} {
+  if (head_.open_segments.empty()) {
+    finish_takeover(tail_);
+    return;
+  }
+  for (const OpenSegment& segment : head_.open_segments) {
+    responses_[segment.id] = {};
+    for (const Member& member : segment.members) {
+      fence_member(segment.id, member);
+    }
+  }
+  environment_.schedule_callback(kFenceTimeout, [this] { handle_timeout(); });
+}
+
+void Takeover::fence_member(SegmentId segment, Member member) {
+  environment_.call_replica(
+      member.node,
+      {.operation = ReplicaOperation::kFenceOpen,
+       .segment = segment,
+       .newest_segment = head_.newest_segment,
+       .stamp = context_.issue_stamp()},
+      kControlTimeout, [this, segment, member](Result<ReplicaResponse> response) {
+        if (!response.ok() && response.error().code == ErrorCode::kConflict) {
+          return finish_takeover(make_error(ErrorCode::kConflict, "node {}: {}", member.node,
+                                            response.error().message));
+        }
+        if (!response.ok()) {
+          return environment_.schedule_callback(
+              kRetryDelay, [this, segment, member] { fence_member(segment, member); });
+        }
+        std::optional<CopyState>& copy = responses_[segment][member.node];
+        if (!response->copies.empty()) {
+          copy = std::move(response->copies.front());
+          copy->is_original = copy->is_original && response->incarnation == member.incarnation;
+        }
+        if (find_unfenced_segment() == nullptr) {
+          adopt_tail();
+        }
+      });
+}
+
+const OpenSegment* Takeover::find_unfenced_segment() const {
+  for (const OpenSegment& segment : head_.open_segments) {
+    if (!is_fence_complete(segment, responses_.at(segment.id))) {
+      return &segment;
+    }
+  }
+  return nullptr;
+}
+
+void Takeover::handle_timeout() {
+  if (head_.accepts_data_loss) {
+    return adopt_tail();
+  }
+  const OpenSegment& segment = *find_unfenced_segment();
+  finish_takeover(make_error(
+      ErrorCode::kUnavailable,
+      "cannot determine the end of segment {}: {}; start the missing nodes, or, if their data is "
+      "lost, run `trafmat recover --accept-data-loss`",
+      format_segment_id(segment.id), describe_members(segment, responses_.at(segment.id))));
+}
+
+void Takeover::adopt_tail() {
+  environment_.cancel_callbacks();
+  for (const OpenSegment& segment : head_.open_segments) {
+    adopt_segment(segment);
+  }
+  replicate_segment(0, {});
+}
+
+// All open segments have one writer, so equal positions hold equal records. A segment that begins
+// before the end of its predecessor began at the writer's commit point and supersedes the rest. One
+// that begins after it holds nothing committed, because records commit in order.
+void Takeover::adopt_segment(const OpenSegment& segment) {
+  const CopyState* longest = nullptr;
+  for (const auto& [node, copy] : responses_.at(segment.id)) {
+    if (copy && !copy->extent.empty() &&
+        (longest == nullptr || copy->extent.sequences.end > longest->extent.sequences.end)) {
+      longest = &*copy;
+    }
+  }
+  if (longest == nullptr || longest->extent.sequences.begin > tail_.last_record.sequences.end) {
+    return;
+  }
+  const SegmentExtent& extent = longest->extent;
+  TRAFMAT_CHECK(extent.sequences.begin >= head_.last_closed_record.sequences.end);
+  std::erase_if(tail_.segments, [&](const StoredSegment& earlier) {
+    return earlier.extent.sequences.begin >= extent.sequences.begin;
+  });
+  if (!tail_.segments.empty()) {
+    SegmentExtent& previous = tail_.segments.back().extent;
+    previous.sequences.end = extent.sequences.begin;
+    previous.valid.end = extent.valid.begin;
+    previous.last_time = std::min(previous.last_time, extent.first_time);
+  }
+  tail_.segments.push_back({segment.id, extent, segment.get_nodes()});
+  tail_.last_record = longest->last_record;
+}
+
+void Takeover::replicate_segment(std::size_t index, std::vector<NodeId> tried_targets) {
+  if (index == tail_.segments.size()) {
+    return finish_takeover(tail_);
+  }
+  StoredSegment& segment = tail_.segments[index];
+  std::vector<NodeId> complete_nodes;
+  std::vector<NodeId> targets;
+  for (const auto& [node, copy] : responses_.at(segment.id)) {
+    if (copy && copy->covers(segment.extent.sequences.end)) {
+      complete_nodes.push_back(node);
+    } else if (copy && !copy->is_corrupt) {
+      targets.push_back(node);
+    }
+  }
+  if (complete_nodes.size() >=
+      get_quorum_size(std::min(segment.nodes.size(), context_.get_group_size()))) {
+    return replicate_segment(index + 1, {});
+  }
+  // A member needs only the tail; any other node needs the whole segment.
+  std::ranges::copy(context_.rank_nodes(segment.id), std::back_inserter(targets));
+  std::erase_if(targets, [&](NodeId node) {
+    return contains_node(complete_nodes, node) || contains_node(tried_targets, node);
+  });
+  if (targets.empty()) {
+    return finish_takeover(make_error(ErrorCode::kUnavailable,
+                                      "no node accepts a second copy of segment {}",
+                                      format_segment_id(segment.id)));
+  }
+  const NodeId target = targets.front();
+  tried_targets.push_back(target);
+  transfer_ = std::make_unique<SegmentTransfer>(
+      context_, segment, target, TransferUrgency::kTakeover,
+      [this, index, target, &segment, tried_targets](const Status& status) {
+        if (status.ok()) {
+          responses_.at(segment.id)[target] = CopyState{.id = segment.id, .extent = segment.extent};
+          std::erase(segment.nodes, target);
+          segment.nodes.insert(segment.nodes.begin(), target);
+        } else if (status.error().code == ErrorCode::kCorrupt) {
+          return finish_takeover(status.error());
+        }
+        replicate_segment(index, tried_targets);
+      });
+}
+
+void Takeover::finish_takeover(const Result<RecoveredTail>& result) {
+  environment_.finish_with([done = done_, result] { done(result); });
+}
+
+}  // namespace trafmat

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "log/leader_context.h"
+#include "log/segment_transfer.h"
+
+namespace trafmat {
+
+// The members' responses to the fence of one segment; nullopt for a member without a copy.
+using FenceResponses = std::map<NodeId, std::optional<CopyState>>;
+
+// The incarnation rule: whether `responses` include every committed record of `segment` and prove
+// that no more can commit. That takes an original copy in every possible write quorum, or a
+// response from every member and an intact copy in every possible write quorum.
+[[nodiscard]] bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses);
+
+// The final contents of the segments that earlier epochs left open.
+struct RecoveredTail {
+  std::vector<StoredSegment> segments;
+  RecordMetadata last_record;  // Of the whole log.
+};
+
+// Ends the earlier epochs of a log: fences their open segments, adopts the longest tail, and makes
+// it durable on a quorum. The caller has claimed the epoch in etcd and records the result there.
+class Takeover {
+ public:
+  using Callback = std::function<void(Result<RecoveredTail>)>;
+
+  // `done` may destroy this object.
+  Takeover(LeaderContext& context, LogHead head, Callback done);
+
+ private:
+  void fence_member(SegmentId segment, Member member);
+  [[nodiscard]] const OpenSegment* find_unfenced_segment() const;
+  void handle_timeout();
+  void adopt_tail();
+  void adopt_segment(const OpenSegment& segment);
+  void replicate_segment(std::size_t index, std::vector<NodeId> tried_targets);
+  void finish_takeover(const Result<RecoveredTail>& result);
+
+  LeaderContext& context_;
+  ScopedEnvironment environment_;
+  LogHead head_;
+  Callback done_;
+  std::map<SegmentId, FenceResponses> responses_;
+  RecoveredTail tail_;
+  std::unique_ptr<SegmentTransfer> transfer_;
+};
+
+}  // namespace trafmat
