@@ -16,11 +16,11 @@ class ClusterView;
 class LayerSource;
 
 struct EvaluatorConfig {
-  // A cut of at most this many packets is evaluated on the calling node alone.
-  std::uint64_t max_local_packets = std::uint64_t{1} << 20;
-  // Ranges shorter than this are not held by tile owners, so a cut made only of such ranges is
-  // spread over as few nodes as its size allows.
+  // Tile owners hold no layer for a shorter range.
   std::uint64_t min_tiled_range_packets = std::uint64_t{1} << 20;
+  // A cut goes to the tile owners if they hold more than this many of its packets each. Calling
+  // them all for a smaller cut costs more than reading it from the log.
+  std::uint64_t min_owner_packets = std::uint64_t{1} << 18;
   // Limits one evaluation, including its retries.
   Duration timeout = std::chrono::seconds(60);
 };

@@ -1,0 +1,66 @@
+#include "evaluate/call_group.h"
+
+#include "evaluate/wire_format.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kProbeTimeout = std::chrono::seconds(3);
+
+}  // namespace
+
+Task<Result<bool>> probe_evaluation(ClusterView& cluster, NodeId node,
+                                    std::uint64_t evaluation_id) {
+  wire::EvaluationProbeRequest request;
+  request.set_evaluation_id(evaluation_id);
+  TRAFMAT_CO_ASSIGN(
+      const auto response,
+      co_await cluster.call(node, kProbeEvaluationMethod, request, {.timeout = kProbeTimeout}));
+  co_return response.message.is_active();
+}
+
+Status CallGroup::check_nodes_are_up() const {
+  const PlacementPtr placement = cluster_.get_placement();
+  for (const NodeId node : pending_nodes_) {
+    if (node != cluster_.get_node_id() && !placement->is_node_up(node)) {
+      return make_error(ErrorCode::kUnavailable, "node {} is down", node);
+    }
+  }
+  return {};
+}
+
+void CallGroup::record_success(NodeId node) {
+  pending_nodes_.erase(node);
+  if (pending_nodes_.empty()) {
+    outcome_.set_value({});
+  }
+}
+
+void CallGroup::record_failure(NodeId node, const Error& error) {
+  if (error.code == ErrorCode::kUnavailable && node != cluster_.get_node_id()) {
+    cluster_.report_unresponsive(node);
+  }
+  outcome_.set_value(make_error(error.code, "node {}: {}", node, error.message));
+}
+
+// ClusterView fails the calls to a node that it marks down. Probes cover the cases in which it
+// cannot: this node is isolated, etcd is unavailable, or only this pair of nodes is disconnected.
+Task<Status> CallGroup::wait_for_calls() {
+  const Executor executor = co_await asio::this_coro::executor;
+  if (pending_nodes_.empty()) {
+    outcome_.set_value({});
+  }
+  while (!co_await outcome_.wait_for(kEvaluationProbeInterval)) {
+    for (const NodeId node : pending_nodes_) {
+      spawn_task(executor, [group = shared_from_this(), node]() -> Task<> {
+        const Result<bool> probe = co_await probe_evaluation(group->cluster_, node, 0);
+        if (!probe.ok() && group->pending_nodes_.contains(node)) {
+          group->record_failure(node, {ErrorCode::kUnavailable, probe.error().message});
+        }
+      });
+    }
+  }
+  co_return outcome_.get_value();
+}
+
+}  // namespace trafmat

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "common/future.h"
+
+namespace trafmat {
+
+// How long a node waits for a peer in an evaluation before it probes that peer.
+inline constexpr Duration kEvaluationProbeInterval = std::chrono::seconds(1);
+
+// Returns whether `node` coordinates `evaluation_id`, or an error if it does not respond promptly.
+Task<Result<bool>> probe_evaluation(ClusterView& cluster, NodeId node, std::uint64_t evaluation_id);
+
+// Tracks concurrent calls, one per node, that must all succeed. Confined to one executor.
+class CallGroup : public std::enable_shared_from_this<CallGroup> {
+ public:
+  // Sends make_request(i) to nodes[i], which must be distinct, and returns the responses in that
+  // order. Returns the first error without waiting for the other calls. A call may run until
+  // `deadline` while its node answers probes; otherwise the result is kUnavailable.
+  template <typename Request, typename Response, typename RequestFactory>
+  static Task<Result<std::vector<RpcResponse<Response>>>> call_nodes(
+      ClusterView& cluster, std::span<const NodeId> nodes,
+      const RpcMethod<Request, Response>& method, RequestFactory make_request, TimePoint deadline) {
+    const Executor executor = co_await asio::this_coro::executor;
+    const auto group = std::make_shared<CallGroup>(cluster, nodes);
+    const auto responses = std::make_shared<std::vector<RpcResponse<Response>>>(nodes.size());
+    TRAFMAT_CO_TRY(group->check_nodes_are_up());
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      spawn_task(executor, await_response(group, nodes[index], {responses, &(*responses)[index]},
+                                          cluster.call(nodes[index], method, make_request(index),
+                                                       {.timeout = deadline - Clock::now()})));
+    }
+    TRAFMAT_CO_TRY(co_await group->wait_for_calls());
+    co_return std::move(*responses);
+  }
+
+  CallGroup(ClusterView& cluster, std::span<const NodeId> nodes)
+      : cluster_(cluster), pending_nodes_(nodes.begin(), nodes.end()) {}
+
+ private:
+  template <typename Response>
+  static Task<> await_response(std::shared_ptr<CallGroup> group, NodeId node,
+                               std::shared_ptr<RpcResponse<Response>> output,
+                               Task<RpcResult<Response>> call) {
+    RpcResult<Response> response = co_await std::move(call);
+    if (response.ok()) {
+      *output = std::move(*response);
+      group->record_success(node);
+    } else {
+      group->record_failure(node, response.error());
+    }
+  }
+
+  Status check_nodes_are_up() const;
+  void record_success(NodeId node);
+  void record_failure(NodeId node, const Error& error);
+  Task<Status> wait_for_calls();
+
+  ClusterView& cluster_;
+  std::set<NodeId> pending_nodes_;
+  Future<Status> outcome_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,143 @@
+#include "evaluate/evaluator.h"
+
+#include <algorithm>
+#include <mutex>
+#include <random>
+#include <set>
+#include <utility>
+
+#include "cluster/cluster_view.h"
+#include "evaluate/local_shard_group.h"
+#include "evaluate/remote_shard_group.h"
+#include "evaluate/shard_assignment.h"
+#include "evaluate/shard_server.h"
+#include "evaluate/wire_format.h"
+#include "tile/layer_source.h"
+
+namespace trafmat {
+namespace {
+
+constexpr int kMaxAttemptCount = 3;
+// Long enough for the cluster to mark a failed node down and reassign its tiles.
+constexpr Duration kPlacementTimeout = std::chrono::seconds(1);
+
+class ClusterEvaluator final : public Evaluator {
+ public:
+  ClusterEvaluator(ServiceContext& context, EvaluatorConfig config, ClusterView& cluster,
+                   LayerSource& layers)
+      : context_(context),
+        config_(config),
+        cluster_(cluster),
+        layers_(layers),
+        shard_server_(context, cluster, layers) {
+    cluster.get_rpc_server().register_handler(kProbeEvaluationMethod, [this](const auto& request) {
+      return handle_probe(request.message.evaluation_id());
+    });
+  }
+
+  Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override {
+    TRAFMAT_CO_TRY(validate_query_options(options));
+    const TimePoint start_time = Clock::now();
+    TRAFMAT_CO_ASSIGN(
+        Evaluation evaluation,
+        co_await evaluate_with_retries(
+            {.cut = cut, .options = options, .deadline = start_time + config_.timeout},
+            {context_.workers, context_.memory, priority}));
+    if (evaluation.unfiltered_packet_count != count_packets(cut)) {
+      co_return make_error(ErrorCode::kInternal, "the layers hold {} packets, but the cut has {}",
+                           evaluation.unfiltered_packet_count, count_packets(cut));
+    }
+    latency_.Observe(to_seconds(Clock::now() - start_time));
+    link_counter_.Increment(evaluation.summary.unique_links);
+    full_exchange_counter_.Increment(evaluation.used_full_exchange ? 1 : 0);
+    co_return std::move(evaluation.summary);
+  }
+
+ private:
+  // A retry is useful only on another placement.
+  Task<Result<Evaluation>> evaluate_with_retries(EvaluationAttempt attempt,
+                                                 JobContext job_context) {
+    for (int attempt_count = 1;; ++attempt_count) {
+      const PlacementPtr placement = cluster_.get_placement();
+      attempt.assignment = assign_shards(attempt.cut, *placement, cluster_.get_node_id(), config_,
+                                         context_.memory.get_limit_bytes());
+      const bool is_local = attempt.assignment.nodes == std::vector{cluster_.get_node_id()};
+      Result<Evaluation> result = co_await (is_local ? evaluate_locally(attempt, job_context)
+                                                     : evaluate_remotely(attempt, job_context));
+      if (result.ok() || result.error().code != ErrorCode::kUnavailable ||
+          attempt_count == kMaxAttemptCount) {
+        co_return result;
+      }
+      const PlacementPtr next_placement = co_await cluster_.wait_for_placement(
+          placement->version, std::min(attempt.deadline, Clock::now() + kPlacementTimeout));
+      if (next_placement->version == placement->version || Clock::now() >= attempt.deadline) {
+        co_return result;
+      }
+      retry_counter_.Increment();
+    }
+  }
+
+  Task<Result<Evaluation>> evaluate_locally(const EvaluationAttempt& attempt,
+                                            JobContext job_context) {
+    TRAFMAT_CO_ASSIGN(
+        std::vector<LayerPtr> layers,
+        co_await layers_.acquire_layers(attempt.cut, get_all_tiles(), job_context.priority));
+    LocalShardGroup shards(std::move(layers), attempt.options, job_context);
+    co_return co_await evaluate_shards(shards, attempt.options, job_context);
+  }
+
+  Task<Result<Evaluation>> evaluate_remotely(EvaluationAttempt attempt, JobContext job_context) {
+    attempt.evaluation_id = register_evaluation();
+    RemoteShardGroup shards(cluster_, attempt, job_context);
+    Result<Evaluation> result = co_await evaluate_shards(shards, attempt.options, job_context);
+    const std::lock_guard lock(mutex_);
+    active_ids_.erase(attempt.evaluation_id);
+    co_return result;
+  }
+
+  std::uint64_t register_evaluation() {
+    const std::lock_guard lock(mutex_);
+    active_ids_.insert(next_id_);
+    return next_id_++;
+  }
+
+  Task<RpcResult<wire::EvaluationProbeResponse>> handle_probe(std::uint64_t evaluation_id) {
+    wire::EvaluationProbeResponse response;
+    const std::lock_guard lock(mutex_);
+    response.set_is_active(active_ids_.contains(evaluation_id));
+    co_return response;
+  }
+
+  static std::uint64_t generate_first_id() {
+    std::random_device device;
+    return std::uniform_int_distribution<std::uint64_t>()(device);
+  }
+
+  ServiceContext& context_;
+  const EvaluatorConfig config_;
+  ClusterView& cluster_;
+  LayerSource& layers_;
+  ShardServer shard_server_;
+
+  std::mutex mutex_;  // Guards the next two members.
+  std::uint64_t next_id_ = generate_first_id();
+  std::set<std::uint64_t> active_ids_;
+
+  prometheus::Histogram& latency_ = context_.metrics.get_latency_histogram(
+      "evaluation_seconds", "Duration of the successful evaluations that this node coordinated.");
+  prometheus::Counter& link_counter_ = context_.metrics.get_counter(
+      "evaluation_links_total", "Unique links in the evaluations that this node coordinated.");
+  prometheus::Counter& full_exchange_counter_ = context_.metrics.get_counter(
+      "evaluation_full_exchanges_total", "Evaluations that sent every address to reducers.");
+  prometheus::Counter& retry_counter_ = context_.metrics.get_counter(
+      "evaluation_retries_total", "Evaluations restarted on a new placement.");
+};
+
+}  // namespace
+
+std::unique_ptr<Evaluator> make_evaluator(ServiceContext& context, EvaluatorConfig config,
+                                          ClusterView& cluster, LayerSource& layers) {
+  return std::make_unique<ClusterEvaluator>(context, config, cluster, layers);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "evaluate/shard.h"
+#include "evaluate/shard_group.h"
+#include "evaluate/totals_reducer.h"
+
+namespace trafmat {
+
+// A matrix that is a single shard in this process.
+class LocalShardGroup final : public ShardGroup {
+ public:
+  LocalShardGroup(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context)
+      : shard_(std::move(layers), options, context),
+        top_count_(options.top_count),
+        context_(context) {}
+
+  Task<Result<std::vector<ShardReport>>> scan_shards() override {
+    std::vector<ShardReport> reports(1);
+    TRAFMAT_CO_ASSIGN(reports.front(), co_await shard_.scan_links());
+    co_return reports;
+  }
+
+  Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
+                                                     bool /*is_last_round*/) override {
+    TRAFMAT_CO_ASSIGN(auto messages, co_await shard_.collect_totals(round));
+    std::vector<Rankers> results = {make_rankers(top_count_)};
+    TRAFMAT_CO_ASSIGN(results.front(),
+                      co_await reduce_totals(std::move(messages.front()), top_count_, context_));
+    co_return results;
+  }
+
+ private:
+  Shard shard_;
+  std::uint32_t top_count_;
+  JobContext context_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "common/cut.h"
+#include "evaluate/shard_assignment.h"
+#include "evaluate/shard_group.h"
+
+namespace trafmat {
+
+struct EvaluationAttempt {
+  std::uint64_t evaluation_id = 0;
+  Cut cut;
+  QueryOptions options;
+  ShardAssignment assignment;
+  TimePoint deadline;
+};
+
+// The shards of a cut on the ShardServers of several nodes.
+class RemoteShardGroup final : public ShardGroup {
+ public:
+  RemoteShardGroup(ClusterView& cluster, EvaluationAttempt attempt, JobContext context)
+      : cluster_(cluster), attempt_(std::move(attempt)), context_(context) {}
+
+  Task<Result<std::vector<ShardReport>>> scan_shards() override;
+  Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
+                                                     bool is_last_round) override;
+
+ private:
+  ClusterView& cluster_;
+  EvaluationAttempt attempt_;
+  JobContext context_;
+  std::uint32_t next_round_index_ = 0;
+};
+
+}  // namespace trafmat

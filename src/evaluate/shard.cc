@@ -1,0 +1,266 @@
+#include "evaluate/shard.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "evaluate/totals_encoder.h"
+#include "matrix/link_sum.h"
+#include "matrix/packed_links.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
+constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 19;
+// A job holds up to two copies of its links (unpacked and selected), besides tables and buffers.
+constexpr std::size_t kJobBytesPerLink = 24;
+constexpr std::size_t kJobFixedBytes = std::size_t{1} << 20;
+// All running jobs together, and one round of an exchange, each use this fraction of the memory.
+constexpr std::size_t kMemoryLimitDivisor = 10;
+
+// Each round reads all links again, so its buffer grows with the shard.
+constexpr std::size_t kRoundBytesPerLink = 2;
+constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
+constexpr Duration kMemoryTimeout = std::chrono::seconds(5);
+
+constexpr std::size_t kHeavyLinksPerRank = 4;
+
+std::uint64_t sum_packets(const std::vector<LayerPtr>& layers) {
+  std::uint64_t packet_count = 0;
+  for (const LayerPtr& layer : layers) {
+    packet_count += layer->count_packets();
+  }
+  return packet_count;
+}
+
+// Ignores ties with the threshold: the selection only has to be heavy, not exact.
+void offer_heavy_links(const LinkBatch& links, TopSelector& heavy_links) {
+  const std::uint64_t threshold = std::max<std::uint64_t>(heavy_links.get_threshold().value, 1);
+  for (std::size_t index = 0; (index = find_heavy_link(links, index, threshold)) < links.size;
+       ++index) {
+    heavy_links.offer_entry({links.keys[index], links.counts[index]});
+  }
+}
+
+// Adds the sum of `slices` to `sketches` and `heavy_links`.
+LinkTotals scan_slices(const std::vector<LayerPtr>& slices,
+                       const PerAxis<std::unique_ptr<AxisSketch>>& sketches,
+                       std::uint32_t prefix_mask, TopSelector& heavy_links) {
+  std::vector<std::pair<Axis, AxisSketch::Accumulator>> accumulators;
+  for (const Axis axis : kAxes) {
+    if (sketches[axis]) {
+      accumulators.emplace_back(axis, AxisSketch::Accumulator(*sketches[axis]));
+    }
+  }
+  LinkTotals totals;
+  AddressBatch addresses;
+  stream_link_sum(slices, LinkOrder::kAny, [&](const LinkBatch& links) {
+    const LinkTotals batch_totals = compute_link_totals(links);
+    totals += batch_totals;
+    if (!accumulators.empty() &&
+        batch_totals.max_link_packets > heavy_links.get_threshold().value) {
+      offer_heavy_links(links, heavy_links);
+    }
+    for (auto& [axis, accumulator] : accumulators) {
+      reduce_links(links, {axis, prefix_mask}, addresses);
+      accumulator.add_batch(addresses);
+    }
+  });
+  for (auto& [axis, accumulator] : accumulators) {
+    accumulator.flush_counters();
+  }
+  return totals;
+}
+
+// Gathers the output of the encoders of one round and moves its memory charge from the round's
+// reservation to the messages. Thread-safe.
+class RoundOutput {
+ public:
+  RoundOutput(std::size_t reducer_count, MemoryBudget& memory, MemoryReservation reservation)
+      : memory_(memory), reservation_(std::move(reservation)), messages_(reducer_count) {}
+
+  void add_messages(const std::vector<TotalsMessages>& messages) {
+    const std::lock_guard lock(mutex_);
+    for (std::size_t reducer = 0; reducer < messages.size(); ++reducer) {
+      for (const SharedBytes& message : messages[reducer]) {
+        reservation_.shrink_to(reservation_.size() - std::min(reservation_.size(), message.size()));
+        messages_[reducer].emplace_back(std::make_shared<std::pair<SharedBytes, MemoryReservation>>(
+                                            message, memory_.force_reserve(message.size())),
+                                        message.span());
+      }
+    }
+  }
+
+  std::vector<TotalsMessages> take_messages() { return std::move(messages_); }
+
+ private:
+  MemoryBudget& memory_;
+  std::mutex mutex_;
+  MemoryReservation reservation_;
+  std::vector<TotalsMessages> messages_;
+};
+
+// Sends the selected candidates of `sketch` to `output`. Returns the hashes that remain.
+AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const ExchangeRound& round,
+                                  RoundOutput& output) {
+  const AddressRangeSet& selected = round.selected_hashes[axis];
+  // Removing candidates from a single range would only make it slower to match.
+  if (sketch == nullptr || selected.get_ranges().size() <= 1) {
+    return selected;
+  }
+  TotalsEncoder encoder(axis, round.partition_boundaries);
+  std::vector<AddressRange> encoded;
+  for (const auto& [hash, totals] : sketch->find_candidates(selected)) {
+    encoder.add_totals(hash, totals);
+    encoded.push_back({hash, hash});
+  }
+  output.add_messages(std::move(encoder).finish_messages());
+  return selected.get_difference(AddressRangeSet(std::move(encoded)));
+}
+
+void encode_slices(const std::vector<LayerPtr>& slices, AddressProjection projection,
+                   const ExchangeRound& round, RoundOutput& output) {
+  if (slices.empty()) {
+    return;
+  }
+  TotalsEncoder encoder(projection.axis, round.partition_boundaries);
+  AddressBatch addresses;
+  stream_link_sum(slices, LinkOrder::kAny, [&](const LinkBatch& links) {
+    reduce_links(links, projection, addresses);
+    encoder.add_batch(addresses);
+  });
+  output.add_messages(std::move(encoder).finish_messages());
+}
+
+}  // namespace
+
+Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context)
+    : layers_(std::move(layers)),
+      options_(options),
+      context_(context),
+      prefix_mask_(get_prefix_mask(options.group_prefix_length)),
+      stored_link_count_(count_stored_links(layers_)),
+      filters_{LinkSelector(kSourceAxis, options.source_filter),
+               LinkSelector(kDestinationAxis, options.destination_filter)} {}
+
+Task<Result<ShardReport>> Shard::scan_links() {
+  co_await context_.workers.run(context_.priority, [this] {
+    const std::size_t job_bytes = context_.memory.get_limit_bytes() / kMemoryLimitDivisor /
+                                  context_.workers.get_thread_count();
+    key_ranges_ = partition_key_space(
+        layers_, std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, kMaxJobLinkCount));
+    create_sketches();
+  });
+
+  const bool has_filter = !options_.source_filter.empty() || !options_.destination_filter.empty();
+  ShardReport report;
+  TopSelector heavy_links(kHeavyLinksPerRank * options_.top_count);
+  std::mutex mutex;
+  TRAFMAT_CO_TRY(co_await visit_key_ranges([&](const std::vector<LayerPtr>& slices) {
+    std::unique_lock lock(mutex);
+    TopSelector job_heavy_links = heavy_links.fork_selector();
+    lock.unlock();
+    const LinkTotals totals =
+        scan_slices(apply_filters(slices), sketches_, prefix_mask_, job_heavy_links);
+    const std::uint64_t packet_count = has_filter ? sum_packets(slices) : totals.packet_count;
+    lock.lock();
+    heavy_links.merge_selector(job_heavy_links);
+    report.links += totals;
+    report.unfiltered_packet_count += packet_count;
+  }));
+  if (report.links.packet_count > kMaxPackedTotals.packets) {
+    co_return make_error(ErrorCode::kTooLarge,
+                         "packet_count={} on one node exceeds the limit of {}",
+                         report.links.packet_count, kMaxPackedTotals.packets);
+  }
+
+  link_count_ = report.links.link_count;
+  report.max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
+  co_await context_.workers.run(context_.priority, [&] {
+    for (const Axis axis : kAxes) {
+      report.bounds[axis] =
+          sketches_[axis] ? sketches_[axis]->compute_bounds(heavy_links.get_entries())
+                          : AxisBounds{.residual_bound = {report.links.packet_count, link_count_}};
+    }
+  });
+  co_return report;
+}
+
+Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRound& round) {
+  const double estimated_bytes = round.entries_per_link * link_count_ * kTypicalEntryBytes;
+  TRAFMAT_CO_ASSIGN(MemoryReservation reservation,
+                    co_await context_.memory.reserve(
+                        std::min<double>(estimated_bytes, get_max_round_bytes()), kMemoryTimeout));
+  RoundOutput output(round.get_reducer_count(), context_.memory, std::move(reservation));
+
+  std::vector<std::pair<Axis, LinkSelector>> selectors;
+  co_await context_.workers.run(context_.priority, [&] {
+    for (const Axis axis : kAxes) {
+      AddressRangeSet remaining = encode_candidates(sketches_[axis].get(), axis, round, output);
+      if (!remaining.empty()) {
+        selectors.emplace_back(axis, LinkSelector(get_projection(axis), std::move(remaining)));
+      }
+    }
+  });
+  if (!selectors.empty()) {
+    TRAFMAT_CO_TRY(co_await visit_key_ranges([&](const std::vector<LayerPtr>& slices) {
+      const std::vector<LayerPtr> filtered = apply_filters(slices);
+      for (const auto& [axis, selector] : selectors) {
+        encode_slices(selector.select_links(filtered), get_projection(axis), round, output);
+      }
+    }));
+  }
+  co_return output.take_messages();
+}
+
+std::vector<LayerPtr> Shard::apply_filters(const std::vector<LayerPtr>& slices) const {
+  return filters_[kDestinationAxis].select_links(filters_[kSourceAxis].select_links(slices));
+}
+
+std::size_t Shard::get_max_round_bytes() const {
+  return std::min(std::max(stored_link_count_ * kRoundBytesPerLink, kMinRoundBytes),
+                  context_.memory.get_limit_bytes() / kMemoryLimitDivisor);
+}
+
+void Shard::create_sketches() {
+  const std::size_t sample_size =
+      AxisSketch::choose_sample_size(stored_link_count_, options_.top_count);
+  if (sample_size == 0 || options_.count_unique_addresses) {
+    return;
+  }
+  std::vector<LinkKey> sample;
+  for (const LinkSelector& filter : filters_) {
+    filter.erase_rejected_keys(sample);
+  }
+  for (const Axis axis : kAxes) {
+    sketches_[axis] = AxisSketch::from_sample(sample, get_projection(axis), options_.top_count);
+  }
+}
+
+Task<Status> Shard::visit_key_ranges(SliceVisitor visit) {
+  Status status;
+  std::mutex mutex;
+  const auto run_job = [&](std::size_t index) {
+    if (is_cancelled_) {
+      return;
+    }
+    const MemoryReservation scratch = context_.memory.force_reserve(
+        kJobFixedBytes + stored_link_count_ / key_ranges_.size() * kJobBytesPerLink);
+    const Result<std::vector<LayerPtr>> slices = load_key_range(layers_, key_ranges_[index]);
+    if (slices.ok()) {
+      visit(*slices);
+    } else {
+      const std::lock_guard lock(mutex);
+      status = slices.error();
+      cancel_passes();
+    }
+  };
+  co_await context_.workers.run_parallel(context_.priority, key_ranges_.size(), run_job);
+  if (status.ok() && is_cancelled_) {
+    co_return make_error(ErrorCode::kUnavailable, "the evaluation was cancelled");
+  }
+  co_return status;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "common/async.h"
+#include "common/result.h"
+#include "common/summary.h"
+#include "evaluate/axis_sketch.h"
+#include "evaluate/exchange_plan.h"
+#include "evaluate/job_context.h"
+#include "evaluate/shard_report.h"
+#include "evaluate/totals_format.h"
+#include "matrix/key_range.h"
+#include "matrix/link_selector.h"
+
+namespace trafmat {
+
+// One process's part of a matrix under evaluation. No link occurs in two shards of a matrix. Each
+// pass streams the sum of the layers by key range, in parallel, and keeps none of it.
+//
+// Call scan_links() once, then collect_totals() for one round at a time.
+class Shard {
+ public:
+  // `options` must be valid.
+  Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context);
+
+  Task<Result<ShardReport>> scan_links();
+
+  // Returns the exact totals in this shard of the addresses that `round` selects, indexed by
+  // reducer. The messages stay charged to the memory budget until they are destroyed.
+  Task<Result<std::vector<TotalsMessages>>> collect_totals(const ExchangeRound& round);
+
+  // Makes running and later passes fail with kUnavailable. Thread-safe.
+  void cancel_passes() { is_cancelled_ = true; }
+
+ private:
+  using SliceVisitor = std::function<void(const std::vector<LayerPtr>& slices)>;
+
+  [[nodiscard]] AddressProjection get_projection(Axis axis) const { return {axis, prefix_mask_}; }
+  [[nodiscard]] std::vector<LayerPtr> apply_filters(const std::vector<LayerPtr>& slices) const;
+  [[nodiscard]] std::size_t get_max_round_bytes() const;
+  void create_sketches();
+
+  // Calls `visit` on workers with the unpacked, unfiltered slices of each key range.
+  Task<Status> visit_key_ranges(SliceVisitor visit);
+
+  std::vector<LayerPtr> layers_;
+  QueryOptions options_;
+  JobContext context_;
+  std::uint32_t prefix_mask_;
+  std::size_t stored_link_count_;
+  PerAxis<LinkSelector> filters_;
+  std::atomic<bool> is_cancelled_ = false;
+
+  // Set by scan_links().
+  std::vector<KeyRange> key_ranges_;
+  PerAxis<std::unique_ptr<AxisSketch>> sketches_;  // Null where bounds cannot help.
+  std::uint64_t link_count_ = 0;
+};
+
+}  // namespace trafmat

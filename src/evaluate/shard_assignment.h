@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "cluster/placement.h"
+#include "common/cut.h"
+#include "common/tile_set.h"
+#include "evaluate/evaluator.h"
+
+namespace trafmat {
+
+// Node nodes[i] evaluates tiles[i]. The nodes are distinct, and the sets partition all tiles.
+struct ShardAssignment {
+  std::vector<NodeId> nodes;
+  std::vector<TileSet> tiles;
+};
+
+// Assigns a large cut to the tile owners. A cut that is small or that they do not hold is read from
+// the log by as few nodes of `memory_limit_bytes` as can hold it. The nodes are in cyclic id order
+// from `coordinator`, so that different coordinators prefer different reducers.
+[[nodiscard]] ShardAssignment assign_shards(const Cut& cut, const Placement& placement,
+                                            NodeId coordinator, const EvaluatorConfig& config,
+                                            std::size_t memory_limit_bytes);
+
+}  // namespace trafmat

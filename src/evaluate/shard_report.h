@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "matrix/address_totals.h"
+
+namespace trafmat {
+
+inline constexpr std::uint32_t kMinBucketBits = 10;
+inline constexpr std::uint32_t kMaxBucketBits = 17;
+
+struct KeyedTotals {
+  std::uint32_t key = 0;  // An AddressHash or a bucket index.
+  AddressTotals totals;
+};
+
+// Bounds on the totals of every row, or every column, of one shard. For each address,
+//   known <= totals <= known + residual,
+// where `known` is its entry in `known_addresses` or zero, and `residual` is its bucket's entry in
+// `heavy_buckets` or `residual_bound`. An address's bucket is the top `bucket_bits` of its hash.
+struct AxisBounds {
+  std::vector<KeyedTotals> known_addresses;
+  std::uint32_t bucket_bits = kMinBucketBits;
+  std::vector<KeyedTotals> heavy_buckets;
+  AddressTotals residual_bound;
+};
+
+// The result of scanning one shard.
+struct ShardReport {
+  std::uint64_t unfiltered_packet_count = 0;
+  LinkTotals links;  // Of the links that pass the query's filters.
+  PerAxis<AxisBounds> bounds;
+  std::uint64_t max_round_entry_count = 1;  // What the shard's node can buffer in an exchange.
+};
+
+}  // namespace trafmat

@@ -1,0 +1,182 @@
+#include "evaluate/shard_server.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "common/future.h"
+#include "evaluate/call_group.h"
+#include "evaluate/shard.h"
+#include "evaluate/shard_group.h"
+#include "evaluate/totals_reducer.h"
+#include "evaluate/wire_format.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+// Keeps a fetch response within the RPC limit even if one reducer gets only wide entries.
+constexpr std::uint64_t kMaxRoundEntryCount = kMaxRpcMessageBytes / 10;
+
+Error make_session_error(std::uint64_t evaluation_id) {
+  return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} has no session", evaluation_id);
+}
+
+}  // namespace
+
+struct ShardServer::Round {
+  std::uint32_t index = 0;
+  ExchangeRound plan;
+  Future<Result<std::vector<TotalsMessages>>> messages;
+  std::set<std::uint32_t> served_reducers;
+};
+
+struct ShardServer::Session {
+  std::optional<Shard> shard;  // Set once the layers are acquired.
+  bool is_scanned = false;
+  std::shared_ptr<Round> round;  // The latest.
+};
+
+ShardServer::ShardServer(ServiceContext& context, ClusterView& cluster, LayerSource& layers)
+    : context_(context),
+      cluster_(cluster),
+      layers_(layers),
+      executor_(context.runtime.get_next_executor()),
+      session_gauge_(context.metrics.get_gauge("evaluation_sessions",
+                                               "Shards held for distributed evaluations.")) {
+  RpcServer& server = cluster.get_rpc_server();
+  server.register_handler(kScanShardMethod, executor_,
+                          [this](auto request) { return handle_scan(std::move(request.message)); });
+  server.register_handler(kFetchTotalsMethod, executor_, [this](auto request) {
+    return handle_fetch(std::move(request.message));
+  });
+  server.register_handler(kReduceTotalsMethod, [this](auto request) {
+    return handle_reduce(std::move(request.message));
+  });
+}
+
+JobContext ShardServer::make_job_context(std::uint32_t wire_priority) const {
+  return {context_.workers, context_.memory, decode_evaluation_priority(wire_priority)};
+}
+
+Task<RpcResult<wire::EvaluationScanResponse>> ShardServer::handle_scan(
+    wire::EvaluationScanRequest request) {
+  const std::uint64_t evaluation_id = request.evaluation_id();
+  const JobContext job_context = make_job_context(request.priority());
+  TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
+  TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
+  const auto session = std::make_shared<Session>();
+  if (!sessions_.emplace(evaluation_id, session).second) {
+    co_return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} is in use", evaluation_id);
+  }
+  session_gauge_.Increment();
+  spawn_task(executor_, monitor_coordinator(evaluation_id, request.coordinator()));
+
+  TRAFMAT_CO_ASSIGN(
+      std::vector<LayerPtr> layers,
+      co_await layers_.acquire_layers(from_wire(request.cut()), tiles, job_context.priority));
+  if (!sessions_.contains(evaluation_id)) {
+    co_return make_session_error(evaluation_id);
+  }
+  session->shard.emplace(std::move(layers), options, job_context);
+  TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
+  session->is_scanned = true;
+  report.max_round_entry_count = std::min(report.max_round_entry_count, kMaxRoundEntryCount);
+  co_return encode_shard_report(report);
+}
+
+Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
+    wire::EvaluationFetchRequest request) {
+  const auto entry = sessions_.find(request.evaluation_id());
+  if (entry == sessions_.end() || !entry->second->is_scanned) {
+    co_return make_session_error(request.evaluation_id());
+  }
+  TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(entry->second, request));
+  co_await round->messages.wait_until(TimePoint::max());
+  Result<std::vector<TotalsMessages>>& messages = round->messages.get_value();
+  if (!messages.ok()) {
+    co_return messages.error();
+  }
+  const std::uint32_t reducer = request.reducer_index();
+  if (reducer >= messages->size() || !round->served_reducers.insert(reducer).second) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "reducer_index={} is out of range or was already served", reducer);
+  }
+  if (request.is_last_round() && round->served_reducers.size() == messages->size()) {
+    close_session(request.evaluation_id());
+  }
+  co_return RpcResponse<wire::EvaluationFetchResponse>({}, std::move((*messages)[reducer]));
+}
+
+Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
+    wire::EvaluationReduceRequest request) {
+  TRAFMAT_CO_TRY(validate_query_options({.top_count = request.top_count()}));
+  const JobContext job_context = make_job_context(request.priority());
+  const std::vector<NodeId> nodes(request.shard_nodes().begin(), request.shard_nodes().end());
+  TRAFMAT_CO_ASSIGN(auto responses,
+                    co_await CallGroup::call_nodes(
+                        cluster_, nodes, kFetchTotalsMethod,
+                        [&](std::size_t) -> const auto& { return request.fetch(); },
+                        Clock::now() + std::chrono::milliseconds(request.timeout_ms())));
+  TotalsMessages messages;
+  std::size_t received_bytes = 0;  // The messages of this node's shard are already charged.
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (SharedBytes& message : responses[index].attachments) {
+      received_bytes += nodes[index] == cluster_.get_node_id() ? 0 : message.size();
+      messages.push_back(std::move(message));
+    }
+  }
+  // Only senders wait for memory. If reducers did too, concurrent evaluations could deadlock.
+  const MemoryReservation reservation = context_.memory.force_reserve(received_bytes);
+  TRAFMAT_CO_ASSIGN(const Rankers rankers,
+                    co_await reduce_totals(std::move(messages), request.top_count(), job_context));
+  co_return co_await context_.workers.run(job_context.priority,
+                                          [&] { return encode_rankers(rankers); });
+}
+
+Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
+    const std::shared_ptr<Session>& session, const wire::EvaluationFetchRequest& request) {
+  const std::shared_ptr<Round> latest = session->round;
+  if (latest && latest->index == request.round_index()) {
+    return latest;
+  }
+  if (latest && (request.round_index() < latest->index || !latest->messages.is_ready())) {
+    return make_error(ErrorCode::kInvalidArgument, "round_index={} arrived during round {}",
+                      request.round_index(), latest->index);
+  }
+  const auto round = std::make_shared<Round>();
+  round->index = request.round_index();
+  TRAFMAT_ASSIGN(round->plan, decode_exchange_round(request.round()));
+  session->round = round;
+  spawn_task(executor_, [session, round]() -> Task<> {
+    round->messages.set_value(co_await session->shard->collect_totals(round->plan));
+  });
+  return round;
+}
+
+Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId coordinator) {
+  while (true) {
+    co_await sleep_for(kEvaluationProbeInterval);
+    if (!sessions_.contains(evaluation_id)) {
+      co_return;
+    }
+    const Result<bool> is_active = co_await probe_evaluation(cluster_, coordinator, evaluation_id);
+    if (!is_active.ok() || !*is_active) {
+      close_session(evaluation_id);
+      co_return;
+    }
+  }
+}
+
+void ShardServer::close_session(std::uint64_t evaluation_id) {
+  if (const auto entry = sessions_.extract(evaluation_id)) {
+    session_gauge_.Decrement();
+    if (entry.mapped()->shard) {
+      entry.mapped()->shard->cancel_passes();
+    }
+  }
+}
+
+}  // namespace trafmat

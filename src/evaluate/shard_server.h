@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "cluster/cluster_view.h"
+#include "common/service_context.h"
+#include "evaluate/job_context.h"
+#include "protocol/evaluate.pb.h"
+#include "tile/layer_source.h"
+
+namespace trafmat {
+
+// Serves this node's shard and reducer roles in evaluations that any node coordinates.
+//
+// A session holds a shard from its scan until its last round has been fetched, or until its
+// coordinator no longer confirms that the evaluation is active.
+class ShardServer {
+ public:
+  ShardServer(ServiceContext& context, ClusterView& cluster, LayerSource& layers);
+
+ private:
+  struct Round;
+  struct Session;
+
+  [[nodiscard]] JobContext make_job_context(std::uint32_t wire_priority) const;
+
+  Task<RpcResult<wire::EvaluationScanResponse>> handle_scan(wire::EvaluationScanRequest request);
+  Task<RpcResult<wire::EvaluationFetchResponse>> handle_fetch(wire::EvaluationFetchRequest request);
+  Task<RpcResult<wire::EvaluationReduceResponse>> handle_reduce(
+      wire::EvaluationReduceRequest request);
+
+  // Returns the round that `request` names. The first request of a round starts its collection.
+  Result<std::shared_ptr<Round>> join_round(const std::shared_ptr<Session>& session,
+                                            const wire::EvaluationFetchRequest& request);
+  Task<> monitor_coordinator(std::uint64_t evaluation_id, NodeId coordinator);
+  void close_session(std::uint64_t evaluation_id);
+
+  ServiceContext& context_;
+  ClusterView& cluster_;
+  LayerSource& layers_;
+  Executor executor_;
+  std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;  // By evaluation id.
+  prometheus::Gauge& session_gauge_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "common/bytes.h"
+#include "matrix/address_totals.h"
+
+// The encoding of partial address totals between shards and reducers. A message is a sequence of
+// blocks, each a TotalsBlockHeader followed by its narrow and then its wide entries, little-endian
+// and unaligned. An address can occur in any number of entries, whose totals add up.
+namespace trafmat {
+
+using TotalsMessages = std::vector<SharedBytes>;
+
+inline constexpr std::uint16_t kTotalsFormatVersion = 1;
+
+// The top bits of an address hash select a partition, the unit of work of a reducer. Source
+// partitions are numbered before destination partitions.
+inline constexpr int kHashRemainderBits = 22;
+inline constexpr std::uint32_t kAxisPartitionCount = 1U << (32 - kHashRemainderBits);
+inline constexpr std::uint32_t kTotalsPartitionCount = kAxes.size() * kAxisPartitionCount;
+
+[[nodiscard]] constexpr std::uint32_t get_totals_partition(Axis axis, AddressHash hash) {
+  return axis * kAxisPartitionCount + (hash >> kHashRemainderBits);
+}
+
+// The size of an entry that memory estimates assume.
+inline constexpr std::size_t kTypicalEntryBytes = 5;
+
+struct TotalsBlockHeader {
+  std::uint16_t version = kTotalsFormatVersion;
+  std::uint16_t partition = 0;
+  std::uint32_t narrow_count = 0;
+  std::uint32_t wide_count = 0;
+
+  [[nodiscard]] std::size_t get_narrow_bytes() const { return std::size_t{4} * narrow_count; }
+  [[nodiscard]] std::size_t get_wide_bytes() const { return std::size_t{8} * wide_count; }
+  [[nodiscard]] std::size_t get_block_bytes() const {
+    return sizeof(TotalsBlockHeader) + get_narrow_bytes() + get_wide_bytes();
+  }
+};
+
+// From the most significant bit: the remainder of the hash, the packets, the degree. Sorting
+// entries as integers therefore groups them by address.
+template <typename Word, int kDegreeBits>
+struct TotalsEntryFormat {
+  static constexpr int kTotalsBits = 8 * sizeof(Word) - kHashRemainderBits;
+  static constexpr AddressTotals kMaxTotals = {(Word{1} << (kTotalsBits - kDegreeBits)) - 1,
+                                               (Word{1} << kDegreeBits) - 1};
+
+  [[nodiscard]] static constexpr bool can_encode(PackedTotals totals) {
+    return (totals & ~pack_totals(kMaxTotals)) == 0;
+  }
+  [[nodiscard]] static constexpr Word encode_entry(AddressHash hash, AddressTotals totals) {
+    return Word{hash} << kTotalsBits | totals.packets << kDegreeBits | totals.degree;
+  }
+  [[nodiscard]] static constexpr std::uint32_t get_remainder(Word entry) {
+    return entry >> kTotalsBits;
+  }
+  [[nodiscard]] static constexpr AddressTotals get_totals(Word entry) {
+    return {entry >> kDegreeBits & kMaxTotals.packets, entry & kMaxTotals.degree};
+  }
+};
+
+using NarrowEntry = TotalsEntryFormat<std::uint32_t, 3>;
+using WideEntry = TotalsEntryFormat<std::uint64_t, 14>;
+
+}  // namespace trafmat

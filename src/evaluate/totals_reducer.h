@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/async.h"
+#include "common/result.h"
+#include "evaluate/axis_ranker.h"
+#include "evaluate/job_context.h"
+#include "evaluate/totals_format.h"
+
+namespace trafmat {
+
+// Adds up the entries of `messages` by address and ranks the addresses, in parallel. Takes
+// O(n log n) time for n entries, with scratch memory for one partition per worker. Returns
+// kInvalidArgument if a message is malformed.
+Task<Result<Rankers>> reduce_totals(TotalsMessages messages, std::uint32_t top_count,
+                                    JobContext context);
+
+}  // namespace trafmat

@@ -1,0 +1,60 @@
+#include "matrix/address_histogram.h"
+
+#include <bit>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "matrix/address_histogram.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr hn::CappedTag<std::uint32_t, kLinkPadding> kTag;
+constexpr hn::RebindToSigned<decltype(kTag)> kSignedTag;
+
+void add_to_histogram_kernel(const AddressBatch& batch, std::span<const AddressHash> candidates,
+                             std::span<PackedTotals> counters) {
+  const std::size_t size = batch.size;
+  const auto slot_count = static_cast<std::uint32_t>(candidates.size());
+  const auto bucket_count = static_cast<std::uint32_t>(counters.size() - slot_count);
+  const int slot_shift = std::countl_zero(slot_count - 1);
+  const int bucket_shift = std::countl_zero(bucket_count - 1);
+
+  HWY_ALIGN std::array<std::uint32_t, AddressBatch::kCapacity> counter_indexes;
+  for (std::size_t index = 0; index < size; index += hn::Lanes(kTag)) {
+    const auto hashes = hn::Load(kTag, &batch.hashes[index]);
+    const auto slots = hn::ShiftRightSame(hashes, slot_shift);
+    const auto buckets =
+        hn::Add(hn::ShiftRightSame(hashes, bucket_shift), hn::Set(kTag, slot_count));
+    const auto occupants = hn::GatherIndex(kTag, candidates.data(), hn::BitCast(kSignedTag, slots));
+    hn::Store(hn::IfThenElse(hn::Eq(occupants, hashes), slots, buckets), kTag,
+              &counter_indexes[index]);
+  }
+  for (std::size_t index = 0; index < size; ++index) {
+    counters[counter_indexes[index]] += batch.totals[index];
+  }
+}
+
+}  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace trafmat {
+namespace {
+
+HWY_EXPORT(add_to_histogram_kernel);
+
+}  // namespace
+
+void add_to_histogram(const AddressBatch& batch, std::span<const AddressHash> candidates,
+                      std::span<PackedTotals> counters) {
+  HWY_DYNAMIC_DISPATCH(add_to_histogram_kernel)(batch, candidates, counters);
+}
+
+}  // namespace trafmat
+#endif

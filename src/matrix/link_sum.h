@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// Distinct links of a sum of layers, as parallel arrays followed by kLinkPadding readable entries.
+struct LinkBatch {
+  static constexpr std::size_t kMaxSize = 1024;
+
+  const LinkKey* keys = nullptr;
+  const std::uint64_t* counts = nullptr;
+  std::size_t size = 0;  // In [1, kMaxSize].
+};
+
+// kAny is about three times as fast as kByKey.
+enum class LinkOrder : std::uint8_t { kAny, kByKey };
+
+// The batch is valid only during the call.
+using LinkConsumer = std::function<void(const LinkBatch&)>;
+
+// Passes every link of the sum of `layers` to `consume` exactly once, without storing the sum.
+//
+// The layers must be unpacked. To process large or packed layers in bounded jobs, call this on the
+// result of load_key_range() for each range of partition_key_space().
+//
+// For n stored links in m layers, takes O(n) expected time for kAny and O(n log m) for kByKey.
+// Scratch memory is about 100 KiB for up to 32 layers and about 1 MiB for hundreds.
+void stream_link_sum(std::span<const LayerPtr> layers, LinkOrder order,
+                     const LinkConsumer& consume);
+
+}  // namespace trafmat

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "matrix/layer.h"
+
+// The steps of stream_link_sum(). Every array must be followed by kLinkPadding accessible entries.
+namespace trafmat {
+
+// Parallel arrays of links in any order, in which a key may repeat.
+struct WideLinkSpan {
+  LinkKey* keys = nullptr;
+  std::uint64_t* counts = nullptr;
+  std::size_t size = 0;
+};
+
+// Copies the leading links of sorted `input` whose keys are at most `last_key`, but no more than
+// output.size. Returns their number.
+std::size_t copy_links_through(LinkSpan input, LinkKey last_key, WideLinkSpan output);
+
+// Removes the links whose count is 0, keeping the order. Returns the number that remain.
+std::size_t remove_empty_links(WideLinkSpan links);
+
+// Adds the counts of equal keys. Holds only reusable scratch memory.
+class DuplicateCombiner {
+ public:
+  // Leaves each key's total in one of its links and sets the counts of the others to 0. Takes
+  // O(links.size) expected time.
+  void combine_duplicates(WideLinkSpan links);
+
+ private:
+  std::vector<std::uint32_t> table_;    // Maps a key's hash to the index of a link.
+  std::vector<std::uint32_t> pending_;  // Indexes of the links that are not resolved yet.
+};
+
+}  // namespace trafmat
