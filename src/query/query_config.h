@@ -1,14 +1,63 @@
 #pragma once
 
 #include <chrono>
+#include <cstddef>
+#include <cstdint>
 
 #include "common/clock.h"
 
 namespace trafmat {
 
-struct QueryConfig {
+// Thresholds on the lag of a frontier: the time since it last included everything committed.
+struct LagLimits {
+  Duration evaluation;   // The next frontier's evaluation starts, whatever its cost.
+  Duration publication;  // The next frontier is published, even if its evaluation is unfinished.
+  Duration refusal;      // Queries that need the frontier are refused.
+};
+
+struct PublisherConfig {
+  LagLimits sealed_lag = {std::chrono::milliseconds(3000), std::chrono::milliseconds(4000),
+                          std::chrono::milliseconds(4900)};
+  LagLimits open_lag = {std::chrono::milliseconds(7500), std::chrono::milliseconds(9000),
+                        std::chrono::milliseconds(9900)};
+  // Below LagLimits::evaluation, each frontier is being evaluated for at most this share of the
+  // time, averaged over evaluation_share_period.
+  double evaluation_share = 0.03;
+  Duration evaluation_share_period = std::chrono::seconds(3);
+  // A selector and level is evaluated ahead of publication for this long after a query for it.
+  Duration demand_timeout = std::chrono::seconds(30);
+
+  Duration poll_interval = std::chrono::milliseconds(50);
+  Duration idle_poll_interval = std::chrono::milliseconds(150);  // While every feed is silent.
+  // Polls are confirmed by a quorum of each feed's replicas this often.
+  Duration confirmation_interval = std::chrono::milliseconds(250);
   // A feed that commits no valid packet for this long is reported as silent.
   Duration silence_threshold = std::chrono::seconds(5);
+};
+
+struct AdmissionConfig {
+  std::size_t max_running_count = 1;
+  std::size_t max_queued_count = 1024;
+  std::size_t max_queued_per_analyst = 64;
+  Duration queue_timeout = std::chrono::seconds(5);
+};
+
+struct QueryConfig {
+  PublisherConfig publisher;
+
+  // Small and large evaluations have separate queues, so small ones never wait for large ones.
+  std::uint64_t large_cut_packets = std::uint64_t{1} << 26;
+  AdmissionConfig small_admission = {.max_running_count = 8};
+  AdmissionConfig large_admission = {.max_running_count = 3,
+                                     .queue_timeout = std::chrono::seconds(15)};
+  // A query is refused after this long. Its evaluation continues, and a retry finds the result.
+  Duration small_cut_timeout = std::chrono::seconds(8);
+  Duration large_cut_timeout = std::chrono::seconds(30);
+
+  // A query waits this long for a confirmed, fresh frontier.
+  Duration frontier_timeout = std::chrono::seconds(3);
+  // The share of the memory limit that caches summaries.
+  double cache_fraction = 1.0 / 128;
 };
 
 }  // namespace trafmat

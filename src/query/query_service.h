@@ -5,10 +5,10 @@
 #include <string>
 
 #include "common/async.h"
+#include "common/parameters.h"
 #include "common/result.h"
 #include "common/service_context.h"
 #include "query/query_config.h"
-#include "query/query_parameters.h"
 #include "query/resolved_cut.h"
 
 namespace trafmat {
@@ -33,18 +33,19 @@ class QueryService {
                Evaluator& evaluator);
   ~QueryService();
 
-  void start();
-
   // Return the JSON body of a 200 response to GET /v1/query, /v1/history and /v1/windows. An
-  // unknown or repeated parameter is kInvalidArgument. `analyst` is the unit of fairness: the user
+  // unknown parameter is kInvalidArgument. `analyst` is the unit of fairness: the user
   // name, or the client's address and port where there are no credentials.
-  Task<Result<std::string>> answer_query(QueryParameters parameters, std::string analyst);
-  Task<Result<std::string>> answer_history(QueryParameters parameters, std::string analyst);
-  Task<Result<std::string>> list_windows(QueryParameters parameters);
+  Task<Result<std::string>> answer_query(Parameters parameters, std::string analyst);
+  Task<Result<std::string>> answer_history(Parameters parameters, std::string analyst);
+  Task<Result<std::string>> list_windows(Parameters parameters);
 
   // Resolves the parameters `level`, `index`, `at` and `feeds` as answer_query does, with the same
   // errors, and ignores all others. query/answer_json.h serializes the result.
-  Task<Result<ResolvedCut>> resolve_cut(QueryParameters parameters);
+  Task<Result<ResolvedCut>> resolve_cut(Parameters parameters);
+
+  // Waits until `feeds=all` reflects the feeds that this node knows to be added or retired.
+  Task<Status> wait_for_feed_changes();
 
   Task<QueryStatus> get_status();
 

@@ -20,6 +20,15 @@ struct Window {
   bool operator==(const Window&) const = default;
 };
 
+[[nodiscard]] inline Cut make_cut(const std::vector<Window>& windows) {
+  Cut cut;
+  cut.reserve(windows.size());
+  for (const Window& window : windows) {
+    cut.push_back({window.feed, window.valid});
+  }
+  return cut;
+}
+
 // What a selector resolved to.
 struct ResolvedCut {
   int level = kMinLevel;
@@ -30,14 +39,7 @@ struct ResolvedCut {
   std::optional<std::vector<FeedId>> silent_feeds;
   std::optional<std::vector<FeedId>> missing_feeds;
 
-  [[nodiscard]] Cut get_cut() const {
-    Cut cut;
-    cut.reserve(windows.size());
-    for (const Window& window : windows) {
-      cut.push_back({window.feed, window.valid});
-    }
-    return cut;
-  }
+  [[nodiscard]] Cut get_cut() const { return make_cut(windows); }
 };
 
 }  // namespace trafmat

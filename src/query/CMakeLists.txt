@@ -1,0 +1,1 @@
+trafmat_add_library(query trafmat_log PkgConfig::xxhash)

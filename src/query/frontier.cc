@@ -1,0 +1,94 @@
+#include "query/frontier.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+const FeedFrontier* Frontier::find_feed(FeedId feed) const {
+  const auto entry = std::ranges::lower_bound(feeds, feed, {}, &FeedFrontier::feed);
+  return entry != feeds.end() && entry->feed == feed ? &*entry : nullptr;
+}
+
+FeedFrontier* Frontier::find_feed(FeedId feed) {
+  return const_cast<FeedFrontier*>(std::as_const(*this).find_feed(feed));
+}
+
+bool Frontier::has_undecided_feed() const {
+  return std::ranges::any_of(feeds, &FeedFrontier::is_undecided);
+}
+
+std::vector<FeedId> Frontier::get_active_feeds() const {
+  std::vector<FeedId> active;
+  for (const FeedFrontier& entry : feeds) {
+    if (!entry.is_retired) {
+      active.push_back(entry.feed);
+    }
+  }
+  return active;
+}
+
+std::uint64_t Frontier::get_merged_end() const {
+  std::uint64_t unfinished_end = kUndecidedOffset;
+  std::uint64_t finished_end = 0;
+  for (const FeedFrontier& entry : feeds) {
+    const std::uint64_t end = std::max(entry.join_offset, entry.sealed_end);
+    if (end < entry.final_offset) {
+      unfinished_end = std::min(unfinished_end, end);
+    } else if (entry.join_offset < entry.final_offset) {
+      finished_end = std::max(finished_end, entry.final_offset);
+    }
+  }
+  return unfinished_end == kUndecidedOffset ? finished_end : unfinished_end;
+}
+
+Cut Frontier::get_merged_cut(int level, std::uint64_t index) const {
+  const OffsetRange range = get_window_range(level, index);
+  Cut cut;
+  for (const FeedFrontier& entry : feeds) {
+    if (entry.join_offset < range.end && range.end <= entry.final_offset) {
+      cut.push_back({entry.feed, range});
+    }
+  }
+  return cut;
+}
+
+Cut Frontier::get_latest_merged_cut(int level) const {
+  const std::uint64_t window_count = get_merged_end() >> level;
+  return window_count == 0 ? Cut{} : get_merged_cut(level, window_count - 1);
+}
+
+Cut Frontier::get_latest_cut(int level, const std::vector<FeedId>& selected) const {
+  Cut cut = get_now_cut(level, selected);
+  if (cut.empty() || cut.size() < selected.size()) {
+    return {};
+  }
+  const OffsetRange oldest = std::ranges::min(cut, {}, &FeedRange::range).range;
+  for (FeedRange& entry : cut) {
+    entry.range = oldest;
+  }
+  return cut;
+}
+
+Cut Frontier::get_now_cut(int level, const std::vector<FeedId>& selected) const {
+  Cut cut;
+  for (const FeedId feed : selected) {
+    const FeedFrontier* entry = find_feed(feed);
+    if (entry != nullptr && entry->sealed_end >= get_window_size(level)) {
+      cut.push_back({feed, get_window_range(level, (entry->sealed_end >> level) - 1)});
+    }
+  }
+  return cut;
+}
+
+Cut Frontier::get_open_cut(int level, const std::vector<FeedId>& selected) const {
+  Cut cut;
+  for (const FeedId feed : selected) {
+    if (const FeedFrontier* entry = find_feed(feed)) {
+      cut.push_back({feed, {align_to_window(entry->open.valid_end, level), entry->open.valid_end}});
+    }
+  }
+  return cut;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/cut.h"
+#include "query/cut_summary.h"
+
+namespace trafmat {
+
+// The publisher stores summaries of merged cuts from this level up.
+inline constexpr int kMinStoredLevel = 24;
+inline constexpr int kStoredLevelCount = kMaxLevel - kMinStoredLevel + 1;
+
+inline constexpr std::uint64_t kUndecidedOffset = UINT64_MAX;
+
+// A committed prefix of a feed. It ends at a frame end.
+struct FeedPrefix {
+  std::uint64_t valid_end = 0;
+  std::uint64_t sequence_end = 0;
+  UnixMicros time = 0;
+
+  bool operator==(const FeedPrefix&) const = default;
+};
+
+struct FeedFrontier {
+  FeedId feed = 0;
+  std::uint64_t sealed_end = 0;  // For `now` and `latest`. A multiple of 2^kMinLevel.
+  FeedPrefix open;               // For `open`.
+  // `feeds=all` includes the feed in the windows that end in (join_offset, final_offset]. An added
+  // or retired feed is first published with the offset undecided. The offset is then computed from
+  // tails read after that publication, so it covers every window that was answered before.
+  std::uint64_t join_offset = 0;
+  std::uint64_t final_offset = kUndecidedOffset;
+  std::uint64_t first_version = 1;  // Of the first frontier that lists the feed.
+  bool is_retired = false;
+  bool is_silent = true;
+
+  void advance_sealed_end(std::uint64_t valid_end) {
+    sealed_end = std::max(sealed_end, align_to_window(valid_end, kMinLevel));
+  }
+  [[nodiscard]] bool is_undecided() const {
+    return join_offset == kUndecidedOffset || (is_retired && final_offset == kUndecidedOffset);
+  }
+  bool operator==(const FeedFrontier&) const = default;
+};
+
+// The state that one record of the publisher's log publishes. No offset or count ever decreases.
+struct Frontier {
+  std::uint64_t version = 0;        // The record's sequence number plus 1.
+  UnixMicros time = 0;              // When it takes effect. Strictly increasing.
+  std::vector<FeedFrontier> feeds;  // Sorted by feed.
+  // Both are indexed by level - kMinStoredLevel. A merged window's summary, if stored, is in the
+  // first record whose count exceeds the window's index.
+  std::array<std::uint64_t, kStoredLevelCount> archived_window_counts = {};
+  // The last record with a summary of `at=now` over all feeds, or 0.
+  std::array<std::uint64_t, kStoredLevelCount> now_summary_versions = {};
+
+  // Return null for an unknown feed.
+  [[nodiscard]] const FeedFrontier* find_feed(FeedId feed) const;
+  [[nodiscard]] FeedFrontier* find_feed(FeedId feed);
+
+  [[nodiscard]] bool has_undecided_feed() const;
+
+  // What `all` means for `at` and `index=open`: the feeds that are not retired.
+  [[nodiscard]] std::vector<FeedId> get_active_feeds() const;
+
+  // Every merged window that ends at or before the result is sealed in all of its feeds.
+  [[nodiscard]] std::uint64_t get_merged_end() const;
+
+  // The cut of `index=K&feeds=all`. Final if the window ends at or before get_merged_end().
+  [[nodiscard]] Cut get_merged_cut(int level, std::uint64_t index) const;
+
+  // The cuts of the selectors. The first three are empty if there is no such sealed window.
+  [[nodiscard]] Cut get_latest_merged_cut(int level) const;
+  [[nodiscard]] Cut get_latest_cut(int level, const std::vector<FeedId>& selected) const;
+  [[nodiscard]] Cut get_now_cut(int level, const std::vector<FeedId>& selected) const;
+  [[nodiscard]] Cut get_open_cut(int level, const std::vector<FeedId>& selected) const;
+
+  bool operator==(const Frontier&) const = default;
+};
+
+using FrontierPtr = std::shared_ptr<const Frontier>;
+
+struct PublisherRecord {
+  FrontierPtr frontier;
+  std::vector<CutSummaryPtr> summaries;
+};
+
+// The publisher's reply to a query that needs the current frontier.
+struct FrontierView {
+  FrontierPtr frontier;
+  UnixMicros time = 0;  // No later frontier takes effect at or before this time.
+  // The feeds whose lag may exceed LagLimits::refusal, sorted.
+  std::vector<FeedId> stale_sealed_feeds;
+  std::vector<FeedId> stale_open_feeds;
+};
+
+// The selectors that queries asked for. Bit L stands for all feeds at level L, and bit 0 for any
+// other set of feeds.
+struct SelectorDemand {
+  std::uint32_t now_levels = 0;
+  std::uint32_t latest_levels = 0;
+  std::uint32_t open_levels = 0;
+
+  SelectorDemand& operator|=(const SelectorDemand& other) {
+    now_levels |= other.now_levels;
+    latest_levels |= other.latest_levels;
+    open_levels |= other.open_levels;
+    return *this;
+  }
+  bool operator==(const SelectorDemand&) const = default;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/cluster_view.h"
+#include "common/future.h"
+#include "query/frontier.h"
+#include "query/publisher_log_reader.h"
+
+namespace trafmat {
+
+// Gets the current frontier from the publisher. Calls that arrive while a request is in flight
+// share the next one. Use it from `executor`.
+class FrontierClient {
+ public:
+  FrontierClient(Executor executor, ClusterView& cluster, PublisherLogReader& publisher_log)
+      : executor_(std::move(executor)), cluster_(cluster), publisher_log_(publisher_log) {}
+
+  // The result is at least as new as every frontier that any node used before this call. Returns
+  // kUnavailable if the request fails or `deadline` passes.
+  Task<Result<FrontierView>> confirm_frontier(SelectorDemand demand, TimePoint deadline);
+
+  // The last confirmed view, however old. Initially its frontier has no feeds.
+  [[nodiscard]] const FrontierView& get_last_view() const { return last_view_; }
+
+ private:
+  struct Batch {
+    SelectorDemand demand;
+    Future<Status> outcome;
+  };
+
+  Task<> send_batches();
+  Task<Status> refresh_view(SelectorDemand demand);
+
+  Executor executor_;
+  ClusterView& cluster_;
+  PublisherLogReader& publisher_log_;
+  FrontierView last_view_{.frontier = std::make_shared<const Frontier>()};
+  std::optional<Batch> next_batch_;
+  bool is_sending_ = false;
+};
+
+}  // namespace trafmat

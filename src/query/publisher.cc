@@ -1,0 +1,223 @@
+#include "query/publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "query/query_wire.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kCommitWaitTimeout = std::chrono::seconds(1);
+
+PublisherTime read_clocks() { return {Clock::now(), get_unix_micros()}; }
+
+wire::ConfirmFrontierResponse encode_view(const FrontierView& view, std::uint64_t known_version) {
+  wire::ConfirmFrontierResponse response;
+  if (view.frontier->version != known_version) {
+    *response.mutable_frontier() = to_wire(*view.frontier);
+  }
+  response.set_time(view.time);
+  response.mutable_stale_sealed_feeds()->Assign(view.stale_sealed_feeds.begin(),
+                                                view.stale_sealed_feeds.end());
+  response.mutable_stale_open_feeds()->Assign(view.stale_open_feeds.begin(),
+                                              view.stale_open_feeds.end());
+  return response;
+}
+
+}  // namespace
+
+// The state of one epoch. Tasks that outlive the epoch keep it alive.
+struct Publisher::Session {
+  Session(std::shared_ptr<LogWriter> log_writer, const PublisherConfig& config,
+          FrontierPtr published)
+      : writer(std::move(log_writer)), state(config, std::move(published), read_clocks()) {}
+
+  [[nodiscard]] bool has_ended() const { return writer->get_loss().is_ready(); }
+
+  PublisherState& get_current_state() {
+    state.advance_time(read_clocks());
+    return state;
+  }
+
+  // Returns the state for an input, whose actions run_epoch then starts.
+  PublisherState& prepare_input() {
+    input_received.notify_all();
+    return get_current_state();
+  }
+
+  std::shared_ptr<LogWriter> writer;
+  PublisherState state;
+  Notifier input_received;
+  Notifier append_finished;
+};
+
+Publisher::Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
+                     ClusterView& cluster, LogService& logs, PublisherLogReader& publisher_log,
+                     SummaryProvider& summaries)
+    : executor_(std::move(executor)),
+      config_(config),
+      cluster_(cluster),
+      logs_(logs),
+      publisher_log_(publisher_log),
+      summaries_(summaries),
+      round_seconds_(context.metrics.get_latency_histogram(
+          "publisher_evaluation_seconds", "Time to evaluate the cuts of a frontier.")),
+      commit_seconds_(context.metrics.get_latency_histogram(
+          "publisher_commit_seconds", "Time to commit a record of the publisher's log.")) {
+  logs.add_writer_listener([this](std::shared_ptr<LogWriter> writer) {
+    if (writer->get_log() == kPublisherLog) {
+      spawn_task(executor_, run_epoch(std::move(writer)));
+    }
+  });
+  cluster.get_rpc_server().register_handler(
+      kConfirmFrontierMethod, executor_,
+      [this](RpcRequest<wire::ConfirmFrontierRequest> request)
+          -> Task<RpcResult<wire::ConfirmFrontierResponse>> {
+        const wire::ConfirmFrontierRequest& message = request.message;
+        const SelectorDemand demand{message.now_levels(), message.latest_levels(),
+                                    message.open_levels()};
+        TRAFMAT_CO_ASSIGN(const FrontierView view, co_await confirm_view(demand));
+        co_return encode_view(view, message.known_version());
+      });
+}
+
+Task<Result<FrontierView>> Publisher::confirm_view(SelectorDemand demand) {
+  const SessionPtr session = session_;
+  if (!session) {
+    co_return make_error(ErrorCode::kNotLeader, "node={} is not the publisher",
+                         cluster_.get_node_id());
+  }
+  if (session->get_current_state().record_demand(demand)) {
+    session->input_received.notify_all();
+  }
+  const UnixMicros confirmed_time = get_unix_micros();
+  TRAFMAT_CO_TRY(co_await session->writer->confirm_leadership());
+
+  const TimePoint deadline = Clock::now() + kCommitWaitTimeout;
+  do {
+    if (std::optional<FrontierView> view = session->get_current_state().get_view()) {
+      view->time = std::min(view->time, confirmed_time);
+      co_return std::move(*view);
+    }
+  } while (!session->has_ended() && co_await session->append_finished.wait_until(deadline));
+  co_return make_error(ErrorCode::kUnavailable, "the publisher on node={} cannot commit a frontier",
+                       cluster_.get_node_id());
+}
+
+Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
+  const FrontierPtr published = co_await load_last_frontier(writer);
+  if (writer->get_loss().is_ready()) {
+    co_return;
+  }
+  spdlog::info("publishing from frontier version={} in epoch={}", published->version,
+               writer->get_epoch());
+  const auto session = std::make_shared<Session>(writer, config_, published);
+  session_ = session;
+  while (!session->has_ended()) {
+    const std::uint64_t input_version = session->input_received.get_version();
+    PublisherState& state = session->get_current_state();
+    state.set_feeds(cluster_.get_placement()->feeds);
+    start_actions(session, state.take_actions());
+    co_await session->input_received.wait_for_change(input_version, state.get_wakeup_time());
+  }
+  if (session_ == session) {
+    session_.reset();
+  }
+}
+
+// Returns null if the epoch ends first.
+Task<FrontierPtr> Publisher::load_last_frontier(std::shared_ptr<LogWriter> writer) {
+  for (int attempt = 0; !writer->get_loss().is_ready(); ++attempt) {
+    const Result<FrontierPtr> frontier =
+        co_await publisher_log_.read_frontier(writer->get_tail().sequence_end);
+    if (frontier) {
+      co_return *frontier;
+    }
+    if (attempt == 0) {
+      spdlog::warn("cannot read the last frontier, retrying: {}", frontier.error().message);
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+  co_return nullptr;
+}
+
+void Publisher::start_actions(const SessionPtr& session, PublisherActions actions) {
+  if (actions.record) {
+    spawn_task(executor_, append_record(session, std::move(*actions.record)));
+  }
+  if (actions.poll) {
+    // One call per leader, so that an unresponsive leader delays only its own feeds.
+    const PlacementPtr placement = cluster_.get_placement();
+    std::map<NodeId, std::vector<FeedId>> feeds_by_leader;
+    for (const FeedId feed : actions.poll->feeds) {
+      feeds_by_leader[placement->get_log_leader(feed)].push_back(feed);
+    }
+    for (auto& [leader, feeds] : feeds_by_leader) {
+      spawn_task(executor_, poll_tails(session, {std::move(feeds), actions.poll->consistency}));
+    }
+  }
+  for (EvaluationRound& round : actions.rounds) {
+    spawn_task(executor_, evaluate_round(session, std::move(round)));
+  }
+  for (ArchiveEvaluation& evaluation : actions.archive_evaluations) {
+    spawn_task(executor_, evaluate_window(session, std::move(evaluation)));
+  }
+}
+
+Task<> Publisher::poll_tails(SessionPtr session, TailPoll poll) {
+  const std::vector<Result<LogTail>> tails = co_await logs_.get_tails(poll.feeds, poll.consistency);
+  PublisherState& state = session->prepare_input();
+  for (std::size_t index = 0; index < tails.size(); ++index) {
+    std::optional<FeedPrefix> prefix;
+    if (const Result<LogTail>& tail = tails[index]) {
+      prefix = {tail->valid_end, tail->sequence_end, tail->time};
+    }
+    state.complete_poll(poll.feeds[index], prefix);
+  }
+}
+
+Task<> Publisher::evaluate_round(SessionPtr session, EvaluationRound round) {
+  const TimePoint start_time = Clock::now();
+  std::vector<Task<Result<CutSummaryPtr>>> evaluations;
+  evaluations.reserve(round.cuts.size());
+  for (Cut& cut : round.cuts) {
+    evaluations.push_back(
+        summaries_.get_summary({.cut = std::move(cut), .is_for_publisher = true}));
+  }
+  std::vector<CutSummaryPtr> summaries;
+  for (const Result<CutSummaryPtr>& result : co_await gather_results(std::move(evaluations))) {
+    if (result) {
+      summaries.push_back(*result);
+    } else {
+      spdlog::debug("cannot evaluate a cut of the next frontier: {}", result.error().message);
+    }
+  }
+  round_seconds_.Observe(to_seconds(Clock::now() - start_time));
+  session->prepare_input().complete_round(round.kind, round.id, std::move(summaries));
+}
+
+Task<> Publisher::evaluate_window(SessionPtr session, ArchiveEvaluation evaluation) {
+  const Result<CutSummaryPtr> result =
+      co_await summaries_.get_summary({.cut = std::move(evaluation.cut), .is_for_publisher = true});
+  session->prepare_input().complete_archive_evaluation(evaluation.level, result);
+}
+
+Task<> Publisher::append_record(SessionPtr session, PublisherRecord record) {
+  const TimePoint start_time = Clock::now();
+  const LogRecord encoded = encode_publisher_record(record);
+  Result<Future<Status>> commit = session->writer->append(encoded);
+  while (!commit && !session->has_ended()) {
+    co_await sleep_for(kRetryDelay);
+    commit = session->writer->append(encoded);
+  }
+  if (commit && co_await commit->wait()) {
+    commit_seconds_.Observe(to_seconds(Clock::now() - start_time));
+    session->prepare_input().confirm_commit();
+  }
+  session->append_finished.notify_all();
+}
+
+}  // namespace trafmat

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/cluster_view.h"
+#include "log/log_service.h"
+#include "query/publisher_log_reader.h"
+#include "query/publisher_state.h"
+#include "query/summary_provider.h"
+
+namespace trafmat {
+
+// Runs a PublisherState during each epoch in which this node leads kPublisherLog, and answers
+// kConfirmFrontierMethod. Use it from `executor`.
+class Publisher {
+ public:
+  Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
+            ClusterView& cluster, LogService& logs, PublisherLogReader& publisher_log,
+            SummaryProvider& summaries);
+
+  [[nodiscard]] bool is_active() const { return session_ != nullptr; }
+
+ private:
+  struct Session;
+  using SessionPtr = std::shared_ptr<Session>;
+
+  Task<Result<FrontierView>> confirm_view(SelectorDemand demand);
+  Task<> run_epoch(std::shared_ptr<LogWriter> writer);
+  Task<FrontierPtr> load_last_frontier(std::shared_ptr<LogWriter> writer);
+  void start_actions(const SessionPtr& session, PublisherActions actions);
+  Task<> poll_tails(SessionPtr session, TailPoll poll);
+  Task<> evaluate_round(SessionPtr session, EvaluationRound round);
+  Task<> evaluate_window(SessionPtr session, ArchiveEvaluation evaluation);
+  Task<> append_record(SessionPtr session, PublisherRecord record);
+
+  Executor executor_;
+  PublisherConfig config_;
+  ClusterView& cluster_;
+  LogService& logs_;
+  PublisherLogReader& publisher_log_;
+  SummaryProvider& summaries_;
+  prometheus::Histogram& round_seconds_;
+  prometheus::Histogram& commit_seconds_;
+  SessionPtr session_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,93 @@
+#include "query/publisher_log_reader.h"
+
+#include <bit>
+
+#include "query/query_wire.h"
+
+namespace trafmat {
+
+void PublisherLogReader::cache_frontier(const FrontierPtr& frontier) {
+  frontiers_.insert_value(frontier->version, frontier,
+                          sizeof(Frontier) + frontier->feeds.size() * sizeof(FeedFrontier));
+}
+
+Task<Result<FrontierPtr>> PublisherLogReader::read_frontier(std::uint64_t version) {
+  if (version == 0) {
+    co_return std::make_shared<const Frontier>();
+  }
+  if (FrontierPtr cached = frontiers_.find_value(version)) {
+    co_return cached;
+  }
+  TRAFMAT_CO_ASSIGN(const PublisherRecord record, co_await read_record(version, false));
+  cache_frontier(record.frontier);
+  co_return record.frontier;
+}
+
+Task<Result<FrontierPtr>> PublisherLogReader::find_frontier(UnixMicros time,
+                                                            std::uint64_t later_version) {
+  const Predicate is_later = [time](const Frontier& frontier) { return frontier.time > time; };
+  TRAFMAT_CO_ASSIGN(const std::uint64_t next_version,
+                    co_await find_first_version(later_version, is_later));
+  co_return co_await read_frontier(next_version - 1);
+}
+
+Task<Result<CutSummaryPtr>> PublisherLogReader::find_summary(Cut cut, StoredSummaryHint hint) {
+  TRAFMAT_CO_ASSIGN(CutSummaryPtr summary, co_await read_summary(hint.summary_version, cut));
+  if (summary || !hint.is_merged_window) {
+    co_return summary;
+  }
+  TRAFMAT_CO_ASSIGN(const std::uint64_t version, co_await find_archive_version(cut.at(0).range));
+  co_return co_await read_summary(version, std::move(cut));
+}
+
+Task<Result<CutSummaryPtr>> PublisherLogReader::read_summary(std::uint64_t version, Cut cut) {
+  if (version == 0) {
+    co_return nullptr;
+  }
+  TRAFMAT_CO_ASSIGN(const PublisherRecord record, co_await read_record(version, true));
+  co_return find_cut_summary(record.summaries, cut);
+}
+
+Task<Result<PublisherRecord>> PublisherLogReader::read_record(std::uint64_t version,
+                                                              bool with_summaries) {
+  TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                    co_await logs_.read_by_sequence(kPublisherLog, {version - 1, version}, 1));
+  co_return decode_publisher_record(records.at(0), with_summaries);
+}
+
+// `predicate` is monotone and holds for `matching_version`. Expired records count as not matching.
+// Probes move backward by clearing the lowest set bit and then bisect. So a search for a recent
+// record usually reads only recent ones, and all searches probe the same binary tree.
+Task<Result<std::uint64_t>> PublisherLogReader::find_first_version(std::uint64_t matching_version,
+                                                                   Predicate predicate) {
+  std::uint64_t low = 0;
+  std::uint64_t high = matching_version;
+  while (high - low > 1) {
+    const std::uint64_t parent = high & (high - 1);
+    const std::uint64_t probe = parent > low ? parent : low + (high - low) / 2;
+    const Result<FrontierPtr> frontier = co_await read_frontier(probe);
+    if (!frontier && frontier.error().code != ErrorCode::kExpired) {
+      co_return frontier.error();
+    }
+    (frontier && predicate(**frontier) ? high : low) = probe;
+  }
+  co_return high;
+}
+
+// Returns 0 if the archive has not reached `window`.
+Task<Result<std::uint64_t>> PublisherLogReader::find_archive_version(OffsetRange window) {
+  const int level = std::countr_zero(window.size());
+  const Predicate is_archived = [=](const Frontier& frontier) {
+    return frontier.archived_window_counts.at(level - kMinStoredLevel) > window.begin >> level;
+  };
+  const std::vector<LogId> logs = {kPublisherLog};
+  TRAFMAT_CO_ASSIGN(const LogTail tail,
+                    (co_await logs_.get_tails(logs, Consistency::kCommitted)).at(0));
+  TRAFMAT_CO_ASSIGN(const FrontierPtr newest, co_await read_frontier(tail.sequence_end));
+  if (!is_archived(*newest)) {
+    co_return std::uint64_t{0};
+  }
+  co_return co_await find_first_version(newest->version, is_archived);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "log/log_service.h"
+#include "query/frontier.h"
+#include "query/lru_cache.h"
+
+namespace trafmat {
+
+// Finds past frontiers and stored summaries in the publisher's log. A search reads O(log n)
+// records, and searches share their cached probes. Use it from one executor.
+class PublisherLogReader {
+ public:
+  PublisherLogReader(LogService& logs, MemoryBudget& memory, std::size_t cache_bytes)
+      : logs_(logs), frontiers_(memory, cache_bytes) {}
+
+  void cache_frontier(const FrontierPtr& frontier);
+
+  // `version` must be committed.
+  Task<Result<FrontierPtr>> read_frontier(std::uint64_t version);
+
+  // Returns the frontier that was in effect at `time`, which must precede the time of the frontier
+  // `later_version`. Before the first record, that is a frontier without feeds.
+  Task<Result<FrontierPtr>> find_frontier(UnixMicros time, std::uint64_t later_version);
+
+  // Returns null if no summary of `cut` is stored where `hint` says.
+  Task<Result<CutSummaryPtr>> find_summary(Cut cut, StoredSummaryHint hint);
+
+ private:
+  using Predicate = std::function<bool(const Frontier&)>;
+
+  Task<Result<CutSummaryPtr>> read_summary(std::uint64_t version, Cut cut);
+  Task<Result<PublisherRecord>> read_record(std::uint64_t version, bool with_summaries);
+  Task<Result<std::uint64_t>> find_first_version(std::uint64_t matching_version,
+                                                 Predicate predicate);
+  Task<Result<std::uint64_t>> find_archive_version(OffsetRange window);
+
+  LogService& logs_;
+  LruCache<std::uint64_t, FrontierPtr> frontiers_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,194 @@
+#include "query/publisher_state.h"
+
+#include <algorithm>
+
+namespace trafmat {
+
+PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr published,
+                               PublisherTime now)
+    : config_(config),
+      now_(now),
+      published_(std::move(published)),
+      announcement_version_(published_->version),
+      demand_period_end_(now.monotonic + config.demand_timeout),
+      tracker_(config),
+      sealed_pacer_(FrontierKind::kSealed, config),
+      open_pacer_(FrontierKind::kOpen, config),
+      archiver_(*published_) {
+  update_lag();
+}
+
+void PublisherState::advance_time(PublisherTime now) {
+  now_ = {now.monotonic, std::max(now_.wall, now.wall)};
+  if (now_.monotonic >= demand_period_end_) {
+    demands_ = {SelectorDemand{}, demands_[0]};
+    demand_period_end_ = now_.monotonic + config_.demand_timeout;
+  }
+  activate_due_record();
+}
+
+bool PublisherState::record_demand(SelectorDemand demand) {
+  const SelectorDemand previous = get_demand();
+  demands_[0] |= demand;
+  return get_demand() != previous;
+}
+
+void PublisherState::complete_poll(FeedId feed, std::optional<FeedPrefix> prefix) {
+  tracker_.complete_poll(feed, prefix, now_.monotonic);
+}
+
+void PublisherState::complete_round(FrontierKind kind, std::uint64_t id,
+                                    std::vector<CutSummaryPtr> summaries) {
+  FrontierPacer& pacer = kind == FrontierKind::kSealed ? sealed_pacer_ : open_pacer_;
+  pacer.complete_round(id, std::move(summaries), now_.monotonic);
+}
+
+void PublisherState::complete_archive_evaluation(int level, const Result<CutSummaryPtr>& result) {
+  archiver_.complete_evaluation(level, result, now_.monotonic);
+}
+
+void PublisherState::confirm_commit() {
+  TRAFMAT_CHECK(pending_ && !pending_->is_committed);
+  pending_->is_committed = true;
+  commit_latency_ = std::max(commit_latency_ * 3 / 4,
+                             std::min(now_.monotonic - pending_->append_time, kMaxActivationDelay));
+  activate_due_record();
+}
+
+PublisherActions PublisherState::take_actions() {
+  update_lag();
+  PublisherActions actions;
+  if (!tracker_.is_awaiting_replies(now_.monotonic)) {
+    for (FrontierPacer* pacer : {&sealed_pacer_, &open_pacer_}) {
+      if (auto round = pacer->start_candidate(*published_, tracker_.get_tails(), get_demand(),
+                                              now_.monotonic)) {
+        actions.rounds.push_back(std::move(*round));
+      }
+    }
+    Frontier committed = *published_;
+    advance_sealed_ends(tracker_.get_tails(), committed);
+    actions.archive_evaluations = archiver_.start_evaluations(committed, now_.monotonic);
+  }
+  if (!pending_) {
+    actions.record = build_record();
+  }
+  actions.poll = tracker_.start_poll(now_.monotonic, published_->version);
+  return actions;
+}
+
+TimePoint PublisherState::get_wakeup_time() const {
+  const TimePoint poll_time = tracker_.get_wakeup_time(now_.monotonic);
+  return pending_ && pending_->is_committed ? std::min(poll_time, pending_->activation_time)
+                                            : poll_time;
+}
+
+std::optional<FrontierView> PublisherState::get_view() const {
+  if (published_->version == 0 || (pending_ && pending_->activation_time <= now_.monotonic)) {
+    return std::nullopt;
+  }
+  return FrontierView{
+      .frontier = published_,
+      .time = pending_ ? std::min(now_.wall, pending_->frontier->time - 1) : now_.wall,
+      .stale_sealed_feeds = sealed_pacer_.get_stale_feeds(now_.monotonic),
+      .stale_open_feeds = open_pacer_.get_stale_feeds(now_.monotonic)};
+}
+
+SelectorDemand PublisherState::get_demand() const {
+  SelectorDemand demand = demands_[0];
+  return demand |= demands_[1];
+}
+
+void PublisherState::activate_due_record() {
+  if (pending_ && pending_->is_committed && pending_->activation_time <= now_.monotonic) {
+    published_ = std::move(pending_->frontier);
+    pending_.reset();
+    sealed_pacer_.finish_written_candidate();
+    open_pacer_.finish_written_candidate();
+    update_lag();
+  }
+}
+
+void PublisherState::update_lag() {
+  for (const FeedFrontier& entry : published_->feeds) {
+    tracker_.add_feed(entry, now_.monotonic);
+  }
+  // The sealed frontier always advances, because a later query can ask for any past time.
+  sealed_pacer_.update_lag(*published_, tracker_.get_tails(), true);
+  open_pacer_.update_lag(*published_, tracker_.get_tails(), get_demand().open_levels != 0);
+}
+
+std::optional<PublisherRecord> PublisherState::build_record() {
+  Frontier next = *published_;
+  ++next.version;
+  std::vector<CutSummaryPtr> summaries;
+  bool is_needed = published_->version == 0;
+  is_needed |= sealed_pacer_.write_candidate(now_.monotonic, next, summaries);
+  is_needed |= open_pacer_.write_candidate(now_.monotonic, next, summaries);
+  decide_membership(next);
+  // Summaries and silence share the sealed frontier's next record if there will be one.
+  if (is_needed || !sealed_pacer_.is_lagging()) {
+    is_needed |= archiver_.has_summaries();
+    archiver_.write_summaries(next, summaries);
+    update_silence(next);
+  }
+  announce_membership(next);
+  if (!is_needed && next.feeds == published_->feeds) {
+    return std::nullopt;
+  }
+
+  const Duration delay = std::min(2 * commit_latency_, kMaxActivationDelay);
+  next.time = 1 + std::max(published_->time, now_.wall + delay / std::chrono::microseconds(1));
+  pending_ = PendingRecord{.frontier = std::make_shared<const Frontier>(std::move(next)),
+                           .append_time = now_.monotonic,
+                           .activation_time = now_.monotonic + delay};
+  return PublisherRecord{pending_->frontier, std::move(summaries)};
+}
+
+void PublisherState::decide_membership(Frontier& next) const {
+  const auto has_recent_tail = [&](const FeedFrontier& entry) {
+    return entry.final_offset != kUndecidedOffset ||
+           tracker_.get_tails().at(entry.feed).confirmed_version >= announcement_version_;
+  };
+  if (!next.has_undecided_feed() || !std::ranges::all_of(next.feeds, has_recent_tail)) {
+    return;
+  }
+  Frontier committed = next;
+  advance_sealed_ends(tracker_.get_tails(), committed);
+  for (FeedFrontier& entry : next.feeds) {
+    if (entry.join_offset == kUndecidedOffset) {
+      entry.join_offset = committed.get_merged_end();
+    }
+    if (entry.is_retired && entry.final_offset == kUndecidedOffset) {
+      entry.final_offset = committed.find_feed(entry.feed)->sealed_end;
+    }
+  }
+}
+
+void PublisherState::announce_membership(Frontier& next) {
+  for (const FeedInfo& feed : configured_feeds_) {
+    auto entry = std::ranges::lower_bound(next.feeds, feed.id, {}, &FeedFrontier::feed);
+    if (entry == next.feeds.end() || entry->feed != feed.id) {
+      // Nothing was answered for all feeds before the first record.
+      const std::uint64_t join_offset = next.version == 1 ? 0 : kUndecidedOffset;
+      entry = next.feeds.insert(
+          entry, {.feed = feed.id, .join_offset = join_offset, .first_version = next.version});
+      announcement_version_ = next.version;
+    }
+    if (feed.is_retired && !std::exchange(entry->is_retired, true)) {
+      announcement_version_ = next.version;
+    }
+  }
+}
+
+void PublisherState::update_silence(Frontier& next) const {
+  for (FeedFrontier& entry : next.feeds) {
+    const bool is_silent = tracker_.is_silent(entry.feed, now_.monotonic);
+    // A successor compares the feed's tail with this prefix to tell whether it is still silent.
+    if (is_silent && !entry.is_silent && !open_pacer_.is_lagging()) {
+      entry.open = tracker_.get_tails().at(entry.feed).prefix;
+    }
+    entry.is_silent = is_silent;
+  }
+}
+
+}  // namespace trafmat

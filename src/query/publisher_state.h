@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cluster/placement.h"
+#include "query/frontier.h"
+#include "query/frontier_pacer.h"
+#include "query/tail_tracker.h"
+#include "query/window_archiver.h"
+
+namespace trafmat {
+
+// A record's time is at most this far ahead of the clock when it is appended.
+inline constexpr Duration kMaxActivationDelay = std::chrono::milliseconds(400);
+
+struct PublisherTime {
+  TimePoint monotonic;
+  UnixMicros wall = 0;
+};
+
+struct PublisherActions {
+  std::optional<TailPoll> poll;
+  std::vector<EvaluationRound> rounds;
+  std::vector<ArchiveEvaluation> archive_evaluations;
+  std::optional<PublisherRecord> record;  // Append it to the publisher's log.
+};
+
+// The publisher during one epoch of its log. Performs no I/O: identical constructor arguments and
+// calls produce identical actions. Not thread-safe.
+//
+// A record takes effect when it is committed and its time has come. Its time is set ahead by about
+// the commit latency, so that `at=TIME` is exactly what `at=now` was and yet queries rarely wait
+// for a commit.
+class PublisherState {
+ public:
+  // `published` is the frontier of the log's last record, or a default one for an empty log.
+  PublisherState(const PublisherConfig& config, FrontierPtr published, PublisherTime now);
+
+  // Call before each of the other methods.
+  void advance_time(PublisherTime now);
+
+  // Feeds that `feeds` lacks, or shows as not yet retired, are unaffected.
+  void set_feeds(std::vector<FeedInfo> feeds) { configured_feeds_ = std::move(feeds); }
+  // Returns whether `demand` is new, so that it can cause actions.
+  bool record_demand(SelectorDemand demand);
+
+  // The outcomes of the actions. Each must be reported exactly once.
+  void complete_poll(FeedId feed, std::optional<FeedPrefix> prefix);
+  void complete_round(FrontierKind kind, std::uint64_t id, std::vector<CutSummaryPtr> summaries);
+  void complete_archive_evaluation(int level, const Result<CutSummaryPtr>& result);
+  void confirm_commit();
+
+  // Call after any input, and at get_wakeup_time().
+  [[nodiscard]] PublisherActions take_actions();
+  [[nodiscard]] TimePoint get_wakeup_time() const;
+
+  // Returns nullopt while a record whose time has come is uncommitted. A view may answer a query
+  // only if the epoch was confirmed after the query arrived.
+  [[nodiscard]] std::optional<FrontierView> get_view() const;
+
+ private:
+  struct PendingRecord {
+    FrontierPtr frontier;
+    TimePoint append_time;
+    TimePoint activation_time;
+    bool is_committed = false;
+  };
+
+  [[nodiscard]] SelectorDemand get_demand() const;
+  void activate_due_record();
+  void update_lag();
+  [[nodiscard]] std::optional<PublisherRecord> build_record();
+  void decide_membership(Frontier& next) const;
+  void announce_membership(Frontier& next);
+  void update_silence(Frontier& next) const;
+
+  PublisherConfig config_;
+  PublisherTime now_;  // Neither clock decreases.
+  FrontierPtr published_;
+  std::optional<PendingRecord> pending_;
+  Duration commit_latency_{};  // A decaying maximum.
+
+  std::vector<FeedInfo> configured_feeds_;
+  std::uint64_t announcement_version_;     // No later record announced an added or retired feed.
+  std::array<SelectorDemand, 2> demands_;  // Of this period and the previous one.
+  TimePoint demand_period_end_;
+
+  TailTracker tracker_;
+  FrontierPacer sealed_pacer_;
+  FrontierPacer open_pacer_;
+  WindowArchiver archiver_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,144 @@
+#include "query/query_service.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "common/summary_json.h"
+#include "query/answer_json.h"
+#include "query/history.h"
+#include "query/publisher.h"
+#include "query/selector_resolver.h"
+#include "query/summary_provider.h"
+#include "query/window_list.h"
+#include "query/window_lookup.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kFrontierCacheBytes = std::size_t{2} << 20;
+
+struct Answer {
+  ResolvedCut cut;
+  CutSummaryPtr summary;
+};
+
+std::string serialize_answer(const Answer& answer, std::uint32_t top_count) {
+  boost::json::object output;
+  append_cut_json(answer.cut, output);
+  append_summary_json(answer.summary->summary, top_count, output);
+  return boost::json::serialize(output);
+}
+
+// Retention can overtake a frontier that lags, but never the next one.
+Error convert_expiry(const Selector& selector, Error error) {
+  const bool is_live =
+      selector.kind == Selector::Kind::kNow || selector.kind == Selector::Kind::kOpen;
+  if (is_live && error.code == ErrorCode::kExpired) {
+    error.code = ErrorCode::kUnavailable;
+  }
+  return error;
+}
+
+}  // namespace
+
+// Confined to `executor`.
+class QueryService::State {
+ public:
+  State(ServiceContext& service_context, const QueryConfig& config, ClusterView& cluster,
+        LogService& log_service, Evaluator& evaluator)
+      : context(service_context),
+        logs(log_service),
+        executor(context.runtime.get_next_executor()),
+        publisher_log(logs, context.memory, kFrontierCacheBytes),
+        frontiers(executor, cluster, publisher_log),
+        resolver(config.frontier_timeout, cluster, logs, frontiers, publisher_log),
+        summaries(context, executor, config, cluster, logs, evaluator, publisher_log),
+        publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries) {}
+
+  Task<Result<Answer>> find_answer(Selector selector, QueryOptions options, std::string analyst) {
+    TRAFMAT_CO_ASSIGN(const Selection selection, co_await resolver.resolve_selector(selector));
+    const Result<CutSummaryPtr> summary = co_await summaries.get_summary(
+        selection.make_summary_request(std::move(options), std::move(analyst)));
+    if (!summary) {
+      co_return convert_expiry(selector, summary.error());
+    }
+    co_return Answer{selection.make_resolved_cut((*summary)->windows), *summary};
+  }
+
+  ServiceContext& context;
+  LogService& logs;
+  Executor executor;
+  PublisherLogReader publisher_log;
+  FrontierClient frontiers;
+  SelectorResolver resolver;
+  SummaryProvider summaries;
+  Publisher publisher;
+};
+
+QueryService::QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster,
+                           LogService& logs, Evaluator& evaluator)
+    : state_(std::make_unique<State>(context, config, cluster, logs, evaluator)) {}
+
+QueryService::~QueryService() = default;
+
+Task<Result<std::string>> QueryService::answer_query(Parameters parameters, std::string analyst) {
+  TRAFMAT_CO_TRY(check_parameter_names(
+      parameters, {"level", "index", "at", "feeds", "top", "metrics", "group", "sources",
+                   "destinations", "exclude_sources", "exclude_destinations"}));
+  TRAFMAT_CO_ASSIGN(const Selector selector, parse_selector(parameters, get_unix_micros()));
+  TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
+  TRAFMAT_CO_ASSIGN(const Answer answer,
+                    co_await run_on(state_->executor,
+                                    state_->find_answer(selector, options, std::move(analyst))));
+  const auto serialize_body = [&] { return serialize_answer(answer, options.top_count); };
+  if (options.top_count <= kStoredTopCount) {
+    co_return serialize_body();
+  }
+  co_return co_await state_->context.workers.run(Priority::kQuery, serialize_body);
+}
+
+Task<Result<std::string>> QueryService::answer_history(Parameters parameters, std::string analyst) {
+  TRAFMAT_CO_ASSIGN(const HistoryRequest request,
+                    parse_history_request(parameters, get_unix_micros()));
+  TRAFMAT_CO_ASSIGN(
+      const std::vector<HistoryPoint> points,
+      co_await run_on(state_->executor, collect_history(request, std::move(analyst),
+                                                        state_->resolver, state_->summaries)));
+  co_return co_await state_->context.workers.run(
+      Priority::kQuery, [&] { return serialize_history(request, points); });
+}
+
+Task<Result<std::string>> QueryService::list_windows(Parameters parameters) {
+  TRAFMAT_CO_ASSIGN(const WindowListRequest request,
+                    parse_window_list_request(parameters, get_unix_micros()));
+  TRAFMAT_CO_ASSIGN(
+      const std::vector<FeedWindows> feeds,
+      co_await run_on(state_->executor, collect_windows(request, state_->resolver, state_->logs)));
+  co_return co_await state_->context.workers.run(
+      Priority::kQuery, [&] { return serialize_window_list(request.selector.level, feeds); });
+}
+
+Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
+  TRAFMAT_CO_ASSIGN(const Selector selector, parse_selector(parameters, get_unix_micros()));
+  TRAFMAT_CO_ASSIGN(const Selection selection,
+                    co_await run_on(state_->executor, state_->resolver.resolve_selector(selector)));
+  Result<std::vector<Window>> windows = co_await look_up_windows(state_->logs, selection.cut);
+  if (!windows) {
+    co_return convert_expiry(selector, windows.error());
+  }
+  co_return selection.make_resolved_cut(std::move(*windows));
+}
+
+Task<Status> QueryService::wait_for_feed_changes() {
+  TRAFMAT_CO_TRY(co_await run_on(state_->executor, state_->resolver.wait_for_feed_changes()));
+  co_return Status{};
+}
+
+Task<QueryStatus> QueryService::get_status() {
+  return call_on(state_->executor, [this] {
+    QueryStatus status = state_->summaries.get_status();
+    status.is_publisher = state_->publisher.is_active();
+    return status;
+  });
+}
+
+}  // namespace trafmat

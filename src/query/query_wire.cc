@@ -1,0 +1,215 @@
+#include "query/query_wire.h"
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint32_t kRecordFormatVersion = 1;
+
+using PrefixMessages = google::protobuf::RepeatedPtrField<wire::QueryAddressFilter::Prefix>;
+
+void encode_ranking(const Ranking& ranking, wire::QueryRanking& message) {
+  for (const RankedAddress& entry : ranking) {
+    message.add_addresses(entry.address);
+    message.add_values(entry.value);
+  }
+}
+
+Ranking decode_ranking(const wire::QueryRanking& message) {
+  Ranking ranking(std::min(message.addresses_size(), message.values_size()));
+  for (int index = 0; RankedAddress & entry : ranking) {
+    entry = {message.addresses(index), message.values(index)};
+    ++index;
+  }
+  return ranking;
+}
+
+void encode_filter(const AddressFilter& filter, wire::QueryAddressFilter& message) {
+  const auto encode_prefixes = [](const std::vector<AddressPrefix>& prefixes,
+                                  PrefixMessages& messages) {
+    for (const AddressPrefix& prefix : prefixes) {
+      wire::QueryAddressFilter::Prefix& entry = *messages.Add();
+      entry.set_address(prefix.address);
+      entry.set_length(prefix.length);
+    }
+  };
+  encode_prefixes(filter.included, *message.mutable_included());
+  encode_prefixes(filter.excluded, *message.mutable_excluded());
+}
+
+AddressFilter decode_filter(const wire::QueryAddressFilter& message) {
+  const auto decode_prefixes = [](const PrefixMessages& messages) {
+    std::vector<AddressPrefix> prefixes;
+    for (const wire::QueryAddressFilter::Prefix& entry : messages) {
+      prefixes.push_back({entry.address(), entry.length()});
+    }
+    return prefixes;
+  };
+  return {decode_prefixes(message.included()), decode_prefixes(message.excluded())};
+}
+
+std::array<std::uint64_t, kStoredLevelCount> decode_level_values(
+    const google::protobuf::RepeatedField<std::uint64_t>& field) {
+  std::array<std::uint64_t, kStoredLevelCount> values = {};
+  std::copy_n(field.begin(), std::min(field.size(), kStoredLevelCount), values.begin());
+  return values;
+}
+
+}  // namespace
+
+wire::Frontier to_wire(const Frontier& frontier) {
+  wire::Frontier message;
+  message.set_version(frontier.version);
+  message.set_time(frontier.time);
+  for (const FeedFrontier& feed : frontier.feeds) {
+    wire::FeedFrontier& entry = *message.add_feeds();
+    entry.set_feed(feed.feed);
+    entry.set_sealed_end(feed.sealed_end);
+    entry.set_open_valid_end(feed.open.valid_end);
+    entry.set_open_sequence_end(feed.open.sequence_end);
+    entry.set_open_time(feed.open.time);
+    entry.set_join_offset(static_cast<std::int64_t>(feed.join_offset));
+    entry.set_final_offset(static_cast<std::int64_t>(feed.final_offset));
+    entry.set_first_version(feed.first_version);
+    entry.set_is_retired(feed.is_retired);
+    entry.set_is_silent(feed.is_silent);
+  }
+  for (int index = 0; index < kStoredLevelCount; ++index) {
+    message.add_archived_window_counts(frontier.archived_window_counts[index]);
+    message.add_now_summary_versions(frontier.now_summary_versions[index]);
+  }
+  return message;
+}
+
+FrontierPtr from_wire(const wire::Frontier& message) {
+  Frontier frontier{.version = message.version(),
+                    .time = message.time(),
+                    .archived_window_counts = decode_level_values(message.archived_window_counts()),
+                    .now_summary_versions = decode_level_values(message.now_summary_versions())};
+  frontier.feeds.reserve(message.feeds_size());
+  for (const wire::FeedFrontier& entry : message.feeds()) {
+    frontier.feeds.push_back(
+        {.feed = entry.feed(),
+         .sealed_end = entry.sealed_end(),
+         .open = {entry.open_valid_end(), entry.open_sequence_end(), entry.open_time()},
+         .join_offset = static_cast<std::uint64_t>(entry.join_offset()),
+         .final_offset = static_cast<std::uint64_t>(entry.final_offset()),
+         .first_version = entry.first_version(),
+         .is_retired = entry.is_retired(),
+         .is_silent = entry.is_silent()});
+  }
+  return std::make_shared<const Frontier>(std::move(frontier));
+}
+
+wire::CutSummary to_wire(const CutSummary& value) {
+  wire::CutSummary message;
+  for (const Window& window : value.windows) {
+    wire::QueryWindow& entry = *message.add_windows();
+    entry.set_feed(window.feed);
+    *entry.mutable_valid() = to_wire(window.valid);
+    *entry.mutable_sequences() = to_wire(window.sequences);
+    entry.set_time_begin(window.time_begin);
+    entry.set_time_end(window.time_end);
+  }
+  const Summary& summary = value.summary;
+  message.set_valid_packets(summary.valid_packets);
+  message.set_unique_links(summary.unique_links);
+  message.set_max_link_packets(summary.max_link_packets);
+  if (summary.unique_sources && summary.unique_destinations) {
+    message.set_unique_sources(*summary.unique_sources);
+    message.set_unique_destinations(*summary.unique_destinations);
+  }
+  encode_ranking(summary.top_sources, *message.mutable_top_sources());
+  encode_ranking(summary.top_destinations, *message.mutable_top_destinations());
+  encode_ranking(summary.top_fan_out, *message.mutable_top_fan_out());
+  encode_ranking(summary.top_fan_in, *message.mutable_top_fan_in());
+  return message;
+}
+
+CutSummaryPtr from_wire(const wire::CutSummary& message) {
+  CutSummary value{.summary = {.valid_packets = message.valid_packets(),
+                               .unique_links = message.unique_links(),
+                               .max_link_packets = message.max_link_packets(),
+                               .top_sources = decode_ranking(message.top_sources()),
+                               .top_destinations = decode_ranking(message.top_destinations()),
+                               .top_fan_out = decode_ranking(message.top_fan_out()),
+                               .top_fan_in = decode_ranking(message.top_fan_in())}};
+  if (message.has_unique_sources()) {
+    value.summary.unique_sources = message.unique_sources();
+    value.summary.unique_destinations = message.unique_destinations();
+  }
+  value.windows.reserve(message.windows_size());
+  for (const wire::QueryWindow& entry : message.windows()) {
+    value.windows.push_back({entry.feed(), from_wire(entry.valid()), from_wire(entry.sequences()),
+                             entry.time_begin(), entry.time_end()});
+  }
+  return std::make_shared<const CutSummary>(std::move(value));
+}
+
+wire::CutSummaryRequest to_wire(const CutSummaryRequest& request) {
+  wire::CutSummaryRequest message;
+  *message.mutable_cut() = to_wire(request.cut);
+  message.set_top_count(request.options.top_count);
+  message.set_count_unique_addresses(request.options.count_unique_addresses);
+  message.set_group_prefix_length(request.options.group_prefix_length);
+  encode_filter(request.options.source_filter, *message.mutable_source_filter());
+  encode_filter(request.options.destination_filter, *message.mutable_destination_filter());
+  message.set_analyst(request.analyst);
+  message.set_is_for_publisher(request.is_for_publisher);
+  message.set_is_merged_window(request.hint.is_merged_window);
+  message.set_summary_version(request.hint.summary_version);
+  return message;
+}
+
+CutSummaryRequest from_wire(const wire::CutSummaryRequest& message) {
+  return {.cut = from_wire(message.cut()),
+          .options = {.top_count = message.top_count(),
+                      .count_unique_addresses = message.count_unique_addresses(),
+                      .group_prefix_length = message.group_prefix_length(),
+                      .source_filter = decode_filter(message.source_filter()),
+                      .destination_filter = decode_filter(message.destination_filter())},
+          .analyst = message.analyst(),
+          .is_for_publisher = message.is_for_publisher(),
+          .hint = {message.is_merged_window(), message.summary_version()}};
+}
+
+LogRecord encode_publisher_record(const PublisherRecord& record) {
+  const Frontier& frontier = *record.frontier;
+  wire::PublisherRecord message;
+  message.set_format_version(kRecordFormatVersion);
+  *message.mutable_frontier() = to_wire(frontier);
+  for (const CutSummaryPtr& summary : record.summaries) {
+    message.add_summaries(to_wire(*summary).SerializeAsString());
+  }
+  return {{.sequences = {frontier.version - 1, frontier.version}, .time = frontier.time},
+          SharedBytes::from_string(message.SerializeAsString())};
+}
+
+Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool with_summaries) {
+  const auto make_format_error = [&] {
+    return make_error(ErrorCode::kCorrupt,
+                      "publisher record at sequence={} is not in format_version={}",
+                      record.metadata.sequences.begin, kRecordFormatVersion);
+  };
+  wire::PublisherRecord message;
+  if (!message.ParseFromArray(record.payload.data(), static_cast<int>(record.payload.size())) ||
+      message.format_version() != kRecordFormatVersion) {
+    return make_format_error();
+  }
+  PublisherRecord decoded{.frontier = from_wire(message.frontier())};
+  if (with_summaries) {
+    for (const std::string& bytes : message.summaries()) {
+      wire::CutSummary summary;
+      if (!summary.ParseFromString(bytes)) {
+        return make_format_error();
+      }
+      decoded.summaries.push_back(from_wire(summary));
+    }
+  }
+  return decoded;
+}
+
+}  // namespace trafmat

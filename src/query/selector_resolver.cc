@@ -1,0 +1,269 @@
+#include "query/selector_resolver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace trafmat {
+namespace {
+
+using Kind = Selector::Kind;
+
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(40);
+// A query for a time this far in the future waits for it, since clocks differ.
+constexpr UnixMicros kMaxClockSkewMicros = 2'000'000;
+
+// Repeats `attempt(deadline)` while it returns a retryable error.
+template <typename Attempt>
+std::invoke_result_t<Attempt, TimePoint> retry_attempt(Duration timeout, Attempt attempt) {
+  const TimePoint deadline = Clock::now() + timeout;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    auto result = co_await attempt(deadline);
+    if (result || !is_retryable(result.error().code) || Clock::now() + 2 * delay >= deadline) {
+      co_return result;
+    }
+    co_await sleep_for(delay);
+  }
+}
+
+SelectorDemand get_demand(const Selector& selector) {
+  const std::uint32_t bit = selector.feeds ? 1 : std::uint32_t{1} << selector.level;
+  return {.now_levels = selector.kind == Kind::kNow ? bit : 0,
+          .latest_levels = selector.kind == Kind::kLatest ? bit : 0,
+          .open_levels = selector.kind == Kind::kOpen ? bit : 0};
+}
+
+Status check_freshness(const Selector& selector, const FrontierView& view) {
+  std::vector<FeedId> feeds = get_selected_feeds(selector, *view.frontier);
+  if (selector.kind == Kind::kLatest && !selector.feeds) {
+    for (const FeedFrontier& entry : view.frontier->feeds) {
+      if (entry.is_retired && entry.sealed_end < entry.final_offset) {
+        feeds.push_back(entry.feed);
+      }
+    }
+  }
+  const std::vector<FeedId>& stale_feeds =
+      selector.kind == Kind::kOpen ? view.stale_open_feeds : view.stale_sealed_feeds;
+  std::erase_if(feeds, [&](FeedId feed) {
+    return view.frontier->find_feed(feed) != nullptr &&
+           !std::ranges::binary_search(stale_feeds, feed);
+  });
+  if (!feeds.empty()) {
+    return make_error(ErrorCode::kUnavailable, "cannot confirm the newest windows of feeds={}",
+                      fmt::join(feeds, ","));
+  }
+  return {};
+}
+
+Error make_membership_error() {
+  return make_error(ErrorCode::kUnavailable, "a feed is being added or retired");
+}
+
+}  // namespace
+
+Error make_tail_error(FeedId feed, const Error& cause) {
+  return make_error(ErrorCode::kUnavailable, "cannot confirm the tail of feed={}: {}", feed,
+                    cause.message);
+}
+
+Task<Result<Selection>> SelectorResolver::resolve_selector(Selector selector) {
+  TRAFMAT_CO_TRY(check_feeds_exist(selector));
+  if (selector.kind == Kind::kTime) {
+    co_return co_await resolve_past(selector);
+  }
+  co_return co_await retry_attempt(timeout_, [&](TimePoint deadline) {
+    if (selector.kind != Kind::kIndex) {
+      return resolve_live(selector, deadline);
+    }
+    return !selector.feeds && selector.indexes.size() == 1
+               ? resolve_merged_index(selector, deadline)
+               : resolve_feed_indexes(selector, deadline);
+  });
+}
+
+Task<Result<FrontierPtr>> SelectorResolver::resolve_time(UnixMicros time) {
+  return retry_attempt(timeout_,
+                       [this, time](TimePoint deadline) { return find_frontier(time, deadline); });
+}
+
+Task<Result<FrontierView>> SelectorResolver::wait_for_feed_changes() {
+  return retry_attempt(timeout_, [this](TimePoint deadline) -> Task<Result<FrontierView>> {
+    TRAFMAT_CO_ASSIGN(const FrontierView view, co_await frontiers_.confirm_frontier({}, deadline));
+    const PlacementPtr placement = cluster_.get_placement();
+    for (const FeedInfo& feed : placement->feeds) {
+      const FeedFrontier* entry = view.frontier->find_feed(feed.id);
+      if (entry == nullptr || entry->is_undecided() || (feed.is_retired && !entry->is_retired)) {
+        co_return make_membership_error();
+      }
+    }
+    co_return view;
+  });
+}
+
+Status SelectorResolver::check_feeds_exist(const Selector& selector) const {
+  if (!selector.feeds) {
+    return {};
+  }
+  const PlacementPtr placement = cluster_.get_placement();
+  for (const FeedId feed : *selector.feeds) {
+    if (placement->find_feed(feed) == nullptr &&
+        frontiers_.get_last_view().frontier->find_feed(feed) == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument, "feeds names feed={}, which does not exist",
+                        feed);
+    }
+  }
+  return {};
+}
+
+Task<Result<Selection>> SelectorResolver::resolve_live(const Selector& selector,
+                                                       TimePoint deadline) {
+  TRAFMAT_CO_ASSIGN(const FrontierView view,
+                    co_await frontiers_.confirm_frontier(get_demand(selector), deadline));
+  TRAFMAT_CO_TRY(check_freshness(selector, view));
+  Cut cut = select_cut(selector, *view.frontier);
+  if (cut.empty() && selector.kind != Kind::kOpen) {
+    co_return co_await explain_missing_window(selector, view.frontier);
+  }
+  co_return Selection{selector, std::move(cut), view.frontier};
+}
+
+// The frontier lags the logs, so only their tails can prove that no window has sealed.
+Task<Error> SelectorResolver::explain_missing_window(const Selector& selector,
+                                                     FrontierPtr frontier) {
+  const std::vector<FeedId> feeds = get_selected_feeds(selector, *frontier);
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(feeds, Consistency::kConfirmed);
+  Frontier committed = *frontier;
+  for (FeedFrontier& entry : committed.feeds) {
+    if (entry.final_offset != kUndecidedOffset) {
+      entry.advance_sealed_end(entry.final_offset);
+    }
+  }
+  std::vector<FeedId> behind_feeds;
+  for (std::size_t index = 0; index < feeds.size(); ++index) {
+    if (!tails[index]) {
+      co_return make_tail_error(feeds[index], tails[index].error());
+    }
+    committed.find_feed(feeds[index])->advance_sealed_end(tails[index]->valid_end);
+    if (tails[index]->valid_end < get_window_size(selector.level)) {
+      behind_feeds.push_back(feeds[index]);
+    }
+  }
+  if (!selector.feeds && committed.has_undecided_feed()) {
+    co_return make_membership_error();
+  }
+  if (!select_cut(selector, committed).empty()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the first window of level={} is sealed but not yet published",
+                         selector.level);
+  }
+  co_return make_error(ErrorCode::kNotSealed, "no window of level={} is sealed in feeds={}",
+                       selector.level, fmt::join(behind_feeds, ","));
+}
+
+Task<Result<Selection>> SelectorResolver::resolve_past(const Selector& selector) {
+  TRAFMAT_CO_ASSIGN(FrontierPtr frontier, co_await resolve_time(selector.time));
+  Cut cut = select_cut(selector, *frontier);
+  if (cut.empty()) {
+    co_return make_error(ErrorCode::kNotSealed,
+                         "no selected feed had published a window of level={} at={}",
+                         selector.level, format_time(selector.time));
+  }
+  co_return Selection{selector, std::move(cut), std::move(frontier)};
+}
+
+Task<Result<FrontierPtr>> SelectorResolver::find_frontier(UnixMicros time, TimePoint deadline) {
+  FrontierView view = frontiers_.get_last_view();
+  const auto is_unsettled = [&] { return time > std::max(view.time, view.frontier->time); };
+  if (is_unsettled()) {
+    TRAFMAT_CO_ASSIGN(view, co_await frontiers_.confirm_frontier({}, deadline));
+  }
+  if (is_unsettled()) {
+    const bool is_imminent = time - kMaxClockSkewMicros <= view.time;
+    co_return make_error(is_imminent ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
+                         "time={} is in the future; the cluster's time is {}", format_time(time),
+                         format_time(view.time));
+  }
+  if (view.frontier->time <= time || view.frontier->version == 0) {
+    co_return view.frontier;
+  }
+  co_return co_await publisher_log_.find_frontier(time, view.frontier->version);
+}
+
+Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& selector,
+                                                               TimePoint deadline) {
+  const std::uint64_t index = selector.indexes[0];
+  FrontierView view = frontiers_.get_last_view();
+  Cut cut = view.frontier->get_merged_cut(selector.level, index);
+  const auto is_published = [&] {
+    return index < view.frontier->get_merged_end() >> selector.level;
+  };
+  if (!is_published()) {
+    // The tails are read before the frontier is confirmed. A feed change that this frontier does
+    // not announce is thus decided from later tails, and leaves the feeds of a sealed window as is.
+    const Status sealed = co_await check_sealed(selector.level, cut);
+    TRAFMAT_CO_ASSIGN(view, co_await frontiers_.confirm_frontier({}, deadline));
+    const Cut checked_cut =
+        std::exchange(cut, view.frontier->get_merged_cut(selector.level, index));
+    if (!is_published()) {
+      if (view.frontier->has_undecided_feed() || cut != checked_cut) {
+        co_return make_membership_error();
+      }
+      TRAFMAT_CO_TRY(sealed);
+    }
+  }
+  if (cut.empty()) {
+    co_return make_error(ErrorCode::kNotSealed, "every feed was retired before level={} index={}",
+                         selector.level, index);
+  }
+  co_return Selection{selector, std::move(cut), view.frontier};
+}
+
+Task<Result<Selection>> SelectorResolver::resolve_feed_indexes(const Selector& selector,
+                                                               TimePoint deadline) {
+  FrontierView view = frontiers_.get_last_view();
+  if (!selector.feeds) {
+    TRAFMAT_CO_ASSIGN(view, co_await frontiers_.confirm_frontier({}, deadline));
+  }
+  TRAFMAT_CO_ASSIGN(Cut cut, select_indexed_cut(selector, *view.frontier));
+  TRAFMAT_CO_TRY(co_await check_sealed(selector.level, cut));
+  co_return Selection{selector, std::move(cut), view.frontier};
+}
+
+Task<Status> SelectorResolver::check_sealed(int level, Cut cut) {
+  std::erase_if(cut, [&](const FeedRange& entry) {
+    const FeedFrontier* published = frontiers_.get_last_view().frontier->find_feed(entry.feed);
+    return entry.range.end <= committed_ends_[entry.feed] ||
+           (published != nullptr && entry.range.end <= published->sealed_end);
+  });
+  if (cut.empty()) {
+    co_return Status{};
+  }
+  std::vector<LogId> feeds(cut.size());
+  std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(feeds, Consistency::kConfirmed);
+
+  Status status;
+  std::vector<FeedId> behind_feeds;
+  for (std::size_t index = 0; index < feeds.size(); ++index) {
+    const FeedId feed = feeds[index];
+    if (!tails[index]) {
+      status = make_tail_error(feed, tails[index].error());
+      continue;
+    }
+    committed_ends_[feed] = std::max(committed_ends_[feed], tails[index]->valid_end);
+    if (committed_ends_[feed] < cut[index].range.end) {
+      behind_feeds.push_back(feed);
+    }
+  }
+  if (!behind_feeds.empty()) {
+    co_return make_error(ErrorCode::kNotSealed,
+                         "the requested window of level={} is not sealed in feeds={}", level,
+                         fmt::join(behind_feeds, ","));
+  }
+  co_return status;
+}
+
+}  // namespace trafmat

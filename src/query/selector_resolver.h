@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "log/log_service.h"
+#include "query/frontier_client.h"
+#include "query/selection.h"
+
+namespace trafmat {
+
+// Resolves selectors to cuts. Every method retries transient failures until `timeout`, and returns
+// kNotSealed only on the evidence of a confirmed tail or a past frontier. Use it from one executor.
+class SelectorResolver {
+ public:
+  SelectorResolver(Duration timeout, ClusterView& cluster, LogService& logs,
+                   FrontierClient& frontiers, PublisherLogReader& publisher_log)
+      : timeout_(timeout),
+        cluster_(cluster),
+        logs_(logs),
+        frontiers_(frontiers),
+        publisher_log_(publisher_log) {}
+
+  Task<Result<Selection>> resolve_selector(Selector selector);
+
+  // Returns the frontier that was in effect at `time`, or kInvalidArgument for a future time.
+  Task<Result<FrontierPtr>> resolve_time(UnixMicros time);
+
+  // Returns the current frontier once it reflects the feeds in this node's placement.
+  Task<Result<FrontierView>> wait_for_feed_changes();
+
+  // Returns kInvalidArgument if `selector` names a feed that does not exist.
+  [[nodiscard]] Status check_feeds_exist(const Selector& selector) const;
+
+ private:
+  Task<Result<Selection>> resolve_live(const Selector& selector, TimePoint deadline);
+  Task<Error> explain_missing_window(const Selector& selector, FrontierPtr frontier);
+  Task<Result<Selection>> resolve_past(const Selector& selector);
+  Task<Result<FrontierPtr>> find_frontier(UnixMicros time, TimePoint deadline);
+  Task<Result<Selection>> resolve_merged_index(const Selector& selector, TimePoint deadline);
+  Task<Result<Selection>> resolve_feed_indexes(const Selector& selector, TimePoint deadline);
+  Task<Status> check_sealed(int level, Cut cut);
+
+  Duration timeout_;
+  ClusterView& cluster_;
+  LogService& logs_;
+  FrontierClient& frontiers_;
+  PublisherLogReader& publisher_log_;
+  std::map<FeedId, std::uint64_t> committed_ends_;  // Lower bounds, from earlier queries.
+};
+
+// Reports the failure to read the tail of a feed that is known to exist, always as kUnavailable.
+[[nodiscard]] Error make_tail_error(FeedId feed, const Error& cause);
+
+}  // namespace trafmat

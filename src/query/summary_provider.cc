@@ -1,0 +1,222 @@
+#include "query/summary_provider.h"
+
+#include <xxhash.h>
+
+#include <array>
+
+#include "query/query_wire.h"
+#include "query/window_lookup.h"
+
+namespace trafmat {
+namespace {
+
+// Large cuts use every node, so at most this many nodes coordinate them. That bounds their number
+// in a cluster of any size.
+constexpr std::uint64_t kLargeCutCoordinatorCount = 8;
+// The approximate cost of a full exchange of totals, relative to the default metrics.
+constexpr std::uint64_t kFullExchangeCostFactor = 8;
+
+// Requests share evaluations by rounding up to one of three ranking lengths.
+std::uint32_t round_top_count(std::uint32_t top_count) {
+  std::uint32_t rounded = kStoredTopCount;
+  while (rounded < top_count) {
+    rounded *= 10;
+  }
+  return rounded;
+}
+
+std::uint64_t estimate_cost(const CutSummaryRequest& request) {
+  const bool is_full_exchange =
+      request.options.count_unique_addresses || request.options.top_count > kStoredTopCount;
+  return count_packets(request.cut) * (is_full_exchange ? kFullExchangeCostFactor : 1);
+}
+
+std::size_t count_entry_bytes(const QueryOptions& options, const CutSummary& value) {
+  const Summary& summary = value.summary;
+  const std::size_t ranked_count = summary.top_sources.size() + summary.top_destinations.size() +
+                                   summary.top_fan_out.size() + summary.top_fan_in.size();
+  const std::size_t prefix_count =
+      options.source_filter.included.size() + options.source_filter.excluded.size() +
+      options.destination_filter.included.size() + options.destination_filter.excluded.size();
+  return sizeof(value) + ranked_count * sizeof(RankedAddress) +
+         prefix_count * sizeof(AddressPrefix) +
+         value.windows.size() * (sizeof(Window) + sizeof(FeedRange));
+}
+
+std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value) {
+  const std::array<std::uint64_t, 2> input = {hash, value};
+  return XXH3_64bits(input.data(), sizeof(input));
+}
+
+}  // namespace
+
+SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
+                                 const QueryConfig& config, ClusterView& cluster, LogService& logs,
+                                 Evaluator& evaluator, PublisherLogReader& publisher_log)
+    : executor_(std::move(executor)),
+      config_(config),
+      cluster_(cluster),
+      logs_(logs),
+      evaluator_(evaluator),
+      publisher_log_(publisher_log),
+      cache_(context.memory, context.memory.get_limit_bytes() * config.cache_fraction),
+      small_queue_(config.small_admission),
+      large_queue_(config.large_admission),
+      cache_hits_(context.metrics.get_counter("query_cache_hits_total",
+                                              "Summaries found in this node's cache.")),
+      stored_hits_(context.metrics.get_counter("query_stored_summary_reads_total",
+                                               "Summaries read from the publisher's log.")),
+      evaluations_(context.metrics.get_counter("query_evaluations_total",
+                                               "Evaluations that this node coordinated.")),
+      evaluated_packets_(context.metrics.get_counter(
+          "query_evaluated_packets_total", "Packets in the cuts that this node coordinated.")) {
+  cluster.get_rpc_server().register_handler(
+      kSummarizeCutMethod, executor_,
+      [this](RpcRequest<wire::CutSummaryRequest> request) -> Task<RpcResult<wire::CutSummary>> {
+        TRAFMAT_CO_ASSIGN(const CutSummaryPtr summary,
+                          co_await coordinate_request(from_wire(request.message)));
+        co_return to_wire(*summary);
+      });
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest request) {
+  request.options.top_count = round_top_count(request.options.top_count);
+  const Outcome outcome =
+      share_request(forwarded_requests_, request, &SummaryProvider::ask_coordinator);
+  const Duration timeout =
+      is_large(request) ? config_.large_cut_timeout : config_.small_cut_timeout;
+  // The publisher counts its unfinished evaluations, so it waits for their end.
+  if (!request.is_for_publisher && !co_await outcome.wait_for(timeout)) {
+    co_return make_error(ErrorCode::kTimeout,
+                         "the evaluation is still running after {} s; repeat the query",
+                         to_seconds(timeout));
+  }
+  co_return co_await outcome.wait();
+}
+
+QueryStatus SummaryProvider::get_status() const {
+  return {
+      .running_evaluation_count =
+          small_queue_.get_running_count() + large_queue_.get_running_count(),
+      .queued_evaluation_count = small_queue_.get_queued_count() + large_queue_.get_queued_count(),
+      .cached_summary_bytes = cache_.get_byte_count()};
+}
+
+// Returns the cached result, or that of an equal request in `pending`, or else starts `produce`.
+SummaryProvider::Outcome SummaryProvider::share_request(
+    PendingRequests& pending, const CutSummaryRequest& request,
+    Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest)) {
+  Key key(request.cut, request.options);
+  if (CutSummaryPtr cached = cache_.find_value(key)) {
+    cache_hits_.Increment();
+    Outcome outcome;
+    outcome.set_value(std::move(cached));
+    return outcome;
+  }
+  const auto [entry, is_new] = pending.try_emplace(std::move(key));
+  Outcome outcome = entry->second;
+  if (is_new) {
+    spawn_task(executor_, [this, &pending, entry, request, produce]() -> Task<> {
+      Result<CutSummaryPtr> result = co_await (this->*produce)(request);
+      if (result) {
+        cache_.insert_value(entry->first, *result, count_entry_bytes(request.options, **result));
+      }
+      pending.extract(entry).mapped().set_value(std::move(result));
+    });
+  }
+  return outcome;
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::ask_coordinator(CutSummaryRequest request) {
+  // If the coordinator fails, every node tries the same substitute, and then evaluates by itself.
+  NodeId failed_node = kNoNode;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const NodeId node = choose_coordinator(request, failed_node);
+    if (node == cluster_.get_node_id()) {
+      break;
+    }
+    const auto response = co_await cluster_.call(node, kSummarizeCutMethod, to_wire(request),
+                                                 {.timeout = config_.large_cut_timeout});
+    if (response) {
+      co_return from_wire(response->message);
+    }
+    if (response.error().code != ErrorCode::kUnavailable) {
+      co_return response.error();
+    }
+    failed_node = node;
+  }
+  co_return co_await coordinate_request(request);
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::coordinate_request(const CutSummaryRequest& request) {
+  return share_request(coordinated_requests_, request, &SummaryProvider::load_or_evaluate).wait();
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest request) {
+  Result<CutSummaryPtr> stored = nullptr;
+  if (request.options == QueryOptions{.top_count = kStoredTopCount}) {
+    stored = co_await publisher_log_.find_summary(request.cut, request.hint);
+  }
+  if (stored && *stored) {
+    stored_hits_.Increment();
+    co_return stored;
+  }
+  Result<CutSummaryPtr> evaluated = co_await admit_and_evaluate(std::move(request));
+  // kExpired is final, so it is withheld while a stored summary may only be unreachable.
+  const bool may_be_stored = !stored && is_retryable(stored.error().code);
+  const bool is_expired = !evaluated && evaluated.error().code == ErrorCode::kExpired;
+  co_return may_be_stored&& is_expired ? stored : evaluated;
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryRequest request) {
+  if (request.is_for_publisher) {
+    co_return co_await evaluate_cut(request.cut, request.options, Priority::kSeal);
+  }
+  AdmissionQueue& queue = is_large(request) ? large_queue_ : small_queue_;
+  TRAFMAT_CO_TRY(co_await queue.acquire_slot(request.analyst, estimate_cost(request)));
+  Result<CutSummaryPtr> result =
+      co_await evaluate_cut(request.cut, request.options, Priority::kQuery);
+  queue.release_slot(request.analyst);
+  co_return result;
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions options,
+                                                          Priority priority) {
+  // The lookup comes first because it detects an expired range at almost no cost.
+  CutSummary value;
+  TRAFMAT_CO_ASSIGN(value.windows, co_await look_up_windows(logs_, cut));
+  std::erase_if(cut, [](const FeedRange& entry) { return entry.range.empty(); });
+  if (!cut.empty()) {
+    evaluations_.Increment();
+    evaluated_packets_.Increment(static_cast<double>(count_packets(cut)));
+    TRAFMAT_CO_ASSIGN(value.summary, co_await evaluator_.evaluate(cut, options, priority));
+  } else if (options.count_unique_addresses) {
+    value.summary = {.unique_sources = 0, .unique_destinations = 0};
+  }
+  co_return std::make_shared<const CutSummary>(std::move(value));
+}
+
+bool SummaryProvider::is_large(const CutSummaryRequest& request) const {
+  return estimate_cost(request) > config_.large_cut_packets;
+}
+
+// Rendezvous hashing: a change of placement moves only the cuts of the nodes that it affects.
+NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
+                                           NodeId excluded_node) const {
+  std::uint64_t cut_hash = 0;
+  for (const auto& [feed, range] : request.cut) {
+    cut_hash = combine_hash(combine_hash(cut_hash + feed, range.begin), range.end);
+  }
+  if (is_large(request)) {
+    cut_hash %= kLargeCutCoordinatorCount;
+  }
+  std::pair<std::uint64_t, NodeId> best = {0, cluster_.get_node_id()};
+  for (const NodeId node : cluster_.get_placement()->get_eligible_nodes()) {
+    if (node != excluded_node) {
+      best = std::max(best, {combine_hash(cut_hash, node), node});
+    }
+  }
+  return best.second;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "cluster/cluster_view.h"
+#include "evaluate/evaluator.h"
+#include "query/admission_queue.h"
+#include "query/cut_summary.h"
+#include "query/lru_cache.h"
+#include "query/publisher_log_reader.h"
+#include "query/query_service.h"
+
+namespace trafmat {
+
+// Supplies the summaries of cuts. Each cut has one coordinator node, chosen by hash, that reads
+// the stored summary or evaluates the cut once for all concurrent requests in the cluster. The
+// coordinator and the requesting nodes cache the result. Use it from `executor`.
+class SummaryProvider {
+ public:
+  SummaryProvider(ServiceContext& context, Executor executor, const QueryConfig& config,
+                  ClusterView& cluster, LogService& logs, Evaluator& evaluator,
+                  PublisherLogReader& publisher_log);
+
+  // request.cut must be committed. The rankings may be longer than request.options.top_count.
+  Task<Result<CutSummaryPtr>> get_summary(CutSummaryRequest request);
+
+  // Fills every field but is_publisher.
+  [[nodiscard]] QueryStatus get_status() const;
+
+ private:
+  using Key = std::pair<Cut, QueryOptions>;
+  using Outcome = Future<Result<CutSummaryPtr>>;
+  using PendingRequests = std::map<Key, Outcome>;
+
+  Outcome share_request(PendingRequests& pending, const CutSummaryRequest& request,
+                        Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest));
+  Task<Result<CutSummaryPtr>> ask_coordinator(CutSummaryRequest request);
+  Task<Result<CutSummaryPtr>> coordinate_request(const CutSummaryRequest& request);
+  Task<Result<CutSummaryPtr>> load_or_evaluate(CutSummaryRequest request);
+  Task<Result<CutSummaryPtr>> admit_and_evaluate(CutSummaryRequest request);
+  Task<Result<CutSummaryPtr>> evaluate_cut(Cut cut, QueryOptions options, Priority priority);
+  [[nodiscard]] bool is_large(const CutSummaryRequest& request) const;
+  [[nodiscard]] NodeId choose_coordinator(const CutSummaryRequest& request,
+                                          NodeId excluded_node) const;
+
+  Executor executor_;
+  QueryConfig config_;
+  ClusterView& cluster_;
+  LogService& logs_;
+  Evaluator& evaluator_;
+  PublisherLogReader& publisher_log_;
+
+  LruCache<Key, CutSummaryPtr> cache_;
+  // Separate, so that two nodes that each take the other for the coordinator do not deadlock.
+  PendingRequests forwarded_requests_;
+  PendingRequests coordinated_requests_;
+  AdmissionQueue small_queue_;
+  AdmissionQueue large_queue_;
+
+  prometheus::Counter& cache_hits_;
+  prometheus::Counter& stored_hits_;
+  prometheus::Counter& evaluations_;
+  prometheus::Counter& evaluated_packets_;
+};
+
+}  // namespace trafmat

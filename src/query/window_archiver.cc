@@ -1,0 +1,72 @@
+#include "query/window_archiver.h"
+
+#include <algorithm>
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr std::size_t kMaxUnwrittenSummaries = 256;
+
+bool is_skipped(const Cut& cut, const Frontier& committed) {
+  return cut.empty() || std::ranges::any_of(cut, [&](const FeedRange& entry) {
+           return committed.find_feed(entry.feed)->sealed_end >
+                  entry.range.end + WindowArchiver::kMaxLeadPackets;
+         });
+}
+
+}  // namespace
+
+WindowArchiver::WindowArchiver(const Frontier& published) {
+  for (int index = 0; index < kStoredLevelCount; ++index) {
+    levels_[index].next_index = published.archived_window_counts[index];
+  }
+}
+
+std::vector<ArchiveEvaluation> WindowArchiver::start_evaluations(const Frontier& committed,
+                                                                 TimePoint now) {
+  std::vector<ArchiveEvaluation> evaluations;
+  if (summaries_.size() >= kMaxUnwrittenSummaries) {
+    return evaluations;
+  }
+  const std::uint64_t merged_end = committed.get_merged_end();
+  for (int level = kMinStoredLevel; level <= kMaxLevel; ++level) {
+    LevelProgress& progress = levels_[level - kMinStoredLevel];
+    while (progress.next_start_time <= now && progress.next_index < merged_end >> level) {
+      Cut cut = committed.get_merged_cut(level, progress.next_index);
+      if (is_skipped(cut, committed)) {
+        ++progress.next_index;
+      } else {
+        progress.next_start_time = TimePoint::max();
+        evaluations.push_back({level, std::move(cut)});
+      }
+    }
+  }
+  return evaluations;
+}
+
+void WindowArchiver::complete_evaluation(int level, const Result<CutSummaryPtr>& result,
+                                         TimePoint now) {
+  LevelProgress& progress = levels_[level - kMinStoredLevel];
+  if (!result && is_retryable(result.error().code)) {
+    progress.next_start_time = now + kRetryDelay;
+    return;
+  }
+  if (result) {
+    summaries_.push_back(*result);
+  }
+  progress = {.next_index = progress.next_index + 1};
+}
+
+void WindowArchiver::write_summaries(Frontier& next, std::vector<CutSummaryPtr>& stored) {
+  for (CutSummaryPtr& summary : std::exchange(summaries_, {})) {
+    if (!find_cut_summary(stored, make_cut(summary->windows))) {
+      stored.push_back(std::move(summary));
+    }
+  }
+  for (int index = 0; index < kStoredLevelCount; ++index) {
+    next.archived_window_counts[index] = levels_[index].next_index;
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,45 @@
+#include "query/window_lookup.h"
+
+namespace trafmat {
+namespace {
+
+bool ends_at_boundary(OffsetRange range) {
+  return !range.empty() && range.end == align_to_window(range.end, kMinLevel);
+}
+
+}  // namespace
+
+Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges) {
+  std::vector<BoundaryKey> keys;
+  for (const auto& [feed, range] : ranges) {
+    keys.push_back({feed, range.begin});
+    if (ends_at_boundary(range)) {
+      keys.push_back({feed, range.end});
+    }
+  }
+  const std::vector<Result<Boundary>> boundaries = co_await logs.find_boundaries(std::move(keys));
+
+  std::vector<Window> windows;
+  auto next_boundary = boundaries.begin();
+  for (const auto& [feed, range] : ranges) {
+    TRAFMAT_CO_ASSIGN(const Boundary first, *next_boundary++);
+    Window window{.feed = feed, .valid = range, .sequences = {.begin = first.sequence_end}};
+    if (!range.empty()) {
+      if (!first.time_after) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "the leader of feed={} has not reached valid_offset={}", feed,
+                             range.begin);
+      }
+      window.time_begin = *first.time_after;
+    }
+    if (ends_at_boundary(range)) {
+      TRAFMAT_CO_ASSIGN(const Boundary last, *next_boundary++);
+      window.sequences.end = last.sequence_end;
+      window.time_end = last.time_before;
+    }
+    windows.push_back(window);
+  }
+  co_return windows;
+}
+
+}  // namespace trafmat
