@@ -6,6 +6,8 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "common/async.h"
 #include "common/bytes.h"
@@ -16,9 +18,9 @@ namespace trafmat {
 
 struct FeedWriterConfig {
   FeedId feed = 0;
-  // Identifies an input that can be read again, so that a later writer can resume it. Empty for a
-  // stream.
-  std::string input_id;
+  // Identify an input that can be read again, so that a later writer with any of the same aliases
+  // can resume it. Empty for a stream.
+  std::vector<std::uint64_t> input_aliases;
   // The limit on headers that are submitted but not acknowledged. An empty buffer accepts any
   // batch.
   std::uint64_t max_buffered_headers = std::uint64_t{1} << 24;
@@ -31,14 +33,18 @@ struct FeedWriterConfig {
   // Called in order, on an event loop, with the feed's sequence end and valid end after each
   // acknowledged frame. Must not block.
   std::function<void(std::uint64_t sequence_end, std::uint64_t valid_end)> on_acknowledged;
+  // Called likewise with the cause of each retry, including those that open the session.
+  std::function<void(const Error& cause)> on_retry;
 };
 
 struct FeedWriterStatus {
   // Where the feed ended when the writer was opened.
   std::uint64_t first_sequence = 0;
   std::uint64_t first_valid_offset = 0;
-  // The leading headers of config.input_id that were already committed. The caller skips them.
-  std::uint64_t resumed_header_count = 0;
+  // The cursor of the input's last committed batch; empty if it has none.
+  std::string input_cursor;
+  // Cursors reach the log, so a content digest in one must be keyed with this secret.
+  std::string cursor_key;
 
   std::uint64_t acknowledged_header_count = 0;
   std::uint64_t buffered_header_count = 0;  // Submitted but not acknowledged.
@@ -51,7 +57,7 @@ struct FeedWriterStatus {
 // One collector session on one feed. It numbers the submitted batches consecutively and retries
 // through leader failures until each is acknowledged exactly once. Created by
 // CollectorClient::open_feed_writer(). Thread-safe, with one submitter at a time. Destruction
-// abandons unacknowledged batches; on_acknowledged is not called afterward.
+// abandons unacknowledged batches; no callback is called afterward.
 class FeedWriter {
  public:
   virtual ~FeedWriter() = default;
@@ -59,7 +65,9 @@ class FeedWriter {
   // Submits `headers`, 1 to kMaxBatchHeaderCount PacketHeader records, without copying them, and
   // releases them once their frame is built. Counts the valid headers on the calling thread.
   // Returns kOverloaded, retaining nothing, if the buffer is full, or the permanent failure.
-  virtual Status try_submit_batch(const SharedBytes& headers) = 0;
+  // `input_cursor` describes the input's position after the batch in at most 32 bytes.
+  virtual Status try_submit_batch(const SharedBytes& headers,
+                                  std::string_view input_cursor = {}) = 0;
 
   // Waits until a batch of `header_count` headers fits, or returns the permanent failure.
   virtual Task<Status> wait_for_capacity(std::size_t header_count) = 0;

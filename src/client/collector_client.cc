@@ -1,0 +1,72 @@
+#include "client/collector_client.h"
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "anonymize/key.h"
+#include "client/collector_channel.h"
+#include "client/session_writer.h"
+
+namespace trafmat {
+namespace {
+
+class RpcCollectorClient final : public CollectorClient {
+ public:
+  RpcCollectorClient(ServiceContext& context, std::vector<std::string> node_addresses,
+                     TlsContext tls, std::unique_ptr<FrameBuilder> builder)
+      : context_(context),
+        node_addresses_(std::move(node_addresses)),
+        tls_(std::move(tls)),
+        builder_(std::move(builder)) {}
+
+  Task<Result<std::unique_ptr<FeedWriter>>> open_feed_writer(FeedWriterConfig config,
+                                                             std::string token) override {
+    auto channel =
+        std::make_unique<CollectorChannel>(get_rpc_client(token), node_addresses_, config.feed);
+    return run_on(
+        context_.runtime.get_next_executor(),
+        open_session_writer(context_, builder_.get(), std::move(channel), std::move(config)));
+  }
+
+ private:
+  RpcClient& get_rpc_client(const std::string& token) {
+    const std::lock_guard lock(mutex_);
+    return clients_by_token_
+        .try_emplace(token, context_.runtime, RpcClientConfig{.tls = tls_, .token = token})
+        .first->second;
+  }
+
+  ServiceContext& context_;
+  std::vector<std::string> node_addresses_;
+  TlsContext tls_;
+  std::unique_ptr<FrameBuilder> builder_;  // Null without a key.
+  std::mutex mutex_;
+  std::map<std::string, RpcClient> clients_by_token_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<CollectorClient>> CollectorClient::create(ServiceContext& context,
+                                                                 const ClusterFile& cluster) {
+  std::vector<std::string> node_addresses;
+  for (const ClusterFileNode& node : cluster.nodes) {
+    if (!node.rpc_address.empty()) {
+      node_addresses.push_back(node.rpc_address);
+    }
+  }
+  if (node_addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the cluster file has no node with an rpc_address");
+  }
+  TRAFMAT_ASSIGN(TlsContext tls, create_tls_context(cluster.get_tls_files()));
+  std::unique_ptr<FrameBuilder> builder;
+  if (!cluster.key_file.empty()) {
+    TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(cluster.key_file));
+    builder = std::make_unique<FrameBuilder>(key);
+  }
+  return std::make_unique<RpcCollectorClient>(context, std::move(node_addresses), std::move(tls),
+                                              std::move(builder));
+}
+
+}  // namespace trafmat

@@ -1,0 +1,93 @@
+#include "client/frame_sender.h"
+
+#include "ingest/methods.h"
+#include "ingest/raw_frame.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kMaxInFlightFrameCount = 16;
+constexpr std::size_t kMaxInFlightBytes = std::size_t{24} << 20;
+// One TCP connection between virtual machines can be slower than a feed of scan traffic.
+constexpr std::uint32_t kConnectionsPerFeed = 2;
+
+Status check_decision(const wire::BatchDecision& decision, std::size_t batch_count) {
+  if (decision.appended() || decision.duplicate_count() == batch_count) {
+    return {};
+  }
+  const bool is_refused = decision.refusal_code() != 0;
+  return make_error(
+      is_refused ? static_cast<ErrorCode>(decision.refusal_code()) : ErrorCode::kOverlap,
+      "the feed diverged from this collector (next_sequence={}): {}", decision.next_sequence(),
+      is_refused ? decision.refusal_message() : "another writer committed a batch");
+}
+
+}  // namespace
+
+Task<Result<std::size_t>> FrameSender::send_group(BatchGroup group,
+                                                  LeaderChannel::RetryPredicate should_retry) {
+  RpcPayload payload{.attachments = group.batches};
+  // Only the number of batches is needed below.
+  std::ranges::fill(group.batches, SharedBytes());
+  if (builder_ != nullptr) {
+    const Result<SharedBytes> frame =
+        co_await build_raw_frame(context_, *builder_, group.begin, payload.attachments);
+    payload.attachments = {frame.value()};
+  }
+  const std::size_t byte_count = payload.get_byte_count();
+  while (!can_send(group.index, byte_count)) {
+    co_await progressed_.wait();
+  }
+  ++sent_count_;
+  in_flight_bytes_ += byte_count;
+  progressed_.notify_all();
+
+  const Status status = co_await append_group(group, std::move(payload.attachments), should_retry);
+  while (group.index != completed_count_) {
+    co_await progressed_.wait();
+  }
+  if (status_.ok()) {
+    status_ = status;
+  }
+  ++completed_count_;
+  in_flight_bytes_ -= byte_count;
+  progressed_.notify_all();
+  TRAFMAT_CO_TRY(status_);
+  co_return byte_count;
+}
+
+Task<> FrameSender::wait_for_window(std::uint64_t index) {
+  while (index >= completed_count_ + kMaxInFlightFrameCount) {
+    co_await progressed_.wait();
+  }
+}
+
+Task<Status> FrameSender::append_group(const BatchGroup& group, Attachments attachments,
+                                       const LeaderChannel::RetryPredicate& should_retry) {
+  TRAFMAT_CO_TRY(status_);
+  wire::AppendFrameRequest request = prototype_;
+  request.set_follows_own_frame(group.index > 0);
+  request.mutable_input()->set_cursor(group.input_cursor);
+  if (builder_ == nullptr) {
+    request.mutable_raw_position()->set_sequence(group.begin.sequence);
+    request.mutable_raw_position()->set_valid_offset(group.begin.valid_offset);
+  }
+  CallOptions options{kLeaderCallTimeout, std::move(attachments),
+                      (request.feed() * kConnectionsPerFeed) +
+                          static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
+  const auto should_retry_group = [&](const Error& error) {
+    return status_.ok() && (group.index != completed_count_ || should_retry(error));
+  };
+  TRAFMAT_CO_ASSIGN(
+      const auto response,
+      co_await channel_->call(kAppendFrameMethod, request, std::move(options), should_retry_group));
+  co_return check_decision(response.message, group.batches.size());
+}
+
+bool FrameSender::can_send(std::uint64_t index, std::size_t byte_count) const {
+  return index == completed_count_ ||
+         (index == sent_count_ && index < completed_count_ + kMaxInFlightFrameCount &&
+          in_flight_bytes_ + byte_count <= kMaxInFlightBytes);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "block/frame_builder.h"
+#include "common/notifier.h"
+#include "common/service_context.h"
+#include "ingest/leader_channel.h"
+#include "protocol/ingest.pb.h"
+
+namespace trafmat {
+
+// Consecutive batches that commit together.
+struct BatchGroup {
+  std::uint64_t index = 0;  // Consecutive from 0 within a session.
+  FeedPosition begin;
+  FeedPosition end;
+  std::vector<SharedBytes> batches;
+  std::string input_cursor;
+};
+
+// Delivers the groups of one session to the feed's leader. Frames are built in parallel and a
+// window of them is in flight. Each is retried independently; the leader restores their order.
+// Confined to one executor.
+class FrameSender {
+ public:
+  // `prototype` has the feed, the session and the input aliases. If `builder` is null, the leader
+  // builds the frames.
+  FrameSender(ServiceContext& context, const FrameBuilder* builder,
+              std::unique_ptr<LeaderChannel> channel, wire::AppendFrameRequest prototype)
+      : context_(context),
+        builder_(builder),
+        channel_(std::move(channel)),
+        prototype_(std::move(prototype)) {}
+
+  // Returns the number of bytes sent, once the group and all earlier ones are acknowledged. Calls
+  // complete in index order, and fail from the first failed one on. `should_retry` is consulted
+  // only while the group is the oldest, because the others merely fail to follow it.
+  Task<Result<std::size_t>> send_group(BatchGroup group,
+                                       LeaderChannel::RetryPredicate should_retry);
+
+  // Waits until the group with `index` would be within the window of frames.
+  Task<> wait_for_window(std::uint64_t index);
+
+ private:
+  Task<Status> append_group(const BatchGroup& group, Attachments attachments,
+                            const LeaderChannel::RetryPredicate& should_retry);
+  [[nodiscard]] bool can_send(std::uint64_t index, std::size_t byte_count) const;
+
+  ServiceContext& context_;
+  const FrameBuilder* builder_;
+  std::unique_ptr<LeaderChannel> channel_;
+  wire::AppendFrameRequest prototype_;
+
+  std::uint64_t sent_count_ = 0;
+  std::uint64_t completed_count_ = 0;
+  std::size_t in_flight_bytes_ = 0;
+  Status status_;  // The first failure.
+  Notifier progressed_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,132 @@
+#include "client/input_collector.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "capture/status_counts.h"
+
+namespace trafmat {
+namespace {
+
+// Reading a live source's statistics takes system calls.
+constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
+
+std::span<const PacketHeader> take_prefix(std::span<const PacketHeader>& headers,
+                                          std::uint64_t max_count) {
+  const auto prefix = headers.first(std::min<std::uint64_t>(headers.size(), max_count));
+  headers = headers.subspan(prefix.size());
+  return prefix;
+}
+
+}  // namespace
+
+Status InputCollector::collect_input(FeedWriterConfig config, std::string token) {
+  // Opening the writer fences the feed's collector, so an unusable input must fail before that.
+  // Only a stream cannot be checked without waiting for its data.
+  if (input_.kind == InputKind::kFile) {
+    TRAFMAT_ASSIGN(config.input_aliases, compute_input_aliases(input_));
+    TRAFMAT_TRY(fetch_headers());
+  } else if (input_.is_live()) {
+    TRAFMAT_TRY(open_source());
+  }
+  TRAFMAT_TRY(open_writer(std::move(config), std::move(token)));
+  if (input_.kind == InputKind::kFile) {
+    TRAFMAT_TRY(skip_committed_prefix());
+  }
+  Status read_status = submit_remaining_headers();
+  update_input_statistics();
+  TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
+  return read_status;
+}
+
+CollectionStatus InputCollector::get_status() const {
+  const std::lock_guard lock(mutex_);
+  CollectionStatus status = status_;
+  if (writer_) {
+    status.is_started = true;
+    status.writer = writer_->get_status();
+  }
+  return status;
+}
+
+Status InputCollector::open_source() {
+  pending_headers_ = {};
+  TRAFMAT_ASSIGN(source_, input_.open_source(stop_));
+  return {};
+}
+
+Status InputCollector::open_writer(FeedWriterConfig config, std::string token) {
+  TRAFMAT_ASSIGN(auto writer, runtime_.run_blocking(
+                                  client_.open_feed_writer(std::move(config), std::move(token))));
+  const std::lock_guard lock(mutex_);
+  writer_ = std::move(writer);
+  return {};
+}
+
+Status InputCollector::skip_committed_prefix() {
+  const FeedWriterStatus session = writer_->get_status();
+  const std::uint64_t committed_count = InputCursor::parse_header_count(session.input_cursor);
+  InputCursor& cursor = cursor_.emplace(session.cursor_key);
+  for (bool has_more = true; has_more && cursor.get_header_count() < committed_count;) {
+    TRAFMAT_ASSIGN(has_more, fetch_headers());
+    cursor.advance_past(take_prefix(pending_headers_, committed_count - cursor.get_header_count()));
+  }
+  if (committed_count != 0 && cursor.serialize() != session.input_cursor) {
+    // Another file has taken the path or the inode.
+    cursor_.emplace(session.cursor_key);
+    return open_source();
+  }
+  const std::lock_guard lock(mutex_);
+  status_.resumed_header_count = committed_count;
+  return {};
+}
+
+Result<bool> InputCollector::fetch_headers() {
+  if (!source_) {
+    TRAFMAT_TRY(open_source());
+  }
+  if (pending_headers_.empty()) {
+    TRAFMAT_ASSIGN(pending_headers_, source_->read_headers());
+  }
+  if (Clock::now() >= statistics_time_ + kStatisticsInterval) {
+    update_input_statistics();
+  }
+  return !pending_headers_.empty();
+}
+
+Status InputCollector::submit_remaining_headers() {
+  while (true) {
+    TRAFMAT_ASSIGN(const bool has_more, fetch_headers());
+    if (!has_more) {
+      return {};
+    }
+    TRAFMAT_TRY(submit_batch(take_prefix(pending_headers_, kMaxBatchHeaderCount)));
+  }
+}
+
+Status InputCollector::submit_batch(std::span<const PacketHeader> headers) {
+  std::string cursor;
+  if (cursor_) {
+    cursor_->advance_past(headers);
+    cursor = cursor_->serialize();
+  }
+  const SharedBytes batch = SharedBytes::copy_from(
+      {reinterpret_cast<const std::uint8_t*>(headers.data()), headers.size_bytes()});
+  if (!writer_->try_submit_batch(batch, cursor).ok()) {
+    TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_capacity(headers.size())));
+    TRAFMAT_TRY(writer_->try_submit_batch(batch, cursor));
+  }
+  const std::lock_guard lock(mutex_);
+  add_status_counts(headers, status_.status_counts);
+  return {};
+}
+
+void InputCollector::update_input_statistics() {
+  statistics_time_ = Clock::now();
+  if (source_) {
+    const std::lock_guard lock(mutex_);
+    status_.input = source_->get_statistics();
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "capture/input.h"
+#include "client/collector_client.h"
+#include "client/input_cursor.h"
+
+namespace trafmat {
+
+struct CollectionStatus {
+  bool is_started = false;  // Whether the session is open.
+  // Leading headers of the file that an earlier run had committed.
+  std::uint64_t resumed_header_count = 0;
+  StatusCounts status_counts{};  // Of the headers that this run has submitted.
+  InputStatistics input;
+  FeedWriterStatus writer;
+};
+
+// Sends one input to one feed. A file that the feed's log already holds a prefix of is resumed
+// after that prefix; any other input is appended.
+class InputCollector {
+ public:
+  // Setting `stop` ends the input early. The references must outlive this object.
+  InputCollector(Runtime& runtime, CollectorClient& client, Input input, const StopFlag& stop)
+      : runtime_(runtime), client_(client), input_(std::move(input)), stop_(stop) {}
+
+  // Blocks until the input has ended and is acknowledged. After a read error, it still waits for
+  // the acknowledgement of the preceding headers. Call it once.
+  Status collect_input(FeedWriterConfig config, std::string token);
+
+  // Thread-safe.
+  [[nodiscard]] CollectionStatus get_status() const;
+
+ private:
+  Status open_source();
+  Status open_writer(FeedWriterConfig config, std::string token);
+  Status skip_committed_prefix();
+  // Refills an empty pending_headers_. Returns false at the end of the input.
+  Result<bool> fetch_headers();
+  Status submit_remaining_headers();
+  Status submit_batch(std::span<const PacketHeader> headers);
+  void update_input_statistics();
+
+  Runtime& runtime_;
+  CollectorClient& client_;
+  Input input_;
+  const StopFlag& stop_;
+
+  std::unique_ptr<HeaderSource> source_;
+  std::span<const PacketHeader> pending_headers_;  // Read but not yet submitted or skipped.
+  std::optional<InputCursor> cursor_;              // Set for a file.
+  TimePoint statistics_time_;
+
+  mutable std::mutex mutex_;  // Guards status_ and the assignment of writer_.
+  CollectionStatus status_;
+  std::unique_ptr<FeedWriter> writer_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,264 @@
+#include "client/session_writer.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "client/frame_sender.h"
+#include "ingest/batch_rules.h"
+#include "ingest/methods.h"
+#include "ingest/raw_frame.h"
+
+namespace trafmat {
+namespace {
+
+// Without a key, each batch is one RPC attachment.
+constexpr std::size_t kMaxGroupBatchCount = std::min(kMaxFrameBatchCount, kMaxRpcAttachmentCount);
+
+// Buffers batches, groups them and accounts for their acknowledgements. The tasks that it starts
+// keep it alive.
+class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
+ public:
+  BatchBuffer(Executor executor, FeedWriterConfig config, std::unique_ptr<FrameSender> sender,
+              FeedWriterStatus status)
+      : executor_(std::move(executor)),
+        config_(std::move(config)),
+        sender_(std::move(sender)),
+        status_(std::move(status)) {
+    open_group_.begin = open_group_.end = {status_.first_sequence, status_.first_valid_offset};
+  }
+
+  Status try_submit_batch(const SharedBytes& headers, std::string_view input_cursor) {
+    TRAFMAT_ASSIGN(const std::size_t header_count, check_batch_size(0, headers.size()));
+    TRAFMAT_ASSIGN(const bool fits, has_capacity(header_count));
+    if (!fits) {
+      return make_error(ErrorCode::kOverloaded, "the buffer of feed {} is full ({} headers)",
+                        config_.feed, config_.max_buffered_headers);
+    }
+    const std::uint64_t valid_count = count_valid_headers(as_header_span(headers));
+
+    std::unique_lock lock(mutex_);
+    status_.buffered_header_count += header_count;
+    open_group_.batches.push_back(headers);
+    open_group_.end.sequence += header_count;
+    open_group_.end.valid_offset += valid_count;
+    open_group_.input_cursor = input_cursor;
+    const bool is_full = is_open_group_full();
+    const bool is_new = open_group_.batches.size() == 1;
+    const std::uint64_t index = open_group_.index;
+    lock.unlock();
+
+    if (is_full) {
+      close_group(index);
+    } else if (is_new) {
+      spawn_task(executor_, [self = shared_from_this(), index] {
+        return self->close_group_after_delay(index);
+      });
+    }
+    return {};
+  }
+
+  Task<Status> wait_for_capacity(std::uint64_t header_count) {
+    while (true) {
+      const std::uint64_t version = status_changed_.get_version();
+      TRAFMAT_CO_ASSIGN(const bool fits, has_capacity(header_count));
+      if (fits) {
+        co_return Status{};
+      }
+      close_blocking_group(header_count);
+      co_await status_changed_.wait_for_change(version);
+    }
+  }
+
+  // Only an empty buffer has room for its whole capacity.
+  Task<Status> flush() { return wait_for_capacity(config_.max_buffered_headers); }
+
+  [[nodiscard]] FeedWriterStatus get_status() const {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+  void abandon_batches() {
+    record_failure(make_error(ErrorCode::kInternal, "the feed writer was destroyed"));
+    const std::lock_guard lock(callback_mutex_);
+    config_.on_acknowledged = nullptr;
+    config_.on_retry = nullptr;
+  }
+
+ private:
+  [[nodiscard]] bool fits_beside(std::uint64_t header_count, std::uint64_t buffered_count) const {
+    const std::uint64_t limit = config_.max_buffered_headers;
+    return buffered_count == 0 || (header_count <= limit && buffered_count <= limit - header_count);
+  }
+
+  Result<bool> has_capacity(std::uint64_t header_count) const {
+    const std::lock_guard lock(mutex_);
+    if (status_.failure) {
+      return *status_.failure;
+    }
+    return fits_beside(header_count, status_.buffered_header_count);
+  }
+
+  // Requires mutex_.
+  [[nodiscard]] bool is_open_group_full() const {
+    const FeedPosition begin = open_group_.begin;
+    const FeedPosition end = open_group_.end;
+    return align_to_window(end.valid_offset, config_.frame_level) > begin.valid_offset ||
+           end.sequence - begin.sequence > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
+           open_group_.batches.size() == kMaxGroupBatchCount;
+  }
+
+  // Closes the open group if it alone leaves no room for `header_count` headers.
+  void close_blocking_group(std::uint64_t header_count) {
+    std::unique_lock lock(mutex_);
+    const std::uint64_t index = open_group_.index;
+    const std::uint64_t open_count = open_group_.end.sequence - open_group_.begin.sequence;
+    lock.unlock();
+    if (!fits_beside(header_count, open_count)) {
+      close_group(index);
+    }
+  }
+
+  Task<> close_group_after_delay(std::uint64_t index) {
+    co_await sleep_for(config_.max_batch_delay);
+    co_await sender_->wait_for_window(index);
+    close_group(index);
+  }
+
+  // Does nothing if the non-empty group with `index` is already closed.
+  void close_group(std::uint64_t index) {
+    std::unique_lock lock(mutex_);
+    if (open_group_.index != index) {
+      return;
+    }
+    BatchGroup group = std::exchange(open_group_, {index + 1, open_group_.end, open_group_.end});
+    lock.unlock();
+    spawn_task(executor_, [self = shared_from_this(), group = std::move(group)]() mutable {
+      return self->send_group(std::move(group));
+    });
+  }
+
+  Task<> send_group(BatchGroup group) {
+    const FeedPosition end = group.end;
+    const std::uint64_t header_count = end.sequence - group.begin.sequence;
+    const TimePoint close_time = Clock::now();
+    const Result<std::size_t> byte_count =
+        co_await sender_->send_group(std::move(group), [&](const Error& error) {
+          return record_retry(error, std::max(close_time, acknowledgement_time_));
+        });
+    if (!byte_count.ok()) {
+      record_failure(byte_count.error());
+      co_return;
+    }
+    acknowledgement_time_ = Clock::now();
+    // The callback runs first, so that it has run when flush() returns.
+    if (const std::lock_guard lock(callback_mutex_); config_.on_acknowledged) {
+      config_.on_acknowledged(end.sequence, end.valid_offset);
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      status_.acknowledged_header_count += header_count;
+      status_.acknowledged_frame_bytes += *byte_count;
+      status_.buffered_header_count -= header_count;
+      status_.retry_cause.reset();
+    }
+    status_changed_.notify_all();
+  }
+
+  // Returns whether to retry.
+  bool record_retry(const Error& cause, TimePoint progress_time) {
+    if (const std::lock_guard lock(callback_mutex_); config_.on_retry) {
+      config_.on_retry(cause);
+    }
+    const std::lock_guard lock(mutex_);
+    ++status_.retry_count;
+    status_.retry_cause = cause;
+    return !status_.failure && Clock::now() - progress_time < config_.retry_timeout;
+  }
+
+  void record_failure(Error failure) {
+    if (is_retryable(failure.code)) {
+      // A submitter would take kOverloaded for a full buffer.
+      failure = make_error(ErrorCode::kTimeout, "no acknowledgement within {} s: {}",
+                           to_seconds(config_.retry_timeout), failure.message);
+    }
+    if (const std::lock_guard lock(mutex_); !status_.failure) {
+      status_.failure = std::move(failure);
+    }
+    status_changed_.notify_all();
+  }
+
+  Executor executor_;
+  FeedWriterConfig config_;
+  std::mutex callback_mutex_;  // Guards the callbacks in config_.
+
+  // Confined to executor_.
+  std::unique_ptr<FrameSender> sender_;
+  TimePoint acknowledgement_time_;
+
+  mutable std::mutex mutex_;  // Guards the next two members.
+  FeedWriterStatus status_;
+  BatchGroup open_group_;
+  Notifier status_changed_;
+};
+
+// Ties the buffer's retries and callback to the lifetime of the caller's handle.
+class SessionWriter final : public FeedWriter {
+ public:
+  explicit SessionWriter(std::shared_ptr<BatchBuffer> buffer) : buffer_(std::move(buffer)) {}
+  ~SessionWriter() override { buffer_->abandon_batches(); }
+
+  Status try_submit_batch(const SharedBytes& headers, std::string_view input_cursor) override {
+    return buffer_->try_submit_batch(headers, input_cursor);
+  }
+  Task<Status> wait_for_capacity(std::size_t header_count) override {
+    return buffer_->wait_for_capacity(header_count);
+  }
+  Task<Status> flush() override { return buffer_->flush(); }
+  [[nodiscard]] FeedWriterStatus get_status() const override { return buffer_->get_status(); }
+
+ private:
+  std::shared_ptr<BatchBuffer> buffer_;
+};
+
+Task<RpcResult<wire::OpenSessionResponse>> open_session(LeaderChannel& channel,
+                                                        const FrameBuilder* builder,
+                                                        const FeedWriterConfig& config) {
+  wire::OpenSessionRequest request;
+  request.set_feed(config.feed);
+  request.mutable_input_aliases()->Assign(config.input_aliases.begin(), config.input_aliases.end());
+  if (builder != nullptr) {
+    request.set_key_fingerprint(builder->get_key_fingerprint());
+  }
+  return channel.call(kOpenSessionMethod, request, {.timeout = kLeaderCallTimeout},
+                      [start = Clock::now(), &config](const Error& cause) {
+                        if (config.on_retry) {
+                          config.on_retry(cause);
+                        }
+                        return Clock::now() - start < config.retry_timeout;
+                      });
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<FeedWriter>>> open_session_writer(
+    ServiceContext& context, const FrameBuilder* builder, std::unique_ptr<LeaderChannel> channel,
+    FeedWriterConfig config) {
+  TRAFMAT_CO_ASSIGN(const auto response, co_await open_session(*channel, builder, config));
+  wire::AppendFrameRequest prototype;
+  prototype.set_feed(config.feed);
+  *prototype.mutable_session() = response.message.session();
+  prototype.mutable_input()->mutable_aliases()->Assign(config.input_aliases.begin(),
+                                                       config.input_aliases.end());
+  FeedWriterStatus status{.first_sequence = response.message.next_sequence(),
+                          .first_valid_offset = response.message.next_valid_offset(),
+                          .input_cursor = response.message.input_cursor(),
+                          .cursor_key = response.message.cursor_key()};
+  const Executor executor = co_await asio::this_coro::executor;
+  co_return std::make_unique<SessionWriter>(std::make_shared<BatchBuffer>(
+      executor, std::move(config),
+      std::make_unique<FrameSender>(context, builder, std::move(channel), std::move(prototype)),
+      std::move(status)));
+}
+
+}  // namespace trafmat

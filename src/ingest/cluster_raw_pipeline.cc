@@ -1,0 +1,99 @@
+#include "ingest/cluster_raw_pipeline.h"
+
+#include <map>
+
+#include "ingest/batch_rules.h"
+#include "ingest/raw_batch_queue.h"
+
+namespace trafmat {
+namespace {
+
+class PlacementChannel final : public LeaderChannel {
+ public:
+  PlacementChannel(ClusterView& cluster, FeedId feed) : cluster_(cluster), feed_(feed) {}
+
+ private:
+  Task<Result<RpcPayload>> send_to_leader(const Call& call) override {
+    return cluster_.send_request(leader_, call.method_name, call.traffic_class, call.payload,
+                                 call.options);
+  }
+
+  Task<Status> refresh_leader() override {
+    TRAFMAT_CO_ASSIGN(const NodeId leader, find_feed_leader(*cluster_.get_placement(), feed_));
+    if (leader != leader_) {
+      leader_ = leader;
+      ++generation_;
+    }
+    co_return Status{};
+  }
+
+  [[nodiscard]] std::uint64_t get_leader_generation() const override { return generation_; }
+
+  ClusterView& cluster_;
+  FeedId feed_;
+  NodeId leader_ = kNoNode;
+  std::uint64_t generation_ = 0;
+};
+
+class ClusterRawPipeline final : public RawBatchPipeline {
+ public:
+  ClusterRawPipeline(ServiceContext& context, const FrameBuilder& builder, ClusterView& cluster)
+      : context_(context),
+        builder_(builder),
+        cluster_(cluster),
+        executor_(context.runtime.get_next_executor()) {}
+
+  Future<Result<BatchOutcome>> submit_batch(FeedId feed, std::uint64_t first_sequence,
+                                            SharedBytes body) override {
+    Future<Result<BatchOutcome>> outcome;
+    if (const Status status = enqueue_batch(feed, first_sequence, std::move(body), outcome);
+        !status.ok()) {
+      outcome.set_value(status.error());
+    }
+    return outcome;
+  }
+
+ private:
+  Status enqueue_batch(FeedId feed, std::uint64_t first_sequence, SharedBytes body,
+                       const Future<Result<BatchOutcome>>& outcome) {
+    TRAFMAT_TRY(find_feed_leader(*cluster_.get_placement(), feed));
+    TRAFMAT_ASSIGN(const std::size_t header_count, check_batch_size(first_sequence, body.size()));
+    std::shared_ptr<RawBatchQueue>& queue = queues_[feed];
+    if (!queue) {
+      queue = std::make_shared<RawBatchQueue>(context_, builder_, feed,
+                                              std::make_unique<PlacementChannel>(cluster_, feed));
+    }
+    RawBatch batch{{first_sequence, first_sequence + header_count}, std::move(body), outcome};
+    spawn_task(executor_, [queue, batch = std::move(batch)]() mutable {
+      return queue->process_batch(std::move(batch));
+    });
+    return {};
+  }
+
+  ServiceContext& context_;
+  const FrameBuilder& builder_;
+  ClusterView& cluster_;
+  Executor executor_;
+  std::map<FeedId, std::shared_ptr<RawBatchQueue>> queues_;
+};
+
+}  // namespace
+
+Result<NodeId> find_feed_leader(const Placement& placement, FeedId feed) {
+  const FeedInfo* info = placement.find_feed(feed);
+  if (info == nullptr) {
+    return make_error(ErrorCode::kNotFound, "feed={} does not exist", feed);
+  }
+  if (info->leader == kNoNode) {
+    return make_error(ErrorCode::kUnavailable, "feed {} has no leader yet", feed);
+  }
+  return info->leader;
+}
+
+std::unique_ptr<RawBatchPipeline> make_cluster_raw_pipeline(ServiceContext& context,
+                                                            const FrameBuilder& builder,
+                                                            ClusterView& cluster) {
+  return std::make_unique<ClusterRawPipeline>(context, builder, cluster);
+}
+
+}  // namespace trafmat

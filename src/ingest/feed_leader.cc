@@ -1,0 +1,239 @@
+#include "ingest/feed_leader.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "ingest/batch_rules.h"
+#include "ingest/feed_checkpoint.h"
+#include "ingest/methods.h"
+
+namespace trafmat {
+namespace {
+
+// Tile credit and space in the log are polled.
+constexpr Duration kAppendRetryInterval = std::chrono::milliseconds(5);
+
+wire::BatchDecision make_decision(FeedPosition end) {
+  wire::BatchDecision decision;
+  decision.set_next_sequence(end.sequence);
+  decision.set_next_valid_offset(end.valid_offset);
+  return decision;
+}
+
+const wire::InputProgress* find_newest_input(const wire::FeedCheckpoint& checkpoint,
+                                             const wire::OpenSessionRequest& request) {
+  const wire::InputProgress* newest = nullptr;
+  for (const wire::InputProgress& input : checkpoint.inputs()) {
+    if (std::ranges::find_first_of(input.aliases(), request.input_aliases()) !=
+        input.aliases().end()) {
+      newest = &input;
+    }
+  }
+  return newest;
+}
+
+}  // namespace
+
+FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogService& logs,
+                       IngestThrottle throttle, Metrics& metrics)
+    : state_(std::move(state)),
+      writer_(std::move(writer)),
+      logs_(logs),
+      throttle_(std::move(throttle)),
+      metrics_(metrics),
+      labels_{{"feed", std::to_string(writer_->get_log())}},
+      header_counter_(
+          metrics.get_counter("ingest_headers_total", "Headers committed by this leader", labels_)),
+      byte_counter_(metrics.get_counter("ingest_frame_bytes_total",
+                                        "Frame bytes committed by this leader", labels_)),
+      duplicate_counter_(metrics.get_counter("ingest_duplicate_batches_total",
+                                             "Batches acknowledged as duplicates", labels_)),
+      backpressure_counter_(metrics.get_counter(
+          "ingest_backpressure_seconds_total",
+          "Time that frames waited for tile credit or for space in the log", labels_)),
+      commit_latency_(metrics.get_latency_histogram("ingest_commit_seconds",
+                                                    "Time from a frame's append to its commit")) {
+  last_commit_.set_value({});
+}
+
+Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
+    const wire::OpenSessionRequest& request) {
+  wire::OpenSessionResponse response;
+  *response.mutable_session() = state_.open_session();
+  response.set_next_sequence(state_.get_end().sequence);
+  response.set_next_valid_offset(state_.get_end().valid_offset);
+  wire::FeedCheckpoint checkpoint = state_.get_checkpoint();
+  state_changed_.notify_all();
+
+  TRAFMAT_CO_TRY(co_await wait_for_commit());
+  TRAFMAT_CO_TRY(co_await writer_->confirm_leadership());
+  if (!request.input_aliases().empty()) {
+    TRAFMAT_CO_ASSIGN(*response.mutable_input_cursor(),
+                      co_await find_input_cursor(request, std::move(checkpoint)));
+  }
+  co_return response;
+}
+
+Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFrameRequest& request,
+                                                           const FrameView& frame,
+                                                           const SharedBytes& payload) {
+  const TimePoint deadline = Clock::now() + kFrameAdmissionTimeout;
+  while (!writer_->get_loss().is_ready()) {
+    TRAFMAT_CO_ASSIGN(const FrameAction action, state_.classify_frame(request, frame));
+    switch (action) {
+      case FrameAction::kAppend:
+        if (const Status status = try_append_frame(request, frame, payload); status.ok()) {
+          co_return co_await acknowledge_last_frame(frame, payload);
+        } else if (Clock::now() >= deadline) {
+          co_return status.error();
+        }
+        co_await sleep_for(kAppendRetryInterval);
+        backpressure_counter_.Increment(to_seconds(kAppendRetryInterval));
+        break;
+      case FrameAction::kWaitForPredecessor:
+        if (!co_await state_changed_.wait_until(deadline)) {
+          co_return make_error(ErrorCode::kOverloaded,
+                               "the frames before sequence {} were not appended in time",
+                               frame.sequences.begin);
+        }
+        break;
+      case FrameAction::kCompare:
+        co_return co_await check_batches(frame.batches);
+      case FrameAction::kRefuseInterleaved:
+        co_return co_await refuse_interleaved_frame();
+    }
+  }
+  co_return make_error(ErrorCode::kNotLeader, "epoch {} of feed {} has ended", get_epoch(),
+                       writer_->get_log());
+}
+
+Status FeedLeader::try_append_frame(const wire::AppendFrameRequest& request, const FrameView& frame,
+                                    const SharedBytes& payload) {
+  if (!throttle_(writer_->get_log())) {
+    return make_error(ErrorCode::kOverloaded, "the tile owners lag behind feed {}",
+                      writer_->get_log());
+  }
+  const RecordMetadata metadata = state_.make_metadata(request, frame, get_unix_micros());
+  TRAFMAT_ASSIGN(last_commit_, writer_->append({metadata, payload}));
+  state_.accept_record(metadata);
+  state_changed_.notify_all();
+  return {};
+}
+
+Task<Result<wire::BatchDecision>> FeedLeader::acknowledge_last_frame(const FrameView& frame,
+                                                                     const SharedBytes& payload) {
+  const TimePoint append_time = Clock::now();
+  TRAFMAT_CO_TRY(co_await wait_for_commit());
+  commit_latency_.Observe(to_seconds(Clock::now() - append_time));
+  header_counter_.Increment(static_cast<double>(frame.sequences.size()));
+  byte_counter_.Increment(static_cast<double>(payload.size()));
+  wire::BatchDecision decision = make_decision({frame.sequences.end, frame.valid.end});
+  decision.set_appended(true);
+  co_return decision;
+}
+
+Task<Result<wire::BatchDecision>> FeedLeader::check_batches(std::span<const BatchEntry> batches) {
+  const FeedPosition end = state_.get_end();
+  const OffsetRange sequences{batches.front().sequences.begin, batches.back().sequences.end};
+  if (sequences.begin == end.sequence) {
+    co_return make_decision(end);
+  }
+  TRAFMAT_CO_TRY(co_await wait_for_commit());
+  TRAFMAT_CO_ASSIGN(const std::vector<BatchEntry> logged,
+                    co_await read_batches(intersect_ranges(sequences, {0, end.sequence})));
+  co_return co_await confirm_decision(compare_batches(batches, logged, end.sequence), end);
+}
+
+Task<> FeedLeader::wait_for_loss() {
+  co_await writer_->get_loss().wait();
+  state_changed_.notify_all();
+}
+
+Task<Status> FeedLeader::wait_for_commit() {
+  const Future<Status> commit = last_commit_;
+  if (!co_await commit.wait_for(kFrameCommitTimeout)) {
+    co_return make_error(ErrorCode::kTimeout, "feed {} did not reach a write quorum within {} s",
+                         writer_->get_log(), to_seconds(kFrameCommitTimeout));
+  }
+  co_return commit.get_value();
+}
+
+Task<Result<wire::BatchDecision>> FeedLeader::confirm_decision(BatchComparison comparison,
+                                                               FeedPosition end) {
+  // A replaced leader would report a false gap or a stale next_sequence.
+  TRAFMAT_CO_TRY(co_await writer_->confirm_leadership());
+  wire::BatchDecision decision = make_decision(end);
+  decision.set_duplicate_count(static_cast<std::uint32_t>(comparison.duplicate_count));
+  duplicate_counter_.Increment(decision.duplicate_count());
+  if (comparison.refusal) {
+    decision.set_refusal_code(static_cast<std::uint32_t>(comparison.refusal->code));
+    decision.set_refusal_message(comparison.refusal->message);
+    prometheus::Labels labels = labels_;
+    labels.emplace("reason", get_error_name(comparison.refusal->code));
+    metrics_.get_counter("ingest_refusals_total", "Gaps, overlaps and conflicts", labels)
+        .Increment();
+  }
+  co_return decision;
+}
+
+Task<Result<wire::BatchDecision>> FeedLeader::refuse_interleaved_frame() {
+  const FeedPosition end = state_.get_end();
+  TRAFMAT_CO_TRY(co_await wait_for_commit());
+  BatchComparison comparison;
+  comparison.refusal =
+      make_error(ErrorCode::kOverlap, "another writer committed the batch that ends at sequence {}",
+                 end.sequence);
+  co_return co_await confirm_decision(std::move(comparison), end);
+}
+
+Task<Result<std::vector<BatchEntry>>> FeedLeader::read_batches(OffsetRange sequences) {
+  std::vector<BatchEntry> batches;
+  while (!sequences.empty()) {
+    const Result<std::vector<LogRecord>> records =
+        co_await logs_.read_by_sequence(writer_->get_log(), sequences, kDefaultReadBytes);
+    if (!records.ok()) {
+      if (records.error().code == ErrorCode::kExpired) {
+        break;
+      }
+      co_return records.error();
+    }
+    for (const LogRecord& record : *records) {
+      const Result<FrameView> frame = FrameView::parse(record.payload.span());
+      if (!frame.ok()) {
+        co_return Error{ErrorCode::kCorrupt, frame.error().message};
+      }
+      batches.insert(batches.end(), frame->batches.begin(), frame->batches.end());
+      sequences.begin = std::min(sequences.end, frame->sequences.end);
+    }
+  }
+  co_return batches;
+}
+
+Task<Result<std::string>> FeedLeader::find_input_cursor(const wire::OpenSessionRequest& request,
+                                                        wire::FeedCheckpoint checkpoint) {
+  while (true) {
+    if (const wire::InputProgress* input = find_newest_input(checkpoint, request)) {
+      co_return input->cursor();
+    }
+    const std::uint64_t sequence_end = checkpoint.older_inputs_sequence_end();
+    if (sequence_end <= writer_->get_tail().sequence_floor) {
+      input_checkpoints_.erase(input_checkpoints_.begin(),
+                               input_checkpoints_.upper_bound(sequence_end));
+      co_return std::string();
+    }
+    if (!input_checkpoints_.contains(sequence_end)) {
+      const OffsetRange last_sequence{sequence_end - 1, sequence_end};
+      const auto records = co_await logs_.read_by_sequence(writer_->get_log(), last_sequence, 1);
+      if (!records.ok()) {
+        // Retryable even after kExpired, because the next attempt sees the new floor.
+        co_return Error{ErrorCode::kUnavailable, records.error().message};
+      }
+      TRAFMAT_CO_ASSIGN(input_checkpoints_[sequence_end],
+                        parse_feed_checkpoint(records->front().metadata.checkpoint));
+    }
+    checkpoint = input_checkpoints_.at(sequence_end);
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/future.h"
+#include "common/metrics.h"
+#include "common/notifier.h"
+#include "ingest/batch_rules.h"
+#include "ingest/feed_state.h"
+#include "ingest/ingest_throttle.h"
+#include "log/log_service.h"
+
+namespace trafmat {
+
+// Drives a FeedState against the feed's log for one epoch. Confined to one executor. Arguments
+// must outlive the returned tasks.
+class FeedLeader {
+ public:
+  FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogService& logs,
+             IngestThrottle throttle, Metrics& metrics);
+
+  [[nodiscard]] Epoch get_epoch() const { return writer_->get_epoch(); }
+
+  // Fences earlier sessions and waits until their accepted frames commit. Leaves cursor_key unset.
+  Task<Result<wire::OpenSessionResponse>> open_session(const wire::OpenSessionRequest& request);
+
+  // `frame` is the validated view of `payload`. Completes when the decision is durable.
+  Task<Result<wire::BatchDecision>> append_frame(const wire::AppendFrameRequest& request,
+                                                 const FrameView& frame,
+                                                 const SharedBytes& payload);
+
+  // Decides on the consecutive, non-empty `batches` without appending any.
+  Task<Result<wire::BatchDecision>> check_batches(std::span<const BatchEntry> batches);
+
+  // Returns when the epoch ends, after failing the frames that wait for a predecessor.
+  Task<> wait_for_loss();
+
+ private:
+  Status try_append_frame(const wire::AppendFrameRequest& request, const FrameView& frame,
+                          const SharedBytes& payload);
+  Task<Result<wire::BatchDecision>> acknowledge_last_frame(const FrameView& frame,
+                                                           const SharedBytes& payload);
+  // Waits until the records accepted so far have committed.
+  Task<Status> wait_for_commit();
+  // `end` must be committed.
+  Task<Result<wire::BatchDecision>> confirm_decision(BatchComparison comparison, FeedPosition end);
+  Task<Result<wire::BatchDecision>> refuse_interleaved_frame();
+  Task<Result<std::vector<BatchEntry>>> read_batches(OffsetRange sequences);
+  Task<Result<std::string>> find_input_cursor(const wire::OpenSessionRequest& request,
+                                              wire::FeedCheckpoint checkpoint);
+
+  FeedState state_;
+  std::shared_ptr<LogWriter> writer_;
+  LogService& logs_;
+  IngestThrottle throttle_;
+  Future<Status> last_commit_;
+  Notifier state_changed_;
+  std::map<std::uint64_t, wire::FeedCheckpoint> input_checkpoints_;  // By sequence end.
+
+  Metrics& metrics_;
+  prometheus::Labels labels_;
+  prometheus::Counter& header_counter_;
+  prometheus::Counter& byte_counter_;
+  prometheus::Counter& duplicate_counter_;
+  prometheus::Counter& backpressure_counter_;
+  prometheus::Histogram& commit_latency_;
+};
+
+}  // namespace trafmat

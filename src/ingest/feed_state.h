@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+
+#include "block/frame.h"
+#include "block/frame_builder.h"
+#include "common/log_record.h"
+#include "common/result.h"
+#include "log/log_types.h"
+#include "protocol/ingest.pb.h"
+
+namespace trafmat {
+
+enum class FrameAction : std::uint8_t {
+  kAppend,
+  kWaitForPredecessor,  // An earlier frame of its session has not arrived.
+  kCompare,             // Not at the end of the log: compare_batches() decides.
+  kRefuseInterleaved,   // Another writer's record follows the session's last frame.
+};
+
+// The ordering and fencing rules of one feed during one epoch. It covers accepted records, whether
+// or not they have committed. Performs no I/O. Not thread-safe.
+class FeedState {
+ public:
+  // A checkpoint lists this many inputs, and links to the record that lists the previous ones.
+  static constexpr int kMaxCheckpointInputCount = 16;
+
+  // Continues from the tail that the leader of `epoch` took over.
+  static Result<FeedState> recover(Epoch epoch, const LogTail& tail);
+
+  // Returns a session that fences all earlier ones.
+  [[nodiscard]] wire::CollectorSession open_session();
+
+  // Returns kFenced if a newer session exists. A session that an earlier leader opened without a
+  // record fences its predecessors from this call on.
+  Result<FrameAction> classify_frame(const wire::AppendFrameRequest& request,
+                                     const FrameView& frame);
+
+  // Returns the metadata of a frame whose action is kAppend.
+  [[nodiscard]] RecordMetadata make_metadata(const wire::AppendFrameRequest& request,
+                                             const FrameView& frame, UnixMicros now) const;
+
+  // Call once the log has accepted a record with the result of make_metadata().
+  void accept_record(const RecordMetadata& metadata);
+
+  [[nodiscard]] FeedPosition get_end() const { return end_; }
+  [[nodiscard]] const wire::FeedCheckpoint& get_checkpoint() const { return checkpoint_; }
+
+ private:
+  FeedState() = default;
+
+  Status admit_session(const wire::CollectorSession& session);
+
+  Epoch epoch_ = 0;
+  FeedPosition end_;
+  UnixMicros time_ = 0;
+  wire::FeedCheckpoint checkpoint_;
+};
+
+}  // namespace trafmat

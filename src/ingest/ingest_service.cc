@@ -1,0 +1,182 @@
+#include "ingest/ingest_service.h"
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+
+#include "ingest/batch_rules.h"
+#include "ingest/cluster_raw_pipeline.h"
+#include "ingest/feed_leader.h"
+#include "ingest/raw_frame.h"
+
+namespace trafmat {
+namespace {
+
+// Holding a request during a takeover saves its sender the backoff and a retransmission.
+constexpr Duration kTakeoverTimeout = std::chrono::milliseconds(500);
+
+Result<std::vector<BatchEntry>> parse_batch_entries(const wire::CheckBatchesRequest& request) {
+  std::vector<BatchEntry> entries;
+  std::uint64_t sequence = request.first_sequence();
+  for (const wire::CheckBatchesRequest::Batch& batch : request.batches()) {
+    TRAFMAT_TRY(check_batch_size(sequence, batch.header_count() * sizeof(PacketHeader)));
+    if (batch.digest().size() != sizeof(BatchDigest)) {
+      return make_error(ErrorCode::kInvalidArgument, "batch digest has {} bytes instead of {}",
+                        batch.digest().size(), sizeof(BatchDigest));
+    }
+    entries.push_back({{sequence, sequence + batch.header_count()},
+                       load_unaligned<BatchDigest>(batch.digest().data())});
+    sequence += batch.header_count();
+  }
+  if (entries.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "request has no batch");
+  }
+  return entries;
+}
+
+}  // namespace
+
+IngestService::IngestService(ServiceContext& context, const AnonymizationKey& key,
+                             ClusterView& cluster, LogService& logs, IngestThrottle throttle)
+    : context_(context),
+      key_(key),
+      builder_(key),
+      cluster_(cluster),
+      logs_(logs),
+      throttle_(std::move(throttle)),
+      executor_(context.runtime.get_next_executor()) {
+  RpcServer& server = cluster.get_rpc_server();
+  server.register_handler(kFindFeedLeaderMethod,
+                          std::bind_front(&IngestService::find_leader, this));
+  server.register_handler(kOpenSessionMethod, executor_,
+                          std::bind_front(&IngestService::open_session, this));
+  server.register_handler(kAppendFrameMethod, executor_,
+                          std::bind_front(&IngestService::append_frame, this));
+  server.register_handler(kCheckBatchesMethod, executor_,
+                          std::bind_front(&IngestService::check_batches, this));
+  logs.add_writer_listener([this](std::shared_ptr<LogWriter> writer) {
+    if (writer->get_log() != kPublisherLog) {
+      spawn_task(executor_, lead_feed(std::move(writer)));
+    }
+  });
+}
+
+std::unique_ptr<RawBatchPipeline> IngestService::make_raw_pipeline() {
+  return make_cluster_raw_pipeline(context_, builder_, cluster_);
+}
+
+Task<RpcResult<wire::FindFeedLeaderResponse>> IngestService::find_leader(
+    RpcRequest<wire::FindFeedLeaderRequest> request) {
+  const PlacementPtr placement = cluster_.get_placement();
+  TRAFMAT_CO_ASSIGN(const NodeId leader, find_feed_leader(*placement, request.message.feed()));
+  wire::FindFeedLeaderResponse response;
+  response.set_rpc_address(placement->find_node(leader)->rpc_address);
+  response.set_placement_version(placement->version);
+  co_return response;
+}
+
+Task<RpcResult<wire::OpenSessionResponse>> IngestService::open_session(
+    RpcRequest<wire::OpenSessionRequest> request) {
+  const FeedId feed = request.message.feed();
+  TRAFMAT_CO_ASSIGN(const auto leader, co_await acquire_leader(feed, *request.caller));
+  if (request.message.has_key_fingerprint()) {
+    TRAFMAT_CO_TRY(check_key_fingerprint(request.message.key_fingerprint()));
+  }
+  TRAFMAT_CO_ASSIGN(auto response, co_await leader->open_session(request.message));
+  const AesKey cursor_key = derive_key(key_, fmt::format("input cursor of feed {}", feed));
+  response.set_cursor_key(cursor_key.data(), cursor_key.size());
+  co_return response;
+}
+
+Task<RpcResult<wire::BatchDecision>> IngestService::append_frame(
+    RpcRequest<wire::AppendFrameRequest> request) {
+  TRAFMAT_CO_ASSIGN(const auto leader,
+                    co_await acquire_leader(request.message.feed(), *request.caller));
+  TRAFMAT_CO_ASSIGN(const SharedBytes bytes, co_await get_frame_bytes(request));
+  request.attachments.clear();
+  const MemoryReservation reservation = context_.memory.force_reserve(bytes.size());
+  const auto parse = [&] { return parse_valid_frame(bytes); };
+  TRAFMAT_CO_ASSIGN(const FrameView frame,
+                    co_await run_ingest_job(context_.workers, bytes.size(), parse));
+  TRAFMAT_CO_ASSIGN(auto decision, co_await leader->append_frame(request.message, frame, bytes));
+  co_return decision;
+}
+
+Task<RpcResult<wire::BatchDecision>> IngestService::check_batches(
+    RpcRequest<wire::CheckBatchesRequest> request) {
+  TRAFMAT_CO_ASSIGN(const auto leader,
+                    co_await acquire_leader(request.message.feed(), *request.caller));
+  TRAFMAT_CO_ASSIGN(const auto entries, parse_batch_entries(request.message));
+  TRAFMAT_CO_ASSIGN(auto decision, co_await leader->check_batches(entries));
+  co_return decision;
+}
+
+Task<> IngestService::lead_feed(std::shared_ptr<LogWriter> writer) {
+  const FeedId feed = writer->get_log();
+  Result<FeedState> state = FeedState::recover(writer->get_epoch(), writer->get_tail());
+  if (!state.ok()) {
+    leaders_[feed] = state.error();
+    co_return;
+  }
+  const auto leader = std::make_shared<FeedLeader>(std::move(*state), std::move(writer), logs_,
+                                                   throttle_, context_.metrics);
+  leaders_[feed] = leader;
+  leaders_changed_.notify_all();
+  co_await leader->wait_for_loss();
+  std::erase_if(leaders_,
+                [&](const auto& entry) { return entry.second.ok() && *entry.second == leader; });
+}
+
+Task<Result<std::shared_ptr<FeedLeader>>> IngestService::acquire_leader(FeedId feed,
+                                                                        const Caller& caller) {
+  if (!caller.can_write_feed(feed)) {
+    co_return make_error(ErrorCode::kPermissionDenied, "the credential does not grant feed={}",
+                         feed);
+  }
+  const PlacementPtr placement = cluster_.get_placement();
+  const FeedInfo* info = placement->find_feed(feed);
+  if (info != nullptr && info->is_retired) {
+    co_return make_error(ErrorCode::kNotFound, "feed={} is retired", feed);
+  }
+  const bool is_assigned = info != nullptr && info->leader == cluster_.get_node_id();
+  const TimePoint deadline = Clock::now() + kTakeoverTimeout;
+  while (!leaders_.contains(feed)) {
+    if (!is_assigned || !co_await leaders_changed_.wait_until(deadline)) {
+      co_return make_error(ErrorCode::kNotLeader, "node {} has not taken over feed {}",
+                           cluster_.get_node_id(), feed);
+    }
+  }
+  co_return leaders_.at(feed);
+}
+
+Task<Result<SharedBytes>> IngestService::get_frame_bytes(
+    const RpcRequest<wire::AppendFrameRequest>& request) {
+  if (request.message.has_raw_position()) {
+    const FeedPosition position{request.message.raw_position().sequence(),
+                                request.message.raw_position().valid_offset()};
+    co_return co_await build_raw_frame(context_, builder_, position, request.attachments);
+  }
+  if (request.attachments.size() != 1) {
+    co_return make_error(ErrorCode::kInvalidArgument, "request has {} frames instead of 1",
+                         request.attachments.size());
+  }
+  co_return request.attachments.front();
+}
+
+Result<FrameView> IngestService::parse_valid_frame(const SharedBytes& bytes) const {
+  TRAFMAT_ASSIGN(FrameView frame, FrameView::parse(bytes.span()));
+  TRAFMAT_TRY(check_key_fingerprint(frame.key_fingerprint));
+  TRAFMAT_TRY(validate_frame(frame));
+  return frame;
+}
+
+Status IngestService::check_key_fingerprint(KeyFingerprint fingerprint) const {
+  if (fingerprint != builder_.get_key_fingerprint()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "anonymization key fingerprint {:016x} differs from the cluster's {:016x}",
+                      fingerprint, builder_.get_key_fingerprint());
+  }
+  return {};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "anonymize/key.h"
+#include "block/frame_builder.h"
+#include "cluster/cluster_view.h"
+#include "common/service_context.h"
+#include "ingest/ingest_throttle.h"
+#include "ingest/methods.h"
+#include "ingest/raw_batch_pipeline.h"
+#include "log/log_service.h"
+
+namespace trafmat {
+
+class FeedLeader;
+
+// A node's entry point for packet headers. For the feeds that the node leads, it serves collector
+// sessions, validates frames and appends each batch to the log exactly once. A feed's counts are
+// in its log tail; see feed_checkpoint.h. Thread-safe.
+class IngestService {
+ public:
+  // Registers the RPC handlers and a writer listener with `logs`; there is nothing to start.
+  IngestService(ServiceContext& context, const AnonymizationKey& key, ClusterView& cluster,
+                LogService& logs, IngestThrottle throttle);
+
+  // Cheap enough to call for every HTTP connection.
+  [[nodiscard]] std::unique_ptr<RawBatchPipeline> make_raw_pipeline();
+
+ private:
+  Task<RpcResult<wire::FindFeedLeaderResponse>> find_leader(
+      RpcRequest<wire::FindFeedLeaderRequest> request);
+  Task<RpcResult<wire::OpenSessionResponse>> open_session(
+      RpcRequest<wire::OpenSessionRequest> request);
+  Task<RpcResult<wire::BatchDecision>> append_frame(RpcRequest<wire::AppendFrameRequest> request);
+  Task<RpcResult<wire::BatchDecision>> check_batches(RpcRequest<wire::CheckBatchesRequest> request);
+
+  // Keeps the feed in leaders_ until the writer's epoch ends.
+  Task<> lead_feed(std::shared_ptr<LogWriter> writer);
+  // Checks that `caller` may write to `feed`, and waits briefly for a takeover in progress.
+  Task<Result<std::shared_ptr<FeedLeader>>> acquire_leader(FeedId feed, const Caller& caller);
+  Task<Result<SharedBytes>> get_frame_bytes(const RpcRequest<wire::AppendFrameRequest>& request);
+  [[nodiscard]] Result<FrameView> parse_valid_frame(const SharedBytes& bytes) const;
+  [[nodiscard]] Status check_key_fingerprint(KeyFingerprint fingerprint) const;
+
+  ServiceContext& context_;
+  AnonymizationKey key_;
+  FrameBuilder builder_;
+  ClusterView& cluster_;
+  LogService& logs_;
+  IngestThrottle throttle_;
+
+  Executor executor_;  // Confines the members below.
+  std::map<FeedId, Result<std::shared_ptr<FeedLeader>>> leaders_;
+  Notifier leaders_changed_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,47 @@
+#include "ingest/leader_channel.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "common/future.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(80);
+
+}  // namespace
+
+Task<Result<RpcPayload>> LeaderChannel::send_with_retry(Call call, RetryPredicate should_retry) {
+  Result<RpcPayload> response = co_await send_once(call, /*is_retry=*/false);
+  Duration delay = kMinRetryDelay;
+  while (!response.ok() && is_retryable(response.error().code) && should_retry(response.error())) {
+    co_await sleep_for(delay);
+    delay = std::min(2 * delay, kMaxRetryDelay);
+    response = co_await send_once(call, /*is_retry=*/true);
+  }
+  co_return response;
+}
+
+Task<Result<RpcPayload>> LeaderChannel::send_once(const Call& call, bool is_retry) {
+  if (is_retry || get_leader_generation() == 0) {
+    const Status lookup = co_await refresh_leader();
+    if (!lookup.ok() && get_leader_generation() == 0) {
+      co_return lookup.error();
+    }
+  }
+  const std::uint64_t generation = get_leader_generation();
+  const Executor executor = co_await asio::this_coro::executor;
+  const Future<Result<RpcPayload>> response = start_task(executor, send_to_leader(call));
+  while (!co_await response.wait_for(kLeaderPollInterval)) {
+    const Status lookup = co_await refresh_leader();
+    if (lookup.ok() && get_leader_generation() != generation && !response.is_ready()) {
+      co_return make_error(ErrorCode::kNotLeader, "the feed's leader changed during the call");
+    }
+  }
+  co_return std::move(response.get_value());
+}
+
+}  // namespace trafmat

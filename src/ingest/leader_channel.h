@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string_view>
+
+#include "common/async.h"
+#include "rpc/client.h"
+
+namespace trafmat {
+
+// Calls the current leader of one feed. Confined to one executor.
+class LeaderChannel {
+ public:
+  // Returns whether to repeat a call that failed with a retryable error.
+  using RetryPredicate = std::function<bool(const Error&)>;
+
+  virtual ~LeaderChannel() = default;
+
+  // Calls an idempotent method, with backoff between attempts. options.timeout limits each
+  // attempt, but one is abandoned as soon as the leadership moves, so a paused leader costs only
+  // the time to detect it.
+  template <typename Request, typename Response>
+  Task<RpcResult<Response>> call(const RpcMethod<Request, Response>& method, const Request& request,
+                                 CallOptions options, RetryPredicate should_retry) {
+    RpcPayload payload = serialize_payload(request, std::move(options.attachments));
+    return RpcClient::parse_response<Response>(
+        send_with_retry({method.name, method.traffic_class, std::move(payload), std::move(options)},
+                        std::move(should_retry)));
+  }
+
+ protected:
+  struct Call {
+    std::string_view method_name;
+    TrafficClass traffic_class = TrafficClass::kControl;
+    RpcPayload payload;
+    CallOptions options;
+  };
+
+  // Sends to the last known leader. The task must not refer to `call` or to this object.
+  virtual Task<Result<RpcPayload>> send_to_leader(const Call& call) = 0;
+
+  // Looks the leader up again, within a fraction of a second.
+  virtual Task<Status> refresh_leader() = 0;
+
+  // Changes whenever the known leader does; 0 while none is known.
+  [[nodiscard]] virtual std::uint64_t get_leader_generation() const = 0;
+
+ private:
+  Task<Result<RpcPayload>> send_with_retry(Call call, RetryPredicate should_retry);
+  Task<Result<RpcPayload>> send_once(const Call& call, bool is_retry);
+};
+
+}  // namespace trafmat

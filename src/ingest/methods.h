@@ -1,0 +1,33 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "common/clock.h"
+#include "protocol/ingest.pb.h"
+#include "rpc/method.h"
+
+namespace trafmat {
+
+inline constexpr RpcMethod<wire::FindFeedLeaderRequest, wire::FindFeedLeaderResponse>
+    kFindFeedLeaderMethod{"ingest.find_leader", TrafficClass::kControl,
+                          RpcAccess::kNodesAndCollectors};
+inline constexpr RpcMethod<wire::OpenSessionRequest, wire::OpenSessionResponse> kOpenSessionMethod{
+    "ingest.open_session", TrafficClass::kControl, RpcAccess::kNodesAndCollectors};
+inline constexpr RpcMethod<wire::AppendFrameRequest, wire::BatchDecision> kAppendFrameMethod{
+    "ingest.append_frame", TrafficClass::kBulk, RpcAccess::kNodesAndCollectors};
+inline constexpr RpcMethod<wire::CheckBatchesRequest, wire::BatchDecision> kCheckBatchesMethod{
+    "ingest.check_batches", TrafficClass::kBulk};
+
+// How long a leader holds a frame for its predecessor, for credit and for space in the log.
+inline constexpr Duration kFrameAdmissionTimeout = std::chrono::seconds(2);
+// How long a leader waits for a commit before it reports an unknown outcome.
+inline constexpr Duration kFrameCommitTimeout = std::chrono::seconds(3);
+// Callers allow this much for the two waits above and the transfer.
+inline constexpr Duration kLeaderCallTimeout = std::chrono::seconds(15);
+
+// Limits of a wire::InputProgress.
+inline constexpr int kMaxInputAliasCount = 4;
+inline constexpr std::size_t kMaxInputCursorBytes = 32;
+
+}  // namespace trafmat

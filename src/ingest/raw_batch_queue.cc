@@ -1,0 +1,129 @@
+#include "ingest/raw_batch_queue.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "ingest/methods.h"
+#include "ingest/raw_frame.h"
+
+namespace trafmat {
+namespace {
+
+// Covers a leader failover, so that most clients never see one.
+constexpr Duration kRetryTimeout = std::chrono::seconds(3);
+// A group ends with the batch that reaches this many headers.
+constexpr std::uint64_t kTargetGroupHeaderCount = get_window_size(kBlockLevel + 1);
+static_assert(kTargetGroupHeaderCount + kMaxBatchHeaderCount <= kMaxFrameHeaderCount);
+// Frames that wait for tile credit must not fill the connection that carries the tiles.
+constexpr std::uint32_t kConnectionIndex = 0x100;
+
+}  // namespace
+
+Task<> RawBatchQueue::process_batch(RawBatch batch) {
+  batches_.push_back(std::move(batch));
+  if (batches_.size() > 1) {
+    co_return;
+  }
+  deadline_ = Clock::now() + kRetryTimeout;
+  while (!batches_.empty()) {
+    const std::vector<SharedBytes> group = get_next_group();
+    Task<RpcResult<wire::BatchDecision>> request =
+        log_end_ && log_end_->sequence == batches_.front().sequences.begin
+            ? append_group(*log_end_, group)
+            : check_group(group);
+    const RpcResult<wire::BatchDecision> response = co_await std::move(request);
+    if (response.ok()) {
+      apply_decision(response->message, group.size());
+      continue;
+    }
+    while (!batches_.empty()) {
+      finish_first_batch(response.error());
+    }
+  }
+}
+
+std::vector<SharedBytes> RawBatchQueue::get_next_group() const {
+  std::vector<SharedBytes> group;
+  OffsetRange sequences{batches_.front().sequences.begin, batches_.front().sequences.begin};
+  for (const RawBatch& batch : batches_) {
+    if (batch.sequences.begin != sequences.end || sequences.size() >= kTargetGroupHeaderCount ||
+        group.size() == kMaxFrameBatchCount) {
+      break;
+    }
+    group.push_back(batch.body);
+    sequences.end = batch.sequences.end;
+  }
+  return group;
+}
+
+template <typename Request>
+Task<RpcResult<wire::BatchDecision>> RawBatchQueue::call_leader(
+    const RpcMethod<Request, wire::BatchDecision>& method, const Request& request,
+    Attachments attachments) {
+  // Backpressure is passed on to the client instead of being retried.
+  return channel_->call(method, request,
+                        {kLeaderCallTimeout, std::move(attachments), kConnectionIndex},
+                        [this](const Error& error) {
+                          return error.code != ErrorCode::kOverloaded &&
+                                 error.code != ErrorCode::kDiskFull && Clock::now() < deadline_;
+                        });
+}
+
+Task<RpcResult<wire::BatchDecision>> RawBatchQueue::append_group(
+    FeedPosition position, std::span<const SharedBytes> group) {
+  Attachments frame(1);
+  TRAFMAT_CO_ASSIGN(frame[0], co_await build_raw_frame(context_, builder_, position, group));
+  wire::AppendFrameRequest request;
+  request.set_feed(feed_);
+  co_return co_await call_leader(kAppendFrameMethod, request, std::move(frame));
+}
+
+Task<RpcResult<wire::BatchDecision>> RawBatchQueue::check_group(
+    std::span<const SharedBytes> group) {
+  wire::CheckBatchesRequest request;
+  request.set_feed(feed_);
+  request.set_first_sequence(batches_.front().sequences.begin);
+  const std::uint64_t header_count =
+      batches_[group.size() - 1].sequences.end - request.first_sequence();
+  co_await run_ingest_job(context_.workers, header_count * sizeof(PacketHeader), [&] {
+    for (const SharedBytes& body : group) {
+      const HeaderSpan headers = as_header_span(body);
+      const BatchDigest digest = builder_.compute_batch_digest(headers);
+      wire::CheckBatchesRequest::Batch& batch = *request.add_batches();
+      batch.set_header_count(static_cast<std::uint32_t>(headers.size()));
+      batch.set_digest(digest.data(), digest.size());
+    }
+  });
+  co_return co_await call_leader(kCheckBatchesMethod, request, {});
+}
+
+void RawBatchQueue::apply_decision(const wire::BatchDecision& decision, std::size_t group_size) {
+  log_end_ = FeedPosition{decision.next_sequence(), decision.next_valid_offset()};
+  if (decision.appended()) {
+    for (std::size_t index = 0; index < group_size; ++index) {
+      finish_first_batch(BatchOutcome{.next_sequence = batches_.front().sequences.end});
+    }
+    return;
+  }
+  TRAFMAT_CHECK(decision.duplicate_count() <= group_size);
+  for (std::size_t index = 0; index < decision.duplicate_count(); ++index) {
+    finish_first_batch(BatchOutcome{.duplicate = true, .next_sequence = decision.next_sequence()});
+  }
+  if (decision.refusal_code() == 0) {
+    return;
+  }
+  Error refusal{static_cast<ErrorCode>(decision.refusal_code()), decision.refusal_message()};
+  finish_first_batch(BatchOutcome{.refusal = refusal, .next_sequence = decision.next_sequence()});
+  refusal.message.insert(0, "an earlier batch of this pipeline was refused: ");
+  while (!batches_.empty()) {
+    finish_first_batch(BatchOutcome{.refusal = refusal, .next_sequence = decision.next_sequence()});
+  }
+}
+
+void RawBatchQueue::finish_first_batch(Result<BatchOutcome> outcome) {
+  batches_.front().outcome.set_value(std::move(outcome));
+  batches_.pop_front();
+  deadline_ = Clock::now() + kRetryTimeout;
+}
+
+}  // namespace trafmat

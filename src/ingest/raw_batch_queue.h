@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "block/frame_builder.h"
+#include "common/future.h"
+#include "common/service_context.h"
+#include "ingest/batch_outcome.h"
+#include "ingest/leader_channel.h"
+#include "protocol/ingest.pb.h"
+
+namespace trafmat {
+
+struct RawBatch {
+  OffsetRange sequences;
+  SharedBytes body;
+  Future<Result<BatchOutcome>> outcome;
+};
+
+// One connection's raw batches for one feed. One frame is in flight, and the batches that arrive
+// meanwhile share the next. Bodies are kept until they are decided, because a frame must be rebuilt
+// if another client commits some of its batches first. Confined to one executor.
+class RawBatchQueue {
+ public:
+  RawBatchQueue(ServiceContext& context, const FrameBuilder& builder, FeedId feed,
+                std::unique_ptr<LeaderChannel> channel)
+      : context_(context), builder_(builder), feed_(feed), channel_(std::move(channel)) {}
+
+  // Queues `batch` and, unless an earlier call is doing so, decides batches until none is left.
+  Task<> process_batch(RawBatch batch);
+
+ private:
+  // Returns the bodies of the leading batches that fit in one frame.
+  [[nodiscard]] std::vector<SharedBytes> get_next_group() const;
+  Task<RpcResult<wire::BatchDecision>> append_group(FeedPosition position,
+                                                    std::span<const SharedBytes> group);
+  Task<RpcResult<wire::BatchDecision>> check_group(std::span<const SharedBytes> group);
+  template <typename Request>
+  Task<RpcResult<wire::BatchDecision>> call_leader(
+      const RpcMethod<Request, wire::BatchDecision>& method, const Request& request,
+      Attachments attachments);
+  void apply_decision(const wire::BatchDecision& decision, std::size_t group_size);
+  void finish_first_batch(Result<BatchOutcome> outcome);
+
+  ServiceContext& context_;
+  const FrameBuilder& builder_;
+  FeedId feed_;
+  std::unique_ptr<LeaderChannel> channel_;
+  std::deque<RawBatch> batches_;
+  std::optional<FeedPosition> log_end_;  // As last reported; the leader verifies it.
+  TimePoint deadline_;                   // For deciding the first batch.
+};
+
+}  // namespace trafmat

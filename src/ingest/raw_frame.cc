@@ -1,0 +1,32 @@
+#include "ingest/raw_frame.h"
+
+#include <vector>
+
+#include "ingest/batch_rules.h"
+
+namespace trafmat {
+
+Task<Result<SharedBytes>> build_raw_frame(ServiceContext& context, const FrameBuilder& builder,
+                                          FeedPosition position,
+                                          std::span<const SharedBytes> batches) {
+  std::vector<HeaderSpan> spans;
+  std::size_t header_count = 0;
+  for (const SharedBytes& batch : batches) {
+    TRAFMAT_CO_TRY(check_batch_size(position.sequence + header_count, batch.size()));
+    header_count += spans.emplace_back(as_header_span(batch)).size();
+  }
+  if (batches.empty() || position.valid_offset > position.sequence) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "a frame needs a batch and valid_offset={} <= sequence={}",
+                         position.valid_offset, position.sequence);
+  }
+  if (batches.size() > kMaxFrameBatchCount || header_count > kMaxFrameHeaderCount) {
+    co_return make_error(ErrorCode::kTooLarge,
+                         "frame has {} batches and {} headers; the limits are {} and {}",
+                         batches.size(), header_count, kMaxFrameBatchCount, kMaxFrameHeaderCount);
+  }
+  co_return co_await run_ingest_job(context.workers, header_count * sizeof(PacketHeader),
+                                    [&] { return builder.build_frame(position, spans); });
+}
+
+}  // namespace trafmat

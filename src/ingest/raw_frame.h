@@ -1,0 +1,34 @@
+#pragma once
+
+#include <span>
+
+#include "block/frame_builder.h"
+#include "common/async.h"
+#include "common/service_context.h"
+
+namespace trafmat {
+
+// `batch` must hold whole .hdr records.
+[[nodiscard]] inline HeaderSpan as_header_span(const SharedBytes& batch) {
+  return {reinterpret_cast<const PacketHeader*>(batch.data()), batch.size() / sizeof(PacketHeader)};
+}
+
+// Runs `function`, which reads `byte_count` bytes, on a worker, unless it is shorter than the two
+// thread handoffs.
+template <typename Function>
+Task<std::invoke_result_t<Function&>> run_ingest_job(WorkerPool& workers, std::size_t byte_count,
+                                                     Function function) {
+  constexpr std::size_t kMaxInlineBytes = 2048;
+  if (byte_count <= kMaxInlineBytes) {
+    co_return function();
+  }
+  co_return co_await workers.run(Priority::kIngest, std::move(function));
+}
+
+// Builds the frame of the consecutive .hdr `batches`. Returns kInvalidArgument or kTooLarge if
+// they violate the limits of a batch or a frame. The arguments must outlive the task.
+Task<Result<SharedBytes>> build_raw_frame(ServiceContext& context, const FrameBuilder& builder,
+                                          FeedPosition position,
+                                          std::span<const SharedBytes> batches);
+
+}  // namespace trafmat
