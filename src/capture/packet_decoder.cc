@@ -86,7 +86,7 @@ EtherType read_cisco_hdlc(ByteReader& reader) {
 }
 
 EtherType read_ppp(ByteReader& reader) {
-  if (as_string_view(reader.get_remaining()).starts_with("\xff\x03")) {
+  if (as_string_view(reader.get_remaining()).starts_with('\xff')) {
     reader.skip_bytes(2);  // The optional address and control fields.
   }
   unsigned protocol = reader.read_u8();

@@ -1,0 +1,69 @@
+#include "capture/interface_source.h"
+
+#include <net/if.h>
+#include <netinet/in.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <functional>
+#include <thread>
+
+#include "support/capture_samples.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+// Returns a UDP socket that is connected to itself, after enabling the loopback interface.
+FileDescriptor open_loopback_socket() {
+  FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM, 0));
+  ifreq request{.ifr_ifrn = {"lo"}};
+  request.ifr_flags = IFF_UP;
+  EXPECT_EQ(ioctl(descriptor.get(), SIOCSIFFLAGS, &request), 0);
+  const sockaddr_in address{AF_INET, htons(5000), {htonl(INADDR_LOOPBACK)}};
+  const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
+  EXPECT_EQ(bind(descriptor.get(), generic_address, sizeof(address)), 0);
+  EXPECT_EQ(connect(descriptor.get(), generic_address, sizeof(address)), 0);
+  return descriptor;
+}
+
+// Captures in a new network namespace, so that only the test's own packets are visible. The
+// packets are sent before any is read.
+void capture_packets(std::size_t packet_count,
+                     const std::function<void(const DecodedInput&)>& verify) {
+  std::jthread([&] {
+    if (unshare(CLONE_NEWNET) != 0) {
+      GTEST_SKIP() << "creating a network namespace requires CAP_SYS_ADMIN";
+    }
+    const FileDescriptor sender = open_loopback_socket();
+    const StopFlag stop = true;
+    const auto source = open_interface_source("lo", stop, 8 << 20);
+    ASSERT_OK(source);
+    for (std::size_t index = 0; index < packet_count; ++index) {
+      ASSERT_OK(write_all(sender.get(), as_byte_span(std::string(500, 'x'))));
+    }
+    const DecodedInput input = read_all_headers(**source);
+    ASSERT_OK(input.status);
+    verify(input);
+  }).join();
+}
+
+TEST(InterfaceSourceTest, DeliversCapturedPacketsAfterStop) {
+  capture_packets(10, [](const DecodedInput& input) {
+    EXPECT_EQ(input.headers, std::vector(10, PacketHeader{INADDR_LOOPBACK, INADDR_LOOPBACK, 0}));
+    EXPECT_EQ(input.statistics.kernel_drop_count, 0U);
+  });
+}
+
+TEST(InterfaceSourceTest, ReportsKernelDrops) {
+  constexpr std::size_t kPacketCount = 50'000;
+  capture_packets(kPacketCount, [&](const DecodedInput& input) {
+    EXPECT_LT(input.headers.size(), kPacketCount);
+    // The kernel counts a loopback packet once in each direction.
+    EXPECT_GE(input.statistics.kernel_drop_count, kPacketCount - input.headers.size());
+  });
+}
+
+}  // namespace
+}  // namespace trafmat

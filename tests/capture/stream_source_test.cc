@@ -1,0 +1,174 @@
+#include "capture/stream_source.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <array>
+#include <random>
+
+#include "support/capture_samples.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string make_section() {
+  return make_pcapng_block(0x0A0D0D0A,
+                           encode_u32({0x1A2B3C4D, 0x00010000, UINT32_MAX, UINT32_MAX}));
+}
+
+std::string make_interface(std::uint16_t link_type, std::uint32_t snapshot_bytes = 0) {
+  return make_pcapng_block(1, encode_u16({link_type, 0}) + encode_u32({snapshot_bytes}));
+}
+
+std::string make_enhanced_packet(std::uint32_t interface, const std::string& packet) {
+  return make_pcapng_block(6, encode_u32({interface, 0, 0, packet.size(), 1500}) + packet);
+}
+
+std::string make_random_bytes(std::size_t size) {
+  std::mt19937 generator(1);
+  std::string bytes(size, '\0');
+  std::ranges::generate(bytes, [&] { return static_cast<char>(generator()); });
+  return bytes;
+}
+
+std::string encode_headers(const DecodedInput& input) {
+  return {reinterpret_cast<const char*>(input.headers.data()),
+          input.headers.size() * sizeof(PacketHeader)};
+}
+
+void expect_error(const std::string& file, std::size_t header_count, const std::string& message) {
+  const DecodedInput input = decode_input(file, InputFormat::kPcap);
+  EXPECT_EQ(input.headers.size(), header_count) << message;
+  ASSERT_FALSE(input.status.ok()) << message;
+  EXPECT_THAT(input.status.error().message, HasSubstr(message));
+}
+
+TEST(StreamSourceTest, ReadsEveryPcapngPacketBlockAtAnyReadSize) {
+  const std::string file =
+      make_section() + make_interface(1, 34) + make_interface(189) + make_interface(101) +
+      make_enhanced_packet(2, make_ipv4_header(1, 2)) + make_pcapng_block(0xBAD, "custom") +
+      make_pcapng_block(3, encode_u32({1500}) + make_ipv4_frame(3, 4)) +
+      make_pcapng_block(2, encode_u32({0x00020007, 0, 0, 20, 20}) + make_ipv4_header(5, 6)) +
+      make_section() + make_interface(101, 19) +
+      make_pcapng_block(3, encode_u32({20}) + make_ipv4_header(7, 8).substr(0, 19));
+  for (const std::string& bytes : {file, compress_gzip(file)}) {
+    for (const std::size_t read_size : {1, 7, 4096}) {
+      const DecodedInput input = decode_input(bytes, InputFormat::kPcap, read_size);
+      ASSERT_OK(input.status);
+      EXPECT_FALSE(input.statistics.is_truncated);
+      // The last packet's padding must not complete its destination address.
+      EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 2, 0}, PacketHeader{3, 4, 0},
+                                             PacketHeader{5, 6, 0}, PacketHeader{0, 0, 3}));
+    }
+  }
+}
+
+TEST(StreamSourceTest, TruncatedFileGivesCompletePackets) {
+  const std::string packet = make_ipv4_frame(1, 2);
+  const std::vector<std::pair<std::string, std::string>> formats = {
+      {make_pcap_file({}), make_pcap_file({packet}).substr(24)},
+      {make_section() + make_interface(1), make_enhanced_packet(0, packet)}};
+  for (const auto& [file_header, record] : formats) {
+    const std::string records = record + record;
+    for (std::size_t size = 0; size <= records.size(); ++size) {
+      const DecodedInput input =
+          decode_input(file_header + records.substr(0, size), InputFormat::kPcap);
+      ASSERT_OK(input.status);
+      EXPECT_EQ(input.headers.size(), size / record.size());
+      EXPECT_EQ(input.statistics.is_truncated, size % record.size() != 0);
+    }
+  }
+}
+
+TEST(StreamSourceTest, ReadsRecordLargerThanBuffer) {
+  const std::string large_packet = make_ipv4_frame(1, 2) + std::string(900'000, 'x');
+  const DecodedInput input =
+      decode_input(make_pcap_file({large_packet, make_ipv4_frame(3, 4)}), InputFormat::kPcap);
+  EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 2, 0}, PacketHeader{3, 4, 0}));
+}
+
+TEST(StreamSourceTest, IgnoresFrameCheckSequenceBitsOfLinkType) {
+  EXPECT_THAT(
+      decode_input(make_pcap_file({make_ipv4_frame(1, 2)}, 0x24000001), InputFormat::kPcap).headers,
+      ElementsAre(PacketHeader{1, 2, 0}));
+}
+
+TEST(StreamSourceTest, ErrorNamesCauseAndFollowsIntactPackets) {
+  const std::string packet = make_ipv4_frame(1, 2);
+  const std::string pcapng = make_section() + make_interface(1) + make_enhanced_packet(0, packet);
+  expect_error("", 0, "not a pcap or pcapng capture");
+  expect_error(std::string(100, 'x'), 0, "not a pcap or pcapng capture");
+  expect_error(make_pcap_file({packet}, 147), 0, "unsupported link type 147");
+  expect_error(make_pcap_file({packet}) + encode_u32({0, 0, UINT32_MAX, 0}), 1, "captured length");
+  expect_error(pcapng + make_interface(189) + make_enhanced_packet(1, packet), 1, "link type 189");
+  expect_error(pcapng + make_enhanced_packet(1, packet), 1, "interface id 1");
+  expect_error(pcapng + make_section() + make_enhanced_packet(0, packet), 1, "interface id 0");
+  expect_error(pcapng + make_pcapng_block(6, encode_u32({0, 0, 0, 4, 4})), 1, "captured length 4");
+  expect_error(pcapng + encode_u32({6, 12, 12}), 1, "invalid length 12");
+  expect_error(pcapng + encode_u32({9, 12, 16}), 1, "trailer");
+  expect_error(pcapng + encode_u32({0x0A0D0D0A, 28, 0}), 1, "byte-order magic");
+
+  std::string compressed = compress_gzip(pcapng);
+  compressed[compressed.size() - 6] ^= 1;
+  expect_error(compressed, 0, "corrupt gzip data");
+}
+
+TEST(StreamSourceTest, ReadsConcatenatedGzipMembers) {
+  const std::string headers = make_random_bytes(900'000);
+  const std::string file =
+      compress_gzip(headers.substr(0, 10)) + compress_gzip("") + compress_gzip(headers.substr(10));
+  const DecodedInput input = decode_input(file, InputFormat::kHdr);
+  ASSERT_OK(input.status);
+  EXPECT_FALSE(input.statistics.is_truncated);
+  EXPECT_TRUE(encode_headers(input) == headers);
+}
+
+TEST(StreamSourceTest, GzipMemberWithoutTrailerIsTruncated) {
+  const std::string file = compress_gzip(make_random_bytes(90));
+  const DecodedInput input = decode_input(file.substr(0, file.size() - 1), InputFormat::kHdr);
+  EXPECT_EQ(input.headers.size(), 10U);
+  EXPECT_TRUE(input.statistics.is_truncated);
+}
+
+TEST(StreamSourceTest, HdrStreamMayBeginWithGzipSignature) {
+  const std::string headers = encode_u32({0x1F8B0800}) + make_random_bytes(8996);
+  EXPECT_EQ(encode_headers(decode_input(headers, InputFormat::kHdr)), headers);
+  EXPECT_EQ(decode_input(headers.substr(0, 9), InputFormat::kHdr).headers.size(), 1U);
+
+  std::string ambiguous = compress_gzip("");
+  ambiguous.resize(27);
+  EXPECT_EQ(encode_headers(decode_input(ambiguous, InputFormat::kHdr, SIZE_MAX, "a.hdr")),
+            ambiguous);
+}
+
+TEST(StreamSourceTest, PartialHdrRecordIsTruncated) {
+  const DecodedInput input = decode_input(make_random_bytes(26), InputFormat::kHdr, 5);
+  EXPECT_EQ(input.headers.size(), 2U);
+  EXPECT_TRUE(input.statistics.is_truncated);
+}
+
+TEST(StreamSourceTest, OpenPipeDeliversEachPacketAndEndsOnStop) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor writer(descriptors[1]);
+  const std::string file = make_pcap_file({make_ipv4_frame(1, 2), make_ipv4_frame(3, 4)});
+  StopFlag stop = false;
+
+  ASSERT_OK(write_all(writer.get(), as_byte_span(file).first(file.size() - 1)));
+  const auto source =
+      open_stream_source(make_descriptor_source(FileDescriptor(descriptors[0]), stop),
+                         InputFormat::kPcap)
+          .value();
+  EXPECT_EQ(source->read_headers().value().back(), (PacketHeader{1, 2, 0}));
+  ASSERT_OK(write_all(writer.get(), as_byte_span(file).last(1)));
+  EXPECT_EQ(source->read_headers().value().front(), (PacketHeader{3, 4, 0}));
+  stop = true;
+  EXPECT_TRUE(source->read_headers().value().empty());
+}
+
+}  // namespace
+}  // namespace trafmat
