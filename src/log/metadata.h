@@ -20,8 +20,12 @@ namespace trafmat {
   return std::min<std::size_t>(2, member_count);
 }
 
+[[nodiscard]] inline std::string format_log_id(LogId log) {
+  return log == kPublisherLog ? "publisher" : std::to_string(log);
+}
+
 [[nodiscard]] inline std::string format_segment_id(SegmentId id) {
-  return fmt::format("{}/{}/{}", id.log, id.epoch, id.index);
+  return fmt::format("{}/{}/{}", format_log_id(id.log), id.epoch, id.index);
 }
 
 // Summarizes consecutive records.
@@ -97,8 +101,8 @@ struct LogHead {
   RecordMetadata last_closed_record;       // All zero if no segment is closed.
   std::uint64_t valid_floor = 0;
   std::uint64_t sequence_floor = 0;  // Closed segments that begin below it are deleted.
-  // Set by an operator: the next takeover uses whichever members answer.
-  bool accepts_data_loss = false;
+  // Set by an operator: until then, the next takeover uses whichever members answer.
+  UnixMicros forced_takeover_deadline = 0;
 
   bool operator==(const LogHead&) const = default;
 };

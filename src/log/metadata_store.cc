@@ -10,6 +10,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kMaxUpdateSegments = 120;  // A transaction has at most 128 operations.
 
 std::string format_log_prefix(LogId log) { return fmt::format("/trafmat/logs/{}/", log); }
 
@@ -68,6 +69,25 @@ Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
   TRAFMAT_CO_ASSIGN(const EtcdTransactionResult result,
                     co_await etcd.commit_transaction(std::move(transaction)));
   co_return result.succeeded ? std::optional(result.revision) : std::nullopt;
+}
+
+Task<Status> overwrite_log_metadata(EtcdClient& etcd, LogId log, LogMetadata metadata) {
+  EtcdTransaction deletion{.deletes = {EtcdKeyRange::from_prefix(format_log_prefix(log))}};
+  TRAFMAT_CO_TRY(co_await etcd.commit_transaction(std::move(deletion)));
+  std::vector<StoredSegment>& remaining = metadata.closed_segments;
+  MetadataUpdate update{.log = log, .head = metadata.head};
+  do {
+    const auto first = remaining.end() - std::min(remaining.size(), kMaxUpdateSegments);
+    update.closed_segments.assign(first, remaining.end());
+    remaining.erase(first, remaining.end());
+    TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, update));
+    if (!revision) {
+      co_return make_error(ErrorCode::kConflict, "a running node changed log {} in etcd",
+                           format_log_id(log));
+    }
+    update.expected_revision = *revision;
+  } while (!remaining.empty());
+  co_return Status{};
 }
 
 }  // namespace trafmat

@@ -11,9 +11,10 @@ namespace trafmat {
 
 Task<Result<LogMetadata>> load_log_metadata(EtcdClient& etcd, LogId log, bool with_closed_segments);
 
-// `update` may have up to kMaxUpdateSegments closed segments.
-inline constexpr std::size_t kMaxUpdateSegments = 120;
 Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
                                                               MetadataUpdate update);
+
+// Replaces all of a log's metadata in several transactions. No node may be running.
+Task<Status> overwrite_log_metadata(EtcdClient& etcd, LogId log, LogMetadata metadata);
 
 }  // namespace trafmat

@@ -30,7 +30,7 @@ Replica::Replica(Incarnation incarnation, ReplicaDisk& disk, std::vector<CopySta
 void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
   switch (request.operation) {
     case ReplicaOperation::kRead:
-      return read_records(request, std::move(respond));
+      return read_records(request.segment, request.query, respond);
     case ReplicaOperation::kList:
       return respond(
           ReplicaResponse{.incarnation = incarnation_, .copies = list_copies(request.segment.log)});
@@ -185,29 +185,25 @@ Replica::Copy& Replica::find_or_add_copy(SegmentId id) {
   return copies_.try_emplace(id, Copy{.state = {.id = id}, .has_file = false}).first->second;
 }
 
-void Replica::read_records(const ReplicaRequest& request, ReplicaCallback respond) {
-  const SegmentId id = request.segment;
-  if (!copies_.contains(id)) {
-    return respond(make_missing_error(id));
-  }
-  disk_.read_records(
-      id, request.query,
-      [this, id, respond = std::move(respond)](Result<std::vector<LogRecord>> records) {
-        if (records.ok() && !records->empty()) {
-          return respond(
-              ReplicaResponse{.incarnation = incarnation_, .records = std::move(*records)});
-        }
-        if (records.ok()) {
-          return respond(make_error(ErrorCode::kNotFound, "the copy of segment {} is incomplete",
-                                    format_segment_id(id)));
-        }
-        const ErrorCode code = records.error().code;
-        const auto entry = copies_.find(id);
-        if (entry != copies_.end() && code == ErrorCode::kCorrupt) {
-          entry->second.state.is_corrupt = true;
-        }
-        respond(records.error());
-      });
+void Replica::read_records(SegmentId id, SegmentReadRequest query, const ReplicaCallback& respond) {
+  disk_.read_records(id, query, [=, this](Result<std::vector<LogRecord>> records) mutable {
+    if (records.ok() && !records->empty()) {
+      return respond(ReplicaResponse{.incarnation = incarnation_, .records = std::move(*records)});
+    }
+    if (records.ok()) {
+      return respond(make_error(ErrorCode::kNotFound, "the copy of segment {} is incomplete",
+                                format_segment_id(id)));
+    }
+    const auto entry = copies_.find(id);
+    if (entry != copies_.end() && records.error().code == ErrorCode::kCorrupt) {
+      entry->second.state.is_corrupt = true;
+      // The first record may be intact, and corrupt in every other copy.
+      if (std::exchange(query.max_bytes, 0) != 0) {
+        return read_records(id, query, respond);
+      }
+    }
+    respond(records.error());
+  });
 }
 
 void Replica::start_writes(Copy& copy) {

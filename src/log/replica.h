@@ -25,7 +25,7 @@ class ReplicaDisk {
                               Callback done) = 0;
   virtual void close_segment(SegmentId id, Callback done) = 0;
   virtual void remove_segment(SegmentId id, Callback done) = 0;
-  // Returns durable records only, or kCorrupt.
+  // Returns durable records only, kNotFound or kCorrupt.
   virtual void read_records(SegmentId id, SegmentReadRequest query, ReadCallback done) = 0;
 };
 
@@ -69,7 +69,7 @@ class Replica {
   Result<Copy*> admit_write(const ReplicaRequest& request);
   Result<Copy*> admit_creation(const ReplicaRequest& request);
   Copy& find_or_add_copy(SegmentId id);
-  void read_records(const ReplicaRequest& request, ReplicaCallback respond);
+  void read_records(SegmentId id, SegmentReadRequest query, const ReplicaCallback& respond);
 
   void start_writes(Copy& copy);
   void start_append(Copy& copy);

@@ -28,7 +28,7 @@ void SegmentRoller::open_first_segment(RecoveredTail tail, StatusCallback done) 
     const auto replace_open_segments = [segment, last_record = tail.last_record](LogHead& head) {
       head.open_segments.clear();
       head.last_closed_record = last_record;
-      head.accepts_data_loss = false;
+      head.forced_takeover_deadline = 0;
       add_open_segment(head, *segment);
     };
     chain_.submit_change({replace_open_segments, tail.segments, [this, segment, done] {

@@ -4,6 +4,8 @@
 #include <string>
 #include <utility>
 
+#include "log/chain_reconstruction.h"
+
 namespace trafmat {
 
 namespace {
@@ -44,6 +46,7 @@ Takeover::Takeover(LeaderContext& context, LogHead head, Callback done)
     : context_(context),
       environment_(context.environment),
       head_(std::move(head)),
+      is_forced_(environment_.get_wall_time() < head_.forced_takeover_deadline),
       done_(std::move(done)),
       tail_{.last_record = head_.last_closed_record} {
   if (head_.open_segments.empty()) {
@@ -96,15 +99,16 @@ const OpenSegment* Takeover::find_unfenced_segment() const {
 }
 
 void Takeover::handle_timeout() {
-  if (head_.accepts_data_loss) {
+  if (is_forced_) {
     return adopt_tail();
   }
   const OpenSegment& segment = *find_unfenced_segment();
   finish_takeover(make_error(
       ErrorCode::kUnavailable,
       "cannot determine the end of segment {}: {}; start the missing nodes, or, if their data is "
-      "lost, run `trafmat recover --accept-data-loss`",
-      format_segment_id(segment.id), describe_members(segment, responses_.at(segment.id))));
+      "lost, run `trafmat recover --force-takeover {}`",
+      format_segment_id(segment.id), describe_members(segment, responses_.at(segment.id)),
+      format_log_id(context_.log)));
 }
 
 void Takeover::adopt_tail() {
@@ -131,16 +135,7 @@ void Takeover::adopt_segment(const OpenSegment& segment) {
   }
   const SegmentExtent& extent = longest->extent;
   TRAFMAT_CHECK(extent.sequences.begin >= head_.last_closed_record.sequences.end);
-  std::erase_if(tail_.segments, [&](const StoredSegment& earlier) {
-    return earlier.extent.sequences.begin >= extent.sequences.begin;
-  });
-  if (!tail_.segments.empty()) {
-    SegmentExtent& previous = tail_.segments.back().extent;
-    previous.sequences.end = extent.sequences.begin;
-    previous.valid.end = extent.valid.begin;
-    previous.last_time = std::min(previous.last_time, extent.first_time);
-  }
-  tail_.segments.push_back({segment.id, extent, segment.get_nodes()});
+  splice_segment(tail_.segments, {segment.id, extent, segment.get_nodes()});
   tail_.last_record = longest->last_record;
 }
 
@@ -167,6 +162,9 @@ void Takeover::replicate_segment(std::size_t index, std::vector<NodeId> tried_ta
   std::erase_if(targets, [&](NodeId node) {
     return contains_node(complete_nodes, node) || contains_node(tried_targets, node);
   });
+  if (targets.empty() && is_forced_) {
+    return replicate_segment(index + 1, {});
+  }
   if (targets.empty()) {
     return finish_takeover(make_error(ErrorCode::kUnavailable,
                                       "no node accepts a second copy of segment {}",
@@ -181,7 +179,7 @@ void Takeover::replicate_segment(std::size_t index, std::vector<NodeId> tried_ta
           responses_.at(segment.id)[target] = CopyState{.id = segment.id, .extent = segment.extent};
           std::erase(segment.nodes, target);
           segment.nodes.insert(segment.nodes.begin(), target);
-        } else if (status.error().code == ErrorCode::kCorrupt) {
+        } else if (status.error().code == ErrorCode::kCorrupt && !is_forced_) {
           return finish_takeover(status.error());
         }
         replicate_segment(index, tried_targets);

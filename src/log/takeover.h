@@ -47,6 +47,7 @@ class Takeover {
   LeaderContext& context_;
   ScopedEnvironment environment_;
   LogHead head_;
+  bool is_forced_;
   Callback done_;
   std::map<SegmentId, FenceResponses> responses_;
   RecoveredTail tail_;

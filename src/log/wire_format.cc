@@ -136,7 +136,7 @@ wire::log::LogHead to_wire(const LogHead& head) {
   *message.mutable_last_closed_record() = to_wire(head.last_closed_record);
   message.set_valid_floor(head.valid_floor);
   message.set_sequence_floor(head.sequence_floor);
-  message.set_accepts_data_loss(head.accepts_data_loss);
+  message.set_forced_takeover_deadline(head.forced_takeover_deadline);
   return message;
 }
 
@@ -148,7 +148,7 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .last_closed_record = from_wire(message.last_closed_record()),
                .valid_floor = message.valid_floor(),
                .sequence_floor = message.sequence_floor(),
-               .accepts_data_loss = message.accepts_data_loss()};
+               .forced_takeover_deadline = message.forced_takeover_deadline()};
   for (const wire::log::OpenSegment& entry : message.open_segments()) {
     head.open_segments.push_back({.id = from_wire(entry.id())});
     for (const wire::log::Member& member : entry.members()) {

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "log/log_service.h"
+#include "storage/segment_store.h"
+#include "support/test_cluster.h"
+
+namespace trafmat {
+
+// A node's segment store and its real LogService.
+struct LogNode {
+  LogNode(TestNode& node, const LogConfig& log_config, SegmentStoreConfig store_config = {});
+  ~LogNode() { store->stop(); }
+
+  std::unique_ptr<SegmentStore> store;
+  std::unique_ptr<LogService> logs;
+};
+
+struct LogClusterOptions {
+  std::uint32_t node_count = 3;
+  std::uint32_t feed_count = 1;
+  LogConfig log;
+  std::function<void(NodeId, SegmentStoreConfig&)> adjust_store;
+};
+
+// A TestCluster whose nodes run only the replicated log.
+class LogCluster : public TestCluster {
+ public:
+  explicit LogCluster(const LogClusterOptions& options);
+
+  [[nodiscard]] LogNode& get_log_node(NodeId id) { return get_node(id).get_services<LogNode>(); }
+
+  // Wait until a running node has a writer whose leadership a quorum confirms.
+  NodeId wait_for_leader(LogId log);
+  std::shared_ptr<LogWriter> wait_for_writer(LogId log);
+
+ private:
+  std::uint32_t max_node_count_;
+};
+
+}  // namespace trafmat
