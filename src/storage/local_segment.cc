@@ -121,7 +121,7 @@ Status LocalSegment::check_appendable() const {
     return make_unknown_segment_error(id_);
   }
   if (index_->info.is_damaged) {
-    return make_error(ErrorCode::kCorrupt, "{} has an invalid header", format_segment_name(id_));
+    return make_error(ErrorCode::kCorrupt, "{} is damaged", format_segment_name(id_));
   }
   if (index_->info.is_closed) {
     return make_error(ErrorCode::kConflict, "{} is closed", format_segment_name(id_));

@@ -52,7 +52,7 @@ Result<std::vector<std::uint64_t>> SegmentFileWriter::append_records(
   output.add_bytes(write_begin, partial_page_);
   std::vector<std::uint64_t> record_ends;
   for (const LogRecord& record : records) {
-    write_record(id_, record, output);
+    write_record(id_, record, record_ends.empty(), output);
     record_ends.push_back(output.get_end_offset());
   }
   const std::uint64_t write_end = round_up(output.get_end_offset(), kPageSize);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -29,7 +30,8 @@ struct EntryPrefix {
 static_assert(sizeof(EntryPrefix) == 24 && sizeof(SegmentIndexEntry) == 32 &&
               std::endian::native == std::endian::little);
 
-enum class EntryKind : std::uint8_t { kHeader = 1, kRecord = 2, kFooter = 3 };
+// A kLeadingRecord is the first of a write, so everything before it was already durable.
+enum class EntryKind : std::uint8_t { kHeader = 1, kLeadingRecord = 2, kRecord = 3, kFooter = 4 };
 
 // The seed makes an entry invalid in any other file, at any other offset and as any other kind.
 std::uint64_t compute_entry_checksum(SegmentId id, EntryKind kind, std::uint64_t offset,
@@ -61,15 +63,19 @@ void write_entry(SegmentId id, EntryKind kind, const google::protobuf::MessageLi
   output.add_bytes(get_payload_offset(output.get_end_offset(), payload.size()), payload);
 }
 
-Result<PayloadLocation> read_entry(SegmentId id, EntryKind kind, std::uint64_t offset,
-                                   DirectReader& input, google::protobuf::MessageLite& message) {
+Result<PayloadLocation> read_entry(SegmentId id, std::initializer_list<EntryKind> kinds,
+                                   std::uint64_t offset, DirectReader& input,
+                                   google::protobuf::MessageLite& message) {
   TRAFMAT_ASSIGN(SharedBytes entry, input.read_range(offset, sizeof(EntryPrefix)));
   const auto prefix = load_unaligned<EntryPrefix>(entry.data());
   if (prefix.message_bytes > kMaxMessageBytes) {
     return make_error(ErrorCode::kCorrupt, "invalid entry length at offset={}", offset);
   }
   TRAFMAT_ASSIGN(entry, input.read_range(offset, sizeof(prefix) + prefix.message_bytes));
-  if (compute_entry_checksum(id, kind, offset, entry.span()) != prefix.checksum ||
+  const auto matches_checksum = [&](EntryKind kind) {
+    return compute_entry_checksum(id, kind, offset, entry.span()) == prefix.checksum;
+  };
+  if (std::ranges::none_of(kinds, matches_checksum) ||
       !message.ParseFromArray(entry.data() + sizeof(prefix),
                               static_cast<int>(prefix.message_bytes))) {
     return make_error(ErrorCode::kCorrupt, "entry checksum mismatch at offset={}", offset);
@@ -137,7 +143,7 @@ Result<DecodedFileHeader> read_file_header(SegmentId id, DirectReader& input) {
   }
   wire::SegmentFileHeader message;
   TRAFMAT_ASSIGN(const PayloadLocation payload,
-                 read_entry(id, EntryKind::kHeader, kMagic.size(), input, message));
+                 read_entry(id, {EntryKind::kHeader}, kMagic.size(), input, message));
   if (message.format_version() != kFormatVersion) {
     return make_error(ErrorCode::kConflict, "format_version={} is not supported; expected {}",
                       message.format_version(), kFormatVersion);
@@ -147,16 +153,40 @@ Result<DecodedFileHeader> read_file_header(SegmentId id, DirectReader& input) {
                            round_up(payload.file_range.end, kPageSize)};
 }
 
-void write_record(SegmentId id, const LogRecord& record, DirectWrite& output) {
-  write_entry(id, EntryKind::kRecord, encode_metadata(record.metadata), record.payload, output);
+void write_record(SegmentId id, const LogRecord& record, bool is_leading, DirectWrite& output) {
+  write_entry(id, is_leading ? EntryKind::kLeadingRecord : EntryKind::kRecord,
+              encode_metadata(record.metadata), record.payload, output);
 }
 
 Result<DecodedRecordHeader> read_record_header(SegmentId id, std::uint64_t offset,
                                                DirectReader& input) {
   wire::SegmentFileRecord message;
-  TRAFMAT_ASSIGN(const PayloadLocation payload,
-                 read_entry(id, EntryKind::kRecord, offset, input, message));
+  TRAFMAT_ASSIGN(
+      const PayloadLocation payload,
+      read_entry(id, {EntryKind::kLeadingRecord, EntryKind::kRecord}, offset, input, message));
   return DecodedRecordHeader{decode_metadata(message), payload};
+}
+
+bool contains_leading_record(SegmentId id, OffsetRange file_range, DirectReader& input) {
+  constexpr std::size_t kChunkBytes = 1 << 20;
+  constexpr std::uint32_t kMaxMetadataBytes = 64 << 10;
+  wire::SegmentFileRecord message;
+  for (std::uint64_t begin = file_range.begin; begin < file_range.end; begin += kChunkBytes) {
+    const Result<SharedBytes> chunk = input.read_range(
+        begin, std::min(kChunkBytes + sizeof(EntryPrefix), file_range.end - begin));
+    if (!chunk) {
+      return true;
+    }
+    const ByteSpan bytes = chunk->span();
+    for (std::size_t index = 0; index + sizeof(EntryPrefix) < bytes.size(); ++index) {
+      const auto prefix = load_unaligned<EntryPrefix>(&bytes[index]);
+      if (prefix.message_bytes != 0 && prefix.message_bytes <= kMaxMetadataBytes &&
+          read_entry(id, {EntryKind::kLeadingRecord}, begin + index, input, message)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectReader& input) {
@@ -189,7 +219,7 @@ Status read_footer(std::uint64_t file_size, DirectReader& input, SegmentIndex& i
   TRAFMAT_ASSIGN(const SharedBytes trailer,
                  input.read_range(file_size - sizeof(std::uint64_t), sizeof(std::uint64_t)));
   wire::SegmentFileFooter message;
-  TRAFMAT_TRY(read_entry(index.info.id, EntryKind::kFooter,
+  TRAFMAT_TRY(read_entry(index.info.id, {EntryKind::kFooter},
                          load_unaligned<std::uint64_t>(trailer.data()), input, message));
 
   index.entries.resize(message.index_entries().size() / sizeof(SegmentIndexEntry));

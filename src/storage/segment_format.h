@@ -38,10 +38,15 @@ struct DecodedRecordHeader {
   PayloadLocation payload;
 };
 
-void write_record(SegmentId id, const LogRecord& record, DirectWrite& output);
+// `is_leading` states that all earlier records are durable.
+void write_record(SegmentId id, const LogRecord& record, bool is_leading, DirectWrite& output);
 Result<DecodedRecordHeader> read_record_header(SegmentId id, std::uint64_t offset,
                                                DirectReader& input);
 Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectReader& input);
+
+// Whether a leading record starts anywhere in `file_range`, or a read error leaves that unknown.
+[[nodiscard]] bool contains_leading_record(SegmentId id, OffsetRange file_range,
+                                           DirectReader& input);
 
 // Leaves `output` at a page boundary, which must become the end of the file.
 void write_footer(const SegmentIndex& index, DirectWrite& output);

@@ -127,6 +127,9 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
   if (!read_footer(segment.file_bytes, metadata_input, segment.index)) {
     DirectReader record_input(file.get(), segment.file_bytes, kPayloadReadAheadBytes);
     scan_records(record_input, segment.index);
+    // Only the last write can be torn, so an invalid record before another write is corruption.
+    segment.index.info.is_damaged = contains_leading_record(
+        id, {segment.index.records_end + 1, segment.file_bytes}, record_input);
     if (::fdatasync(file.get()) != 0) {
       return make_system_error(errno, "fdatasync");
     }

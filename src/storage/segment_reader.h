@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "common/result.h"
@@ -11,7 +12,7 @@
 namespace trafmat {
 
 struct LoadedSegment {
-  StoreIdentity identity;  // Zero if index.info.is_damaged.
+  std::optional<StoreIdentity> identity;  // Absent if the file header is unreadable.
   SegmentIndex index;
   std::uint64_t file_bytes = 0;
 };

@@ -73,23 +73,23 @@ std::vector<Result<LoadedSegment>> load_segment_files(const std::filesystem::pat
 
 // Adopts the identity of `segment` if expected.cluster_id is 0.
 Status check_identity(const LoadedSegment& segment, StoreIdentity& expected) {
-  if (segment.index.info.is_damaged) {
+  if (!segment.identity) {
     return {};
   }
   if (expected.cluster_id == 0) {
-    expected.cluster_id = segment.identity.cluster_id;
+    expected.cluster_id = segment.identity->cluster_id;
   }
-  if (segment.identity.key_fingerprint != expected.key_fingerprint) {
+  if (segment.identity->key_fingerprint != expected.key_fingerprint) {
     return make_error(ErrorCode::kConflict,
                       "written with another anonymization key: key_fingerprint={:016x}, expected "
                       "{:016x}",
-                      segment.identity.key_fingerprint, expected.key_fingerprint);
+                      segment.identity->key_fingerprint, expected.key_fingerprint);
   }
-  if (segment.identity.cluster_id != expected.cluster_id) {
+  if (segment.identity->cluster_id != expected.cluster_id) {
     return make_error(ErrorCode::kConflict,
                       "written by another cluster: cluster_id={:016x}, expected {:016x}; if etcd "
                       "lost its data, run `trafmat recover`",
-                      segment.identity.cluster_id, expected.cluster_id);
+                      segment.identity->cluster_id, expected.cluster_id);
   }
   return {};
 }

@@ -36,7 +36,9 @@ struct SegmentInfo {
   RecordMetadata last_record;
   std::uint64_t byte_count = 0;  // Of the records in the file. Equal in equal copies.
   bool is_closed = false;
-  bool is_damaged = false;  // The file header is unreadable. Only remove_segment succeeds.
+  // Loading found a corrupt file header or a corrupt record that was once durable. The records
+  // before it are readable. Of the write operations, only remove_segment succeeds.
+  bool is_damaged = false;
 
   bool operator==(const SegmentInfo&) const = default;
 };

@@ -1,0 +1,174 @@
+#include <atomic>
+#include <cerrno>
+#include <latch>
+
+#include "storage/segment_store_fixture.h"
+
+namespace trafmat {
+namespace {
+
+using Key = SegmentReadRequest::Key;
+
+std::vector<LogRecord> select_records(const std::vector<LogRecord>& records,
+                                      const SegmentReadRequest& request) {
+  std::vector<LogRecord> selected;
+  for (const auto& [metadata, payload] : records) {
+    const OffsetRange keys = request.key == Key::kSequence ? metadata.sequences : metadata.valid;
+    const bool is_match = request.key == Key::kTime
+                              ? metadata.time <= request.time
+                              : !intersect_ranges(keys, request.range).empty();
+    if (is_match && metadata.sequences.end <= request.sequence_limit) {
+      if (request.key == Key::kTime) {
+        selected.clear();
+      }
+      selected.push_back({metadata, request.with_payload ? payload : SharedBytes()});
+    }
+  }
+  return selected;
+}
+
+TEST_F(SegmentStoreTest, RandomReadsMatchAReferenceWhileOpenReopenedAndClosed) {
+  constexpr std::array<std::size_t, 9> kSizes = {0, 1, 90, 300, 4096, 9000, 65535, 65536, 150'001};
+  Future<Status> last_append;
+  for (int index = 0; index < 300; ++index) {
+    last_append = start_append({generate_record(kSizes[random_() % kSizes.size()])});
+    if (random_() % 3 == 0) {
+      ASSERT_OK(wait_for_result(last_append));
+    }
+  }
+  ASSERT_OK(wait_for_result(last_append));
+
+  const auto check_reads = [&] {
+    expect_records(read_records(), records_);
+    for (int index = 0; index < 300; ++index) {
+      const std::uint64_t begin = 880 + random_() % 900;
+      const SegmentReadRequest request{
+          .key = static_cast<Key>(random_() % 3),
+          .range = {begin, begin + 1 + random_() % 20},
+          .time = 45 + static_cast<UnixMicros>(random_() % 330),
+          .sequence_limit = records_[150 + random_() % 150].metadata.sequences.end,
+          .with_payload = random_() % 2 == 0};
+      expect_records(read_records(request), select_records(records_, request));
+    }
+  };
+  check_reads();
+  SegmentInfo expected = get_info();
+  EXPECT_EQ(expected.header, "header");
+  EXPECT_EQ(expected.sequences, (OffsetRange{1000, records_.back().metadata.sequences.end}));
+  EXPECT_EQ(expected.last_record, records_.back().metadata);
+
+  reopen_store();
+  EXPECT_EQ(get_info(), expected);
+  check_reads();
+
+  ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
+  reopen_store();
+  expected.is_closed = true;
+  EXPECT_EQ(get_info(), expected);
+  check_reads();
+}
+
+TEST_F(SegmentStoreTest, ReadStopsAtMaxBytesButReturnsOneRecord) {
+  ASSERT_OK(wait_for_result(
+      start_append({generate_record(5000), generate_record(5000), generate_record(5000)})));
+  expect_records(read_records({.max_bytes = 0}), std::span(records_).first(1));
+  expect_records(read_records({.max_bytes = 8000}), std::span(records_).first(2));
+}
+
+TEST_F(SegmentStoreTest, AppendsAreInvisibleUntilSyncedAndQueuedOnesShareASync) {
+  std::latch is_released(1);
+  std::atomic<int> sync_count = 0;
+  config_.sync_file = [&](int descriptor) {
+    ++sync_count;
+    is_released.wait();
+    return ::fdatasync(descriptor);
+  };
+  reopen_store();
+  const Future<Status> first_append = start_append({generate_record(100)});
+  ASSERT_TRUE(wait_until([&] { return sync_count == 1; }));
+  Future<Status> last_append;
+  for (int index = 0; index < 20; ++index) {
+    last_append = start_append({generate_record(100)});
+  }
+  EXPECT_FALSE(first_append.is_ready());
+  expect_records(read_records(), {});
+
+  is_released.count_down();
+  ASSERT_OK(wait_for_result(last_append));
+  EXPECT_EQ(sync_count, 2);
+  expect_records(read_records(), records_);
+}
+
+TEST_F(SegmentStoreTest, SeparatelySyncedSmallRecordsSharePages) {
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_OK(append_record(50));
+  }
+  ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
+  EXPECT_LE(std::filesystem::file_size(get_path()), 6 * kPageSize);
+  EXPECT_EQ(store_->get_status().file_bytes, std::filesystem::file_size(get_path()));
+}
+
+TEST_F(SegmentStoreTest, InvalidOperationsAreRefusedAndChangeNothing) {
+  ASSERT_OK(append_record(10));
+  EXPECT_EQ(wait_for_result(start_append({records_[0]})).error().code, ErrorCode::kGap);
+  EXPECT_EQ(wait_for_result(store_->create_segment(kSegment, "")).error().code,
+            ErrorCode::kConflict);
+  EXPECT_EQ(wait_for_result(store_->close_segment({})).error().code, ErrorCode::kNotFound);
+  ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
+  ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
+  EXPECT_EQ(append_record(10).error().code, ErrorCode::kConflict);
+  expect_records(read_records(), std::span(records_).first(1));
+  EXPECT_FALSE(store_->is_failed());
+}
+
+TEST_F(SegmentStoreTest, RemovedSegmentCanBeReplacedByAnEqualCopy) {
+  ASSERT_OK(append_record(70'000));
+  ASSERT_OK(append_record(10));
+  ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
+  const SegmentInfo original = get_info();
+
+  ASSERT_OK(wait_for_result(store_->remove_segment(kSegment)));
+  EXPECT_TRUE(store_->list_segments().empty());
+  EXPECT_EQ(store_->get_status().file_bytes, 0u);
+  EXPECT_EQ(read_records().error().code, ErrorCode::kNotFound);
+  EXPECT_OK(wait_for_result(store_->remove_segment(kSegment)));
+
+  store_->create_segment(kSegment, "header");
+  start_append(records_);
+  ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
+  EXPECT_EQ(get_info(), original);
+}
+
+TEST_F(SegmentStoreTest, FullDiskRefusesAppendsUntilSpaceIsFreed) {
+  constexpr SegmentId kOtherSegment{.log = 4};
+  config_.quota_bytes = 1 << 20;
+  reopen_store();
+  ASSERT_OK(wait_for_result(store_->create_segment(kOtherSegment, std::string(1 << 20, 'h'))));
+  EXPECT_TRUE(store_->is_full());
+
+  EXPECT_EQ(append_record(100'000).error().code, ErrorCode::kDiskFull);
+  EXPECT_OK(wait_for_result(start_append({records_[0]}, true)));
+  EXPECT_EQ(append_record(100'000).error().code, ErrorCode::kDiskFull);
+
+  ASSERT_OK(wait_for_result(store_->remove_segment(kOtherSegment)));
+  EXPECT_FALSE(store_->is_full());
+  EXPECT_OK(wait_for_result(start_append({records_[1]})));
+  expect_records(read_records(), records_);
+}
+
+TEST_F(SegmentStoreTest, FailedSyncStopsAllWritesButNotReads) {
+  ASSERT_OK(append_record(10));
+  config_.sync_file = [has_failed = false](int descriptor) mutable {
+    errno = ENOSPC;
+    return std::exchange(has_failed, true) ? ::fdatasync(descriptor) : -1;
+  };
+  reopen_store();
+  EXPECT_EQ(append_record(10).error().code, ErrorCode::kIoError);
+  EXPECT_TRUE(store_->is_failed());
+  EXPECT_EQ(wait_for_result(start_append({records_[1]})).error().code, ErrorCode::kIoError);
+  EXPECT_EQ(wait_for_result(store_->create_segment({}, "")).error().code, ErrorCode::kIoError);
+  expect_records(read_records(), std::span(records_).first(1));
+}
+
+}  // namespace
+}  // namespace trafmat
