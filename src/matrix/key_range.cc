@@ -1,5 +1,7 @@
 #include "matrix/key_range.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -16,25 +18,6 @@ LinkKey sample_key(const LayerChunk& chunk, std::size_t index) {
     return chunk.get_packed_links().get_blocks()[index / PackedLinks::kBlockLinkCount].first_key;
   }
   return chunk.links.keys[index];
-}
-
-// Returns every `stride`th key of each layer, sorted.
-std::vector<LinkKey> sample_keys(std::span<const LayerPtr> layers, std::size_t stride) {
-  std::vector<LinkKey> samples;
-  // Golden-ratio steps stagger the first indices, so that similar layers give distinct samples.
-  std::uint32_t phase = 0;
-  for (const LayerPtr& layer : layers) {
-    phase += 0x9E3779B9;
-    auto index = static_cast<std::size_t>(phase * 0x1p-32 * static_cast<double>(stride));
-    for (const LayerChunk& chunk : layer->get_chunks()) {
-      for (; index < chunk.links.size; index += stride) {
-        samples.push_back(sample_key(chunk, index));
-      }
-      index -= chunk.links.size;
-    }
-  }
-  std::ranges::sort(samples);
-  return samples;
 }
 
 std::span<const LayerChunk> find_chunks(const Layer& layer, KeyRange range) {
@@ -72,6 +55,24 @@ Result<LayerPtr> unpack_chunks(std::span<const LayerChunk> chunks, KeyRange rang
 
 }  // namespace
 
+std::vector<LinkKey> sample_keys(std::span<const LayerPtr> layers, std::size_t stride) {
+  std::vector<LinkKey> samples;
+  samples.reserve(count_stored_links(layers) / stride + layers.size());
+  // Golden-ratio steps stagger the first indices, so that similar layers give distinct samples.
+  std::uint32_t phase = 0;
+  for (const LayerPtr& layer : layers) {
+    phase += 0x9E3779B9;
+    auto index = static_cast<std::size_t>(phase * 0x1p-32 * static_cast<double>(stride));
+    for (const LayerChunk& chunk : layer->get_chunks()) {
+      for (; index < chunk.links.size; index += stride) {
+        samples.push_back(sample_key(chunk, index));
+      }
+      index -= chunk.links.size;
+    }
+  }
+  return samples;
+}
+
 std::vector<KeyRange> partition_key_space(std::span<const LayerPtr> layers,
                                           std::size_t target_link_count) {
   std::vector<KeyRange> ranges(1);
@@ -80,7 +81,8 @@ std::vector<KeyRange> partition_key_space(std::span<const LayerPtr> layers,
   }
   const std::size_t stride = std::max<std::size_t>(1, target_link_count / kSamplesPerRange);
   const std::size_t step = std::max<std::size_t>(1, target_link_count / stride);
-  const std::vector<LinkKey> samples = sample_keys(layers, stride);
+  std::vector<LinkKey> samples = sample_keys(layers, stride);
+  hwy::Sorter()(samples.data(), samples.size(), hwy::SortAscending());
   for (std::size_t index = step; index < samples.size(); index += step) {
     if (samples[index] > ranges.back().first) {
       ranges.back().last = samples[index] - 1;

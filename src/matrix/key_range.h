@@ -19,6 +19,10 @@ struct KeyRange {
   bool operator==(const KeyRange&) const = default;
 };
 
+// Returns about every `stride`th key of each layer, unsorted. Accepts packed layers.
+[[nodiscard]] std::vector<LinkKey> sample_keys(std::span<const LayerPtr> layers,
+                                               std::size_t stride);
+
 // Returns consecutive ranges that cover the key space, each with about `target_link_count` of the
 // links in `layers` (a link counts once per layer). A row may span ranges. Uses a sample of the
 // keys, accepts packed layers and performs no I/O.

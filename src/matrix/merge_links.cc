@@ -190,6 +190,10 @@ HWY_EXPORT(merge_links_kernel);
 
 std::size_t merge_links(LinkSpan left, LinkSpan right, MutableLinkSpan output) {
   TRAFMAT_CHECK(output.size >= left.size + right.size);
+  if (left.size == 0 || right.size == 0) {
+    copy_links(left.size == 0 ? right : left, output);
+    return left.size + right.size;
+  }
   return HWY_DYNAMIC_DISPATCH(merge_links_kernel)(left, right, output);
 }
 

@@ -54,9 +54,12 @@ std::vector<LayerPtr> TileSplitter::split_layer(const Layer& layer) const {
   return parts;
 }
 
-LayerPtr filter_layer(const Layer& layer, const TileSet& tiles) {
-  LayerBuilder builder(layer.get_link_count() * tiles.count() / kTileCount + 2 * kFilterBatchSize);
-  for (const LayerChunk& chunk : layer.get_chunks()) {
+LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles) {
+  if (tiles.all()) {
+    return layer;
+  }
+  LayerBuilder builder(layer->get_link_count() * tiles.count() / kTileCount + 2 * kFilterBatchSize);
+  for (const LayerChunk& chunk : layer->get_chunks()) {
     const LinkSpan links = chunk.links;
     for (std::size_t begin = 0; begin < links.size; begin += kFilterBatchSize) {
       const std::size_t end = std::min(begin + kFilterBatchSize, links.size);

@@ -32,6 +32,6 @@ class TileSplitter {
 };
 
 // Returns the restriction of `layer` to `tiles`. Takes O(links) time.
-[[nodiscard]] LayerPtr filter_layer(const Layer& layer, const TileSet& tiles);
+[[nodiscard]] LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles);
 
 }  // namespace trafmat

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "common/memory_budget.h"
 
 namespace trafmat {
 
@@ -34,5 +35,9 @@ struct TileConfig {
   // acquire_layers reads the log if a committed window does not arrive within this time.
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
 };
+
+[[nodiscard]] inline std::size_t get_memory_share(const MemoryBudget& budget, double fraction) {
+  return static_cast<std::size_t>(fraction * static_cast<double>(budget.get_limit_bytes()));
+}
 
 }  // namespace trafmat

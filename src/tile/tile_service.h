@@ -38,6 +38,9 @@ class TileService final : public LayerSource {
   // False while the leader of `feed` must admit no frames, because their distribution lags.
   [[nodiscard]] bool has_credit(FeedId feed) const;
 
+  // As TileStatus::delivery_lag, for one feed. Zero unless this node leads it.
+  [[nodiscard]] Duration get_delivery_lag(FeedId feed) const;
+
   [[nodiscard]] TileStatus get_status() const;
 
  private:

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <list>
+
+#include "common/notifier.h"
+#include "common/service_context.h"
+#include "tile/layer_store.h"
+#include "tile/spill_directory.h"
+#include "tile/tile_config.h"
+#include "tile/weighted_semaphore.h"
+
+namespace trafmat {
+
+// Keeps a LayerStore compact: runs the cascade, packs high-cardinality layers, and spills required
+// layers that do not fit. No acknowledgement or query waits for a merge, because its inputs serve
+// until it ends. Confined to `executor`, except get_spilled_bytes().
+class Compactor {
+ public:
+  Compactor(ServiceContext& context, const TileConfig& config, Executor executor,
+            LayerStore& store);
+
+  // Stores `layer` and starts the merge that it completes. Returns its stored form.
+  Task<LayerPtr> add_layer(LayerKey key, LayerPtr layer, Priority priority);
+
+  // As add_layer, for a caller that keeps the result: spills `layer` itself if memory is short.
+  // Returns kDiskFull if it fits neither on disk nor in memory.
+  Task<Result<LayerPtr>> add_pinned_layer(LayerKey key, LayerPtr layer, Priority priority);
+
+  // Returns when no spill is in progress, or at `deadline`.
+  Task<> wait_for_spills(TimePoint deadline);
+
+  [[nodiscard]] std::uint64_t get_spilled_bytes() const { return spills_.get_spilled_bytes(); }
+
+ private:
+  void start_merge(const LayerKey& input_key);
+  Task<> run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key);
+  Task<Status> merge_layers(LayerKey input_key);
+
+  [[nodiscard]] bool is_store_full() const;
+  Task<> spill_largest_layers();
+  Task<Result<LayerPtr>> spill_layer(KeyedLayer input, Priority priority);
+
+  ServiceContext& context_;
+  const Executor executor_;
+  LayerStore& store_;
+  SpillDirectory spills_;
+
+  WeightedSemaphore merge_slots_;
+  std::list<LayerKey> pending_merges_;
+  bool is_spilling_ = false;
+  Notifier spills_finished_;
+
+  prometheus::Counter& merged_links_;
+  prometheus::Counter& spill_failures_;
+};
+
+}  // namespace trafmat

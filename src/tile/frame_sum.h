@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+
+#include "common/bytes.h"
+#include "common/cut.h"
+#include "common/result.h"
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// Returns the matrix of `range`. Returns kCorrupt unless the encoded `frames` are consecutive and
+// cover it.
+Result<LayerPtr> sum_frames(std::span<const SharedBytes> frames, OffsetRange range);
+
+}  // namespace trafmat

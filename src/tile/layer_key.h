@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "common/cut.h"
+#include "common/tile_set.h"
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// Identifies the matrix of a range of one feed, restricted to `tiles`.
+struct LayerKey {
+  FeedId feed = 0;
+  OffsetRange range;
+  TileSet tiles;
+
+  bool operator==(const LayerKey&) const = default;
+};
+
+struct KeyedLayer {
+  LayerKey key;
+  LayerPtr layer;
+};
+
+// Returns where the newest sealed window of `level` begins in a feed of `valid_end` packets, or 0.
+[[nodiscard]] constexpr std::uint64_t get_newest_window_begin(std::uint64_t valid_end, int level) {
+  const std::uint64_t sealed_end = align_to_window(valid_end, level);
+  return sealed_end - std::min(sealed_end, get_window_size(level));
+}
+
+// Whether `layer` is large and has so many links per packet, as in a scan, that larger sums would
+// hardly be smaller than their inputs. Such layers are packed and end the cascade.
+[[nodiscard]] inline bool has_high_cardinality(const LayerKey& key, const Layer& layer) {
+  constexpr int kMinPackedLevel = 23;
+  constexpr double kMinLinksPerPacket = 0.7;
+  const double expected_packet_count =
+      static_cast<double>(key.range.size() * key.tiles.count()) / kTileCount;
+  return key.range.size() >= get_window_size(kMinPackedLevel) &&
+         static_cast<double>(layer.get_link_count()) > kMinLinksPerPacket * expected_packet_count;
+}
+
+}  // namespace trafmat

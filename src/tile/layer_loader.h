@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "tile/compactor.h"
+#include "tile/layer_single_flight.h"
+#include "tile/layer_store.h"
+#include "tile/scan_client.h"
+
+namespace trafmat {
+
+// Produces the layers of any keys: from the store where possible, otherwise from the log, and then
+// stores them. Confined to the executor of `compactor`.
+class LayerLoader {
+ public:
+  LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
+              Compactor& compactor, ScanClient& scans);
+
+  // Returns non-empty layers whose sum is that of the matrices of `keys`.
+  Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority);
+
+  // Stores the missing parts of `keys`, which consist of split windows, without pinning them.
+  Task<Status> prefetch_layers(std::vector<LayerKey> keys);
+
+ private:
+  struct Load;
+
+  void plan_key(const LayerKey& key, Load& load);
+  void plan_scans(const LayerKey& gap, Load& load) const;
+  Task<Status> run_load(Load& load);
+  Task<Status> run_steps(Load& load);
+  Task<Result<LayerPtr>> produce_layer(KeyedLayer step, Priority priority);
+
+  ServiceContext& context_;
+  LayerStore& store_;
+  Compactor& compactor_;
+  ScanClient& scans_;
+  const std::uint64_t scan_capacity_;
+
+  LayerSingleFlight running_steps_;
+};
+
+}  // namespace trafmat

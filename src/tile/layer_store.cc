@@ -1,0 +1,259 @@
+#include "tile/layer_store.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+// An eviction scans every layer, so it releases at least this share of the limit.
+constexpr std::size_t kEvictionBatchDivisor = 32;
+
+bool is_subset(const TileSet& tiles, const TileSet& superset) { return (tiles & ~superset).none(); }
+
+void append_gap(std::vector<LayerKey>& gaps, const LayerKey& gap) {
+  if (!gaps.empty() && gaps.back().range.end == gap.range.begin && gaps.back().tiles == gap.tiles) {
+    gaps.back().range.end = gap.range.end;
+  } else {
+    gaps.push_back(gap);
+  }
+}
+
+// Replaces the parts of cover.gaps that `hierarchy`, whose layers have `held_tiles`, can supply.
+void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarchy, TimePoint now) {
+  for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
+    const TileSet common_tiles = gap.tiles & held_tiles;
+    if (common_tiles.none()) {
+      append_gap(cover.gaps, gap);
+      continue;
+    }
+    const bool needs_filter = common_tiles != held_tiles;
+    const bool is_partial = common_tiles != gap.tiles;
+    for (Hierarchy::Segment& segment : hierarchy.cover_range(gap.range, now)) {
+      if (!segment.layer) {
+        append_gap(cover.gaps, {gap.feed, segment.range, gap.tiles});
+        continue;
+      }
+      if (is_partial) {
+        append_gap(cover.gaps, {gap.feed, segment.range, gap.tiles & ~common_tiles});
+      }
+      if (needs_filter) {
+        cover.supersets.push_back({{gap.feed, segment.range, common_tiles}, segment.layer});
+      } else {
+        cover.layers.push_back(std::move(segment.layer));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer) {
+  MemoryReservation reservation = budget.force_reserve(layer->get_memory_bytes());
+  const auto owner = std::make_shared<std::pair<MemoryReservation, LayerPtr>>(
+      std::move(reservation), std::move(layer));
+  return {owner, owner->second.get()};
+}
+
+struct LayerStore::EvictionCandidate {
+  Hierarchy* hierarchy = nullptr;
+  OffsetRange range;
+  Duration idle_time{};
+  bool is_newest = false;  // Serves the newest window of some level, however long ago it sealed.
+
+  // Larger windows take longer to rebuild, so their idle time counts for less.
+  [[nodiscard]] Duration get_weighted_idle_time() const {
+    return idle_time / (1 + std::bit_width(range.size() >> kMinLevel));
+  }
+};
+
+LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
+    : budget_(budget), config_(std::move(config)) {
+  budget_.add_reclaimer([this](std::size_t byte_count) { evict_bytes(byte_count); });
+}
+
+void LayerStore::set_owned_tiles(const TileSet& tiles) {
+  const std::lock_guard lock(mutex_);
+  owned_tiles_ = tiles;
+}
+
+TileSet LayerStore::get_owned_tiles() const {
+  const std::lock_guard lock(mutex_);
+  return owned_tiles_;
+}
+
+LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
+  layer = charge_layer(budget_, std::move(layer));
+  std::vector<LayerPtr> removed;
+  {
+    const std::lock_guard lock(mutex_);
+    Feed& feed = feeds_[key.feed];
+    feed.valid_end = std::max(feed.valid_end, key.range.end);
+    Hierarchy* hierarchy = find_hierarchy(key);
+    if (hierarchy == nullptr) {
+      feed.partitions.push_back({key.tiles, Hierarchy(config_.cascade_levels)});
+      hierarchy = &feed.partitions.back().hierarchy;
+    }
+    if (has_high_cardinality(key, *layer)) {
+      removed = remove_superseded_layers(*hierarchy, key.range.begin);
+    }
+    removed.push_back(remove_layer(*hierarchy, key.range));
+    hierarchy->insert_layer(key.range, layer, Clock::now());
+    ++layer_count_;
+    memory_bytes_ += layer->get_memory_bytes();
+  }
+  if (const std::size_t memory_bytes = memory_bytes_; memory_bytes > config_.limit_bytes) {
+    evict_bytes(memory_bytes - config_.limit_bytes);
+  }
+  return layer;
+}
+
+void LayerStore::erase_layer(const LayerKey& key) {
+  LayerPtr removed;
+  const std::lock_guard lock(mutex_);
+  if (Hierarchy* hierarchy = find_hierarchy(key)) {
+    removed = remove_layer(*hierarchy, key.range);
+  }
+}
+
+LayerCover LayerStore::find_cover(const LayerKey& key) {
+  LayerCover cover;
+  if (key.range.empty() || key.tiles.none()) {
+    return cover;
+  }
+  cover.gaps.push_back(key);
+  const TimePoint now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  // An equal tile set needs no other, and a subset needs no filter.
+  std::multimap<int, Partition*> partitions_by_cost;
+  for (Partition& partition : feeds_[key.feed].partitions) {
+    const int cost =
+        (partition.tiles == key.tiles ? 0 : 1) + (is_subset(partition.tiles, key.tiles) ? 0 : 1);
+    partitions_by_cost.emplace(cost, &partition);
+  }
+  for (const auto& [cost, partition] : partitions_by_cost) {
+    fill_gaps(cover, partition->tiles, partition->hierarchy, now);
+  }
+  return cover;
+}
+
+LayerPtr LayerStore::find_layer(const LayerKey& key) {
+  const std::lock_guard lock(mutex_);
+  Hierarchy* const hierarchy = find_hierarchy(key);
+  if (hierarchy == nullptr || !hierarchy->get_entries().contains(key.range)) {
+    return nullptr;
+  }
+  return hierarchy->cover_range(key.range, Clock::now()).front().layer;
+}
+
+std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
+  const std::lock_guard lock(mutex_);
+  Hierarchy* const hierarchy = find_hierarchy(key);
+  if (hierarchy == nullptr || !is_subset(key.tiles, owned_tiles_)) {
+    return std::nullopt;
+  }
+  return hierarchy->plan_merge(key.range, Clock::now());
+}
+
+void LayerStore::evict_expired_layers(TimePoint now) {
+  std::vector<LayerPtr> removed;
+  const std::lock_guard lock(mutex_);
+  for (const EvictionCandidate& candidate : list_evictable_layers(now, config_.cache_timeout)) {
+    if (!candidate.is_newest) {
+      removed.push_back(remove_layer(*candidate.hierarchy, candidate.range));
+    }
+  }
+  for (auto& [id, feed] : feeds_) {
+    std::erase_if(feed.partitions, [](const Partition& partition) {
+      return partition.hierarchy.get_entries().empty();
+    });
+  }
+}
+
+void LayerStore::evict_bytes(std::size_t byte_count) {
+  byte_count = std::max(byte_count, config_.limit_bytes / kEvictionBatchDivisor);
+  std::vector<LayerPtr> removed;
+  const std::lock_guard lock(mutex_);
+  std::vector<EvictionCandidate> candidates = list_evictable_layers(Clock::now(), Duration::zero());
+  std::ranges::sort(candidates, {}, [](const EvictionCandidate& candidate) {
+    return std::pair(candidate.is_newest, -candidate.get_weighted_idle_time());
+  });
+  for (const EvictionCandidate& candidate : candidates) {
+    removed.push_back(remove_layer(*candidate.hierarchy, candidate.range));
+    if (removed.back()->get_memory_bytes() >= byte_count) {
+      break;
+    }
+    byte_count -= removed.back()->get_memory_bytes();
+  }
+}
+
+std::optional<KeyedLayer> LayerStore::find_largest_layer() const {
+  std::optional<KeyedLayer> largest;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, feed] : feeds_) {
+    for (const Partition& partition : feed.partitions) {
+      for (const auto& [range, entry] : partition.hierarchy.get_entries()) {
+        if (!largest || entry.layer->get_memory_bytes() > largest->layer->get_memory_bytes()) {
+          largest = {{id, range, partition.tiles}, entry.layer};
+        }
+      }
+    }
+  }
+  return largest;
+}
+
+Hierarchy* LayerStore::find_hierarchy(const LayerKey& key) {
+  std::vector<Partition>& partitions = feeds_[key.feed].partitions;
+  const auto partition = std::ranges::find(partitions, key.tiles, &Partition::tiles);
+  return partition == partitions.end() ? nullptr : &partition->hierarchy;
+}
+
+LayerPtr LayerStore::remove_layer(Hierarchy& hierarchy, OffsetRange range) {
+  LayerPtr layer = hierarchy.erase_layer(range);
+  if (layer) {
+    --layer_count_;
+    memory_bytes_ -= layer->get_memory_bytes();
+  }
+  return layer;
+}
+
+std::vector<LayerPtr> LayerStore::remove_superseded_layers(Hierarchy& hierarchy,
+                                                           std::uint64_t valid_end) {
+  std::vector<LayerPtr> removed;
+  const auto& entries = hierarchy.get_entries();
+  for (auto entry = entries.begin(); entry != entries.end() && entry->first.begin < valid_end;) {
+    if (const OffsetRange range = (entry++)->first; hierarchy.is_superseded(range)) {
+      removed.push_back(remove_layer(hierarchy, range));
+    }
+  }
+  return removed;
+}
+
+std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers(
+    TimePoint now, Duration min_idle_time) {
+  std::vector<EvictionCandidate> candidates;
+  for (auto& [id, feed] : feeds_) {
+    const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
+    for (auto& [tiles, hierarchy] : feed.partitions) {
+      const bool has_owned_tiles = (tiles & owned_tiles_).any();
+      for (const auto& [range, entry] : hierarchy.get_entries()) {
+        if (now - entry.last_use < min_idle_time || entry.layer.use_count() > 1) {
+          continue;
+        }
+        EvictionCandidate candidate{&hierarchy, range, now - entry.last_use};
+        if (has_owned_tiles && range.begin >= required_begin) {
+          if (!hierarchy.is_superseded(range)) {
+            continue;
+          }
+          const OffsetRange parent = *hierarchy.find_parent_window(range);
+          candidate.is_newest = parent.end + parent.size() / 2 > feed.valid_end;
+        }
+        candidates.push_back(candidate);
+      }
+    }
+  }
+  return candidates;
+}
+
+}  // namespace trafmat

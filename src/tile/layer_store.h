@@ -1,0 +1,97 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "common/memory_budget.h"
+#include "matrix/hierarchy.h"
+#include "tile/layer_key.h"
+
+namespace trafmat {
+
+// Returns a pointer to `layer` that charges its memory to `budget` while any copy exists.
+[[nodiscard]] LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer);
+
+struct LayerStoreConfig {
+  std::vector<int> cascade_levels;
+  std::size_t limit_bytes = 0;
+  Duration cache_timeout{};
+};
+
+// Disjoint parts that sum to the matrix of a LayerKey.
+struct LayerCover {
+  std::vector<LayerPtr> layers;
+  std::vector<KeyedLayer> supersets;  // Each layer must be restricted to its key's tiles.
+  std::vector<LayerKey> gaps;         // Not held.
+};
+
+// The layers on one node: a Hierarchy for each feed and tile set. Thread-safe; performs no I/O.
+//
+// A layer is *required* if it has owned tiles, is not superseded, and lies in its feed's open or
+// newest sealed window of kMaxLevel. Any other layer is evicted, unless it is referenced elsewhere,
+// when it is unused for config.cache_timeout or memory is short.
+class LayerStore {
+ public:
+  // Registers a reclaimer with `budget`.
+  LayerStore(MemoryBudget& budget, LayerStoreConfig config);
+
+  void set_owned_tiles(const TileSet& tiles);
+  [[nodiscard]] TileSet get_owned_tiles() const;
+
+  // Adds or replaces the layer of `key`, and returns it as charged to the budget.
+  LayerPtr insert_layer(const LayerKey& key, LayerPtr layer);
+  void erase_layer(const LayerKey& key);
+
+  [[nodiscard]] LayerCover find_cover(const LayerKey& key);
+  // Returns the layer of exactly `key`, or null.
+  [[nodiscard]] LayerPtr find_layer(const LayerKey& key);
+
+  // As Hierarchy::plan_merge. Only layers whose tiles are all owned are merged.
+  [[nodiscard]] std::optional<Hierarchy::Merge> plan_merge(const LayerKey& key);
+
+  void evict_expired_layers(TimePoint now);
+  // Evicts about `byte_count` bytes, or everything evictable.
+  void evict_bytes(std::size_t byte_count);
+
+  // Returns the layer that takes the most memory, if any.
+  [[nodiscard]] std::optional<KeyedLayer> find_largest_layer() const;
+
+  [[nodiscard]] std::size_t get_layer_count() const { return layer_count_; }
+  [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
+  [[nodiscard]] std::size_t get_limit_bytes() const { return config_.limit_bytes; }
+
+ private:
+  struct Partition {
+    TileSet tiles;
+    Hierarchy hierarchy;
+  };
+  struct Feed {
+    std::vector<Partition> partitions;
+    std::uint64_t valid_end = 0;  // The largest end of any layer so far.
+  };
+  struct EvictionCandidate;
+
+  // These require mutex_. They return removed layers, to be freed after it is released.
+  [[nodiscard]] Hierarchy* find_hierarchy(const LayerKey& key);
+  [[nodiscard]] LayerPtr remove_layer(Hierarchy& hierarchy, OffsetRange range);
+  [[nodiscard]] std::vector<LayerPtr> remove_superseded_layers(Hierarchy& hierarchy,
+                                                               std::uint64_t valid_end);
+  [[nodiscard]] std::vector<EvictionCandidate> list_evictable_layers(TimePoint now,
+                                                                     Duration min_idle_time);
+
+  MemoryBudget& budget_;
+  const LayerStoreConfig config_;
+
+  mutable std::mutex mutex_;
+  TileSet owned_tiles_;
+  std::map<FeedId, Feed> feeds_;
+  std::atomic<std::size_t> layer_count_ = 0;
+  std::atomic<std::size_t> memory_bytes_ = 0;
+};
+
+}  // namespace trafmat

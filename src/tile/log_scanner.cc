@@ -1,0 +1,115 @@
+#include "tile/log_scanner.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "block/layer_codec.h"
+#include "matrix/layer_sum.h"
+#include "matrix/tile_split.h"
+#include "protocol/conversions.h"
+#include "tile/frame_sum.h"
+#include "tile/parallel_layers.h"
+
+namespace trafmat {
+namespace {
+
+// With one link per packet, a scan holds the frames, their layers and the sum.
+constexpr std::size_t kMaxScanBytesPerPacket = 32;
+
+constexpr Priority kScanPriority = Priority::kSeal;
+
+}  // namespace
+
+std::uint64_t get_scan_capacity(const TileConfig& config, const MemoryBudget& budget) {
+  return get_memory_share(budget, config.scan_memory_fraction) / kMaxScanBytesPerPacket;
+}
+
+LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcServer& server,
+                       LogService& log, LayerStore& cache)
+    : context_(context),
+      log_(log),
+      cache_(cache),
+      small_scan_packets_(get_scan_capacity(config, context.memory) / 4),
+      large_scan_packets_(get_scan_capacity(config, context.memory) * 3 / 4),
+      scanned_packets_(context.metrics.get_counter(
+          "tile_scanned_packets_total", "Packets decoded from the log for queries and rebuilds.")) {
+  server.register_handler(kTileScanMethod, context.runtime.get_next_executor(),
+                          [this](RpcRequest<wire::TileScanRequest> request) {
+                            return handle_scan(std::move(request));
+                          });
+}
+
+Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
+    RpcRequest<wire::TileScanRequest> request) {
+  const OffsetRange range = from_wire(request.message.range());
+  if (range.begin >= range.end || range.size() > get_window_size(kMaxScanLevel)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "scan range [{}, {}) must hold between 1 and {} packets", range.begin,
+                         range.end, get_window_size(kMaxScanLevel));
+  }
+  TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.message.tiles()));
+  TRAFMAT_CO_ASSIGN(const LayerPtr layer,
+                    co_await get_layer({request.message.feed(), range, get_all_tiles()}));
+  const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
+    return encode_layer(*filter_layer(sum_layers(slices), tiles));
+  };
+  TRAFMAT_CO_ASSIGN(Attachments parts,
+                    co_await map_key_ranges<SharedBytes>(context_.workers, kScanPriority, {layer},
+                                                         encode_slices));
+  co_return RpcResponse<wire::TileScanResponse>({}, std::move(parts));
+}
+
+Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key) {
+  if (LayerPtr cached = cache_.find_layer(key)) {
+    co_return cached;
+  }
+  WeightedSemaphore& scan_packets =
+      key.range.size() <= get_window_size(kSplitLevel) ? small_scan_packets_ : large_scan_packets_;
+  co_return co_await running_scans_.run_task(
+      key, scan_packets.run_task(key.range.size(), build_layer(key)));
+}
+
+Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key) {
+  LayerCover cover = cache_.find_cover(key);
+  for (const LayerKey& gap : cover.gaps) {
+    TRAFMAT_CO_ASSIGN(const std::vector<WindowPart> parts,
+                      co_await read_parts(gap.feed, gap.range));
+    const auto sum_part = [&](std::size_t index) -> Result<LayerPtr> {
+      TRAFMAT_ASSIGN(LayerPtr layer, sum_frames(parts[index].frames, parts[index].range));
+      return charge_layer(context_.memory, std::move(layer));
+    };
+    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
+                      co_await map_in_parallel<LayerPtr>(context_.workers, kScanPriority,
+                                                         parts.size(), sum_part));
+    std::ranges::move(layers, std::back_inserter(cover.layers));
+    scanned_packets_.Increment(static_cast<double>(gap.range.size()));
+  }
+  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, kScanPriority,
+                                                           std::move(cover.layers)));
+  co_return cache_.insert_layer(key, std::move(sum));
+}
+
+Task<Result<std::vector<WindowPart>>> LogScanner::read_parts(FeedId feed, OffsetRange range) {
+  std::vector<WindowPart> parts;
+  WindowAssembler assembler(range.begin);
+  while (assembler.get_valid_end() < range.end) {
+    TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                      co_await log_.read_by_valid_offset(
+                          feed, {assembler.get_valid_end(), range.end}, kDefaultReadBytes));
+    for (const LogRecord& record : records) {
+      const OffsetRange valid = record.metadata.valid;
+      if (valid.contains(assembler.get_valid_end())) {
+        std::ranges::move(
+            assembler.add_frame(record.payload, valid, std::min(valid.end, range.end)),
+            std::back_inserter(parts));
+      }
+    }
+  }
+  if (WindowPart last = assembler.take_part(); !last.range.empty()) {
+    parts.push_back(std::move(last));
+  }
+  co_return parts;
+}
+
+}  // namespace trafmat

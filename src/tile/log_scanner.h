@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "common/service_context.h"
+#include "log/log_service.h"
+#include "rpc/server.h"
+#include "tile/layer_single_flight.h"
+#include "tile/layer_store.h"
+#include "tile/tile_config.h"
+#include "tile/tile_protocol.h"
+#include "tile/weighted_semaphore.h"
+#include "tile/window_assembler.h"
+
+namespace trafmat {
+
+// Returns the number of packets that a node can scan at once within its share of memory.
+[[nodiscard]] std::uint64_t get_scan_capacity(const TileConfig& config, const MemoryBudget& budget);
+
+// Serves kTileScanMethod: turns a range of the log into a layer, once for all the owners that ask
+// for it, and sends each one its tiles. A longer range reuses the cached layer of its prefix.
+class LogScanner {
+ public:
+  LogScanner(ServiceContext& context, const TileConfig& config, RpcServer& server, LogService& log,
+             LayerStore& cache);
+
+ private:
+  Task<RpcResult<wire::TileScanResponse>> handle_scan(RpcRequest<wire::TileScanRequest> request);
+
+  // These take keys with all tiles.
+  Task<Result<LayerPtr>> get_layer(LayerKey key);
+  Task<Result<LayerPtr>> build_layer(LayerKey key);
+  Task<Result<std::vector<WindowPart>>> read_parts(FeedId feed, OffsetRange range);
+
+  ServiceContext& context_;
+  LogService& log_;
+  LayerStore& cache_;
+
+  LayerSingleFlight running_scans_;
+  // Scans of up to one split window have their own queue, so they do not wait for a rebuild.
+  WeightedSemaphore small_scan_packets_;
+  WeightedSemaphore large_scan_packets_;
+
+  prometheus::Counter& scanned_packets_;
+};
+
+}  // namespace trafmat

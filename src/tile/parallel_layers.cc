@@ -1,0 +1,29 @@
+#include "tile/parallel_layers.h"
+
+#include "block/layer_codec.h"
+#include "matrix/layer_sum.h"
+#include "matrix/packed_links.h"
+#include "matrix/tile_split.h"
+
+namespace trafmat {
+
+Task<Result<LayerPtr>> sum_in_parallel(WorkerPool& workers, Priority priority,
+                                       std::vector<LayerPtr> layers, SumOptions options) {
+  const auto sum_slices = [&](const std::vector<LayerPtr>& slices) {
+    const LayerPtr sum = filter_layer(sum_layers(slices), options.tiles);
+    return options.packs_result ? pack_layer(sum) : sum;
+  };
+  TRAFMAT_CO_ASSIGN(
+      const std::vector<LayerPtr> parts,
+      co_await map_key_ranges<LayerPtr>(workers, priority, std::move(layers), sum_slices));
+  co_return concatenate_layers(parts);
+}
+
+Task<Result<std::vector<LayerPtr>>> decode_in_parallel(WorkerPool& workers, Priority priority,
+                                                       std::vector<SharedBytes> encoded_layers) {
+  co_return co_await map_in_parallel<LayerPtr>(
+      workers, priority, encoded_layers.size(),
+      [&](std::size_t index) { return decode_layer(encoded_layers[index].span()); });
+}
+
+}  // namespace trafmat

@@ -1,0 +1,63 @@
+#include "tile/scan_client.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "protocol/conversions.h"
+#include "tile/parallel_layers.h"
+#include "tile/tile_config.h"
+#include "tile/tile_protocol.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::chrono::seconds kScanTimeout(10);
+
+}  // namespace
+
+Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
+  TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes, co_await find_scanners(key.feed, key.range));
+  Result<LayerPtr> layer = make_error(ErrorCode::kUnavailable, "feed={} has no leader", key.feed);
+  for (const NodeId node : nodes) {
+    layer = co_await request_scan(node, key, priority);
+    if (layer.ok() || !is_retryable(layer.error().code)) {
+      break;
+    }
+  }
+  co_return layer;
+}
+
+Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(FeedId feed, OffsetRange range) {
+  std::vector<NodeId> nodes;
+  // A part of a split window is usually recent, so the leader has its frames in memory.
+  if (range.size() >= get_window_size(kSplitLevel)) {
+    TRAFMAT_CO_ASSIGN(const std::vector<RangeLocation> locations,
+                      co_await log_.locate_range(feed, range));
+    nodes = std::ranges::max_element(locations, {}, [](const RangeLocation& location) {
+              return location.valid.size();
+            })->nodes;
+  }
+  const PlacementPtr placement = cluster_.get_placement();
+  std::erase_if(nodes, [&](NodeId node) { return !placement->is_node_up(node); });
+  const NodeId leader = placement->get_log_leader(feed);
+  if (leader != kNoNode && std::ranges::find(nodes, leader) == nodes.end()) {
+    nodes.push_back(leader);
+  }
+  co_return nodes;
+}
+
+Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, const LayerKey& key,
+                                                Priority priority) {
+  wire::TileScanRequest request;
+  request.set_feed(key.feed);
+  *request.mutable_range() = to_wire(key.range);
+  request.set_tiles(encode_tile_set(key.tiles));
+  const CallOptions options{.timeout = kScanTimeout, .connection_index = kScanConnectionIndex};
+  TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call(node, kTileScanMethod, request, options));
+  TRAFMAT_CO_ASSIGN(
+      const std::vector<LayerPtr> parts,
+      co_await decode_in_parallel(workers_, priority, std::move(response.attachments)));
+  co_return concatenate_layers(parts);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "log/log_service.h"
+#include "tile/layer_key.h"
+
+namespace trafmat {
+
+// Gets layers from the LogScanner of a node that has their frames. Thread-safe.
+class ScanClient {
+ public:
+  ScanClient(WorkerPool& workers, ClusterView& cluster, LogService& log)
+      : workers_(workers), cluster_(cluster), log_(log) {}
+
+  // key.range must hold at most 2^kMaxScanLevel packets. Every node tries the replicas of a range
+  // in the same order, so one scan serves them all.
+  Task<Result<LayerPtr>> fetch_layer(LayerKey key, Priority priority);
+
+ private:
+  Task<Result<std::vector<NodeId>>> find_scanners(FeedId feed, OffsetRange range);
+  Task<Result<LayerPtr>> request_scan(NodeId node, const LayerKey& key, Priority priority);
+
+  WorkerPool& workers_;
+  ClusterView& cluster_;
+  LogService& log_;
+};
+
+}  // namespace trafmat

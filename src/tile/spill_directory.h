@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <utility>
+
+#include "common/result.h"
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+// Moves layers to files. A file has no name, so the kernel deletes it when its layer is destroyed
+// or the process ends. Thread-safe.
+class SpillDirectory {
+ public:
+  explicit SpillDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Returns a packed layer equal to `layer` whose blocks are read from a new file, and verified, on
+  // each access. `on_read_error` runs on the reading thread if that fails. Blocks while writing.
+  Result<LayerPtr> spill_layer(const Layer& layer, std::function<void()> on_read_error);
+
+  // The size of the files that still exist.
+  [[nodiscard]] std::uint64_t get_spilled_bytes() const { return *spilled_bytes_; }
+
+ private:
+  class File;
+
+  const std::filesystem::path path_;
+  const std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes_ =
+      std::make_shared<std::atomic<std::uint64_t>>(0);
+};
+
+}  // namespace trafmat

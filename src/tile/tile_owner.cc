@@ -1,0 +1,168 @@
+#include "tile/tile_owner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "block/layer_codec.h"
+#include "protocol/conversions.h"
+#include "tile/parallel_layers.h"
+
+namespace trafmat {
+namespace {
+
+// Before a rebuild pass, so that announcements of one failure share it. Doubles after a failure.
+constexpr Duration kMinRebuildDelay = std::chrono::milliseconds(20);
+constexpr Duration kMaxRebuildDelay = std::chrono::seconds(1);
+
+Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
+  std::size_t layer_count = 0;
+  for (const wire::TileWindow& window : request.message.windows()) {
+    if (window.feed() >= kMaxFeedCount || window.valid_end() == 0 ||
+        window.valid_end() % get_window_size(kSplitLevel) != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "feed={} and valid_end={} name no window of level {}", window.feed(),
+                        window.valid_end(), kSplitLevel);
+    }
+    layer_count += window.has_layer() ? 1 : 0;
+  }
+  if (layer_count != request.attachments.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "delivery has attachment_count={}, expected {}",
+                      request.attachments.size(), layer_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
+                     ClusterView& cluster, LayerStore& store, Compactor& compactor,
+                     LayerLoader& loader)
+    : context_(context),
+      config_(config),
+      executor_(std::move(executor)),
+      cluster_(cluster),
+      store_(store),
+      compactor_(compactor),
+      loader_(loader),
+      received_links_(context.metrics.get_counter(
+          "tile_received_links_total", "Links that this node received from feed leaders.")) {
+  cluster.get_rpc_server().register_handler(kTileDeliveryMethod, executor_,
+                                            [this](RpcRequest<wire::TileDeliveryRequest> request) {
+                                              return handle_delivery(std::move(request));
+                                            });
+}
+
+void TileOwner::start() {
+  cluster_.subscribe(executor_,
+                     [this](const PlacementPtr& placement) { apply_placement(*placement); });
+}
+
+Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet tiles,
+                                                              Priority priority) {
+  if ((tiles & ~store_.get_owned_tiles()).none()) {
+    co_await wait_for_deliveries(cut);
+  }
+  std::vector<LayerKey> keys;
+  for (const auto& [feed, range] : cut) {
+    if (feed >= kMaxFeedCount || range.begin > range.end ||
+        range.size() > get_window_size(kMaxLevel)) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "range [{}, {}) of feed={} is no part of a window", range.begin,
+                           range.end, feed);
+    }
+    keys.push_back({feed, range, tiles});
+  }
+  co_return co_await loader_.load_layers(std::move(keys), priority);
+}
+
+Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
+    RpcRequest<wire::TileDeliveryRequest> request) {
+  const TimePoint response_deadline = Clock::now() + config_.owner_response_timeout / 2;
+  TRAFMAT_CO_TRY(validate_delivery(request));
+  TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.message.tiles()));
+  TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
+                    co_await decode_in_parallel(context_.workers, Priority::kSeal,
+                                                std::move(request.attachments)));
+
+  bool has_gap = tiles != store_.get_owned_tiles();
+  auto layer = layers.begin();
+  for (const wire::TileWindow& window : request.message.windows()) {
+    OffsetRange range{window.valid_end(), window.valid_end()};
+    if (window.has_layer()) {
+      range.begin -= get_window_size(kSplitLevel);
+      received_links_.Increment(static_cast<double>((*layer)->get_link_count()));
+      co_await compactor_.add_layer({window.feed(), range, tiles}, std::move(*layer++),
+                                    Priority::kSeal);
+    }
+    std::uint64_t& delivered_end = delivered_ends_[window.feed()];
+    has_gap = has_gap || range.begin > delivered_end;
+    delivered_end = std::max(delivered_end, range.end);
+  }
+  delivery_received_.notify_all();
+  if (has_gap) {
+    request_rebuild();
+  }
+
+  // A late response slows the leader while this node is short of memory.
+  co_await compactor_.wait_for_spills(response_deadline);
+  wire::TileDeliveryResponse response;
+  response.set_is_rebuilding(is_rebuilding_);
+  co_return response;
+}
+
+void TileOwner::apply_placement(const Placement& placement) {
+  const TileSet tiles = placement.get_owned_tiles(cluster_.get_node_id());
+  if (tiles != store_.get_owned_tiles()) {
+    request_rebuild();  // First, so that the status never shows the new tiles as complete.
+    store_.set_owned_tiles(tiles);
+  }
+}
+
+Task<> TileOwner::wait_for_deliveries(const Cut& cut) {
+  const TimePoint deadline = Clock::now() + config_.delivery_wait_timeout;
+  for (const auto& [feed, range] : cut) {
+    const std::uint64_t end = align_to_window(range.end, kSplitLevel);
+    while (end >= range.begin + get_window_size(kSplitLevel) && delivered_ends_[feed] < end) {
+      if (Clock::now() >= deadline || !co_await delivery_received_.wait_until(deadline)) {
+        co_return;
+      }
+    }
+  }
+}
+
+void TileOwner::request_rebuild() {
+  needs_rebuild_ = true;
+  if (!is_rebuilding_.exchange(true)) {
+    spawn_task(executor_, rebuild_required_windows());
+  }
+}
+
+Task<> TileOwner::rebuild_required_windows() {
+  const TimePoint start_time = Clock::now();
+  for (Duration delay = kMinRebuildDelay; needs_rebuild_;) {
+    co_await sleep_for(delay);
+    needs_rebuild_ = false;
+    std::vector<LayerKey> keys;
+    keys.reserve(delivered_ends_.size());
+    for (const auto& [feed, end] : delivered_ends_) {
+      keys.push_back(
+          {feed, {get_newest_window_begin(end, kMaxLevel), end}, store_.get_owned_tiles()});
+    }
+    const Status status = co_await loader_.prefetch_layers(std::move(keys));
+    if (!status.ok()) {
+      spdlog::debug("tile rebuild is incomplete: {}", status.error().message);
+      // Without memory or spill space, another pass would only drop the layers again.
+      needs_rebuild_ = needs_rebuild_ || status.error().code != ErrorCode::kDiskFull;
+    }
+    delay = status.ok() ? kMinRebuildDelay : std::min(2 * delay, kMaxRebuildDelay);
+  }
+  is_rebuilding_ = false;
+  if (!delivered_ends_.empty()) {
+    spdlog::info("tile rebuild finished after {:.2f} s", to_seconds(Clock::now() - start_time));
+  }
+}
+
+}  // namespace trafmat

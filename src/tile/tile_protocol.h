@@ -1,0 +1,20 @@
+#pragma once
+
+#include "protocol/tile.pb.h"
+#include "rpc/method.h"
+
+namespace trafmat {
+
+// A scan request covers at most a window of this level.
+inline constexpr int kMaxScanLevel = 23;
+
+// Scans use their own connection, so that deliveries do not queue behind a rebuild.
+inline constexpr std::uint32_t kScanConnectionIndex = 1;
+
+inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse>
+    kTileDeliveryMethod{"tile.deliver", TrafficClass::kBulk};
+
+inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
+    "tile.scan", TrafficClass::kBulk};
+
+}  // namespace trafmat

@@ -1,0 +1,106 @@
+#include "tile/tile_service.h"
+
+#include <chrono>
+#include <utility>
+
+#include "tile/distributor.h"
+#include "tile/log_scanner.h"
+#include "tile/tile_owner.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+struct TileService::Components {
+  Components(ServiceContext& service_context, TileConfig tile_config, ClusterView& cluster,
+             LogService& log)
+      : context(service_context),
+        config(std::move(tile_config)),
+        executor(context.runtime.get_next_executor()),
+        scan_cache(context.memory, {.limit_bytes = get_memory_share(
+                                        context.memory, config.scan_memory_fraction / 2),
+                                    .cache_timeout = config.scan_cache_timeout}),
+        store(context.memory,
+              {.cascade_levels = config.cascade_levels,
+               .limit_bytes = get_memory_share(context.memory, config.layer_memory_fraction),
+               .cache_timeout = config.layer_cache_timeout}),
+        distributor(context, config, cluster, log, scan_cache),
+        scanner(context, config, cluster.get_rpc_server(), log, scan_cache),
+        scan_client(context.workers, cluster, log),
+        compactor(context, config, executor, store),
+        loader(context, config, store, compactor, scan_client),
+        owner(context, config, executor, cluster, store, compactor, loader) {}
+
+  Task<> run_maintenance() {
+    prometheus::Gauge& memory_bytes =
+        context.metrics.get_gauge("tile_memory_bytes", "Memory of the layers on this node.");
+    prometheus::Gauge& spilled_bytes =
+        context.metrics.get_gauge("tile_spilled_bytes", "Size of this node's spill files.");
+    prometheus::Gauge& delivery_lag = context.metrics.get_gauge(
+        "tile_delivery_lag_seconds", "Age of the oldest window not yet at a responsive owner.");
+    while (true) {
+      co_await sleep_for(kMaintenanceInterval);
+      co_await context.workers.run(Priority::kSeal, [this] {
+        scan_cache.evict_expired_layers(Clock::now());
+        store.evict_expired_layers(Clock::now());
+      });
+      memory_bytes.Set(static_cast<double>(store.get_memory_bytes()));
+      spilled_bytes.Set(static_cast<double>(compactor.get_spilled_bytes()));
+      delivery_lag.Set(to_seconds(distributor.get_backlog().max_lag));
+    }
+  }
+
+  ServiceContext& context;
+  const TileConfig config;
+  const Executor executor;  // Of `compactor`, `loader` and `owner`.
+  LayerStore scan_cache;    // Precedes `store`, so that it is reclaimed first.
+  LayerStore store;
+  Distributor distributor;
+  LogScanner scanner;
+  ScanClient scan_client;
+  Compactor compactor;
+  LayerLoader loader;
+  TileOwner owner;
+};
+
+TileService::TileService(ServiceContext& context, TileConfig config, ClusterView& cluster,
+                         LogService& log)
+    : components_(std::make_unique<Components>(context, std::move(config), cluster, log)) {}
+
+TileService::~TileService() = default;
+
+void TileService::start() {
+  components_->distributor.start();
+  components_->owner.start();
+  spawn_task(components_->executor, components_->run_maintenance());
+}
+
+Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers(Cut cut, TileSet tiles,
+                                                                Priority priority) {
+  return run_on(components_->executor,
+                components_->owner.acquire_layers(std::move(cut), tiles, priority));
+}
+
+// The feeds of one leader share its workers and delivery queues, and therefore their credit.
+bool TileService::has_credit(FeedId /*feed*/) const {
+  return components_->distributor.has_credit();
+}
+
+Duration TileService::get_delivery_lag(FeedId feed) const {
+  return components_->distributor.get_backlog().feed_lags[feed];
+}
+
+TileStatus TileService::get_status() const {
+  const LayerStore& store = components_->store;
+  return {.owned_tile_count = store.get_owned_tiles().count(),
+          .layer_count = store.get_layer_count(),
+          .memory_bytes = store.get_memory_bytes(),
+          .spilled_bytes = components_->compactor.get_spilled_bytes(),
+          .is_rebuilding = components_->owner.is_rebuilding(),
+          .delivery_lag = components_->distributor.get_backlog().max_lag};
+}
+
+}  // namespace trafmat

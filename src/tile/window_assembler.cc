@@ -1,0 +1,35 @@
+#include "tile/window_assembler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "tile/tile_config.h"
+
+namespace trafmat {
+
+std::vector<WindowPart> WindowAssembler::add_frame(const SharedBytes& frame,
+                                                   OffsetRange frame_range,
+                                                   std::uint64_t valid_end) {
+  TRAFMAT_CHECK(frame_range.contains(OffsetRange{get_valid_end(), valid_end}),
+                "frame [{}, {}) does not continue valid_offset={}", frame_range.begin,
+                frame_range.end, get_valid_end());
+  std::vector<WindowPart> parts;
+  while (get_valid_end() < valid_end) {
+    const OffsetRange window = get_window_range(kSplitLevel, get_valid_end() >> kSplitLevel);
+    const std::uint64_t end = std::min(valid_end, window.end);
+    part_.frames.push_back(frame);
+    part_.byte_count += frame.size() * (end - get_valid_end()) / frame_range.size();
+    part_.range.end = end;
+    if (end == window.end || part_.frames.size() == kMaxPartFrameCount) {
+      parts.push_back(take_part());
+    }
+  }
+  return parts;
+}
+
+WindowPart WindowAssembler::take_part() {
+  return std::exchange(part_, {{get_valid_end(), get_valid_end()}});
+}
+
+}  // namespace trafmat

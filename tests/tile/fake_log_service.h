@@ -1,0 +1,101 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "log/log_service.h"
+
+namespace trafmat {
+
+// The committed records of all feeds, readable from every node.
+struct FakeLogs {
+  std::mutex mutex;
+  std::map<LogId, std::vector<LogRecord>> records;
+  std::atomic<bool> is_readable = true;
+};
+
+// Implements only what TileService calls. The test decides which node leads a log.
+class FakeLogService final : public LogService {
+ public:
+  FakeLogService(FakeLogs& logs, ClusterView& cluster) : logs_(logs), cluster_(cluster) {}
+
+  void take_over(LogId log, Epoch epoch, std::uint64_t valid_end, const Future<Error>& loss) const {
+    const LogTail tail{.epoch = epoch, .valid_end = valid_end};
+    writer_listener_(std::make_shared<Writer>(log, tail, loss));
+  }
+
+  void commit_record(LogId log, Epoch epoch, const LogRecord& record) {
+    const std::lock_guard lock(logs_.mutex);
+    logs_.records[log].push_back(record);
+    commit_listener_(log, epoch, record);
+  }
+
+  void add_writer_listener(WriterListener listener) override { writer_listener_ = listener; }
+  void add_commit_listener(CommitListener listener) override { commit_listener_ = listener; }
+
+  Task<Result<std::vector<RangeLocation>>> locate_range(LogId, OffsetRange valid) override {
+    co_return std::vector<RangeLocation>{{valid, cluster_.get_placement()->get_eligible_nodes()}};
+  }
+
+  // Returns at most three records, so that callers must continue.
+  Task<Result<std::vector<LogRecord>>> read_by_valid_offset(LogId log, OffsetRange valid,
+                                                            std::size_t) override {
+    const std::lock_guard lock(logs_.mutex);
+    std::vector<LogRecord> records;
+    for (const LogRecord& record : logs_.records[log]) {
+      if (records.size() < 3 && !intersect_ranges(record.metadata.valid, valid).empty()) {
+        records.push_back(record);
+      }
+    }
+    if (records.empty() || !logs_.is_readable) {
+      co_return make_error(ErrorCode::kUnavailable, "valid_offset={} is unreadable", valid.begin);
+    }
+    co_return records;
+  }
+
+  void start() override {}
+  std::shared_ptr<LogWriter> find_writer(LogId) const override { std::abort(); }
+  Task<std::vector<Result<LogTail>>> get_tails(std::vector<LogId>, Consistency) override {
+    std::abort();
+  }
+  Task<std::vector<Result<Boundary>>> find_boundaries(std::vector<BoundaryKey>) override {
+    std::abort();
+  }
+  Task<Result<std::vector<LogRecord>>> read_by_sequence(LogId, OffsetRange, std::size_t) override {
+    std::abort();
+  }
+  Task<Result<LogRecord>> read_by_time(LogId, UnixMicros) override { std::abort(); }
+  Task<std::vector<LogStatus>> get_log_statuses() override { std::abort(); }
+  Task<ReplicaStatus> get_replica_status() override { std::abort(); }
+
+ private:
+  class Writer final : public LogWriter {
+   public:
+    Writer(LogId log, LogTail tail, Future<Error> loss)
+        : log_(log), tail_(std::move(tail)), loss_(std::move(loss)) {}
+
+    LogId get_log() const override { return log_; }
+    Epoch get_epoch() const override { return tail_.epoch; }
+    LogTail get_tail() const override { return tail_; }
+    Future<Error> get_loss() const override { return loss_; }
+    Result<Future<Status>> append(LogRecord) override { std::abort(); }
+    Task<Status> confirm_leadership() override { std::abort(); }
+
+   private:
+    LogId log_;
+    LogTail tail_;
+    Future<Error> loss_;
+  };
+
+  FakeLogs& logs_;
+  ClusterView& cluster_;
+  WriterListener writer_listener_;
+  CommitListener commit_listener_;
+};
+
+}  // namespace trafmat

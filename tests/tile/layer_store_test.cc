@@ -1,0 +1,99 @@
+#include "tile/layer_store.h"
+
+#include <gtest/gtest.h>
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kLimitBytes = std::size_t{1} << 20;
+constexpr std::chrono::hours kCacheTimeout(1);
+
+LayerPtr make_sized_layer(std::size_t link_count) {
+  LayerBuilder builder(link_count);
+  for (LinkKey key = 0; key < link_count; ++key) {
+    builder.append_link(key, 1);
+  }
+  return builder.finish_layer();
+}
+
+LayerKey make_key(int level, std::uint64_t index, const TileSet& tiles = 0b0011) {
+  return {0, get_window_range(level, index), tiles};
+}
+
+class LayerStoreTest : public testing::Test {
+ protected:
+  LayerStoreTest() { store_.set_owned_tiles(0b0011); }
+
+  LayerPtr insert_layer(const LayerKey& key, std::size_t link_count = 100) {
+    return store_.insert_layer(key, make_sized_layer(link_count));
+  }
+  bool holds_layer(const LayerKey& key) { return store_.find_layer(key) != nullptr; }
+
+  MemoryBudget budget_{kLimitBytes};
+  LayerStore store_{budget_, {{23, 27}, kLimitBytes, kCacheTimeout}};
+};
+
+TEST_F(LayerStoreTest, CoverCombinesSubsetsSupersetsAndGaps) {
+  const LayerPtr subset = insert_layer(make_key(20, 0, 0b0001));
+  const LayerPtr superset = insert_layer(make_key(20, 1, 0b0111));
+  insert_layer(make_key(20, 2, 0b1100));
+
+  const LayerCover cover = store_.find_cover(make_key(22, 0));
+  EXPECT_EQ(cover.layers, std::vector{subset});
+  ASSERT_EQ(cover.supersets.size(), 1U);
+  EXPECT_EQ(cover.supersets[0].key, make_key(20, 1));
+  EXPECT_EQ(cover.supersets[0].layer, superset);
+  EXPECT_EQ(cover.gaps, (std::vector{make_key(20, 0, 0b0010), make_key(21, 1)}));
+}
+
+TEST_F(LayerStoreTest, ExpiryKeepsRequiredNewestAndPinnedLayers) {
+  const LayerPtr pinned = insert_layer(make_key(27, 0));
+  const std::vector<LayerKey> kept = {make_key(27, 2), make_key(23, 47), make_key(23, 48),
+                                      make_key(20, 391), make_key(20, 392)};
+  const std::vector<LayerKey> expired = {make_key(27, 1), make_key(20, 383),
+                                         make_key(20, 392, 0b1100)};
+  for (const auto& keys : {kept, expired}) {
+    for (const LayerKey& key : keys) {
+      insert_layer(key);
+    }
+  }
+  store_.evict_expired_layers(Clock::now());
+  EXPECT_EQ(store_.get_layer_count(), 1 + kept.size() + expired.size());
+
+  store_.evict_expired_layers(Clock::now() + kCacheTimeout);
+  EXPECT_EQ(store_.get_layer_count(), 1 + kept.size());
+  EXPECT_TRUE(holds_layer(make_key(27, 0)));
+  for (const LayerKey& key : kept) {
+    EXPECT_TRUE(holds_layer(key)) << key.range.begin;
+  }
+  EXPECT_EQ(budget_.get_used_bytes(), store_.get_memory_bytes());
+}
+
+TEST_F(LayerStoreTest, BudgetReclaimsSupersededButNotRequiredLayers) {
+  insert_layer(make_key(20, 0), 50000);
+  insert_layer(make_key(23, 0));
+  EXPECT_TRUE(budget_.try_reserve(kLimitBytes / 2));
+  EXPECT_FALSE(holds_layer(make_key(20, 0)));
+  EXPECT_FALSE(budget_.try_reserve(kLimitBytes));
+  EXPECT_TRUE(holds_layer(make_key(23, 0)));
+}
+
+TEST_F(LayerStoreTest, ErasedLayerStaysChargedUntilReleased) {
+  LayerPtr layer = insert_layer(make_key(20, 0));
+  store_.erase_layer(make_key(20, 0));
+  EXPECT_EQ(budget_.get_used_bytes(), layer->get_memory_bytes());
+  layer.reset();
+  EXPECT_EQ(budget_.get_used_bytes(), 0U);
+}
+
+TEST_F(LayerStoreTest, OnlyTheNewestHighCardinalitySumKeepsItsInputs) {
+  for (const std::uint64_t index : {0, 1}) {
+    insert_layer(make_key(20, 8 * index), 512);
+    insert_layer(make_key(23, index), 4096);
+  }
+  EXPECT_FALSE(holds_layer(make_key(20, 0)));
+  EXPECT_TRUE(holds_layer(make_key(20, 8)));
+}
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,144 @@
+#include "tile/tile_cluster.h"
+
+#include <algorithm>
+
+#include "support/test_utilities.h"
+#include "tile/layer_fingerprint.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kTrafficSeed = 11;
+
+std::vector<PacketHeader> generate_range(const TrafficGenerator& generator, OffsetRange range) {
+  const std::uint64_t first_sequence = generator.find_sequence_end(range.begin);
+  std::vector<PacketHeader> headers(generator.find_sequence_end(range.end) - first_sequence);
+  generator.generate_headers(first_sequence, headers);
+  return headers;
+}
+
+}  // namespace
+
+struct TileCluster::Services {
+  Services(TestNode& node, FakeLogs& logs, const TileConfig& config)
+      : log(logs, node.view), tiles(node.context, config, node.view, log) {}
+
+  FakeLogService log;
+  TileService tiles;
+};
+
+TileCluster::TileCluster(const Options& options) : cluster_(make_cluster_options(options)) {
+  for (const TrafficProfile profile : options.profiles) {
+    feeds_.push_back({TrafficGenerator(kTrafficSeed, feeds_.size(), profile)});
+  }
+  update_leaders();
+}
+
+TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
+  const auto create_services = [this, can_spill = options.can_spill](TestNode& node) {
+    // Long timeouts keep the use of the log independent of the machine's load.
+    const TileConfig config{.spill_directory = can_spill ? node.data_directory / "spill" : "",
+                            .scan_cache_timeout = std::chrono::minutes(1),
+                            .owner_response_timeout = std::chrono::seconds(8),
+                            .delivery_wait_timeout = std::chrono::minutes(1)};
+    return std::make_shared<Services>(node, logs_, config);
+  };
+  return {.node_count = options.node_count,
+          .feed_count = static_cast<std::uint32_t>(options.profiles.size()),
+          .memory_limit_bytes = options.memory_limit_bytes,
+          .create_services = create_services,
+          .start_services = [](TestNode& node) { node.get_services<Services>().tiles.start(); }};
+}
+
+void TileCluster::commit_packets(FeedId feed, std::uint64_t valid_end, std::uint64_t frame_size) {
+  Feed& state = feeds_[feed];
+  auto& leader = cluster_.get_node(state.leader).get_services<Services>();
+  while (state.valid_end < valid_end) {
+    const OffsetRange range{state.valid_end, std::min(state.valid_end + frame_size, valid_end)};
+    const std::vector<PacketHeader> headers = generate_range(state.generator, range);
+    const HeaderSpan batch = headers;
+    const SharedBytes frame = builder_.build_frame(
+        {state.generator.find_sequence_end(range.begin), range.begin}, {&batch, 1});
+    TRAFMAT_CHECK(wait_until([&] { return leader.tiles.has_credit(feed); }));
+    leader.log.commit_record(feed, state.epoch, {{.valid = range}, frame});
+    state.valid_end = range.end;
+  }
+}
+
+void TileCluster::stop_node(NodeId node) {
+  for (Feed& feed : feeds_) {
+    if (feed.leader == node) {
+      feed.leader = kNoNode;
+      feed.loss = {};
+    }
+  }
+  cluster_.stop_node(node);
+  update_leaders();
+}
+
+void TileCluster::start_node(NodeId node) {
+  cluster_.start_node(node);
+  update_leaders();
+}
+
+void TileCluster::update_leaders() {
+  placement_ = cluster_.wait_until_converged();
+  for (FeedId id = 0; id < feeds_.size(); ++id) {
+    Feed& feed = feeds_[id];
+    if (const NodeId leader = placement_->get_log_leader(id); leader != feed.leader) {
+      std::exchange(feed.loss, {}).set_value({ErrorCode::kNotLeader, "the leader changed"});
+      feed.leader = leader;
+      cluster_.get_node(leader).get_services<Services>().log.take_over(id, ++feed.epoch,
+                                                                       feed.valid_end, feed.loss);
+    }
+  }
+}
+
+Result<std::vector<LayerPtr>> TileCluster::acquire_layers(NodeId node, const Cut& cut,
+                                                          const TileSet& tiles) {
+  return cluster_.get_node(node).run_blocking(
+      get_service(node).acquire_layers(cut, tiles, Priority::kQuery));
+}
+
+Result<std::uint64_t> TileCluster::read_from_owners(const Cut& cut) {
+  std::uint64_t fingerprint = 0;
+  for (const auto& [node, tiles] : placement_->get_tiles_by_owner()) {
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> layers, acquire_layers(node, cut, tiles));
+    fingerprint += compute_fingerprint(layers);
+  }
+  return fingerprint;
+}
+
+std::uint64_t TileCluster::compute_expected(const Cut& cut, const TileSet& tiles) const {
+  constexpr std::uint64_t kStepSize = get_window_size(kBlockLevel - 1);
+  std::uint64_t fingerprint = 0;
+  for (const auto& [feed, range] : cut) {
+    for (std::uint64_t begin = range.begin; begin < range.end; begin += kStepSize) {
+      const std::vector<PacketHeader> headers =
+          generate_range(feeds_[feed].generator, {begin, std::min(begin + kStepSize, range.end)});
+      fingerprint +=
+          compute_fingerprint({aggregate_headers(headers, &builder_.get_crypto_pan())}, tiles);
+    }
+  }
+  return fingerprint;
+}
+
+TileService& TileCluster::get_service(NodeId node) {
+  return cluster_.get_node(node).get_services<Services>().tiles;
+}
+
+double TileCluster::get_counter(NodeId node, const std::string& name) {
+  const std::string text = get_context(node).metrics.serialize_text();
+  const std::string prefix = "\ntrafmat_" + name + " ";
+  return std::stod(text.substr(text.find(prefix)).substr(prefix.size()));
+}
+
+double TileCluster::sum_counters(const std::string& name) {
+  double sum = 0;
+  for (const NodeId node : placement_->get_eligible_nodes()) {
+    sum += get_counter(node, name);
+  }
+  return sum;
+}
+
+}  // namespace trafmat

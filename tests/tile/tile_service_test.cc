@@ -1,0 +1,185 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "support/test_utilities.h"
+#include "tile/layer_fingerprint.h"
+#include "tile/tile_cluster.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kSmallestWindow = get_window_size(kMinLevel);
+constexpr std::uint64_t kSplitWindow = get_window_size(kSplitLevel);
+constexpr std::uint64_t kLevel23Window = get_window_size(23);
+constexpr const char* kScannedPackets = "tile_scanned_packets_total";
+
+void expect_exact_on_owners(TileCluster& cluster, const Cut& cut) {
+  const Result<std::uint64_t> fingerprint = cluster.read_from_owners(cut);
+  ASSERT_OK(fingerprint);
+  EXPECT_EQ(*fingerprint, cluster.compute_expected(cut));
+}
+
+// Returns the layers of all owners once each covers `cut` with `layer_count` of them.
+std::vector<LayerPtr> wait_for_merges(TileCluster& cluster, const Cut& cut,
+                                      std::size_t layer_count) {
+  std::vector<LayerPtr> all_layers;
+  for (const auto& owner : cluster.get_placement().get_tiles_by_owner()) {
+    std::vector<LayerPtr> layers;
+    EXPECT_TRUE(wait_until([&] {
+      layers = *cluster.acquire_layers(owner.first, cut, owner.second);
+      return layers.size() == layer_count;
+    }));
+    all_layers.insert(all_layers.end(), layers.begin(), layers.end());
+  }
+  return all_layers;
+}
+
+// Waits until every owner has received the windows or announcements up to the ends of `cut` and
+// has finished the rebuild that they caused.
+void wait_for_rebuilds(TileCluster& cluster, const Cut& cut) {
+  for (const NodeId node : cluster.get_placement().get_eligible_nodes()) {
+    ASSERT_OK(cluster.acquire_layers(node, cut, TileSet()));
+    const std::size_t tile_count = cluster.get_placement().get_owned_tiles(node).count();
+    ASSERT_TRUE(wait_until([&] {
+      const TileStatus status = cluster.get_service(node).get_status();
+      return status.owned_tile_count == tile_count && !status.is_rebuilding;
+    }));
+  }
+}
+
+TEST(TileServiceTest, OwnersCascadeDeliveredWindowsWithoutReadingTheLog) {
+  TileCluster cluster({.profiles = {TrafficProfile::kBackbone, TrafficProfile::kChurn}});
+  cluster.set_log_readable(false);
+  cluster.commit_packets(0, kLevel23Window + kSplitWindow + 5);
+  cluster.commit_packets(1, 2 * kSplitWindow, kSplitWindow);
+
+  expect_exact_on_owners(cluster, {{0, {0, 9 * kSplitWindow}}, {1, {0, 2 * kSplitWindow}}});
+  const Cut level23_cut = {{0, {0, kLevel23Window}}};
+  EXPECT_EQ(compute_fingerprint(wait_for_merges(cluster, level23_cut, 1)),
+            cluster.compute_expected(level23_cut));
+  expect_exact_on_owners(cluster, {{0, get_window_range(21, 3)}, {1, {0, 0}}});
+}
+
+TEST(TileServiceTest, AnyNodeSuppliesAnyTilesOfAnyRange) {
+  TileCluster cluster({});
+  constexpr std::uint64_t kValidEnd = 3 * kSplitWindow + 200001;
+  cluster.commit_packets(0, kValidEnd, 700001);
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 24; ++trial) {
+    TileSet tiles;
+    for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+      tiles[tile] = random() % (1 + trial % 4) == 0;
+    }
+    const auto draw_offset = [&] { return std::min(random() % 30 * kSmallestWindow, kValidEnd); };
+    const auto [begin, end] = std::minmax({draw_offset(), draw_offset()});
+    const Cut cut = {{0, {begin, end}}};
+    const auto layers = cluster.acquire_layers(trial % 3, cut, tiles);
+    ASSERT_OK(layers);
+    EXPECT_EQ(compute_fingerprint(*layers), cluster.compute_expected(cut, tiles));
+  }
+}
+
+TEST(TileServiceTest, OneHeaderFramesReachOpenAndSealedWindows) {
+  TileCluster cluster({});
+  for (const std::uint64_t valid_end : {1, 1500, 3000}) {
+    cluster.commit_packets(0, valid_end, 1);
+    expect_exact_on_owners(cluster, {{0, {0, valid_end}}});
+  }
+  cluster.commit_packets(0, kSplitWindow + 1);
+  cluster.set_log_readable(false);
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
+}
+
+TEST(TileServiceTest, LostLeadersTilesAreRebuiltWithOneScanAndMoveBack) {
+  TileCluster cluster({.node_count = 4});
+  cluster.commit_packets(0, kLevel23Window + kSplitWindow + 77);
+  const Cut old_cut = {{0, {0, kLevel23Window + kSplitWindow}}};
+  wait_for_rebuilds(cluster, old_cut);
+
+  const NodeId leader = cluster.get_placement().get_log_leader(0);
+  cluster.stop_node(leader);
+  wait_for_rebuilds(cluster, old_cut);
+  EXPECT_EQ(cluster.sum_counters(kScannedPackets), count_packets(old_cut));
+  cluster.set_log_readable(false);
+  expect_exact_on_owners(cluster, old_cut);
+
+  // The first of these windows began in the lost leader's epoch.
+  cluster.set_log_readable(true);
+  cluster.commit_packets(0, kLevel23Window + 3 * kSplitWindow);
+  const Cut new_cut = {{0, {0, kLevel23Window + 3 * kSplitWindow}}};
+  expect_exact_on_owners(cluster, new_cut);
+
+  // The feed is silent, so only an announcement can start the restarted node's rebuild.
+  cluster.start_node(leader);
+  ASSERT_TRUE(cluster.get_placement().get_owned_tiles(leader).any());
+  wait_for_rebuilds(cluster, new_cut);
+  cluster.set_log_readable(false);
+  expect_exact_on_owners(cluster, new_cut);
+}
+
+TEST(TileServiceTest, UnreadableLogGivesAnErrorInsteadOfPartialLayers) {
+  TileCluster cluster({});
+  cluster.commit_packets(0, 2 * kSplitWindow);
+  const Cut cut = {{0, {0, 2 * kSplitWindow}}};
+  wait_for_rebuilds(cluster, cut);
+  cluster.set_log_readable(false);
+  cluster.stop_node((cluster.get_placement().get_log_leader(0) + 1) % 3);
+
+  const Result<std::uint64_t> refused = cluster.read_from_owners(cut);
+  ASSERT_FALSE(refused.ok());
+  EXPECT_TRUE(is_retryable(refused.error().code));
+  cluster.set_log_readable(true);
+  expect_exact_on_owners(cluster, cut);
+}
+
+TEST(TileServiceTest, SimultaneousScanAndFloodSealsStayBalancedAndPacked) {
+  TileCluster cluster({.profiles = {TrafficProfile::kScan, TrafficProfile::kFlood}});
+  for (const std::uint64_t valid_end : {kLevel23Window - 1, kLevel23Window}) {
+    cluster.commit_packets(0, valid_end);
+    cluster.commit_packets(1, valid_end);
+  }
+  const Cut cut = {{0, {0, kLevel23Window}}, {1, {0, kLevel23Window}}};
+  const std::vector<LayerPtr> layers = wait_for_merges(cluster, cut, 2);
+  EXPECT_EQ(compute_fingerprint(layers), cluster.compute_expected(cut));
+  const std::size_t mean_link_count = count_stored_links(layers) / layers.size();
+  for (const LayerPtr& layer : layers) {
+    EXPECT_LT(layer->get_link_count(), 1.05 * mean_link_count);
+    EXPECT_LT(layer->get_memory_bytes(), 7 * layer->get_link_count());
+  }
+}
+
+constexpr std::size_t kSmallMemoryLimit = std::size_t{48} << 20;
+
+TEST(TileServiceTest, WindowLargerThanMemorySpillsAndStaysExact) {
+  TileCluster cluster({.node_count = 2,
+                       .profiles = {TrafficProfile::kScan},
+                       .memory_limit_bytes = kSmallMemoryLimit});
+  cluster.commit_packets(0, 12 * kSplitWindow, kSplitWindow);
+  cluster.set_log_readable(false);
+  expect_exact_on_owners(cluster, {{0, {0, 12 * kSplitWindow}}});
+  for (const NodeId node : {0, 1}) {
+    EXPECT_TRUE(wait_until([&] {
+      return cluster.get_service(node).get_status().spilled_bytes > 0 &&
+             cluster.get_context(node).memory.get_used_bytes() <= kSmallMemoryLimit;
+    }));
+  }
+}
+
+TEST(TileServiceTest, FailedSpillDropsLayersThatTheLogSuppliesAgain) {
+  TileCluster cluster({.profiles = {TrafficProfile::kScan},
+                       .memory_limit_bytes = kSmallMemoryLimit,
+                       .can_spill = false});
+  cluster.commit_packets(0, 12 * kSplitWindow, kSplitWindow);
+  ASSERT_TRUE(wait_until([&] { return cluster.sum_counters("tile_spill_failures_total") > 0; }));
+  for (std::uint64_t index = 0; index < 12; ++index) {
+    const Cut cut = {{0, get_window_range(kSplitLevel, index)}};
+    Result<std::uint64_t> fingerprint;
+    ASSERT_TRUE(wait_until([&] { return (fingerprint = cluster.read_from_owners(cut)).ok(); }));
+    EXPECT_EQ(*fingerprint, cluster.compute_expected(cut));
+  }
+  EXPECT_GT(cluster.sum_counters(kScannedPackets), 0);
+}
+
+}  // namespace
+}  // namespace trafmat
