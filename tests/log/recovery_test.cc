@@ -1,0 +1,106 @@
+#include "log/recovery.h"
+
+#include <gmock/gmock.h>
+
+#include "log/chain_reconstruction.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+CopyState make_copy(Epoch epoch, std::uint64_t index, OffsetRange sequences,
+                    bool is_closed = false) {
+  return {.id = {0, epoch, index},
+          .extent = {.sequences = sequences, .valid = sequences},
+          .last_record = {.sequences = {sequences.end - 1, sequences.end}},
+          .is_closed = is_closed};
+}
+
+ReconstructedLog reconstruct_from(const std::vector<CopyState>& states) {
+  SegmentCopies copies;
+  for (const CopyState& state : states) {
+    auto& by_node = copies[state.id];
+    by_node.emplace(by_node.size(), state);
+  }
+  return reconstruct_log(copies);
+}
+
+std::vector<std::string> format_chain(const ReconstructedLog& log) {
+  std::vector<std::string> entries;
+  entries.reserve(log.metadata.closed_segments.size());
+  for (const StoredSegment& segment : log.metadata.closed_segments) {
+    entries.push_back(fmt::format("{}/{} {}-{}", segment.id.epoch, segment.id.index,
+                                  segment.extent.sequences.begin, segment.extent.sequences.end));
+  }
+  return entries;
+}
+
+TEST(ChainReconstructionTest, LaterEpochReplacesUncommittedRecords) {
+  const ReconstructedLog log =
+      reconstruct_from({make_copy(1, 0, {0, 90}), make_copy(1, 0, {0, 100}),
+                        make_copy(1, 1, {100, 150}), make_copy(2, 0, {97, 99})});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-97", "2/0 97-99"));
+  EXPECT_EQ(log.metadata.head.last_closed_record.sequences.end, 99u);
+  EXPECT_THAT(log.omitted, IsEmpty());
+}
+
+TEST(ChainReconstructionTest, SegmentThatTakeoverDroppedLeavesNoGap) {
+  const ReconstructedLog log = reconstruct_from(
+      {make_copy(1, 0, {0, 97}), make_copy(1, 1, {95, 96}), make_copy(2, 0, {97, 99})});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-97", "2/0 97-99"));
+}
+
+TEST(ChainReconstructionTest, InterruptedRollIsOmittedAndReported) {
+  const ReconstructedLog log =
+      reconstruct_from({make_copy(1, 0, {0, 97}), make_copy(1, 1, {100, 105})});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-97"));
+  EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{100, 105}));
+  EXPECT_EQ(log.metadata.head.newest_segment, (SegmentId{0, 1, 1}));
+}
+
+TEST(ChainReconstructionTest, FloorFollowsOldestContiguousSegment) {
+  const ReconstructedLog log =
+      reconstruct_from({make_copy(1, 0, {0, 50}), make_copy(1, 4, {200, 1 << 30}, true)});
+
+  EXPECT_EQ(log.metadata.head.sequence_floor, 200u);
+  EXPECT_EQ(log.metadata.head.valid_floor, get_window_size(kMaxLevel));
+  EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{0, 50}));
+}
+
+TEST(RecoveryPlanTest, SecondMissingDiskIsReportedAsRisk) {
+  const DiskInventory first{0, {5, 6}, {make_copy(1, 0, {0, 9})}};
+  const DiskInventory second{1, {5, 6}, first.copies};
+
+  EXPECT_THAT(plan_recovery({first, second}, {3, 1})->risks, IsEmpty());
+  EXPECT_THAT(plan_recovery({first, {.node = 1}}, {3, 1})->risks, ElementsAre(HasSubstr("1 of 3")));
+}
+
+TEST(RecoveryPlanTest, DisksOfDifferentClustersAreRefused) {
+  const DiskInventory first{0, {5, 6}, {make_copy(1, 0, {0, 9})}};
+
+  EXPECT_EQ(plan_recovery({first, {1, {4, 6}, first.copies}}, {2, 1}).error().code,
+            ErrorCode::kConflict);
+}
+
+TEST(InventoryFileTest, EveryTruncationIsRefused) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "inventory";
+  ASSERT_OK(
+      write_inventory(path, {2, {5, 6}, {make_copy(1, 0, {0, 9}), make_copy(1, 1, {9, 11})}}));
+  EXPECT_EQ(read_inventory(path)->copies.at(1).extent.sequences, (OffsetRange{9, 11}));
+
+  for (std::uintmax_t size = std::filesystem::file_size(path); size > 0; --size) {
+    std::filesystem::resize_file(path, size - 1);
+    EXPECT_FALSE(read_inventory(path).ok()) << "size=" << size - 1;
+  }
+}
+
+}  // namespace
+}  // namespace trafmat
