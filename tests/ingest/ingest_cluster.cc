@@ -1,0 +1,121 @@
+#include "ingest/ingest_cluster.h"
+
+#include "capture/status_counts.h"
+#include "ingest/feed_checkpoint.h"
+#include "ingest/raw_frame.h"
+#include "support/log_cluster.h"
+#include "workload/traffic_generator.h"
+
+namespace trafmat {
+namespace {
+
+using LinkCounts = std::map<LinkKey, std::uint64_t>;
+
+struct IngestNode {
+  IngestNode(TestNode& node, const AnonymizationKey& key, const std::atomic<bool>& has_credit)
+      : log(node, {}, {.reserve_bytes = 0}),
+        ingest(node.context, key, node.view, *log.logs, [&](FeedId) { return has_credit.load(); }) {
+  }
+
+  LogNode log;
+  IngestService ingest;
+};
+
+LinkCounts sum_records(const std::vector<LogRecord>& records) {
+  LinkCounts links;
+  for (const LogRecord& record : records) {
+    const FrameView frame = FrameView::parse(record.payload.span()).value();
+    for (const LayerPtr& layer : decode_frame(frame, frame.valid).value()) {
+      for (const LayerChunk& chunk : layer->get_chunks()) {
+        for (std::size_t index = 0; index < chunk.links.size; ++index) {
+          links[chunk.links.keys[index]] += chunk.links.counts[index];
+        }
+      }
+    }
+  }
+  return links;
+}
+
+LinkCounts sum_headers(HeaderSpan headers, const AnonymizationKey& key) {
+  std::vector<LinkKey> keys;
+  for (const PacketHeader& header : headers) {
+    if (header.status == 0) {
+      keys.push_back(make_link_key(header.source, header.destination));
+    }
+  }
+  CryptoPan(key).anonymize_links(keys);
+  LinkCounts links;
+  for (const LinkKey link : keys) {
+    ++links[link];
+  }
+  return links;
+}
+
+}  // namespace
+
+SharedBytes make_batch(OffsetRange sequences, std::uint64_t seed) {
+  ByteBuffer buffer(sequences.size() * sizeof(PacketHeader));
+  TrafficGenerator(seed, 0).generate_headers(
+      sequences.begin, {reinterpret_cast<PacketHeader*>(buffer.data()), sequences.size()});
+  return std::move(buffer).share();
+}
+
+IngestCluster::IngestCluster()
+    : cluster({.key_fingerprint = compute_key_fingerprint(key),
+               .create_services =
+                   [this](TestNode& node) {
+                     return std::make_shared<IngestNode>(node, key, has_credit);
+                   },
+               .start_services =
+                   [](TestNode& node) { node.get_services<IngestNode>().log.logs->start(); }}) {
+  const PlacementPtr placement = cluster.wait_until_converged();
+  for (const NodeInfo& node : placement->nodes) {
+    cluster_file_.nodes.push_back({.id = node.id, .rpc_address = node.rpc_address});
+  }
+  expect_log_contents(0);  // Waits for the first takeover.
+}
+
+std::unique_ptr<RawBatchPipeline> IngestCluster::make_pipeline(NodeId node) {
+  return cluster.get_node(node).get_services<IngestNode>().ingest.make_raw_pipeline();
+}
+
+Result<std::unique_ptr<FeedWriter>> IngestCluster::open_writer(const AnonymizationKey* writer_key,
+                                                               FeedWriterConfig config) {
+  ClusterFile file = cluster_file_;
+  if (writer_key != nullptr) {
+    file.key_file = directory_.get_path() / std::to_string(clients_.size());
+    TRAFMAT_TRY(create_key_file(file.key_file, *writer_key));
+  }
+  TRAFMAT_ASSIGN(clients_.emplace_back(), CollectorClient::create(context, file));
+  return context.runtime.run_blocking(clients_.back()->open_feed_writer(std::move(config)));
+}
+
+void IngestCluster::expect_log_contents(std::uint64_t header_count) {
+  Result<std::vector<LogRecord>> records;
+  ASSERT_TRUE(wait_until([&] { return (records = read_log()).ok(); })) << records.error().message;
+  const RecordMetadata last = records->empty() ? RecordMetadata{} : records->back().metadata;
+  ASSERT_EQ(last.sequences.end, header_count);
+
+  const SharedBytes headers = make_batch({0, header_count});
+  StatusCounts expected_counts{};
+  add_status_counts(as_header_span(headers), expected_counts);
+  EXPECT_EQ(*parse_status_counts(last.checkpoint), expected_counts);
+  EXPECT_TRUE(sum_records(*records) == sum_headers(as_header_span(headers), key));
+}
+
+Result<std::vector<LogRecord>> IngestCluster::read_log() {
+  TestNode& node = cluster.get_node(find_leader());
+  LogService& logs = *node.get_services<IngestNode>().log.logs;
+  TRAFMAT_ASSIGN(const LogTail tail,
+                 node.run_blocking(logs.get_tails({0}, Consistency::kConfirmed))[0]);
+  std::vector<LogRecord> records;
+  for (OffsetRange rest{0, tail.sequence_end}; !rest.empty();
+       rest.begin = records.back().metadata.sequences.end) {
+    TRAFMAT_ASSIGN(const auto part,
+                   node.run_blocking(logs.read_by_sequence(0, rest, kDefaultReadBytes)));
+    records.insert(records.end(), part.begin(), part.end());
+  }
+  return records;
+}
+
+}  // namespace trafmat

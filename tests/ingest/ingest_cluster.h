@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "client/collector_client.h"
+#include "ingest/ingest_service.h"
+#include "support/test_cluster.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+
+// The headers at `sequences` of the generated stream `seed`.
+[[nodiscard]] SharedBytes make_batch(OffsetRange sequences, std::uint64_t seed = 1);
+
+// Three in-process nodes that run the log and ingest for feed 0, and a collector process's context.
+class IngestCluster : public testing::Test {
+ public:
+  IngestCluster();
+  ~IngestCluster() override { context.stop(); }
+
+  [[nodiscard]] NodeId find_leader() { return cluster.wait_until_converged()->get_log_leader(0); }
+  [[nodiscard]] std::unique_ptr<RawBatchPipeline> make_pipeline(NodeId node);
+
+  // `writer_key` may be null.
+  Result<std::unique_ptr<FeedWriter>> open_writer(const AnonymizationKey* writer_key,
+                                                  FeedWriterConfig config = {});
+
+  // Expects the log to hold exactly the first `header_count` headers of stream 1.
+  void expect_log_contents(std::uint64_t header_count);
+
+  const AnonymizationKey key{{1, 2, 3}};
+  std::atomic<bool> has_credit = true;
+  TestCluster cluster;
+  ServiceContext context{1, 2, SIZE_MAX};
+
+ private:
+  Result<std::vector<LogRecord>> read_log();
+
+  TemporaryDirectory directory_;
+  ClusterFile cluster_file_;
+  std::vector<std::unique_ptr<CollectorClient>> clients_;
+};
+
+}  // namespace trafmat

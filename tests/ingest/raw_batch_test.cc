@@ -1,0 +1,133 @@
+#include <gmock/gmock.h>
+
+#include <array>
+#include <random>
+#include <thread>
+
+#include "ingest/ingest_cluster.h"
+
+namespace trafmat {
+namespace {
+
+using PendingOutcome = Future<Result<BatchOutcome>>;
+
+struct RawBatchTest : IngestCluster {
+  // Returns "appended N", "duplicate N" or "REFUSAL N" with next_sequence N, or an error's name.
+  std::string await_outcome(const PendingOutcome& pending) {
+    const Result<BatchOutcome> outcome = context.runtime.run_blocking(pending.wait());
+    if (!outcome.ok()) {
+      return std::string(get_error_name(outcome.error().code));
+    }
+    const std::optional<Error>& refusal = outcome->refusal;
+    const std::string_view acknowledgement = outcome->duplicate ? "duplicate" : "appended";
+    return fmt::format("{} {}", refusal ? get_error_name(refusal->code) : acknowledgement,
+                       outcome->next_sequence);
+  }
+
+  // Retries as a client does.
+  std::string send_batch(NodeId node, OffsetRange sequences, std::uint64_t seed = 1) {
+    while (true) {
+      const PendingOutcome pending =
+          make_pipeline(node)->submit_batch(0, sequences.begin, make_batch(sequences, seed));
+      std::string outcome = await_outcome(pending);
+      if (pending.get_value().ok() || !is_retryable(pending.get_value().error().code)) {
+        return outcome;
+      }
+    }
+  }
+};
+
+TEST_F(RawBatchTest, DecisionsAreTheSameAfterLeaderCrash) {
+  ASSERT_EQ(send_batch(0, {0, 100}), "appended 100");
+  ASSERT_EQ(send_batch(1, {100, 200'000}), "appended 200000");
+  const auto expect_decisions = [&](NodeId node) {
+    EXPECT_EQ(send_batch(node, {0, 100}), "duplicate 200000");
+    EXPECT_EQ(send_batch(node, {100, 200'000}), "duplicate 200000");
+    EXPECT_EQ(send_batch(node, {0, 100}, 2), "conflict 200000");
+    EXPECT_EQ(send_batch(node, {50, 100}), "overlap 200000");
+    EXPECT_EQ(send_batch(node, {199'999, 200'001}), "overlap 200000");
+    EXPECT_EQ(send_batch(node, {200'001, 200'002}), "gap 200000");
+  };
+  const NodeId leader = find_leader();
+  expect_decisions(leader);
+  cluster.stop_node(leader);
+  expect_decisions((leader + 1) % 3);
+  expect_log_contents(200'000);
+}
+
+TEST_F(RawBatchTest, RefusalVoidsTheRestOfThePipeline) {
+  ASSERT_EQ(send_batch(0, {0, 10}), "appended 10");
+  // Without a quorum, the first batch cannot be refused before the second is submitted.
+  cluster.stop_node(1);
+  cluster.stop_node(2);
+  const auto pipeline = make_pipeline(0);
+  const PendingOutcome conflicting = pipeline->submit_batch(0, 0, make_batch({0, 10}, 2));
+  const PendingOutcome successor = pipeline->submit_batch(0, 10, make_batch({10, 20}, 2));
+  cluster.start_node(1);
+  cluster.start_node(2);
+
+  const std::string outcome = await_outcome(conflicting);
+  EXPECT_THAT(outcome, testing::AnyOf("conflict 10", "unavailable", "not_leader"));
+  EXPECT_EQ(await_outcome(successor), outcome);
+  expect_log_contents(10);
+  EXPECT_EQ(await_outcome(pipeline->submit_batch(0, 10, make_batch({10, 20}))), "appended 20");
+}
+
+TEST_F(RawBatchTest, InvalidRequestsLeaveTheFeedUnchanged) {
+  const auto pipeline = make_pipeline(0);
+  const SharedBytes batch = make_batch({0, 2});
+  EXPECT_EQ(await_outcome(pipeline->submit_batch(7, 0, batch)), "not_found");
+  EXPECT_EQ(await_outcome(pipeline->submit_batch(0, 0, {})), "invalid_argument");
+  EXPECT_EQ(await_outcome(pipeline->submit_batch(0, 0, batch.slice(0, 17))), "invalid_argument");
+  TestNode& leader = cluster.get_node(find_leader());
+  ASSERT_OK(leader.run_blocking(leader.view.retire_feed(0)));
+  EXPECT_EQ(send_batch(0, {0, 2}), "not_found");
+  expect_log_contents(0);
+}
+
+TEST_F(RawBatchTest, MissingCreditIsReportedAsOverload) {
+  has_credit = false;
+  EXPECT_EQ(await_outcome(make_pipeline(0)->submit_batch(0, 0, make_batch({0, 5}))), "overloaded");
+  has_credit = true;
+  EXPECT_EQ(send_batch(0, {0, 5}), "appended 5");
+}
+
+TEST_F(RawBatchTest, ConcurrentClientsAppendEachBatchOnce) {
+  constexpr std::size_t kBatchCount = 300;
+  constexpr std::uint64_t kBatchSize = 1000;
+  std::array<std::atomic<int>, kBatchCount> append_counts{};
+  const auto send_all_batches = [&](unsigned client) {
+    std::mt19937 random(client);
+    const auto pipeline = make_pipeline(client % 3);
+    for (std::size_t next = 0; next < kBatchCount;) {
+      std::vector<PendingOutcome> window(
+          std::min<std::size_t>(1 + (random() % 8), kBatchCount - next));
+      for (std::uint64_t sequence = next * kBatchSize; PendingOutcome & pending : window) {
+        pending =
+            pipeline->submit_batch(0, sequence, make_batch({sequence, sequence + kBatchSize}));
+        sequence += kBatchSize;
+      }
+      await_outcome(window.back());
+      for (const PendingOutcome& pending : window) {
+        const Result<BatchOutcome>& outcome = pending.get_value();
+        if (!outcome.ok()) {
+          break;
+        }
+        ASSERT_FALSE(outcome->refusal) << await_outcome(pending);
+        append_counts[next++] += outcome->duplicate ? 0 : 1;
+        ASSERT_GE(outcome->next_sequence, next * kBatchSize);
+      }
+    }
+  };
+  std::vector<std::jthread> clients(6);
+  for (unsigned index = 0; index < clients.size(); ++index) {
+    clients[index] = std::jthread(send_all_batches, index);
+  }
+  clients.clear();
+
+  EXPECT_TRUE(std::ranges::all_of(append_counts, [](int count) { return count <= 1; }));
+  expect_log_contents(kBatchCount * kBatchSize);
+}
+
+}  // namespace
+}  // namespace trafmat
