@@ -1,6 +1,8 @@
 # PRESET selects a preset of CMakePresets.json: release, asan or tsan.
 PRESET ?= release
 BUILD_DIRECTORY := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
+# The interpreter that Debian's python3-* packages are installed for.
+PYTHON ?= /usr/bin/python3
 # A multi-process test keeps several cores busy.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
@@ -17,6 +19,7 @@ demo: build
 
 test: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOBS)
+	TRAFMAT_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/trafmat $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
 lint: build-all
 	scripts/lint.sh

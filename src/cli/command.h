@@ -21,11 +21,20 @@ struct Command {
   CommandAction (*configure)(CLI::App& command);
 };
 
+// Command::configure for a type with `void add_options(CLI::App&)` and `Status run()`.
+template <typename T>
+CommandAction configure_command(CLI::App& command) {
+  auto state = std::make_shared<T>();
+  state->add_options(command);
+  return [state] { return state->run(); };
+}
+
 // All subcommands, by name.
 std::map<std::string, Command>& get_commands();
 
 // Each NAME_command.cc defines one at namespace scope:
-//   const CommandRegistration kRegistration("query", {"Ask ...", "  trafmat query ...", &configure});
+//   const CommandRegistration kRegistration("query", {"Ask ...", "  trafmat query ...",
+//   &configure});
 struct CommandRegistration {
   CommandRegistration(const std::string& name, Command command) {
     get_commands().emplace(name, std::move(command));

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -123,6 +124,12 @@ Result<ProcessUsage> read_process_usage(int pid) {
                       .system_cpu_seconds = static_cast<double>(get_field(15)) / ticks_per_second,
                       .resident_bytes = get_field(24) * sysconf(_SC_PAGESIZE),
                       .thread_count = get_field(20)};
+}
+
+std::uint64_t get_peak_resident_bytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
 }
 
 std::size_t get_cpu_count() {

@@ -52,6 +52,8 @@ struct ProcessUsage {
 
 Result<ProcessUsage> read_process_usage(int pid);
 
+[[nodiscard]] std::uint64_t get_peak_resident_bytes();
+
 // The number of processors that this process may run on.
 [[nodiscard]] std::size_t get_cpu_count();
 

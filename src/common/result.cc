@@ -46,6 +46,11 @@ const ErrorTraits& get_traits(ErrorCode code) {
 
 std::string_view get_error_name(ErrorCode code) { return get_traits(code).name; }
 
+ErrorCode parse_error_name(std::string_view name) {
+  const auto* traits = std::ranges::find(kErrorTraits, name, &ErrorTraits::name);
+  return traits == kErrorTraits.end() ? ErrorCode::kInternal : traits->code;
+}
+
 unsigned get_http_status(ErrorCode code) { return get_traits(code).http_status; }
 
 bool is_retryable(ErrorCode code) {

@@ -39,6 +39,8 @@ enum class ErrorCode : std::uint8_t {
 
 // Returns the snake_case name used in HTTP error bodies, such as "not_sealed".
 [[nodiscard]] std::string_view get_error_name(ErrorCode code);
+// Returns kInternal for an unknown name.
+[[nodiscard]] ErrorCode parse_error_name(std::string_view name);
 [[nodiscard]] unsigned get_http_status(ErrorCode code);
 // Whether the same request can succeed later: the codes with HTTP status 429 or 503.
 [[nodiscard]] bool is_retryable(ErrorCode code);

@@ -9,6 +9,16 @@
 
 namespace trafmat {
 
+namespace {
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
 struct WorkerPool::JobGroup {
   JobGroup(std::size_t count, std::function<void(std::size_t)> body)
       : function(std::move(body)), job_count(count), unfinished_count(count) {}
@@ -29,6 +39,11 @@ WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name) {
 }
 
 WorkerPool::~WorkerPool() { stop(); }
+
+Duration WorkerPool::get_cpu_time(Priority priority) const {
+  const std::lock_guard lock(mutex_);
+  return cpu_times_[static_cast<std::size_t>(priority)];
+}
 
 void WorkerPool::post(Priority priority, std::function<void()> job) {
   enqueue_group(priority,
@@ -77,6 +92,7 @@ void WorkerPool::enqueue_group(Priority priority, std::shared_ptr<JobGroup> grou
 }
 
 void WorkerPool::run_worker() {
+  Duration accounted_time{};
   std::unique_lock lock(mutex_);
   while (!stopped_) {
     auto* queue = std::ranges::find_if(queues_, [](const auto& groups) { return !groups.empty(); });
@@ -96,7 +112,9 @@ void WorkerPool::run_worker() {
       group->completion->set_value(true);
     }
     group.reset();
+    const Duration cpu_time = get_thread_cpu_time();
     lock.lock();
+    cpu_times_[queue - queues_.begin()] += cpu_time - std::exchange(accounted_time, cpu_time);
   }
 }
 

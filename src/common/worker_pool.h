@@ -29,6 +29,9 @@ class WorkerPool {
 
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
 
+  // The CPU time that finished jobs of `priority` have used.
+  [[nodiscard]] Duration get_cpu_time(Priority priority) const;
+
   void post(Priority priority, std::function<void()> job);
 
   // Calls `function` on a worker, then resumes the caller on its own executor.
@@ -57,9 +60,10 @@ class WorkerPool {
   void enqueue_group(Priority priority, std::shared_ptr<JobGroup> group);
   void run_worker();
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable work_available_;
   std::array<std::deque<std::shared_ptr<JobGroup>>, 3> queues_;  // Indexed by Priority.
+  std::array<Duration, 3> cpu_times_{};
   bool stopped_ = false;
   std::vector<std::thread> threads_;
 };

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,15 +11,15 @@
 #include "common/cluster_file.h"
 #include "common/port_range.h"
 #include "common/process.h"
+#include "server/node_config.h"
 
 namespace trafmat {
 
-inline constexpr std::uint16_t kDefaultBasePort = 7400;
-
 struct LocalClusterOptions {
   std::filesystem::path directory;
-  std::uint32_t node_count = 3;
-  std::uint32_t feed_count = 1;
+  // 0 keeps the counts of an existing cluster, and gives a new one 3 nodes and 1 feed.
+  std::uint32_t node_count = 0;
+  std::uint32_t feed_count = 0;
   std::filesystem::path key_file;  // If empty: the cluster's existing key, or a generated one.
   std::uint16_t base_port = 0;     // 0 selects free ports.
   // Per node. 0 divides half of the machine's memory among the nodes.
@@ -27,11 +28,13 @@ struct LocalClusterOptions {
   // "retention_size=1GiB".
   std::vector<std::string> settings;
   std::filesystem::path executable = "/proc/self/exe";  // The trafmat binary.
+  bool starts_nodes = true;  // If false, start() returns as soon as it has started etcd.
+  std::function<bool()> is_cancelled = [] { return false; };  // Polled during start().
 };
 
 // etcd and node processes on loopback, with all their files in one directory:
 //
-//   cluster.json  key  credentials/  config/node-N.toml  logs/  etcd-N/  node-N/
+//   cluster.json  key  tokens/  config/  logs/  etcd-N/  node-N/
 //
 // The processes end with this object, or with the thread that started them. Not thread-safe.
 class LocalCluster {
@@ -54,16 +57,24 @@ class LocalCluster {
   Status restart_etcd(std::size_t member);
 
  private:
-  Status prepare_directory();
+  [[nodiscard]] std::filesystem::path get_config_path(NodeId node) const;
+  [[nodiscard]] std::filesystem::path get_etcd_log_path(std::size_t member) const;
+
+  Status lock_directory();
+  Status load_node_template();
+  Status prepare_key();
   Status assign_addresses();
   Status write_node_configs() const;
   Status start_node(NodeId node);
   Status start_etcd(std::size_t member);
   Status check_processes_running();
   Status wait_until_serving();
+  Status retry_request(const ClusterFileNode& node, const std::string& method,
+                       const std::string& target);
 
   LocalClusterOptions options_;
   FileDescriptor directory_lock_;
+  NodeConfig node_template_;
   PortRange ports_;
   ClusterFile cluster_file_;
   std::vector<ChildProcess> etcd_;

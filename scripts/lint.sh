@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# Runs every formatter, linter and type checker. Requires a finished build.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+scripts/install-packages.sh scripts/lint-packages.txt
+
+git ls-files -z '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
+git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
+git ls-files -z '*.py' | xargs -0 /usr/bin/python3 -m flake8 --max-line-length 100
+git ls-files -z '*.py' ':!tests' | xargs -0 -r /usr/bin/python3 -m mypy
+scripts/tidy.sh

@@ -1,0 +1,80 @@
+#include <absl/strings/str_replace.h>
+
+#include <boost/json.hpp>
+
+#include "cli/client_options.h"
+#include "cli/table.h"
+
+namespace trafmat {
+namespace {
+
+struct AdminOperation {
+  const char* name;
+  const char* method;
+  const char* path;  // "*" stands for the argument.
+  const char* argument_name;
+  const char* description;
+};
+
+constexpr auto kOperations = std::to_array<AdminOperation>({
+    {"add-feed", "PUT", "/v1/feeds/*", "FEED", "Add a feed"},
+    {"retire-feed", "DELETE", "/v1/feeds/*", "FEED",
+     "Refuse a feed's batches permanently; its history stays"},
+    {"drain-node", "PUT", "/v1/nodes/*/drain", "NODE",
+     "Move a node's roles and copies to other nodes"},
+    {"undrain-node", "DELETE", "/v1/nodes/*/drain", "NODE", "Return a draining node to service"},
+    {"remove-node", "DELETE", "/v1/nodes/*", "NODE", "Remove a drained, stopped node"},
+    {"add-credential", "POST", "/v1/credentials/*", "NAME",
+     "Create a credential and print its token"},
+    {"remove-credential", "DELETE", "/v1/credentials/*", "NAME", "Revoke a credential"},
+    {"list-credentials", "GET", "/v1/credentials", nullptr, "List the credentials"},
+});
+
+struct AdminCommand {
+  ClientOptions client;
+  ApiRequest request;
+  std::string argument;
+
+  void add_options(CLI::App& command) {
+    client.add_options(command);
+    command.require_subcommand(1);
+    for (const AdminOperation& operation : kOperations) {
+      CLI::App* subcommand =
+          command.add_subcommand(operation.name, operation.description)->fallthrough();
+      if (operation.argument_name != nullptr) {
+        subcommand->add_option(operation.argument_name, argument)->required();
+      }
+      subcommand->callback([this, &operation] {
+        request.method = operation.method;
+        request.path = absl::StrReplaceAll(operation.path, {{"*", argument}});
+      });
+    }
+    CLI::App& add_credential = *command.get_subcommand("add-credential");
+    add_parameter_option(add_credential, request.parameters, "roles",
+                         "Any of analyst,operator,reveal");
+    add_parameter_option(add_credential, request.parameters, "feeds",
+                         "Feeds that it may write, such as 0-3,7");
+  }
+
+  Status run() const {
+    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
+    const boost::json::object response = boost::json::parse(body).as_object();
+    if (const auto* token = response.if_contains("token")) {
+      fmt::print("{}\n", format_cell(*token));
+    } else if (const auto* credentials = response.if_contains("credentials")) {
+      print_table(make_table(*credentials, {"name", "roles", "feeds"}), OutputFormat::kTable);
+    }
+    return {};
+  }
+};
+
+const CommandRegistration kRegistration(
+    "admin", {"Manage the feeds, nodes and credentials of a running cluster",
+              "  export TRAFMAT_CLUSTER=cluster.json TRAFMAT_TOKEN_FILE=tokens/operator.token\n"
+              "  trafmat admin add-feed 64\n"
+              "  trafmat admin add-credential feed-64 --feeds 64 > feed-64.token\n"
+              "  trafmat admin drain-node 2",
+              &configure_command<AdminCommand>});
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,86 @@
+#include "cli/answer_output.h"
+
+#include <boost/json.hpp>
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+bool is_ranking(const json::key_value_pair& field) { return field.key().starts_with("top_"); }
+
+bool is_total(const json::key_value_pair& field) {
+  return field.value().is_number() && field.key() != "level";
+}
+
+void print_answer_csv(const json::object& answer) {
+  Table table = {{"metric", "rank", "address", "value"}};
+  for (const auto& field : answer) {
+    if (is_total(field)) {
+      table.push_back({field.key(), "", "", format_cell(field.value())});
+    } else if (is_ranking(field)) {
+      std::size_t rank = 0;
+      for (const json::value& entry : field.value().as_array()) {
+        table.push_back({field.key(), std::to_string(++rank), format_cell(entry.at("address")),
+                         format_cell(entry.at("value"))});
+      }
+    }
+  }
+  print_table(table, OutputFormat::kCsv);
+}
+
+void print_ranking(const json::object& answer, const json::key_value_pair& ranking) {
+  const bool counts_links = ranking.key().starts_with("top_fan_");
+  const auto total = answer.at(counts_links ? "unique_links" : "valid_packets").to_number<double>();
+  Table table = {{ranking.key(), counts_links ? "links" : "packets", "share"}};
+  for (const json::value& entry : ranking.value().as_array()) {
+    table.push_back({format_cell(entry.at("address")), format_cell(entry.at("value")),
+                     fmt::format("{:.2f}%", 100 * entry.at("value").to_number<double>() / total)});
+  }
+  fmt::print("\n");
+  print_table(table, OutputFormat::kTable);
+}
+
+void print_answer_tables(const json::object& answer) {
+  if (answer.contains("windows")) {
+    print_cut(answer);
+    fmt::print("\n");
+  }
+  for (const auto& field : answer) {
+    if (is_total(field)) {
+      fmt::print("{:<20} {}\n", std::string_view(field.key()), format_cell(field.value()));
+    }
+  }
+  for (const auto& field : answer) {
+    if (is_ranking(field)) {
+      print_ranking(answer, field);
+    }
+  }
+}
+
+}  // namespace
+
+void print_cut(const json::object& answer) {
+  fmt::print("Level {}, {}\n", format_cell(answer.at("level")), format_cell(answer.at("state")));
+  print_table(make_table(answer.at("windows"), {"feed", "index", "valid_begin", "valid_end",
+                                                "sequence_begin", "sequence_end", "time_end"}),
+              OutputFormat::kTable);
+  for (const auto& field : answer) {
+    if (field.key().ends_with("_feeds") && !field.value().as_array().empty()) {
+      fmt::print("{}: {}\n", std::string_view(field.key()), format_cell(field.value()));
+    }
+  }
+}
+
+void print_answer(const json::object& answer, OutputFormat format) {
+  switch (format) {
+    case OutputFormat::kJson:
+      return fmt::print("{}\n", json::serialize(answer));
+    case OutputFormat::kCsv:
+      return print_answer_csv(answer);
+    case OutputFormat::kTable:
+      return print_answer_tables(answer);
+  }
+}
+
+}  // namespace trafmat

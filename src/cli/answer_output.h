@@ -1,0 +1,17 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "cli/table.h"
+
+namespace trafmat {
+
+// Prints the state, level and windows of an answer, and the feeds that it names as missing or
+// silent.
+void print_cut(const boost::json::object& answer);
+
+// Prints an object with the fields of append_summary_json, and its cut if it has one. The CSV
+// columns are metric, rank, address and value.
+void print_answer(const boost::json::object& answer, OutputFormat format);
+
+}  // namespace trafmat

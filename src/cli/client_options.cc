@@ -1,0 +1,60 @@
+#include "cli/client_options.h"
+
+#include <algorithm>
+
+#include "common/file.h"
+#include "common/text.h"
+
+namespace trafmat {
+
+void ClientOptions::add_options(CLI::App& command) {
+  command.add_option("--cluster", cluster_path, "Path of cluster.json")
+      ->envname("TRAFMAT_CLUSTER")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--token-file", token_path, "File that holds a credential's token")
+      ->envname("TRAFMAT_TOKEN_FILE")
+      ->type_name("FILE");
+  command
+      .add_option("--timeout", retry_timeout, "How long to retry while the cluster is unavailable")
+      ->type_name("DURATION")
+      ->capture_default_str();
+}
+
+Result<std::unique_ptr<ApiClient>> ClientOptions::create_client() const {
+  TRAFMAT_ASSIGN(const ClusterFile cluster, read_cluster_file(cluster_path));
+  TRAFMAT_ASSIGN(const Duration timeout, parse_duration("--timeout", retry_timeout));
+  std::string token;
+  if (!token_path.empty()) {
+    TRAFMAT_ASSIGN(token, read_text_file(token_path));
+  }
+  return ApiClient::create(cluster, std::move(token), timeout);
+}
+
+Result<std::string> ClientOptions::send_request(const ApiRequest& request) const {
+  TRAFMAT_ASSIGN(const auto client, create_client());
+  return client->send_request(request);
+}
+
+CLI::Option* add_parameter_option(CLI::App& command, Parameters& parameters,
+                                  const std::string& name, const std::string& description) {
+  std::string flag = "--" + name;
+  std::ranges::replace(flag, '_', '-');
+  return command.add_option_function<std::string>(
+      flag, [&parameters, name](const std::string& value) { parameters[name] = value; },
+      description);
+}
+
+void add_selector_options(CLI::App& command, Parameters& parameters) {
+  add_parameter_option(command, parameters, "level",
+                       "A window holds 2^LEVEL valid packets: 17 to 27")
+      ->type_name("LEVEL")
+      ->required();
+  add_parameter_option(command, parameters, "index",
+                       "A window index, one index per feed (4,9), latest or open");
+  add_parameter_option(command, parameters, "at",
+                       "Each feed's newest sealed window at: now (default), RFC 3339, or -1h");
+  add_parameter_option(command, parameters, "feeds", "Feeds such as 0-3,7 (default: all)");
+}
+
+}  // namespace trafmat

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "cli/command.h"
+#include "client/api_client.h"
+
+namespace trafmat {
+
+// The options of a subcommand that calls the HTTP API.
+struct ClientOptions {
+  std::string cluster_path;
+  std::string token_path;
+  std::string retry_timeout = "10s";
+
+  // Adds --cluster, --token-file and --timeout.
+  void add_options(CLI::App& command);
+
+  Result<std::unique_ptr<ApiClient>> create_client() const;
+  Result<std::string> send_request(const ApiRequest& request) const;
+};
+
+// Adds the option --NAME, with dashes for underscores, which sets the API parameter `name`.
+CLI::Option* add_parameter_option(CLI::App& command, Parameters& parameters,
+                                  const std::string& name, const std::string& description);
+
+// Adds --level, --index, --at and --feeds.
+void add_selector_options(CLI::App& command, Parameters& parameters);
+
+}  // namespace trafmat

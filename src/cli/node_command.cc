@@ -1,0 +1,44 @@
+#include <cstdlib>
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/termination_signals.h"
+#include "server/node.h"
+
+namespace trafmat {
+namespace {
+
+struct NodeCommand {
+  std::string config_path;
+
+  void add_options(CLI::App& command) {
+    command.add_option("--config", config_path, "The node's TOML file")
+        ->type_name("FILE")
+        ->required();
+  }
+
+  Status run() const {
+    TRAFMAT_ASSIGN(NodeConfig config, read_node_config(config_path));
+    // Everything that a node has acknowledged is durable, so it can exit at any point.
+    block_termination_signals();
+    std::thread([] {
+      while (!wait_for_termination_signal(std::chrono::hours(1))) {
+      }
+      std::_Exit(0);
+    }).detach();
+
+    Node node(std::move(config));
+    TRAFMAT_TRY(node.start());
+    while (true) {
+      pause();
+    }
+  }
+};
+
+const CommandRegistration kRegistration("node",
+                                        {"Run one node",
+                                         "  trafmat node --config /etc/trafmat/node/node.toml",
+                                         &configure_command<NodeCommand>});
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,47 @@
+#include <boost/json/parse.hpp>
+
+#include "cli/answer_output.h"
+#include "cli/client_options.h"
+
+namespace trafmat {
+namespace {
+
+struct QueryCommand {
+  ClientOptions client;
+  ApiRequest request{.path = "/v1/query"};
+  OutputFormat format = OutputFormat::kTable;
+
+  void add_options(CLI::App& command) {
+    client.add_options(command);
+    add_selector_options(command, request.parameters);
+    for (const auto& [name, description] :
+         std::initializer_list<std::pair<const char*, const char*>>{
+             {"top", "Entries per ranking: 1 to 10000 (default: 10)"},
+             {"metrics", "\"all\" adds unique_sources and unique_destinations"},
+             {"group", "Rank prefixes of this length instead of addresses: 8, 16 or 24"},
+             {"sources", "Count only links from these anonymized addresses or CIDR prefixes"},
+             {"destinations", "Count only links to these"},
+             {"exclude_sources", "Omit links from these"},
+             {"exclude_destinations", "Omit links to these"}}) {
+      add_parameter_option(command, request.parameters, name, description);
+    }
+    add_format_option(command, format);
+  }
+
+  Status run() const {
+    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
+    print_answer(boost::json::parse(body).as_object(), format);
+    return {};
+  }
+};
+
+const CommandRegistration kRegistration(
+    "query",
+    {"Show top senders, fan-out, fan-in and unique links of a window",
+     "  trafmat query --cluster cluster.json --level 23\n"
+     "  trafmat query --cluster cluster.json --level 27 --at=-1h --group 24\n"
+     "  trafmat query --cluster cluster.json --level 17 --index open --feeds 0 --format csv",
+     &configure_command<QueryCommand>});
+
+}  // namespace
+}  // namespace trafmat

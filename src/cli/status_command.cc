@@ -1,0 +1,107 @@
+#include <boost/json.hpp>
+
+#include "cli/client_options.h"
+#include "cli/table.h"
+#include "common/text.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+// Replaces byte counts and seconds with text for people.
+void add_units(json::object& object) {
+  for (auto& field : object) {
+    if (field.key().ends_with("_bytes")) {
+      field.value() = format_byte_size(field.value().to_number<std::uint64_t>());
+    } else if (field.key().ends_with("_seconds") && field.value().is_number()) {
+      field.value() = fmt::format("{:.2f}", field.value().to_number<double>());
+    }
+  }
+}
+
+void print_section(json::value& rows, const std::vector<std::string>& columns) {
+  for (json::value& row : rows.as_array()) {
+    add_units(row.as_object());
+  }
+  fmt::print("\n");
+  print_table(make_table(rows, columns), OutputFormat::kTable);
+}
+
+void print_skip_reasons(const json::array& feeds) {
+  Table table = {{"feed", "skip_reason", "packets"}};
+  for (const json::value& feed : feeds) {
+    if (const json::value* reasons = feed.as_object().if_contains("skipped_by_reason")) {
+      for (const auto& [reason, count] : reasons->as_object()) {
+        if (count != 0) {
+          table.push_back({format_cell(feed.at("feed")), reason, format_cell(count)});
+        }
+      }
+    }
+  }
+  if (table.size() > 1) {
+    fmt::print("\n");
+    print_table(table, OutputFormat::kTable);
+  }
+}
+
+void print_status_tables(json::object status) {
+  add_units(status);
+  fmt::print("Cluster {} is {}: {} degraded segments, {} left to repair\n",
+             format_cell(status["cluster_id"]),
+             status["healthy"].as_bool() ? "healthy" : "degraded",
+             format_cell(status["degraded_segments"]), format_cell(status["repair_pending_bytes"]));
+  print_section(status["nodes"],
+                {"id", "http_address", "state", "safe_to_stop", "tiles", "resident_bytes",
+                 "disk_used_bytes", "disk_available_bytes", "problem"});
+  print_section(status["feeds"],
+                {"feed", "state", "leader", "seen_packets", "valid_packets", "skipped_packets",
+                 "lag_seconds", "last_acknowledged", "problem"});
+  print_skip_reasons(status["feeds"].as_array());
+}
+
+// Adds one row per scalar, named by its JSON pointer.
+void flatten_fields(const json::value& value, const std::string& pointer, Table& table) {
+  if (value.is_object()) {
+    for (const auto& [key, field] : value.get_object()) {
+      flatten_fields(field, fmt::format("{}/{}", pointer, std::string_view(key)), table);
+    }
+  } else if (value.is_array()) {
+    for (std::size_t index = 0; index < value.get_array().size(); ++index) {
+      flatten_fields(value.at(index), fmt::format("{}/{}", pointer, index), table);
+    }
+  } else {
+    table.push_back({pointer, format_cell(value)});
+  }
+}
+
+struct StatusCommand {
+  ClientOptions client;
+  OutputFormat format = OutputFormat::kTable;
+
+  void add_options(CLI::App& command) {
+    client.add_options(command);
+    add_format_option(command, format);
+  }
+
+  Status run() const {
+    TRAFMAT_ASSIGN(const std::string body, client.send_request({.path = "/v1/status"}));
+    if (format == OutputFormat::kJson) {
+      fmt::print("{}", body);
+    } else if (format == OutputFormat::kCsv) {
+      Table table = {{"field", "value"}};
+      flatten_fields(json::parse(body), "", table);
+      print_table(table, format);
+    } else {
+      print_status_tables(json::parse(body).as_object());
+    }
+    return {};
+  }
+};
+
+const CommandRegistration kRegistration("status", {"Show the health of nodes and feeds",
+                                                   "  trafmat status --cluster cluster.json",
+                                                   &configure_command<StatusCommand>});
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/cluster_file.h"
+#include "common/parameters.h"
+#include "common/runtime.h"
+#include "rpc/http_connection.h"
+
+namespace trafmat {
+
+struct ApiRequest {
+  std::string method = "GET";
+  std::string path;
+  Parameters parameters;
+  std::string body;
+};
+
+// A blocking client of the HTTP API. After a retryable error it tries the next node, until
+// `retry_timeout` has passed. A response other than 200 is returned as the server's Error.
+class ApiClient {
+ public:
+  // Receives consecutive parts of a body, on another thread. An Error ends the request.
+  using BodyConsumer =
+      std::function<Status(const HttpClientResponse& header, std::string_view part)>;
+
+  static Result<std::unique_ptr<ApiClient>> create(const ClusterFile& cluster, std::string token,
+                                                   Duration retry_timeout);
+
+  // Returns the response body.
+  Result<std::string> send_request(const ApiRequest& request);
+
+  // Does not retry once `consumer` has been called.
+  Status stream_response(const ApiRequest& request, const BodyConsumer& consumer);
+
+ private:
+  Task<Status> call_node(const std::string& address, const ApiRequest& request,
+                         const BodyConsumer& consumer) const;
+
+  Runtime runtime_{1};
+  std::vector<std::string> addresses_;  // Shuffled, so that clients spread over the nodes.
+  TlsContext tls_;
+  std::string token_;
+  Duration retry_timeout_{};
+};
+
+}  // namespace trafmat

@@ -1,0 +1,107 @@
+#include "server/credential_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/file.h"
+
+namespace trafmat {
+namespace {
+
+constexpr const char* kEtcdKey = "/trafmat/credentials";
+constexpr Duration kPollInterval = std::chrono::seconds(3);
+
+Result<CredentialTable> read_table(const std::filesystem::path& path) {
+  TRAFMAT_ASSIGN(const std::string text, read_text_file(path));
+  return CredentialTable::parse(text);
+}
+
+}  // namespace
+
+CredentialStore::CredentialStore(ServiceContext& context, EtcdClient& etcd,
+                                 std::filesystem::path saved_file)
+    : context_(context), etcd_(etcd), saved_file_(std::move(saved_file)) {}
+
+Task<Status> CredentialStore::initialize(std::filesystem::path initial_file) {
+  // The saved file is absent on an empty disk, and etcd replaces a damaged one.
+  if (Result<CredentialTable> saved = read_table(saved_file_)) {
+    adopt_if_newer(std::move(*saved));
+  }
+  if (!initial_file.empty()) {
+    Result<CredentialTable> initial = read_table(initial_file);
+    if (!initial) {
+      co_return make_error(ErrorCode::kInvalidArgument, "credentials_file={}: {}",
+                           initial_file.string(), initial.error().message);
+    }
+    adopt_if_newer(std::move(*initial));
+  }
+  co_return co_await synchronize_table();
+}
+
+void CredentialStore::start() {
+  spawn_task(context_.runtime.get_next_executor(), poll_for_changes());
+}
+
+Task<Status> CredentialStore::synchronize_table() {
+  return update_table([](CredentialTable&) { return Status(); });
+}
+
+Task<> CredentialStore::poll_for_changes() {
+  while (true) {
+    co_await sleep_for(kPollInterval);
+    // A transaction without operations tests the revision without transferring the table.
+    const auto unchanged =
+        co_await etcd_.commit_transaction({.conditions = {{kEtcdKey, known_revision_}}});
+    if (unchanged && !unchanged->succeeded) {
+      if (const Status status = co_await synchronize_table(); !status) {
+        spdlog::warn("cannot read the credentials: {}", status.error().message);
+      }
+    }
+  }
+}
+
+std::shared_ptr<const CredentialTable> CredentialStore::get_table() const {
+  const std::lock_guard lock(table_mutex_);
+  return table_;
+}
+
+Task<Status> CredentialStore::update_table(std::function<Status(CredentialTable&)> change) {
+  while (true) {
+    TRAFMAT_CO_ASSIGN(const std::optional<EtcdEntry> entry, co_await etcd_.get_entry(kEtcdKey));
+    const EtcdRevision mod_revision = entry ? entry->mod_revision : 0;
+    CredentialTable stored;
+    if (entry) {
+      TRAFMAT_CO_ASSIGN(stored, CredentialTable::parse(entry->value));
+    }
+    adopt_if_newer(stored);
+    CredentialTable table = *get_table();
+    TRAFMAT_CO_TRY(change(table));
+    if (table.get_revision() == stored.get_revision()) {
+      known_revision_ = mod_revision;
+      co_return Status();
+    }
+    EtcdTransaction transaction{.conditions = {{kEtcdKey, mod_revision}},
+                                .puts = {{kEtcdKey, table.serialize()}}};
+    TRAFMAT_CO_ASSIGN(const auto result, co_await etcd_.commit_transaction(std::move(transaction)));
+    if (result.succeeded) {
+      adopt_if_newer(std::move(table));
+      co_return Status();
+    }
+  }
+}
+
+void CredentialStore::adopt_if_newer(CredentialTable table) {
+  const std::lock_guard lock(table_mutex_);
+  if (table.get_revision() > table_->get_revision()) {
+    table_ = std::make_shared<CredentialTable>(std::move(table));
+    context_.workers.post(Priority::kSeal, [this] { save_table(); });
+  }
+}
+
+void CredentialStore::save_table() {
+  const std::lock_guard lock(save_mutex_);
+  if (const Status status = write_file_atomically(saved_file_, get_table()->serialize()); !status) {
+    spdlog::warn("cannot save the credentials: {}", status.error().message);
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "cluster/etcd_client.h"
+#include "common/service_context.h"
+#include "server/credential_table.h"
+
+namespace trafmat {
+
+// Keeps one CredentialTable on all nodes. etcd distributes changes, and each node saves the newest
+// table in its data directory, so that revocations survive the loss of etcd's data. Thread-safe.
+class CredentialStore {
+ public:
+  CredentialStore(ServiceContext& context, EtcdClient& etcd, std::filesystem::path saved_file);
+
+  // Adopts the newest of `initial_file` (optional), the saved file and etcd's table, and writes it
+  // to etcd if that is behind. Call it again after a retryable error.
+  Task<Status> initialize(std::filesystem::path initial_file);
+
+  // Follows the changes made through other nodes.
+  void start();
+
+  [[nodiscard]] std::shared_ptr<const CredentialTable> get_table() const;
+
+  // Applies `change` atomically for the whole cluster. It may be called more than once.
+  Task<Status> update_table(std::function<Status(CredentialTable&)> change);
+
+ private:
+  Task<Status> synchronize_table();
+  Task<> poll_for_changes();
+  void adopt_if_newer(CredentialTable table);
+  void save_table();
+
+  ServiceContext& context_;
+  EtcdClient& etcd_;
+  std::filesystem::path saved_file_;
+  std::atomic<EtcdRevision> known_revision_ = 0;
+  std::mutex save_mutex_;
+  mutable std::mutex table_mutex_;
+  std::shared_ptr<const CredentialTable> table_ = std::make_shared<CredentialTable>();
+};
+
+}  // namespace trafmat

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "server/principal.h"
+
+namespace trafmat {
+
+// A cluster's credentials. It holds only the SHA-256 of each token.
+class CredentialTable {
+ public:
+  static constexpr std::size_t kMaxCredentialCount = 4096;
+
+  static Result<CredentialTable> parse(const std::string& text);
+  [[nodiscard]] std::string serialize() const;
+
+  // Increases with every change.
+  [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
+
+  // Returns the new credential's token, or kConflict if its name is in use.
+  Result<std::string> add_credential(const Principal& principal);
+  Status remove_credential(std::string_view name);
+
+  // Returns kUnauthenticated for an unknown token.
+  Result<Principal> authenticate_token(std::string_view token) const;
+
+  // Sorted by name.
+  [[nodiscard]] std::vector<Principal> list_principals() const;
+
+ private:
+  std::uint32_t revision_ = 0;
+  std::map<std::string, Principal> principals_;  // By the token's SHA-256.
+};
+
+}  // namespace trafmat

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "common/file.h"
+#include "common/identifiers.h"
+
+namespace trafmat {
+
+// Exclusive use of a node's data directory, which records the cluster and node that it belongs to.
+class DataDirectory {
+ public:
+  // Creates `path` if necessary. Returns kConflict if another process uses it or another node wrote
+  // it.
+  static Result<DataDirectory> open(const std::filesystem::path& path, NodeId node);
+
+  // Returns 0 for a directory that belongs to no cluster yet.
+  [[nodiscard]] std::uint64_t get_cluster_id() const { return cluster_id_; }
+  Status set_cluster_id(std::uint64_t cluster_id);
+
+  [[nodiscard]] std::filesystem::path get_segment_directory() const { return path_ / "segments"; }
+  [[nodiscard]] std::filesystem::path get_spill_directory() const { return path_ / "spill"; }
+  [[nodiscard]] std::filesystem::path get_credentials_file() const {
+    return path_ / "credentials.json";
+  }
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+  NodeId node_ = 0;
+  std::uint64_t cluster_id_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <any>
+#include <boost/json/value.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "common/async.h"
+#include "common/bytes.h"
+#include "common/parameters.h"
+#include "server/principal.h"
+
+namespace trafmat {
+
+struct HttpRequest {
+  Parameters parameters;      // From the query string.
+  std::string path_argument;  // The path segment that matched "*" in the route.
+  Principal principal;
+  SharedBytes body;
+  // Shared by the requests of one connection, whose handlers start in request order.
+  std::shared_ptr<std::any> connection_state;
+};
+
+struct HttpResponse {
+  // Returns the next part of a body, or no bytes at its end. After an Error the connection is
+  // closed without the final chunk, so that the client cannot mistake the body for complete.
+  using BodyStream = std::function<Task<Result<SharedBytes>>()>;
+
+  unsigned status = 200;
+  std::string content_type = "application/json";
+  std::map<std::string, std::string> headers;
+  SharedBytes body;
+  BodyStream body_stream;  // Replaces `body` if set.
+};
+
+using HttpResult = Result<HttpResponse>;
+
+[[nodiscard]] HttpResponse make_json_response(const boost::json::object& document);
+
+// The body is {"error", "message"} followed by `details`.
+[[nodiscard]] HttpResponse make_error_response(const Error& error,
+                                               const boost::json::object& details = {});
+
+}  // namespace trafmat

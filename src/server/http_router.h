@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/http_message.h"
+
+namespace trafmat {
+
+enum class Authentication : std::uint8_t {
+  kNever,    // The response holds no cluster data.
+  kWithTls,  // A listener without TLS is on loopback and also admits anonymous clients.
+  kAlways,
+};
+
+struct HttpRoute {
+  std::string method = "GET";
+  std::string path;  // At most one segment may be "*".
+  Authentication authentication = Authentication::kWithTls;
+  std::string_view role = kAnalystRole;  // Empty if the handler authorizes the request.
+  std::size_t max_body_bytes = 0;
+  // Runs on the connection's event loop.
+  std::function<Task<HttpResult>(HttpRequest)> handler;
+};
+
+// The parts of a request that decide, before its body is read, whether it is served.
+struct HttpRequestHead {
+  std::string_view method;
+  std::string_view target;
+  std::string_view host;
+  std::string_view origin;
+  std::string_view fetch_site;  // Sec-Fetch-Site
+  std::string_view authorization;
+  std::string_view peer_address;
+};
+
+struct RoutedRequest {
+  const HttpRoute* route = nullptr;
+  HttpRequest request;
+};
+
+// Finds the route of a request and enforces its access rules. Thread-safe.
+class HttpRouter {
+ public:
+  using Authenticator = std::function<Result<Principal>(std::string_view token)>;
+
+  HttpRouter(bool has_tls, Authenticator authenticator)
+      : has_tls_(has_tls), authenticator_(std::move(authenticator)) {}
+
+  // Add all routes, from one thread, and then call start(). Earlier requests get kUnavailable.
+  void add_route(HttpRoute route) { routes_.push_back(std::move(route)); }
+  void start() { is_started_ = true; }
+
+  Result<RoutedRequest> route_request(const HttpRequestHead& head) const;
+
+ private:
+  Status check_same_origin(const HttpRequestHead& head) const;
+  Result<Principal> authorize_request(const HttpRoute& route, const HttpRequestHead& head) const;
+
+  bool has_tls_;
+  Authenticator authenticator_;
+  std::vector<HttpRoute> routes_;
+  std::atomic<bool> is_started_ = false;
+};
+
+}  // namespace trafmat

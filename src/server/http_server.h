@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "common/service_context.h"
+#include "rpc/listener.h"
+#include "server/http_router.h"
+
+namespace trafmat {
+
+// An HTTP/1.1 server with keep-alive and pipelining: the requests of a connection run
+// concurrently and are answered in order.
+class HttpServer {
+ public:
+  HttpServer(ServiceContext& context, const HttpRouter& router, TlsContext tls);
+
+  // Binds `address` (host:port). Any address but loopback requires TLS.
+  Status listen(const std::string& address);
+  [[nodiscard]] const std::string& get_address() const { return listener_.get_address(); }
+
+  void start();
+
+ private:
+  Task<> serve_connection(Stream stream);
+
+  ServiceContext& context_;
+  const HttpRouter& router_;
+  TlsContext tls_;
+  Listener listener_;
+  prometheus::Gauge& connection_count_;
+};
+
+}  // namespace trafmat

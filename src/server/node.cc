@@ -1,0 +1,202 @@
+#include "server/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "anonymize/key.h"
+#include "cluster/cluster_view.h"
+#include "common/process.h"
+#include "evaluate/evaluator.h"
+#include "ingest/ingest_service.h"
+#include "log/replicated_log_service.h"
+#include "query/query_service.h"
+#include "rpc/address.h"
+#include "server/credential_store.h"
+#include "server/data_directory.h"
+#include "server/http_server.h"
+#include "server/routes.h"
+#include "server/status_service.h"
+#include "storage/segment_store.h"
+#include "tile/tile_service.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+NodeConfig resolve_defaults(NodeConfig config) {
+  const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
+  if (config.memory_limit_bytes == 0) {
+    config.memory_limit_bytes = get_physical_memory_bytes() / 2;
+  }
+  if (config.worker_thread_count == 0) {
+    config.worker_thread_count = std::max(cpu_count, 2U);
+  }
+  if (config.io_thread_count == 0) {
+    config.io_thread_count = std::clamp(cpu_count / 2, 1U, 8U);
+  }
+  if (config.cluster.weight == 0) {
+    config.cluster.weight = kDefaultNodeWeight * config.worker_thread_count;
+  }
+  return config;
+}
+
+// memory_limit bounds the resident size, which also has code, stacks and the allocator's free
+// pages.
+std::size_t get_budget_bytes(std::uint64_t memory_limit_bytes) {
+  constexpr std::uint64_t kIdleResidentBytes = std::uint64_t{32} << 20;
+  return (memory_limit_bytes - kIdleResidentBytes) / 5 * 4;
+}
+
+std::string get_listen_address(const NodeConfig& config, const std::string& advertised_address) {
+  return config.listen_host.empty()
+             ? advertised_address
+             : format_host_port({config.listen_host, parse_host_port(advertised_address)->port});
+}
+
+}  // namespace
+
+class Node::Services {
+ public:
+  explicit Services(NodeConfig config)
+      : config_(std::move(config)),
+        context_(config_.io_thread_count, config_.worker_thread_count,
+                 get_budget_bytes(config_.memory_limit_bytes)),
+        rpc_server_(
+            context_,
+            {.listen_address = get_listen_address(config_, config_.cluster.rpc_address),
+             .tls = config_.tls,
+             .authenticate_collector = std::bind_front(&Services::authenticate_collector, this)}),
+        router_(config_.tls.is_enabled(), std::bind_front(&Services::authenticate_token, this)) {}
+
+  ~Services() {
+    context_.stop();
+    if (store_) {
+      store_->stop();
+    }
+  }
+
+  Status start() {
+    TRAFMAT_ASSIGN(key_, load_key_file(config_.key_file));
+    TRAFMAT_ASSIGN(directory_,
+                   DataDirectory::open(config_.data_directory, config_.cluster.node_id));
+    TRAFMAT_ASSIGN(TlsContext tls, create_tls_context(config_.tls));
+    http_server_.emplace(context_, router_, std::move(tls));
+    TRAFMAT_TRY(http_server_->listen(get_listen_address(config_, config_.cluster.http_address)));
+    TRAFMAT_TRY(rpc_server_.listen());
+    http_server_->start();
+
+    TRAFMAT_TRY(connect_to_cluster());
+    TRAFMAT_TRY(open_store());
+    create_services();
+    start_services();
+    add_routes();
+    spdlog::info("node={} serves http_address={} (version " TRAFMAT_VERSION ")",
+                 config_.cluster.node_id, config_.cluster.http_address);
+    return {};
+  }
+
+ private:
+  Status connect_to_cluster() {
+    ClusterConfig cluster_config = config_.cluster;
+    cluster_config.key_fingerprint = compute_key_fingerprint(key_);
+    cluster_config.expected_cluster_id = directory_.get_cluster_id();
+    cluster_.emplace(context_, std::move(cluster_config), rpc_server_);
+    TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->initialize(); }));
+    credentials_.emplace(context_, cluster_->get_etcd(), directory_.get_credentials_file());
+    return retry_until_etcd_answers(
+        [this] { return credentials_->initialize(config_.credentials_file); });
+  }
+
+  Status retry_until_etcd_answers(const std::function<Task<Status>()>& operation) {
+    constexpr Duration kWarningInterval = 5s;
+    TimePoint next_warning_time = Clock::now() + kWarningInterval;
+    while (true) {
+      Status status = context_.runtime.run_blocking(operation());
+      if (status || !is_retryable(status.error().code)) {
+        return status;
+      }
+      if (Clock::now() >= next_warning_time) {
+        spdlog::warn("waiting for etcd: {}", status.error().message);
+        next_warning_time = Clock::now() + kWarningInterval;
+      }
+      std::this_thread::sleep_for(100ms);
+    }
+  }
+
+  Status open_store() {
+    SegmentStoreConfig store_config = config_.store;
+    store_config.directory = directory_.get_segment_directory();
+    store_config.identity = {cluster_->get_cluster_id(), compute_key_fingerprint(key_)};
+    const std::size_t worker_count = config_.worker_thread_count;
+    store_config.write_thread_count = std::min(store_config.write_thread_count, 2 * worker_count);
+    store_config.read_thread_count = std::min(store_config.read_thread_count, worker_count);
+    TRAFMAT_ASSIGN(store_, SegmentStore::open(std::move(store_config)));
+    return directory_.set_cluster_id(cluster_->get_cluster_id());
+  }
+
+  void create_services() {
+    logs_ = make_log_service(context_, config_.log, *cluster_, *store_);
+    tiles_.emplace(context_, TileConfig{.spill_directory = directory_.get_spill_directory()},
+                   *cluster_, *logs_);
+    ingest_.emplace(context_, key_, *cluster_, *logs_,
+                    [this](FeedId feed) { return tiles_->has_credit(feed); });
+    evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);
+    queries_.emplace(context_, QueryConfig(), *cluster_, *logs_, *evaluator_);
+    status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_});
+  }
+
+  void start_services() {
+    rpc_server_.start();
+    cluster_->start();
+    credentials_->start();
+    logs_->start();
+    tiles_->start();
+    evaluator_->start();
+  }
+
+  void add_routes() {
+    add_batch_routes(router_, *ingest_);
+    add_query_routes(router_, *queries_);
+    add_status_routes(router_, *status_);
+    add_membership_routes(router_, *cluster_, *logs_, *queries_);
+    add_credential_routes(router_, *credentials_);
+    router_.start();
+  }
+
+  Result<Principal> authenticate_token(std::string_view token) const {
+    return credentials_->get_table()->authenticate_token(token);
+  }
+
+  Result<std::vector<FeedId>> authenticate_collector(std::string_view token) const {
+    TRAFMAT_ASSIGN(Principal principal, authenticate_token(token));
+    return std::move(principal.feeds);
+  }
+
+  NodeConfig config_;
+  AnonymizationKey key_;
+  DataDirectory directory_;
+  ServiceContext context_;
+  RpcServer rpc_server_;
+  std::optional<ClusterView> cluster_;
+  std::optional<CredentialStore> credentials_;
+  std::unique_ptr<SegmentStore> store_;
+  std::unique_ptr<LogService> logs_;
+  std::optional<TileService> tiles_;
+  std::optional<IngestService> ingest_;
+  std::unique_ptr<Evaluator> evaluator_;
+  std::optional<QueryService> queries_;
+  std::optional<StatusService> status_;
+  HttpRouter router_;
+  std::optional<HttpServer> http_server_;
+};
+
+Node::Node(NodeConfig config)
+    : services_(std::make_unique<Services>(resolve_defaults(std::move(config)))) {}
+
+Node::~Node() = default;
+
+Status Node::start() { return services_->start(); }
+
+}  // namespace trafmat

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "server/node_config.h"
+
+namespace trafmat {
+
+// All the services of one node, wired together.
+class Node {
+ public:
+  explicit Node(NodeConfig config);
+  ~Node();
+
+  // Returns once the node serves. Blocks for as long as etcd is unreachable.
+  Status start();
+
+ private:
+  class Services;
+
+  std::unique_ptr<Services> services_;
+};
+
+}  // namespace trafmat

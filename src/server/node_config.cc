@@ -1,0 +1,278 @@
+#include "server/node_config.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <map>
+#include <sstream>
+#include <variant>
+
+#include "common/file.h"
+#include "common/text.h"
+#include "rpc/address.h"
+
+namespace trafmat {
+namespace {
+
+using Path = std::filesystem::path;
+using StringList = std::vector<std::string>;
+
+constexpr std::int64_t kFormatVersion = 1;
+constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
+
+struct IntegerField {
+  std::uint32_t* value;
+  std::uint32_t minimum;
+  std::uint32_t maximum;
+};
+
+// std::uint64_t fields are byte sizes.
+using Field = std::variant<IntegerField, std::uint64_t*, std::chrono::milliseconds*, Duration*,
+                           std::string*, Path*, StringList*>;
+
+std::map<std::string_view, Field> get_fields(NodeConfig& config) {
+  ClusterConfig& cluster = config.cluster;
+  LogConfig& log = config.log;
+  return {
+      {"node_id", IntegerField{&cluster.node_id, 0, kMaxNodeCount - 1}},
+      {"initial_node_count", IntegerField{&cluster.initial_node_count, 1, kMaxNodeCount}},
+      {"initial_feed_count", IntegerField{&cluster.initial_feed_count, 1, kMaxFeedCount}},
+      {"weight", IntegerField{&cluster.weight, 0, 100'000}},
+      {"http_address", &cluster.http_address},
+      {"rpc_address", &cluster.rpc_address},
+      {"listen_host", &config.listen_host},
+      {"data_directory", &config.data_directory},
+      {"key_file", &config.key_file},
+      {"credentials_file", &config.credentials_file},
+      {"ca_file", &config.tls.ca_file},
+      {"certificate_file", &config.tls.certificate_file},
+      {"private_key_file", &config.tls.private_key_file},
+      {"etcd_endpoints", &cluster.etcd_endpoints},
+      {"etcd_ca_file", &cluster.etcd_tls.ca_file},
+      {"etcd_certificate_file", &cluster.etcd_tls.certificate_file},
+      {"etcd_private_key_file", &cluster.etcd_tls.private_key_file},
+      {"failure_timeout", &cluster.failure_timeout},
+      {"memory_limit", &config.memory_limit_bytes},
+      {"worker_threads", IntegerField{&config.worker_thread_count, 0, 1024}},
+      {"io_threads", IntegerField{&config.io_thread_count, 0, 64}},
+      {"disk_reserve", &config.store.reserve_bytes},
+      {"disk_quota", &config.store.quota_bytes},
+      {"retention_size", &log.feed_retention.max_bytes},
+      {"retention_age", &log.feed_retention.max_age},
+      {"summary_retention_size", &log.publisher_retention.max_bytes},
+      {"summary_retention_age", &log.publisher_retention.max_age},
+      {"segment_size", &log.segment_bytes},
+      {"repair_delay", &log.repair_delay},
+      {"repair_rate", &log.repair_bytes_per_second},
+      {"scrub_rate", &log.scrub_bytes_per_second},
+      {"scrub_interval", &log.scrub_interval},
+  };
+}
+
+std::vector<Path*> get_path_fields(NodeConfig& config) {
+  std::vector<Path*> paths;
+  for (const auto& [key, field] : get_fields(config)) {
+    if (Path* const* path = std::get_if<Path*>(&field); path != nullptr && !(*path)->empty()) {
+      paths.push_back(*path);
+    }
+  }
+  return paths;
+}
+
+struct FieldParser {
+  std::string_view key;
+  std::string_view text;
+
+  Status operator()(IntegerField field) const {
+    TRAFMAT_ASSIGN(*field.value, parse_integer(key, text, field.minimum, field.maximum));
+    return {};
+  }
+  Status operator()(std::uint64_t* field) const {
+    TRAFMAT_ASSIGN(*field, parse_byte_size(key, text));
+    return {};
+  }
+  template <typename Period>
+  Status operator()(std::chrono::duration<std::int64_t, Period>* field) const {
+    TRAFMAT_ASSIGN(*field, parse_duration(key, text));
+    return {};
+  }
+  Status operator()(StringList* field) const {
+    *field = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
+    return {};
+  }
+  template <typename Text>
+  Status operator()(Text* field) const {
+    *field = text;
+    return {};
+  }
+};
+
+// Returns the value in TOML syntax.
+struct FieldFormatter {
+  std::string operator()(IntegerField field) const { return std::to_string(*field.value); }
+  std::string operator()(const std::uint64_t* field) const {
+    return *field % (1 << 20) == 0 ? fmt::format("'{}MiB'", *field >> 20) : std::to_string(*field);
+  }
+  template <typename Period>
+  std::string operator()(const std::chrono::duration<std::int64_t, Period>* field) const {
+    return fmt::format("'{}s'", to_seconds(*field));
+  }
+  std::string operator()(const std::string* field) const {
+    return (std::ostringstream() << toml::value(*field)).str();
+  }
+  std::string operator()(const Path* field) const { return (*this)(&field->native()); }
+  std::string operator()(const StringList* field) const {
+    toml::array items;
+    items.insert(items.end(), field->begin(), field->end());
+    return (std::ostringstream() << items).str();
+  }
+};
+
+Status apply_setting(std::string_view key, std::string_view text, NodeConfig& config) {
+  const auto fields = get_fields(config);
+  const auto field = fields.find(key);
+  if (field == fields.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown configuration key \"{}\"", key);
+  }
+  return std::visit(FieldParser{key, text}, field->second);
+}
+
+Result<std::string> convert_to_text(std::string_view key, const toml::node& node) {
+  if (node.is_string()) {
+    return node.as_string()->get();
+  }
+  if (node.is_integer()) {
+    return std::to_string(node.as_integer()->get());
+  }
+  if (node.is_array() && node.is_homogeneous(toml::node_type::string)) {
+    std::string text;
+    for (const toml::node& item : *node.as_array()) {
+      text += (text.empty() ? "" : ",") + item.as_string()->get();
+    }
+    return text;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "configuration key \"{}\" must be a string, an integer or a list of strings",
+                    key);
+}
+
+Status validate_addresses(std::string_view key, const StringList& addresses, const TlsFiles& tls,
+                          std::string_view tls_key_prefix) {
+  const bool has_all_files =
+      tls.is_enabled() && !tls.certificate_file.empty() && !tls.private_key_file.empty();
+  const bool has_any_file =
+      tls.is_enabled() || !tls.certificate_file.empty() || !tls.private_key_file.empty();
+  for (const std::string& text : addresses) {
+    TRAFMAT_ASSIGN(const HostPort address, parse_host_port(text));
+    if ((has_any_file || !address.is_loopback()) && !has_all_files) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{0}={1} requires TLS: set {2}ca_file, {2}certificate_file and "
+                        "{2}private_key_file, or run `trafmat init`",
+                        key, text, tls_key_prefix);
+    }
+  }
+  return {};
+}
+
+Status validate_config(const NodeConfig& config) {
+  const ClusterConfig& cluster = config.cluster;
+  for (const auto& [key, is_missing] : std::initializer_list<std::pair<std::string_view, bool>>{
+           {"data_directory", config.data_directory.empty()},
+           {"key_file", config.key_file.empty()},
+           {"http_address", cluster.http_address.empty()},
+           {"rpc_address", cluster.rpc_address.empty()},
+           {"etcd_endpoints", cluster.etcd_endpoints.empty()},
+           {"credentials_file", config.tls.is_enabled() && config.credentials_file.empty()}}) {
+    if (is_missing) {
+      return make_error(ErrorCode::kInvalidArgument, "configuration key \"{}\" is required", key);
+    }
+  }
+  TRAFMAT_TRY(validate_addresses("http_address", {cluster.http_address}, config.tls, ""));
+  TRAFMAT_TRY(validate_addresses("rpc_address", {cluster.rpc_address}, config.tls, ""));
+  TRAFMAT_TRY(
+      validate_addresses("etcd_endpoints", cluster.etcd_endpoints, cluster.etcd_tls, "etcd_"));
+  if (config.memory_limit_bytes != 0 && config.memory_limit_bytes < kMinMemoryLimitBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "memory_limit={} must be at least {}",
+                      config.memory_limit_bytes, format_byte_size(kMinMemoryLimitBytes));
+  }
+  if (config.log.segment_bytes == 0 || config.log.repair_bytes_per_second == 0 ||
+      config.log.scrub_bytes_per_second == 0 || cluster.failure_timeout == Duration::zero()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "segment_size, repair_rate, scrub_rate and failure_timeout must not be 0");
+  }
+  return {};
+}
+
+Result<NodeConfig> parse_config(const std::string& text, const Path& directory) {
+  toml::table table;
+  try {
+    table = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
+                      error.description());
+  }
+  if (table["format_version"].value_or(kFormatVersion) != kFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "format_version must be {}", kFormatVersion);
+  }
+  table.erase("format_version");
+  NodeConfig config;
+  for (const auto& [key, node] : table) {
+    TRAFMAT_ASSIGN(const std::string value, convert_to_text(key, node));
+    TRAFMAT_TRY(apply_setting(key, value, config));
+  }
+  if (!table.contains("node_id")) {
+    return make_error(ErrorCode::kInvalidArgument, "configuration key \"node_id\" is required");
+  }
+  for (Path* field : get_path_fields(config)) {
+    *field = std::filesystem::weakly_canonical(directory / *field);
+  }
+  TRAFMAT_TRY(validate_config(config));
+  return config;
+}
+
+}  // namespace
+
+Result<NodeConfig> read_node_config(const Path& path) {
+  TRAFMAT_ASSIGN(const std::string text, read_file(path));
+  Result<NodeConfig> config = parse_config(text, path.parent_path());
+  if (!config) {
+    return make_error(config.error().code, "{}: {}", path.string(), config.error().message);
+  }
+  return config;
+}
+
+Status write_node_config(const Path& path, NodeConfig config, const Path& root) {
+  TRAFMAT_TRY(validate_config(config));
+  for (Path* field : get_path_fields(config)) {
+    if (field->is_absolute() && root.is_absolute() &&
+        *field->lexically_relative(root).begin() != "..") {
+      *field = field->lexically_relative(path.parent_path());
+    }
+  }
+  NodeConfig defaults;
+  const auto default_fields = get_fields(defaults);
+  std::string text = fmt::format("format_version = {}\n", kFormatVersion);
+  for (const auto& [key, field] : get_fields(config)) {
+    const std::string value = std::visit(FieldFormatter(), field);
+    if (key == "node_id" || value != std::visit(FieldFormatter(), default_fields.at(key))) {
+      text += fmt::format("{} = {}\n", key, value);
+    }
+  }
+  return write_file_atomically(path, text, 0644);
+}
+
+Status apply_settings(const std::vector<std::string>& assignments, NodeConfig& config) {
+  for (const std::string_view assignment : assignments) {
+    const std::size_t separator = assignment.find('=');
+    if (separator == std::string_view::npos) {
+      return make_error(ErrorCode::kInvalidArgument, "setting \"{}\" must have the form key=value",
+                        assignment);
+    }
+    TRAFMAT_TRY(
+        apply_setting(assignment.substr(0, separator), assignment.substr(separator + 1), config));
+  }
+  return {};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/cluster_config.h"
+#include "common/result.h"
+#include "common/tls_files.h"
+#include "log/log_config.h"
+#include "storage/segment_store.h"
+
+namespace trafmat {
+
+// The contents of a node's TOML file. docs/configuration.md describes each setting.
+struct NodeConfig {
+  std::filesystem::path data_directory;
+  std::filesystem::path key_file;
+  std::filesystem::path credentials_file;
+  std::string listen_host;  // If empty, the host of each advertised address.
+  TlsFiles tls;
+  // 0 derives each of these from the machine.
+  std::uint64_t memory_limit_bytes = 0;
+  std::uint32_t worker_thread_count = 0;
+  std::uint32_t io_thread_count = 0;
+  ClusterConfig cluster;
+  SegmentStoreConfig store;
+  LogConfig log;
+};
+
+// Relative paths in the file are resolved against its directory.
+Result<NodeConfig> read_node_config(const std::filesystem::path& path);
+
+// Writes the settings that differ from their defaults. Paths inside `root` are written relative to
+// the file, so that a copy of `root` never refers to the original.
+Status write_node_config(const std::filesystem::path& path, NodeConfig config,
+                         const std::filesystem::path& root);
+
+// Applies "key=value" strings, whose values need no TOML quoting.
+Status apply_settings(const std::vector<std::string>& assignments, NodeConfig& config);
+
+}  // namespace trafmat

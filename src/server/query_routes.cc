@@ -1,0 +1,28 @@
+#include "query/query_service.h"
+#include "server/routes.h"
+
+namespace trafmat {
+namespace {
+
+Task<HttpResult> respond_with_json(Task<Result<std::string>> answer) {
+  TRAFMAT_CO_ASSIGN(std::string body, co_await std::move(answer));
+  co_return HttpResponse{.body = SharedBytes::from_string(std::move(body))};
+}
+
+}  // namespace
+
+void add_query_routes(HttpRouter& router, QueryService& queries) {
+  router.add_route({.path = "/v1/query", .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(
+                          queries.answer_query(request.parameters, request.principal.name));
+                    }});
+  router.add_route({.path = "/v1/history", .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(
+                          queries.answer_history(request.parameters, request.principal.name));
+                    }});
+  router.add_route({.path = "/v1/windows", .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(queries.list_windows(request.parameters));
+                    }});
+}
+
+}  // namespace trafmat

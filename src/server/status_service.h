@@ -1,0 +1,47 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <string>
+
+#include "common/identifiers.h"
+#include "common/service_context.h"
+
+namespace trafmat {
+
+class ClusterView;
+class LogService;
+class QueryService;
+class SegmentStore;
+class TileService;
+
+struct StatusSources {
+  ServiceContext& context;
+  ClusterView& cluster;
+  SegmentStore& store;
+  LogService& logs;
+  TileService& tiles;
+  QueryService& queries;
+};
+
+// Collects the state of this node and of the cluster. Thread-safe.
+class StatusService {
+ public:
+  // Registers an RPC handler.
+  explicit StatusService(StatusSources sources);
+
+  Task<boost::json::object> get_node_status();
+
+  // Asks every node that is up and every log's leader.
+  Task<boost::json::object> get_cluster_status();
+
+  // The services' own series, then this node's status and that of the logs that it leads.
+  Task<std::string> get_metrics_text();
+
+  Status check_joined() const;
+  Task<Status> check_logs_writable();
+
+ private:
+  StatusSources sources_;
+};
+
+}  // namespace trafmat

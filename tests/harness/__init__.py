@@ -1,0 +1,1 @@
+"""Runs trafmat processes and computes expected answers for the Python tests."""

@@ -1,0 +1,32 @@
+import os
+import subprocess
+import time
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BINARY = os.environ.get("TRAFMAT_BINARY", str(SOURCE_DIRECTORY / "build" / "trafmat"))
+# Ends a hung test; no test depends on finishing sooner.
+TIMEOUT_SECONDS = 240
+
+
+def run_trafmat(*arguments, check=True, **options):
+    result = subprocess.run(
+        [BINARY, *map(str, arguments)], capture_output=True, text=True,
+        timeout=TIMEOUT_SECONDS, **options,
+    )
+    assert result.returncode == 0 or not check, result.stdout + result.stderr
+    return result
+
+
+def start_trafmat(*arguments, log_path):
+    with open(log_path, "ab") as log:
+        return subprocess.Popen([BINARY, *map(str, arguments)], stdout=log, stderr=log)
+
+
+def wait_until(condition):
+    """Returns the first true result of condition()."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"condition is false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.05)
+    return result

@@ -1,0 +1,45 @@
+import pytest
+from harness.processes import run_trafmat
+
+CONFIG = """node_id = 0
+data_directory = "data"
+key_file = "key"
+rpc_address = "127.0.0.1:0"
+etcd_endpoints = ["127.0.0.1:0"]
+"""
+
+
+@pytest.mark.parametrize("lines, expected_error", [
+    ("", '"http_address" is required'),
+    ('http_address = "0.0.0.0:0"', "requires TLS"),
+    ('http_address = "127.0.0.1:0"\nlisten_host = "0.0.0.0"', "TLS"),
+    ("memory_limt = 1", 'unknown configuration key "memory_limt"'),
+    ('memory_limit = "plenty"', "memory_limit=plenty"),
+    ("memory_limit =", "line 6"),
+])
+def test_bad_configuration_names_the_cause(tmp_path, lines, expected_error):
+    (tmp_path / "key").write_bytes(bytes(range(32)))
+    path = tmp_path / "node.toml"
+    path.write_text(CONFIG + lines + "\n", encoding="utf-8-sig", newline="\r\n")
+    result = run_trafmat("node", "--config", path, check=False)
+    assert result.returncode == 1
+    assert expected_error in result.stderr
+
+
+def test_directory_in_use_and_wrong_key_are_refused(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    up = ["up", "--data-dir", cluster.directory, "--base-port", 0]
+    assert "already running" in run_trafmat(*up, check=False).stderr
+    node = ["node", "--config", cluster.nodes[0]["config_path"]]
+    assert "another process" in run_trafmat(*node, check=False).stderr
+    assert cluster.cluster_file.exists()
+
+    cluster.kill_node(0)
+    (cluster.directory / "key").write_bytes(bytes(32))
+    assert "key" in run_trafmat(*node, check=False).stderr
+    (cluster.directory / "key").write_bytes(cluster.key)
+
+    cluster.stop()
+    (tmp_path / "other-key").write_bytes(bytes(32))
+    assert "differs" in run_trafmat(*up, "--key-file", tmp_path / "other-key", check=False).stderr
+    cluster.start()

@@ -1,0 +1,89 @@
+import re
+import socket
+import subprocess
+
+import pytest
+from harness.reference import make_headers
+
+BATCH_TARGET = "/v1/feeds/0/batches?first_sequence=0"
+
+
+@pytest.fixture
+def api(start_cluster):
+    return start_cluster(node_count=1).api
+
+
+def exchange_bytes(api, request):
+    host, port = api.addresses[0].split(":")
+    with socket.create_connection((host, int(port)), timeout=60) as connection:
+        connection.sendall(request)
+        connection.shutdown(socket.SHUT_WR)
+        return connection.makefile("rb").read()
+
+
+def test_batch_outcomes(api):
+    headers = make_headers(1, 300)
+    assert api.post_batch(0, 0, headers[:100]).json == {"next_sequence": 100, "duplicate": False}
+    assert api.post_batch(0, 0, headers[:100]).json == {"next_sequence": 100, "duplicate": True}
+    for first_sequence, error in [(101, "gap"), (50, "overlap"), (0, "conflict")]:
+        response = api.post_batch(0, first_sequence, headers[100:200])
+        assert response.status == 409
+        assert (response.json["error"], response.json["next_sequence"]) == (error, 100)
+
+
+def test_bad_requests_get_errors_and_change_nothing(api):
+    for method, target, body, status, text in [
+        ("POST", BATCH_TARGET, b"", 400, ""),
+        ("POST", BATCH_TARGET, bytes(10), 400, "9"),
+        ("POST", BATCH_TARGET, bytes(9 * (2**22 + 1)), 413, "max_body_bytes"),
+        ("POST", "/v1/feeds/0/batches", bytes(9), 400, "first_sequence"),
+        ("POST", "/v1/feeds/0/batches?first_sequence=-1", bytes(9), 400, "first_sequence"),
+        ("POST", "/v1/feeds/9/batches?first_sequence=0", bytes(9), 404, "feed"),
+        ("GET", "/v1/query?level=16", None, 400, "level"),
+        ("GET", "/v1/query?level=%FF", None, 400, "level"),
+        ("GET", "/v1/query?level=17&level=18", None, 400, "more than once"),
+        ("GET", "/v1/query?level=17&top=10001", None, 400, "top"),
+        ("GET", "/v1/query?level=17&feed=0", None, 400, "feed"),
+        ("GET", "/v1/query?level=%zz", None, 400, "URL"),
+        ("GET", "/v2/query", None, 404, "endpoint"),
+    ]:
+        response = api.request(method, target, body)
+        assert response.status == status, target
+        assert text in response.json["message"]
+    assert exchange_bytes(api, b"\x16\x03\x01 not HTTP\r\n\r\n").startswith(b"HTTP/1.1 400")
+    truncated = f"POST {BATCH_TARGET} HTTP/1.1\r\nContent-Length: 18\r\n\r\n".encode() + bytes(9)
+    assert exchange_bytes(api, truncated).startswith(b"HTTP/1.1 400")
+    assert api.request("POST", BATCH_TARGET, bytes(9)).json["duplicate"] is False
+
+
+@pytest.mark.parametrize("header", ["Expect: 100-continue", "Transfer-Encoding: chunked"])
+def test_curl_posts_a_batch(api, header):
+    output = subprocess.check_output(
+        ["curl", "--silent", "--noproxy", "*", "--expect100-timeout", "600", "--header", header,
+         "--data-binary", "@-", f"http://{api.addresses[0]}{BATCH_TARGET}"],
+        input=make_headers(1, 200_000).tobytes(), timeout=120)
+    assert b'"next_sequence":200000' in output
+
+
+def test_pipelined_batches_are_answered_in_order(api):
+    requests = b"".join(
+        f"POST /v1/feeds/0/batches?first_sequence={sequence} HTTP/1.1\r\n"
+        "Content-Length: 9\r\n\r\n".encode() + bytes(9) for sequence in range(200))
+    sequences = re.findall(rb'{"next_sequence":(\d+)', exchange_bytes(api, requests))
+    assert list(map(int, sequences)) == list(range(1, 201))
+
+
+def test_page_from_another_origin_can_neither_write_nor_read(api):
+    for headers in [{"Origin": "http://example.test"}, {"Origin": "null"},
+                    {"Origin": "http://127.0.0.1:1"}, {"Host": "rebound.example.test"},
+                    {"Sec-Fetch-Site": "cross-site"}]:
+        assert api.request_once("POST", BATCH_TARGET, bytes(9), headers).status == 403
+        assert api.request_once("GET", "/v1/status", None, headers).status == 403
+    same_origin = {"Origin": f"http://{api.addresses[0]}", "Sec-Fetch-Site": "same-origin"}
+    status = api.request_once("GET", "/v1/status", None, same_origin).json
+    assert status["feeds"][0]["seen_packets"] == 0
+
+
+def test_metrics_count_packets(api):
+    api.send_headers(0, make_headers(1, 1000, invalid_share=0))
+    assert b'trafmat_feed_valid_packets{feed="0"} 1000\n' in api.request("GET", "/metrics").body

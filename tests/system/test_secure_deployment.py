@@ -1,0 +1,113 @@
+import contextlib
+import json
+import shutil
+import socket
+import ssl
+import subprocess
+
+import pytest
+from harness.api import Api
+from harness.processes import run_trafmat, start_trafmat, wait_until
+from harness.reference import check_answer, make_headers
+
+# Below the ports that `trafmat up --base-port 0` and the kernel select.
+BASE_PORT = 9600
+BATCH_TARGET = "/v1/feeds/1/batches?first_sequence=0"
+
+
+class Deployment:
+    """Runs the output of `trafmat init` on loopback, with TLS and credentials."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.site = directory / "site"
+        self.processes = []
+
+    def write_files(self, node_count):
+        run_trafmat(
+            "init", "--output-dir", self.site, "--hosts", ",".join(["127.0.0.1"] * node_count),
+            "--listen-address", "127.0.0.1", "--base-port", BASE_PORT, "--feeds", 2,
+            "--analysts", "ana", "--data-dir", self.directory / "data")
+
+    def start_etcd(self, index):
+        with open(self.directory / f"etcd-{index}.log", "ab") as log:
+            self.processes.append(subprocess.Popen(
+                ["sh", "-c", "set -a; . ./etcd.env; exec etcd"],
+                cwd=self.site / f"etcd-{index}", stderr=log))
+
+    def start_node(self, node_id):
+        self.processes.append(start_trafmat(
+            "node", "--config", self.site / f"node-{node_id}" / "node.toml",
+            log_path=self.directory / f"node-{node_id}.log"))
+
+    def connect_as(self, name):
+        nodes = json.loads((self.site / "client" / "cluster.json").read_text())["nodes"]
+        token = name and (self.site / "tokens" / f"{name}.token").read_text().strip()
+        context = ssl.create_default_context(cafile=self.site / "client" / "ca.pem")
+        return Api([node["http_address"] for node in nodes], token, context)
+
+    def run_as(self, name, command, *arguments, check=True):
+        bundle = "collector" if command == "collect" else "client"
+        return run_trafmat(
+            command, "--cluster", self.site / bundle / "cluster.json",
+            "--token-file", self.site / "tokens" / f"{name}.token", *arguments, check=check)
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    deployment = Deployment(tmp_path)
+    deployment.write_files(3)
+    for index in range(3):
+        deployment.start_etcd(index)
+        deployment.start_node(index)
+    yield deployment
+    for process in deployment.processes:
+        process.kill()
+        process.wait()
+    shutil.rmtree(tmp_path / "data")
+
+
+def check_access_rules(deployment):
+    for name, method, target, expected_status in [
+        (None, "GET", "/healthz", 200),
+        (None, "GET", "/v1/status", 401),
+        (None, "POST", BATCH_TARGET, 401),
+        ("ana", "GET", "/v1/status", 200),
+        ("ana", "POST", BATCH_TARGET, 403),
+        ("ana", "PUT", "/v1/feeds/5", 403),
+        ("ana", "GET", "/v1/credentials", 403),
+        ("feed-0", "POST", BATCH_TARGET, 403),
+        ("feed-1", "GET", "/v1/query?level=17", 403),
+        ("feed-1", "POST", BATCH_TARGET, 200),
+    ]:
+        body = bytes(9) if method == "POST" else None
+        assert deployment.connect_as(name).request(method, target, body).status == expected_status
+    with socket.create_connection(("127.0.0.1", BASE_PORT + 100), timeout=60) as plain:
+        plain.sendall(b"GET /v1/status HTTP/1.1\r\n\r\n")
+        with contextlib.suppress(ConnectionResetError):
+            assert b"HTTP" not in plain.recv(4096)
+
+
+def test_cluster_with_tls_grows_and_enforces_credentials(deployment, tmp_path):
+    check_access_rules(deployment)
+    deployment.run_as("operator", "admin", "add-feed", 2)
+    token = deployment.run_as("operator", "admin", "add-credential", "feed-2", "--feeds", 2).stdout
+    (deployment.site / "tokens" / "feed-2.token").write_text(token)
+    deployment.run_as("operator", "admin", "remove-credential", "ana")
+
+    deployment.write_files(4)
+    deployment.start_node(3)
+    revoked = deployment.connect_as("ana")
+    for address in list(revoked.addresses):
+        revoked.addresses = [address]
+        wait_until(lambda: revoked.request("GET", "/v1/node").status == 401)
+
+    headers = make_headers(2, 1_100_000)
+    headers.tofile(tmp_path / "input.hdr")
+    collect = ["collect", "--feed", 2, tmp_path / "input.hdr"]
+    assert deployment.run_as("feed-0", *collect, check=False).returncode == 1
+    deployment.run_as("feed-2", *collect)
+    api = deployment.connect_as("operator")
+    wait_until(lambda: [node["state"] for node in api.get_status()["nodes"]] == ["up"] * 4)
+    key = (deployment.site / "authority" / "key").read_bytes()
+    check_answer(api.query(level=20, index=0, feeds=2), key, {2: headers})
