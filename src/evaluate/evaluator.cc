@@ -18,8 +18,6 @@ namespace trafmat {
 namespace {
 
 constexpr int kMaxAttemptCount = 3;
-// Long enough for the cluster to mark a failed node down and reassign its tiles.
-constexpr Duration kPlacementTimeout = std::chrono::seconds(1);
 
 class ClusterEvaluator final : public Evaluator {
  public:
@@ -69,7 +67,7 @@ class ClusterEvaluator final : public Evaluator {
         co_return result;
       }
       const PlacementPtr next_placement = co_await cluster_.wait_for_placement(
-          placement->version, std::min(attempt.deadline, Clock::now() + kPlacementTimeout));
+          placement->version, std::min(attempt.deadline, Clock::now() + config_.placement_timeout));
       if (next_placement->version == placement->version || Clock::now() >= attempt.deadline) {
         co_return result;
       }

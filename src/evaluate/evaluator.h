@@ -21,6 +21,8 @@ struct EvaluatorConfig {
   // A cut goes to the tile owners if they hold more than this many of its packets each. Calling
   // them all for a smaller cut costs more than reading it from the log.
   std::uint64_t min_owner_packets = std::uint64_t{1} << 18;
+  // How long a failed attempt waits for the cluster to mark a node down and reassign its tiles.
+  Duration placement_timeout = std::chrono::seconds(1);
   // Limits one evaluation, including its retries.
   Duration timeout = std::chrono::seconds(60);
 };

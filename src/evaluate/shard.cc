@@ -229,7 +229,11 @@ void Shard::create_sketches() {
   if (sample_size == 0 || options_.count_unique_addresses) {
     return;
   }
-  std::vector<LinkKey> sample;
+  // A packed layer has one key per block available; a smaller stride would repeat it.
+  const std::size_t min_stride =
+      std::ranges::any_of(layers_, &Layer::is_packed) ? PackedLinks::kBlockLinkCount : 1;
+  std::vector<LinkKey> sample =
+      sample_keys(layers_, std::max(stored_link_count_ / sample_size, min_stride));
   for (const LinkSelector& filter : filters_) {
     filter.erase_rejected_keys(sample);
   }

@@ -1,0 +1,186 @@
+#include "evaluate/evaluator.h"
+
+#include <atomic>
+
+#include "common/future.h"
+#include "matrix/tile_split.h"
+#include "support/reference_matrix.h"
+#include "support/test_cluster.h"
+#include "support/test_utilities.h"
+#include "tile/layer_source.h"
+
+namespace trafmat {
+namespace {
+
+constexpr NodeId kFaultyNode = 2;
+
+enum class Fault : std::uint8_t { kNone, kStall, kExpired, kMissingLayer };
+
+// The matrix that every node serves, and a record of the requests.
+struct SharedMatrix {
+  std::vector<LayerPtr> layers;
+  std::atomic<Fault> fault = Fault::kNone;  // Of kFaultyNode.
+  std::atomic<int> request_count = 0;
+  std::atomic<int> held_layer_count = 0;
+};
+
+class FakeLayerSource final : public LayerSource {
+ public:
+  FakeLayerSource(SharedMatrix& matrix, NodeId node) : matrix_(matrix), node_(node) {}
+
+  Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut /*cut*/, TileSet tiles,
+                                                     Priority /*priority*/) override {
+    std::vector<LayerPtr> parts;
+    for (const LayerPtr& layer : matrix_.layers) {
+      const LayerPtr part = filter_layer(layer, tiles);
+      ++matrix_.held_layer_count;
+      parts.emplace_back(part.get(),
+                         [part, &matrix = matrix_](const Layer*) { --matrix.held_layer_count; });
+    }
+    ++matrix_.request_count;
+    while (has_fault(Fault::kStall)) {
+      co_await sleep_for(std::chrono::milliseconds(5));
+    }
+    if (has_fault(Fault::kExpired)) {
+      co_return make_error(ErrorCode::kExpired, "below the retention floor");
+    }
+    if (has_fault(Fault::kMissingLayer)) {
+      parts.erase(parts.begin());
+    }
+    co_return parts;
+  }
+
+ private:
+  [[nodiscard]] bool has_fault(Fault fault) const {
+    return node_ == kFaultyNode && matrix_.fault == fault;
+  }
+
+  SharedMatrix& matrix_;
+  NodeId node_;
+};
+
+struct Services {
+  Services(TestNode& node, SharedMatrix& matrix)
+      : source(matrix, node.view.get_node_id()),
+        evaluator(make_evaluator(node.context,
+                                 {.min_tiled_range_packets = 1,
+                                  .min_owner_packets = 1000,
+                                  .placement_timeout = std::chrono::seconds(60)},
+                                 node.view, source)) {}
+
+  FakeLayerSource source;
+  std::unique_ptr<Evaluator> evaluator;
+};
+
+class EvaluatorTest : public testing::Test {
+ protected:
+  void generate_matrix(reference::Shape shape, std::size_t link_count) {
+    matrix_.layers = reference::generate_layers(shape, 5, link_count, random_);
+  }
+
+  [[nodiscard]] Summary compute_expected(const QueryOptions& options = {}) const {
+    return reference::summarize_links(reference::list_links(matrix_.layers), options);
+  }
+
+  Future<Result<Summary>> start_evaluation(NodeId coordinator, const QueryOptions& options = {}) {
+    Cut cut(1);
+    for (const LayerPtr& layer : matrix_.layers) {
+      cut.front().range.end += layer->count_packets();
+    }
+    TestNode& node = cluster_.get_node(coordinator);
+    return start_task(
+        node.context.runtime.get_next_executor(),
+        node.get_services<Services>().evaluator->evaluate(cut, options, Priority::kQuery));
+  }
+
+  // Returns once every node has acquired its layers.
+  Future<Result<Summary>> start_stalled_evaluation(NodeId coordinator) {
+    generate_matrix(reference::Shape::kHeavyTailed, 50'000);
+    matrix_.fault = Fault::kStall;
+    auto result = start_evaluation(coordinator);
+    EXPECT_TRUE(wait_until([&] { return matrix_.request_count >= 3; }));
+    return result;
+  }
+
+  static Result<Summary> wait_for_result(const Future<Result<Summary>>& result) {
+    TRAFMAT_CHECK(wait_until([&] { return result.is_ready(); }));
+    return result.get_value();
+  }
+
+  void expect_layers_are_released() {
+    EXPECT_TRUE(wait_until([&] { return matrix_.held_layer_count == 0; }));
+  }
+
+  std::mt19937_64 random_{8};
+  SharedMatrix matrix_;
+  // The small memory limit divides a full exchange into several rounds.
+  TestCluster cluster_{
+      {.memory_limit_bytes = std::size_t{4} << 20, .create_services = [this](TestNode& node) {
+         return std::make_shared<Services>(node, matrix_);
+       }}};
+};
+
+TEST_F(EvaluatorTest, ConcurrentEvaluationsFromEveryNodeAreExact) {
+  const std::vector<QueryOptions> all_options = {
+      {},
+      {.top_count = kMaxTopCount, .count_unique_addresses = true},
+      {.top_count = 100,
+       .group_prefix_length = 16,
+       .source_filter = {.excluded = {{0, 8}}},
+       .destination_filter = {.included = {{0, 1}, {0xC0000000, 3}}}}};
+  for (const auto shape : {reference::Shape::kHeavyTailed, reference::Shape::kScan}) {
+    generate_matrix(shape, 300'000);
+    std::vector<Future<Result<Summary>>> results;
+    results.reserve(all_options.size());
+    for (NodeId node = 0; node < all_options.size(); ++node) {
+      results.push_back(start_evaluation(node, all_options[node]));
+    }
+    for (NodeId node = 0; node < all_options.size(); ++node) {
+      EXPECT_EQ(wait_for_result(results[node]).value(), compute_expected(all_options[node]));
+    }
+  }
+  EXPECT_GE(matrix_.request_count, 2 * 3 * 3);
+  expect_layers_are_released();
+}
+
+TEST_F(EvaluatorTest, SmallCutIsEvaluatedOnTheCoordinatorAlone) {
+  generate_matrix(reference::Shape::kFlood, 500);
+  EXPECT_EQ(wait_for_result(start_evaluation(1)).value(), compute_expected());
+  EXPECT_EQ(matrix_.request_count, 1);
+}
+
+TEST_F(EvaluatorTest, SlowNodeIsAwaitedWhileItAnswersProbes) {
+  const auto result = start_stalled_evaluation(0);
+  EXPECT_FALSE(cluster_.get_node(0).run_blocking(result.wait_for(std::chrono::milliseconds(2500))));
+  matrix_.fault = Fault::kNone;
+  EXPECT_EQ(wait_for_result(result).value(), compute_expected());
+}
+
+TEST_F(EvaluatorTest, CrashedShardIsRetriedOnTheNewPlacement) {
+  const auto result = start_stalled_evaluation(0);
+  cluster_.stop_node(kFaultyNode);
+  EXPECT_EQ(wait_for_result(result).value(), compute_expected());
+  expect_layers_are_released();
+}
+
+TEST_F(EvaluatorTest, CrashedCoordinatorLeavesNoLayersHeld) {
+  static_cast<void>(start_stalled_evaluation(kFaultyNode));
+  cluster_.stop_node(kFaultyNode);
+  expect_layers_are_released();
+}
+
+TEST_F(EvaluatorTest, ErrorOfOneShardFailsTheEvaluation) {
+  generate_matrix(reference::Shape::kHeavyTailed, 50'000);
+  matrix_.fault = Fault::kExpired;
+  EXPECT_EQ(wait_for_result(start_evaluation(0)).error().code, ErrorCode::kExpired);
+  expect_layers_are_released();
+}
+
+TEST_F(EvaluatorTest, MissingPacketsAreAnErrorInsteadOfAPartialSummary) {
+  generate_matrix(reference::Shape::kHeavyTailed, 50'000);
+  matrix_.fault = Fault::kMissingLayer;
+  EXPECT_EQ(wait_for_result(start_evaluation(0)).error().code, ErrorCode::kInternal);
+}
+
+}  // namespace
+}  // namespace trafmat

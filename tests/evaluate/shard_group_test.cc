@@ -1,0 +1,228 @@
+#include "evaluate/shard_group.h"
+
+#include <deque>
+
+#include "common/service_context.h"
+#include "evaluate/shard.h"
+#include "evaluate/summarize_layers.h"
+#include "evaluate/totals_reducer.h"
+#include "evaluate/wire_format.h"
+#include "matrix/packed_links.h"
+#include "matrix/tile_split.h"
+#include "support/reference_matrix.h"
+#include "support/simd_targets.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+using reference::Shape;
+
+struct ShardLayout {
+  std::size_t shard_count = 1;
+  std::uint64_t max_round_entry_count = UINT32_MAX;
+  bool packs_layers = false;
+};
+
+// Shards of unequal sizes in one process. Every message passes through its wire format.
+class SimulatedShardGroup final : public ShardGroup {
+ public:
+  SimulatedShardGroup(const std::vector<LayerPtr>& layers, const QueryOptions& options,
+                      ShardLayout layout, JobContext context)
+      : top_count_(options.top_count), layout_(layout), context_(context) {
+    std::vector<TileSet> tile_sets(layout.shard_count);
+    for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+      tile_sets[tile * tile * layout.shard_count / (kTileCount * kTileCount)].set(tile);
+    }
+    for (const TileSet& tiles : tile_sets) {
+      std::vector<LayerPtr> parts;
+      for (const LayerPtr& layer : layers) {
+        const LayerPtr part = filter_layer(layer, tiles);
+        parts.push_back(layout.packs_layers && parts.size() % 2 == 0 ? pack_layer(part) : part);
+      }
+      shards_.emplace_back(parts, options, context);
+    }
+  }
+
+  Task<Result<std::vector<ShardReport>>> scan_shards() override {
+    std::vector<ShardReport> reports;
+    for (Shard& shard : shards_) {
+      TRAFMAT_CO_ASSIGN(ShardReport report, co_await shard.scan_links());
+      report.max_round_entry_count = layout_.max_round_entry_count;
+      reports.push_back(decode_shard_report(encode_shard_report(report)).value());
+    }
+    co_return reports;
+  }
+
+  Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
+                                                     bool /*is_last_round*/) override {
+    EXPECT_LE(round.get_reducer_count(), shards_.size());
+    const ExchangeRound decoded = decode_exchange_round(encode_exchange_round(round)).value();
+    std::vector<TotalsMessages> inputs(round.get_reducer_count());
+    for (Shard& shard : shards_) {
+      TRAFMAT_CO_ASSIGN(const auto outputs, co_await shard.collect_totals(decoded));
+      for (std::size_t reducer = 0; reducer < inputs.size(); ++reducer) {
+        std::ranges::copy(outputs[reducer], std::back_inserter(inputs[reducer]));
+      }
+    }
+    std::vector<Rankers> results;
+    for (const TotalsMessages& messages : inputs) {
+      TRAFMAT_CO_ASSIGN(const auto rankers, co_await reduce_totals(messages, top_count_, context_));
+      results.push_back(decode_rankers(encode_rankers(rankers), top_count_).value());
+    }
+    co_return results;
+  }
+
+ private:
+  std::uint32_t top_count_;
+  ShardLayout layout_;
+  JobContext context_;
+  std::deque<Shard> shards_;
+};
+
+struct EvaluationHarness {
+  // Returns the evaluation after comparing its summary with the reference.
+  Evaluation check_evaluation(const std::vector<LayerPtr>& layers, const QueryOptions& options,
+                              ShardLayout layout = {}) {
+    const JobContext job_context{context.workers, context.memory, Priority::kQuery};
+    SimulatedShardGroup shards(layers, options, layout, job_context);
+    Evaluation evaluation =
+        context.runtime.run_blocking(evaluate_shards(shards, options, job_context)).value();
+    const reference::Links links = reference::list_links(layers);
+    std::uint64_t packet_count = 0;
+    for (const auto& [key, count] : links) {
+      packet_count += count;
+    }
+    EXPECT_EQ(evaluation.summary, reference::summarize_links(links, options));
+    EXPECT_EQ(evaluation.unfiltered_packet_count, packet_count);
+    return evaluation;
+  }
+
+  void check_random_case(std::uint64_t seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    random.seed(seed);
+    const auto choose = [&](std::initializer_list<std::uint32_t> values) {
+      return values.begin()[random() % values.size()];
+    };
+    const std::size_t link_count = random() % choose({3, 300, 30'000, 150'000});
+    const auto layers =
+        reference::generate_layers(reference::kShapes[seed % reference::kShapes.size()],
+                                   choose({1, 2, 16, 300}), link_count, random);
+    QueryOptions options{.top_count = choose({1, 2, 10, 10, 100, 100, 1000, kMaxTopCount}),
+                         .count_unique_addresses = random() % 6 == 0,
+                         .group_prefix_length = choose({32, 32, 32, 32, 24, 16, 8, 1})};
+    for (AddressFilter* filter : {&options.source_filter, &options.destination_filter}) {
+      if (random() % 5 == 0) {
+        *filter = reference::generate_filter(reference::list_links(layers), random);
+      }
+    }
+    check_evaluation(layers, options,
+                     {.shard_count = choose({1, 1, 2, 5, 24}),
+                      .max_round_entry_count = choose({UINT32_MAX, UINT32_MAX, 10'000}),
+                      .packs_layers = random() % 5 == 0});
+  }
+
+  Result<Summary> summarize(const std::vector<LayerPtr>& layers, const QueryOptions& options,
+                            MemoryBudget* memory = nullptr) {
+    return context.runtime.run_blocking(
+        summarize_layers(layers, options, context.workers, Priority::kQuery, memory));
+  }
+
+  ServiceContext context{1, 3, std::size_t{48} << 20};
+  std::mt19937_64 random{7};
+};
+
+class EvaluationPropertyTest : public SimdTargetTest, public EvaluationHarness {};
+INSTANTIATE_FOR_SIMD_TARGETS(EvaluationPropertyTest);
+
+// --gtest_random_seed=N selects other cases.
+TEST_P(EvaluationPropertyTest, MatchesReferenceForRandomMatricesOptionsAndShards) {
+  const std::uint64_t first_seed =
+      static_cast<std::uint64_t>(GetParam()) * 1'000'003 + GTEST_FLAG_GET(random_seed) * 100U;
+  for (std::uint64_t seed = first_seed; seed < first_seed + 100 && !HasFailure(); ++seed) {
+    check_random_case(seed);
+  }
+  EXPECT_EQ(context.memory.get_used_bytes(), 0U);
+}
+
+class ShardGroupTest : public testing::Test, public EvaluationHarness {};
+
+TEST_F(ShardGroupTest, SkewedMatricesNeedNoFullExchange) {
+  for (const Shape shape : {Shape::kHeavyTailed, Shape::kEqualRows}) {
+    const auto layers = reference::generate_layers(shape, 16, 700'000, random);
+    for (const std::size_t shard_count : {1, 4}) {
+      EXPECT_FALSE(check_evaluation(layers, {.top_count = 100}, {shard_count}).used_full_exchange);
+    }
+  }
+}
+
+TEST_F(ShardGroupTest, HeavyLinksOfUnsampledAddressesNeedNoFullExchange) {
+  auto layers = reference::generate_layers(Shape::kHeavyTailed, 4, 400'000, random);
+  reference::Links heavy_links;
+  for (std::uint64_t rank = 1; rank <= 2000; ++rank) {
+    heavy_links.emplace_back(random(), 100'000'000 / rank);
+  }
+  layers.push_back(reference::build_layer(heavy_links));
+  EXPECT_FALSE(check_evaluation(layers, {.top_count = 100}, {3}).used_full_exchange);
+}
+
+TEST_F(ShardGroupTest, FlatMatrixIsExchangedInBoundedRounds) {
+  const auto layers = reference::generate_layers(Shape::kUniform, 4, 200'000, random);
+  const Evaluation evaluation =
+      check_evaluation(layers, {}, {.shard_count = 3, .max_round_entry_count = 20'000});
+  EXPECT_TRUE(evaluation.used_full_exchange);
+  EXPECT_GE(evaluation.round_count, 2 * 200'000 / (3 * 20'000U));
+}
+
+TEST_F(ShardGroupTest, CountsBeyond32BitsAreExact) {
+  auto layers = reference::generate_layers(Shape::kHeavyTailed, 2, 50'000, random);
+  layers.insert(layers.end(), 600,
+                reference::build_layer({{0, 1U << 31}, {UINT64_MAX, (1U << 31) - 1}}));
+  check_evaluation(layers, {}, {2});
+  check_evaluation(layers, {.count_unique_addresses = true}, {2});
+}
+
+TEST_F(ShardGroupTest, RowAndColumnBeyondThePackedDegreeLimitAreExact) {
+  constexpr std::uint32_t kDegree = kMaxPackedTotals.degree + 1000;
+  LayerBuilder row;
+  LayerBuilder column;
+  for (std::uint32_t peer = 10; peer < 10 + kDegree; ++peer) {
+    row.append_link(make_link_key(1, peer), 2);
+    column.append_link(make_link_key(peer, 2), 3);
+  }
+  const std::vector<LayerPtr> layers = {row.finish_layer(), column.finish_layer()};
+  MemoryBudget memory(std::size_t{64} << 20);
+  for (const std::uint32_t top_count : {1, 2}) {
+    const Summary summary = summarize(layers, {.top_count = top_count}, &memory).value();
+    EXPECT_EQ(summary.top_fan_out.front(), (RankedAddress{1, kDegree}));
+    EXPECT_EQ(summary.top_sources.front(), (RankedAddress{1, 2 * kDegree}));
+    EXPECT_EQ(summary.top_fan_in.front(), (RankedAddress{2, kDegree}));
+    EXPECT_EQ(summary.top_destinations.front(), (RankedAddress{2, 3 * kDegree}));
+  }
+  EXPECT_EQ(memory.get_used_bytes(), 0U);
+}
+
+TEST_F(ShardGroupTest, EmptyMatrixHasEmptyRankings) {
+  EXPECT_EQ(summarize({}, {}).value(), Summary{});
+  EXPECT_EQ(summarize({}, {.count_unique_addresses = true}).value(),
+            (Summary{.unique_sources = 0, .unique_destinations = 0}));
+}
+
+TEST_F(ShardGroupTest, PacketCountPastTheLimitIsRefused) {
+  const std::vector<LayerPtr> layers(1025, reference::build_layer({{1, UINT32_MAX}}));
+  EXPECT_EQ(summarize(layers, {}).error().code, ErrorCode::kTooLarge);
+}
+
+TEST_F(ShardGroupTest, OptionsOutOfRangeAreRefused) {
+  const std::vector<AddressPrefix> too_many_prefixes(kMaxFilterPrefixCount + 1);
+  for (const QueryOptions& options :
+       {QueryOptions{.top_count = 0}, QueryOptions{.top_count = kMaxTopCount + 1},
+        QueryOptions{.group_prefix_length = 0}, QueryOptions{.group_prefix_length = 33},
+        QueryOptions{.source_filter = {.included = {{0, 33}}}},
+        QueryOptions{.destination_filter = {.excluded = too_many_prefixes}}}) {
+    EXPECT_EQ(summarize({}, options).error().code, ErrorCode::kInvalidArgument);
+  }
+}
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,85 @@
+#include "matrix/address_totals.h"
+
+#include <algorithm>
+#include <map>
+
+#include "matrix/address_histogram.h"
+#include "support/reference_matrix.h"
+#include "support/simd_targets.h"
+
+namespace trafmat {
+namespace {
+
+// Passes batches of every shape and of many sizes to `check`.
+void visit_random_batches(const LinkConsumer& check) {
+  std::mt19937_64 random(3);
+  for (const reference::Shape shape : reference::kShapes) {
+    for (const std::size_t link_count : {1, 2, 8, 9, 16, 17, 100, 3000}) {
+      stream_link_sum(reference::generate_layers(shape, 3, link_count, random), LinkOrder::kAny,
+                      check);
+    }
+  }
+}
+
+using AddressTotalsTest = SimdTargetTest;
+INSTANTIATE_FOR_SIMD_TARGETS(AddressTotalsTest);
+
+TEST_P(AddressTotalsTest, ReductionPreservesTheTotalsOfEachAddressOrPrefix) {
+  visit_random_batches([](const LinkBatch& links) {
+    for (const Axis axis : kAxes) {
+      for (const std::uint32_t mask : {get_prefix_mask(32), get_prefix_mask(8)}) {
+        std::map<std::uint32_t, AddressTotals> expected;
+        for (std::size_t index = 0; index < links.size; ++index) {
+          const LinkKey key = links.keys[index];
+          const std::uint32_t address =
+              axis == kSourceAxis ? get_source(key) : get_destination(key);
+          expected[address & mask] += {links.counts[index], 1};
+        }
+        AddressBatch batch;
+        reduce_links(links, {axis, mask}, batch);
+        std::map<std::uint32_t, AddressTotals> actual;
+        for (std::size_t index = 0; index < batch.size; ++index) {
+          actual[invert_address_hash(batch.hashes[index])] += unpack_totals(batch.totals[index]);
+        }
+        EXPECT_EQ(actual, expected);
+        EXPECT_EQ(batch.link_count, links.size);
+      }
+    }
+  });
+}
+
+TEST_P(AddressTotalsTest, LinkTotalsAndHeavyLinksMatchALinearScan) {
+  visit_random_batches([](const LinkBatch& links) {
+    LinkTotals expected;
+    std::size_t next_heavy_index = links.size;
+    for (std::size_t index = links.size; index-- > 0;) {
+      expected += {links.counts[index], 1, links.counts[index]};
+      next_heavy_index = links.counts[index] > 20 ? index : next_heavy_index;
+      ASSERT_EQ(find_heavy_link(links, index, 20), next_heavy_index);
+    }
+    EXPECT_EQ(compute_link_totals(links), expected);
+  });
+}
+
+TEST_P(AddressTotalsTest, HistogramSeparatesCandidatesFromBuckets) {
+  visit_random_batches([](const LinkBatch& links) {
+    AddressBatch batch;
+    reduce_links(links, {kDestinationAxis}, batch);
+    std::vector<AddressHash> candidates(16);
+    for (std::size_t index = 0; index < batch.size; index += 2) {
+      candidates[batch.hashes[index] >> 28] = batch.hashes[index];
+    }
+    std::vector<PackedTotals> expected(16 + 64);
+    for (std::size_t index = 0; index < batch.size; ++index) {
+      const AddressHash hash = batch.hashes[index];
+      expected[candidates[hash >> 28] == hash ? hash >> 28 : 16 + (hash >> 26)] +=
+          batch.totals[index];
+    }
+    std::vector<PackedTotals> counters(expected.size());
+    add_to_histogram(batch, candidates, counters);
+    EXPECT_EQ(counters, expected);
+  });
+}
+
+}  // namespace
+}  // namespace trafmat
