@@ -1,0 +1,182 @@
+#include <boost/json/value.hpp>
+#include <chrono>
+#include <cstdlib>
+#include <future>
+
+#include "cli/answer_output.h"
+#include "cli/client_options.h"
+#include "cli/collect_progress.h"
+#include "cli/input_options.h"
+#include "cli/termination_signals.h"
+#include "client/input_collector.h"
+#include "common/text.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kMonitorInterval = std::chrono::milliseconds(50);
+// After a termination signal, how long buffered headers have to be acknowledged.
+constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
+
+// The collecting thread is blocked in a retry loop, so it cannot be joined.
+[[noreturn]] void exit_without_acknowledgement(const CollectionStatus& status) {
+  fmt::print(stderr, "trafmat collect: interrupted with {} headers unacknowledged\n",
+             status.writer.buffered_header_count);
+  std::_Exit(1);
+}
+
+// Reports progress until `result` is ready, and sets `stop` after a signal or a writer failure.
+void monitor_collection(const InputCollector& collector, const std::future<Status>& result,
+                        CollectProgress& progress, StopFlag& stop) {
+  TimePoint deadline = TimePoint::max();
+  while (result.wait_for(kMonitorInterval) != std::future_status::ready) {
+    const CollectionStatus status = collector.get_status();
+    progress.report_status(status);
+    if (wait_for_termination_signal({})) {
+      deadline = Clock::now() + (stop.exchange(true) ? Duration{} : kShutdownTimeout);
+    }
+    if (status.writer.failure) {
+      stop = true;
+    }
+    if (Clock::now() >= deadline) {
+      progress.clear_line();
+      exit_without_acknowledgement(status);
+    }
+  }
+  progress.clear_line();
+}
+
+struct CollectCommand {
+  ClientOptions client{.retry_timeout = "unlimited"};
+  FeedId feed = 0;
+  std::string input_name;
+  InputOptions input_options;
+  std::string key_path;
+  std::string buffer_size;
+  std::vector<std::string> sflow_senders;
+  OutputFormat format = OutputFormat::kTable;
+
+  void add_options(CLI::App& command) {
+    command
+        .add_option(
+            "INPUT", input_name,
+            "A file, - for standard input, a network interface, or udp://[ADDRESS]:PORT for sFlow")
+        ->required();
+    client.add_options(command);
+    command.add_option("--feed", feed, "The feed to write")
+        ->required()
+        ->check(CLI::Range(kMaxFeedCount - 1));
+    input_options.add_options(command);
+    command
+        .add_option(
+            "--key-file", key_path,
+            "Anonymization key (default: the cluster file's); without one, the cluster anonymizes")
+        ->type_name("FILE");
+    command
+        .add_option(
+            "--buffer-size", buffer_size,
+            "Limit on unacknowledged headers (default: 128MiB for a file, otherwise 576MiB)")
+        ->type_name("SIZE");
+    command
+        .add_option("--sflow-sender", sflow_senders,
+                    "Accept UDP datagrams from this address; repeatable, and required off loopback")
+        ->type_name("ADDRESS")
+        ->allow_extra_args(false);
+    add_format_option(command, format);
+  }
+
+  Result<Input> resolve_input() const {
+    TRAFMAT_ASSIGN(Input input, Input::resolve(input_name, input_options.format));
+    for (const std::string& sender : sflow_senders) {
+      TRAFMAT_ASSIGN(input.sflow_senders.emplace_back(), parse_address("--sflow-sender", sender));
+    }
+    return input;
+  }
+
+  Result<FeedWriterConfig> make_writer_config(const Input& input) const {
+    FeedWriterConfig config{.feed = feed};
+    // 576 MiB is 2^26 headers, two seconds of the fastest feed. A file can simply wait.
+    const std::string default_size = input.kind == InputKind::kFile ? "128MiB" : "576MiB";
+    TRAFMAT_ASSIGN(
+        const std::uint64_t buffer_bytes,
+        parse_byte_size("--buffer-size", buffer_size.empty() ? default_size : buffer_size));
+    config.max_buffered_headers = buffer_bytes / sizeof(PacketHeader);
+    if (client.retry_timeout != "unlimited") {
+      TRAFMAT_ASSIGN(config.retry_timeout, parse_duration("--timeout", client.retry_timeout));
+    }
+    return config;
+  }
+
+  void print_report(const Input& input, const CollectionStatus& status) const {
+    boost::json::object report{
+        {"feed", feed},
+        {"first_sequence", status.writer.first_sequence},
+        {"next_sequence", status.writer.first_sequence + status.writer.acknowledged_header_count},
+        {"resumed_packets", status.resumed_header_count}};
+    append_status_counts_json(status.status_counts, report);
+    if (status.input.kernel_drop_count) {
+      report["kernel_drops"] = *status.input.kernel_drop_count;
+    }
+    report["inputs"].emplace_array().emplace_back(convert_input_statistics(input, status.input));
+    print_input_warnings(input, status.input);
+    print_answer(report, format);
+    if (format == OutputFormat::kTable) {
+      print_input_details(report);
+    }
+  }
+
+  Status collect_input(ServiceContext& context, CollectorClient& collector_client) const {
+    TRAFMAT_ASSIGN(const Input input, resolve_input());
+    TRAFMAT_ASSIGN(FeedWriterConfig config, make_writer_config(input));
+    std::string token;
+    if (!client.token_path.empty()) {
+      TRAFMAT_ASSIGN(token, read_text_file(client.token_path));
+    }
+    CollectProgress progress(input);
+    config.on_retry = [&](const Error& cause) { progress.report_retry(cause); };
+    StopFlag stop = false;
+    InputCollector collector(context.runtime, collector_client, input, stop);
+    std::future<Status> result = std::async(std::launch::async, [&] {
+      return collector.collect_input(std::move(config), std::move(token));
+    });
+    monitor_collection(collector, result, progress, stop);
+
+    Status status = result.get();
+    if (status.ok() && stop && !input.is_live()) {
+      status = make_error(ErrorCode::kUnavailable, "interrupted before the end of the input");
+    }
+    if (!status.ok()) {
+      return make_error(status.error().code, "{}; {} headers were acknowledged",
+                        status.error().message,
+                        collector.get_status().writer.acknowledged_header_count);
+    }
+    print_report(input, collector.get_status());
+    return {};
+  }
+
+  Status run() const {
+    TRAFMAT_ASSIGN(ClusterFile cluster, read_cluster_file(client.cluster_path));
+    if (!key_path.empty()) {
+      cluster.key_file = key_path;
+    }
+    block_termination_signals();
+    ServiceContext context(1, input_options.thread_count, SIZE_MAX);
+    TRAFMAT_ASSIGN(const auto collector_client, CollectorClient::create(context, cluster));
+    Status status = collect_input(context, *collector_client);
+    context.stop();
+    return status;
+  }
+};
+
+const CommandRegistration kRegistration(
+    "collect",
+    {"Send a file, standard input, a network interface or sFlow to a feed",
+     "  trafmat collect --cluster cluster.json --feed 0 capture.pcap.gz\n"
+     "  trafmat collect --cluster cluster.json --feed 1 eth0\n"
+     "  generator | trafmat collect --cluster cluster.json --feed 2 --input-format hdr -\n"
+     "  trafmat collect --cluster cluster.json --feed 3 --sflow-sender 192.0.2.1 "
+     "udp://0.0.0.0:6343",
+     &configure_command<CollectCommand>});
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <cstddef>
+#include <optional>
+
+#include "capture/input.h"
+#include "cli/command.h"
+
+// The options and output that `collect` and `analyze` share.
+namespace trafmat {
+
+struct InputOptions {
+  std::optional<InputFormat> format;
+  std::size_t thread_count = 0;
+
+  // Adds --input-format and --threads.
+  void add_options(CLI::App& command);
+};
+
+// Adds total_packets, valid_packets, skipped_packets and `skipped`, the counts by reason.
+void append_status_counts_json(const StatusCounts& counts, boost::json::object& output);
+
+[[nodiscard]] boost::json::object convert_input_statistics(const Input& input,
+                                                           const InputStatistics& statistics);
+
+// Prints a warning on standard error for each kind of packet loss.
+void print_input_warnings(const Input& input, const InputStatistics& statistics);
+
+// Prints the skip reasons and sFlow sampling rates of a report that has the fields above, with the
+// statistics in the array `inputs`.
+void print_input_details(const boost::json::object& report);
+
+}  // namespace trafmat

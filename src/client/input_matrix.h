@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "anonymize/crypto_pan.h"
+#include "capture/input.h"
+#include "matrix/layer.h"
+
+namespace trafmat {
+
+struct InputMatrix {
+  std::vector<LayerPtr> layers;  // Their sum is the matrix of the valid headers.
+  StatusCounts status_counts{};
+  std::vector<InputStatistics> statistics;  // One per input.
+};
+
+// Reads `inputs` to their ends, in order, on `thread_count` threads. Addresses stay unchanged if
+// `crypto_pan` is null. Returns kInvalidArgument for a live input.
+Result<InputMatrix> build_input_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan,
+                                       std::size_t thread_count);
+
+}  // namespace trafmat

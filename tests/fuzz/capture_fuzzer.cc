@@ -1,0 +1,34 @@
+#include "capture/packet_decoder.h"
+#include "fuzz/fuzz_target.h"
+#include "support/capture_samples.h"
+
+namespace trafmat {
+
+std::vector<std::string> make_seed_inputs() {
+  const std::string packet = make_udp_frame(make_sflow_datagram(1, 1, {}));
+  const std::string pcap = make_pcap_file({packet, make_ipv4_frame(1, 2)});
+  const std::string pcapng =
+      make_pcapng_block(0x0A0D0D0A, encode_u32({0x1A2B3C4D, 0x00010000, 0, 0})) +
+      make_pcapng_block(1, encode_u32({0x00010000, 0})) +
+      make_pcapng_block(6, encode_u32({0, 0, 0, packet.size(), 0}) + packet) +
+      make_pcapng_block(3, encode_u32({packet.size()}) + packet);
+  return {packet, pcap, pcapng, compress_gzip(pcap)};
+}
+
+void test_input(ByteSpan input) {
+  // Within a file's read buffer, AddressSanitizer cannot see a read past the end of a packet.
+  for (int index = 0; index <= static_cast<int>(LinkLayer::kMpls); ++index) {
+    const CapturedPacket packet{static_cast<LinkLayer>(index), input};
+    const PacketHeader header = decode_packet(packet);
+    TRAFMAT_CHECK(header.status == 0 || (header.source == 0 && header.destination == 0));
+    TRAFMAT_CHECK(find_udp_payload(packet).value_or(input).end() <= input.end());
+  }
+  for (const InputFormat format : {InputFormat::kHdr, InputFormat::kPcap, InputFormat::kSflow}) {
+    const DecodedInput whole = decode_input(as_string_view(input), format);
+    const DecodedInput fragmented = decode_input(as_string_view(input), format, 13);
+    TRAFMAT_CHECK(whole.status.ok() == fragmented.status.ok());
+    TRAFMAT_CHECK(!whole.status.ok() || whole.headers == fragmented.headers);
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,56 @@
+#include <algorithm>
+#include <array>
+
+#include "block/frame_builder.h"
+#include "fuzz/fuzz_target.h"
+#include "fuzz/layer_samples.h"
+
+namespace trafmat {
+namespace {
+
+void test_range(const FrameView& frame, bool is_valid, OffsetRange range) {
+  const Result<std::vector<LayerPtr>> layers = decode_frame(frame, range);
+  // A leader commits every valid frame, so one that cannot be decoded would block its windows.
+  TRAFMAT_CHECK(layers.ok() || !is_valid, "{}", layers.error().message);
+  if (layers.ok()) {
+    std::uint64_t packet_count = 0;
+    for (const LayerPtr& layer : *layers) {
+      check_layer(*layer);
+      packet_count += layer->count_packets();
+    }
+    TRAFMAT_CHECK(packet_count == intersect_ranges(range, frame.valid).size());
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> make_seed_inputs() {
+  const FrameBuilder builder({});
+  std::vector<std::string> frames;
+  for (const std::size_t header_count : {1, 20, 600}) {
+    const std::vector<PacketHeader> headers = make_sample_headers(header_count);
+    const std::array<HeaderSpan, 2> batches = {headers, headers};
+    for (const int level : {10, kMinLevel, kBlockLevel}) {
+      const std::uint64_t offset = get_window_size(level) - header_count;
+      frames.emplace_back(
+          as_string_view(builder.build_frame({offset + 5, offset}, batches).span()));
+    }
+  }
+  return frames;
+}
+
+void test_input(ByteSpan input) {
+  const Result<FrameView> frame = FrameView::parse(input);
+  if (!frame.ok()) {
+    return;
+  }
+  const bool is_valid = validate_frame(*frame).ok();
+  test_range(*frame, is_valid, frame->valid);
+  for (const BlockView& block : frame->blocks) {
+    test_range(*frame, is_valid, get_window_range(kMinLevel, block.valid.begin >> kMinLevel));
+    test_range(*frame, is_valid,
+               get_window_range(kMinLevel + 1, (block.valid.end - 1) >> (kMinLevel + 1)));
+  }
+}
+
+}  // namespace trafmat

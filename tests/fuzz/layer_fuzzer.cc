@@ -1,0 +1,24 @@
+#include "block/frame_builder.h"
+#include "block/layer_codec.h"
+#include "fuzz/fuzz_target.h"
+#include "fuzz/layer_samples.h"
+
+namespace trafmat {
+
+std::vector<std::string> make_seed_inputs() {
+  std::vector<std::string> layers;
+  for (const std::size_t header_count : {0, 1, 20, 2000}) {
+    const LayerPtr layer = aggregate_headers(make_sample_headers(header_count), nullptr);
+    layers.emplace_back(as_string_view(encode_layer(*layer).span()));
+  }
+  return layers;
+}
+
+void test_input(ByteSpan input) {
+  if (const Result<LayerPtr> layer = decode_layer(input); layer.ok()) {
+    const LayerPtr copy = decode_layer(encode_layer(**layer).span()).value();
+    TRAFMAT_CHECK(check_layer(**layer) == check_layer(*copy));
+  }
+}
+
+}  // namespace trafmat

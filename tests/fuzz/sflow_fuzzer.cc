@@ -1,0 +1,26 @@
+#include "capture/sflow_decoder.h"
+#include "fuzz/fuzz_target.h"
+#include "support/capture_samples.h"
+
+namespace trafmat {
+
+std::vector<std::string> make_seed_inputs() {
+  const std::string sample = make_sflow_flow_sample(
+      1024, {make_sflow_header_record(make_ipv4_frame(1, 2)), make_sflow_element(1001, "switch")});
+  return {make_sflow_datagram(1, 1, {sample, make_sflow_element(2, "counters"), sample})};
+}
+
+void test_input(ByteSpan input) {
+  static const std::string kIntactDatagram = make_seed_inputs().front();
+  SflowDecoder decoder;
+  std::vector<PacketHeader> headers;
+  decoder.decode_datagram(input, headers);
+  constexpr std::size_t kMinRecordBytes = 24;
+  TRAFMAT_CHECK(headers.size() <= input.size() / kMinRecordBytes);
+
+  headers.clear();
+  decoder.decode_datagram(as_byte_span(kIntactDatagram), headers);
+  TRAFMAT_CHECK(headers.size() == 2);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,237 @@
+"""`analyze` and `collect`."""
+
+import gzip
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+
+import numpy as np
+import pytest
+from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, wait_until
+from harness.reference import check_answer, compute_metrics, make_headers
+
+CAPTURE_DIRECTORY = SOURCE_DIRECTORY.parent / "shared" / "captures"
+MAXIMUM_RANKINGS = {
+    "max_source_packets": "top_sources",
+    "max_fan_out": "top_fan_out",
+    "max_fan_in": "top_fan_in",
+}
+REFERENCE_METRICS = [
+    "total_packets", "valid_packets", "unique_links", "unique_sources", "unique_destinations",
+    "max_link_packets", *MAXIMUM_RANKINGS,
+]
+
+
+def select_metrics(values):
+    return {name: values[name] for name in REFERENCE_METRICS}
+
+
+@pytest.fixture
+def reference_captures():
+    """Returns (path, input format, expected metrics) for every reference capture."""
+    if not CAPTURE_DIRECTORY.exists():
+        pytest.skip(f"{CAPTURE_DIRECTORY} is absent")
+    captures = []
+    for name, values in json.loads((CAPTURE_DIRECTORY / "expected.json").read_text()).items():
+        captures.append((CAPTURE_DIRECTORY / name, "pcap", select_metrics(values)))
+        if "sflow" in values:
+            captures.append((CAPTURE_DIRECTORY / name, "sflow", select_metrics(values["sflow"])))
+    return captures
+
+
+@pytest.fixture
+def start_collector():
+    """Returns a function that starts `collect` on feed 0 and waits until its session is open."""
+    processes = []
+
+    def start(cluster, *arguments):
+        process = subprocess.Popen(
+            [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0", *arguments],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+        )
+        processes.append(process)
+        assert any(line.startswith(b"collecting") for line in process.stderr)
+        return process
+
+    yield start
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def run_collect(cluster, *arguments, feed=0, **options):
+    return run_trafmat("collect", "--cluster", cluster.cluster_file, "--feed", feed,
+                       "--format", "json", *arguments, **options)
+
+
+def write_headers(collector, headers):
+    collector.stdin.write(headers.tobytes())
+    collector.stdin.flush()
+
+
+def wait_for_seen_packets(cluster, count, feed=0):
+    """Returns the feed's status once it has seen `count` packets."""
+
+    def get_feed_status():
+        status = cluster.api.get_status()["feeds"][feed]
+        return status if status.get("seen_packets", -1) >= count else None
+
+    status = wait_until(get_feed_status)
+    assert status["seen_packets"] == count
+    return status
+
+
+def query_whole_feed(cluster, seen_count, feed=0):
+    valid_count = wait_for_seen_packets(cluster, seen_count, feed)["valid_packets"]
+
+    def query_open_window():
+        answer = cluster.api.query(level=27, index="open", feeds=feed, metrics="all")
+        return answer if answer["valid_packets"] >= valid_count else None
+
+    return wait_until(query_open_window)
+
+
+def check_feed(cluster, headers):
+    answer = query_whole_feed(cluster, len(headers))
+    check_answer(answer, cluster.key, [headers], all_metrics=True)
+
+
+def test_analyze_gives_reference_values(reference_captures):
+    for path, input_format, expected in reference_captures:
+        arguments = ["analyze", "--input-format", input_format, "--format", "json"]
+        with path.open("rb") as stream:
+            results = [run_trafmat(*arguments, path), run_trafmat(*arguments, "-", stdin=stream)]
+        for result in results:
+            assert select_metrics(json.loads(result.stdout)) == expected, path.name
+            assert ("is truncated" in result.stderr) == path.name.startswith("truncated")
+
+
+def test_collect_gives_reference_values(reference_captures, start_cluster):
+    cluster = start_cluster(feed_count=len(reference_captures))
+    for feed, (path, input_format, _) in enumerate(reference_captures):
+        run_collect(cluster, "--input-format", input_format, path, feed=feed)
+    for feed, (path, _, expected) in enumerate(reference_captures):
+        answer = query_whole_feed(cluster, expected.pop("total_packets"), feed)
+        for name, ranking in MAXIMUM_RANKINGS.items():
+            answer[name] = answer[ranking][0]["value"] if answer[ranking] else 0
+        assert {name: answer[name] for name in expected} == expected, path.name
+
+
+def test_analyze_sums_and_anonymizes_several_files(tmp_path):
+    key = bytes(range(32))
+    headers = make_headers(1, 9_000_000)  # Fills a level-23 layer.
+    (tmp_path / "key").write_bytes(key)
+    (tmp_path / "a.hdr.gz").write_bytes(gzip.compress(headers[:1000].tobytes()))
+    (tmp_path / "b.hdr").write_bytes(b"")
+    (tmp_path / "c.hdr").write_bytes(headers[1000:].tobytes())
+    result = run_trafmat("analyze", "--key-file", "key", "--format", "json", "--top", 100,
+                         "a.hdr.gz", "b.hdr", "c.hdr", cwd=tmp_path)
+    (tmp_path / "c.hdr").unlink()
+    report = json.loads(result.stdout)
+    expected = compute_metrics(key, headers, top=100) | {"total_packets": len(headers)}
+    assert {name: report[name] for name in expected} == expected
+    assert sum(report["skipped"].values()) == len(headers) - report["valid_packets"]
+
+
+def test_same_file_resumes_and_other_inputs_append(start_cluster, tmp_path):
+    cluster = start_cluster()
+    headers, other_headers = make_headers(1, 300_000), make_headers(2, 400_000)
+    path, copy, renamed = (tmp_path / name for name in ("a.hdr", "copy.hdr", "renamed.hdr"))
+
+    def count_sent_packets(*arguments, **options):
+        return json.loads(run_collect(cluster, *arguments, **options).stdout)["total_packets"]
+
+    path.write_bytes(headers.tobytes()[:900_004])
+    assert count_sent_packets(path) == 100_000
+    path.write_bytes(headers.tobytes())
+    assert count_sent_packets(path) == 200_000
+    copy.write_bytes(headers.tobytes())
+    assert count_sent_packets(copy) == 300_000
+    with path.open("rb") as stream:
+        assert count_sent_packets("--input-format", "hdr", "-", stdin=stream) == 300_000
+    assert count_sent_packets(path) == 0
+    assert count_sent_packets(path.rename(renamed)) == 0
+
+    other_headers[:299_999] = headers[:299_999]
+    other_headers["source"][299_999] = ~headers["source"][299_999]
+    copy.write_bytes(other_headers.tobytes())
+    assert count_sent_packets(copy) == 400_000
+    check_feed(cluster, np.concatenate([headers, headers, headers, other_headers]))
+
+
+def test_killed_collector_resumes_exactly(start_cluster, tmp_path):
+    cluster = start_cluster()
+    headers = make_headers(1, 3_000_000)
+    path = tmp_path / "a.hdr"
+    path.write_bytes(headers.tobytes())
+    # The small buffer makes each batch a separate commit.
+    command = [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0"]
+    with subprocess.Popen([*command, "--buffer-size", "1KiB", path]) as collector:
+        wait_until(lambda: cluster.api.get_status()["feeds"][0].get("seen_packets"))
+        collector.kill()
+    assert json.loads(run_collect(cluster, path).stdout)["resumed_packets"] > 0
+    check_feed(cluster, headers)
+
+
+def test_collector_without_key_continues_past_paused_leader(start_cluster, start_collector):
+    cluster = start_cluster()
+    description = json.loads(cluster.cluster_file.read_text())
+    del description["key_file"]
+    cluster.cluster_file.write_text(json.dumps(description))
+    headers = make_headers(1, 2_500_000)
+    collector = start_collector(cluster, "--input-format", "hdr", "-")
+    write_headers(collector, headers[:1])
+    leader_pid = cluster.nodes[wait_for_seen_packets(cluster, 1)["leader"]]["pid"]
+    write_headers(collector, headers[1:1_100_000])
+    os.kill(leader_pid, signal.SIGSTOP)
+    try:
+        _, errors = collector.communicate(headers[1_100_000:].tobytes(), TIMEOUT_SECONDS)
+    finally:
+        os.kill(leader_pid, signal.SIGCONT)
+    assert collector.returncode == 0, errors
+    check_feed(cluster, headers)
+
+
+def test_only_a_usable_input_fences_the_collector(start_cluster, start_collector, tmp_path):
+    cluster = start_cluster(node_count=1)
+    headers = make_headers(1, 30)
+    collector = start_collector(cluster, "--input-format", "hdr", "-")
+    (tmp_path / "text").write_text("x" * 100)
+    (tmp_path / "usb").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 189))
+    causes = {"absent": "No such file", "text": "not a pcap", "usb": "link type 189"}
+    for name, cause in causes.items():
+        result = run_collect(cluster, tmp_path / name, check=False)
+        assert result.returncode == 1
+        assert cause in result.stderr
+    write_headers(collector, headers[:10])
+    wait_for_seen_packets(cluster, 10)
+
+    (tmp_path / "a.hdr").write_bytes(headers[10:].tobytes())
+    run_collect(cluster, tmp_path / "a.hdr")
+    write_headers(collector, headers[10:20])
+    assert collector.wait(TIMEOUT_SECONDS) == 1
+    assert b"fenced" in collector.stderr.read()
+    check_feed(cluster, headers)
+
+
+def test_sflow_listener_reports_rate_and_gaps_on_termination(start_cluster, start_collector):
+    cluster = start_cluster(node_count=1)
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        address = probe.getsockname()
+    collector = start_collector(cluster, "--format", "json", f"udp://:{address[1]}")
+    record = [1, 36, 11, 1500, 4, 20, 0x45000000, 0, 0, 0x01020304, 0x05060708]
+    sample = [1, 32 + 4 * len(record), 1, 1, 2048, 0, 0, 1, 2, 1, *record]
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for sequence in (1, 2, 5):
+            words = [5, 1, 0xC0000201, 0, sequence, 1000, 1, *sample]
+            sender.sendto(struct.pack(f">{len(words)}I", *words), address)
+    wait_for_seen_packets(cluster, 3)
+    collector.terminate()
+    output, _ = collector.communicate(timeout=TIMEOUT_SECONDS)
+    assert collector.returncode == 0
+    sflow = json.loads(output)["inputs"][0]["sflow"]
+    assert (sflow["max_sampling_rate"], sflow["missing_datagrams"]) == (2048, 2)
