@@ -175,10 +175,12 @@ Status LocalCluster::assign_addresses() {
   const PortLayout layout{ports_.first_port};
   TRAFMAT_TRY(layout.check_capacity(options_.node_count));
   const auto format_loopback = [](std::size_t port) { return fmt::format("127.0.0.1:{}", port); };
+  std::vector<std::string>& endpoints = node_template_.cluster.etcd_endpoints;
+  endpoints.clear();
   etcd_.resize(get_etcd_member_count(node_template_.cluster.initial_node_count));
   for (std::size_t member = 0; member < etcd_.size(); ++member) {
-    cluster_file_.etcd.push_back(
-        {.client_address = format_loopback(layout.get_etcd_client_port(member))});
+    endpoints.push_back(format_loopback(layout.get_etcd_client_port(member)));
+    cluster_file_.etcd.push_back({.client_address = endpoints.back()});
   }
   nodes_.resize(options_.node_count);
   for (NodeId node = 0; node < options_.node_count; ++node) {
