@@ -1,1 +1,1 @@
-trafmat_add_library(workload trafmat_common PkgConfig::highway)
+trafmat_add_library(workload trafmat_client trafmat_server PkgConfig::highway PkgConfig::xxhash)

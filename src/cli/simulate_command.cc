@@ -1,0 +1,121 @@
+#include <numeric>
+
+#include "cli/scenario_options.h"
+#include "common/text.h"
+#include "workload/run_record.h"
+#include "workload/simulated_collectors.h"
+
+namespace trafmat {
+namespace {
+
+constexpr double kDefaultRate = 2e6;
+constexpr double kDefaultSeconds = 10;
+
+struct SimulateOptions {
+  std::string cluster_path;
+  std::string token_directory;
+  std::string feed_list;
+  std::string record_path;
+  ScenarioOptions scenario;
+};
+
+Result<std::vector<FeedId>> select_feeds(const SimulateOptions& options,
+                                         const ClusterAccess& access) {
+  if (!options.feed_list.empty()) {
+    return parse_id_list("--feeds", options.feed_list, kMaxFeedCount - 1);
+  }
+  TRAFMAT_ASSIGN(const boost::json::value status, access.fetch_complete_status());
+  std::vector<FeedId> feeds;
+  for (const boost::json::value& feed : status.at("feeds").as_array()) {
+    if (feed.at("state") != "retired") {
+      feeds.push_back(feed.at("feed").to_number<FeedId>());
+    }
+  }
+  if (feeds.empty()) {
+    return make_error(ErrorCode::kNotFound, "the cluster has no active feed");
+  }
+  return feeds;
+}
+
+// Without a named scenario, --rate is the total of the selected feeds.
+Result<wire::Scenario> select_scenario(ScenarioOptions options, const std::vector<FeedId>& feeds) {
+  if (options.name.empty()) {
+    options.name = "reference";
+    options.feed_count = feeds.back() + 1;
+    options.rate = options.rate.value_or(kDefaultRate) * *options.feed_count /
+                   static_cast<double>(feeds.size());
+    options.duration_seconds = options.duration_seconds.value_or(kDefaultSeconds);
+  }
+  TRAFMAT_ASSIGN(wire::Scenario scenario, make_scenario(options));
+  if (std::cmp_greater_equal(feeds.back(), scenario.feeds_size())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "feed={} must be below the scenario's feed_count={}", feeds.back(),
+                      scenario.feeds_size());
+  }
+  return scenario;
+}
+
+Status run_simulation(const SimulateOptions& options) {
+  TRAFMAT_ASSIGN(const ClusterAccess access,
+                 ClusterAccess::load(options.cluster_path, options.token_directory));
+  TRAFMAT_ASSIGN(const std::vector<FeedId> feeds, select_feeds(options, access));
+  wire::RunRecord record;
+  TRAFMAT_ASSIGN(*record.mutable_scenario(), select_scenario(options.scenario, feeds));
+  const RunCallbacks callbacks = make_terminal_callbacks();
+  callbacks.report_progress(
+      fmt::format("simulating {} feeds with seed={}", feeds.size(), record.scenario().seed()));
+  TRAFMAT_ASSIGN(*record.add_collectors(),
+                 run_simulated_collectors(access, record.scenario(), feeds, callbacks));
+  if (!options.record_path.empty()) {
+    TRAFMAT_TRY(write_run_record(options.record_path, record));
+  }
+  for (const wire::FeedAcknowledgements& feed : record.collectors(0).feeds()) {
+    if (!feed.failure().empty()) {
+      return make_error(ErrorCode::kUnavailable, "feed={}: {}", feed.feed(), feed.failure());
+    }
+    if (feed.unsent_header_count() != 0) {
+      return make_error(ErrorCode::kOverloaded,
+                        "feed={} was interrupted or too slow, and did not send its last {} headers",
+                        feed.feed(), feed.unsent_header_count());
+    }
+  }
+  return {};
+}
+
+CommandAction configure_command(CLI::App& command) {
+  const auto options = std::make_shared<SimulateOptions>();
+  command.add_option("--cluster", options->cluster_path, "Path of cluster.json")
+      ->envname("TRAFMAT_CLUSTER")
+      ->type_name("FILE")
+      ->required();
+  command
+      .add_option("--token-dir", options->token_directory,
+                  "Directory with feed-N.token and analyst*.token files")
+      ->type_name("DIRECTORY");
+  command.add_option("--feeds", options->feed_list, "Feeds to send, such as 0-3,7 (default: all)")
+      ->type_name("LIST");
+  add_traffic_options(command, options->scenario);
+  CLI::Option* const scenario = command
+                                    .add_option("--scenario", options->scenario.name,
+                                                "Send these feeds' part of a benchmark scenario")
+                                    ->check(CLI::IsMember(list_scenario_names()));
+  command
+      .add_option("--feed-count", options->scenario.feed_count,
+                  "Number of feeds in the whole scenario")
+      ->check(CLI::Range(1U, kMaxFeedCount))
+      ->needs(scenario);
+  command
+      .add_option("--record", options->record_path,
+                  "Write the measurements for `trafmat bench-report`")
+      ->type_name("FILE");
+  return [options] { return run_simulation(*options); };
+}
+
+const CommandRegistration kRegistration(
+    "simulate", {"Send synthetic traffic to feeds at a fixed rate",
+                 "  trafmat simulate --cluster data/cluster.json --rate 20M --duration 1m\n"
+                 "  trafmat simulate --cluster data/cluster.json --feeds 3 --profile scan",
+                 &configure_command});
+
+}  // namespace
+}  // namespace trafmat

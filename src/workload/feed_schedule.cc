@@ -1,0 +1,68 @@
+#include "workload/feed_schedule.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "workload/random_hash.h"
+
+namespace trafmat {
+namespace {
+
+constexpr double kBatchSeconds = 0.02;
+constexpr double kMaxMeanBatchSize = 125'000;
+
+}  // namespace
+
+FeedSchedule::FeedSchedule(const wire::Scenario& scenario, FeedId feed)
+    : generator_(scenario.seed(), feed,
+                 static_cast<TrafficProfile>(scenario.feeds(feed).profile())),
+      rate_(scenario.feeds(feed).rate()),
+      sequences_{scenario.feeds(feed).first_sequence(),
+                 scenario.feeds(feed).first_sequence() +
+                     static_cast<std::uint64_t>(rate_ * scenario.feeds(feed).end_time())},
+      mean_batch_size_(
+          static_cast<std::uint64_t>(std::clamp(rate_ * kBatchSeconds, 1.0, kMaxMeanBatchSize))),
+      jitter_key_(get_random_value(~scenario.seed(), feed)) {}
+
+std::uint64_t FeedSchedule::count_valid_arrivals(double time) const {
+  const std::uint64_t header_count = std::llround(time * rate_);
+  return generator_.count_valid_headers(sequences_.begin +
+                                        std::min(header_count, sequences_.size()));
+}
+
+OffsetRange FeedSchedule::get_batch(std::uint64_t index) const {
+  return {get_batch_begin(index), get_batch_begin(index + 1)};
+}
+
+double FeedSchedule::get_arrival_time(std::uint64_t sequence_end) const {
+  return static_cast<double>(static_cast<std::int64_t>(sequence_end - sequences_.begin)) / rate_;
+}
+
+double FeedSchedule::get_valid_arrival_time(std::uint64_t valid_end) const {
+  return get_arrival_time(generator_.find_sequence_end(valid_end));
+}
+
+std::uint64_t FeedSchedule::get_batch_begin(std::uint64_t index) const {
+  const std::uint64_t jitter =
+      index == 0 ? 0 : get_random_value(jitter_key_, index) % ((mean_batch_size_ + 1) / 2);
+  return std::min(sequences_.begin + (index * mean_batch_size_) - jitter, sequences_.end);
+}
+
+std::vector<TrafficGenerator> make_feed_generators(const wire::Scenario& scenario) {
+  std::vector<TrafficGenerator> generators;
+  for (const FeedSchedule& schedule : make_feed_schedules(scenario)) {
+    generators.push_back(schedule.get_generator());
+  }
+  return generators;
+}
+
+std::vector<FeedSchedule> make_feed_schedules(const wire::Scenario& scenario) {
+  std::vector<FeedSchedule> schedules;
+  schedules.reserve(scenario.feeds_size());
+  for (int feed = 0; feed < scenario.feeds_size(); ++feed) {
+    schedules.emplace_back(scenario, feed);
+  }
+  return schedules;
+}
+
+}  // namespace trafmat

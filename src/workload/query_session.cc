@@ -1,0 +1,57 @@
+#include "workload/query_session.h"
+
+#include <absl/strings/ascii.h>
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(30);
+constexpr int kMaxConnectionAttempts = 3;
+constexpr int kMaxRecordedIncorrectAnswers = 10;
+
+}  // namespace
+
+QuerySession::QuerySession(DriverState& state)
+    : state_(state),
+      node_index_(state.session_count++),
+      token_(state.analyst_tokens[node_index_ % state.analyst_tokens.size()]),
+      connection_(state.access.make_connection(node_index_)) {}
+
+Task<Result<std::string>> QuerySession::fetch_body(std::string target) {
+  const HttpClientRequest request{.target = std::move(target),
+                                  .headers = make_authorization_headers(token_)};
+  for (int attempt = 1;; ++attempt) {
+    Result<HttpClientResponse> response =
+        co_await connection_.execute_request(request, kRequestTimeout);
+    if (response && response->status == 200) {
+      co_return std::move(response->body);
+    }
+    if (response) {
+      co_return make_error(ErrorCode::kUnavailable, "status={} {}", response->status,
+                           std::string(absl::StripAsciiWhitespace(response->body)));
+    }
+    connection_ = state_.access.make_connection(++node_index_);
+    if (attempt == kMaxConnectionAttempts || response.error().code == ErrorCode::kTimeout) {
+      co_return response.error();
+    }
+  }
+}
+
+Task<Result<ReceivedAnswer>> QuerySession::execute_query(SimulatedQuery query) {
+  const ObservedOffsets observed_at_send = state_.validator.get_observed_offsets();
+  TRAFMAT_CO_ASSIGN(std::string body, co_await fetch_body(query.format_target()));
+  Result<ParsedAnswer> answer = parse_answer(body);
+  const Status status =
+      answer ? state_.validator.validate_answer(query, observed_at_send, *answer) : answer.error();
+  if (status) {
+    co_return ReceivedAnswer{*std::move(answer), std::move(body)};
+  }
+  if (state_.measurements.incorrect_answers_size() < kMaxRecordedIncorrectAnswers) {
+    state_.measurements.add_incorrect_answers(
+        fmt::format("{}{} at {:.1f} s: {}", connection_.get_address(), query.format_target(),
+                    state_.clock.get_time(), status.error().message));
+  }
+  co_return status.error();
+}
+
+}  // namespace trafmat

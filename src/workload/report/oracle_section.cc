@@ -1,0 +1,114 @@
+#include <fmt/format.h>
+
+#include <random>
+
+#include "workload/oracle.h"
+#include "workload/report/latency_sample.h"
+#include "workload/report/sections.h"
+#include "workload/simulated_query.h"
+
+namespace trafmat {
+namespace {
+
+std::vector<std::string> list_differences(const Summary& actual, const Summary& expected) {
+  std::vector<std::string> differences;
+  for (const auto& [name, field] : {std::pair{"valid_packets", &Summary::valid_packets},
+                                    {"unique_links", &Summary::unique_links},
+                                    {"max_link_packets", &Summary::max_link_packets}}) {
+    if (actual.*field != expected.*field) {
+      differences.push_back(
+          fmt::format("{}={}, expected {}", name, actual.*field, expected.*field));
+    }
+  }
+  for (const auto& [name, field] : {std::pair{"top_sources", &Summary::top_sources},
+                                    {"top_destinations", &Summary::top_destinations},
+                                    {"top_fan_out", &Summary::top_fan_out},
+                                    {"top_fan_in", &Summary::top_fan_in}}) {
+    if (actual.*field != expected.*field) {
+      differences.push_back(fmt::format(
+          "{} differs at index={}", name,
+          std::ranges::mismatch(actual.*field, expected.*field).in1 - (actual.*field).begin()));
+    }
+  }
+  return differences;
+}
+
+void check_answer(const Oracle& oracle, const wire::SampledAnswer& sample, Report& report) {
+  const ParsedAnswer answer = parse_answer(sample.body()).value();  // It was parsed during the run.
+  const std::vector<std::string> differences = list_differences(
+      answer.summary, oracle.summarize_cut(answer.cut, {.top_count = sample.top_count()}));
+  if (!differences.empty()) {
+    report.add_violation(ViolationKind::kCorrectness, "{} differs from the oracle: {}",
+                         sample.target(), fmt::join(differences, "; "));
+  }
+}
+
+std::vector<const wire::SampledAnswer*> choose_answers(const wire::DriverMeasurements& driver,
+                                                       std::size_t query_class, int level,
+                                                       std::size_t count) {
+  std::vector<const wire::SampledAnswer*> answers;
+  for (const wire::SampledAnswer& answer : driver.answers()) {
+    if (answer.query_class() == query_class && answer.level() == level) {
+      answers.push_back(&answer);
+    }
+  }
+  std::ranges::shuffle(answers, std::random_device());
+  answers.resize(std::min(answers.size(), count));
+  return answers;
+}
+
+// Returns the valid offset up to which every query class has windows.
+std::uint64_t find_queryable_end(const wire::Scenario& scenario,
+                                 const AcknowledgementHistories& feeds) {
+  std::vector<std::uint64_t> valid_ends;
+  for (const AcknowledgementHistory& feed : feeds) {
+    valid_ends.push_back(
+        feed.schedule.get_generator().count_valid_headers(feed.get_acknowledged_end()));
+  }
+  return scenario.has_uneven_rates() ? std::ranges::max(valid_ends) : std::ranges::min(valid_ends);
+}
+
+}  // namespace
+
+Status add_oracle_section(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
+                          const ReportOptions& options, Report& report) {
+  for (const std::string& message : record.driver().incorrect_answers()) {
+    report.violations.push_back({ViolationKind::kCorrectness, message});
+  }
+  if (options.checks_per_class_and_level == 0) {
+    report.add_violation(ViolationKind::kConfiguration, "no answer was checked against the oracle");
+    return {};
+  }
+  const Oracle oracle{.generators = make_feed_generators(record.scenario()), .key = options.key};
+  const std::uint64_t queryable_end = find_queryable_end(record.scenario(), feeds);
+  const TimePoint start = Clock::now();
+  std::size_t checked_count = 0;
+  boost::json::value max_level;
+  for (int level = kMinLevel; level <= kMaxLevel && queryable_end >> level != 0; ++level) {
+    options.callbacks.report_progress(fmt::format("checking level {} against the oracle", level));
+    max_level = level;
+    for (std::size_t query_class = 0; query_class < kQueryClassNames.size(); ++query_class) {
+      const auto answers =
+          choose_answers(record.driver(), query_class, level, options.checks_per_class_and_level);
+      if (answers.empty()) {
+        report.add_violation(ViolationKind::kCorrectness,
+                             "query class={} got no answer at level={}",
+                             kQueryClassNames[query_class], level);
+      }
+      for (const wire::SampledAnswer* answer : answers) {
+        TRAFMAT_TRY(options.callbacks.check_cancellation());
+        check_answer(oracle, *answer, report);
+        ++checked_count;
+      }
+    }
+  }
+  if (max_level.is_null()) {
+    report.add_violation(ViolationKind::kConfiguration, "the run sealed no merged window");
+  }
+  report.sections["oracle"] = {{"checked_answers", checked_count},
+                               {"max_level", max_level},
+                               {"seconds", round_for_report(to_seconds(Clock::now() - start))}};
+  return {};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,201 @@
+#include "workload/scenario_run.h"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <csignal>
+
+#include "anonymize/key.h"
+#include "server/local_cluster.h"
+#include "workload/feed_schedule.h"
+#include "workload/load_driver.h"
+#include "workload/run_record.h"
+
+namespace trafmat {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr UnixMicros kStartDelayMicros = 2'000'000;
+// Analysts ask about the 20 s before a frontier that may be 5 s old.
+constexpr std::string_view kRetentionSetting = "retention_age=25s";
+
+bool is_memory_file_system(const Path& path) {
+  struct statfs file_system{};
+  return statfs(path.c_str(), &file_system) == 0 &&
+         (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC);
+}
+
+class ScenarioRun {
+ public:
+  ScenarioRun(const RunOptions& options, Path directory)
+      : options_(options), directory_(std::move(directory)) {}
+
+  ~ScenarioRun() {
+    collectors_ = {};
+    cluster_.reset();
+    std::error_code error;
+    if (!options_.log_directory.empty()) {
+      using enum std::filesystem::copy_options;
+      std::filesystem::copy(directory_ / "logs", options_.log_directory,
+                            recursive | overwrite_existing, error);
+    }
+    std::filesystem::remove_all(directory_, error);
+  }
+
+  Result<RunOutcome> execute_run() {
+    TRAFMAT_TRY(make_directories(directory_ / "logs"));
+    TRAFMAT_ASSIGN(scenario_, make_scenario(options_.scenario));
+    if (cluster_path_.empty()) {
+      TRAFMAT_TRY(start_cluster());
+    }
+    TRAFMAT_ASSIGN(access_, ClusterAccess::load(cluster_path_, options_.token_directory));
+    TRAFMAT_TRY(read_feed_positions());
+    scenario_.set_node_count(access_.get_cluster_file().nodes.size());
+    if (scenario_.start_unix_micros() == 0) {
+      scenario_.set_start_unix_micros(get_unix_micros() + kStartDelayMicros);
+    }
+    RunOutcome outcome;
+    if (!options_.has_external_collectors) {
+      TRAFMAT_ASSIGN(outcome.key, load_oracle_key());
+      TRAFMAT_TRY(start_collectors());
+    }
+    *outcome.record.mutable_scenario() = scenario_;
+    TRAFMAT_ASSIGN(const DriverOptions driver_options, make_driver_options());
+    TRAFMAT_ASSIGN(*outcome.record.mutable_driver(),
+                   run_load_driver(access_, scenario_, driver_options));
+    outcome.record.mutable_driver()->set_uses_memory_file_system(
+        is_memory_file_system(access_.get_cluster_file().nodes.front().data_directory));
+    if (!options_.has_external_collectors) {
+      TRAFMAT_TRY(merge_collector_record(outcome.record));
+    }
+    return outcome;
+  }
+
+ private:
+  Status start_cluster() {
+    LocalClusterOptions options{.directory = directory_,
+                                .node_count = scenario_.node_count(),
+                                .feed_count = static_cast<std::uint32_t>(scenario_.feeds_size()),
+                                .base_port = options_.base_port,
+                                .memory_limit_bytes = scenario_.node_memory_bytes(),
+                                .settings = options_.settings,
+                                .executable = options_.executable,
+                                .is_cancelled = options_.callbacks.is_cancelled};
+    options.settings.emplace(options.settings.begin(), kRetentionSetting);
+    TRAFMAT_ASSIGN(cluster_, LocalCluster::start(std::move(options)));
+    cluster_path_ = cluster_->get_cluster_file_path();
+    return {};
+  }
+
+  Status read_feed_positions() {
+    TRAFMAT_ASSIGN(const boost::json::value status, access_.fetch_complete_status());
+    const boost::json::array& feeds = status.at("feeds").as_array();
+    const std::vector<TrafficGenerator> generators = make_feed_generators(scenario_);
+    if (feeds.size() != generators.size() ||
+        feeds.back().at("feed").to_number<FeedId>() != feeds.size() - 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the cluster has {} feeds, but the scenario needs exactly feeds 0-{}",
+                        feeds.size(), generators.size() - 1);
+    }
+    for (FeedId feed = 0; feed < feeds.size(); ++feed) {
+      const auto next_sequence = feeds[feed].at("next_sequence").to_number<std::uint64_t>();
+      if (feeds[feed].at("valid_packets").to_number<std::uint64_t>() !=
+          generators[feed].count_valid_headers(next_sequence)) {
+        return make_error(ErrorCode::kConflict,
+                          "feed={} holds traffic that was not generated from seed={}", feed,
+                          scenario_.seed());
+      }
+      scenario_.mutable_feeds(feed)->set_first_sequence(next_sequence);
+    }
+    return {};
+  }
+
+  Result<KeyBytes> load_oracle_key() const {
+    if (access_.get_cluster_file().key_file.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has no key_file, which the oracle needs",
+                        cluster_path_.string());
+    }
+    TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(access_.get_cluster_file().key_file));
+    return key.bytes;
+  }
+
+  Status start_collectors() {
+    ScenarioOptions scenario_options = options_.scenario;
+    scenario_options.seed = scenario_.seed();
+    scenario_options.start_time = scenario_.start_unix_micros();
+    std::vector<std::string> arguments = format_traffic_arguments(scenario_options);
+    arguments.insert(arguments.begin(),
+                     {std::filesystem::weakly_canonical(options_.executable), "simulate",
+                      "--cluster", cluster_path_, "--record", collector_record_path_});
+    if (!options_.token_directory.empty()) {
+      arguments.insert(arguments.end(), {"--token-dir", options_.token_directory});
+    }
+    TRAFMAT_ASSIGN(collectors_, ChildProcess::start(arguments, collector_log_path_));
+    return {};
+  }
+
+  Result<DriverOptions> make_driver_options() {
+    DriverOptions options{.callbacks = options_.callbacks};
+    const Path config_path = options_.node_config_path.empty()
+                                 ? access_.get_cluster_file().nodes.front().config_path
+                                 : options_.node_config_path;
+    if (!config_path.empty()) {
+      TRAFMAT_ASSIGN(const NodeConfig config, read_node_config(config_path));
+      TRAFMAT_ASSIGN(options.etcd_tls, create_tls_context(config.cluster.etcd_tls));
+    }
+    if (!options_.has_external_collectors) {
+      options.have_collectors_exited = [this] {
+        return collectors_.wait_for_exit(Duration::zero()).has_value();
+      };
+    }
+    if (cluster_) {
+      const NodeId node = options_.crash_node.value_or(scenario_.seed() % scenario_.node_count());
+      if (node >= scenario_.node_count()) {
+        return make_error(ErrorCode::kInvalidArgument, "crash_node={} must be below node_count={}",
+                          node, scenario_.node_count());
+      }
+      options.kill_node = [this, node] {
+        cluster_->get_node_process(node).send_signal(SIGKILL);
+        return node;
+      };
+    }
+    return options;
+  }
+
+  Status merge_collector_record(wire::RunRecord& record) const {
+    if (std::filesystem::exists(collector_record_path_)) {
+      return merge_run_record(collector_record_path_, record);
+    }
+    TRAFMAT_ASSIGN(const std::string log, read_text_file(collector_log_path_));
+    return make_error(ErrorCode::kUnavailable, "the collectors ended without a record: {}",
+                      log.substr(log.rfind('\n') + 1));
+  }
+
+  const RunOptions& options_;
+  Path directory_;
+  Path collector_record_path_ = directory_ / "collectors.record";
+  Path collector_log_path_ = directory_ / "logs" / "collectors.log";
+  Path cluster_path_ = options_.cluster_path;
+  wire::Scenario scenario_;
+  std::unique_ptr<LocalCluster> cluster_;
+  ClusterAccess access_;
+  ChildProcess collectors_;
+};
+
+}  // namespace
+
+Result<RunOutcome> run_scenario(const RunOptions& options) {
+  TRAFMAT_TRY(make_directories(options.parent_directory));
+  if (!options.log_directory.empty()) {
+    TRAFMAT_TRY(make_directories(options.log_directory));
+  }
+  std::string directory = options.parent_directory / "trafmat-bench-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) {
+    return make_system_error(errno,
+                             "cannot create a directory in " + options.parent_directory.string());
+  }
+  return ScenarioRun(options, directory).execute_run();
+}
+
+}  // namespace trafmat

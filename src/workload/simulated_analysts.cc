@@ -1,0 +1,130 @@
+#include "workload/simulated_analysts.h"
+
+#include <algorithm>
+
+namespace trafmat {
+namespace {
+
+constexpr double kQueriesPerSecond = 1;
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+SimulatedAnalysts::SimulatedAnalysts(DriverState& state)
+    : state_(state), mix_(state.scenario.seed(), state.scenario.has_uneven_rates()) {}
+
+void SimulatedAnalysts::start() {
+  // Once the first windows are known, the analysts' own answers reveal later ones.
+  const std::vector<std::uint64_t> first_ends(state_.schedules.size(), get_window_size(kMinLevel));
+  spawn_task(state_.executor,
+             poll_newest_windows(first_ends, Clock::now() + state_.clock.get_duration_until(
+                                                                state_.scenario.end_time())));
+  for (; running_count_ < state_.scenario.analyst_count(); ++running_count_) {
+    spawn_task(state_.executor, run_analyst());
+  }
+}
+
+Task<> SimulatedAnalysts::complete_sample(std::vector<std::uint64_t> valid_ends,
+                                          TimePoint deadline) {
+  co_await poll_newest_windows(std::move(valid_ends), deadline);
+  QuerySession session(state_);
+  for (std::size_t class_index = 0; class_index < kQueryClassNames.size(); ++class_index) {
+    const auto query_class = static_cast<QueryClass>(class_index);
+    for (int level = kMinLevel; level <= kMaxLevel; ++level) {
+      const std::optional<SimulatedQuery> query = draw_query(query_class, level);
+      while (query && !reservoirs_.contains({query_class, level}) && Clock::now() < deadline) {
+        if (const Result<ReceivedAnswer> answer = co_await session.execute_query(*query)) {
+          sample_answer(query_class, *query, answer->body);
+        } else {
+          co_await sleep_for(kPollInterval);
+        }
+      }
+    }
+  }
+}
+
+std::optional<SimulatedQuery> SimulatedAnalysts::draw_query(QueryClass query_class,
+                                                            std::optional<int> level) {
+  const UnixMicros now = state_.clock.to_unix_micros(state_.clock.get_time());
+  mix_.observe_sealed_ends(now, state_.validator.get_observed_offsets().sealed);
+  return mix_.draw_query(query_class, now, level);
+}
+
+Task<> SimulatedAnalysts::poll_newest_windows(std::vector<std::uint64_t> valid_ends,
+                                              TimePoint deadline) {
+  const auto is_observed = [](std::uint64_t observed_end, std::uint64_t valid_end) {
+    return observed_end >= align_to_window(valid_end, kMinLevel);
+  };
+  QuerySession session(state_);
+  while (!std::ranges::equal(state_.validator.get_observed_offsets().sealed, valid_ends,
+                             is_observed) &&
+         Clock::now() < deadline) {
+    std::ignore = co_await session.execute_query({.selector = SimulatedSelector::kNow});
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+Task<> SimulatedAnalysts::run_analyst() {
+  QuerySession session(state_);
+  std::exponential_distribution<> interval(kQueriesPerSecond);
+  co_await sleep_for(state_.clock.get_duration_until(0));
+  for (double time = interval(random_); time < state_.scenario.end_time();
+       time += interval(random_)) {
+    co_await sleep_for(state_.clock.get_duration_until(time));
+    const QueryClass query_class =
+        state_.scenario.queries_newest_only() ? QueryClass::kNewestMerged : mix_.draw_class();
+    if (const std::optional<SimulatedQuery> query = draw_query(query_class, std::nullopt)) {
+      // Added before sending, so that a query that is never answered counts as a miss.
+      wire::QueryMeasurement& measurement = *state_.measurements.add_queries();
+      measurement.set_query_class(static_cast<std::uint32_t>(query_class));
+      measurement.set_selector(static_cast<std::uint32_t>(query->selector));
+      measurement.set_level(query->level);
+      measurement.set_scheduled_time(time);
+      measurement.set_send_time(state_.clock.get_time());
+      measurement.set_response_time(state_.scenario.end_time());
+      measurement.set_error("no response");
+      record_response(query_class, *query, co_await session.execute_query(*query), measurement);
+    }
+  }
+  --running_count_;
+}
+
+void SimulatedAnalysts::record_response(QueryClass query_class, const SimulatedQuery& query,
+                                        const Result<ReceivedAnswer>& answer,
+                                        wire::QueryMeasurement& measurement) {
+  measurement.set_response_time(state_.clock.get_time());
+  if (!answer) {
+    measurement.set_error(fmt::format("{}: {}", query.format_target(), answer.error().message));
+    return;
+  }
+  measurement.clear_error();
+  measurement.set_unique_links(answer->parsed.summary.unique_links);
+  if (query_class == QueryClass::kSingleFeed) {
+    measurement.set_feed(query.feeds.front());
+  } else if (query_class == QueryClass::kNewestMerged || query_class == QueryClass::kOpenMerged) {
+    const std::vector<std::uint64_t> ends = answer->parsed.get_valid_ends(state_.schedules.size());
+    measurement.mutable_valid_ends()->Assign(ends.begin(), ends.end());
+  }
+  sample_answer(query_class, query, answer->body);
+}
+
+void SimulatedAnalysts::sample_answer(QueryClass query_class, const SimulatedQuery& query,
+                                      const std::string& body) {
+  Reservoir& reservoir = reservoirs_[{query_class, query.level}];
+  std::size_t slot = reservoir.offered_count++;
+  if (slot < kMaxSampledAnswerCount) {
+    reservoir.answers.push_back(state_.measurements.add_answers());
+  } else {
+    slot = std::uniform_int_distribution<std::size_t>(0, slot)(random_);
+  }
+  if (slot < kMaxSampledAnswerCount) {
+    wire::SampledAnswer& sample = *reservoir.answers[slot];
+    sample.set_query_class(static_cast<std::uint32_t>(query_class));
+    sample.set_level(query.level);
+    sample.set_top_count(query.top_count);
+    sample.set_target(query.format_target());
+    sample.set_body(body);
+  }
+}
+
+}  // namespace trafmat

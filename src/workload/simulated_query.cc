@@ -1,0 +1,88 @@
+#include "workload/simulated_query.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/monotonic_resource.hpp>
+#include <boost/json/parse.hpp>
+#include <stdexcept>
+
+#include "common/text.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+std::string format_selector(const SimulatedQuery& query) {
+  switch (query.selector) {
+    case SimulatedSelector::kIndex:
+      return fmt::format("index={}", query.index);
+    case SimulatedSelector::kLatest:
+      return "index=latest";
+    case SimulatedSelector::kOpen:
+      return "index=open";
+    case SimulatedSelector::kNow:
+      return "at=now";
+    case SimulatedSelector::kTime:
+      return "at=" + format_time(query.time);
+  }
+}
+
+std::uint64_t get_integer(const json::value& object, std::string_view key) {
+  return object.at(key).to_number<std::uint64_t>();
+}
+
+Ranking get_ranking(const json::value& answer, std::string_view key) {
+  Ranking ranking;
+  for (const json::value& entry : answer.at(key).as_array()) {
+    const Result<std::uint32_t> address = parse_address(key, entry.at("address").as_string());
+    if (!address) {
+      throw std::invalid_argument(address.error().message);
+    }
+    ranking.push_back({*address, get_integer(entry, "value")});
+  }
+  return ranking;
+}
+
+}  // namespace
+
+std::string SimulatedQuery::format_target() const {
+  return fmt::format("/v1/query?level={}&{}&top={}{}{}", level, format_selector(*this), top_count,
+                     feeds.empty() ? "" : "&feeds=", fmt::join(feeds, ","));
+}
+
+std::vector<std::uint64_t> ParsedAnswer::get_valid_ends(std::size_t feed_count) const {
+  std::vector<std::uint64_t> valid_ends(feed_count);
+  for (const auto& [feed, range] : cut) {
+    if (feed < feed_count) {
+      valid_ends[feed] = range.end;
+    }
+  }
+  return valid_ends;
+}
+
+Result<ParsedAnswer> parse_answer(std::string_view body) try {
+  json::monotonic_resource memory;
+  const json::value document = json::parse(body, &memory);
+  ParsedAnswer answer{.is_open = document.at("state") != "sealed",
+                      .level = document.at("level").to_number<int>(),
+                      .summary = {.valid_packets = get_integer(document, "valid_packets"),
+                                  .unique_links = get_integer(document, "unique_links"),
+                                  .max_link_packets = get_integer(document, "max_link_packets"),
+                                  .top_sources = get_ranking(document, "top_sources"),
+                                  .top_destinations = get_ranking(document, "top_destinations"),
+                                  .top_fan_out = get_ranking(document, "top_fan_out"),
+                                  .top_fan_in = get_ranking(document, "top_fan_in")}};
+  for (const json::value& window : document.at("windows").as_array()) {
+    answer.cut.push_back({window.at("feed").to_number<FeedId>(),
+                          {get_integer(window, "valid_begin"), get_integer(window, "valid_end")}});
+    answer.indices.push_back(get_integer(window, "index"));
+    answer.sequences.push_back(
+        {get_integer(window, "sequence_begin"), get_integer(window, "sequence_end")});
+  }
+  return answer;
+} catch (const std::exception& exception) {
+  return make_error(ErrorCode::kCorrupt, "malformed answer: {}", exception.what());
+}
+
+}  // namespace trafmat
