@@ -1,9 +1,10 @@
 #include "matrix/merge_links.h"
 
-#include <bit>
+#include <array>
 #include <limits>
 
 #include "common/check.h"
+#include "matrix/compress_links.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/merge_links.cc"
@@ -12,8 +13,8 @@
 
 // Each step loads two vectors from each input and reverses those of the right one. Their lane-wise
 // minimum holds the smallest half of the links as a bitonic sequence, which a merge network sorts.
-// Equal keys are then adjacent, and are added and compressed. Only the two input positions carry
-// over between steps, so consecutive steps overlap in the pipeline.
+// Only the two input positions carry over between steps, so consecutive steps overlap in the
+// pipeline. Separate passes over each small batch then add and remove the adjacent equal keys.
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
@@ -77,52 +78,24 @@ HWY_INLINE LinkVector sort_bitonic_links(LinkVector links) {
   }
 }
 
-// Appends sorted vectors to an output span. A key may occur twice, also across two vectors.
-class LinkWriter {
- public:
-  explicit LinkWriter(MutableLinkSpan output)
-      : last_rotated_{hn::Set(kKeyTag, kSentinelKey), hn::Zero(kKeyTag)}, output_(output) {}
+HWY_INLINE void store_links(LinkVector links, MutableLinkSpan output) {
+  hn::StoreU(links.keys, kKeyTag, output.keys);
+  hn::StoreU(hn::TruncateTo(kCountTag, links.counts), kCountTag, output.counts);
+}
 
-  [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
+// The inputs advance at data-dependent rates, and a sum has too many for the hardware prefetcher.
+HWY_INLINE void prefetch_links(LinkSpan links) {
+  constexpr std::size_t kDistance = 192;
+  __builtin_prefetch(links.keys + kDistance);
+  __builtin_prefetch(links.keys + kDistance + kLaneCount);
+  __builtin_prefetch(links.counts + kDistance);
+}
 
-  template <bool kMayBePartial>
-  HWY_INLINE void write_links(LinkVector links) {
-    const LinkVector rotated = permute_links(
-        links, hn::And(hn::Iota(kKeyTag, kLaneCount - 1), hn::Set(kKeyTag, kLaneCount - 1)));
-    const LinkVector previous = select_links(hn::FirstN(kKeyTag, 1), last_rotated_, rotated);
-    last_rotated_ = rotated;
-
-    const auto is_repeat = hn::Eq(links.keys, previous.keys);
-    const KeyVector sums = hn::Add(links.counts, hn::IfThenElseZero(is_repeat, previous.counts));
-    unsigned valid_bits = (1U << kLaneCount) - 1;
-    if constexpr (kMayBePartial) {
-      valid_bits &= ~get_mask_bits(hn::Eq(links.keys, hn::Set(kKeyTag, kSentinelKey)));
-    }
-    // The second link of a pair has the sum. It replaces the first, which may be written already.
-    const unsigned repeat_bits = get_mask_bits(is_repeat) & valid_bits;
-    const std::uint8_t kept_bits[8] = {static_cast<std::uint8_t>(valid_bits & ~(repeat_bits >> 1))};
-    link_count_ -= repeat_bits & 1;
-    hn::StoreU(hn::CompressBits(links.keys, kept_bits), kKeyTag, output_.keys + link_count_);
-    hn::StoreU(hn::TruncateTo(kCountTag, hn::CompressBits(sums, kept_bits)), kCountTag,
-               output_.counts + link_count_);
-    link_count_ += std::popcount(kept_bits[0]);
-  }
-
- private:
-  static HWY_INLINE unsigned get_mask_bits(hn::Mask<KeyTag> mask) {
-    std::uint8_t bits[8];
-    hn::StoreMaskBits(kKeyTag, mask, bits);
-    return bits[0];
-  }
-
-  LinkVector last_rotated_;  // Lane 0 is the last link written.
-  MutableLinkSpan output_;
-  std::size_t link_count_ = 0;
-};
-
-// Moves the kStepSize smallest links of `left` and `right`, sentinels included, to `writer`.
+// Moves the kStepSize smallest links of `left` and `right`, sentinels included, to `output`.
 template <bool kMayBePartial>
-HWY_INLINE void merge_step(LinkSpan& left, LinkSpan& right, LinkWriter& writer) {
+HWY_INLINE void merge_step(LinkSpan& left, LinkSpan& right, MutableLinkSpan output) {
+  prefetch_links(left);
+  prefetch_links(right);
   const LinkVector left_low = load_links<kMayBePartial>(left, 0);
   const LinkVector left_high = load_links<kMayBePartial>(left, kLaneCount);
   const LinkVector right_low = exchange_lanes(load_links<kMayBePartial>(right, 0), kLaneCount - 1);
@@ -141,8 +114,50 @@ HWY_INLINE void merge_step(LinkSpan& left, LinkSpan& right, LinkWriter& writer) 
   const LinkVector first = select_links(takes_right_high, right_high, left_low);
   const LinkVector second = select_links(takes_right_low, right_low, left_high);
   const auto is_swapped = hn::Lt(second.keys, first.keys);
-  writer.write_links<kMayBePartial>(sort_bitonic_links(select_links(is_swapped, second, first)));
-  writer.write_links<kMayBePartial>(sort_bitonic_links(select_links(is_swapped, first, second)));
+  store_links(sort_bitonic_links(select_links(is_swapped, second, first)), output);
+  store_links(sort_bitonic_links(select_links(is_swapped, first, second)),
+              output.subspan(kLaneCount));
+}
+
+// Moves the output.size smallest links of `left` and `right` to `output`. output.size is a multiple
+// of kStepSize or the inputs' total size.
+HWY_INLINE void merge_batch(LinkSpan& left, LinkSpan& right, MutableLinkSpan output) {
+  std::size_t index = 0;
+  for (; index < output.size && left.size >= kStepSize && right.size >= kStepSize;
+       index += kStepSize) {
+    merge_step<false>(left, right, output.subspan(index));
+  }
+  for (; index < output.size; index += kStepSize) {
+    merge_step<true>(left, right, output.subspan(index));
+  }
+  // The batch may end between two equal keys.
+  if (right.size > 0 && right.keys[0] == output.keys[output.size - 1]) {
+    output.counts[output.size - 1] += right.counts[0];
+    right = right.subspan(1);
+  }
+}
+
+// Adds the second count of each pair of equal keys to the first, and clears the second's bit in
+// `kept_bitmap`. The arrays must extend past the next multiple of kBitmapWordBits.
+HWY_INLINE void add_equal_links(MutableLinkSpan links, std::uint64_t* kept_bitmap) {
+  links.keys[links.size] = kSentinelKey;
+  std::uint64_t carry_bit = 0;
+  for (std::size_t begin = 0; begin < links.size; begin += kBitmapWordBits) {
+    std::uint64_t pair_bits = 0;
+    for (std::size_t lane = 0; lane < kBitmapWordBits; lane += kLaneCount) {
+      const LinkKey* const keys = links.keys + begin + lane;
+      std::uint32_t* const counts = links.counts + begin + lane;
+      std::uint8_t lane_bits[8] = {};
+      hn::StoreMaskBits(kKeyTag, hn::Eq(hn::LoadU(kKeyTag, keys), hn::LoadU(kKeyTag, keys + 1)),
+                        lane_bits);
+      const auto addends = hn::IfThenElseZero(hn::LoadMaskBits(kCountTag, lane_bits),
+                                              hn::LoadU(kCountTag, counts + 1));
+      hn::StoreU(hn::Add(hn::LoadU(kCountTag, counts), addends), kCountTag, counts);
+      pair_bits |= std::uint64_t{lane_bits[0]} << lane;
+    }
+    *kept_bitmap++ = ~(pair_bits << 1 | carry_bit);
+    carry_bit = pair_bits >> (kBitmapWordBits - 1);
+  }
 }
 
 // Removes the last link if it has kSentinelKey, and adds its count to `packet_count`.
@@ -164,15 +179,20 @@ std::size_t merge_links_kernel(LinkSpan left_input, LinkSpan right_input, Mutabl
   const bool left_has_sentinel = remove_sentinel_link(left, sentinel_packet_count);
   const bool right_has_sentinel = remove_sentinel_link(right, sentinel_packet_count);
 
-  LinkWriter writer(output);
-  while (left.size >= kStepSize && right.size >= kStepSize) {
-    merge_step<false>(left, right, writer);
-  }
+  constexpr std::size_t kBatchSize = 512;
+  alignas(64) std::array<LinkKey, kBatchSize + kLinkPadding> keys;
+  alignas(64) std::array<std::uint32_t, kBatchSize + kLinkPadding> counts;
+  std::array<std::uint64_t, kBatchSize / kBitmapWordBits> kept_bitmap;
+  std::size_t link_count = 0;
   while (left.size + right.size > 0) {
-    merge_step<true>(left, right, writer);
+    const MutableLinkSpan batch{keys.data(), counts.data(),
+                                HWY_MIN(kBatchSize, left.size + right.size)};
+    merge_batch(left, right, batch);
+    add_equal_links(batch, kept_bitmap.data());
+    link_count +=
+        compress_links(batch.first(batch.size), kept_bitmap.data(), output.subspan(link_count));
   }
 
-  std::size_t link_count = writer.get_link_count();
   if (left_has_sentinel || right_has_sentinel) {
     output.keys[link_count] = kSentinelKey;
     output.counts[link_count++] = sentinel_packet_count;

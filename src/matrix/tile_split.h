@@ -27,8 +27,8 @@ class TileSplitter {
   [[nodiscard]] std::vector<LayerPtr> split_layer(const Layer& layer) const;
 
  private:
-  std::size_t part_count_;
-  std::array<std::uint16_t, kTileCount> part_by_tile_;  // part_count_ for a tile in no part.
+  std::vector<std::size_t> tile_counts_;                // One per part.
+  std::array<std::uint16_t, kTileCount> part_by_tile_;  // The part count for a tile in no part.
 };
 
 // Returns the restriction of `layer` to `tiles`. Takes O(links) time.

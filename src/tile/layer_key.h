@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "common/bytes.h"
 #include "common/cut.h"
 #include "common/tile_set.h"
 #include "matrix/layer.h"
+#include "tile/tile_config.h"
 
 namespace trafmat {
 
@@ -22,6 +24,17 @@ struct KeyedLayer {
   LayerKey key;
   LayerPtr layer;
 };
+
+[[nodiscard]] inline bool is_subset(const TileSet& tiles, const TileSet& superset) {
+  return (tiles & ~superset).none();
+}
+
+// Returns the windows of kSplitLevel that lie inside `range`.
+[[nodiscard]] constexpr OffsetRange get_whole_windows(OffsetRange range) {
+  const std::uint64_t begin = round_up(range.begin, get_window_size(kSplitLevel));
+  const std::uint64_t end = align_to_window(range.end, kSplitLevel);
+  return begin <= end ? OffsetRange{begin, end} : OffsetRange{range.end, range.end};
+}
 
 // Returns where the newest sealed window of `level` begins in a feed of `valid_end` packets, or 0.
 [[nodiscard]] constexpr std::uint64_t get_newest_window_begin(std::uint64_t valid_end, int level) {

@@ -13,13 +13,6 @@ namespace {
 
 constexpr std::uint64_t kMaxConcurrentSteps = 24;
 
-// Returns the split windows that lie inside `range`.
-OffsetRange get_whole_windows(OffsetRange range) {
-  const std::uint64_t begin = round_up(range.begin, get_window_size(kSplitLevel));
-  const std::uint64_t end = align_to_window(range.end, kSplitLevel);
-  return begin <= end ? OffsetRange{begin, end} : OffsetRange{range.end, range.end};
-}
-
 }  // namespace
 
 struct LayerLoader::Load {

@@ -10,8 +10,6 @@ namespace {
 // An eviction scans every layer, so it releases at least this share of the limit.
 constexpr std::size_t kEvictionBatchDivisor = 32;
 
-bool is_subset(const TileSet& tiles, const TileSet& superset) { return (tiles & ~superset).none(); }
-
 void append_gap(std::vector<LayerKey>& gaps, const LayerKey& gap) {
   if (!gaps.empty() && gaps.back().range.end == gap.range.begin && gaps.back().tiles == gap.tiles) {
     gaps.back().range.end = gap.range.end;

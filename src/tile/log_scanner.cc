@@ -17,6 +17,8 @@ namespace {
 // With one link per packet, a scan holds the frames, their layers and the sum.
 constexpr std::size_t kMaxScanBytesPerPacket = 32;
 
+constexpr std::size_t kMaxBufferedPartCount = 16;
+
 constexpr Priority kScanPriority = Priority::kSeal;
 
 }  // namespace
@@ -73,27 +75,35 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key) {
 Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key) {
   LayerCover cover = cache_.find_cover(key);
   for (const LayerKey& gap : cover.gaps) {
-    TRAFMAT_CO_ASSIGN(const std::vector<WindowPart> parts,
-                      co_await read_parts(gap.feed, gap.range));
-    const auto sum_part = [&](std::size_t index) -> Result<LayerPtr> {
-      TRAFMAT_ASSIGN(LayerPtr layer, sum_frames(parts[index].frames, parts[index].range));
-      return charge_layer(context_.memory, std::move(layer));
-    };
-    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
-                      co_await map_in_parallel<LayerPtr>(context_.workers, kScanPriority,
-                                                         parts.size(), sum_part));
-    std::ranges::move(layers, std::back_inserter(cover.layers));
-    scanned_packets_.Increment(static_cast<double>(gap.range.size()));
+    TRAFMAT_CO_TRY(co_await decode_range(gap.feed, gap.range, cover.layers));
   }
   TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, kScanPriority,
                                                            std::move(cover.layers)));
   co_return cache_.insert_layer(key, std::move(sum));
 }
 
+Task<Status> LogScanner::decode_range(FeedId feed, OffsetRange range,
+                                      std::vector<LayerPtr>& layers) {
+  while (!range.empty()) {
+    TRAFMAT_CO_ASSIGN(const std::vector<WindowPart> parts, co_await read_parts(feed, range));
+    const auto sum_part = [&](std::size_t index) -> Result<LayerPtr> {
+      TRAFMAT_ASSIGN(LayerPtr layer, sum_frames(parts[index].frames, parts[index].range));
+      scanned_packets_.Increment(static_cast<double>(parts[index].range.size()));
+      return charge_layer(context_.memory, std::move(layer));
+    };
+    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> sums,
+                      co_await map_in_parallel<LayerPtr>(context_.workers, kScanPriority,
+                                                         parts.size(), sum_part));
+    std::ranges::move(sums, std::back_inserter(layers));
+    range.begin = parts.back().range.end;
+  }
+  co_return Status{};
+}
+
 Task<Result<std::vector<WindowPart>>> LogScanner::read_parts(FeedId feed, OffsetRange range) {
   std::vector<WindowPart> parts;
   WindowAssembler assembler(range.begin);
-  while (assembler.get_valid_end() < range.end) {
+  while (assembler.get_valid_end() < range.end && parts.size() < kMaxBufferedPartCount) {
     TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
                       co_await log_.read_by_valid_offset(
                           feed, {assembler.get_valid_end(), range.end}, kDefaultReadBytes));

@@ -30,6 +30,10 @@ class LogScanner {
   // These take keys with all tiles.
   Task<Result<LayerPtr>> get_layer(LayerKey key);
   Task<Result<LayerPtr>> build_layer(LayerKey key);
+
+  // Appends layers whose sum is the matrix of `range` to `layers`.
+  Task<Status> decode_range(FeedId feed, OffsetRange range, std::vector<LayerPtr>& layers);
+  // Returns the parts of a non-empty prefix of `range`, with a bounded number of frames.
   Task<Result<std::vector<WindowPart>>> read_parts(FeedId feed, OffsetRange range);
 
   ServiceContext& context_;

@@ -48,14 +48,18 @@ struct Extent {
 
 class SpillDirectory::File {
  public:
-  File(FileDescriptor descriptor, std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes,
-       std::function<void()> on_read_error)
-      : descriptor_(std::move(descriptor)),
-        spilled_bytes_(std::move(spilled_bytes)),
-        on_read_error_(std::move(on_read_error)) {}
+  File(FileDescriptor descriptor, std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes)
+      : descriptor_(std::move(descriptor)), spilled_bytes_(std::move(spilled_bytes)) {}
   ~File() { *spilled_bytes_ -= size_; }
 
+  [[nodiscard]] std::size_t get_size() const { return size_; }
+
   Result<Extent> append_bytes(ByteSpan bytes) {
+    const std::lock_guard lock(append_mutex_);
+    // A failed append may have moved the file position.
+    if (lseek(descriptor_.get(), static_cast<off_t>(size_), SEEK_SET) < 0) {
+      return make_system_error(errno, "seek in a spill file");
+    }
     TRAFMAT_TRY(write_all(descriptor_.get(), bytes));
     *spilled_bytes_ += bytes.size();
     size_ += bytes.size();
@@ -70,42 +74,51 @@ class SpillDirectory::File {
     const ssize_t read_size = pread(descriptor_.get(), buffer.data(), buffer.size(),
                                     static_cast<off_t>(extent.file_offset + begin));
     if (read_size < 0) {
-      return report_error(make_system_error(errno, "read a spill file"));
+      return make_system_error(errno, "read a spill file");
     }
     const std::vector<std::uint64_t> checksums = compute_page_checksums(buffer.span());
     if (static_cast<std::size_t>(read_size) != buffer.size() ||
         !std::equal(checksums.begin(), checksums.end(), &extent.page_checksums[first_page])) {
-      return report_error(make_error(ErrorCode::kCorrupt, "spill file is corrupt near offset={}",
-                                     extent.file_offset + begin));
+      return make_error(ErrorCode::kCorrupt, "spill file is corrupt near offset={}",
+                        extent.file_offset + begin);
     }
     return std::move(buffer).share().slice(offset - begin, length);
   }
 
  private:
-  Error report_error(Error error) const {
-    on_read_error_();
-    return error;
-  }
-
   const FileDescriptor descriptor_;
   const std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes_;
-  const std::function<void()> on_read_error_;
-  std::size_t size_ = 0;
+  std::mutex append_mutex_;
+  std::atomic<std::size_t> size_ = 0;
 };
 
+Result<std::shared_ptr<SpillDirectory::File>> SpillDirectory::get_writable_file() {
+  constexpr std::size_t kTargetFileBytes = std::size_t{16} << 20;
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<File> file = newest_file_.lock();
+  if (!file || file->get_size() >= kTargetFileBytes) {
+    TRAFMAT_ASSIGN(FileDescriptor descriptor, create_unnamed_file(path_));
+    file = std::make_shared<File>(std::move(descriptor), spilled_bytes_);
+    newest_file_ = file;
+  }
+  return file;
+}
+
 Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
-                                             std::function<void()> on_read_error) {
-  TRAFMAT_ASSIGN(FileDescriptor descriptor, create_unnamed_file(path_));
-  const auto file =
-      std::make_shared<File>(std::move(descriptor), spilled_bytes_, std::move(on_read_error));
+                                             const std::function<void()>& on_read_error) {
+  TRAFMAT_ASSIGN(const std::shared_ptr<File> file, get_writable_file());
   std::vector<LayerChunk> chunks;
   for (const LayerChunk& chunk : layer.get_chunks()) {
     const LayerChunk packed = chunk.is_packed() ? chunk : PackedLinks::pack_links(chunk.links);
     TRAFMAT_ASSIGN(const SharedBytes bytes, packed.get_packed_links().read_bytes());
     TRAFMAT_ASSIGN(Extent extent, file->append_bytes(bytes.span()));
     chunks.push_back(packed.get_packed_links().relocate_bytes(
-        [file, extent = std::move(extent)](std::size_t offset, std::size_t length) {
-          return file->read_bytes(extent, offset, length);
+        [file, on_read_error, extent = std::move(extent)](std::size_t offset, std::size_t length) {
+          Result<SharedBytes> result = file->read_bytes(extent, offset, length);
+          if (!result.ok()) {
+            on_read_error();
+          }
+          return result;
         }));
   }
   return std::make_shared<const Layer>(std::move(chunks));

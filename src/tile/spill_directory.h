@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <utility>
 
 #include "common/result.h"
@@ -12,15 +13,15 @@
 
 namespace trafmat {
 
-// Moves layers to files. A file has no name, so the kernel deletes it when its layer is destroyed
+// Moves layers to files. A file has no name, so the kernel deletes it when its layers are destroyed
 // or the process ends. Thread-safe.
 class SpillDirectory {
  public:
   explicit SpillDirectory(std::filesystem::path path) : path_(std::move(path)) {}
 
-  // Returns a packed layer equal to `layer` whose blocks are read from a new file, and verified, on
+  // Returns a packed layer equal to `layer` whose blocks are read from a file, and verified, on
   // each access. `on_read_error` runs on the reading thread if that fails. Blocks while writing.
-  Result<LayerPtr> spill_layer(const Layer& layer, std::function<void()> on_read_error);
+  Result<LayerPtr> spill_layer(const Layer& layer, const std::function<void()>& on_read_error);
 
   // The size of the files that still exist.
   [[nodiscard]] std::uint64_t get_spilled_bytes() const { return *spilled_bytes_; }
@@ -28,7 +29,12 @@ class SpillDirectory {
  private:
   class File;
 
+  // Small layers share a file, which bounds the number of descriptors.
+  Result<std::shared_ptr<File>> get_writable_file();
+
   const std::filesystem::path path_;
+  std::mutex mutex_;
+  std::weak_ptr<File> newest_file_;
   const std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes_ =
       std::make_shared<std::atomic<std::uint64_t>>(0);
 };

@@ -62,9 +62,7 @@ void TileOwner::start() {
 
 Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet tiles,
                                                               Priority priority) {
-  if ((tiles & ~store_.get_owned_tiles()).none()) {
-    co_await wait_for_deliveries(cut);
-  }
+  const TimePoint deadline = Clock::now() + config_.delivery_wait_timeout;
   std::vector<LayerKey> keys;
   for (const auto& [feed, range] : cut) {
     if (feed >= kMaxFeedCount || range.begin > range.end ||
@@ -74,6 +72,9 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
                            range.end, feed);
     }
     keys.push_back({feed, range, tiles});
+    while (is_delivery_pending(keys.back()) && Clock::now() < deadline) {
+      co_await delivery_received_.wait_until(deadline);
+    }
   }
   co_return co_await loader_.load_layers(std::move(keys), priority);
 }
@@ -87,7 +88,6 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
                     co_await decode_in_parallel(context_.workers, Priority::kSeal,
                                                 std::move(request.attachments)));
 
-  bool has_gap = tiles != store_.get_owned_tiles();
   auto layer = layers.begin();
   for (const wire::TileWindow& window : request.message.windows()) {
     OffsetRange range{window.valid_end(), window.valid_end()};
@@ -97,12 +97,10 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
       co_await compactor_.add_layer({window.feed(), range, tiles}, std::move(*layer++),
                                     Priority::kSeal);
     }
-    std::uint64_t& delivered_end = delivered_ends_[window.feed()];
-    has_gap = has_gap || range.begin > delivered_end;
-    delivered_end = std::max(delivered_end, range.end);
+    advance_feed(window.feed(), range);
   }
   delivery_received_.notify_all();
-  if (has_gap) {
+  if (tiles != store_.get_owned_tiles()) {
     request_rebuild();
   }
 
@@ -113,6 +111,16 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
   co_return response;
 }
 
+void TileOwner::advance_feed(FeedId feed, OffsetRange range) {
+  std::uint64_t& delivered_end = delivered_ends_[feed];
+  if (range.begin > delivered_end) {
+    request_rebuild();
+  }
+  if (range.end > delivered_end) {
+    announced_packet_count_ += range.end - std::exchange(delivered_end, range.end);
+  }
+}
+
 void TileOwner::apply_placement(const Placement& placement) {
   const TileSet tiles = placement.get_owned_tiles(cluster_.get_node_id());
   if (tiles != store_.get_owned_tiles()) {
@@ -121,16 +129,11 @@ void TileOwner::apply_placement(const Placement& placement) {
   }
 }
 
-Task<> TileOwner::wait_for_deliveries(const Cut& cut) {
-  const TimePoint deadline = Clock::now() + config_.delivery_wait_timeout;
-  for (const auto& [feed, range] : cut) {
-    const std::uint64_t end = align_to_window(range.end, kSplitLevel);
-    while (end >= range.begin + get_window_size(kSplitLevel) && delivered_ends_[feed] < end) {
-      if (Clock::now() >= deadline || !co_await delivery_received_.wait_until(deadline)) {
-        co_return;
-      }
-    }
-  }
+bool TileOwner::is_delivery_pending(const LayerKey& key) {
+  const OffsetRange windows = get_whole_windows(key.range);
+  return windows.end > delivered_ends_[key.feed] &&
+         is_subset(key.tiles, store_.get_owned_tiles()) &&
+         !store_.find_cover({key.feed, windows, key.tiles}).gaps.empty();
 }
 
 void TileOwner::request_rebuild() {

@@ -14,7 +14,7 @@
 namespace trafmat {
 
 // Receives the owned tiles of each window from the feed leaders, and rebuilds from the log the
-// required windows that will not arrive. Confined to `executor`, except is_rebuilding().
+// required windows that will not arrive. Confined to `executor`, except the getters.
 class TileOwner {
  public:
   TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
@@ -25,15 +25,18 @@ class TileOwner {
   // As LayerSource::acquire_layers.
   Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles, Priority priority);
 
+  [[nodiscard]] std::uint64_t get_announced_packet_count() const { return announced_packet_count_; }
   [[nodiscard]] bool is_rebuilding() const { return is_rebuilding_; }
 
  private:
   Task<RpcResult<wire::TileDeliveryResponse>> handle_delivery(
       RpcRequest<wire::TileDeliveryRequest> request);
+  // Records that `range`, which is empty for an announcement, was delivered.
+  void advance_feed(FeedId feed, OffsetRange range);
   void apply_placement(const Placement& placement);
 
-  // Waits until no whole window of `cut` is still expected from a leader.
-  Task<> wait_for_deliveries(const Cut& cut);
+  // Whether the last whole window of `key` is still on its way from the leader.
+  [[nodiscard]] bool is_delivery_pending(const LayerKey& key);
 
   void request_rebuild();
   Task<> rebuild_required_windows();
@@ -47,6 +50,7 @@ class TileOwner {
   LayerLoader& loader_;
 
   std::map<FeedId, std::uint64_t> delivered_ends_;
+  std::atomic<std::uint64_t> announced_packet_count_ = 0;  // The sum of delivered_ends_.
   Notifier delivery_received_;
   bool needs_rebuild_ = false;
   std::atomic<bool> is_rebuilding_ = false;

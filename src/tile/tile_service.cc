@@ -99,6 +99,7 @@ TileStatus TileService::get_status() const {
           .layer_count = store.get_layer_count(),
           .memory_bytes = store.get_memory_bytes(),
           .spilled_bytes = components_->compactor.get_spilled_bytes(),
+          .announced_packet_count = components_->owner.get_announced_packet_count(),
           .is_rebuilding = components_->owner.is_rebuilding(),
           .delivery_lag = components_->distributor.get_backlog().max_lag};
 }

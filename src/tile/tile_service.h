@@ -18,6 +18,7 @@ struct TileStatus {
   std::size_t layer_count = 0;
   std::uint64_t memory_bytes = 0;
   std::uint64_t spilled_bytes = 0;
+  std::uint64_t announced_packet_count = 0;  // The sum of the feeds' positions known to this owner.
   bool is_rebuilding = false;  // Recent windows of the owned tiles are being read from the log.
   Duration delivery_lag{};     // The age of the oldest undelivered window that can withhold credit.
 };

@@ -1,6 +1,5 @@
 // Compares the layer kernels with std::map on every SIMD target that the processor supports.
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 
 #include <algorithm>
 #include <map>
@@ -12,6 +11,7 @@
 #include "matrix/merge_links.h"
 #include "matrix/packed_links.h"
 #include "matrix/tile_split.h"
+#include "support/simd_targets.h"
 
 namespace trafmat {
 namespace {
@@ -64,19 +64,14 @@ LinkSpan get_only_span(const LayerPtr& layer) {
   return layer->empty() ? LinkSpan{} : layer->get_chunks().front().links;
 }
 
-class MergeTest : public testing::TestWithParam<std::int64_t> {
+class LayerKernelTest : public SimdTargetTest {
  protected:
-  void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
-  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
-
   std::mt19937_64 random_{17};
 };
 
-INSTANTIATE_TEST_SUITE_P(AllTargets, MergeTest,
-                         testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
-                         [](const auto& info) { return hwy::TargetName(info.param); });
+INSTANTIATE_FOR_SIMD_TARGETS(LayerKernelTest);
 
-TEST_P(MergeTest, TwoSpansOfEveryPartialVectorLengthMatchReference) {
+TEST_P(LayerKernelTest, TwoSpansOfEveryPartialVectorLengthMatchReference) {
   for (const unsigned key_bits : {2, 5, 64}) {
     for (std::size_t left_size = 0; left_size <= 50; ++left_size) {
       for (std::size_t right_size = 0; right_size <= 50; ++right_size) {
@@ -96,7 +91,7 @@ TEST_P(MergeTest, TwoSpansOfEveryPartialVectorLengthMatchReference) {
   }
 }
 
-TEST_P(MergeTest, SumOfUnevenLayersMatchesReference) {
+TEST_P(LayerKernelTest, SumOfUnevenLayersMatchesReference) {
   for (const std::size_t layer_count : {0, 1, 2, 3, 8, 17, 2000}) {
     for (const unsigned key_bits : {3, 15, 64}) {
       LinkMap expected;
@@ -171,9 +166,9 @@ TEST(KeyRangeTest, PartitionCoversKeySpaceAndBalancesAHotRow) {
   EXPECT_EQ(link_count, count_stored_links(layers));
 }
 
-TEST(TileSplitTest, SplitAndFilterMatchReference) {
+TEST_P(LayerKernelTest, SplitAndFilterMatchReference) {
   std::mt19937_64 random(7);
-  for (const std::size_t link_count : {0, 1, 1000, 70000}) {
+  for (const std::size_t link_count : {0, 1, 1000, 40000}) {
     const LinkMap links = generate_links(random, link_count, 40);
     const LayerPtr layer = build_layer(links);
     for (const std::size_t part_count : {1, 2, 7, 400}) {

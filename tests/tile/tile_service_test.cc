@@ -35,15 +35,14 @@ std::vector<LayerPtr> wait_for_merges(TileCluster& cluster, const Cut& cut,
   return all_layers;
 }
 
-// Waits until every owner has received the windows or announcements up to the ends of `cut` and
-// has finished the rebuild that they caused.
-void wait_for_rebuilds(TileCluster& cluster, const Cut& cut) {
+// Waits, without reading any layer, until the owners hold `packet_count` packets of their tiles.
+void wait_for_owners(TileCluster& cluster, std::uint64_t packet_count) {
   for (const NodeId node : cluster.get_placement().get_eligible_nodes()) {
-    ASSERT_OK(cluster.acquire_layers(node, cut, TileSet()));
     const std::size_t tile_count = cluster.get_placement().get_owned_tiles(node).count();
     ASSERT_TRUE(wait_until([&] {
       const TileStatus status = cluster.get_service(node).get_status();
-      return status.owned_tile_count == tile_count && !status.is_rebuilding;
+      return status.owned_tile_count == tile_count &&
+             status.announced_packet_count == packet_count && !status.is_rebuilding;
     }));
   }
 }
@@ -95,11 +94,11 @@ TEST(TileServiceTest, LostLeadersTilesAreRebuiltWithOneScanAndMoveBack) {
   TileCluster cluster({.node_count = 4});
   cluster.commit_packets(0, kLevel23Window + kSplitWindow + 77);
   const Cut old_cut = {{0, {0, kLevel23Window + kSplitWindow}}};
-  wait_for_rebuilds(cluster, old_cut);
+  wait_for_owners(cluster, count_packets(old_cut));
 
   const NodeId leader = cluster.get_placement().get_log_leader(0);
   cluster.stop_node(leader);
-  wait_for_rebuilds(cluster, old_cut);
+  wait_for_owners(cluster, count_packets(old_cut));
   EXPECT_EQ(cluster.sum_counters(kScannedPackets), count_packets(old_cut));
   cluster.set_log_readable(false);
   expect_exact_on_owners(cluster, old_cut);
@@ -113,7 +112,7 @@ TEST(TileServiceTest, LostLeadersTilesAreRebuiltWithOneScanAndMoveBack) {
   // The feed is silent, so only an announcement can start the restarted node's rebuild.
   cluster.start_node(leader);
   ASSERT_TRUE(cluster.get_placement().get_owned_tiles(leader).any());
-  wait_for_rebuilds(cluster, new_cut);
+  wait_for_owners(cluster, count_packets(new_cut));
   cluster.set_log_readable(false);
   expect_exact_on_owners(cluster, new_cut);
 }
@@ -122,7 +121,7 @@ TEST(TileServiceTest, UnreadableLogGivesAnErrorInsteadOfPartialLayers) {
   TileCluster cluster({});
   cluster.commit_packets(0, 2 * kSplitWindow);
   const Cut cut = {{0, {0, 2 * kSplitWindow}}};
-  wait_for_rebuilds(cluster, cut);
+  wait_for_owners(cluster, count_packets(cut));
   cluster.set_log_readable(false);
   cluster.stop_node((cluster.get_placement().get_log_leader(0) + 1) % 3);
 
