@@ -38,7 +38,7 @@ void AdmissionQueue::grant_free_slots() {
       return;
     }
     const std::uint64_t cost = account->waiters.front().cost;
-    virtual_time_ += cost / accounts_.size();
+    virtual_time_ = std::max(virtual_time_ + cost / (accounts_.size() + 1), account->virtual_time);
     account->virtual_time += cost;
     ++account->running_count;
     ++running_count_;

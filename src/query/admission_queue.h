@@ -48,7 +48,9 @@ class AdmissionQueue {
 
   AdmissionConfig config_;
   std::map<std::string, Account> accounts_;  // Of the analysts with running or queued requests.
-  std::uint64_t virtual_time_ = 0;           // The cost granted so far per active analyst.
+  // Grows slightly more slowly than the cost granted per active analyst. So a new analyst is
+  // served before one with a backlog, and a stream of new ones cannot starve that one.
+  std::uint64_t virtual_time_ = 0;
   std::uint64_t arrival_count_ = 0;
   std::size_t running_count_ = 0;
   std::size_t queued_count_ = 0;

@@ -61,7 +61,11 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
   }
   candidate_ = Candidate{.round_id = ++last_round_id_, .tails = tails};
   EvaluationRound round{kind_, last_round_id_, list_cuts(next, demand)};
-  if (round.cuts.empty() || round_start_times_.size() >= kMaxUnfinishedRounds) {
+  if (round_start_times_.size() >= kMaxUnfinishedRounds) {
+    next_start_time_ = now + limits_.evaluation;
+    return std::nullopt;
+  }
+  if (round.cuts.empty()) {
     return std::nullopt;
   }
   round_start_times_[round.id] = now;

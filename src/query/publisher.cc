@@ -51,7 +51,7 @@ struct Publisher::Session {
   std::shared_ptr<LogWriter> writer;
   PublisherState state;
   Notifier input_received;
-  Notifier append_finished;
+  Notifier actions_started;
 };
 
 Publisher::Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
@@ -102,7 +102,7 @@ Task<Result<FrontierView>> Publisher::confirm_view(SelectorDemand demand) {
       view->time = std::min(view->time, confirmed_time);
       co_return std::move(*view);
     }
-  } while (!session->has_ended() && co_await session->append_finished.wait_until(deadline));
+  } while (!session->has_ended() && co_await session->actions_started.wait_until(deadline));
   co_return make_error(ErrorCode::kUnavailable, "the publisher on node={} cannot commit a frontier",
                        cluster_.get_node_id());
 }
@@ -121,6 +121,7 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
     PublisherState& state = session->get_current_state();
     state.set_feeds(cluster_.get_placement()->feeds);
     start_actions(session, state.take_actions());
+    session->actions_started.notify_all();
     co_await session->input_received.wait_for_change(input_version, state.get_wakeup_time());
   }
   if (session_ == session) {
@@ -217,7 +218,6 @@ Task<> Publisher::append_record(SessionPtr session, PublisherRecord record) {
     commit_seconds_.Observe(to_seconds(Clock::now() - start_time));
     session->prepare_input().confirm_commit();
   }
-  session->append_finished.notify_all();
 }
 
 }  // namespace trafmat

@@ -3,12 +3,25 @@
 #include <algorithm>
 
 namespace trafmat {
+namespace {
+
+constexpr Duration kMicrosecond = std::chrono::microseconds(1);
+constexpr Duration kMaxActivationDelay = std::chrono::milliseconds(400);
+
+// The delay is limited because a predecessor's clock may have been far ahead.
+TimePoint get_activation_time(UnixMicros record_time, PublisherTime now) {
+  return now.monotonic + kMicrosecond * std::clamp<UnixMicros>(record_time - now.wall, 0,
+                                                               kMaxActivationDelay / kMicrosecond);
+}
+
+}  // namespace
 
 PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr published,
                                PublisherTime now)
     : config_(config),
       now_(now),
       published_(std::move(published)),
+      first_view_time_(get_activation_time(published_->time, now)),
       announcement_version_(published_->version),
       demand_period_end_(now.monotonic + config.demand_timeout),
       tracker_(config),
@@ -83,7 +96,8 @@ TimePoint PublisherState::get_wakeup_time() const {
 }
 
 std::optional<FrontierView> PublisherState::get_view() const {
-  if (published_->version == 0 || (pending_ && pending_->activation_time <= now_.monotonic)) {
+  if (published_->version == 0 || now_.monotonic < first_view_time_ ||
+      (pending_ && pending_->activation_time <= now_.monotonic)) {
     return std::nullopt;
   }
   return FrontierView{
@@ -137,10 +151,12 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   }
 
   const Duration delay = std::min(2 * commit_latency_, kMaxActivationDelay);
-  next.time = 1 + std::max(published_->time, now_.wall + delay / std::chrono::microseconds(1));
+  const UnixMicros time =
+      std::max({published_->time + 1, now_.wall + 1, now_.wall + delay / kMicrosecond});
+  next.time = time;
   pending_ = PendingRecord{.frontier = std::make_shared<const Frontier>(std::move(next)),
                            .append_time = now_.monotonic,
-                           .activation_time = now_.monotonic + delay};
+                           .activation_time = get_activation_time(time, now_)};
   return PublisherRecord{pending_->frontier, std::move(summaries)};
 }
 
@@ -159,7 +175,8 @@ void PublisherState::decide_membership(Frontier& next) const {
       entry.join_offset = committed.get_merged_end();
     }
     if (entry.is_retired && entry.final_offset == kUndecidedOffset) {
-      entry.final_offset = committed.find_feed(entry.feed)->sealed_end;
+      entry.sealed_end = committed.find_feed(entry.feed)->sealed_end;
+      entry.final_offset = entry.sealed_end;
     }
   }
 }

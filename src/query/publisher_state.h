@@ -13,9 +13,6 @@
 
 namespace trafmat {
 
-// A record's time is at most this far ahead of the clock when it is appended.
-inline constexpr Duration kMaxActivationDelay = std::chrono::milliseconds(400);
-
 struct PublisherTime {
   TimePoint monotonic;
   UnixMicros wall = 0;
@@ -57,8 +54,8 @@ class PublisherState {
   [[nodiscard]] PublisherActions take_actions();
   [[nodiscard]] TimePoint get_wakeup_time() const;
 
-  // Returns nullopt while a record whose time has come is uncommitted. A view may answer a query
-  // only if the epoch was confirmed after the query arrived.
+  // Returns nullopt while the frontier in effect is uncommitted or unknown. A view may answer a
+  // query only if the epoch was confirmed after the query arrived.
   [[nodiscard]] std::optional<FrontierView> get_view() const;
 
  private:
@@ -80,6 +77,7 @@ class PublisherState {
   PublisherConfig config_;
   PublisherTime now_;  // Neither clock decreases.
   FrontierPtr published_;
+  TimePoint first_view_time_;  // When the last record of the previous epoch takes effect.
   std::optional<PendingRecord> pending_;
   Duration commit_latency_{};  // A decaying maximum.
 

@@ -38,7 +38,7 @@ Status check_freshness(const Selector& selector, const FrontierView& view) {
   std::vector<FeedId> feeds = get_selected_feeds(selector, *view.frontier);
   if (selector.kind == Kind::kLatest && !selector.feeds) {
     for (const FeedFrontier& entry : view.frontier->feeds) {
-      if (entry.is_retired && entry.sealed_end < entry.final_offset) {
+      if (entry.is_retired && entry.is_undecided()) {
         feeds.push_back(entry.feed);
       }
     }
@@ -135,11 +135,6 @@ Task<Error> SelectorResolver::explain_missing_window(const Selector& selector,
   const std::vector<Result<LogTail>> tails =
       co_await logs_.get_tails(feeds, Consistency::kConfirmed);
   Frontier committed = *frontier;
-  for (FeedFrontier& entry : committed.feeds) {
-    if (entry.final_offset != kUndecidedOffset) {
-      entry.advance_sealed_end(entry.final_offset);
-    }
-  }
   std::vector<FeedId> behind_feeds;
   for (std::size_t index = 0; index < feeds.size(); ++index) {
     if (!tails[index]) {

@@ -1,0 +1,274 @@
+#include <gmock/gmock.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <future>
+
+#include "query/query_cluster.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+using namespace std::chrono_literals;
+using testing::EndsWith;
+
+constexpr std::uint64_t kWindow = get_window_size(kMinLevel);
+
+std::string format_current_time() { return format_time(get_unix_micros()); }
+
+TEST(QueryServiceTest, ExplicitIndexIsRefusedUntilEveryFeedHasSealedIt) {
+  QueryCluster cluster({.feed_count = 3});
+  cluster.append_packets(0, kWindow - 1);
+  cluster.append_packets(1, 3 * kWindow);
+  const Error error = cluster.retry_request("query?level=17&index=0").error();
+  EXPECT_EQ(error.code, ErrorCode::kNotSealed);
+  EXPECT_THAT(error.message, EndsWith("feeds=0,2"));
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=2&feeds=1"), "1:2");
+
+  cluster.append_packets(0, 1);
+  cluster.append_packets(2, kWindow);
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=0"), "0:0 1:0 2:0");
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=0,2,0"), "0:0 1:2 2:0");
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=0,3,0"), "not_sealed");
+  for (const char* suffix : {"index=0,0", "feeds=3", "unknown=1", "at=2200-01-01T00:00:00Z"}) {
+    EXPECT_EQ(cluster.retry_request(std::string("query?level=17&") + suffix).error().code,
+              ErrorCode::kInvalidArgument);
+  }
+}
+
+TEST(QueryServiceTest, AnswerStatesItsRangesTimesAndMetrics) {
+  QueryCluster cluster({.node_count = 1});
+  std::vector<std::string> times;
+  for (const std::uint64_t valid_count : {kWindow, std::uint64_t{10}, kWindow}) {
+    cluster.append_packets(0, valid_count);
+    times.push_back(format_time(cluster.wait_for_writer(0)->get_tail().time));
+  }
+  EXPECT_EQ(*cluster.retry_request("query?level=17&index=1&top=1&metrics=all"),
+            R"({"state":"sealed","level":17,"windows":[{"feed":0,"index":1,"valid_begin":131072,)"
+            R"("valid_end":262144,"sequence_begin":131073,"sequence_end":262147,"time_begin":")" +
+                times[1] + R"(","time_end":")" + times[2] +
+                R"("}],"valid_packets":131072,"unique_links":262144,"max_link_packets":1,)"
+                R"("unique_sources":5,"unique_destinations":6,)"
+                R"("top_sources":[{"address":"0.0.0.0","value":20000}],)"
+                R"("top_destinations":[{"address":"0.0.0.1","value":2}],)"
+                R"("top_fan_out":[{"address":"0.0.0.3","value":4}],)"
+                R"("top_fan_in":[{"address":"255.255.255.255","value":1099511627776}]})");
+  for (const std::size_t top_count : {10, 101, 10'000}) {
+    const json::value answer =
+        cluster.get_answer(fmt::format("query?level=17&index=1&top={}", top_count));
+    EXPECT_EQ(answer.at("top_sources").as_array().size(), top_count);
+    EXPECT_FALSE(answer.as_object().contains("unique_sources"));
+  }
+}
+
+TEST(QueryServiceTest, FirstSealedWindowIsNeverReportedAsNotSealed) {
+  QueryCluster cluster({.feed_count = 2});
+  cluster.append_packets(0, 3 * kWindow);
+  EXPECT_EQ(cluster.get_windows("query?level=17"), "0:2");
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=latest"), "not_sealed");
+  cluster.append_packets(1, kWindow);
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=latest"), "0:0 1:0");
+  EXPECT_EQ(cluster.get_windows("query?level=18&index=latest&feeds=0"), "0:0");
+  EXPECT_EQ(cluster.get_windows("query?level=19"), "not_sealed");
+}
+
+TEST(QueryServiceTest, NowNamesSilentFeedsAndFeedsWithoutAWindow) {
+  QueryCluster cluster({.feed_count = 3}, {.publisher = {.silence_threshold = 1h}});
+  cluster.append_packets(0, kWindow);
+  cluster.append_packets(1, 5);
+  ASSERT_TRUE(wait_until([&] {
+    return cluster.get_answer("query?level=17").at("silent_feeds") == json::parse("[2]");
+  }));
+  const json::value answer = cluster.get_answer("query?level=17");
+  EXPECT_EQ(format_windows(answer), "0:0");
+  EXPECT_EQ(answer.at("missing_feeds"), json::parse("[1,2]"));
+}
+
+TEST(QueryServiceTest, OpenWindowsStateTheCommittedPrefixEvenIfEmpty) {
+  QueryCluster cluster({.feed_count = 2});
+  EXPECT_EQ(cluster.get_answer("query?level=17&index=open&metrics=all").at("unique_sources"), 0);
+  cluster.append_packets(0, kWindow + 7);
+  cluster.append_packets(1, kWindow);
+  cluster.append_packets(1, 0);
+  json::value answer;
+  ASSERT_TRUE(wait_until([&] {
+    answer = cluster.get_answer("query?level=17&index=open");
+    return answer.at("valid_packets") == 7 &&
+           answer.at_pointer("/windows/1/sequence_end") == kWindow + 2;
+  }));
+  EXPECT_EQ(answer.at("state"), "open");
+  EXPECT_EQ(answer.at_pointer("/windows/0/sequence_end"), kWindow + 8);
+  EXPECT_EQ(json::serialize(answer.at_pointer("/windows/1")),
+            R"({"feed":1,"index":1,"valid_begin":131072,"valid_end":131072,)"
+            R"("sequence_begin":131073,"sequence_end":131074,"time_begin":null,"time_end":null})");
+}
+
+TEST(QueryServiceTest, PastTimeRepeatsWhatNowWasAfterAFullRestart) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.silence_threshold = 1h}});
+  const std::string initial_time = format_current_time();
+  std::map<std::string, std::string> bodies_by_time;
+  for (int index = 0; index < 20; ++index) {
+    cluster.append_packets(0, kWindow);
+    ASSERT_TRUE(cluster.wait_for_windows("query?level=17", fmt::format("0:{}", index)));
+    bodies_by_time[format_current_time()] = *cluster.retry_request("query?level=17");
+  }
+  cluster.nodes.stop_node(0);
+  cluster.nodes.start_node(0);
+  for (const auto& [time, body] : bodies_by_time) {
+    EXPECT_EQ(*cluster.retry_request("query?level=17&at=" + time), body);
+  }
+  EXPECT_EQ(cluster.get_windows("query?level=17&at=" + initial_time), "not_sealed");
+}
+
+TEST(QueryServiceTest, AnswersSurvivePublisherFailoverAndStopWithoutAQuorum) {
+  QueryCluster cluster({.feed_count = 2},
+                       {.publisher = {.silence_threshold = 1h}, .frontier_timeout = 1s});
+  cluster.append_packets(0, 5 * kWindow + 1);
+  cluster.append_packets(1, 3 * kWindow + 1);
+  std::map<std::string, std::string> bodies = {{"query?level=17", "0:4 1:2"},
+                                               {"query?level=17&index=latest", "0:2 1:2"},
+                                               {"query?level=17&index=open", "0:5 1:3"}};
+  for (auto& [target, body] : bodies) {
+    ASSERT_TRUE(cluster.wait_for_windows(target, body));
+    body = *cluster.retry_request(target);
+  }
+
+  const NodeId first_publisher = cluster.nodes.wait_until_converged()->publisher;
+  cluster.nodes.stop_node(first_publisher);
+  for (const auto& [target, body] : bodies) {
+    EXPECT_EQ(*cluster.retry_request(target), body);
+  }
+
+  const NodeId second_publisher = cluster.nodes.wait_until_converged()->publisher;
+  cluster.nodes.stop_node(3 - first_publisher - second_publisher);
+  bodies["query?level=17&index=9"] = "";
+  for (const auto& [target, body] : bodies) {
+    EXPECT_EQ(cluster.send_request(target).error().code, ErrorCode::kUnavailable);
+  }
+}
+
+TEST(QueryServiceTest, AddingAndRetiringFeedsChangesNoEarlierAnswer) {
+  QueryCluster cluster({.feed_count = 2});
+  cluster.append_packets(0, 6 * kWindow);
+  cluster.append_packets(1, 2 * kWindow);
+  cluster.add_feed(2);
+  cluster.append_packets(1, 2 * kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17&index=latest", "0:1 1:1"));
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=2"), "not_sealed");
+
+  cluster.append_packets(2, 5 * kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:5 1:3 2:4"));
+  const std::string time = format_current_time();
+  cluster.retire_feed(1);
+
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=1"), "0:1 1:1");
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=5,1"), "0:5 1:1");
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=3"), "0:3 1:3 2:3");
+  EXPECT_EQ(cluster.get_windows("query?level=19&index=0"), "0:0 1:0 2:0");
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=latest"), "0:4 2:4");
+  EXPECT_EQ(cluster.get_windows("query?level=17"), "0:5 2:4");
+  EXPECT_EQ(cluster.get_windows("query?level=17&feeds=1"), "1:3");
+  EXPECT_EQ(cluster.get_windows("query?level=17&at=" + time), "0:5 1:3 2:4");
+}
+
+TEST(QueryServiceTest, BelowTheRetentionFloorOnlyStoredSummariesAreAnswered) {
+  QueryCluster cluster(
+      {.node_count = 1,
+       .log = {.feed_retention = {.max_bytes = 1}, .retention_delay = 0s, .segment_bytes = 1}},
+      {.publisher = {.silence_threshold = 1h}});
+  cluster.append_packets(0, get_window_size(kMaxLevel));
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=25", "0:3"));
+  std::map<std::string, std::string> bodies = {{"query?level=24&index=2", ""},
+                                               {"query?level=27&index=0&top=100", ""},
+                                               {"query?level=25&at=" + format_current_time(), ""}};
+  for (auto& [target, body] : bodies) {
+    body = *cluster.retry_request(target);
+  }
+  // The windows of levels 24 to 27, and the newest one of level 17.
+  ASSERT_TRUE(wait_until([&] { return cluster.evaluator.call_count == 8 + 4 + 2 + 1 + 1; }));
+  int last_index = 0;
+  ASSERT_TRUE(wait_until([&] {
+    cluster.append_packets(0, get_window_size(kMaxLevel));
+    return cluster.wait_for_windows("query?level=27", fmt::format("0:{}", ++last_index)) &&
+           cluster.wait_for_writer(0)->get_tail().valid_floor > 0;
+  }));
+
+  cluster.nodes.stop_node(0);
+  cluster.nodes.start_node(0);
+  for (const auto& [target, body] : bodies) {
+    EXPECT_EQ(*cluster.retry_request(target), body);
+  }
+  EXPECT_EQ(cluster.get_windows("query?level=23&index=0"), "expired");
+  EXPECT_EQ(cluster.get_windows("query?level=24&index=2&top=101"), "expired");
+  EXPECT_EQ(cluster.get_windows("query?level=24&index=2&metrics=all"), "expired");
+}
+
+TEST(QueryServiceTest, ConcurrentQueriesOnAllNodesShareOneEvaluation) {
+  QueryCluster cluster({});
+  cluster.append_packets(0, 2 * kWindow);
+  cluster.evaluator.is_paused = true;
+  ASSERT_TRUE(wait_until([&] { return cluster.evaluator.call_count == 1; }));  // The publisher's.
+  std::vector<std::future<std::string>> results(12);
+  for (int top_count = 1; auto& result : results) {
+    const std::string target = fmt::format("query?level=17&index=0&top={}", top_count++);
+    result = std::async(std::launch::async, [&, target] { return cluster.get_windows(target); });
+  }
+  ASSERT_TRUE(wait_until([&] { return cluster.evaluator.call_count > 1; }));
+  cluster.evaluator.is_paused = false;
+  for (auto& result : results) {
+    EXPECT_EQ(result.get(), "0:0");
+  }
+  EXPECT_EQ(cluster.evaluator.call_count, 2);
+}
+
+TEST(QueryServiceTest, FailedEvaluationIsNotCachedAndDoesNotDelayTheFrontier) {
+  QueryCluster cluster({});
+  cluster.evaluator.is_failing = true;
+  cluster.append_packets(0, get_window_size(24));
+  EXPECT_EQ(cluster.send_request("query?level=24").error().code, ErrorCode::kUnavailable);
+  ASSERT_TRUE(wait_until([&] {
+    const auto cut = cluster.nodes.get_node(0).run_blocking(
+        cluster.get_service(0).resolve_cut({{"level", "24"}}));
+    return cut && cut->get_cut() == Cut{{0, get_window_range(24, 0)}};
+  }));
+  cluster.evaluator.is_failing = false;
+  EXPECT_EQ(cluster.get_windows("query?level=24"), "0:0");
+}
+
+TEST(QueryServiceTest, HistoryAndWindowListFollowThePublishedFrontiers) {
+  QueryCluster cluster({.feed_count = 2});
+  std::vector<std::string> times;
+  for (int index = 1; index < 6; index += 2) {
+    cluster.append_packets(0, 2 * kWindow);
+    ASSERT_TRUE(cluster.wait_for_windows("query?level=17", fmt::format("0:{}", index)));
+    times.push_back(format_current_time());
+  }
+
+  const json::array points =
+      cluster.get_answer("history?level=17&from=" + times[0] + "&to=" + times[1])
+          .at("points")
+          .as_array();
+  ASSERT_THAT(points.size(), testing::AnyOf(1, 2));
+  EXPECT_EQ(format_windows(points.back()), "0:3");
+  for (json::value point : points) {
+    const std::string time(point.at("time").as_string());
+    point.as_object().erase("time");
+    EXPECT_EQ(point, cluster.get_answer("query?level=17&top=1&at=" + time));
+  }
+
+  const auto list_windows = [&](const std::string& suffix) {
+    return format_windows(cluster.get_answer("windows?level=17&" + suffix).at_pointer("/feeds/0"));
+  };
+  EXPECT_EQ(list_windows("limit=2"), "0:4 0:5");
+  EXPECT_EQ(list_windows("limit=2&before=4"), "0:2 0:3");
+  EXPECT_EQ(list_windows("from=" + times[0] + "&to=" + times[1]), "0:2 0:3");
+  EXPECT_EQ(*cluster.retry_request("windows?level=18&limit=0"),
+            R"({"level":18,"feeds":[)"
+            R"({"feed":0,"retired":false,"index_begin":0,"index_end":3,"windows":[]},)"
+            R"({"feed":1,"retired":false,"index_begin":0,"index_end":0,"windows":[]}]})");
+}
+
+}  // namespace
+}  // namespace trafmat
