@@ -2,9 +2,11 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "cluster/etcd_client.h"
 #include "cluster/placement.h"
 #include "common/clock.h"
 #include "common/tls_files.h"
@@ -16,7 +18,8 @@ struct ClusterConfig {
   // The host:port addresses that others connect to. An empty rpc_address means the RpcServer's.
   std::string rpc_address;
   std::string http_address;
-  std::uint32_t weight = kDefaultNodeWeight;  // See measure_node_weight().
+  std::map<std::string, std::string> address_overrides;  // As in RpcClientConfig.
+  std::uint32_t weight = kDefaultNodeWeight;             // See measure_node_weight().
 
   std::vector<std::string> etcd_endpoints;  // host:port
   TlsFiles etcd_tls;
@@ -39,5 +42,9 @@ struct ClusterConfig {
   // joined are still expected.
   Duration startup_timeout = std::chrono::seconds(5);
 };
+
+// Both return kInvalidArgument, naming the setting. Only the second checks the etcd settings.
+Status validate_cluster_config(const ClusterConfig& config);
+Result<EtcdConfig> create_etcd_config(const ClusterConfig& config);
 
 }  // namespace trafmat

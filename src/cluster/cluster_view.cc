@@ -6,52 +6,9 @@
 
 #include "cluster/membership.h"
 #include "cluster/placement_changes.h"
-#include "rpc/address.h"
 
 namespace trafmat {
 namespace {
-
-Status check_range(std::string_view name, std::uint32_t value, std::uint32_t minimum,
-                   std::uint32_t maximum) {
-  if (value < minimum || value > maximum) {
-    return make_error(ErrorCode::kInvalidArgument, "{}={} must be in [{}, {}]", name, value,
-                      minimum, maximum);
-  }
-  return {};
-}
-
-Status validate_config(const ClusterConfig& config) {
-  TRAFMAT_TRY(check_range("node_id", config.node_id, 0, kMaxNodeCount - 1));
-  TRAFMAT_TRY(check_range("node_count", config.initial_node_count, 1, kMaxNodeCount));
-  TRAFMAT_TRY(check_range("feed_count", config.initial_feed_count, 0, kMaxFeedCount));
-  TRAFMAT_TRY(check_range("weight", config.weight, 1, UINT32_MAX));
-  TRAFMAT_ASSIGN(const HostPort address, parse_host_port(config.rpc_address));
-  if (address.host == "0.0.0.0" || address.host == "::") {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "rpc_address={} must be an address that other nodes can connect to",
-                      config.rpc_address);
-  }
-  return {};
-}
-
-Result<EtcdConfig> create_etcd_config(const ClusterConfig& config) {
-  EtcdConfig etcd{.endpoints = config.etcd_endpoints};
-  if (etcd.endpoints.empty()) {
-    return Error{ErrorCode::kInvalidArgument, "etcd_endpoints must not be empty"};
-  }
-  TRAFMAT_ASSIGN(etcd.tls, create_tls_context(config.etcd_tls));
-  for (const std::string& endpoint : etcd.endpoints) {
-    TRAFMAT_ASSIGN(const HostPort address, parse_host_port(endpoint));
-    if (!etcd.tls && !address.is_loopback()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "etcd endpoint={} is not a loopback address, so it requires TLS", endpoint);
-    }
-  }
-  // Spreads the nodes over the members.
-  std::ranges::rotate(etcd.endpoints,
-                      etcd.endpoints.begin() + (config.node_id % std::ssize(etcd.endpoints)));
-  return etcd;
-}
 
 // Returns kConflict if a process at another address is running with this node's id.
 Task<Status> check_node_id_is_free(const ClusterConfig* config, const Placement* placement,
@@ -141,14 +98,15 @@ Task<Status> ClusterView::initialize() {
   if (state.config.rpc_address.empty()) {
     state.config.rpc_address = state.server.get_address();
   }
-  TRAFMAT_CO_TRY(validate_config(state.config));
+  TRAFMAT_CO_TRY(validate_cluster_config(state.config));
   if (!state.etcd) {
     TRAFMAT_CO_ASSIGN(EtcdConfig etcd_config, create_etcd_config(state.config));
     state.etcd.emplace(state.services.runtime.get_next_executor(), std::move(etcd_config));
   }
   TRAFMAT_CO_ASSIGN(ClusterRecord record, co_await open_cluster_record(*state.etcd, state.config));
 
-  RpcClientConfig client_config{.cluster_id = record.cluster_id};
+  RpcClientConfig client_config{.cluster_id = record.cluster_id,
+                                .address_overrides = state.config.address_overrides};
   TRAFMAT_CO_ASSIGN(client_config.tls, create_tls_context(state.server.get_config().tls));
   RpcClient client(state.services.runtime, client_config);
   TRAFMAT_CO_TRY(co_await check_node_id_is_free(&state.config, &record.placement, &client));

@@ -68,7 +68,7 @@ class EtcdGateway;
 
 // A client of etcd's v3 JSON gateway. Thread-safe.
 //
-// Reads are linearizable and try each endpoint once. A write is sent at most once, so
+// Reads are linearizable and try every endpoint. A write is sent at most once, so
 // `succeeded == false` proves that it was not applied, while after an Error its outcome is unknown
 // and it may still be applied later. Any failure moves later requests to the next endpoint.
 class EtcdClient {

@@ -77,7 +77,12 @@ Task<EtcdGateway::Response> EtcdGateway::run_hedged_read(HttpClientRequest reque
 
 Task<> EtcdGateway::run_read_attempt(std::size_t endpoint_index, HttpClientRequest request,
                                      std::shared_ptr<HedgedRead> read) {
-  Attempt attempt = co_await call_endpoint(endpoint_index, std::move(request));
+  Attempt attempt = co_await call_endpoint(endpoint_index, request);
+  // A member fails its pending reads with "leader changed" at the moment that it can serve them.
+  if (!read->response.ok() && attempt.was_sent && !attempt.response.ok() &&
+      attempt.response.error().code == ErrorCode::kUnavailable) {
+    attempt = co_await call_endpoint(endpoint_index, request);
+  }
   if (!read->response.ok()) {
     read->response = std::move(attempt.response);
     if (read->response.ok()) {

@@ -8,7 +8,11 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kSuccessorCount = 2;
-constexpr std::size_t kMaxWitnessCount = 4;
+
+// A small sample of the nodes indicates a majority only if all witnesses but one agree. If they do
+// not, a large sample decides by simple majority.
+constexpr std::size_t kSmallSampleSize = 8;
+constexpr std::size_t kLargeSampleSize = 64;
 
 // The first failure may be of a stale connection; the second is of a new one.
 constexpr int kConnectionFailureLimit = 2;
@@ -157,9 +161,17 @@ void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer) {
   std::vector<NodeId> candidates = placement_->get_up_nodes();
   std::erase_if(candidates, [&](NodeId id) { return id == node || id == config_.node_id; });
   std::vector<NodeId> witnesses;
-  std::ranges::sample(candidates, std::back_inserter(witnesses), kMaxWitnessCount, random_);
+  const std::optional<ProbeRound>& previous = peer.silence->decided_round;
+  const bool is_small_sample =
+      candidates.size() > kSmallSampleSize &&
+      (!previous || previous->unreachable_count <= previous->reachable_count);
+  std::ranges::sample(candidates, std::back_inserter(witnesses),
+                      is_small_sample ? kSmallSampleSize : kLargeSampleSize, random_);
 
-  const ProbeRound round{next_round_id_++, witnesses.size(), witnesses.size()};
+  const ProbeRound round{
+      .id = next_round_id_++,
+      .required_count = is_small_sample ? kSmallSampleSize - 1 : (witnesses.size() / 2) + 1,
+      .pending_count = witnesses.size()};
   (witnesses.empty() ? peer.silence->decided_round : peer.silence->running_round) = round;
   for (const NodeId witness : witnesses) {
     actions_.probes.push_back({node, witness, round.id});

@@ -82,13 +82,13 @@ class FailureDetector {
   // One set of indirect probes of a peer.
   struct ProbeRound {
     std::uint64_t id = 0;
-    std::size_t witness_count = 0;
+    std::size_t required_count = 0;
     std::size_t pending_count = 0;
     std::size_t reachable_count = 0;
     std::size_t unreachable_count = 0;
 
-    // Whether most of the witnesses, this node and the peer itself find the peer unreachable.
-    [[nodiscard]] bool has_majority() const { return 2 * unreachable_count > witness_count; }
+    // Whether the answers indicate that most of the up nodes cannot reach the peer.
+    [[nodiscard]] bool has_majority() const { return unreachable_count >= required_count; }
   };
 
   // The evidence collected since a peer's last answer.

@@ -98,6 +98,10 @@ void assign_tiles(Placement& placement) {
   for (NodeId& owner : placement.tile_owners) {
     tiles.push_back(&owner);
   }
+  // A donor gives its last roles first, so displaced tiles move before any other.
+  std::ranges::partition(tiles, [&](const NodeId* owner) {
+    return !placement.displaced_tiles.contains(owner - placement.tile_owners.data());
+  });
   balance_roles(tiles, select_candidates(placement, RoleKind::kTileOwner));
 }
 

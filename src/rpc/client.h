@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -22,6 +23,8 @@ struct RpcClientConfig {
   Duration connect_timeout = std::chrono::seconds(3);
   // A call fails with kOverloaded while its connection has more unsent bytes than this.
   std::size_t max_unsent_bytes = std::size_t{256} << 20;
+  // Maps the address in a call to the address to connect to instead, such as a proxy's.
+  std::map<std::string, std::string> address_overrides;
   // Called on any loop when a connection to `address` fails, except through disconnect().
   std::function<void(const std::string& address)> on_connection_failure;
 };

@@ -52,6 +52,10 @@ Result<Caller> authenticate_caller(const Stream& stream, const RpcServerConfig& 
 Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, TrafficClass traffic_class,
                                                     const RpcClientConfig* config) {
   TRAFMAT_CO_TRY(check_token_size(config->token.size()));
+  if (const auto entry = config->address_overrides.find(address);
+      entry != config->address_overrides.end()) {
+    address = entry->second;
+  }
   const TimePoint deadline = Clock::now() + config->connect_timeout;
   TRAFMAT_CO_ASSIGN(Stream connected,
                     co_await Stream::connect(address, config->tls, config->connect_timeout));

@@ -21,6 +21,10 @@ using Progress = TlsSession::Progress;
 // Plaintext per TLS write: large enough to amortize the system call, small enough for the cache.
 constexpr std::size_t kMaxTlsWriteBytes = std::size_t{240} << 10;
 
+// BBR's pacing timers nearly double the CPU time per byte in a virtual machine (journal/rpc.md).
+// The system's default remains if net.ipv4.tcp_allowed_congestion_control forbids this one.
+constexpr std::string_view kCongestionControl = "cubic";
+
 // Failure means that the connection is already broken, which the next operation reports.
 void set_socket_option(tcp::socket& socket, int level, int name, int value) {
   ::setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
@@ -76,6 +80,8 @@ StreamTimeout::StreamTimeout(Stream& stream, Duration timeout)
 
 Stream::Stream(tcp::socket socket) : socket_(std::move(socket)) {
   set_socket_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+               kCongestionControl.size());
   set_socket_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 90);
   set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 5);

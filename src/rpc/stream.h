@@ -22,7 +22,8 @@ class Stream {
  public:
   using executor_type = Executor;  // NOLINT(readability-identifier-naming): required by Asio.
 
-  // Sets TCP_NODELAY, and keepalive options that detect an unreachable peer.
+  // Sets TCP_NODELAY, the congestion control, and keepalive options that detect an unreachable
+  // peer.
   explicit Stream(asio::ip::tcp::socket socket);
   Stream(Stream&& other) noexcept;
   Stream& operator=(Stream&& other) noexcept;

@@ -1,0 +1,185 @@
+#include <gmock/gmock.h>
+#include <google/protobuf/empty.pb.h>
+
+#include <boost/asio/post.hpp>
+#include <future>
+#include <set>
+
+#include "cluster/tcp_proxy.h"
+#include "common/port_range.h"
+#include "support/test_cluster.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+using NodeList = std::vector<NodeId>;
+
+// A cluster in which each node reaches each peer, and etcd, through its own proxy.
+class PartitionTest : public testing::Test {
+ protected:
+  static constexpr NodeId kNodeCount = 5;
+  static constexpr NodeId kEtcd = kNoNode;
+
+  ~PartitionTest() override { proxy_runtime_.stop(); }
+
+  void block_connections(const NodeList& sources, const NodeList& targets) {
+    for (const NodeId source : sources) {
+      for (const NodeId target : targets) {
+        proxies_.at({source, target}).set_blocked(true);
+      }
+    }
+  }
+
+  void partition_nodes(const NodeList& left, const NodeList& right) {
+    block_connections(left, right);
+    block_connections(right, left);
+  }
+
+  void heal_network() {
+    for (auto& [endpoints, proxy] : proxies_) {
+      proxy.set_blocked(false);
+    }
+  }
+
+  PlacementPtr get_placement(NodeId id) { return cluster_.get_node(id).view.get_placement(); }
+
+  // Waits until `condition` holds for a placement that then stays unchanged for three seconds.
+  bool wait_until_stable(NodeId observer, const std::function<bool(const Placement&)>& condition) {
+    TestNode& node = cluster_.get_node(observer);
+    return wait_until([&] {
+      const PlacementPtr placement = node.view.get_placement();
+      return condition(*placement) && placement == node.run_blocking(node.view.wait_for_placement(
+                                                       placement->version, Clock::now() + 3s));
+    });
+  }
+
+  void expect_up_nodes_until_healed(const NodeList& expected) {
+    EXPECT_TRUE(wait_until_stable(expected.front(), [&](const Placement& placement) {
+      return placement.get_up_nodes() == expected;
+    }));
+    heal_network();
+    EXPECT_EQ(cluster_.wait_until_converged()->get_tiles_by_owner().size(), kNodeCount);
+  }
+
+ private:
+  void route_through_proxies(RpcServerConfig& server, ClusterConfig& config) {
+    const auto get_node_address = [&](NodeId id) {
+      return fmt::format("127.0.0.1:{}", ports_.first_port + id);
+    };
+    const auto get_proxy_address = [&](NodeId target, const std::string& address) {
+      return proxies_.try_emplace({config.node_id, target}, proxy_runtime_, address)
+          .first->second.get_address();
+    };
+    server.listen_address = get_node_address(config.node_id);
+    config.etcd_endpoints = {get_proxy_address(kEtcd, config.etcd_endpoints.front())};
+    for (NodeId peer = 0; peer < kNodeCount; ++peer) {
+      const std::string address = get_node_address(peer);
+      config.address_overrides[address] = get_proxy_address(peer, address);
+    }
+  }
+
+  const PortRange ports_ = reserve_port_range(kNodeCount).value();
+  Runtime proxy_runtime_{1};
+  std::map<std::pair<NodeId, NodeId>, TcpProxy> proxies_;
+
+ protected:
+  TestCluster cluster_{
+      {.node_count = kNodeCount,
+       .feed_count = kNodeCount,
+       .adjust_config = std::bind_front(&PartitionTest::route_through_proxies, this)}};
+};
+
+TEST_F(PartitionTest, NodeThatReachesOnlyEtcdStaysDown) {
+  partition_nodes({2}, {0, 1, 3, 4});
+  expect_up_nodes_until_healed({0, 1, 3, 4});
+}
+
+TEST_F(PartitionTest, FullyIsolatedNodeStaysDown) {
+  partition_nodes({0}, {1, 2, 3, 4});
+  block_connections({0}, {kEtcd});
+  expect_up_nodes_until_healed({1, 2, 3, 4});
+}
+
+TEST_F(PartitionTest, MajoritySideStaysUp) {
+  partition_nodes({0, 1}, {2, 3, 4});
+  expect_up_nodes_until_healed({2, 3, 4});
+}
+
+TEST_F(PartitionTest, NodeThatAcceptsNoConnectionsStaysDown) {
+  block_connections({0, 1, 3, 4}, {2});
+  expect_up_nodes_until_healed({0, 1, 3, 4});
+}
+
+TEST_F(PartitionTest, NodeThatCannotConnectMarksItselfDown) {
+  block_connections({2}, {0, 1, 3, 4});
+  expect_up_nodes_until_healed({0, 1, 3, 4});
+}
+
+TEST_F(PartitionTest, BrokenLinkMarksOneOfItsEndsDown) {
+  partition_nodes({1}, {2});
+  expect_up_nodes_until_healed({0, 2, 3, 4});
+}
+
+TEST_F(PartitionTest, PendingCallFailsWhenItsNodeIsMarkedDown) {
+  constexpr RpcMethod<google::protobuf::Empty, google::protobuf::Empty> kMethod{"test.unanswered"};
+  partition_nodes({2}, {0, 1, 3, 4});
+  TestNode& node = cluster_.get_node(0);
+
+  const auto response = node.run_blocking(node.view.call(2, kMethod, {}, {.timeout = 1h}));
+  EXPECT_TRUE(is_retryable(response.error().code));
+}
+
+TEST_F(PartitionTest, PausedNodeRejoinsWithItsTiles) {
+  const PlacementPtr initial = get_placement(0);
+  std::promise<void> resume;
+  asio::post(cluster_.get_node(3).context.runtime.get_control_executor(),
+             [resumed = resume.get_future()] { resumed.wait(); });
+  EXPECT_TRUE(wait_until([&] { return !get_placement(0)->is_node_up(3); }));
+  resume.set_value();
+
+  const PlacementPtr restored = cluster_.wait_until_converged();
+  EXPECT_EQ(restored->nodes, initial->nodes);
+  EXPECT_EQ(restored->tile_owners, initial->tile_owners);
+}
+
+TEST_F(PartitionTest, NodeWithoutEtcdKeepsTilesButLeadsNoLog) {
+  const auto count_feeds = [](const Placement& placement) {
+    return std::ranges::count(placement.feeds, 4, &FeedInfo::leader);
+  };
+  block_connections({4}, {kEtcd});
+  EXPECT_TRUE(wait_until_stable(4, [&](const Placement& placement) {
+    return count_feeds(placement) == 0 && placement.publisher != 4 &&
+           placement.get_owned_tiles(4).any();
+  }));
+
+  heal_network();
+  EXPECT_TRUE(wait_until([&] { return count_feeds(*get_placement(0)) == 1; }));
+}
+
+TEST_F(PartitionTest, FailureDuringEtcdOutageIsCommittedAfterIt) {
+  cluster_.stop_etcd();
+  partition_nodes({2}, {0, 1, 3, 4});
+  TestNode& node = cluster_.get_node(0);
+  EXPECT_TRUE(wait_until([&] { return !node.view.get_status().is_etcd_reachable; }));
+  EXPECT_FALSE(node.run_blocking(node.view.add_feed(9)).ok());
+  // Node 2 gathers enough evidence to mark its peers down, and races with them to commit it.
+  node.run_blocking(sleep_for(6s));
+
+  cluster_.start_etcd();
+  expect_up_nodes_until_healed({0, 1, 3, 4});
+}
+
+TEST_F(PartitionTest, ConnectedMajorityReplacesAnIsolatedNodeThatMarkedItDown) {
+  block_connections({0, 1, 3, 4}, {kEtcd});
+  partition_nodes({2}, {0, 1, 3, 4});
+  ASSERT_TRUE(wait_until([&] { return get_placement(2)->get_up_nodes() == NodeList{2}; }));
+
+  heal_network();
+  partition_nodes({2}, {0, 1, 3, 4});
+  expect_up_nodes_until_healed({0, 1, 3, 4});
+}
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,175 @@
+#include "cluster/placement.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "cluster/placement_changes.h"
+#include "cluster/placement_codec.h"
+#include "cluster/role_assignment.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+Placement create_formed_placement(const std::vector<std::uint32_t>& weights,
+                                  std::uint32_t feed_count) {
+  Placement placement = create_initial_placement(weights.size(), feed_count);
+  for (NodeId id = 0; id < weights.size(); ++id) {
+    apply_node_join(placement, {.id = id, .incarnation = 1, .weight = weights[id]});
+  }
+  assign_roles(placement);
+  return placement;
+}
+
+std::size_t count_moved_tiles(const Placement& before, const Placement& after) {
+  std::size_t moved_count = 0;
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    moved_count += before.tile_owners[tile] != after.tile_owners[tile] ? 1 : 0;
+  }
+  return moved_count;
+}
+
+void apply_random_change(Placement& placement, std::mt19937& random) {
+  const std::uint32_t id = random() % 12;
+  const std::uint32_t weight = 50 + (random() % 200);
+  switch (random() % 8) {
+    case 0:
+      std::ignore = apply_node_draining(placement, id, random() % 2 == 0);
+      break;
+    case 1:
+      std::ignore = apply_node_removal(placement, id);
+      break;
+    case 2:
+      std::ignore = apply_feed_addition(placement, random() % 64);
+      break;
+    case 3:
+      std::ignore = apply_feed_retirement(placement, id);
+      break;
+    case 4:
+    case 5:
+      placement.nodes[random() % placement.nodes.size()].is_up = false;
+      break;
+    default:
+      apply_node_join(placement, {.id = id, .incarnation = random(), .weight = weight});
+  }
+}
+
+void expect_balanced_roles(const Placement& placement) {
+  const std::vector<NodeId> eligible = placement.get_eligible_nodes();
+  const auto tiles_by_owner = placement.get_tiles_by_owner();
+  ASSERT_EQ(tiles_by_owner.size(), eligible.size());
+  for (const NodeId donor : eligible) {
+    for (const NodeId receiver : eligible) {
+      ASSERT_LE(tiles_by_owner.at(donor).count() * placement.find_node(receiver)->weight,
+                (tiles_by_owner.at(receiver).count() + 1) * placement.find_node(donor)->weight);
+    }
+  }
+  for (const FeedInfo& feed : placement.feeds) {
+    ASSERT_THAT(eligible, testing::Contains(feed.leader));
+  }
+  ASSERT_THAT(eligible, testing::Contains(placement.publisher));
+}
+
+TEST(PlacementTest, RandomChangesKeepRolesBalancedStableAndEncodable) {
+  std::mt19937 random(1);
+  Placement placement = create_formed_placement({100, 100, 100, 100, 100}, 8);
+  for (int step = 0; step < 1000 && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    apply_random_change(placement, random);
+    assign_roles(placement);
+    if (!placement.get_eligible_nodes().empty()) {
+      expect_balanced_roles(placement);
+    }
+    Placement copy = decode_placement(encode_placement(placement)).value();
+    assign_roles(copy);
+    ASSERT_EQ(copy, placement);
+  }
+}
+
+TEST(PlacementTest, NoRoleIsAssignedBeforeFormation) {
+  Placement placement = create_initial_placement(4, 2);
+  apply_node_join(placement, {.id = 0});
+  apply_node_join(placement, {.id = 1});
+  apply_startup_timeout(placement);
+  assign_roles(placement);
+  EXPECT_FALSE(placement.is_formed());
+  EXPECT_EQ(placement.get_log_leader(0), kNoNode);
+
+  apply_node_join(placement, {.id = 2});
+  EXPECT_FALSE(placement.is_formed());
+  apply_startup_timeout(placement);
+  EXPECT_TRUE(placement.is_formed());
+}
+
+TEST(PlacementTest, RolesFollowWeights) {
+  const Placement placement = create_formed_placement({100, 200, 100}, 8);
+  EXPECT_EQ(placement.get_owned_tiles(1).count(), kTileCount / 2);
+  EXPECT_EQ(std::ranges::count(placement.feeds, 1, &FeedInfo::leader), 4);
+}
+
+TEST(PlacementTest, OnlyTheTilesOfAFailedOrAddedNodeMove) {
+  const Placement initial = create_formed_placement(std::vector<std::uint32_t>(400, 100), 64);
+  Placement degraded = initial;
+  degraded.find_node(17)->is_up = false;
+  assign_roles(degraded);
+  EXPECT_EQ(count_moved_tiles(initial, degraded), initial.get_owned_tiles(17).count());
+  for (const FeedInfo& feed : initial.feeds) {
+    EXPECT_EQ(degraded.get_log_leader(feed.id) == feed.leader, feed.leader != 17);
+  }
+
+  Placement grown = initial;
+  apply_node_join(grown, {.id = 400});
+  assign_roles(grown);
+  EXPECT_EQ(count_moved_tiles(initial, grown), 10U);
+  EXPECT_EQ(grown.get_owned_tiles(400).count(), 10U);
+  EXPECT_EQ(grown.feeds, initial.feeds);
+}
+
+TEST(PlacementTest, TilesReturnAfterOverlappingFailures) {
+  const Placement initial = create_formed_placement({100, 100, 100, 100, 100, 100}, 16);
+  Placement placement = initial;
+  for (const NodeId toggled : {1, 4, 2, 1, 2, 4}) {
+    placement.find_node(toggled)->is_up = !placement.is_node_up(toggled);
+    assign_roles(placement);
+  }
+  EXPECT_EQ(placement.tile_owners, initial.tile_owners);
+  EXPECT_TRUE(placement.displaced_tiles.empty());
+}
+
+TEST(PlacementTest, DrainingNodeHoldsRolesIfNoOtherNodeIsUp) {
+  Placement placement = create_formed_placement({100, 100, 100, 100}, 1);
+  ASSERT_OK(apply_node_draining(placement, 3, true));
+  for (const NodeId id : {0, 1, 2}) {
+    placement.find_node(id)->is_up = false;
+  }
+  assign_roles(placement);
+  EXPECT_TRUE(placement.get_owned_tiles(3).all());
+  EXPECT_EQ(placement.get_log_leader(0), 3U);
+}
+
+TEST(PlacementTest, InvalidFeedAndNodeChangesAreRefused) {
+  Placement placement = create_formed_placement({100}, 1);
+  EXPECT_EQ(apply_feed_addition(placement, kMaxFeedCount).error().code,
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(apply_feed_retirement(placement, 1).error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(apply_node_draining(placement, 1, true).error().code, ErrorCode::kNotFound);
+  ASSERT_OK(apply_feed_retirement(placement, 0));
+  EXPECT_EQ(apply_feed_addition(placement, 0).error().code, ErrorCode::kConflict);
+}
+
+TEST(PlacementTest, DecodingRefusesViolatedInvariants) {
+  const wire::ClusterPlacement valid = encode_placement(create_formed_placement({100, 100}, 2));
+  std::vector<wire::ClusterPlacement> messages(5, valid);
+  messages[0].mutable_tile_owners()->RemoveLast();
+  messages[1].mutable_nodes(1)->set_id(0);
+  messages[2].mutable_nodes(1)->set_weight(0);
+  messages[3].mutable_feeds()->SwapElements(0, 1);
+  (*messages[4].mutable_displaced_tiles())[kTileCount] = 0;
+  for (const wire::ClusterPlacement& message : messages) {
+    EXPECT_EQ(decode_placement(message).error().code, ErrorCode::kCorrupt);
+  }
+}
+
+}  // namespace
+}  // namespace trafmat
