@@ -6,7 +6,7 @@ PYTHON ?= /usr/bin/python3
 # A multi-process test keeps several cores busy.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build build-all demo test lint clean dependencies
+.PHONY: build build-all demo package test lint clean dependencies
 
 build: $(BUILD_DIRECTORY)/build.ninja
 	cmake --build $(BUILD_DIRECTORY) --target trafmat
@@ -24,8 +24,11 @@ test: build-all
 lint: build-all
 	scripts/lint.sh
 
+package: build
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
+
 clean:
-	rm -rf build build-asan build-tsan build-fuzz
+	rm -rf build build-asan build-tsan build-fuzz dist
 
 dependencies:
 	@scripts/install-packages.sh scripts/build-packages.txt

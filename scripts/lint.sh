@@ -8,4 +8,6 @@ git ls-files -z '*.cc' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
 git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
 git ls-files -z '*.py' | xargs -0 /usr/bin/python3 -m flake8 --max-line-length 100
 git ls-files -z '*.py' ':!tests' | xargs -0 -r /usr/bin/python3 -m mypy
+promtool check rules packaging/alerts.yml
+promtool test rules tests/alerts/alerts_test.yml
 scripts/tidy.sh

@@ -3,6 +3,7 @@ import socket
 import subprocess
 
 import pytest
+from harness.processes import SOURCE_DIRECTORY
 from harness.reference import make_headers
 
 BATCH_TARGET = "/v1/feeds/0/batches?first_sequence=0"
@@ -84,6 +85,9 @@ def test_page_from_another_origin_can_neither_write_nor_read(api):
     assert status["feeds"][0]["seen_packets"] == 0
 
 
-def test_metrics_count_packets(api):
+def test_metrics_count_packets_and_cover_the_alert_rules(api):
     api.send_headers(0, make_headers(1, 1000, invalid_share=0))
-    assert b'trafmat_feed_valid_packets{feed="0"} 1000\n' in api.request("GET", "/metrics").body
+    metrics = api.request("GET", "/metrics").body.decode()
+    assert 'trafmat_feed_valid_packets{feed="0"} 1000\n' in metrics
+    rules = (SOURCE_DIRECTORY / "packaging" / "alerts.yml").read_text()
+    assert set(re.findall(r"trafmat_\w+", rules)) <= set(re.findall(r"trafmat_\w+", metrics))

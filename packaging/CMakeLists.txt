@@ -1,0 +1,18 @@
+install(TARGETS trafmat)
+install(FILES trafmat-collect@.service trafmat-etcd.service trafmat-node.service
+        DESTINATION lib/systemd/system)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME trafmat.conf)
+install(FILES alerts.yml collector.env node.toml DESTINATION share/doc/trafmat/examples)
+install(FILES ../LICENSE DESTINATION share/doc/trafmat RENAME copyright)
+install(DIRECTORY ../docs/ DESTINATION share/doc/trafmat)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "trafmat maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "exact, anonymized traffic matrices from packet headers")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4), systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+include(CPack)

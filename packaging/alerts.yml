@@ -1,0 +1,64 @@
+# Prometheus alert rules for a scrape job named trafmat.
+groups:
+  - name: trafmat
+    rules:
+      - alert: TrafmatNodeDown
+        expr: up{job="trafmat"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+      - alert: TrafmatFeedUnavailable
+        expr: min by (feed) (trafmat_feed_problem) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Feed {{ $labels.feed }} accepts no batches"
+      - alert: TrafmatFeedSilent
+        expr: min by (feed) (trafmat_feed_idle_seconds and trafmat_feed_retired == 0) > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Feed {{ $labels.feed }} sends no batches"
+      - alert: TrafmatFeedLagging
+        expr: max by (feed) (trafmat_feed_lag_seconds) > 0.8
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Tile owners slow down feed {{ $labels.feed }}"
+      - alert: TrafmatSegmentsDegraded
+        expr: sum({__name__=~"trafmat_(feed|publisher)_degraded_segments"}) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} segments have too few copies"
+      - alert: TrafmatSegmentsUnavailable
+        expr: sum({__name__=~"trafmat_(feed|publisher)_unavailable_segments"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} segments have no readable copy"
+      - alert: TrafmatStorageStopped
+        expr: trafmat_node_problem == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has a full or failed disk"
+      - alert: TrafmatDiskFilling
+        expr: predict_linear(trafmat_node_disk_available_bytes[30m], 3600) < 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} fills within an hour"
+      - alert: TrafmatEtcdUnreachable
+        expr: trafmat_node_etcd_reachable == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd, which failover needs"
+      - alert: TrafmatRequestsRefused
+        expr: sum(rate(trafmat_http_responses_total{code=~"429|5.."}[5m])) / sum(rate(trafmat_http_responses_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "More than 1% of requests are refused"
