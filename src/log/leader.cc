@@ -28,7 +28,7 @@ Leader::~Leader() {
   repairer_.reset();  // Its pending confirmations must not start new requests.
   if (probe_) {
     probe_->fail_requests(make_error(ErrorCode::kNotLeader, "epoch {} of log {} has ended",
-                                     context_.get_epoch(), context_.log));
+                                     context_.get_epoch(), format_log_id(context_.log)));
   }
 }
 
@@ -98,7 +98,8 @@ Status Leader::check_quorum() const {
   if (segment == nullptr) {
     return {};
   }
-  Error error = make_error(ErrorCode::kUnavailable, "log {} has no write quorum", context_.log);
+  Error error = make_error(ErrorCode::kUnavailable, "log {} has no write quorum",
+                           format_log_id(context_.log));
   for (const MemberProgress& progress : segment->members) {
     if (progress.error) {
       error.message += fmt::format("; node {}: {}", progress.member.node, progress.error->message);
@@ -122,7 +123,7 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
     const bool is_expired = query.range.begin + margin < stored.begin;
     if (is_expired || query.range.end > stored.end) {
       return make_error(is_expired ? ErrorCode::kExpired : ErrorCode::kUnavailable,
-                        "log {} has the {} [{}, {}), not [{}, {})", context_.log,
+                        "log {} has the {} [{}, {}), not [{}, {})", format_log_id(context_.log),
                         is_sequence ? "sequence numbers" : "valid offsets", stored.begin,
                         stored.end, query.range.begin, query.range.end);
     }
@@ -138,7 +139,7 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
   match_segments(open_segments, query, limit, matches);
   if (query.key == RecordKey::kTime && matches.empty()) {
     return make_error(head.sequence_floor == 0 ? ErrorCode::kNotFound : ErrorCode::kExpired,
-                      "log {} has no record at or before {}", context_.log,
+                      "log {} has no record at or before {}", format_log_id(context_.log),
                       format_time(query.time));
   }
   return matches;
@@ -150,7 +151,7 @@ void Leader::claim_epoch(LogMetadata metadata) {
   context_.stamp.epoch = metadata.head.epoch + 1;
   chain_ = std::make_unique<SegmentChain>(context_, std::move(metadata), [this] {
     stop_leading(make_error(ErrorCode::kNotLeader, "another leader has claimed log {} in etcd",
-                            context_.log));
+                            format_log_id(context_.log)));
   });
   const auto set_leader = [this](LogHead& head) {
     head.epoch = context_.get_epoch();
@@ -158,18 +159,18 @@ void Leader::claim_epoch(LogMetadata metadata) {
   };
   const auto start_takeover = [this] {
     takeover_ = std::make_unique<Takeover>(
-        context_, chain_->get_head(), [this](Result<RecoveredTail> tail) {
+        context_, chain_->get_head(), [this](const Result<RecoveredTail>& tail) {
           takeover_.reset();
-          tail.ok() ? start_writing(std::move(*tail)) : stop_leading(tail.error());
+          tail.ok() ? start_writing(*tail) : stop_leading(tail.error());
         });
   };
   chain_->submit_change({.edit_head = set_leader, .on_applied = start_takeover});
 }
 
-void Leader::start_writing(RecoveredTail tail) {
+void Leader::start_writing(const RecoveredTail& tail) {
   const auto handle_fence = [this] {
     stop_leading(make_error(ErrorCode::kNotLeader, "another leader has fenced epoch {} of log {}",
-                            context_.get_epoch(), context_.log));
+                            context_.get_epoch(), format_log_id(context_.log)));
   };
   replicator_ = std::make_unique<Replicator>(
       context_, tail.last_record,
@@ -177,9 +178,7 @@ void Leader::start_writing(RecoveredTail tail) {
   roller_ = std::make_unique<SegmentRoller>(
       context_, *chain_, *replicator_,
       [this](const SegmentProgress& segment) { repairer_->add_closed_segment(segment); });
-  roller_->open_first_segment(std::move(tail), [this](const Status& status) {
-    status.ok() ? start_maintenance() : stop_leading(status.error());
-  });
+  roller_->record_takeover(tail, [this] { start_maintenance(); });
 }
 
 void Leader::start_maintenance() {

@@ -61,7 +61,7 @@ class Leader {
 
  private:
   void claim_epoch(LogMetadata metadata);
-  void start_writing(RecoveredTail tail);
+  void start_writing(const RecoveredTail& tail);
   void start_maintenance();
   void check_segments();
   void run_periodic_checks();

@@ -74,6 +74,11 @@ struct LeaderContext {
                               .stamp = issue_stamp()},
                              kDiskTimeout, [](const auto&) {});
   }
+  void remove_copies(const OpenSegment& segment) {
+    for (const Member& member : segment.members) {
+      remove_copy(member, segment.id);
+    }
+  }
   void remove_copy(NodeId node, SegmentId segment) {
     if (const NodeInfo* info = get_placement().find_node(node); info != nullptr && info->is_up) {
       remove_copy({node, info->incarnation}, segment);

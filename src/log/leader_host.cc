@@ -10,9 +10,8 @@ namespace trafmat {
 namespace {
 
 // Lets a replaced leader see the new placement before it could claim the log again.
-constexpr Duration kRestartDelay = std::chrono::milliseconds(250);
-// After a failure that only an operator can resolve.
-constexpr Duration kConflictRestartDelay = std::chrono::seconds(2);
+constexpr Duration kMinRestartDelay = std::chrono::milliseconds(200);
+constexpr Duration kMaxRestartDelay = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -56,11 +55,13 @@ void LeaderHost::set_placement(PlacementPtr placement) {
       }
     } else if (!is_assigned) {
       stop_leader(log, entry->second,
-                  make_error(ErrorCode::kNotLeader, "log {} was assigned to node {}", log,
-                             placement_->get_log_leader(log)));
+                  make_error(ErrorCode::kNotLeader, "log {} was assigned to node {}",
+                             format_log_id(log), placement_->get_log_leader(log)));
       logs_.erase(entry);
     } else if (entry->second.leader) {
       entry->second.leader->set_placement(placement_);
+    } else {
+      start_leader(log);  // The change may have removed the cause of the last failure.
     }
   }
 }
@@ -74,11 +75,13 @@ std::shared_ptr<LogWriter> LeaderHost::find_writer(LogId log) const {
 Result<Leader*> LeaderHost::find_leader(LogId log) {
   const auto entry = logs_.find(log);
   if (entry == logs_.end()) {
-    return make_error(ErrorCode::kUnavailable, "node {} does not lead log {}", self_.node, log);
+    return make_error(ErrorCode::kUnavailable, "node {} does not lead log {}", self_.node,
+                      format_log_id(log));
   }
   const AssignedLog& state = entry->second;
   if (!state.leader || !state.leader->is_ready()) {
-    return make_error(ErrorCode::kUnavailable, "node {} is taking over log {}{}{}", self_.node, log,
+    return make_error(ErrorCode::kUnavailable, "node {} is taking over log {}{}{}", self_.node,
+                      format_log_id(log),
                       state.problem.empty() ? "" : "; last failure: ", state.problem);
   }
   return state.leader.get();
@@ -106,9 +109,8 @@ void LeaderHost::start_leader(LogId log) {
   AssignedLog& state = entry->second;
   const auto restart_leader = [this, log, &state](const Error& reason) {
     stop_leader(log, state, reason);
-    environment_.schedule_callback(
-        reason.code == ErrorCode::kConflict ? kConflictRestartDelay : kRestartDelay,
-        [this, log] { start_leader(log); });
+    state.restart_delay = std::clamp(2 * state.restart_delay, kMinRestartDelay, kMaxRestartDelay);
+    environment_.schedule_callback(state.restart_delay, [this, log] { start_leader(log); });
   };
   Leader::Callbacks callbacks{
       .on_ready = [this, log, &state] { handle_ready(log, state); },
@@ -123,10 +125,11 @@ void LeaderHost::start_leader(LogId log) {
 
 void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
   state.problem.clear();
+  state.restart_delay = {};
   state.writer =
       std::make_shared<EpochWriter>(executor_, log, *state.leader, config_.max_pending_bytes);
-  spdlog::info("leading log {}: epoch={} sequence_end={} takeover_seconds={:.3f}", log,
-               state.writer->get_epoch(), state.writer->get_tail().sequence_end,
+  spdlog::info("leading log {}: epoch={} sequence_end={} takeover_seconds={:.3f}",
+               format_log_id(log), state.writer->get_epoch(), state.writer->get_tail().sequence_end,
                to_seconds(Clock::now() - state.start_time));
   {
     const std::lock_guard lock(writers_mutex_);
@@ -149,7 +152,7 @@ void LeaderHost::handle_commit(LogId log, AssignedLog& state, const LogRecord& r
 void LeaderHost::stop_leader(LogId log, AssignedLog& state, const Error& reason) {
   if (std::exchange(state.problem, reason.message) != reason.message) {
     spdlog::log(reason.code == ErrorCode::kNotLeader ? spdlog::level::info : spdlog::level::warn,
-                "not leading log {}: {}", log, reason.message);
+                "not leading log {}: {}", format_log_id(log), reason.message);
   }
   if (const std::shared_ptr<EpochWriter> writer = std::exchange(state.writer, nullptr)) {
     writer->end_epoch(reason);

@@ -46,6 +46,7 @@ class LeaderHost {
     BoundaryIndex boundaries;
     std::string problem;  // Why the previous Leader stopped.
     TimePoint start_time;
+    Duration restart_delay{};
   };
 
   void start_leader(LogId log);

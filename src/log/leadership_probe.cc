@@ -55,7 +55,7 @@ void LeadershipProbe::count_response(const Status& status) {
     return start_round();
   }
   finish_round(make_error(ErrorCode::kUnavailable, "no quorum confirms the leader of log {}: {}",
-                          segment_.log, status.error().message));
+                          format_log_id(segment_.log), status.error().message));
 }
 
 void LeadershipProbe::finish_round(const Status& status) {

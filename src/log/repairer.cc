@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 #include <utility>
 
 namespace trafmat {
@@ -111,7 +112,10 @@ void Repairer::scan_segments() {
       unsettled.emplace_back(copy_count == 0 ? SIZE_MAX : copy_count, segment.id);
     }
   }
-  std::ranges::sort(unsettled);
+  // Among equals the newest is first, because retention may soon delete the oldest.
+  std::ranges::sort(unsettled, [](const auto& left, const auto& right) {
+    return std::tie(left.first, right.second) < std::tie(right.first, left.second);
+  });
   queue_.clear();
   for (const auto& [priority, id] : unsettled) {
     queue_.push_back(id);

@@ -12,6 +12,11 @@ bool carries_records(const ReplicaRequest& request) {
          request.operation == ReplicaOperation::kRestore;
 }
 
+// Queries must stay fresh while a full disk pushes back on ingest.
+bool may_use_reserve(const ReplicaRequest& request) {
+  return request.is_urgent || request.segment.log == kPublisherLog;
+}
+
 Error make_missing_error(SegmentId id) {
   return make_error(ErrorCode::kNotFound, "no copy of segment {}", format_segment_id(id));
 }
@@ -146,6 +151,11 @@ Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
   if (failure_) {
     return *failure_;
   }
+  const bool adds_copy = request.operation == ReplicaOperation::kCreate ||
+                         request.operation == ReplicaOperation::kRestore;
+  if (adds_copy && !may_use_reserve(request) && disk_.is_full()) {
+    return Error{ErrorCode::kDiskFull, "the disk is full"};
+  }
   if (request.operation == ReplicaOperation::kCreate) {
     return admit_creation(request);
   }
@@ -186,6 +196,9 @@ Replica::Copy& Replica::find_or_add_copy(SegmentId id) {
 }
 
 void Replica::read_records(SegmentId id, SegmentReadRequest query, const ReplicaCallback& respond) {
+  if (const auto entry = copies_.find(id); entry == copies_.end() || !entry->second.has_file) {
+    return respond(make_missing_error(id));
+  }
   disk_.read_records(id, query, [=, this](Result<std::vector<LogRecord>> records) mutable {
     if (records.ok() && !records->empty()) {
       return respond(ReplicaResponse{.incarnation = incarnation_, .records = std::move(*records)});
@@ -195,7 +208,9 @@ void Replica::read_records(SegmentId id, SegmentReadRequest query, const Replica
                                 format_segment_id(id)));
     }
     const auto entry = copies_.find(id);
-    if (entry != copies_.end() && records.error().code == ErrorCode::kCorrupt) {
+    // kNotFound means that another program deleted the file.
+    const ErrorCode code = records.error().code;
+    if (entry != copies_.end() && (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound)) {
       entry->second.state.is_corrupt = true;
       // The first record may be intact, and corrupt in every other copy.
       if (std::exchange(query.max_bytes, 0) != 0) {
@@ -233,15 +248,14 @@ void Replica::start_append(Copy& copy) {
   SegmentExtent extent = copy.state.extent;
   std::vector<LogRecord> records;
   std::size_t write_count = 0;
-  // Queries must stay fresh while a full disk pushes back on ingest.
-  bool use_reserve = copy.state.id.log == kPublisherLog;
+  bool use_reserve = false;
   const bool is_writable = !copy.state.is_closed && !copy.state.is_corrupt;
   for (const QueuedWrite& write : copy.queue) {
     if (!carries_records(write.request)) {
       break;
     }
     ++write_count;
-    use_reserve = use_reserve || write.request.is_urgent;
+    use_reserve = use_reserve || may_use_reserve(write.request);
     for (const LogRecord& record : write.request.records) {
       const std::uint64_t next_sequence =
           extent.empty() ? write.request.sequences.begin : extent.sequences.end;

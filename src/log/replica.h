@@ -19,6 +19,9 @@ class ReplicaDisk {
 
   virtual ~ReplicaDisk() = default;
 
+  // Whether appends fail unless they use the reserve. Creation always uses it.
+  [[nodiscard]] virtual bool is_full() const { return false; }
+
   // Success means durable. After kDiskFull the segment is unchanged.
   virtual void create_segment(SegmentId id, Callback done) = 0;
   virtual void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,

@@ -54,7 +54,7 @@ struct ReplicaRequest {
   OffsetRange sequences;           // Of the segment. kAppend, kRestore: begin; kClose: end.
   RequestStamp stamp;              // kFence, kFenceOpen, kRestore, kRemove.
   std::vector<LogRecord> records;  // kAppend, kRestore: consecutive.
-  // kRead, kRestore: part of a takeover, which neither bulk traffic nor a full disk may block.
+  // kCreate, kRead, kRestore: neither bulk traffic nor a full disk may block the request.
   bool is_urgent = false;
   SegmentReadRequest query;  // kRead.
 };

@@ -24,6 +24,7 @@ class ReplicaService final : private ReplicaDisk {
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
 
  private:
+  [[nodiscard]] bool is_full() const override { return store_.is_full(); }
   void create_segment(SegmentId id, Callback done) override;
   void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                       Callback done) override;

@@ -13,6 +13,17 @@ constexpr std::size_t kMaxRequestRecords = 1024;
 // A slow member that cannot be replaced is dropped after this many slow_member_timeouts.
 constexpr int kDropTimeoutFactor = 5;
 
+// A member may briefly lag by one group commit. Beyond that, the logs that a node leads share two
+// such allowances, because a slow node lags in all of them at once.
+std::size_t get_max_lag_bytes(const LeaderContext& context, Duration lag) {
+  if (lag < context.config.slow_member_timeout / 4) {
+    return context.config.max_pending_bytes;
+  }
+  const std::size_t led_count =
+      std::ranges::count(context.get_placement().feeds, context.self.node, &FeedInfo::leader);
+  return 2 * context.config.max_pending_bytes / std::max<std::size_t>(2, led_count);
+}
+
 std::uint64_t get_quorum_end(const SegmentProgress& segment) {
   std::vector<std::uint64_t> ends(segment.members.size());
   std::ranges::transform(segment.members, ends.begin(), &MemberProgress::acknowledged_end);
@@ -91,7 +102,7 @@ void Replicator::check_lagging_members() {
       }
       const BufferedRecord& oldest = *find_record(progress.acknowledged_end);
       const Duration lag = environment_.get_time() - oldest.commit_time;
-      progress.is_dropped = committed_bytes_ - oldest.byte_end > config.max_pending_bytes ||
+      progress.is_dropped = committed_bytes_ - oldest.byte_end > get_max_lag_bytes(context_, lag) ||
                             lag > config.slow_member_timeout * kDropTimeoutFactor;
       if (progress.is_dropped || lag > config.slow_member_timeout) {
         context_.exclude_node(progress.member.node);

@@ -4,12 +4,18 @@
 
 namespace trafmat {
 
+namespace {
+
+constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(50);
+
+}  // namespace
+
 SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentId newest_segment,
-                                 Duration grace_period, Callback done)
+                                 bool is_urgent, Callback done)
     : context_(context),
       environment_(context.environment),
       newest_segment_(newest_segment),
-      grace_period_(grace_period),
+      is_urgent_(is_urgent),
       done_(std::move(done)),
       segment_{.id = id} {
   const std::vector<NodeId> nodes = context.rank_nodes(id);
@@ -17,7 +23,7 @@ SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentId
   request_copies();
 }
 
-// A node that is not preferred joins only to complete a quorum.
+// A node that is not preferred joins only to complete a quorum, and then even with a full disk.
 void SegmentCreation::request_copies() {
   const std::size_t group_size = context_.get_group_size();
   while (!candidates_.empty()) {
@@ -33,7 +39,8 @@ void SegmentCreation::request_copies() {
         node,
         {.operation = ReplicaOperation::kCreate,
          .segment = segment_.id,
-         .newest_segment = newest_segment_},
+         .newest_segment = newest_segment_,
+         .is_urgent = !context_.is_preferred(node)},
         context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
         [this, node](const Result<ReplicaResponse>& response) { handle_response(node, response); });
   }
@@ -49,13 +56,22 @@ void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>
         node == context_.self.node ? segment_.members.begin() : segment_.members.end(),
         {node, response->incarnation});
     if (segment_.members.size() == get_quorum_size(context_.get_group_size())) {
-      environment_.schedule_callback(grace_period_, [this] { finish_creation(); });
+      environment_.schedule_callback(
+          is_urgent_ ? kUrgentGracePeriod : context_.config.slow_member_timeout,
+          [this] { finish_creation(); });
     }
   } else {
     last_error_ = make_error(response.error().code, "node {}: {}", node, response.error().message);
+    const bool was_preferred = context_.is_preferred(node);
     context_.exclude_node(node);
     if (last_error_.code == ErrorCode::kConflict) {
       return finish_creation();
+    }
+    if (last_error_.code == ErrorCode::kDiskFull && was_preferred) {
+      candidates_.insert(
+          std::ranges::find_if_not(candidates_,
+                                   [this](NodeId other) { return context_.is_preferred(other); }),
+          node);
     }
   }
   request_copies();
@@ -64,16 +80,14 @@ void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>
 void SegmentCreation::finish_creation() {
   for (const NodeId node : pending_nodes_) {
     context_.remove_copy(node, segment_.id);
-    if (grace_period_ >= context_.config.slow_member_timeout) {
+    if (!is_urgent_) {
       context_.exclude_node(node);
     }
   }
   Result<OpenSegment> result = segment_;
   if (segment_.members.size() < get_quorum_size(context_.get_group_size()) ||
       last_error_.code == ErrorCode::kConflict) {
-    for (const Member& member : segment_.members) {
-      context_.remove_copy(member, segment_.id);
-    }
+    context_.remove_copies(segment_);
     result = make_error(last_error_.code, "cannot form a replica group: {}", last_error_.message);
   }
   environment_.finish_with([done = done_, result] { done(result); });

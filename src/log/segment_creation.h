@@ -14,10 +14,10 @@ class SegmentCreation {
  public:
   using Callback = std::function<void(Result<OpenSegment>)>;
 
-  // Once a quorum has copies, waits at most `grace_period` for the remaining members. `done` may
-  // destroy this object.
-  SegmentCreation(LeaderContext& context, SegmentId id, SegmentId newest_segment,
-                  Duration grace_period, Callback done);
+  // Once a quorum has copies, waits for the remaining member only briefly if `is_urgent`, and
+  // otherwise for LogConfig::slow_member_timeout. `done` may destroy this object.
+  SegmentCreation(LeaderContext& context, SegmentId id, SegmentId newest_segment, bool is_urgent,
+                  Callback done);
 
  private:
   void request_copies();
@@ -27,7 +27,7 @@ class SegmentCreation {
   LeaderContext& context_;
   ScopedEnvironment environment_;
   SegmentId newest_segment_;
-  Duration grace_period_;
+  bool is_urgent_;
   Callback done_;
   OpenSegment segment_;
   std::deque<NodeId> candidates_;

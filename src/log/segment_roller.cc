@@ -8,8 +8,6 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxOpenSegments = 16;
-// How long a roll that acknowledgements wait for lets the third member take.
-constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(100);
 constexpr Duration kFailedRollDelay = std::chrono::milliseconds(500);
 
 void add_open_segment(LogHead& head, const OpenSegment& segment) {
@@ -19,31 +17,26 @@ void add_open_segment(LogHead& head, const OpenSegment& segment) {
 
 }  // namespace
 
-void SegmentRoller::open_first_segment(RecoveredTail tail, StatusCallback done) {
-  create_segment(true, [this, tail = std::move(tail),
-                        done = std::move(done)](const Result<OpenSegment>& segment) {
-    if (!segment.ok()) {
-      return done(segment.error());
-    }
-    const auto replace_open_segments = [segment, last_record = tail.last_record](LogHead& head) {
-      head.open_segments.clear();
-      head.last_closed_record = last_record;
-      head.forced_takeover_deadline = 0;
-      add_open_segment(head, *segment);
-    };
-    chain_.submit_change({replace_open_segments, tail.segments, [this, segment, done] {
-                            replicator_.start_segment(*segment);
-                            done({});
-                          }});
-  });
+void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<void()> done) {
+  const auto replace_open_segments = [tail](LogHead& head) {
+    head.open_segments.clear();
+    head.last_closed_record = tail.last_record;
+    head.forced_takeover_deadline = 0;
+    add_open_segment(head, tail.next_segment);
+  };
+  const auto start_segment = [this, segment = tail.next_segment, done = std::move(done)] {
+    replicator_.start_segment(segment);
+    done();
+  };
+  chain_.submit_change({replace_open_segments, tail.segments, start_segment});
 }
 
 void SegmentRoller::check_segments() {
   if (!is_closing_ && replicator_.can_close_oldest_segment()) {
     close_oldest_segment();
   }
-  if (!is_rolling_ && should_roll()) {
-    roll_segment();
+  if (!creation_ && should_roll()) {
+    start_roll();
   }
 }
 
@@ -79,33 +72,34 @@ bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
   return preferred_count < available_count;
 }
 
-void SegmentRoller::create_segment(bool is_urgent, SegmentCreation::Callback done) {
+void SegmentRoller::start_roll() {
   creation_ = std::make_unique<SegmentCreation>(
-      context_, SegmentId{context_.log, context_.get_epoch(), next_index_++},
-      chain_.get_head().newest_segment,
-      is_urgent ? kUrgentGracePeriod : context_.config.slow_member_timeout, std::move(done));
+      context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_},
+      chain_.get_head().newest_segment, replicator_.find_stalled_segment() != nullptr,
+      [this](const Result<OpenSegment>& segment) {
+        segment.ok() ? open_segment(*segment) : finish_roll(kFailedRollDelay);
+      });
 }
 
-void SegmentRoller::roll_segment() {
-  is_rolling_ = true;
-  const bool is_stalled = replicator_.find_stalled_segment() != nullptr;
-  const auto finish_roll = [this](Duration delay) {
-    is_rolling_ = false;
-    next_roll_time_ = context_.environment.get_time() + delay;
-    check_segments();
+void SegmentRoller::open_segment(const OpenSegment& segment) {
+  // The node that would have improved the group may have refused.
+  if (!should_roll()) {
+    context_.remove_copies(segment);
+    return finish_roll(kRetryDelay);
+  }
+  const auto start_segment = [this, segment] {
+    const bool resends_records = replicator_.find_stalled_segment() != nullptr;
+    replicator_.start_segment(segment);
+    finish_roll(resends_records ? kRetryDelay : Duration::zero());
   };
-  create_segment(is_stalled, [this, is_stalled, finish_roll](const Result<OpenSegment>& segment) {
-    if (!segment.ok()) {
-      return finish_roll(kFailedRollDelay);
-    }
-    chain_.submit_change(
-        {.edit_head = [segment](LogHead& head) { add_open_segment(head, *segment); },
-         .on_applied =
-             [this, segment, is_stalled, finish_roll] {
-               replicator_.start_segment(*segment);
-               finish_roll(is_stalled ? kRetryDelay : Duration::zero());
-             }});
-  });
+  chain_.submit_change({.edit_head = [segment](LogHead& head) { add_open_segment(head, segment); },
+                        .on_applied = start_segment});
+}
+
+void SegmentRoller::finish_roll(Duration delay) {
+  creation_.reset();
+  next_roll_time_ = context_.environment.get_time() + delay;
+  check_segments();
 }
 
 void SegmentRoller::close_oldest_segment() {

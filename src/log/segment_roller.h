@@ -23,8 +23,8 @@ class SegmentRoller {
         replicator_(replicator),
         on_closed_(std::move(on_closed)) {}
 
-  // Records `tail` and the first segment of the epoch in one change.
-  void open_first_segment(RecoveredTail tail, StatusCallback done);
+  // Closes the segments of earlier epochs and opens the first of this one, in one change.
+  void record_takeover(const RecoveredTail& tail, std::function<void()> done);
 
   // Starts a roll if the newest segment is full or a better replica group is available, and
   // closes the oldest segment if it is finished.
@@ -33,8 +33,9 @@ class SegmentRoller {
  private:
   [[nodiscard]] bool should_roll() const;
   [[nodiscard]] bool can_improve_group(const SegmentProgress& segment) const;
-  void create_segment(bool is_urgent, SegmentCreation::Callback done);
-  void roll_segment();
+  void start_roll();
+  void open_segment(const OpenSegment& segment);
+  void finish_roll(Duration delay);
   void close_oldest_segment();
   void finish_close();
 
@@ -42,10 +43,9 @@ class SegmentRoller {
   SegmentChain& chain_;
   Replicator& replicator_;
   std::function<void(const SegmentProgress&)> on_closed_;
-  std::unique_ptr<SegmentCreation> creation_;
-  std::uint64_t next_index_ = 0;
+  std::unique_ptr<SegmentCreation> creation_;  // Set while a roll is in progress.
+  std::uint64_t last_index_ = 0;
   TimePoint next_roll_time_;
-  bool is_rolling_ = false;
   bool is_closing_ = false;
 };
 

@@ -50,7 +50,7 @@ Takeover::Takeover(LeaderContext& context, LogHead head, Callback done)
       done_(std::move(done)),
       tail_{.last_record = head_.last_closed_record} {
   if (head_.open_segments.empty()) {
-    finish_takeover(tail_);
+    adopt_tail();
     return;
   }
   for (const OpenSegment& segment : head_.open_segments) {
@@ -117,6 +117,15 @@ void Takeover::adopt_tail() {
     adopt_segment(segment);
   }
   replicate_segment(0, {});
+  creation_ = std::make_unique<SegmentCreation>(
+      context_, SegmentId{context_.log, context_.get_epoch(), 0}, head_.newest_segment,
+      /*is_urgent=*/true, [this](const Result<OpenSegment>& segment) {
+        if (!segment.ok()) {
+          return finish_step(segment.error());
+        }
+        tail_.next_segment = *segment;
+        finish_step({});
+      });
 }
 
 // All open segments have one writer, so equal positions hold equal records. A segment that begins
@@ -141,7 +150,7 @@ void Takeover::adopt_segment(const OpenSegment& segment) {
 
 void Takeover::replicate_segment(std::size_t index, std::vector<NodeId> tried_targets) {
   if (index == tail_.segments.size()) {
-    return finish_takeover(tail_);
+    return finish_step({});
   }
   StoredSegment& segment = tail_.segments[index];
   std::vector<NodeId> complete_nodes;
@@ -166,9 +175,9 @@ void Takeover::replicate_segment(std::size_t index, std::vector<NodeId> tried_ta
     return replicate_segment(index + 1, {});
   }
   if (targets.empty()) {
-    return finish_takeover(make_error(ErrorCode::kUnavailable,
-                                      "no node accepts a second copy of segment {}",
-                                      format_segment_id(segment.id)));
+    return finish_step(make_error(ErrorCode::kUnavailable,
+                                  "no node accepts a second copy of segment {}",
+                                  format_segment_id(segment.id)));
   }
   const NodeId target = targets.front();
   tried_targets.push_back(target);
@@ -180,10 +189,24 @@ void Takeover::replicate_segment(std::size_t index, std::vector<NodeId> tried_ta
           std::erase(segment.nodes, target);
           segment.nodes.insert(segment.nodes.begin(), target);
         } else if (status.error().code == ErrorCode::kCorrupt && !is_forced_) {
-          return finish_takeover(status.error());
+          return finish_step(status);
         }
         replicate_segment(index, tried_targets);
       });
+}
+
+void Takeover::finish_step(const Status& status) {
+  if (!status.ok()) {
+    status_ = status;
+  }
+  if (--running_step_count_ > 0) {
+    return;
+  }
+  if (status_.ok()) {
+    return finish_takeover(tail_);
+  }
+  context_.remove_copies(tail_.next_segment);
+  finish_takeover(status_.error());
 }
 
 void Takeover::finish_takeover(const Result<RecoveredTail>& result) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "log/leader_context.h"
+#include "log/segment_creation.h"
 #include "log/segment_transfer.h"
 
 namespace trafmat {
@@ -20,14 +21,15 @@ using FenceResponses = std::map<NodeId, std::optional<CopyState>>;
 // response from every member and an intact copy in every possible write quorum.
 [[nodiscard]] bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses);
 
-// The final contents of the segments that earlier epochs left open.
 struct RecoveredTail {
-  std::vector<StoredSegment> segments;
-  RecordMetadata last_record;  // Of the whole log.
+  std::vector<StoredSegment> segments;  // The final contents of those that were open.
+  RecordMetadata last_record;           // Of the whole log.
+  OpenSegment next_segment;             // Index 0 of the new epoch.
 };
 
-// Ends the earlier epochs of a log: fences their open segments, adopts the longest tail, and makes
-// it durable on a quorum. The caller has claimed the epoch in etcd and records the result there.
+// Ends the earlier epochs of a log: fences their open segments, adopts the longest tail, makes
+// it durable on a quorum, and meanwhile creates the next segment. The caller has claimed the epoch
+// in etcd and records the result there.
 class Takeover {
  public:
   using Callback = std::function<void(Result<RecoveredTail>)>;
@@ -42,6 +44,7 @@ class Takeover {
   void adopt_tail();
   void adopt_segment(const OpenSegment& segment);
   void replicate_segment(std::size_t index, std::vector<NodeId> tried_targets);
+  void finish_step(const Status& status);
   void finish_takeover(const Result<RecoveredTail>& result);
 
   LeaderContext& context_;
@@ -52,6 +55,9 @@ class Takeover {
   std::map<SegmentId, FenceResponses> responses_;
   RecoveredTail tail_;
   std::unique_ptr<SegmentTransfer> transfer_;
+  std::unique_ptr<SegmentCreation> creation_;
+  int running_step_count_ = 2;  // Replication of the tail, and creation of the next segment.
+  Status status_;
 };
 
 }  // namespace trafmat

@@ -1,0 +1,188 @@
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "anonymize/key.h"
+#include "cli/command.h"
+#include "cli/table.h"
+#include "common/runtime.h"
+#include "common/text.h"
+#include "log/recovery.h"
+#include "server/data_directory.h"
+#include "server/local_cluster.h"
+#include "server/node_config.h"
+
+namespace trafmat {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr Duration kEtcdStartupTimeout = std::chrono::seconds(20);
+
+Result<DiskInventory> scan_node(const NodeConfig& config) {
+  TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(config.key_file));
+  TRAFMAT_ASSIGN(const DataDirectory directory,
+                 DataDirectory::open(config.data_directory, config.cluster.node_id));
+  return scan_disk(config.cluster.node_id, directory.get_segment_directory(),
+                   compute_key_fingerprint(key));
+}
+
+Result<LogId> parse_log_id(const std::string& name) {
+  if (name == format_log_id(kPublisherLog)) {
+    return kPublisherLog;
+  }
+  TRAFMAT_ASSIGN(const auto feed, parse_integer("--force-takeover", name, 0, kMaxFeedCount - 1));
+  return static_cast<LogId>(feed);
+}
+
+void print_plan(const RecoveryPlan& plan) {
+  Table table = {{"log", "segments", "sequence_end", "valid_floor", "valid_end"}};
+  for (const auto& [log, metadata] : plan.logs) {
+    const RecordMetadata& last = metadata.head.last_closed_record;
+    table.push_back({format_log_id(log), std::to_string(metadata.closed_segments.size()),
+                     std::to_string(last.sequences.end), std::to_string(metadata.head.valid_floor),
+                     std::to_string(last.valid.end)});
+  }
+  print_table(table, OutputFormat::kTable);
+  for (const std::string& risk : plan.risks) {
+    spdlog::warn("{}", risk);
+  }
+}
+
+// Waits until etcd, which may have just started, answers. Then runs `operation`.
+Status run_with_etcd(const ClusterConfig& config,
+                     const std::function<Task<Status>(EtcdClient&)>& operation) {
+  TRAFMAT_ASSIGN(EtcdConfig etcd_config, create_etcd_config(config));
+  Runtime runtime(1);
+  EtcdClient etcd(runtime.get_next_executor(), std::move(etcd_config));
+  const TimePoint deadline = Clock::now() + kEtcdStartupTimeout;
+  while (!runtime.run_blocking(read_placement_version(etcd)).ok() && Clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  Status status = runtime.run_blocking(operation(etcd));
+  runtime.stop();
+  return status;
+}
+
+struct RecoverCommand {
+  Path cluster_directory;
+  std::vector<Path> config_paths;
+  std::vector<Path> inventory_paths;
+  Path output_path;
+  std::vector<std::string> forced_logs;
+  bool accepts_data_loss = false;
+  bool is_dry_run = false;
+
+  void add_options(CLI::App& command) {
+    CLI::App& source = *command.add_option_group("Cluster")->require_option(1);
+    source
+        .add_option("--data-dir", cluster_directory, "Directory of a stopped `trafmat up` cluster")
+        ->check(CLI::ExistingDirectory);
+    source.add_option("--config", config_paths, "Configuration of each node on this machine")
+        ->check(CLI::ExistingFile);
+    CLI::App& mode = *command.add_option_group("Mode")->require_option(0, 1);
+    mode.add_option("--inventory", inventory_paths, "Inventories of the nodes on other machines")
+        ->check(CLI::ExistingFile);
+    mode.add_option("--write-inventory", output_path, "Only list one node's segments in a file")
+        ->type_name("FILE");
+    CLI::Option* force = mode.add_option(
+        "--force-takeover", forced_logs,
+        "Resume these feeds, or `publisher`, of a running cluster without their lost disks");
+    force->type_name("LOG");
+    command.add_flag("--accept-data-loss", accepts_data_loss,
+                     "Continue even if acknowledged batches may be missing");
+    command.add_flag("--dry-run", is_dry_run, "Print the recovered logs and leave etcd unchanged")
+        ->excludes(force);
+  }
+
+  Status run() {
+    std::unique_ptr<LocalCluster> local_cluster;
+    if (!cluster_directory.empty()) {
+      if (!std::filesystem::exists(cluster_directory / "config")) {
+        return make_error(ErrorCode::kNotFound, "--data-dir={} holds no cluster",
+                          cluster_directory.string());
+      }
+      TRAFMAT_ASSIGN(local_cluster,
+                     LocalCluster::start({.directory = cluster_directory, .starts_nodes = false}));
+      for (const ClusterFileNode& node : local_cluster->get_cluster_file().nodes) {
+        config_paths.push_back(node.config_path);
+      }
+    }
+    std::vector<NodeConfig> configs;
+    for (const Path& path : config_paths) {
+      TRAFMAT_ASSIGN(configs.emplace_back(), read_node_config(path));
+    }
+    if (!output_path.empty()) {
+      return save_inventory(configs);
+    }
+    return forced_logs.empty() ? rebuild_etcd(configs) : force_takeovers(configs.front().cluster);
+  }
+
+  Status save_inventory(const std::vector<NodeConfig>& configs) const {
+    if (configs.size() != 1) {
+      return make_error(ErrorCode::kInvalidArgument, "--write-inventory takes one node, not {}",
+                        configs.size());
+    }
+    TRAFMAT_ASSIGN(const DiskInventory inventory, scan_node(configs.front()));
+    return write_inventory(output_path, inventory);
+  }
+
+  Status rebuild_etcd(const std::vector<NodeConfig>& configs) const {
+    std::vector<DiskInventory> inventories;
+    for (const Path& path : inventory_paths) {
+      TRAFMAT_ASSIGN(inventories.emplace_back(), read_inventory(path));
+    }
+    for (const NodeConfig& config : configs) {
+      TRAFMAT_ASSIGN(inventories.emplace_back(), scan_node(config));
+    }
+    const ClusterConfig& cluster = configs.front().cluster;
+    TRAFMAT_ASSIGN(
+        const RecoveryPlan plan,
+        plan_recovery(inventories, {cluster.initial_node_count, cluster.initial_feed_count}));
+    print_plan(plan);
+    if (is_dry_run) {
+      return {};
+    }
+    if (!plan.risks.empty() && !accepts_data_loss) {
+      return make_error(ErrorCode::kConflict,
+                        "acknowledged batches may be missing; supply the other nodes' segments, or "
+                        "add --accept-data-loss");
+    }
+    TRAFMAT_TRY(
+        run_with_etcd(cluster, [&](EtcdClient& etcd) { return apply_recovery(etcd, plan); }));
+    fmt::print("etcd is rebuilt. Start the nodes, then retire feeds and drain nodes again.\n");
+    return {};
+  }
+
+  Status force_takeovers(const ClusterConfig& cluster) const {
+    std::vector<LogId> logs;
+    for (const std::string& name : forced_logs) {
+      TRAFMAT_ASSIGN(logs.emplace_back(), parse_log_id(name));
+    }
+    if (!accepts_data_loss) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--force-takeover can lose acknowledged batches; add --accept-data-loss");
+    }
+    for (const LogId log : logs) {
+      TRAFMAT_TRY(
+          run_with_etcd(cluster, [&](EtcdClient& etcd) { return force_takeover(etcd, log); }));
+      fmt::print("Log {} resumes from the longest copy that answers.\n", format_log_id(log));
+    }
+    return {};
+  }
+};
+
+const CommandRegistration kRegistration(
+    "recover", {"Rebuild etcd from the disks, or resume a log without its lost disks",
+                "  trafmat recover --data-dir cluster\n"
+                "  trafmat recover --config node.toml --write-inventory node-7.inventory\n"
+                "  trafmat recover --config node.toml --inventory *.inventory\n"
+                "  trafmat recover --config node.toml --force-takeover 3 --accept-data-loss",
+                &configure_command<RecoverCommand>});
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,93 @@
+import shutil
+
+import pytest
+from harness.processes import run_trafmat, wait_until
+from harness.reference import check_answer, make_headers
+
+SENT_COUNT = 700_021
+
+
+@pytest.fixture(name="traffic")
+def make_traffic():
+    return [make_headers(feed, 1_100_000) for feed in range(2)]
+
+
+@pytest.fixture(name="cluster")
+def start_loaded_cluster(start_cluster, traffic):
+    cluster = start_cluster("--set", "segment_size=256KiB", feed_count=2)
+    for feed, headers in enumerate(traffic):
+        cluster.api.send_headers(feed, headers, end=SENT_COUNT)
+    return cluster
+
+
+def delete_etcd(cluster):
+    cluster.stop()
+    for directory in cluster.directory.glob("etcd-*"):
+        shutil.rmtree(directory)
+
+
+def check_feeds_resume(cluster, traffic):
+    for feed, headers in enumerate(traffic):
+        assert cluster.api.post_batch(feed, 0, headers[:100_003]).json["duplicate"]
+        cluster.api.send_headers(feed, headers, begin=SENT_COUNT)
+    check_answer(cluster.api.query(level=20, index=0), cluster.key, traffic)
+
+
+def test_etcd_is_rebuilt_although_one_disk_is_lost_too(cluster, traffic):
+    answer = cluster.api.query(level=19, index=0)
+    delete_etcd(cluster)
+    shutil.rmtree(cluster.nodes[1]["data_directory"])
+
+    assert str(SENT_COUNT) in run_trafmat("recover", "--data-dir", cluster.directory).stdout
+
+    cluster.start()
+    assert cluster.api.query(level=19, index=0) == answer
+    check_feeds_resume(cluster, traffic)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+
+def test_running_cluster_and_intact_etcd_are_refused(cluster, traffic):
+    command = ["recover", "--data-dir", cluster.directory]
+    assert "already running" in run_trafmat(*command, check=False).stderr
+    cluster.stop()
+    assert "already holds a cluster" in run_trafmat(*command, check=False).stderr
+
+    cluster.start()
+    check_feeds_resume(cluster, traffic)
+
+
+def test_inventories_stand_in_for_disks_on_other_machines(cluster, tmp_path):
+    delete_etcd(cluster)
+    first, second = (["recover", "--config", node["config_path"]] for node in cluster.nodes[:2])
+    assert "only 1 of 3 nodes" in run_trafmat(*first, check=False).stderr
+
+    run_trafmat(*second, "--write-inventory", tmp_path / "inventory")
+    result = run_trafmat(*first, "--inventory", tmp_path / "inventory", "--dry-run")
+
+    assert str(SENT_COUNT) in result.stdout
+    assert result.stderr == ""
+
+
+def test_two_lost_disks_need_a_forced_takeover(cluster, traffic):
+    cluster.stop()
+    cluster.start()  # Closes the open segments, so "healthy" implies three complete copies.
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    for node_id in range(3):
+        cluster.kill_node(node_id)
+    for node in cluster.nodes[1:]:
+        shutil.rmtree(node["data_directory"])
+    for node_id in range(3):
+        cluster.restart_node(node_id)
+    wait_until(lambda: "--force-takeover 0" in str(cluster.api.get_status()["feeds"][0]["problem"]))
+
+    command = ["recover", "--config", cluster.nodes[0]["config_path"],
+               "--force-takeover", 0, 1, "publisher"]
+    assert "add --accept-data-loss" in run_trafmat(*command, check=False).stderr
+    run_trafmat(*command, "--accept-data-loss")
+
+    check_feeds_resume(cluster, traffic)
+
+
+def test_directory_without_a_cluster_is_refused_and_unchanged(tmp_path):
+    assert "no cluster" in run_trafmat("recover", "--data-dir", tmp_path, check=False).stderr
+    assert not any(tmp_path.iterdir())
