@@ -30,6 +30,14 @@ class CaptureParser {
     return is_big_endian_ ? boost::endian::endian_reverse(value) : value;
   }
 
+  static void append_packet(LinkLayer link_layer, ByteSpan bytes,
+                            std::vector<CapturedPacket>& packets) {
+    // push_back would reload a temporary with one wide load, which stalls store forwarding.
+    CapturedPacket& packet = packets.emplace_back();
+    packet.link_layer = link_layer;
+    packet.bytes = bytes;
+  }
+
   void set_big_endian(bool is_big_endian) { is_big_endian_ = is_big_endian; }
 
  private:

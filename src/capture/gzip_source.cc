@@ -1,7 +1,6 @@
 #include "capture/gzip_source.h"
 
-#define ZLIB_CONST
-#include <zlib.h>
+#include <isa-l/igzip_lib.h>
 
 #include <array>
 
@@ -13,39 +12,57 @@ constexpr std::size_t kProbeBytes = 4096;
 
 class Inflater {
  public:
-  Inflater() {
-    constexpr int kGzipWrapper = 16;
-    TRAFMAT_CHECK(inflateInit2(&stream_, MAX_WBITS + kGzipWrapper) == Z_OK);
-  }
-  Inflater(const Inflater&) = delete;
-  Inflater& operator=(const Inflater&) = delete;
-  ~Inflater() { inflateEnd(&stream_); }
+  Inflater() { start_member(); }
 
   // Advances `input` and returns the output size, which is 0 only if `input` is exhausted.
-  Result<std::size_t> decompress(ByteSpan& input, std::span<std::uint8_t> output) {
-    stream_.next_in = input.data();
-    stream_.avail_in = static_cast<uInt>(input.size());
-    stream_.next_out = output.data();
-    stream_.avail_out = static_cast<uInt>(output.size());
-    int code = Z_OK;
-    while (code == Z_OK && stream_.avail_out == output.size()) {
-      code = inflate(&stream_, Z_NO_FLUSH);
-      if (code == Z_STREAM_END) {
-        code = inflateReset(&stream_);
+  Result<std::size_t> decompress_bytes(ByteSpan& input, std::span<std::uint8_t> output) {
+    while (true) {
+      is_within_member_ |= !input.empty();
+      state_->next_in = const_cast<std::uint8_t*>(input.data());
+      state_->avail_in = static_cast<std::uint32_t>(input.size());
+      state_->next_out = output.data();
+      state_->avail_out = static_cast<std::uint32_t>(output.size());
+      if (const int code = continue_member(); code < 0) {
+        return make_error(
+            ErrorCode::kInvalidArgument, "corrupt gzip data: {}",
+            code == ISAL_INCORRECT_CHECKSUM ? "checksum mismatch" : "invalid encoding");
+      }
+      input = input.last(state_->avail_in);
+      const std::size_t output_size = output.size() - state_->avail_out;
+      if (state_->block_state == ISAL_BLOCK_FINISH) {
+        start_member();
+      }
+      if (output_size != 0 || input.empty()) {
+        return output_size;
       }
     }
-    if (code != Z_OK && code != Z_BUF_ERROR) {
-      return make_error(ErrorCode::kInvalidArgument, "corrupt gzip data: {}",
-                        stream_.msg != nullptr ? stream_.msg : zError(code));
-    }
-    input = input.last(stream_.avail_in);
-    return output.size() - stream_.avail_out;
   }
 
-  [[nodiscard]] bool is_within_member() const { return stream_.total_in != 0; }
+  [[nodiscard]] bool is_within_member() const { return is_within_member_; }
 
  private:
-  z_stream stream_{};
+  void start_member() {
+    isal_inflate_init(state_.get());
+    state_->crc_flag = ISAL_GZIP_NO_HDR_VER;
+    isal_gzip_header_init(&header_);
+    has_header_ = false;
+    is_within_member_ = false;
+  }
+
+  int continue_member() {
+    if (!has_header_) {
+      if (const int code = isal_read_gzip_header(state_.get(), &header_); code != ISAL_DECOMP_OK) {
+        return code;
+      }
+      has_header_ = true;
+    }
+    return isal_inflate(state_.get());
+  }
+
+  std::unique_ptr<inflate_state> state_ = std::make_unique<inflate_state>();
+  isal_gzip_header header_{};
+  bool has_header_ = false;
+  bool is_within_member_ = false;
 };
 
 class GzipSource final : public ByteSource {
@@ -55,7 +72,7 @@ class GzipSource final : public ByteSource {
   Result<std::size_t> read_bytes(std::span<std::uint8_t> output) override {
     while (true) {
       ByteSpan input = compressed_.get_bytes();
-      TRAFMAT_ASSIGN(const std::size_t count, inflater_.decompress(input, output));
+      TRAFMAT_ASSIGN(const std::size_t count, inflater_.decompress_bytes(input, output));
       compressed_.consume_bytes(compressed_.get_bytes().size() - input.size());
       if (count != 0) {
         return count;
@@ -98,7 +115,7 @@ Result<bool> has_gzip_content(InputBuffer& input) {
   std::array<std::uint8_t, kProbeBytes> output{};
   bool has_output = false;
   while (!probe.empty()) {
-    const Result<std::size_t> count = inflater.decompress(probe, output);
+    const Result<std::size_t> count = inflater.decompress_bytes(probe, output);
     if (!count.ok()) {
       return false;
     }

@@ -8,6 +8,7 @@ namespace trafmat {
 namespace {
 
 // Each read_ function below consumes one header and returns the EtherType of what follows.
+// All are inlined so that the ByteReader stays in registers.
 using EtherType = std::uint16_t;
 constexpr EtherType kMinEtherType = 0x0600;  // A smaller value is an IEEE 802.3 length.
 constexpr EtherType kIpv4 = 0x0800;
@@ -42,7 +43,7 @@ EtherType peek_ip_version(const ByteReader& reader, EtherType fallback) {
 
 // IEEE 802.2 carries an EtherType only in a SNAP header with an organization code of 0 (RFC 1042)
 // or 0xF8 (IEEE 802.1H).
-EtherType read_llc(ByteReader& reader) {
+[[gnu::always_inline]] inline EtherType read_llc(ByteReader& reader) {
   if (reader.read_u16() != 0xAAAA) {
     return kOtherProtocol;
   }
@@ -52,13 +53,14 @@ EtherType read_llc(ByteReader& reader) {
   return has_ether_type ? reader.read_u16() : kOtherProtocol;
 }
 
-EtherType read_type_or_length(ByteReader& reader) {
+[[gnu::always_inline]] inline EtherType read_type_or_length(ByteReader& reader) {
   const EtherType type = reader.read_u16();
   return type >= kMinEtherType ? type : read_llc(reader);
 }
 
-EtherType read_linux_cooked(ByteReader& reader, std::size_t protocol_offset,
-                            std::size_t header_bytes) {
+[[gnu::always_inline]] inline EtherType read_linux_cooked(ByteReader& reader,
+                                                          std::size_t protocol_offset,
+                                                          std::size_t header_bytes) {
   constexpr EtherType kLinuxLlc = 0x0004;
   reader.skip_bytes(protocol_offset);
   const EtherType type = reader.read_u16();
@@ -66,7 +68,7 @@ EtherType read_linux_cooked(ByteReader& reader, std::size_t protocol_offset,
   return type == kLinuxLlc ? read_llc(reader) : type;
 }
 
-EtherType read_bsd_loopback(ByteReader& reader) {
+[[gnu::always_inline]] inline EtherType read_bsd_loopback(ByteReader& reader) {
   const std::uint32_t family = reader.read_u32();  // In either byte order.
   switch (std::min(family, boost::endian::endian_reverse(family))) {
     case 2:
@@ -80,12 +82,12 @@ EtherType read_bsd_loopback(ByteReader& reader) {
   }
 }
 
-EtherType read_cisco_hdlc(ByteReader& reader) {
+[[gnu::always_inline]] inline EtherType read_cisco_hdlc(ByteReader& reader) {
   reader.skip_bytes(2);
   return reader.read_u16();
 }
 
-EtherType read_ppp(ByteReader& reader) {
+[[gnu::always_inline]] inline EtherType read_ppp(ByteReader& reader) {
   if (as_string_view(reader.get_remaining()).starts_with('\xff')) {
     reader.skip_bytes(2);  // The optional address and control fields.
   }
@@ -109,16 +111,16 @@ EtherType read_ppp(ByteReader& reader) {
   }
 }
 
-EtherType read_mpls_stack(ByteReader& reader) {
+[[gnu::always_inline]] inline EtherType read_mpls_stack(ByteReader& reader) {
   constexpr std::uint32_t kBottomOfStack = 0x100;
   while ((reader.read_u32() & kBottomOfStack) == 0 && !reader.is_overrun()) {
   }
   return peek_ip_version(reader, kBridgedEthernet);
 }
 
-EtherType read_link_header(LinkLayer link_layer, ByteReader& reader) {
+[[gnu::always_inline]] inline EtherType read_link_header(LinkLayer link_layer, ByteReader& reader) {
   switch (link_layer) {
-    case LinkLayer::kEthernet:
+    [[likely]] case LinkLayer::kEthernet:
       reader.skip_bytes(12);
       return read_type_or_length(reader);
     case LinkLayer::kRawIp:
@@ -146,8 +148,8 @@ EtherType read_link_header(LinkLayer link_layer, ByteReader& reader) {
 }
 
 // Every iteration consumes bytes, and an overrun yields kOtherProtocol, so the loop terminates.
-EtherType skip_encapsulation(EtherType type, ByteReader& reader) {
-  while (type != kIpv4) {
+[[gnu::always_inline]] inline EtherType skip_encapsulation(EtherType type, ByteReader& reader) {
+  while (type != kIpv4) [[unlikely]] {
     switch (type) {
       case kVlan:
       case kServiceVlan:
@@ -181,13 +183,14 @@ HeaderStatus check_ipv4_header(ByteSpan header) {
 }
 
 // Leaves `reader` at the outermost network header.
-HeaderStatus find_network_header(LinkLayer link_layer, ByteReader& reader) {
+[[gnu::always_inline]] inline HeaderStatus find_network_header(LinkLayer link_layer,
+                                                               ByteReader& reader) {
   const EtherType type = skip_encapsulation(read_link_header(link_layer, reader), reader);
   if (reader.is_overrun()) {
     return HeaderStatus::kTruncated;
   }
   switch (type) {
-    case kIpv4:
+    [[likely]] case kIpv4:
       return check_ipv4_header(reader.get_remaining());
     case kIpv6:
       return HeaderStatus::kIpv6;
@@ -239,7 +242,7 @@ Result<LinkLayer> get_link_layer(std::uint32_t link_type) {
   }
 }
 
-[[gnu::flatten]] PacketHeader decode_packet(const CapturedPacket& packet) {
+PacketHeader decode_packet(const CapturedPacket& packet) {
   ByteReader reader(packet.bytes);
   const HeaderStatus status = find_network_header(packet.link_layer, reader);
   if (status != HeaderStatus::kValid) {

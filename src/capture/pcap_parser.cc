@@ -36,7 +36,7 @@ class PcapParser final : public CaptureParser {
       if (bytes.size() < kRecordHeaderBytes + captured_bytes) {
         break;
       }
-      packets.push_back({link_layer_, bytes.subspan(kRecordHeaderBytes, captured_bytes)});
+      append_packet(link_layer_, bytes.subspan(kRecordHeaderBytes, captured_bytes), packets);
       bytes = bytes.subspan(kRecordHeaderBytes + captured_bytes);
     }
     return {};

@@ -26,7 +26,7 @@ std::size_t get_fixed_field_bytes(std::uint32_t type) {
     case kSimplePacketBlock:
       return 4;
     case kObsoletePacketBlock:
-    case kEnhancedPacketBlock:
+    [[likely]] case kEnhancedPacketBlock:
       return 20;
     default:
       return 0;
@@ -81,7 +81,7 @@ class PcapngParser final : public CaptureParser {
   Status parse_block(std::uint32_t type, ByteSpan body, std::vector<CapturedPacket>& packets) {
     const ByteSpan data = body.subspan(get_fixed_field_bytes(type));
     switch (type) {
-      case kEnhancedPacketBlock:
+      [[likely]] case kEnhancedPacketBlock:
         return add_packet(load_field<std::uint32_t>(body, 0), load_field<std::uint32_t>(body, 12),
                           data, packets);
       case kObsoletePacketBlock:
@@ -132,7 +132,7 @@ class PcapngParser final : public CaptureParser {
     if (!link_layer.ok()) {
       return link_layer.error();
     }
-    packets.push_back({*link_layer, data.first(captured_bytes)});
+    append_packet(*link_layer, data.first(captured_bytes), packets);
     return {};
   }
 

@@ -140,7 +140,7 @@ TEST(StreamSourceTest, HdrStreamMayBeginWithGzipSignature) {
   EXPECT_EQ(decode_input(headers.substr(0, 9), InputFormat::kHdr).headers.size(), 1U);
 
   std::string ambiguous = compress_gzip("");
-  ambiguous.resize(27);
+  ambiguous.resize(round_up(ambiguous.size(), sizeof(PacketHeader)));
   EXPECT_EQ(encode_headers(decode_input(ambiguous, InputFormat::kHdr, SIZE_MAX, "a.hdr")),
             ambiguous);
 }

@@ -4,6 +4,7 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 namespace trafmat {
@@ -103,6 +104,10 @@ std::string compress_gzip(const std::string& bytes) {
   z_stream stream{};
   TRAFMAT_CHECK(deflateInit2(&stream, 1, Z_DEFLATED, MAX_WBITS + 16, 8, Z_DEFAULT_STRATEGY) ==
                 Z_OK);
+  std::array<Bytef, 5> text = {"name"};
+  gz_header header{
+      .extra = text.data(), .extra_len = 4, .name = text.data(), .comment = text.data(), .hcrc = 1};
+  deflateSetHeader(&stream, &header);
   std::string compressed(deflateBound(&stream, bytes.size()), '\0');
   stream.next_in = as_byte_span(bytes).data();
   stream.avail_in = static_cast<uInt>(bytes.size());

@@ -34,6 +34,7 @@ namespace trafmat {
 [[nodiscard]] std::string make_sflow_datagram(std::uint32_t agent, std::uint32_t sequence,
                                               const std::vector<std::string>& samples);
 
+// The member has every optional header field.
 [[nodiscard]] std::string compress_gzip(const std::string& bytes);
 
 struct DecodedInput {
