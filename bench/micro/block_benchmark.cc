@@ -1,8 +1,9 @@
 // Times frame construction, stage by stage, and the frame and layer codecs. The first argument of
-// each benchmark is an index into kShapeNames. Setup is excluded from the `ns_per_*` counters.
+// each benchmark is an index into kShapeNames.
 #include <benchmark/benchmark.h>
 
 #include <ctime>
+#include <map>
 #include <random>
 #include <vector>
 
@@ -70,18 +71,28 @@ TableEntries run_link_table(HeaderSpan headers) {
   return std::move(table).take_entries();
 }
 
-// Accumulates the thread's CPU time into counters.
+void report_ratio(benchmark::State& state, const std::string& name, double numerator,
+                  double denominator) {
+  state.counters[name] = {numerator / denominator, benchmark::Counter::kAvgThreads};
+}
+
+// Reports each stage's median thread CPU time, in nanoseconds per item, as a counter.
 class StageTimer {
  public:
   StageTimer(benchmark::State& state, std::size_t item_count)
       : state_(state), item_count_(item_count) {}
 
-  // Adds the nanoseconds per item since the previous call to the counter `name`.
+  ~StageTimer() {
+    for (auto& [name, samples] : samples_) {
+      std::ranges::sort(samples);
+      report_ratio(state_, name, samples[samples.size() / 2], item_count_);
+    }
+  }
+
+  // Attributes the time since the previous call to the stage `name`.
   void finish_stage(const char* name) {
-    benchmark::Counter& counter = state_.counters[name];
-    counter.flags = benchmark::Counter::kAvgIterations;
     const double now = read_cpu_nanoseconds();
-    counter.value += (now - std::exchange(stage_start_, now)) / item_count_;
+    samples_[name].push_back(now - std::exchange(stage_start_, now));
   }
 
  private:
@@ -93,12 +104,9 @@ class StageTimer {
 
   benchmark::State& state_;
   std::size_t item_count_;
+  std::map<std::string, std::vector<double>> samples_;
   double stage_start_ = read_cpu_nanoseconds();
 };
-
-void report_ratio(benchmark::State& state, const char* name, double numerator, double denominator) {
-  state.counters[name] = {numerator / denominator, benchmark::Counter::kAvgThreads};
-}
 
 void build_prefix_table(const benchmark::State&) {
   std::vector<std::uint32_t> addresses(CryptoPan::kPrefixTableThreshold);

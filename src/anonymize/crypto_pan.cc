@@ -20,28 +20,22 @@ class CryptoPan::Implementation {
   void anonymize_words(std::span<std::byte> bytes) {
     const PrefixTable* const table = acquire_table(bytes.size() / sizeof(std::uint32_t));
     Group group{};
-    while (bytes.size() >= sizeof(Group)) {
-      if (table != nullptr && bytes.size() >= 2 * sizeof(Group)) {
-        for (const std::uint32_t address : load_unaligned<Group>(&bytes[sizeof(Group)])) {
-          table->prefetch_entries(address);
-        }
+    while (!bytes.empty()) {
+      const std::size_t byte_count = std::min(bytes.size(), sizeof(Group));
+      const std::size_t address_count =
+          round_up(byte_count / sizeof(std::uint32_t), FlipKernel::kAddressMultiple);
+      std::memcpy(group.data(), bytes.data(), byte_count);
+      for (std::size_t offset = 0; offset < byte_count; offset += 64) {
+        __builtin_prefetch(bytes.data() + 2 * sizeof(Group) + offset);
       }
-      group = load_unaligned<Group>(bytes.data());
-      anonymize_group(table, group);
-      store_unaligned(bytes.data(), group);
-      bytes = bytes.subspan(sizeof(Group));
-    }
-    if (!bytes.empty()) {
-      std::memcpy(group.data(), bytes.data(), bytes.size());
-      const std::size_t address_count = bytes.size() / sizeof(std::uint32_t);
-      anonymize_group(table, {group.data(), round_up(address_count, FlipKernel::kAddressMultiple)});
-      std::memcpy(bytes.data(), group.data(), bytes.size());
+      anonymize_group(table, {group.data(), address_count});
+      std::memcpy(bytes.data(), group.data(), byte_count);
+      bytes = bytes.subspan(byte_count);
     }
   }
 
  private:
-  // The table entries of the next group are prefetched during the AES calls of this one.
-  using Group = std::array<std::uint32_t, 64>;
+  using Group = std::array<std::uint32_t, 128>;
 
   // Returns null until the table is ready. Only the call that reaches kPrefixTableThreshold builds
   // it, so no other thread waits.
@@ -60,6 +54,12 @@ class CryptoPan::Implementation {
   }
 
   void anonymize_group(const PrefixTable* table, std::span<std::uint32_t> addresses) const {
+    if (table != nullptr) {
+      // The cache misses overlap the AES calls.
+      for (const std::uint32_t address : addresses) {
+        table->prefetch_entry(address);
+      }
+    }
     Group flips;
     kernel_->compute_flips(addresses, table != nullptr ? PrefixTable::kPrefixBits : 0, 32,
                            flips.data());

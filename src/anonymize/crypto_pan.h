@@ -17,7 +17,7 @@ enum class AesTarget : std::uint8_t { kVaes, kAesNi, kOpenSsl };
 
 // The Crypto-PAn map: a keyed, prefix-preserving bijection on IPv4 addresses. Thread-safe.
 //
-// Construction takes microseconds. The 2.25 MiB prefix table is built only once the instance has
+// Construction takes microseconds. The 4 MiB prefix table is built only once the instance has
 // anonymized enough addresses to amortize it, so share one instance per process.
 class CryptoPan {
  public:

@@ -102,6 +102,7 @@ class AesNiKernel final : public FlipKernel {
       for (int chain = 0; chain < kChainCount; ++chain) {
         states[chain] = (differences[chain] & mask) ^ whitened_pad;
       }
+#pragma GCC unroll 1  // Once unrolled, the compiler emits the chains one after another.
       for (int round = 1; round < kRoundCount; ++round) {
         for (__m128i& state : states) {
           state = _mm_aesenc_si128(state, schedule_.round_keys[round]);
@@ -141,9 +142,11 @@ class VaesKernel final : public FlipKernel {
     const __m512i last_key = _mm512_broadcast_i32x4(schedule_.round_keys[kRoundCount]);
     __m512i differences[kChainCount];  // Address XOR pad.
     __m512i results[kChainCount];      // Flip bits, shifted left by 7.
+#pragma GCC unroll 8
     for (int chain = 0; chain < kChainCount; ++chain) {
-      const __m512i spread = _mm512_maskz_expandloadu_epi32(kFirstWords, addresses + 4 * chain);
-      differences[chain] = _mm512_shuffle_epi8(spread, _mm512_set1_epi32(0x00010203)) ^ pad;
+      const __m512i byte_indexes = _mm512_set1_epi32(0x00010203 + chain % 4 * 0x04040404);
+      differences[chain] =
+          _mm512_shuffle_epi8(_mm512_loadu_si512(addresses + chain / 4 * 16), byte_indexes) ^ pad;
       results[chain] = _mm512_setzero_si512();
     }
     for (int bit = first_bit; bit < end_bit; ++bit) {
@@ -152,6 +155,7 @@ class VaesKernel final : public FlipKernel {
       for (int chain = 0; chain < kChainCount; ++chain) {
         states[chain] = (differences[chain] & mask) ^ whitened_pad;
       }
+#pragma GCC unroll 1  // Once unrolled, the compiler emits the chains one after another.
       for (int round = 1; round < kRoundCount; ++round) {
         const __m512i round_key = _mm512_broadcast_i32x4(schedule_.round_keys[round]);
         for (__m512i& state : states) {
@@ -163,10 +167,12 @@ class VaesKernel final : public FlipKernel {
         results[chain] = _mm512_slli_epi64(results[chain], 1) | (output & _mm512_set1_epi64(0x80));
       }
     }
-    for (int chain = 0; chain < kChainCount; ++chain) {
-      const __m512i packed =
-          _mm512_maskz_compress_epi32(kFirstWords, _mm512_srli_epi64(results[chain], 7));
-      store_unaligned(flips + 4 * chain, _mm512_castsi512_si128(packed));
+    for (int chain = 0; chain < kChainCount; chain += 4) {
+      const __m512i low =
+          _mm512_srli_epi64(results[chain], 7) | _mm512_slli_epi64(results[chain + 1], 25);
+      const __m512i high =
+          _mm512_srli_epi64(results[chain + 2], 7) | _mm512_slli_epi64(results[chain + 3], 25);
+      _mm512_storeu_si512(flips + 4 * chain, _mm512_unpacklo_epi64(low, high));
     }
   }
 

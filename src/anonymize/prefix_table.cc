@@ -12,21 +12,19 @@ HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-// Returns the four flip bits on the path of `nibble` through `tree`.
-HWY_INLINE std::uint32_t read_tree_path(std::uint32_t tree, std::uint32_t nibble) {
-  const std::uint32_t leaf = nibble | 16;
-  return (tree >> (leaf >> 4) & 1) << 3 | (tree >> (leaf >> 3) & 1) << 2 |
-         (tree >> (leaf >> 2) & 1) << 1 | (tree >> (leaf >> 1) & 1);
-}
-
-void apply_entries(const std::uint32_t* HWY_RESTRICT upper_entries,
-                   const std::uint32_t* HWY_RESTRICT lower_trees,
-                   std::span<std::uint32_t> addresses) {
+void apply_entries(const std::uint64_t* HWY_RESTRICT entries, std::span<std::uint32_t> addresses) {
+  constexpr int kTreeDepth = PrefixTable::kTreeDepth;
+  constexpr int kHostBits = 32 - PrefixTable::kPrefixBits;
+#pragma clang loop interleave_count(2)
   for (std::size_t i = 0; i < addresses.size(); ++i) {
-    const std::uint32_t address = addresses[i];
-    addresses[i] = address ^ (upper_entries[i] & 0xFFFF0000) ^
-                   read_tree_path(upper_entries[i], address >> 12 & 15) << 12 ^
-                   read_tree_path(lower_trees[i], address >> 8 & 15) << 8;
+    const auto tree = static_cast<std::uint32_t>(entries[i]);
+    const std::uint32_t leaf =
+        (addresses[i] >> kHostBits) % (1U << kTreeDepth) + (1U << kTreeDepth);
+    std::uint32_t flips = entries[i] >> 32;
+    for (int height = 0; height < kTreeDepth; ++height) {
+      flips |= (tree >> (leaf >> (height + 1)) & 1) << (kHostBits + height);
+    }
+    addresses[i] ^= flips;
   }
 }
 
@@ -40,61 +38,50 @@ namespace {
 
 HWY_EXPORT(apply_entries);
 
-using AddressArray = std::array<std::uint32_t, FlipKernel::kMaxAddressCount>;
-
-// Returns flip bits [first_bit, end_bit) of consecutive prefixes of `prefix_bits` bits.
-AddressArray compute_prefix_flips(const FlipKernel& kernel, std::uint32_t first_prefix,
-                                  int prefix_bits, int first_bit, int end_bit) {
-  AddressArray addresses;
-  for (std::uint32_t i = 0; i < addresses.size(); ++i) {
-    addresses[i] = (first_prefix + i) << (32 - prefix_bits);
-  }
-  AddressArray flips;
-  kernel.compute_flips(addresses, first_bit, end_bit, flips.data());
-  return flips;
-}
-
-std::vector<std::uint16_t> build_trees(const FlipKernel& kernel, int prefix_bits) {
-  std::vector<std::uint16_t> trees(std::size_t{1} << prefix_bits);
-#pragma GCC unroll 4
-  for (int level = 0; level < 4; ++level) {
-    const int bit = prefix_bits + level;
-    const std::uint32_t node_count = 1U << level;
-    for (std::uint32_t prefix = 0; prefix < 1U << bit; prefix += FlipKernel::kMaxAddressCount) {
-      const AddressArray flips = compute_prefix_flips(kernel, prefix, bit, bit, bit + 1);
-      for (std::uint32_t i = 0; i < flips.size(); i += node_count) {
-        std::uint32_t level_bits = 0;
-        for (std::uint32_t node = 0; node < node_count; ++node) {
-          level_bits |= flips[i + node] << node;
-        }
-        trees[(prefix + i) >> level] |= level_bits << node_count;
-      }
+// Calls visit(prefix, flip) with flip bit `bit` of every prefix of `bit` bits.
+template <typename Visitor>
+void visit_flips(const FlipKernel& kernel, int bit, Visitor visit) {
+  std::array<std::uint32_t, FlipKernel::kMaxAddressCount> addresses;
+  std::array<std::uint32_t, FlipKernel::kMaxAddressCount> flips;
+  const std::size_t prefix_count = std::size_t{1} << bit;
+  for (std::size_t first_prefix = 0; first_prefix < prefix_count;
+       first_prefix += addresses.size()) {
+    for (std::size_t i = 0; i < addresses.size(); ++i) {
+      addresses[i] = (first_prefix + i) << (32 - bit);
+    }
+    kernel.compute_flips(addresses, bit, bit + 1, flips.data());
+    for (std::size_t i = 0; i < std::min(addresses.size(), prefix_count); ++i) {
+      visit(first_prefix + i, std::uint64_t{flips[i]});
     }
   }
-  return trees;
 }
 
 }  // namespace
 
-PrefixTable::PrefixTable(const FlipKernel& kernel) : lower_trees_(build_trees(kernel, 20)) {
-  const std::vector<std::uint16_t> upper_trees = build_trees(kernel, 16);
-  upper_entries_.reserve(upper_trees.size());
-  while (upper_entries_.size() < upper_trees.size()) {
-    for (const std::uint32_t flips :
-         compute_prefix_flips(kernel, upper_entries_.size(), 16, 0, 16)) {
-      upper_entries_.push_back(flips << 16 | upper_trees[upper_entries_.size()]);
-    }
+PrefixTable::PrefixTable(const FlipKernel& kernel) : entries_(std::size_t{1} << kIndexBits) {
+  for (int bit = 0; bit < kIndexBits; ++bit) {
+    // The first entry of each prefix passes its flip bits to the first entries of both halves.
+    const std::size_t half_size = entries_.size() >> (bit + 1);
+    visit_flips(kernel, bit, [&](std::size_t prefix, std::uint64_t flip) {
+      const std::size_t index = prefix * 2 * half_size;
+      entries_[index] |= flip << (63 - bit);
+      entries_[index + half_size] = entries_[index];
+    });
+  }
+  for (int level = 0; level < kTreeDepth; ++level) {
+    const std::size_t node_count = std::size_t{1} << level;
+    visit_flips(kernel, kIndexBits + level, [=, this](std::size_t prefix, std::uint64_t flip) {
+      entries_[prefix >> level] |= flip << (node_count + (prefix & (node_count - 1)));
+    });
   }
 }
 
 void PrefixTable::anonymize_prefixes(std::span<std::uint32_t> addresses) const {
-  AddressArray upper_entries;
-  AddressArray lower_trees;
+  std::array<std::uint64_t, FlipKernel::kMaxAddressCount> entries;
   for (std::size_t i = 0; i < addresses.size(); ++i) {
-    upper_entries[i] = upper_entries_[addresses[i] >> 16];
-    lower_trees[i] = lower_trees_[addresses[i] >> 12];
+    entries[i] = entries_[addresses[i] >> (32 - kIndexBits)];
   }
-  HWY_DYNAMIC_DISPATCH(apply_entries)(upper_entries.data(), lower_trees.data(), addresses);
+  HWY_DYNAMIC_DISPATCH(apply_entries)(entries.data(), addresses);
 }
 
 }  // namespace trafmat

@@ -159,8 +159,9 @@ void read_tier(const Tier& tier, const std::uint32_t* upper, std::uint32_t bias,
       values = hn::Or(hn::ShiftLeft<8>(values), bytes);
     }
     if (continuation_bitmap != nullptr) {
-      const Words upper_values = expand_selected(load_bitmap_mask(continuation_bitmap, i), upper);
-      values = hn::Or(values, hn::ShiftLeftSame(upper_values, width));
+      const WordMask continues = load_bitmap_mask(continuation_bitmap, i);
+      const Words upper_bits = expand_selected(continues, upper) << hn::Set(d, width);
+      values = hn::IfThenElse(continues, hn::Or(values, upper_bits), values);
     }
     hn::StoreU(hn::Add(values, hn::Set(d, bias)), d, output + i);
   }

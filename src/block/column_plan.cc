@@ -18,6 +18,11 @@ struct Sample {
   std::size_t tier_cost = 0;  // kTierCostBits, scaled from the column to the sample.
 };
 
+// Equals std::bit_width, whose baseline x86 instruction is microcoded on AMD processors.
+int get_bit_length(std::uint32_t value) {
+  return static_cast<int>(std::bit_cast<std::uint64_t>(value + 0.5) >> 52) - 1022;
+}
+
 // A tier of width 0 spends one bit on each value, ends the zeros and decrements the others. It is
 // optimal while zeros are frequent, which the bit lengths alone do not show.
 void add_unary_tiers(Sample& sample, ColumnPlan& plan) {
@@ -42,27 +47,33 @@ void add_unary_tiers(Sample& sample, ColumnPlan& plan) {
 // last boundary is the longest sampled length, so that unsampled outliers get a tier of their own.
 void add_binary_tiers(const Sample& sample, ColumnPlan& plan) {
   std::array<std::uint32_t, 33> length_counts{};
-  std::uint32_t value_union = 0;
   for (std::size_t i = 0; i < sample.size; ++i) {
-    ++length_counts[std::bit_width(2 * std::uint64_t{sample.values[i]} + 1) - 1];
-    value_union |= sample.values[i];
+    ++length_counts[get_bit_length(sample.values[i])];
   }
-  const int max_length = std::bit_width(value_union);
+  int max_length = 32;
+  while (max_length > 0 && length_counts[max_length] == 0) {
+    --max_length;
+  }
+  length_counts[1] += length_counts[0];  // Zeros have a first digit too.
 
-  // costs[b] is the size of bits b and above, including the continuation bits of their tiers.
+  // costs[b] is the size of bits b and above, including the continuation bits of their tiers. As
+  // `begin` decreases, more values pay for each digit bit, so the best end cannot increase.
   std::array<std::uint32_t, 33> costs{};
   std::array<int, 33> next_boundaries{};
   std::uint32_t value_count = 0;
+  int best_end = max_length;
   for (int begin = max_length - 1; begin >= 0; --begin) {
-    value_count = begin == 0 ? sample.size : value_count + length_counts[begin + 1];
-    // The low 6 bits carry the boundary through the minimum.
-    std::uint32_t best = value_count * (max_length - begin) << 6 | max_length;
-    for (int end = begin + 1; end < max_length; ++end) {
-      const std::uint32_t cost = value_count * (end - begin + 1) + sample.tier_cost + costs[end];
-      best = std::min(best, cost << 6 | end);
+    value_count += length_counts[begin + 1];
+    const int min_end = length_counts[begin + 1] == 0 ? best_end : begin + 1;
+    std::uint32_t best = UINT32_MAX;  // The low 6 bits carry the end through the minimum.
+#pragma clang loop vectorize(disable) unroll(disable)
+    for (int end = min_end; end <= best_end; ++end) {
+      const std::uint32_t upper_cost =
+          end == max_length ? 0 : value_count + sample.tier_cost + costs[end];
+      best = std::min(best, (value_count * (end - begin) + upper_cost) << 6 | end);
     }
     costs[begin] = best >> 6;
-    next_boundaries[begin] = best & 63;
+    next_boundaries[begin] = best_end = best & 63;
   }
   for (int begin = 0; begin < max_length && plan.width_count < plan.widths.size();
        begin = next_boundaries[begin]) {

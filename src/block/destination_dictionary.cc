@@ -9,24 +9,23 @@ namespace trafmat {
 namespace {
 
 constexpr int kMaxSlotBits = 14;
+constexpr std::size_t kLinksPerSample = 4;
+constexpr std::size_t kMinSampleSize = 1024;
+constexpr std::size_t kMaxSampleSize = 65536;
 constexpr std::uint32_t kMinVoteCount = 2;
 // The dictionary must cover one link in this many.
 constexpr std::size_t kMaxLinksPerHit = 32;
 
-std::uint32_t hash_destination(std::uint32_t destination, int slot_bits) {
-  return destination * 0x9E3779B1 >> (32 - slot_bits);
+std::uint32_t hash_destination(std::uint32_t destination, std::uint32_t index_mask) {
+  return destination * 0x9E3779B1 >> (32 - kMaxSlotBits) & index_mask;
 }
 
 }  // namespace
 
-DestinationDictionary::DestinationDictionary(std::span<const LinkSpan> runs,
-                                             std::size_t sample_size)
-    : slot_bits_(std::clamp<int>(std::bit_width(sample_size / 2), 1, kMaxSlotBits)),
-      slots_(std::size_t{1} << slot_bits_) {
-  std::size_t link_count = 0;
-  for (const LinkSpan& run : runs) {
-    link_count += run.size;
-  }
+DestinationDictionary::DestinationDictionary(std::span<const LinkSpan> runs, std::size_t link_count)
+    : slots_(std::min(std::bit_ceil(link_count / 4), std::size_t{1} << kMaxSlotBits)) {
+  const std::size_t sample_size =
+      std::clamp(link_count / kLinksPerSample, kMinSampleSize, kMaxSampleSize);
   std::size_t vote_count = 0;
   for (const LinkSpan& run : runs) {
     const std::size_t size = std::min(run.size, run.size * sample_size / link_count + 1);
@@ -38,11 +37,11 @@ DestinationDictionary::DestinationDictionary(std::span<const LinkSpan> runs,
 
 // Runs the Boyer-Moore majority vote in each slot. Uses masks, since matches are unpredictable.
 void DestinationDictionary::count_votes(std::span<const LinkKey> keys) {
-  const int slot_bits = slot_bits_;
+  const std::uint32_t index_mask = slots_.size() - 1;
   Slot* const slots = slots_.data();
   for (const LinkKey key : keys) {
     const std::uint32_t destination = get_destination(key);
-    Slot& slot = slots[hash_destination(destination, slot_bits)];
+    Slot& slot = slots[hash_destination(destination, index_mask)];
     const Slot previous = slot;
     const std::uint32_t candidate =
         __builtin_unpredictable(previous.value == 0) ? destination : previous.destination;
@@ -76,7 +75,7 @@ void DestinationDictionary::assign_references(std::size_t vote_count) {
   for (const Slot& slot : frequent) {
     const std::uint32_t index = next_indexes[std::countl_zero(slot.value)]++;
     destinations_[index] = slot.destination;
-    slots_[hash_destination(slot.destination, slot_bits_)].value = index + 1;
+    slots_[hash_destination(slot.destination, slots_.size() - 1)].value = index + 1;
   }
 }
 
@@ -86,10 +85,11 @@ void DestinationDictionary::find_references(std::span<const LinkKey> keys,
     std::fill_n(references, keys.size(), 0);
     return;
   }
-  const int slot_bits = slot_bits_;
+  const std::uint32_t index_mask = slots_.size() - 1;
   const Slot* const slots = slots_.data();
+#pragma GCC unroll 4
   for (const LinkKey key : keys) {
-    const Slot slot = slots[hash_destination(get_destination(key), slot_bits)];
+    const Slot slot = slots[hash_destination(get_destination(key), index_mask)];
     *references++ =
         __builtin_unpredictable(slot.destination == get_destination(key)) ? slot.value : 0;
   }

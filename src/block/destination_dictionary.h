@@ -13,8 +13,8 @@ namespace trafmat {
 // and is empty if no destination repeats enough to pay for the lookups.
 class DestinationDictionary {
  public:
-  // Samples at most about `sample_size` of the links in `runs`.
-  DestinationDictionary(std::span<const LinkSpan> runs, std::size_t sample_size);
+  // Samples the start of each of the `runs`, which hold `link_count` links in total.
+  DestinationDictionary(std::span<const LinkSpan> runs, std::size_t link_count);
 
   [[nodiscard]] std::span<const std::uint32_t> get_destinations() const { return destinations_; }
 
@@ -30,7 +30,6 @@ class DestinationDictionary {
   void count_votes(std::span<const LinkKey> keys);
   void assign_references(std::size_t vote_count);
 
-  int slot_bits_;
   std::vector<Slot> slots_;  // Direct-mapped.
   std::vector<std::uint32_t> destinations_;
 };

@@ -1,6 +1,7 @@
-// A vectorized quicksort of parallel key and value arrays. Each partition copies its range between
-// the caller's arrays and scratch arrays. The keys of a small range share their high bits, which
-// makes room for an index, so the base case sorts plain 64-bit words with a sorting network.
+// Sorts parallel key and value arrays: large ranges by a radix pass, medium ones by a vectorized
+// quicksort, and small ones by a sorting network. Each pass copies its range between the caller's
+// arrays and scratch arrays. The keys of a small range share their high bits, which leaves space
+// for an index, so the network sorts plain 64-bit words.
 #include "block/entry_sort.h"
 
 #include <algorithm>
@@ -12,14 +13,11 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "block/vector_ops-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
-
-namespace hn = hwy::HWY_NAMESPACE;
-
-using KeyTag = hn::CappedTag<std::uint64_t, 8>;
-using Keys = hn::Vec<KeyTag>;
 
 constexpr std::size_t kLaneCount = hn::MaxLanes(KeyTag());
 constexpr std::size_t kRowCount = 16;
@@ -100,6 +98,9 @@ HWY_NOINLINE void sort_small_range(const SortRange& range) {
     rows[row] = hn::IfThenElse(hn::Lt(indexes, hn::Set(d, size)),
                                hn::Or(hn::ShiftLeft<kIndexBits>(distances), indexes),
                                hn::Set(d, UINT64_MAX));
+    for (const std::uint64_t* array : {input.keys, input.values, spare.keys, spare.values}) {
+      prefetch_ahead(array + row * kLaneCount);
+    }
     hn::Store(hn::LoadU(d, input.values + offset), d, &values[row * kLaneCount]);
   }
   run_network<kNetworkSize>(rows);
@@ -176,16 +177,104 @@ HWY_INLINE LinkKey sample_median(const SortRange& range, std::uint32_t& random_s
   }
 }
 
+void sort_range(SortRange range, std::uint32_t random_state);
+
+constexpr std::size_t kMinRadixSize = 4096;
+constexpr std::size_t kTargetBucketCount = 2048;
+constexpr int kMaxCellBits = 14;
+
+// Divides [low_key, high_key] into cells of equal width. Other keys belong to the nearest cell.
+struct CellGrid {
+  [[nodiscard]] HWY_INLINE std::size_t find_cell(LinkKey key) const {
+    return (std::min(std::max(key, low_key), high_key) - low_key) >> shift;
+  }
+
+  LinkKey low_key;
+  LinkKey high_key;
+  int shift;
+};
+
+// Spans a sample rather than the range, so that a few distant keys do not compress a long row into
+// one cell.
+CellGrid choose_grid(const SortRange& range, std::uint32_t& random_state) {
+  std::array<LinkKey, 64> sample;
+  for (LinkKey& key : sample) {
+    key = sample_median<0>(range, random_state);
+  }
+  const auto [low_key, high_key] = std::ranges::minmax(sample);
+  const int cell_bits = std::min<int>(kMaxCellBits, std::bit_width(range.size) - 4);
+  const int key_bits = std::bit_width(high_key - low_key);
+  return {low_key, high_key, std::max(key_bits - cell_bits, 0)};
+}
+
+// A bucket is one cell, or a run of cells of bounded total size.
+struct Buckets {
+  std::vector<std::uint16_t> cell_buckets;  // The bucket index of each cell.
+  std::vector<std::uint32_t> offsets;
+  std::vector<LinkKey> min_keys;  // Followed by the range's max_key + 1.
+};
+
+Buckets assign_buckets(const SortRange& range, CellGrid grid, const std::uint16_t* cells) {
+  std::vector<std::uint32_t> cell_sizes(grid.find_cell(range.max_key) + 1);
+  HWY_UNROLL(4)
+  for (std::size_t i = 0; i < range.size; ++i) {
+    ++cell_sizes[cells[i]];
+  }
+
+  const std::size_t capacity = std::max(kNetworkSize, range.size / kTargetBucketCount);
+  Buckets buckets{std::vector<std::uint16_t>(cell_sizes.size()), {0}, {range.min_key}};
+  std::uint32_t offset = cell_sizes[0];
+  for (std::size_t cell = 1; cell < cell_sizes.size(); offset += cell_sizes[cell++]) {
+    if (offset + cell_sizes[cell] - buckets.offsets.back() > capacity) {
+      buckets.offsets.push_back(offset);
+      buckets.min_keys.push_back(grid.low_key + (cell << grid.shift));
+    }
+    buckets.cell_buckets[cell] = buckets.offsets.size() - 1;
+  }
+  buckets.min_keys.push_back(range.max_key + 1);
+  return buckets;
+}
+
+HWY_NOINLINE void sort_by_buckets(const SortRange& range, CellGrid grid,
+                                  std::uint32_t random_state) {
+  const auto [input, spare, output, size, min_key, max_key] = range;
+  const auto cells = std::make_unique_for_overwrite<std::uint16_t[]>(size);
+  for (std::size_t i = 0; i < size; ++i) {
+    cells[i] = grid.find_cell(input.keys[i]);
+  }
+  auto [cell_buckets, offsets, min_keys] = assign_buckets(range, grid, cells.get());
+
+  HWY_UNROLL(4)
+  for (std::size_t i = 0; i < size; ++i) {
+    const EntryPointer target = spare + offsets[cell_buckets[cells[i]]]++;
+    prefetch_to_l2(target.keys + 8);  // The bucket's next cache line.
+    prefetch_to_l2(target.values + 8);
+    *target.keys = input.keys[i];
+    *target.values = input.values[i];
+  }
+
+  for (std::size_t bucket = 0, begin = 0; bucket < offsets.size(); begin = offsets[bucket++]) {
+    sort_range({spare + begin, input + begin, output + begin, offsets[bucket] - begin,
+                min_keys[bucket], min_keys[bucket + 1] - 1},
+               random_state);
+  }
+}
+
 void sort_range(SortRange range, std::uint32_t random_state) {
   while (range.size > 1 && range.min_key < range.max_key) {
     if (range.size <= kNetworkSize && range.max_key - range.min_key <= UINT64_MAX >> kIndexBits) {
       sort_small_range(range);
       return;
     }
+    if (range.size >= kMinRadixSize) {
+      const CellGrid grid = choose_grid(range, random_state);
+      if (grid.low_key < grid.high_key) {
+        sort_by_buckets(range, grid, random_state);
+        return;
+      }
+    }
     // Both parts get narrower bounds, so equal keys terminate after two more partitions.
-    const LinkKey median = range.size > 4096 ? sample_median<3>(range, random_state)
-                                             : sample_median<2>(range, random_state);
-    const LinkKey pivot = std::min(median, range.max_key - 1);
+    const LinkKey pivot = std::min(sample_median<2>(range, random_state), range.max_key - 1);
     const std::size_t lower_size = partition_entries(range.current, range.spare, range.size, pivot);
     const SortRange lower{range.spare, range.current, range.output,
                           lower_size,  range.min_key, pivot};

@@ -13,7 +13,7 @@ namespace trafmat {
 namespace {
 
 // Headers that are digested and then counted while they are still in the cache.
-constexpr std::size_t kMaxStepSize = 4096;
+constexpr std::size_t kMaxStepSize = LinkTable::kHeaderPrefetchDistance;
 
 BlockLinks extract_links(LinkTable table, const CryptoPan* crypto_pan) {
   TableEntries entries = std::move(table).take_entries();
@@ -41,7 +41,7 @@ class FrameAssembler {
       const std::size_t slice_space =
           get_next_window_boundary(frame_.valid.end, kMinLevel) - frame_.valid.end;
       const HeaderSpan headers = batch.first(std::min({batch.size(), slice_space, kMaxStepSize}));
-      digest_stream.append_headers(headers);
+      digest_stream.consume_headers(headers.size());
       add_headers(headers);
       batch = batch.subspan(headers.size());
     }
@@ -116,19 +116,13 @@ SharedBytes FrameBuilder::build_frame(FeedPosition position,
 
   FrameAssembler assembler(*this, position, header_count);
   for (const HeaderSpan batch : batches) {
-    assembler.add_batch(batch, BatchDigester::Stream(*digester_));
+    assembler.add_batch(batch, BatchDigester::Stream(*digester_, batch));
   }
   return assembler.finish_frame();
 }
 
 BatchDigest FrameBuilder::compute_batch_digest(HeaderSpan batch) const {
-  BatchDigester::Stream digest_stream(*digester_);
-  digest_stream.append_headers(batch);
-  return digest_stream.finish_digest();
-}
-
-std::uint64_t count_valid_headers(HeaderSpan headers) {
-  return std::ranges::count(headers, 0, &PacketHeader::status);
+  return BatchDigester::Stream(*digester_, batch).finish_digest();
 }
 
 LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan) {

@@ -7,6 +7,7 @@
 #include "anonymize/crypto_pan.h"
 #include "anonymize/key.h"
 #include "block/frame.h"
+#include "block/header_scan.h"
 #include "common/bytes.h"
 #include "common/packet_header.h"
 #include "matrix/layer.h"
@@ -14,8 +15,6 @@
 namespace trafmat {
 
 class BatchDigester;
-
-using HeaderSpan = std::span<const PacketHeader>;
 
 // The position of a header in its feed.
 struct FeedPosition {
@@ -26,8 +25,8 @@ struct FeedPosition {
 };
 
 // Turns raw batches into encoded frames. Thread-safe, and cheap to construct; share one instance
-// per process. Scratch memory is allocated per call, in proportion to the input: about 12 MiB for
-// 2^20 or more backbone headers, and at most 64 MiB.
+// per process. Scratch memory is allocated per call. Besides two copies of the output, a call
+// touches about 8 MiB for 2^20 or more backbone headers, and about 36 MiB if no link repeats.
 class FrameBuilder {
  public:
   explicit FrameBuilder(const AnonymizationKey& key);
@@ -50,9 +49,6 @@ class FrameBuilder {
   CryptoPan crypto_pan_;
   std::unique_ptr<const BatchDigester> digester_;
 };
-
-// Gives the next frame's FeedPosition before this one is built, so frames can be built in parallel.
-[[nodiscard]] std::uint64_t count_valid_headers(HeaderSpan headers);
 
 // Returns the matrix of the valid `headers`, without encoding it. Addresses stay unchanged if
 // `crypto_pan` is null. Aborts if headers.size() > 2^kBlockLevel.

@@ -23,27 +23,30 @@ struct KeyColumns {
   GroupColumn gaps;        // The destination minus the previous link's, minus 1.
 };
 
+// Subtracts from each lane its predecessor, which for lane 0 is the last lane of `previous`. Then
+// sets `previous` to `values`.
+HWY_INLINE Words compute_deltas(Words values, Words& previous) {
+  const Words predecessors = hn::IfThenElse(hn::FirstN(WordTag(), 1), broadcast_last_lane(previous),
+                                            shift_lanes_up(values, 1));
+  previous = values;
+  return hn::Sub(values, predecessors);
+}
+
 void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
                 const DestinationDictionary& dictionary, ByteWriter& writer) {
-  // Element i + 1 belongs to link i.
-  ColumnArray<kMaxGroupSize + 1> sources;
-  ColumnArray<kMaxGroupSize + 1> destinations;
-  sources[0] = get_source(previous_key);
-  destinations[0] = get_destination(previous_key);
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    sources[i + 1] = get_source(keys[i]);
-    destinations[i + 1] = get_destination(keys[i]);
-  }
-
   KeyColumns columns;
   dictionary.find_references(keys, columns.references.data());
   std::uint32_t* literals_end = columns.literals.data();
   std::uint32_t* gaps_end = columns.gaps.data();
   const WordTag d;
+  Words previous_sources = hn::Set(d, get_source(previous_key));
+  Words previous_destinations = hn::Set(d, get_destination(previous_key));
   visit_vectors(keys.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
-    const Words source_delta = hn::Sub(hn::LoadU(d, &sources[i + 1]), hn::Load(d, &sources[i]));
-    const Words destination = hn::LoadU(d, &destinations[i + 1]);
-    const Words gap = hn::Add(destination, hn::Not(hn::Load(d, &destinations[i])));
+    Words source;
+    Words destination;
+    load_halves(&keys[i], destination, source);
+    const Words source_delta = compute_deltas(source, previous_sources);
+    const Words gap = hn::Sub(compute_deltas(destination, previous_destinations), hn::Set(d, 1));
     const WordMask in_row = hn::Eq(source_delta, hn::Zero(d));
     // In a dense row, a gap is shorter than a reference.
     const Words found = hn::Load(d, &columns.references[i]);
@@ -86,6 +89,7 @@ Status read_key_columns(ByteReader& reader, std::size_t size,
                       dictionary.size());
   }
   const std::size_t referenced_count = referenced_end - referenced.data();
+#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
   for (std::uint32_t& value : referenced.first(referenced_count)) {
     value = dictionary[std::size_t{value} - 1];
   }
@@ -112,9 +116,6 @@ Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
   GroupColumn referenced;
   TRAFMAT_TRY(read_key_columns(reader, keys.size(), dictionary, columns, referenced));
 
-  // The addresses replace the first two columns.
-  GroupColumn& sources = columns.source_deltas;
-  GroupColumn& destinations = columns.references;
   const WordTag d;
   const std::uint32_t* next_referenced = referenced.data();
   const std::uint32_t* next_literal = columns.literals.data();
@@ -127,20 +128,17 @@ Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
     const WordMask is_unreferenced = hn::Eq(hn::Load(d, &columns.references[i]), hn::Zero(d));
     const WordMask has_gap = hn::And(in_row, is_unreferenced);
     const Words is_relative = hn::VecFromMask(d, has_gap);
-    const Words values = hn::Or3(expand_selected(hn::Not(is_unreferenced), next_referenced),
-                                 expand_selected(hn::AndNot(in_row, is_unreferenced), next_literal),
-                                 hn::Sub(expand_selected(has_gap, next_gap), is_relative));
-    const Words source = hn::Add(previous_source, compute_prefix_sums(source_delta));
+    const Words unreferenced =
+        hn::IfThenElse(in_row, hn::Sub(expand_selected(has_gap, next_gap), is_relative),
+                       expand_selected(hn::AndNot(in_row, is_unreferenced), next_literal));
+    const Words values = hn::IfThenElse(is_unreferenced, unreferenced,
+                                        expand_selected(hn::Not(is_unreferenced), next_referenced));
+    const Words source = continue_prefix_sums(source_delta, previous_source);
     const Words destination = compute_segmented_sums(values, is_relative, previous_destination);
-    hn::Store(source, d, &sources[i]);
-    hn::Store(destination, d, &destinations[i]);
-    previous_source = broadcast_last_lane(source);
+    store_halves(destination, source, &keys[i]);
     previous_destination = broadcast_last_lane(destination);
   }
 
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    keys[i] = make_link_key(sources[i], destinations[i]);
-  }
   bool is_increasing = true;
   for (std::size_t i = 1; i < keys.size(); ++i) {
     is_increasing &= keys[i - 1] < keys[i];
@@ -150,8 +148,10 @@ Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
 
 void write_counts(std::span<const std::uint32_t> counts, ByteWriter& writer) {
   GroupColumn column;
-  for (std::size_t i = 0; i < counts.size(); ++i) {
-    column[i] = counts[i] - 1;
+  const WordTag d;
+  for (std::size_t i = 0; i < counts.size(); i += hn::Lanes(d)) {
+    prefetch_ahead(&counts[i]);
+    hn::Store(hn::Sub(hn::LoadU(d, &counts[i]), hn::Set(d, 1)), d, &column[i]);
   }
   encode_column(column.first(counts.size()), writer);
 }

@@ -10,7 +10,8 @@
 #include "common/result.h"
 #include "matrix/layer.h"
 
-// Converts a group of 1 to kMaxGroupSize consecutive links to and from columns.
+// Converts a group of 1 to kMaxGroupSize consecutive links to and from columns. Every function may
+// access kLinkPadding elements after `keys` or `counts`.
 namespace trafmat {
 
 inline constexpr std::size_t kMaxGroupSize = 4096;

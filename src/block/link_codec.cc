@@ -16,8 +16,6 @@ constexpr std::size_t kEncodedGroupSize =
 // Enough for uniformly random links, so that the buffer rarely grows.
 constexpr std::size_t kReservedBytesPerLink = 8;
 
-constexpr std::size_t kMaxDictionarySampleSize = std::size_t{1} << 18;
-
 }  // namespace
 
 void encode_link_stream(std::span<const LinkSpan> runs, ByteWriter& writer,
@@ -31,7 +29,7 @@ void encode_link_stream(std::span<const LinkSpan> runs, ByteWriter& writer,
     link_count += run.size;
   }
 
-  const DestinationDictionary dictionary(groups, std::min(link_count, kMaxDictionarySampleSize));
+  const DestinationDictionary dictionary(groups, link_count);
   writer.reserve_bytes(kReservedBytesPerLink * link_count);
   writer.write_value<std::uint32_t>(link_count);
   writer.write_value<std::uint16_t>(dictionary.get_destinations().size());

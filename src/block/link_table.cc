@@ -1,164 +1,160 @@
 #include "block/link_table.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <utility>
 
-#include "common/bytes.h"
+#include "block/header_scan.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/link_table.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "block/vector_ops-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
+using Slot = LinkTable::Slot;
 
-using Bucket = LinkTable::Bucket;
+constexpr std::size_t kStepSize = kMaxExtractedHeaderCount;
 
-constexpr std::size_t kOldestIndex = LinkTable::kBucketSize - 1;
-constexpr std::size_t kMaxStagedCount = 1024;
-constexpr std::size_t kPrefetchDistance = 48;
+// A slot counts modulo kCountModulus: the top bit of each byte is ignored. Each wraparound appends
+// an entry of kCountModulus packets.
+constexpr std::uint64_t kCountModulus = 128;
+constexpr PackedSliceCounts kCountMask = (kCountModulus - 1) * 0x0101010101010101;
 
-// Appends to a TableEntries. A local copy of its fields stays in registers.
-struct EntryAppender {
-  // Keeps the entry only if `slice_counts` is nonzero.
-  HWY_INLINE void append_entry(LinkKey key, PackedSliceCounts entry_counts) {
-    keys[size] = key;
-    slice_counts[size] = entry_counts;
-    size += entry_counts != 0 ? 1 : 0;
-  }
+// Views of a Slot. Unlike Highway's, these compiler vector types have 16 bytes on every target.
+using SlotWords [[gnu::vector_size(sizeof(Slot))]] = std::uint64_t;
+using SlotBytes [[gnu::vector_size(sizeof(Slot))]] = std::uint8_t;
 
-  LinkKey* keys;
-  PackedSliceCounts* slice_counts;
-  std::size_t size;
+// Counts one packet and returns the slot's previous contents. `increment` has a 1 in the byte of
+// the packet's slice.
+HWY_INLINE SlotWords update_slot(std::byte* slot, LinkKey key, PackedSliceCounts increment) {
+  const auto previous = load_unaligned<SlotWords>(slot);
+  const SlotWords packet = {increment, key};
+  const SlotWords is_equal = previous == packet;
+  const SlotWords retained = previous & __builtin_shufflevector(is_equal, SlotWords{}, 1, 2);
+  store_unaligned(slot, std::bit_cast<SlotBytes>(packet) + std::bit_cast<SlotBytes>(retained));
+  return previous;
+}
+
+// The valid packets of up to kStepSize headers.
+struct Step {
+  alignas(64) std::array<LinkKey, kStepSize + kLinkPadding> keys;
+  alignas(64) std::array<std::uint32_t, kStepSize + kLinkPadding> slot_offsets{};  // In bytes.
+  std::size_t size = 0;
 };
 
-// Counts one packet. `increment` has a 1 in the byte of its slice.
-HWY_INLINE void update_bucket_scalar(Bucket& bucket, LinkKey key, PackedSliceCounts increment,
-                                     EntryAppender& evicted) {
-  const std::size_t index = std::ranges::find(bucket.keys, key) - bucket.keys.begin();
-  if (index < LinkTable::kBucketSize) {
-    if ((~bucket.slice_counts[index] & kMaxPackedCount * increment) == 0) {
-      evicted.append_entry(key, std::exchange(bucket.slice_counts[index], 0));
+void hash_keys(Step& step, std::size_t slot_count) {
+  const KeyTag d;
+  const hn::Rebind<std::uint32_t, KeyTag> offset_tag;
+  const Keys hash_shift = hn::Set(d, 64 - std::countr_zero(slot_count));
+  for (std::size_t i = 0, size = step.size; i < size; i += hn::Lanes(d)) {
+    const Keys indexes =
+        hn::Mul(hn::Load(d, &step.keys[i]), hn::Set(d, 0x9E3779B97F4A7C15)) >> hash_shift;
+    hn::Store(hn::TruncateTo(offset_tag, hn::ShiftLeft<std::countr_zero(sizeof(Slot))>(indexes)),
+              offset_tag, &step.slot_offsets[i]);
+  }
+}
+
+// Counts the packets of `step`, and stores the previous contents of their slots in
+// `previous_slots`. Prefetches the slots of `next_step`, and one header per packet from
+// `prefetch_address`.
+//
+// No store address depends on a loaded slot. Appending the evicted entries here would make the
+// processor delay each load until the preceding comparison is complete.
+HWY_NOINLINE void update_slots(const Step& step, const Step& next_step, PackedSliceCounts increment,
+                               Slot* slots, Slot* previous_slots,
+                               const PacketHeader* prefetch_address) {
+  auto* const base = reinterpret_cast<std::byte*>(slots);
+  const std::span<const LinkKey> keys(step.keys.data(), step.size);
+  const auto count_packet = [&](std::size_t i) HWY_ATTR {
+    prefetch_to_l2(base + next_step.slot_offsets[i]);
+    store_unaligned(&previous_slots[i],
+                    update_slot(base + step.slot_offsets[i], keys[i], increment));
+  };
+  constexpr std::size_t kHeadersPerCacheLine = 64 / sizeof(PacketHeader);
+  std::size_t index = 0;
+  for (; index + kHeadersPerCacheLine <= keys.size(); index += kHeadersPerCacheLine) {
+    prefetch_to_l2(prefetch_address + index);
+    HWY_UNROLL(7)
+    for (std::size_t i = 0; i < kHeadersPerCacheLine; ++i) {
+      count_packet(index + i);
     }
-    bucket.slice_counts[index] += increment;
-    return;
   }
-  evicted.append_entry(bucket.keys[kOldestIndex], bucket.slice_counts[kOldestIndex]);
-  bucket = {{key, bucket.keys[0], bucket.keys[1], bucket.keys[2]},
-            {increment, bucket.slice_counts[0], bucket.slice_counts[1], bucket.slice_counts[2]}};
+  for (; index < keys.size(); ++index) {
+    count_packet(index);
+  }
 }
 
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
-
-// Equivalent to update_bucket_scalar, without a branch on whether the key is present.
-HWY_INLINE void update_bucket(Bucket& bucket, LinkKey key, PackedSliceCounts increment,
-                              EntryAppender& evicted) {
-  const hn::FixedTag<std::uint64_t, LinkTable::kBucketSize> d;
-  const auto keys = hn::Load(d, bucket.keys.data());
-  const auto counts = hn::Load(d, bucket.slice_counts.data());
-  const auto matches = hn::Eq(keys, hn::Set(d, key));
-  const auto sums = hn::IfThenElse(matches, hn::Add(counts, hn::Set(d, increment)), counts);
-  const auto is_zero = hn::Eq(hn::And(sums, hn::Set(d, kMaxPackedCount * increment)), hn::Zero(d));
-  // A count overflows, or key 0 may match several empty entries.
-  if (!hn::AllFalse(d, hn::And(matches, is_zero)) || key == 0) [[unlikely]] {
-    update_bucket_scalar(bucket, key, increment, evicted);
-    return;
+// Appends each slot's key with get_counts(index, keys, slice_counts), unless that is 0. Reads whole
+// vectors.
+template <typename Function>
+HWY_INLINE void append_entries(std::span<const Slot> slots, TableEntries& entries,
+                               Function get_counts) {
+  const KeyTag d;
+  LinkKey* const output_keys = entries.keys.get();
+  PackedSliceCounts* const output_counts = entries.slice_counts.get();
+  std::size_t size = entries.size;
+  for (std::size_t i = 0; i < slots.size(); i += hn::Lanes(d)) {
+    Keys counts;
+    Keys keys;
+    hn::LoadInterleaved2(d, &slots[i].slice_counts, counts, keys);
+    counts = get_counts(i, keys, counts & hn::Set(d, kCountMask));
+    const auto is_used = hn::Ne(counts, hn::Zero(d));
+    hn::StoreU(compress_lanes(keys, is_used), d, output_keys + size);
+    hn::StoreU(compress_lanes(counts, is_used), d, output_counts + size);
+    size += hn::CountTrue(d, is_used);
   }
-  const std::uint64_t miss_bits = hn::AllFalse(d, matches) ? UINT64_MAX : 0;
-  evicted.append_entry(bucket.keys[kOldestIndex], bucket.slice_counts[kOldestIndex] & miss_bits);
-#if HWY_TARGET <= HWY_AVX3
-  const auto insert_on_miss = [&](auto lanes, std::uint64_t value) HWY_ATTR {
-    return decltype(lanes){_mm256_mask_alignr_epi64(lanes.raw, miss_bits, lanes.raw,
-                                                    hn::Set(d, value).raw, kOldestIndex)};
-  };
-#else
-  const auto insert_on_miss = [&](auto lanes, std::uint64_t value) HWY_ATTR {
-    const decltype(lanes) shifted{_mm256_permute4x64_epi64(lanes.raw, _MM_SHUFFLE(2, 1, 0, 0))};
-    return hn::IfVecThenElse(hn::Set(d, miss_bits),
-                             hn::IfThenElse(hn::FirstN(d, 1), hn::Set(d, value), shifted), lanes);
-  };
-#endif
-  hn::Store(insert_on_miss(keys, key), d, bucket.keys.data());
-  hn::Store(insert_on_miss(sums, increment), d, bucket.slice_counts.data());
+  entries.size = size;
 }
 
-#else
-
-constexpr auto update_bucket = update_bucket_scalar;
-
-#endif
-
-// Copies the keys of the valid `headers` to `keys` and returns their number.
-HWY_INLINE std::size_t stage_keys(std::span<const PacketHeader> headers, LinkKey* HWY_RESTRICT keys,
-                                  StatusCounts& status_counts) {
-  std::array<std::uint8_t, kMaxStagedCount> invalid_statuses;
-  std::size_t valid_count = 0;
-  for (std::size_t i = 0; i < headers.size(); ++i) {
-    const std::uint8_t status = headers[i].status;
-    keys[valid_count] = std::rotl(load_unaligned<LinkKey>(&headers[i]), 32);
-    invalid_statuses[i - valid_count] = status;
-    valid_count += status == 0 ? 1 : 0;
-  }
-  status_counts[0] += valid_count;
-  for (std::size_t i = 0; i < headers.size() - valid_count; ++i) {
-    ++status_counts[get_status_index(invalid_statuses[i])];
-  }
-  return valid_count;
+// Appends the packets that update_slots removed from the table by eviction or wraparound.
+HWY_NOINLINE void append_removed_packets(const LinkKey* keys, std::span<const Slot> previous_slots,
+                                         PackedSliceCounts increment, TableEntries& entries) {
+  const KeyTag d;
+  append_entries(
+      previous_slots, entries, [&](std::size_t i, Keys previous_keys, Keys counts) HWY_ATTR {
+        const Keys carries = (counts + hn::Set(d, increment)) & hn::Set(d, ~kCountMask);
+        return hn::IfThenElse(hn::Eq(previous_keys, hn::Load(d, keys + i)), carries, counts);
+      });
 }
 
-HWY_NOINLINE void insert_keys(std::span<const LinkKey> keys, PackedSliceCounts increment,
-                              std::span<Bucket> buckets, TableEntries& evicted) {
-  // Byte offsets of the buckets. The hash is the high half of a product with an odd constant.
-  alignas(64) std::array<std::uint32_t, kMaxStagedCount + kPrefetchDistance> offsets;
-  const std::uint32_t bucket_count = buckets.size();
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    offsets[i] = ((keys[i] * 0x9E3779B97F4A7C15 >> 32) * bucket_count >> 32) * sizeof(Bucket);
-  }
-  std::fill_n(&offsets[keys.size()], kPrefetchDistance, 0);
+void insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot> slots,
+                    TableEntries& evicted, StatusCounts& status_counts) {
+  const PackedSliceCounts increment = PackedSliceCounts{1} << 8 * slice_index;
+  std::array<Step, 2> steps;
+  alignas(64) std::array<Slot, kStepSize + kLinkPadding> previous_slots;
+  for (std::size_t index = 0; !headers.empty() || steps[index].size > 0; index ^= 1) {
+    const Step& step = steps[index];
+    Step& next_step = steps[index ^ 1];
+    const std::size_t header_count = std::min(headers.size(), kStepSize);
+    next_step.size =
+        extract_valid_keys(headers.first(header_count), next_step.keys.data(), status_counts);
+    hash_keys(next_step, slots.size());
+    for (std::size_t i = step.size; i < next_step.size; ++i) {
+      prefetch_to_l2(&slots[next_step.slot_offsets[i] / sizeof(Slot)]);
+    }
 
-  auto* const base = reinterpret_cast<std::byte*>(buckets.data());
-  for (std::size_t i = 0; i < kPrefetchDistance; ++i) {
-    __builtin_prefetch(base + offsets[i]);
-  }
-  EntryAppender appender{evicted.keys.get(), evicted.slice_counts.get(), evicted.size};
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    __builtin_prefetch(base + offsets[i + kPrefetchDistance]);
-    update_bucket(*reinterpret_cast<Bucket*>(base + offsets[i]), keys[i], increment, appender);
-  }
-  evicted.size = appender.size;
-}
-
-void insert_headers(std::span<const PacketHeader> headers, std::size_t slice_index,
-                    std::span<Bucket> buckets, TableEntries& evicted, StatusCounts& status_counts) {
-  alignas(64) std::array<LinkKey, kMaxStagedCount> keys;
-  while (!headers.empty()) {
-    const std::size_t header_count = std::min(headers.size(), kMaxStagedCount);
-    const std::size_t key_count =
-        stage_keys(headers.first(header_count), keys.data(), status_counts);
-    insert_keys({keys.data(), key_count}, PackedSliceCounts{1} << 8 * slice_index, buckets,
-                evicted);
+    std::fill_n(&previous_slots[step.size], hn::Lanes(KeyTag()), Slot{});
+    update_slots(step, next_step, increment, slots.data(), previous_slots.data(),
+                 headers.data() + LinkTable::kHeaderPrefetchDistance);
+    append_removed_packets(step.keys.data(), {previous_slots.data(), step.size}, increment,
+                           evicted);
     headers = headers.subspan(header_count);
   }
 }
 
-void evict_all_entries(std::span<const Bucket> buckets, TableEntries& evicted) {
-  const hn::CappedTag<std::uint64_t, LinkTable::kBucketSize> d;
-  EntryAppender appender{evicted.keys.get(), evicted.slice_counts.get(), evicted.size};
-  for (const Bucket& bucket : buckets) {
-    for (std::size_t i = 0; i < LinkTable::kBucketSize; i += hn::Lanes(d)) {
-      const auto keys = hn::Load(d, &bucket.keys[i]);
-      const auto counts = hn::Load(d, &bucket.slice_counts[i]);
-      const auto is_empty = hn::Eq(counts, hn::Zero(d));
-      hn::StoreU(hn::CompressNot(keys, is_empty), d, appender.keys + appender.size);
-      hn::StoreU(hn::CompressNot(counts, is_empty), d, appender.slice_counts + appender.size);
-      appender.size += hn::Lanes(d) - hn::CountTrue(d, is_empty);
-    }
-  }
-  evicted.size = appender.size;
+void append_all_slots(std::span<const Slot> slots, TableEntries& entries) {
+  append_entries(slots, entries, [=](std::size_t i, Keys, Keys counts) HWY_ATTR {
+    prefetch_ahead(&slots[i]);
+    prefetch_ahead(&slots[i] + hn::Lanes(KeyTag()) / 2);
+    return counts;
+  });
 }
 
 }  // namespace
@@ -170,24 +166,25 @@ namespace trafmat {
 namespace {
 
 HWY_EXPORT(insert_headers);
-HWY_EXPORT(evict_all_entries);
+HWY_EXPORT(append_all_slots);
 
-constexpr std::size_t kPacketsPerBucket = 12;
-constexpr std::size_t kMaxBucketCount = 32768;
+constexpr std::size_t kPacketsPerSlot = 2;
+constexpr std::size_t kMaxSlotCount = std::size_t{1} << 17;
 
 }  // namespace
 
 LinkTable::LinkTable(std::size_t max_packet_count)
-    : buckets_(std::min(max_packet_count / kPacketsPerBucket + 1, kMaxBucketCount)),
+    : slots_(std::min(std::bit_ceil(std::max(max_packet_count / kPacketsPerSlot, kLinkPadding)),
+                      kMaxSlotCount)),
       evicted_(max_packet_count) {}
 
 void LinkTable::add_headers(std::span<const PacketHeader> headers, std::size_t slice_index,
                             StatusCounts& status_counts) {
-  HWY_DYNAMIC_DISPATCH(insert_headers)(headers, slice_index, buckets_, evicted_, status_counts);
+  HWY_DYNAMIC_DISPATCH(insert_headers)(headers, slice_index, slots_, evicted_, status_counts);
 }
 
 TableEntries LinkTable::take_entries() && {
-  HWY_DYNAMIC_DISPATCH(evict_all_entries)(std::exchange(buckets_, {}), evicted_);
+  HWY_DYNAMIC_DISPATCH(append_all_slots)(std::exchange(slots_, {}), evicted_);
   return std::move(evicted_);
 }
 

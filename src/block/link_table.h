@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <span>
 #include <vector>
@@ -12,17 +11,17 @@
 
 namespace trafmat {
 
-// Layer 0: counts the packets of one block by link and slice. The table is set-associative and
-// never probes. A full bucket evicts its oldest entry to a list, and sorting later reunites the
-// duplicates, so every packet takes O(1) time whatever the keys.
+// Layer 0: counts the packets of one block by link and slice. The table is direct-mapped. A
+// collision evicts the resident entry to a list, and sorting later brings the duplicates together,
+// so every packet takes O(1) time and no branch depends on its key.
 class LinkTable {
  public:
-  static constexpr std::size_t kBucketSize = 4;
+  // add_headers prefetches the memory this many headers ahead, even past the end of its argument.
+  static constexpr std::size_t kHeaderPrefetchDistance = 4096;
 
-  // One cache line, newest entry first. An entry whose slice counts are 0 is empty.
-  struct alignas(64) Bucket {
-    std::array<LinkKey, kBucketSize> keys;
-    std::array<PackedSliceCounts, kBucketSize> slice_counts;
+  struct alignas(16) Slot {
+    PackedSliceCounts slice_counts;  // 0 in an empty slot.
+    LinkKey key;
   };
 
   // The table accepts at most `max_packet_count` valid headers.
@@ -35,7 +34,7 @@ class LinkTable {
   [[nodiscard]] TableEntries take_entries() &&;
 
  private:
-  std::vector<Bucket> buckets_;
+  std::vector<Slot> slots_;
   TableEntries evicted_;
 };
 

@@ -64,10 +64,21 @@ std::span<std::uint32_t> select_counts(CountSpan counts, CountClass count_class,
                       [=](std::size_t i) HWY_ATTR { return hn::LoadU(WordTag(), &counts[i]); });
 }
 
+// Returns the slice index of each link that has one packet.
+HWY_INLINE Words find_slice_indexes(const PackedSliceCounts* packed) {
+  const WordTag d;
+  Words low;
+  Words high;
+  load_halves(packed, low, high);
+  // Multiplying by 2^(8 * i) moves byte 3 - i of a constant to the top.
+  return hn::ShiftRight<24>(low * hn::Set(d, 0x00010203) + high * hn::Set(d, 0x04050607));
+}
+
 void unpack_matrix(const PackedSliceCounts* packed, CountSpan indexes, std::size_t row_count,
                    std::uint32_t* HWY_RESTRICT matrix) {
   // The low and high halves of the packed counts.
   std::array<GroupColumn, 2> halves;
+#pragma clang loop vectorize(disable) unroll_count(4)  // Gather instructions are slower.
   for (std::size_t i = 0; i < indexes.size(); ++i) {
     halves[0][i] = packed[indexes[i]];
     halves[1][i] = packed[indexes[i]] >> 32;
@@ -85,11 +96,9 @@ void unpack_matrix(const PackedSliceCounts* packed, CountSpan indexes, std::size
 void write_section(CountSpan counts, std::size_t slice_count, SliceCountCursor& cursor,
                    ByteWriter& writer) {
   GroupColumn column;
-  const std::span<std::uint32_t> slice_indexes = select_indexes(counts, kSinglePacketClass, column);
-  for (std::uint32_t& index : slice_indexes) {
-    index = std::countr_zero(cursor.packed[index]) / 8;
-  }
-  encode_column(slice_indexes, writer);
+  const auto get_slice_indexes = [&, packed = cursor.packed](std::size_t i)
+                                     HWY_ATTR { return find_slice_indexes(packed + i); };
+  encode_column(select_class(counts, kSinglePacketClass, column, get_slice_indexes), writer);
 
   const std::size_t row_count = slice_count - 1;
   CountMatrix matrix;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -12,6 +11,7 @@
 
 #include "block/frame_builder.h"
 #include "matrix/layer.h"
+#include "support/simd_targets.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {
@@ -19,18 +19,6 @@ namespace trafmat {
 inline constexpr AnonymizationKey kTestKey = {{1, 2, 3}};
 inline constexpr std::uint64_t kSliceSize = get_window_size(kMinLevel);
 inline constexpr std::uint64_t kBlockSize = get_window_size(kBlockLevel);
-
-// Runs each test on one SIMD target.
-class SimdTargetTest : public testing::TestWithParam<std::int64_t> {
- protected:
-  SimdTargetTest() { hwy::SetSupportedTargetsForTest(GetParam()); }
-  ~SimdTargetTest() override { hwy::SetSupportedTargetsForTest(0); }
-};
-
-#define INSTANTIATE_FOR_SIMD_TARGETS(suite)                                        \
-  INSTANTIATE_TEST_SUITE_P(SimdTargets, suite,                                     \
-                           testing::ValuesIn(hwy::SupportedAndGeneratedTargets()), \
-                           [](const auto& parameter) { return hwy::TargetName(parameter.param); })
 
 using LinkList = std::vector<std::pair<LinkKey, std::uint64_t>>;
 

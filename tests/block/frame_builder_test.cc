@@ -163,7 +163,7 @@ TEST(FrameLimitTest, LargestFramesAreValid) {
 
 TEST(BatchDigestTest, DependsOnEveryBitTheLengthAndTheKey) {
   const FrameBuilder builder(kTestKey);
-  std::vector<PacketHeader> headers(100);
+  std::vector<PacketHeader> headers(300);
   std::set<BatchDigest> digests = {FrameBuilder(AnonymizationKey{}).compute_batch_digest(headers)};
   for (std::size_t size = 1; size <= headers.size(); ++size) {
     ASSERT_TRUE(digests.insert(builder.compute_batch_digest({headers.data(), size})).second);
