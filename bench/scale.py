@@ -1,0 +1,151 @@
+#!/usr/bin/env python3
+"""Measures how a cluster's costs grow with its node count, on one machine.
+
+For each node count, starts a cluster and prints its resource use while idle, its resource use
+during `trafmat bench` with the arguments after `--` (if any), and its failure detection times.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+PARALLEL_REQUEST_COUNT = 8
+POLL_SECONDS = 0.01
+TIMEOUT_SECONDS = 180
+
+
+def wait_until(condition):
+    """Returns the seconds until condition() was true."""
+    start_time = time.monotonic()
+    while not condition():
+        if time.monotonic() - start_time > TIMEOUT_SECONDS:
+            raise TimeoutError(f"condition is false after {TIMEOUT_SECONDS} s")
+        time.sleep(POLL_SECONDS)
+    return time.monotonic() - start_time
+
+
+def read_metrics(node):
+    url = f"http://{node['http_address']}/metrics"
+    with urllib.request.urlopen(url, timeout=TIMEOUT_SECONDS) as response:
+        samples = re.findall(r"^trafmat_(.+) (\S+)$", response.read().decode(), re.MULTILINE)
+    return {name: float(value) for name, value in samples}
+
+
+def read_process_usage(process):
+    directory = Path(f"/proc/{process['pid']}")
+    fields = (directory / "stat").read_text().rpartition(")")[2].split()
+    status = dict(line.split(":", 1) for line in (directory / "status").read_text().splitlines())
+    socket_count = 0
+    for descriptor in (directory / "fd").iterdir():
+        with suppress(FileNotFoundError):
+            socket_count += os.readlink(descriptor).startswith("socket:")
+    return {
+        "cpu_seconds": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+        "threads": int(status["Threads"]),
+        "sockets": socket_count,
+        "peak_resident_mib": int(status["VmHWM"].split()[0]) / 1024,
+        "time": time.monotonic(),
+    }
+
+
+def take_snapshot(cluster):
+    with ThreadPoolExecutor(PARALLEL_REQUEST_COUNT) as pool:
+        nodes = pool.map(lambda node: read_metrics(node) | read_process_usage(node),
+                         cluster["nodes"])
+        return {"nodes": list(nodes), "etcd": list(map(read_process_usage, cluster["etcd"]))}
+
+
+def compute_rates(before, after, name):
+    return [(new.get(name, 0) - old.get(name, 0)) / (new["time"] - old["time"])
+            for old, new in zip(before, after)]
+
+
+def print_distribution(label, values):
+    print(f"  {label:50} total {sum(values):9.1f}  min {min(values):8.1f}  "
+          f"mean {sum(values) / len(values):8.1f}  max {max(values):8.1f}", flush=True)
+
+
+@contextmanager
+def report_usage(title, cluster):
+    before = take_snapshot(cluster)
+    yield
+    after = take_snapshot(cluster)
+    print(f"{title}, placement versions {before['nodes'][0]['placement_version']:.0f} to "
+          f"{after['nodes'][0]['placement_version']:.0f}:")
+    for kind in ("nodes", "etcd"):
+        rates = compute_rates(before[kind], after[kind], "cpu_seconds")
+        print_distribution(f"{kind} CPU, percent of a core", [100 * rate for rate in rates])
+    for name in ("threads", "sockets", "peak_resident_mib", "placement_tiles", "placement_feeds"):
+        print_distribution(name, [node[name] for node in after["nodes"]])
+    for name in sorted(after["nodes"][0]):
+        if match := re.fullmatch(r'rpc_(\w+)_total{method="(.+)"}', name):
+            divisor = 1e6 if "bytes" in match[1] else 1
+            rates = [rate / divisor
+                     for rate in compute_rates(before["nodes"], after["nodes"], name)]
+            if sum(rates) >= 1:
+                print_distribution(f"{match[2]} {match[1].replace('_bytes', ' MB')}/s", rates)
+
+
+def report_detection_time(cluster, node_index, signal_number):
+    observer = cluster["nodes"][len(cluster["nodes"]) // 2]
+    up_count = read_metrics(observer)["cluster_nodes_up"]
+    os.kill(cluster["nodes"][node_index]["pid"], signal_number)
+    seconds = wait_until(lambda: read_metrics(observer)["cluster_nodes_up"] < up_count)
+    print(f"{signal_number.name}: a distant node saw the new placement after {seconds:.2f} s")
+
+
+@contextmanager
+def run_cluster(options, node_count):
+    with tempfile.TemporaryDirectory(dir=options.data_dir) as directory:
+        cluster_file = Path(directory) / "cluster.json"
+        command = [options.binary, "up", "--data-dir", directory, "--base-port", "0",
+                   "--nodes", str(node_count), "--feeds", options.feeds,
+                   "--memory-limit", options.memory_limit, "--set", "retention_age=25s"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
+            try:
+                seconds = wait_until(lambda: cluster_file.exists() or supervisor.poll() is not None)
+                print(f"== {node_count} nodes, ready after {seconds:.1f} s", flush=True)
+                yield cluster_file
+            finally:
+                supervisor.terminate()
+
+
+def measure_cluster(options, cluster_file):
+    cluster = json.loads(cluster_file.read_text())
+    with report_usage("Idle", cluster):
+        time.sleep(options.idle_seconds)
+    if options.bench_arguments:
+        with report_usage("During the benchmark", cluster):
+            subprocess.run([options.binary, "bench", *options.bench_arguments,
+                            "--cluster", cluster_file, "--feeds", options.feeds], check=False)
+    report_detection_time(cluster, 0, signal.SIGKILL)
+    report_detection_time(cluster, 1, signal.SIGSTOP)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", default=Path(__file__).parents[1] / "build" / "trafmat")
+    parser.add_argument("--data-dir", default="/var/tmp", help="parent of the temporary directory")
+    parser.add_argument("--nodes", default="8,32,128,400", help="node counts, each at least 4")
+    parser.add_argument("--feeds", default="64")
+    parser.add_argument("--memory-limit", default="192MiB", help="per node")
+    parser.add_argument("--idle-seconds", type=float, default=10)
+    parser.add_argument("bench_arguments", nargs="*")
+    options = parser.parse_args()
+    for node_count in map(int, options.nodes.split(",")):
+        with run_cluster(options, node_count) as cluster_file:
+            measure_cluster(options, cluster_file)
+
+
+if __name__ == "__main__":
+    main()
