@@ -112,9 +112,10 @@ bool register_benchmarks() {
   const std::vector<std::pair<std::string, Input>> inputs = {
       {"backbone_1x20", {{kBackbone}, 20}},  {"backbone_1x23", {{kBackbone}, 23}},
       {"backbone_16x20", {backbone, 20}},    {"backbone_16x23", {backbone, 23}},
-      {"backbone_16x26", {backbone, 23, 8}}, {"backbone_16x27", {backbone, 27}},
-      {"mixed_16x23", {mixed, 23}},          {"scan_1x26", {{kScan}, 23, 8}},
-      {"scan_1x27", {{kScan}, 27}},          {"flood_1x26", {{kFlood}, 23, 8}}};
+      {"backbone_16x22", {backbone, 20, 4}}, {"backbone_16x26", {backbone, 23, 8}},
+      {"backbone_16x27", {backbone, 27}},    {"mixed_16x23", {mixed, 23}},
+      {"scan_1x26", {{kScan}, 23, 8}},       {"scan_1x27", {{kScan}, 27}},
+      {"flood_1x26", {{kFlood}, 23, 8}}};
   for (const auto& [name, input] : inputs) {
     register_case(name + "/top100", &measure_evaluation, input, QueryOptions{kStoredTopCount});
     register_case(name + "/top10000", &measure_evaluation, input, QueryOptions{kMaxTopCount});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <utility>
 
 #include "matrix/address_totals.h"
@@ -12,11 +13,17 @@ namespace trafmat {
 struct AxisRanker {
   explicit AxisRanker(std::uint32_t top_count) : by_packets(top_count), by_degree(top_count) {}
 
-  // Call it once per address.
-  void add_address(std::uint32_t address, AddressTotals totals) {
-    by_packets.offer_entry({address, totals.packets});
-    by_degree.offer_entry({address, totals.degree});
-    ++address_count;
+  // Ignores the addresses whose totals are zero. The others must not have been offered before.
+  void offer_addresses(std::span<const std::uint64_t> addresses,
+                       std::span<const AddressTotals> totals) {
+    const std::uint64_t min_packets = by_packets.get_threshold().value;
+    const std::uint64_t min_degree = by_degree.get_threshold().value;
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      if (totals[index].packets >= min_packets || totals[index].degree >= min_degree) [[unlikely]] {
+        by_packets.offer_entry({addresses[index], totals[index].packets});
+        by_degree.offer_entry({addresses[index], totals[index].degree});
+      }
+    }
   }
 
   // As the TopSelector functions. The two rankers must see disjoint sets of addresses.

@@ -1,13 +1,13 @@
 #include "evaluate/axis_sketch.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
 #include <bit>
 #include <utility>
 
 #include "matrix/address_histogram.h"
+#include "matrix/duplicate_finder.h"
 
 namespace trafmat {
 namespace {
@@ -25,14 +25,24 @@ constexpr std::size_t kBucketMargin = 3;
 // The sizes of tables and reports are proportional to this, which adds slack to small rankings.
 std::size_t pad_top_count(std::uint32_t top_count) { return top_count + 16; }
 
-// Returns the addresses that occur more than once in sorted `hashes`, with their frequencies.
-std::vector<KeyedTotals> find_repeated_addresses(std::span<const AddressHash> hashes) {
-  std::vector<KeyedTotals> addresses;
-  auto begin = hashes.begin();
-  while ((begin = std::adjacent_find(begin, hashes.end())) != hashes.end()) {
-    const auto end = std::find_if(begin, hashes.end(), [&](auto hash) { return hash != *begin; });
-    addresses.push_back({*begin, {.degree = static_cast<std::uint64_t>(end - begin)}});
-    begin = end;
+// Returns the addresses that occur more than once in `sample`, with their frequencies as degrees.
+std::vector<KeyedTotals> find_repeated_addresses(std::span<const LinkKey> sample,
+                                                 AddressProjection projection) {
+  std::vector<std::uint64_t> hashes(sample.size());
+  std::ranges::transform(sample, hashes.begin(),
+                         [projection](LinkKey key) { return projection.project_key(key); });
+  std::vector<std::uint32_t> frequencies(sample.size(), 1);
+  DuplicateFinder().combine_values(hashes, frequencies.data());
+  std::size_t repeated_count = 0;
+  for (std::size_t index = 0; index < hashes.size(); ++index) {
+    const std::uint32_t frequency = frequencies[index];
+    hashes[repeated_count] = hashes[index];
+    frequencies[repeated_count] = frequency;
+    repeated_count += frequency > 1 ? 1 : 0;
+  }
+  std::vector<KeyedTotals> addresses(repeated_count);
+  for (std::size_t index = 0; index < repeated_count; ++index) {
+    addresses[index] = {static_cast<AddressHash>(hashes[index]), {.degree = frequencies[index]}};
   }
   return addresses;
 }
@@ -89,11 +99,7 @@ std::size_t AxisSketch::choose_sample_size(std::size_t link_count, std::uint32_t
 std::unique_ptr<AxisSketch> AxisSketch::from_sample(std::span<const LinkKey> sample,
                                                     AddressProjection projection,
                                                     std::uint32_t top_count) {
-  std::vector<AddressHash> hashes(sample.size());
-  std::ranges::transform(sample, hashes.begin(),
-                         [projection](LinkKey key) { return projection.project_key(key); });
-  hwy::Sorter()(hashes.data(), hashes.size(), hwy::SortAscending());
-  const std::vector<KeyedTotals> repeated = find_repeated_addresses(hashes);
+  const std::vector<KeyedTotals> repeated = find_repeated_addresses(sample, projection);
 
   TopSelector most_frequent(top_count);
   std::size_t singleton_count = sample.size();
@@ -105,11 +111,14 @@ std::unique_ptr<AxisSketch> AxisSketch::from_sample(std::span<const LinkKey> sam
   if (!is_ranking_sampled && singleton_count >= kMinConclusiveSampleSize) {
     return nullptr;
   }
-  const std::size_t last_frequency =
-      is_ranking_sampled ? most_frequent.get_sorted_entries().back().value : 1;
-  // Selection favors addresses that were sampled more often than expected.
-  const std::size_t bucket_count =
-      kBucketMargin * singleton_count / std::max<std::size_t>(last_frequency - 1, 1);
+  std::size_t unranked_count = sample.size();
+  std::size_t last_frequency = is_ranking_sampled ? sample.size() : 2;
+  for (const RankedKey address : most_frequent.get_entries()) {
+    unranked_count -= address.value;
+    last_frequency = std::min(last_frequency, address.value);
+  }
+  // Subtracts 1 because the ranking favors addresses that were sampled more often than expected.
+  const std::size_t bucket_count = kBucketMargin * unranked_count / (last_frequency - 1);
   const std::uint32_t bucket_bits = std::clamp<std::uint32_t>(
       std::bit_width(std::max(bucket_count, kSlotsPerRank * pad_top_count(top_count))),
       kMinBucketBits, kMaxBucketBits);

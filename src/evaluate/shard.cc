@@ -80,10 +80,10 @@ class RoundOutput {
   RoundOutput(std::size_t reducer_count, MemoryBudget& memory, MemoryReservation reservation)
       : memory_(memory), reservation_(std::move(reservation)), messages_(reducer_count) {}
 
-  void add_messages(const std::vector<TotalsMessages>& messages) {
+  void add_messages(const std::vector<SharedBytes>& messages) {
     const std::lock_guard lock(mutex_);
     for (std::size_t reducer = 0; reducer < messages.size(); ++reducer) {
-      for (const SharedBytes& message : messages[reducer]) {
+      if (const SharedBytes& message = messages[reducer]; !message.empty()) {
         reservation_.shrink_to(reservation_.size() - std::min(reservation_.size(), message.size()));
         messages_[reducer].emplace_back(std::make_shared<std::pair<SharedBytes, MemoryReservation>>(
                                             message, memory_.force_reserve(message.size())),
@@ -142,7 +142,9 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
       prefix_mask_(get_prefix_mask(options.group_prefix_length)),
       stored_link_count_(count_stored_links(layers_)),
       filters_{LinkSelector(kSourceAxis, options.source_filter),
-               LinkSelector(kDestinationAxis, options.destination_filter)} {}
+               LinkSelector(kDestinationAxis, options.destination_filter)} {
+  std::ranges::partition(layers_, std::not_fn(&Layer::is_packed));
+}
 
 Task<Result<ShardReport>> Shard::scan_links() {
   co_await context_.workers.run(context_.priority, [this] {
@@ -150,6 +152,7 @@ Task<Result<ShardReport>> Shard::scan_links() {
                                   context_.workers.get_thread_count();
     key_ranges_ = partition_key_space(
         layers_, std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, kMaxJobLinkCount));
+    shared_slices_.resize(key_ranges_.size());
     create_sketches();
   });
 
@@ -233,13 +236,25 @@ void Shard::create_sketches() {
   const std::size_t min_stride =
       std::ranges::any_of(layers_, &Layer::is_packed) ? PackedLinks::kBlockLinkCount : 1;
   std::vector<LinkKey> sample =
-      sample_keys(layers_, std::max(stored_link_count_ / sample_size, min_stride));
+      sample_keys(layers_, std::max(stored_link_count_ / sample_size + 1, min_stride));
   for (const LinkSelector& filter : filters_) {
     filter.erase_rejected_keys(sample);
   }
   for (const Axis axis : kAxes) {
     sketches_[axis] = AxisSketch::from_sample(sample, get_projection(axis), options_.top_count);
   }
+}
+
+Result<std::vector<LayerPtr>> Shard::load_slices(std::size_t range_index) {
+  const KeyRange range = key_ranges_[range_index];
+  const auto packed_begin = std::ranges::find_if(layers_, &Layer::is_packed);
+  std::vector<LayerPtr>& shared = shared_slices_[range_index];
+  if (shared.empty()) {
+    TRAFMAT_ASSIGN(shared, load_key_range({layers_.begin(), packed_begin}, range));
+  }
+  TRAFMAT_ASSIGN(auto slices, load_key_range({packed_begin, layers_.end()}, range));
+  slices.insert(slices.end(), shared.begin(), shared.end());
+  return slices;
 }
 
 Task<Status> Shard::visit_key_ranges(SliceVisitor visit) {
@@ -251,7 +266,7 @@ Task<Status> Shard::visit_key_ranges(SliceVisitor visit) {
     }
     const MemoryReservation scratch = context_.memory.force_reserve(
         kJobFixedBytes + stored_link_count_ / key_ranges_.size() * kJobBytesPerLink);
-    const Result<std::vector<LayerPtr>> slices = load_key_range(layers_, key_ranges_[index]);
+    const Result<std::vector<LayerPtr>> slices = load_slices(index);
     if (slices.ok()) {
       visit(*slices);
     } else {

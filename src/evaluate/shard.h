@@ -45,11 +45,12 @@ class Shard {
   [[nodiscard]] std::vector<LayerPtr> apply_filters(const std::vector<LayerPtr>& slices) const;
   [[nodiscard]] std::size_t get_max_round_bytes() const;
   void create_sketches();
+  Result<std::vector<LayerPtr>> load_slices(std::size_t range_index);
 
   // Calls `visit` on workers with the unpacked, unfiltered slices of each key range.
   Task<Status> visit_key_ranges(SliceVisitor visit);
 
-  std::vector<LayerPtr> layers_;
+  std::vector<LayerPtr> layers_;  // The packed ones come last.
   QueryOptions options_;
   JobContext context_;
   std::uint32_t prefix_mask_;
@@ -59,6 +60,8 @@ class Shard {
 
   // Set by scan_links().
   std::vector<KeyRange> key_ranges_;
+  // The slices of the unpacked layers, which share their storage, kept to avoid repeated searches.
+  std::vector<std::vector<LayerPtr>> shared_slices_;
   PerAxis<std::unique_ptr<AxisSketch>> sketches_;  // Null where bounds cannot help.
   std::uint64_t link_count_ = 0;
 };

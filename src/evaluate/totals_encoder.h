@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "common/bytes.h"
@@ -23,36 +25,39 @@ class TotalsEncoder {
   void add_batch(const AddressBatch& batch);
   void add_totals(AddressHash hash, AddressTotals totals);
 
-  // Returns the messages, indexed by reducer.
-  [[nodiscard]] std::vector<TotalsMessages> finish_messages() &&;
+  // Returns one message per reducer. Some may be empty.
+  [[nodiscard]] std::vector<SharedBytes> finish_messages() &&;
 
  private:
-  // Uninitialized parallel arrays.
-  struct EntryArrays {
-    explicit EntryArrays(std::size_t capacity)
-        : hashes(std::make_unique_for_overwrite<AddressHash[]>(capacity)),
-          totals(std::make_unique_for_overwrite<PackedTotals[]>(capacity)) {}
+  // The unfinished block of each partition, for one entry format.
+  template <typename Word, std::size_t kEntryCapacity>
+  struct OpenBlocks {
+    static constexpr std::size_t kCapacity = kEntryCapacity;
 
-    std::unique_ptr<AddressHash[]> hashes;
-    std::unique_ptr<PackedTotals[]> totals;
+    std::unique_ptr<Word[]> entries =
+        std::make_unique_for_overwrite<Word[]>(kAxisPartitionCount * kCapacity);
+    std::array<std::uint16_t, kAxisPartitionCount> sizes = {};
   };
 
+  // Returns the number of entries that the cache absorbed.
+  std::size_t add_through_cache(const AddressBatch& batch);
   void flush_cache();
   // Skips the entries whose totals are zero.
-  void stage_entries(std::span<const AddressHash> hashes, std::span<const PackedTotals> totals);
-  void encode_staged_entries();
-  // Writes `headers` to `buffer`, which holds their entries, and gives each reducer its slice.
-  void distribute_blocks(std::span<const TotalsBlockHeader> headers, ByteBuffer buffer);
+  void append_entries(std::span<const AddressHash> hashes, std::span<const PackedTotals> totals);
+  template <typename Blocks>
+  void finish_block(Blocks& blocks, std::uint32_t index);
 
   Axis axis_;
   std::span<const std::uint32_t> partition_boundaries_;
   std::vector<AddressHash> cached_hashes_;  // Direct-mapped.
   std::vector<PackedTotals> cached_totals_;
-  std::size_t cached_link_count_ = 0;  // An upper bound.
+  std::size_t cached_link_count_ = 0;   // An upper bound.
+  std::size_t bypass_batch_count_ = 0;  // How many further batches skip the cache.
+  // The capacities are odd numbers of cache lines, so that blocks start in different cache sets.
+  OpenBlocks<std::uint32_t, 240> narrow_blocks_;
+  OpenBlocks<std::uint64_t, 56> wide_blocks_;
+  std::vector<std::string> messages_;
   AddressBatch evicted_;
-  EntryArrays staged_;  // Each entry fits a WideEntry.
-  std::size_t staged_count_ = 0;
-  std::vector<TotalsMessages> messages_;
 };
 
 }  // namespace trafmat

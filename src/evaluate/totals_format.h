@@ -8,17 +8,17 @@
 #include "matrix/address_totals.h"
 
 // The encoding of partial address totals between shards and reducers. A message is a sequence of
-// blocks, each a TotalsBlockHeader followed by its narrow and then its wide entries, little-endian
+// blocks, each a TotalsBlockHeader followed by narrow or wide entries, little-endian
 // and unaligned. An address can occur in any number of entries, whose totals add up.
 namespace trafmat {
 
 using TotalsMessages = std::vector<SharedBytes>;
 
-inline constexpr std::uint16_t kTotalsFormatVersion = 1;
+inline constexpr std::uint8_t kTotalsFormatVersion = 1;
 
 // The top bits of an address hash select a partition, the unit of work of a reducer. Source
 // partitions are numbered before destination partitions.
-inline constexpr int kHashRemainderBits = 22;
+inline constexpr int kHashRemainderBits = 23;
 inline constexpr std::uint32_t kAxisPartitionCount = 1U << (32 - kHashRemainderBits);
 inline constexpr std::uint32_t kTotalsPartitionCount = kAxes.size() * kAxisPartitionCount;
 
@@ -30,20 +30,17 @@ inline constexpr std::uint32_t kTotalsPartitionCount = kAxes.size() * kAxisParti
 inline constexpr std::size_t kTypicalEntryBytes = 5;
 
 struct TotalsBlockHeader {
-  std::uint16_t version = kTotalsFormatVersion;
+  std::uint8_t version = kTotalsFormatVersion;
+  std::uint8_t entry_bytes = 0;  // 4 for NarrowEntry, 8 for WideEntry.
   std::uint16_t partition = 0;
-  std::uint32_t narrow_count = 0;
-  std::uint32_t wide_count = 0;
+  std::uint32_t entry_count = 0;
 
-  [[nodiscard]] std::size_t get_narrow_bytes() const { return std::size_t{4} * narrow_count; }
-  [[nodiscard]] std::size_t get_wide_bytes() const { return std::size_t{8} * wide_count; }
-  [[nodiscard]] std::size_t get_block_bytes() const {
-    return sizeof(TotalsBlockHeader) + get_narrow_bytes() + get_wide_bytes();
+  [[nodiscard]] std::size_t get_payload_bytes() const {
+    return std::size_t{entry_bytes} * entry_count;
   }
 };
 
-// From the most significant bit: the remainder of the hash, the packets, the degree. Sorting
-// entries as integers therefore groups them by address.
+// From the most significant bit: the remainder of the hash, the packets, the degree.
 template <typename Word, int kDegreeBits>
 struct TotalsEntryFormat {
   static constexpr int kTotalsBits = 8 * sizeof(Word) - kHashRemainderBits;
@@ -64,7 +61,7 @@ struct TotalsEntryFormat {
   }
 };
 
-using NarrowEntry = TotalsEntryFormat<std::uint32_t, 3>;
+using NarrowEntry = TotalsEntryFormat<std::uint32_t, 2>;
 using WideEntry = TotalsEntryFormat<std::uint64_t, 14>;
 
 }  // namespace trafmat

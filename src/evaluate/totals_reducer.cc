@@ -1,22 +1,50 @@
 #include "evaluate/totals_reducer.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
-#include <cstring>
+#include <bit>
 #include <mutex>
+#include <numeric>
 #include <span>
 #include <vector>
+
+#include "matrix/duplicate_finder.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kJobEntryCount = std::size_t{1} << 17;
+// A partition is divided into groups of about this many entries, which fit the cache.
+constexpr std::size_t kGroupEntryCount = 2048;
 
 struct Partition {
-  std::vector<const std::uint8_t*> blocks;
-  std::size_t narrow_count = 0;
-  std::size_t wide_count = 0;
+  // Calls `visit` with each entry, converted to a WideEntry.
+  template <typename Visitor>
+  void visit_entries(Visitor visit) const {
+    for (const ByteSpan& block : narrow_blocks) {
+      prefetch_block(&block == &narrow_blocks.back() ? ByteSpan() : (&block)[1]);
+      for (const auto *entry = block.data(), *end = entry + block.size(); entry != end;
+           entry += 4) {
+        const auto narrow = load_unaligned<std::uint32_t>(entry);
+        visit(WideEntry::encode_entry(NarrowEntry::get_remainder(narrow),
+                                      NarrowEntry::get_totals(narrow)));
+      }
+    }
+    for (const ByteSpan block : wide_blocks) {
+      for (std::size_t offset = 0; offset < block.size(); offset += 8) {
+        visit(load_unaligned<std::uint64_t>(&block[offset]));
+      }
+    }
+  }
+
+  static void prefetch_block(ByteSpan block) {
+    for (std::size_t offset = 0; offset < block.size(); offset += 64) {
+      __builtin_prefetch(&block[offset]);
+    }
+  }
+
+  std::vector<ByteSpan> narrow_blocks;  // Without their headers.
+  std::vector<ByteSpan> wide_blocks;
+  std::size_t entry_count = 0;
 };
 
 struct BlockIndex {
@@ -30,17 +58,20 @@ Status index_message(ByteSpan message, std::span<Partition> partitions) {
     if (message.size() >= sizeof(header)) {
       header = load_unaligned<TotalsBlockHeader>(message.data());
     }
+    const std::size_t block_bytes = sizeof(header) + header.get_payload_bytes();
     if (header.version != kTotalsFormatVersion || header.partition >= partitions.size() ||
-        header.get_block_bytes() > message.size()) {
+        (header.entry_bytes != 4 && header.entry_bytes != 8) || block_bytes > message.size()) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "malformed totals block: version={} partition={} bytes={} available={}",
-                        header.version, header.partition, header.get_block_bytes(), message.size());
+                        "malformed totals block: version={} partition={} entry_bytes={} "
+                        "entry_count={} available_bytes={}",
+                        header.version, header.partition, header.entry_bytes, header.entry_count,
+                        message.size());
     }
     Partition& partition = partitions[header.partition];
-    partition.blocks.push_back(message.data());
-    partition.narrow_count += header.narrow_count;
-    partition.wide_count += header.wide_count;
-    message = message.subspan(header.get_block_bytes());
+    (header.entry_bytes == 4 ? partition.narrow_blocks : partition.wide_blocks)
+        .push_back(message.subspan(sizeof(header), header.get_payload_bytes()));
+    partition.entry_count += header.entry_count;
+    message = message.subspan(block_bytes);
   }
   return {};
 }
@@ -53,7 +84,7 @@ Result<BlockIndex> index_blocks(const TotalsMessages& messages) {
   std::size_t job_entry_count = kJobEntryCount;
   for (std::uint32_t number = 0; number < kTotalsPartitionCount; ++number) {
     const Partition& partition = index.partitions[number];
-    if (partition.blocks.empty()) {
+    if (partition.entry_count == 0) {
       continue;
     }
     if (job_entry_count >= kJobEntryCount) {
@@ -61,67 +92,59 @@ Result<BlockIndex> index_blocks(const TotalsMessages& messages) {
       job_entry_count = 0;
     }
     index.jobs.back().push_back(number);
-    job_entry_count += partition.narrow_count + partition.wide_count;
+    job_entry_count += partition.entry_count;
   }
   return index;
 }
-
-// Reads sorted entries one address at a time.
-template <typename Format, typename Word>
-struct EntryCursor {
-  static constexpr std::uint32_t kEnd = 1U << kHashRemainderBits;
-
-  [[nodiscard]] std::uint32_t get_remainder() const {
-    return next == end ? kEnd : Format::get_remainder(*next);
-  }
-  void consume_entries(std::uint32_t remainder, AddressTotals& totals) {
-    while (get_remainder() == remainder) {
-      totals += Format::get_totals(*next++);
-    }
-  }
-
-  const Word* next;
-  const Word* end;
-};
 
 // Holds the scratch memory of one job.
 class PartitionReducer {
  public:
   void reduce_partition(std::uint32_t number, const Partition& partition, AxisRanker& ranker) {
-    load_sorted_entries(partition);
-    EntryCursor<NarrowEntry, std::uint32_t> narrow{narrow_.data(), &narrow_.back()};
-    EntryCursor<WideEntry, std::uint64_t> wide{wide_.data(), &wide_.back()};
-    while (narrow.next != narrow.end || wide.next != wide.end) {
-      const std::uint32_t remainder = std::min(narrow.get_remainder(), wide.get_remainder());
-      AddressTotals totals;
-      narrow.consume_entries(remainder, totals);
-      wide.consume_entries(remainder, totals);
-      ranker.add_address(invert_address_hash(number << kHashRemainderBits | remainder), totals);
+    group_entries(partition);
+    std::size_t begin = 0;
+    for (const std::size_t end : group_ends_) {
+      reduce_group(number, std::span(entries_).subspan(begin, end - begin), ranker);
+      begin = end;
     }
   }
 
  private:
-  void load_sorted_entries(const Partition& partition) {
-    narrow_.resize(partition.narrow_count + 1);
-    wide_.resize(partition.wide_count + 1);
-    std::uint32_t* narrow_output = narrow_.data();
-    std::uint64_t* wide_output = wide_.data();
-    for (const std::uint8_t* block : partition.blocks) {
-      const auto header = load_unaligned<TotalsBlockHeader>(block);
-      const std::uint8_t* entries = block + sizeof(header);
-      std::memcpy(narrow_output, entries, header.get_narrow_bytes());
-      std::memcpy(wide_output, entries + header.get_narrow_bytes(), header.get_wide_bytes());
-      narrow_output += header.narrow_count;
-      wide_output += header.wide_count;
-    }
-    sorter_(narrow_.data(), partition.narrow_count, hwy::SortAscending());
-    sorter_(wide_.data(), partition.wide_count, hwy::SortAscending());
+  // A counting sort by the top bits of the remainder.
+  void group_entries(const Partition& partition) {
+    const int group_bits = std::bit_width(partition.entry_count / kGroupEntryCount | 1);
+    const int shift = 64 - group_bits;
+    group_ends_.assign(std::size_t{1} << group_bits, 0);
+    entries_.resize(std::max(entries_.size(), partition.entry_count));
+    std::uint32_t* const offsets = group_ends_.data();
+    std::uint64_t* const entries = entries_.data();
+    partition.visit_entries([=](std::uint64_t entry) { ++offsets[entry >> shift]; });
+    std::exclusive_scan(group_ends_.begin(), group_ends_.end(), offsets, 0U);
+    partition.visit_entries(
+        [=](std::uint64_t entry) { entries[offsets[entry >> shift]++] = entry; });
   }
 
-  hwy::Sorter sorter_;
-  // Each has one unused last element, so that data() is never null.
-  std::vector<std::uint32_t> narrow_;
-  std::vector<std::uint64_t> wide_;
+  void reduce_group(std::uint32_t number, std::span<const std::uint64_t> entries,
+                    AxisRanker& ranker) {
+    addresses_.resize(entries.size());
+    totals_.resize(entries.size());
+    const std::span addresses(addresses_);
+    const std::span totals(totals_);
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      const std::uint64_t entry = entries[index];
+      addresses[index] =
+          invert_address_hash(number << kHashRemainderBits | WideEntry::get_remainder(entry));
+      totals[index] = WideEntry::get_totals(entry);
+    }
+    ranker.address_count += finder_.combine_values(addresses, totals.data());
+    ranker.offer_addresses(addresses, totals);
+  }
+
+  std::vector<std::uint32_t> group_ends_;
+  std::vector<std::uint64_t> entries_;
+  std::vector<std::uint64_t> addresses_;
+  std::vector<AddressTotals> totals_;
+  DuplicateFinder finder_;
 };
 
 }  // namespace
@@ -140,6 +163,8 @@ Task<Result<Rankers>> reduce_totals(TotalsMessages messages, std::uint32_t top_c
     lock.unlock();
     PartitionReducer reducer;
     for (const std::uint32_t number : index.jobs[job]) {
+      const MemoryReservation scratch = context.memory.force_reserve(
+          index.partitions[number].entry_count * sizeof(std::uint64_t));
       reducer.reduce_partition(number, index.partitions[number],
                                job_rankers[number / kAxisPartitionCount]);
     }

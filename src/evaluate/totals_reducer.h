@@ -11,7 +11,7 @@
 namespace trafmat {
 
 // Adds up the entries of `messages` by address and ranks the addresses, in parallel. Takes
-// O(n log n) time for n entries, with scratch memory for one partition per worker. Returns
+// O(n) expected time for n entries, with scratch memory for one partition per worker. Returns
 // kInvalidArgument if a message is malformed.
 Task<Result<Rankers>> reduce_totals(TotalsMessages messages, std::uint32_t top_count,
                                     JobContext context);

@@ -1,6 +1,7 @@
 #include "matrix/address_ranges.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace trafmat {
@@ -17,7 +18,9 @@ AddressRangeSet make_prefix_set(std::span<const AddressPrefix> prefixes) {
 }  // namespace
 
 AddressRangeSet::AddressRangeSet(std::vector<AddressRange> ranges) {
-  std::ranges::sort(ranges, {}, &AddressRange::first);
+  if (!std::ranges::is_sorted(ranges, {}, &AddressRange::first)) {
+    std::ranges::sort(ranges, {}, &AddressRange::first);
+  }
   for (const AddressRange range : ranges) {
     if (ranges_.empty() || range.first > std::uint64_t{ranges_.back().last} + 1) {
       ranges_.push_back(range);
@@ -54,8 +57,9 @@ AddressRangeSet AddressRangeSet::get_complement() const {
 }
 
 AddressRangeSet AddressRangeSet::get_difference(const AddressRangeSet& removed) const {
-  std::vector<AddressRange> absent = get_complement().ranges_;
-  absent.insert(absent.end(), removed.ranges_.begin(), removed.ranges_.end());
+  std::vector<AddressRange> absent;
+  std::ranges::merge(get_complement().ranges_, removed.ranges_, std::back_inserter(absent), {},
+                     &AddressRange::first, &AddressRange::first);
   return AddressRangeSet(std::move(absent)).get_complement();
 }
 

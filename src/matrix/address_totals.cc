@@ -16,6 +16,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::CappedTag<std::uint64_t, 8> kWideTag;
 constexpr std::size_t kLaneCount = hn::MaxLanes(kWideTag);
+using WideVector = hn::Vec<decltype(kWideTag)>;
 
 void project_keys(const LinkKey* HWY_RESTRICT keys, std::size_t size, AddressProjection projection,
                   AddressHash* HWY_RESTRICT hashes) {
@@ -33,31 +34,47 @@ void reduce_columns_kernel(LinkBatch links, AddressProjection projection, Addres
   output.size = links.size;
 }
 
+// Returns the inclusive prefix sums of the lanes.
+HWY_INLINE WideVector sum_lane_prefixes(WideVector values) {
+#pragma clang loop unroll(full)
+  for (std::size_t distance = 1; distance < kLaneCount; distance *= 2) {
+    const auto sources =
+        hn::And(hn::Iota(kWideTag, kLaneCount - distance), hn::Set(kWideTag, kLaneCount - 1));
+    const auto shifted = hn::TableLookupLanes(values, hn::IndicesFromVec(kWideTag, sources));
+    values = hn::Add(values, hn::IfThenZeroElse(hn::FirstN(kWideTag, distance), shifted));
+  }
+  return values;
+}
+
 // Writes one entry per run of equal sources: the difference of the prefix sums at the run ends.
 void reduce_rows_kernel(LinkBatch links, AddressProjection projection, AddressBatch& output) {
   HWY_ALIGN std::array<PackedTotals, AddressBatch::kCapacity> sums;
   HWY_ALIGN std::array<LinkKey, AddressBatch::kCapacity> run_keys;
-  PackedTotals sum = 0;
-  for (std::size_t index = 0; index < links.size; ++index) {
-    sum += pack_totals({links.counts[index], 1});
-    sums[index] = sum;
-  }
-
   const auto source_mask = hn::Set(kWideTag, make_link_key(projection.prefix_mask, 0));
-  const std::size_t last_index = links.size - 1;
+  const auto last_lane = hn::IndicesFromVec(kWideTag, hn::Set(kWideTag, kLaneCount - 1));
+  WideVector carry = hn::Zero(kWideTag);
   std::size_t run_count = 0;
-  for (std::size_t index = 0; index < last_index; index += kLaneCount) {
-    const auto keys = hn::And(hn::LoadU(kWideTag, links.keys + index), source_mask);
-    const auto next_keys = hn::And(hn::LoadU(kWideTag, links.keys + index + 1), source_mask);
-    const auto ends_run =
-        hn::And(hn::Ne(keys, next_keys), hn::FirstN(kWideTag, last_index - index));
-    hn::StoreU(hn::Compress(keys, ends_run), kWideTag, &run_keys[run_count]);
-    hn::StoreU(hn::Compress(hn::Load(kWideTag, &sums[index]), ends_run), kWideTag,
-               &sums[run_count]);
+  const auto find_run_ends = [&](std::size_t index) HWY_ATTR {
+    return hn::Ne(hn::And(hn::LoadU(kWideTag, links.keys + index), source_mask),
+                  hn::And(hn::LoadU(kWideTag, links.keys + index + 1), source_mask));
+  };
+  const auto append_runs = [&](std::size_t index, auto ends_run) HWY_ATTR {
+    const auto counts = hn::LoadU(kWideTag, links.counts + index);
+    const auto prefixes =
+        sum_lane_prefixes(hn::Or(hn::ShiftLeft<kPackedDegreeBits>(counts), hn::Set(kWideTag, 1)));
+    hn::StoreU(hn::Compress(hn::LoadU(kWideTag, links.keys + index), ends_run), kWideTag,
+               &run_keys[run_count]);
+    hn::StoreU(hn::Compress(hn::Add(carry, prefixes), ends_run), kWideTag, &sums[run_count]);
     run_count += hn::CountTrue(kWideTag, ends_run);
+    carry = hn::Add(carry, hn::TableLookupLanes(prefixes, last_lane));
+  };
+  std::size_t offset = 0;
+  for (; offset + kLaneCount < links.size; offset += kLaneCount) {
+    append_runs(offset, find_run_ends(offset));
   }
-  run_keys[run_count] = links.keys[last_index];
-  sums[run_count++] = sum;
+  const auto is_last_or_padding = hn::Not(hn::FirstN(kWideTag, links.size - offset - 1));
+  append_runs(offset, hn::And(hn::Or(find_run_ends(offset), is_last_or_padding),
+                              hn::FirstN(kWideTag, links.size - offset)));
 
   project_keys(run_keys.data(), run_count, projection, output.hashes.data());
   output.totals[0] = sums[0];

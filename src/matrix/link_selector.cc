@@ -16,45 +16,79 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::CappedTag<std::uint32_t, kLinkPadding> kTag;
-constexpr hn::RebindToSigned<decltype(kTag)> kSignedTag;
+constexpr hn::Repartition<LinkKey, decltype(kTag)> kKeyTag;
+constexpr std::size_t kLaneCount = hn::MaxLanes(kTag);
 using Vector = hn::Vec<decltype(kTag)>;
 
-// Writes the indexes of the links whose projected value satisfies `matches`.
+constexpr std::size_t kPrefetchDistance = 512;
+
+// Writes the indexes in [begin, end) of the links whose projected value satisfies `matches`.
 template <typename Predicate>
-HWY_INLINE std::size_t find_links(LinkSpan links, AddressProjection projection,
-                                  std::uint32_t* HWY_RESTRICT indexes, Predicate matches) {
-  for (std::size_t index = 0; index < links.size; ++index) {
-    indexes[index] = projection.project_key(links.keys[index]);
-  }
+HWY_INLINE std::size_t find_links(LinkSpan links, std::size_t begin, std::size_t end,
+                                  AddressProjection projection, std::uint32_t* HWY_RESTRICT indexes,
+                                  Predicate matches) {
+  const auto load_addresses = [&](std::size_t index) HWY_ATTR {
+    __builtin_prefetch(links.keys + std::min(index + kPrefetchDistance, links.size));
+    return hn::BitCast(kTag, hn::ShiftRightSame(hn::LoadU(kKeyTag, links.keys + index),
+                                                projection.get_key_shift()));
+  };
   std::size_t match_count = 0;
-  Vector lane_indexes = hn::Iota(kTag, 0);
-  for (std::size_t index = 0; index < links.size; index += hn::Lanes(kTag)) {
-    const auto is_match =
-        hn::And(matches(hn::LoadU(kTag, indexes + index)), hn::FirstN(kTag, links.size - index));
+  Vector lane_indexes = hn::Iota(kTag, begin);
+  for (std::size_t index = begin; index < end; index += kLaneCount) {
+    const Vector addresses =
+        hn::ConcatEven(kTag, load_addresses(index + kLaneCount / 2), load_addresses(index));
+    const auto is_match = matches(hn::Mul(hn::And(addresses, hn::Set(kTag, projection.prefix_mask)),
+                                          hn::Set(kTag, projection.multiplier)));
     hn::StoreU(hn::Compress(lane_indexes, is_match), kTag, indexes + match_count);
     match_count += hn::CountTrue(kTag, is_match);
-    lane_indexes = hn::Add(lane_indexes, hn::Set(kTag, hn::Lanes(kTag)));
+    lane_indexes = hn::Add(lane_indexes, hn::Set(kTag, kLaneCount));
+  }
+  while (match_count > 0 && indexes[match_count - 1] >= end) {
+    --match_count;
   }
   return match_count;
 }
 
-std::size_t find_links_in_range(LinkSpan links, AddressProjection projection, AddressRange range,
+std::size_t find_links_in_range(LinkSpan links, std::size_t begin, std::size_t end,
+                                AddressProjection projection, AddressRange range,
                                 std::uint32_t* indexes) {
-  return find_links(links, projection, indexes, [range](Vector values) HWY_ATTR {
+  return find_links(links, begin, end, projection, indexes, [range](Vector values) HWY_ATTR {
     const Vector offsets = hn::Sub(values, hn::Set(kTag, range.first));
     return hn::Not(hn::Gt(offsets, hn::Set(kTag, range.last - range.first)));
   });
 }
 
-// Matches the values for which bit (value >> block_shift) of `bitmap` is set.
-std::size_t find_links_in_blocks(LinkSpan links, AddressProjection projection,
-                                 const std::uint32_t* bitmap, int block_shift,
+// Folds `table` into one vector, which only adds false positives.
+HWY_INLINE Vector load_bloom_table(const BlockBloomFilter::Table& table) {
+  Vector words = hn::Zero(kTag);
+  for (std::size_t index = 0; index < table.size(); index += kLaneCount) {
+    words = hn::Or(words, hn::LoadU(kTag, &table[index]));
+  }
+  return words;
+}
+
+// Returns, in bit 0 of each lane, the bit of table kIndex for that lane's hash.
+template <int kIndex>
+HWY_INLINE Vector probe_bloom_table(Vector table, Vector hashes) {
+  constexpr int kShift = BlockBloomFilter::get_hash_shift(kIndex);
+  const Vector lanes = hn::And(hn::ShiftRight<kShift + 5>(hashes), hn::Set(kTag, kLaneCount - 1));
+  return hn::Shr(hn::TableLookupLanes(table, hn::IndicesFromVec(kTag, lanes)),
+                 hn::And(hn::ShiftRight<kShift>(hashes), hn::Set(kTag, 31)));
+}
+
+std::size_t find_links_in_filter(LinkSpan links, std::size_t begin, std::size_t end,
+                                 AddressProjection projection, const BlockBloomFilter& filter,
                                  std::uint32_t* indexes) {
-  return find_links(links, projection, indexes, [=](Vector values) HWY_ATTR {
-    const Vector blocks = hn::ShiftRightSame(values, block_shift);
-    const Vector words =
-        hn::GatherIndex(kTag, bitmap, hn::BitCast(kSignedTag, hn::ShiftRight<5>(blocks)));
-    return hn::TestBit(words, hn::Shl(hn::Set(kTag, 1), hn::And(blocks, hn::Set(kTag, 31))));
+  const Vector first = load_bloom_table(filter.tables[0]);
+  const Vector second = load_bloom_table(filter.tables[1]);
+  const Vector third = load_bloom_table(filter.tables[2]);
+  return find_links(links, begin, end, projection, indexes, [&](Vector values) HWY_ATTR {
+    const Vector hashes = hn::Mul(hn::ShiftRight<BlockBloomFilter::kBlockShift>(values),
+                                  hn::Set(kTag, kAddressMultiplier));
+    const Vector bits =
+        hn::And(hn::And(probe_bloom_table<0>(first, hashes), probe_bloom_table<1>(second, hashes)),
+                probe_bloom_table<2>(third, hashes));
+    return hn::TestBit(bits, hn::Set(kTag, 1));
   });
 }
 
@@ -67,32 +101,33 @@ namespace trafmat {
 namespace {
 
 HWY_EXPORT(find_links_in_range);
-HWY_EXPORT(find_links_in_blocks);
+HWY_EXPORT(find_links_in_filter);
 
-constexpr int kBlockShift = 16;
-constexpr std::size_t kStepLinkCount = 1024;
-
-// Returns a bitmap of the blocks that intersect `values`.
-std::vector<std::uint32_t> make_block_bitmap(const AddressRangeSet& values) {
-  std::vector<std::uint32_t> bitmap((std::size_t{1} << (32 - kBlockShift)) / 32);
-  for (const AddressRange range : values.get_ranges()) {
-    const std::uint32_t first = range.first >> kBlockShift;
-    const std::uint32_t last = range.last >> kBlockShift;
-    for (std::uint32_t word = first / 32; word <= last / 32; ++word) {
-      bitmap[word] |= (word == first / 32 ? UINT32_MAX << first % 32 : UINT32_MAX) &
-                      (word == last / 32 ? UINT32_MAX >> (31 - last % 32) : UINT32_MAX);
-    }
-  }
-  return bitmap;
-}
+constexpr int kBlockShift = BlockBloomFilter::kBlockShift;
+constexpr std::size_t kStepLinkCount = 4096;
 
 }  // namespace
 
+void BlockBloomFilter::insert_block(std::uint32_t block) {
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const std::uint32_t bit = hash_address(block) >> get_hash_shift(index);
+    tables[index][bit / 32 % tables[index].size()] |= 1U << bit % 32;
+  }
+}
+
 LinkSelector::LinkSelector(AddressProjection projection, AddressRangeSet accepted)
     : projection_(projection), accepted_(std::move(accepted)) {
-  if (accepted_.get_ranges().size() > 1) {
-    accepting_blocks_ = make_block_bitmap(accepted_);
-    rejecting_blocks_ = make_block_bitmap(accepted_.get_complement());
+  const std::span<const AddressRange> ranges = accepted_.get_ranges();
+  if (ranges.size() <= 1) {
+    return;
+  }
+  first_range_by_block_.reserve(std::size_t{1} << (32 - kBlockShift));
+  for (std::uint32_t index = 0; index < ranges.size(); ++index) {
+    const std::uint32_t last_block = ranges[index].last >> kBlockShift;
+    for (std::uint32_t block = ranges[index].first >> kBlockShift; block <= last_block; ++block) {
+      accepted_blocks_.insert_block(block);
+    }
+    first_range_by_block_.resize(last_block + 1, index);
   }
 }
 
@@ -117,19 +152,26 @@ void LinkSelector::erase_rejected_keys(std::vector<LinkKey>& keys) const {
   }
 }
 
-std::size_t LinkSelector::find_matches(LinkSpan links, std::uint32_t* indexes) const {
-  if (accepted_.get_ranges().size() == 1) {
-    return HWY_DYNAMIC_DISPATCH(find_links_in_range)(links, projection_,
-                                                     accepted_.get_ranges().front(), indexes);
+std::size_t LinkSelector::find_matches(LinkSpan links, std::size_t begin,
+                                       std::uint32_t* indexes) const {
+  const std::span<const AddressRange> ranges = accepted_.get_ranges();
+  const std::size_t end = std::min(begin + kStepLinkCount, links.size);
+  if (ranges.size() == 1) {
+    return HWY_DYNAMIC_DISPATCH(find_links_in_range)(links, begin, end, projection_, ranges.front(),
+                                                     indexes);
   }
-  const std::size_t candidate_count = HWY_DYNAMIC_DISPATCH(find_links_in_blocks)(
-      links, projection_, accepting_blocks_.data(), kBlockShift, indexes);
+  const std::size_t candidate_count = HWY_DYNAMIC_DISPATCH(find_links_in_filter)(
+      links, begin, end, projection_, accepted_blocks_, indexes);
   std::size_t match_count = 0;
   for (const std::uint32_t index : std::span(indexes, candidate_count)) {
     const std::uint32_t value = projection_.project_key(links.keys[index]);
-    const std::uint32_t block = value >> kBlockShift;
-    if ((rejecting_blocks_[block / 32] >> block % 32 & 1) == 0 || accepted_.contains(value)) {
-      indexes[match_count++] = index;
+    if (value <= ranges.back().last) {
+      const AddressRange* range = &ranges[first_range_by_block_[value >> kBlockShift]];
+      while (range->last < value) {
+        ++range;
+      }
+      indexes[match_count] = index;
+      match_count += range->first <= value ? 1 : 0;
     }
   }
   return match_count;
@@ -137,12 +179,11 @@ std::size_t LinkSelector::find_matches(LinkSpan links, std::uint32_t* indexes) c
 
 LayerPtr LinkSelector::select_layer_links(const Layer& layer) const {
   LayerBuilder builder(layer.get_link_count());
-  std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes = {};
+  std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes;
   for (const LayerChunk& chunk : layer.get_chunks()) {
-    for (std::size_t offset = 0; offset < chunk.links.size; offset += kStepLinkCount) {
-      const LinkSpan links =
-          chunk.links.subspan(offset, std::min(kStepLinkCount, chunk.links.size - offset));
-      const std::size_t match_count = find_matches(links, indexes.data());
+    const LinkSpan links = chunk.links;
+    for (std::size_t begin = 0; begin < links.size; begin += kStepLinkCount) {
+      const std::size_t match_count = find_matches(links, begin, indexes.data());
       if (match_count == 0) {
         continue;
       }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -11,6 +12,21 @@
 #include "matrix/layer.h"
 
 namespace trafmat {
+
+// A Bloom filter over blocks of 2^kBlockShift values. Each table fits one 512-bit register, so
+// probing it needs no memory access.
+struct BlockBloomFilter {
+  using Table = std::array<std::uint32_t, 16>;
+  static constexpr int kBlockShift = 18;
+
+  // Each table is indexed by its own 9 bits of hash_address(block).
+  [[nodiscard]] static constexpr int get_hash_shift(int table_index) {
+    return 23 - 9 * table_index;
+  }
+  void insert_block(std::uint32_t block);
+
+  std::array<Table, 3> tables = {};
+};
 
 // Extracts rows or columns from layers. Immutable and thread-safe.
 class LinkSelector {
@@ -28,16 +44,15 @@ class LinkSelector {
   void erase_rejected_keys(std::vector<LinkKey>& keys) const;
 
  private:
-  // Writes the indexes of the selected links and returns their number.
-  std::size_t find_matches(LinkSpan links, std::uint32_t* indexes) const;
+  // Writes the indexes of the selected links in one step from `begin`, and returns their number.
+  std::size_t find_matches(LinkSpan links, std::size_t begin, std::uint32_t* indexes) const;
   [[nodiscard]] LayerPtr select_layer_links(const Layer& layer) const;
 
   AddressProjection projection_;
   AddressRangeSet accepted_;
-  // Bitmaps of the blocks of 2^16 values that hold an accepted and a rejected value. Only a block
-  // with both needs a search of accepted_. Unused if accepted_ is a single range.
-  std::vector<std::uint32_t> accepting_blocks_;
-  std::vector<std::uint32_t> rejecting_blocks_;
+  // The next two members are unused if accepted_ is a single range.
+  BlockBloomFilter accepted_blocks_;
+  std::vector<std::uint32_t> first_range_by_block_;  // The first range that ends in or after it.
 };
 
 }  // namespace trafmat

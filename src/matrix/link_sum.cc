@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "matrix/duplicate_finder.h"
 #include "matrix/key_range.h"
 #include "matrix/link_sum_kernels.h"
 #include "matrix/merge_links.h"
@@ -60,7 +61,7 @@ class RangeSum {
     concatenate_runs(last_key);
     WideLinkSpan links{links_.keys.data(), links_.values.data(), run_offsets_.back()};
     if (get_run_count() > 1) {
-      combiner_.combine_duplicates(links);
+      finder_.combine_values({links.keys, links.size}, links.counts);
       links.size = order == LinkOrder::kAny ? remove_empty_links(links) : merge_runs();
     }
     return {links_.keys.data(), links_.values.data(), links.size};
@@ -142,7 +143,7 @@ class RangeSum {
   std::vector<LayerCursor> cursors_;
   LinkBuffer<std::uint64_t> links_;
   std::vector<std::size_t> run_offsets_;  // Sorted run i is [run_offsets_[i], run_offsets_[i + 1]).
-  DuplicateCombiner combiner_;
+  DuplicateFinder finder_;
   LinkBuffer<std::uint32_t> merge_input_;
   LinkBuffer<std::uint32_t> merge_output_;
   std::vector<std::uint64_t> sorted_counts_;

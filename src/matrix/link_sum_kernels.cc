@@ -1,7 +1,6 @@
 #include "matrix/link_sum_kernels.h"
 
 #include <algorithm>
-#include <bit>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/link_sum_kernels.cc"
@@ -64,10 +63,6 @@ namespace {
 HWY_EXPORT(copy_links_through_kernel);
 HWY_EXPORT(remove_empty_links_kernel);
 
-// Differs from the multiplier of get_tile(), whose top bits are skewed on any one node.
-constexpr std::uint64_t kKeyMultiplier = 0xD1342543DE82EF95;
-constexpr std::size_t kMinSlotsPerLink = 3;
-
 }  // namespace
 
 std::size_t copy_links_through(LinkSpan input, LinkKey last_key, WideLinkSpan output) {
@@ -76,50 +71,6 @@ std::size_t copy_links_through(LinkSpan input, LinkKey last_key, WideLinkSpan ou
 
 std::size_t remove_empty_links(WideLinkSpan links) {
   return HWY_DYNAMIC_DISPATCH(remove_empty_links_kernel)(links);
-}
-
-// In each round, all pending links write their index to a direct-mapped table and then read their
-// slot back. The last writer of a slot represents its key and receives the counts of equal keys.
-// Links with another key stay pending for a round with another hash function. There is no probing,
-// no data-dependent branch and no need to clear the table.
-void DuplicateCombiner::combine_duplicates(WideLinkSpan links) {
-  const auto [keys, counts, size] = links;
-  const std::size_t slot_count = std::bit_ceil(kMinSlotsPerLink * size + 2);
-  const int shift = std::countl_zero(std::uint64_t{slot_count - 1});
-  table_.resize(std::max(table_.size(), slot_count));
-  pending_.resize(std::max(pending_.size(), size));
-  std::uint32_t* const table = table_.data();
-  std::uint32_t* const pending = pending_.data();
-  std::uint64_t multiplier = kKeyMultiplier;
-  const auto get_slot = [&](std::size_t index) -> std::uint32_t& {
-    return table[keys[index] * multiplier >> shift];
-  };
-
-  for (std::size_t index = 0; index < size; ++index) {
-    get_slot(index) = index;
-  }
-  std::size_t pending_count = 0;
-  for (std::size_t index = 0; index < size; ++index) {
-    pending[pending_count] = index;
-    pending_count += get_slot(index) != index ? 1 : 0;
-  }
-  while (pending_count > 0) {
-    std::size_t collision_count = 0;
-    for (const std::uint32_t index : std::span(pending, pending_count)) {
-      const std::uint32_t representative = get_slot(index);
-      const std::uint64_t is_collision = keys[representative] != keys[index] ? 1 : 0;
-      const std::uint64_t moved_count = counts[index] & (is_collision - 1);
-      counts[index] -= moved_count;
-      counts[representative] += moved_count;
-      pending[collision_count] = index;
-      collision_count += is_collision;
-    }
-    pending_count = collision_count;
-    multiplier *= kKeyMultiplier;
-    for (const std::uint32_t index : std::span(pending, pending_count)) {
-      get_slot(index) = index;
-    }
-  }
 }
 
 }  // namespace trafmat

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 #include "matrix/layer.h"
 
@@ -22,17 +21,5 @@ std::size_t copy_links_through(LinkSpan input, LinkKey last_key, WideLinkSpan ou
 
 // Removes the links whose count is 0, keeping the order. Returns the number that remain.
 std::size_t remove_empty_links(WideLinkSpan links);
-
-// Adds the counts of equal keys. Holds only reusable scratch memory.
-class DuplicateCombiner {
- public:
-  // Leaves each key's total in one of its links and sets the counts of the others to 0. Takes
-  // O(links.size) expected time.
-  void combine_duplicates(WideLinkSpan links);
-
- private:
-  std::vector<std::uint32_t> table_;    // Maps a key's hash to the index of a link.
-  std::vector<std::uint32_t> pending_;  // Indexes of the links that are not resolved yet.
-};
 
 }  // namespace trafmat

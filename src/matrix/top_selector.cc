@@ -1,12 +1,35 @@
 #include "matrix/top_selector.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace trafmat {
 namespace {
 
 constexpr auto kRankingOrder = [](RankedKey left, RankedKey right) { return left.precedes(right); };
+
+// As std::nth_element in ranking order, but its partition step has no unpredictable branch.
+void select_entry(std::span<RankedKey> entries, std::size_t rank) {
+  for (std::uint32_t seed = 1; entries.size() > 1;) {
+    seed *= 0x9E3779B1;
+    std::swap(entries[entries.size() * seed >> 32], entries.back());
+    const RankedKey pivot = entries.back();
+    std::size_t pivot_rank = 0;
+    for (RankedKey& slot : entries) {
+      const RankedKey entry = slot;
+      slot = entries[pivot_rank];
+      entries[pivot_rank] = entry;
+      pivot_rank += entry.precedes(pivot) ? 1 : 0;
+    }
+    if (rank > pivot_rank) {
+      entries = entries.subspan(pivot_rank + 1);
+      rank -= pivot_rank + 1;
+    } else {
+      entries = entries.first(rank == pivot_rank ? 0 : pivot_rank);
+    }
+  }
+}
 
 }  // namespace
 
@@ -43,7 +66,7 @@ void TopSelector::insert_entry(RankedKey entry) {
 
 void TopSelector::discard_excess_entries() {
   if (entries_.size() > top_count_) {
-    std::ranges::nth_element(entries_, entries_.begin() + (top_count_ - 1), kRankingOrder);
+    select_entry(entries_, top_count_ - 1);
     entries_.resize(top_count_);
     threshold_ = entries_.back();
   }

@@ -12,7 +12,7 @@ struct RankedKey {
 
   // The ranking order: value descending, then key ascending.
   [[nodiscard]] bool precedes(RankedKey other) const {
-    return value >= other.value && (value > other.value || key < other.key);
+    return (__uint128_t{value} << 64 | other.key) > (__uint128_t{other.value} << 64 | key);
   }
   bool operator==(const RankedKey&) const = default;
 };

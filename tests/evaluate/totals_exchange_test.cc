@@ -22,7 +22,7 @@ TotalsMessages encode_twice(AddressHash hash, AddressTotals totals) {
   TotalsEncoder encoder(kDestinationAxis, kOneReducer);
   encoder.add_totals(hash, totals);
   encoder.add_totals(hash, totals);
-  return std::move(encoder).finish_messages().front();
+  return std::move(encoder).finish_messages();
 }
 
 TEST(TotalsExchangeTest, TotalsAtTheLimitsOfEachEntryFormatAreExact) {
@@ -47,10 +47,10 @@ TEST(TotalsExchangeTest, MalformedBlocksAreRefused) {
     EXPECT_FALSE(reduce_messages({message.slice(0, size)}).ok()) << "size=" << size;
   }
   for (const std::size_t offset :
-       {offsetof(TotalsBlockHeader, version), offsetof(TotalsBlockHeader, partition),
-        offsetof(TotalsBlockHeader, narrow_count), offsetof(TotalsBlockHeader, wide_count)}) {
+       {offsetof(TotalsBlockHeader, version), offsetof(TotalsBlockHeader, partition) + 1,
+        offsetof(TotalsBlockHeader, entry_bytes), offsetof(TotalsBlockHeader, entry_count)}) {
     std::string bytes(as_string_view(message.span()));
-    bytes[offset + 1] = 0x7F;
+    bytes[offset] = 0x7F;
     EXPECT_FALSE(reduce_messages({SharedBytes::from_string(bytes)}).ok()) << "offset=" << offset;
   }
 }
