@@ -14,13 +14,13 @@ namespace trafmat {
 // fill a window of one of the hierarchy's levels, their sum becomes a layer of that level, which
 // supersedes them and may fill a window of the next level.
 //
-// The caller computes the sums, supplies the time, and decides how long superseded layers stay for
-// queries of their smaller windows. Accepts packed layers. Not thread-safe.
+// The caller computes the sums, and erases layers that are superseded or expired.
+// Accepts packed layers. Not thread-safe.
 class Hierarchy {
  public:
   struct Entry {
     LayerPtr layer;
-    TimePoint last_use;
+    TimePoint expiry_time;
   };
 
   // A part of a range: a held layer, or a gap if `layer` is null.
@@ -38,17 +38,17 @@ class Hierarchy {
   explicit Hierarchy(std::vector<int> levels);
 
   // Adds or replaces the layer of `range`.
-  void insert_layer(OffsetRange range, LayerPtr layer, TimePoint now);
+  void insert_layer(OffsetRange range, LayerPtr layer, TimePoint expiry_time);
   // Returns the erased layer, or null.
   LayerPtr erase_layer(OffsetRange range);
 
-  // Partitions `range`, taking the longest layer that fits at each offset, and marks these layers
-  // as used. Takes O(log(entries)) time per segment.
-  [[nodiscard]] std::vector<Segment> cover_range(OffsetRange range, TimePoint now);
+  // Partitions `range`, taking the longest layer that fits at each offset, and extends the life
+  // of these layers to `expiry_time`. Takes O(log(entries)) time per segment.
+  [[nodiscard]] std::vector<Segment> cover_range(OffsetRange range, TimePoint expiry_time);
 
   // Returns the merge that produces the parent window of `range`, if smaller layers fill that
   // window and no layer holds it yet.
-  [[nodiscard]] std::optional<Merge> plan_merge(OffsetRange range, TimePoint now);
+  [[nodiscard]] std::optional<Merge> plan_merge(OffsetRange range, TimePoint expiry_time);
 
   // Returns the smallest window of the hierarchy's levels that strictly contains `range`.
   [[nodiscard]] std::optional<OffsetRange> find_parent_window(OffsetRange range) const;

@@ -25,6 +25,25 @@ std::size_t get_storage_bytes(std::size_t capacity) {
   return get_padded_capacity(capacity) * kBytesPerLink;
 }
 
+// Returns the number of `links` with keys below `key`. The probes of a round do not depend on each
+// other, so their cache misses overlap.
+std::size_t count_keys_below(LinkSpan links, LinkKey key) {
+  constexpr std::size_t kFanOut = 8;
+  std::size_t begin = 0;
+  std::size_t size = links.size;
+  while (size > 2 * kFanOut) {
+    const std::size_t step = size / kFanOut;
+    std::size_t part = 0;
+    for (std::size_t probe = 1; probe < kFanOut; ++probe) {
+      part += links.keys[begin + probe * step] < key ? 1 : 0;
+    }
+    begin += part * step;
+    size = part == kFanOut - 1 ? size - part * step : step;
+  }
+  return begin + std::count_if(links.keys + begin, links.keys + begin + size,
+                               [key](LinkKey other) { return other < key; });
+}
+
 }  // namespace
 
 Layer::Layer(std::vector<LayerChunk> chunks) : chunks_(std::move(chunks)) {
@@ -123,9 +142,13 @@ LayerPtr concatenate_layers(std::span<const LayerPtr> parts) {
 }
 
 LinkSpan restrict_links(LinkSpan links, LinkKey first_key, LinkKey last_key) {
-  const LinkKey* const begin = std::lower_bound(links.keys, links.keys + links.size, first_key);
-  const LinkKey* const end = std::upper_bound(begin, links.keys + links.size, last_key);
-  return links.subspan(begin - links.keys, end - begin);
+  if (links.size > 0 && links.keys[0] < first_key) {
+    links = links.subspan(count_keys_below(links, first_key));
+  }
+  if (links.size > 0 && links.keys[links.size - 1] > last_key) {
+    links.size = count_keys_below(links, last_key + 1);
+  }
+  return links;
 }
 
 void copy_links(LinkSpan links, MutableLinkSpan output) {

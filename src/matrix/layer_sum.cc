@@ -50,8 +50,8 @@ std::size_t take_batch(std::vector<LayerCursor>& cursors, std::size_t remaining_
   batch.clear();
   std::size_t link_count = 0;
   for (LayerCursor& cursor : cursors) {
-    const LinkKey* const keys = cursor.links.keys;
-    const std::size_t count = std::upper_bound(keys, keys + get_limit(cursor), last_key) - keys;
+    const std::size_t count =
+        restrict_links(cursor.links.subspan(0, get_limit(cursor)), 0, last_key).size;
     if (count > 0) {
       batch.push_back(cursor.take_links(count));
       link_count += count;

@@ -6,6 +6,7 @@
 #include <bit>
 #include <utility>
 
+#include "matrix/layer_sum.h"
 #include "tile/parallel_layers.h"
 
 namespace trafmat {
@@ -13,6 +14,25 @@ namespace {
 
 // Few merges run at once, so that a seal of every feed takes a bounded share of workers and memory.
 constexpr std::uint64_t kMaxConcurrentMerges = 2;
+
+// Packed layers are merged only if their sum has at most this share of their links.
+constexpr double kMaxPackedSumRatio = 0.7;
+
+// Estimates, from a few key ranges, the links of the sum of `layers` divided by their own links.
+Result<double> estimate_sum_ratio(const std::vector<LayerPtr>& layers) {
+  constexpr std::size_t kRangeCount = 512;
+  constexpr std::size_t kRangeStride = 64;
+  const std::vector<KeyRange> ranges =
+      partition_key_space(layers, count_stored_links(layers) / kRangeCount);
+  std::size_t input_link_count = 1;
+  std::size_t sum_link_count = 0;
+  for (std::size_t index = kRangeStride / 2; index < ranges.size(); index += kRangeStride) {
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_key_range(layers, ranges[index]));
+    input_link_count += count_stored_links(slices);
+    sum_link_count += sum_layers(slices)->get_link_count();
+  }
+  return static_cast<double>(sum_link_count) / static_cast<double>(input_link_count);
+}
 
 }  // namespace
 
@@ -28,27 +48,36 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor
       spill_failures_(context.metrics.get_counter("tile_spill_failures_total",
                                                   "Layers dropped because a spill failed.")) {}
 
-Task<LayerPtr> Compactor::add_layer(LayerKey key, LayerPtr layer, Priority priority) {
-  if (has_high_cardinality(key, *layer) && !layer->is_packed()) {
-    std::vector<LayerPtr> input{charge_layer(context_.memory, std::move(layer))};
-    layer = *co_await sum_in_parallel(context_.workers, priority, std::move(input),
-                                      {.packs_result = true});
+Task<LayerPtr> Compactor::pack_if_high_cardinality(LayerKey key, LayerPtr layer,
+                                                   Priority priority) {
+  if (layer->is_packed() || !has_high_cardinality(key, *layer)) {
+    co_return layer;
   }
+  co_return *co_await sum_in_parallel(context_.workers, priority, {layer}, {.packs_result = true});
+}
+
+LayerPtr Compactor::add_layer(const LayerKey& key, LayerPtr layer) {
   layer = store_.insert_layer(key, std::move(layer));
   start_merge(key);
   if (is_store_full() && !std::exchange(is_spilling_, true)) {
     spawn_task(executor_, spill_largest_layers());
   }
-  co_return layer;
+  return layer;
+}
+
+bool Compactor::can_pin_layer(const Layer& layer) {
+  const std::size_t headroom_bytes =
+      (context_.memory.get_limit_bytes() - store_.get_limit_bytes()) / 2;
+  return context_.memory.try_reserve(layer.get_memory_bytes() + headroom_bytes).has_value();
 }
 
 Task<Result<LayerPtr>> Compactor::add_pinned_layer(LayerKey key, LayerPtr layer,
                                                    Priority priority) {
+  layer = co_await pack_if_high_cardinality(key, std::move(layer), priority);
   // A pinned layer stays in memory even after the store spills it, so the budget decides.
   MemoryBudget& budget = context_.memory;
-  const std::size_t headroom_bytes = (budget.get_limit_bytes() - store_.get_limit_bytes()) / 2;
-  if (budget.try_reserve(layer->get_memory_bytes() + headroom_bytes)) {
-    co_return co_await add_layer(key, std::move(layer), priority);
+  if (can_pin_layer(*layer)) {
+    co_return add_layer(key, std::move(layer));
   }
   Result<LayerPtr> spilled = co_await spill_layer({key, layer}, priority);
   if (!spilled.ok() && budget.try_reserve(layer->get_memory_bytes())) {
@@ -65,10 +94,7 @@ Task<> Compactor::wait_for_spills(TimePoint deadline) {
 
 void Compactor::start_merge(const LayerKey& input_key) {
   const std::optional<Hierarchy::Merge> merge = store_.plan_merge(input_key);
-  const auto ends_cascade = [&](const Hierarchy::Segment& input) {
-    return has_high_cardinality({input_key.feed, input.range, input_key.tiles}, *input.layer);
-  };
-  if (!merge || std::ranges::any_of(merge->inputs, ends_cascade)) {
+  if (!merge) {
     return;
   }
   const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
@@ -97,20 +123,38 @@ Task<Status> Compactor::merge_layers(LayerKey input_key) {
   for (Hierarchy::Segment& input : merge->inputs) {
     inputs.push_back(std::move(input.layer));
   }
+  const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
+  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await compute_sum(output_key, std::move(inputs)));
+  add_layer(output_key, std::move(sum));
+  // The DeliveryCache or the log supplies split windows from now on.
+  for (const Hierarchy::Segment& input : merge->inputs) {
+    if (input.range.size() == get_window_size(kSplitLevel)) {
+      store_.erase_layer({input_key.feed, input.range, input_key.tiles});
+    }
+  }
+  co_return Status{};
+}
+
+Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs) {
+  if (std::ranges::any_of(inputs, &Layer::is_packed)) {
+    const auto estimate_ratio = [&] { return estimate_sum_ratio(inputs); };
+    TRAFMAT_CO_ASSIGN(const double sum_ratio,
+                      co_await context_.workers.run(Priority::kSeal, estimate_ratio));
+    if (sum_ratio > kMaxPackedSumRatio) {
+      co_return make_error(ErrorCode::kTooLarge, "sum_ratio={:.2f} saves too little", sum_ratio);
+    }
+  }
   const std::size_t max_sum_bytes = count_stored_links(inputs) * kBytesPerLink;
   if (max_sum_bytes > store_.get_limit_bytes() / (2 * kMaxConcurrentMerges)) {
     co_return make_error(ErrorCode::kTooLarge, "max_sum_bytes={} is too large for limit_bytes={}",
                          max_sum_bytes, store_.get_limit_bytes());
   }
-  TRAFMAT_CO_ASSIGN(MemoryReservation reservation,
+  TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                     co_await context_.memory.reserve(max_sum_bytes, Duration::zero()));
   merged_links_.Increment(static_cast<double>(count_stored_links(inputs)));
   TRAFMAT_CO_ASSIGN(LayerPtr sum,
                     co_await sum_in_parallel(context_.workers, Priority::kSeal, std::move(inputs)));
-  reservation.shrink_to(0);
-  co_await add_layer({input_key.feed, merge->window, input_key.tiles}, std::move(sum),
-                     Priority::kSeal);
-  co_return Status{};
+  co_return co_await pack_if_high_cardinality(output_key, std::move(sum), Priority::kSeal);
 }
 
 bool Compactor::is_store_full() const {

@@ -20,7 +20,10 @@ class Compactor {
             LayerStore& store);
 
   // Stores `layer` and starts the merge that it completes. Returns its stored form.
-  Task<LayerPtr> add_layer(LayerKey key, LayerPtr layer, Priority priority);
+  LayerPtr add_layer(const LayerKey& key, LayerPtr layer);
+
+  // Whether `layer` fits in the budget, after reclaiming, with room left for evaluating it.
+  [[nodiscard]] bool can_pin_layer(const Layer& layer);
 
   // As add_layer, for a caller that keeps the result: spills `layer` itself if memory is short.
   // Returns kDiskFull if it fits neither on disk nor in memory.
@@ -35,6 +38,9 @@ class Compactor {
   void start_merge(const LayerKey& input_key);
   Task<> run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key);
   Task<Status> merge_layers(LayerKey input_key);
+  Task<Result<LayerPtr>> compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs);
+
+  Task<LayerPtr> pack_if_high_cardinality(LayerKey key, LayerPtr layer, Priority priority);
 
   [[nodiscard]] bool is_store_full() const;
   Task<> spill_largest_layers();

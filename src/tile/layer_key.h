@@ -42,15 +42,12 @@ struct KeyedLayer {
   return sealed_end - std::min(sealed_end, get_window_size(level));
 }
 
-// Whether `layer` is large and has so many links per packet, as in a scan, that larger sums would
-// hardly be smaller than their inputs. Such layers are packed and end the cascade.
+// Whether `layer` has nearly one link per packet, as in a scan. Such layers are stored packed.
 [[nodiscard]] inline bool has_high_cardinality(const LayerKey& key, const Layer& layer) {
-  constexpr int kMinPackedLevel = 23;
   constexpr double kMinLinksPerPacket = 0.7;
   const double expected_packet_count =
       static_cast<double>(key.range.size() * key.tiles.count()) / kTileCount;
-  return key.range.size() >= get_window_size(kMinPackedLevel) &&
-         static_cast<double>(layer.get_link_count()) > kMinLinksPerPacket * expected_packet_count;
+  return static_cast<double>(layer.get_link_count()) > kMinLinksPerPacket * expected_packet_count;
 }
 
 }  // namespace trafmat

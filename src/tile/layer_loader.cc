@@ -5,28 +5,32 @@
 #include <iterator>
 #include <utility>
 
+#include "block/layer_codec.h"
 #include "tile/log_scanner.h"
 #include "tile/parallel_layers.h"
 
 namespace trafmat {
 namespace {
 
-constexpr std::uint64_t kMaxConcurrentSteps = 24;
+constexpr std::uint64_t kMaxConcurrentSteps = 32;
 
 }  // namespace
 
 struct LayerLoader::Load {
   Priority priority = Priority::kSeal;
   bool keeps_layers = false;
-  // A step restricts its layer to its key or, if the layer is null, scans the log.
+  // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
+  // scans the log.
   std::vector<KeyedLayer> steps;
+
   std::vector<LayerPtr> layers;
 };
 
 LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
-                         Compactor& compactor, ScanClient& scans)
+                         DeliveryCache& deliveries, Compactor& compactor, ScanClient& scans)
     : context_(context),
       store_(store),
+      deliveries_(deliveries),
       compactor_(compactor),
       scans_(scans),
       scan_capacity_(get_scan_capacity(config, context.memory)) {}
@@ -57,11 +61,25 @@ void LayerLoader::plan_key(const LayerKey& key, Load& load) {
   LayerCover cover = store_.find_cover({key.feed, windows, key.tiles});
   std::ranges::move(cover.layers, std::back_inserter(load.layers));
   std::ranges::move(cover.supersets, std::back_inserter(load.steps));
-  cover.gaps.push_back({key.feed, {key.range.begin, windows.begin}, key.tiles});
-  cover.gaps.push_back({key.feed, {windows.end, key.range.end}, key.tiles});
   for (const LayerKey& gap : cover.gaps) {
-    plan_scans(gap, load);
+    plan_gap(gap, load);
   }
+  plan_scans({key.feed, {key.range.begin, windows.begin}, key.tiles}, load);
+  plan_scans({key.feed, {windows.end, key.range.end}, key.tiles}, load);
+}
+
+void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
+  std::uint64_t uncached_begin = gap.range.begin;
+  for (std::uint64_t index = gap.range.begin >> kSplitLevel; index < gap.range.end >> kSplitLevel;
+       ++index) {
+    const LayerKey window{gap.feed, get_window_range(kSplitLevel, index), gap.tiles};
+    if (!deliveries_.find_window(window).empty()) {
+      plan_scans({gap.feed, {uncached_begin, window.range.begin}, gap.tiles}, load);
+      load.steps.push_back({window, nullptr});
+      uncached_begin = window.range.end;
+    }
+  }
+  plan_scans({gap.feed, {uncached_begin, gap.range.end}, gap.tiles}, load);
 }
 
 void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
@@ -129,6 +147,12 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority prio
     const SumOptions options{.tiles = key.tiles, .packs_result = step.layer->is_packed()};
     TRAFMAT_CO_ASSIGN(layer,
                       co_await sum_in_parallel(context_.workers, priority, {step.layer}, options));
+  } else if (const SharedBytes encoded = deliveries_.find_window(key); !encoded.empty()) {
+    const auto decode_window = [&] { return decode_layer(encoded.span()); };
+    TRAFMAT_CO_ASSIGN(layer, co_await context_.workers.run(priority, decode_window));
+    if (compactor_.can_pin_layer(*layer)) {
+      co_return charge_layer(context_.memory, std::move(layer));
+    }
   } else {
     TRAFMAT_CO_ASSIGN(layer, co_await scans_.fetch_layer(key, priority));
   }

@@ -3,18 +3,19 @@
 #include <vector>
 
 #include "tile/compactor.h"
+#include "tile/delivery_cache.h"
 #include "tile/layer_single_flight.h"
 #include "tile/layer_store.h"
 #include "tile/scan_client.h"
 
 namespace trafmat {
 
-// Produces the layers of any keys: from the store where possible, otherwise from the log, and then
-// stores them. Confined to the executor of `compactor`.
+// Produces the layers of any keys: from the store or the delivery cache where possible, otherwise
+// from the log, and then stores them. Confined to the executor of `compactor`.
 class LayerLoader {
  public:
   LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
-              Compactor& compactor, ScanClient& scans);
+              DeliveryCache& deliveries, Compactor& compactor, ScanClient& scans);
 
   // Returns non-empty layers whose sum is that of the matrices of `keys`.
   Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority);
@@ -26,6 +27,7 @@ class LayerLoader {
   struct Load;
 
   void plan_key(const LayerKey& key, Load& load);
+  void plan_gap(const LayerKey& gap, Load& load) const;
   void plan_scans(const LayerKey& gap, Load& load) const;
   Task<Status> run_load(Load& load);
   Task<Status> run_steps(Load& load);
@@ -33,6 +35,7 @@ class LayerLoader {
 
   ServiceContext& context_;
   LayerStore& store_;
+  DeliveryCache& deliveries_;
   Compactor& compactor_;
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;

@@ -10,6 +10,8 @@ namespace {
 // An eviction scans every layer, so it releases at least this share of the limit.
 constexpr std::size_t kEvictionBatchDivisor = 32;
 
+constexpr Duration kReuseTimeout = std::chrono::seconds(5);
+
 void append_gap(std::vector<LayerKey>& gaps, const LayerKey& gap) {
   if (!gaps.empty() && gaps.back().range.end == gap.range.begin && gaps.back().tiles == gap.tiles) {
     gaps.back().range.end = gap.range.end;
@@ -19,7 +21,8 @@ void append_gap(std::vector<LayerKey>& gaps, const LayerKey& gap) {
 }
 
 // Replaces the parts of cover.gaps that `hierarchy`, whose layers have `held_tiles`, can supply.
-void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarchy, TimePoint now) {
+void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarchy,
+               TimePoint expiry_time) {
   for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
     const TileSet common_tiles = gap.tiles & held_tiles;
     if (common_tiles.none()) {
@@ -28,7 +31,7 @@ void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarch
     }
     const bool needs_filter = common_tiles != held_tiles;
     const bool is_partial = common_tiles != gap.tiles;
-    for (Hierarchy::Segment& segment : hierarchy.cover_range(gap.range, now)) {
+    for (Hierarchy::Segment& segment : hierarchy.cover_range(gap.range, expiry_time)) {
       if (!segment.layer) {
         append_gap(cover.gaps, {gap.feed, segment.range, gap.tiles});
         continue;
@@ -57,13 +60,8 @@ LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer) {
 struct LayerStore::EvictionCandidate {
   Hierarchy* hierarchy = nullptr;
   OffsetRange range;
-  Duration idle_time{};
+  TimePoint expiry_time;
   bool is_newest = false;  // Serves the newest window of some level, however long ago it sealed.
-
-  // Larger windows take longer to rebuild, so their idle time counts for less.
-  [[nodiscard]] Duration get_weighted_idle_time() const {
-    return idle_time / (1 + std::bit_width(range.size() >> kMinLevel));
-  }
 };
 
 LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
@@ -83,7 +81,7 @@ TileSet LayerStore::get_owned_tiles() const {
 
 LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
   layer = charge_layer(budget_, std::move(layer));
-  std::vector<LayerPtr> removed;
+  LayerPtr replaced;
   {
     const std::lock_guard lock(mutex_);
     Feed& feed = feeds_[key.feed];
@@ -93,11 +91,8 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
       feed.partitions.push_back({key.tiles, Hierarchy(config_.cascade_levels)});
       hierarchy = &feed.partitions.back().hierarchy;
     }
-    if (has_high_cardinality(key, *layer)) {
-      removed = remove_superseded_layers(*hierarchy, key.range.begin);
-    }
-    removed.push_back(remove_layer(*hierarchy, key.range));
-    hierarchy->insert_layer(key.range, layer, Clock::now());
+    replaced = remove_layer(*hierarchy, key.range);
+    hierarchy->insert_layer(key.range, layer, Clock::now() + config_.cache_timeout);
     ++layer_count_;
     memory_bytes_ += layer->get_memory_bytes();
   }
@@ -121,7 +116,7 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
     return cover;
   }
   cover.gaps.push_back(key);
-  const TimePoint now = Clock::now();
+  const TimePoint expiry_time = get_reuse_expiry_time();
   const std::lock_guard lock(mutex_);
   // An equal tile set needs no other, and a subset needs no filter.
   std::multimap<int, Partition*> partitions_by_cost;
@@ -131,7 +126,7 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
     partitions_by_cost.emplace(cost, &partition);
   }
   for (const auto& [cost, partition] : partitions_by_cost) {
-    fill_gaps(cover, partition->tiles, partition->hierarchy, now);
+    fill_gaps(cover, partition->tiles, partition->hierarchy, expiry_time);
   }
   return cover;
 }
@@ -142,7 +137,7 @@ LayerPtr LayerStore::find_layer(const LayerKey& key) {
   if (hierarchy == nullptr || !hierarchy->get_entries().contains(key.range)) {
     return nullptr;
   }
-  return hierarchy->cover_range(key.range, Clock::now()).front().layer;
+  return hierarchy->cover_range(key.range, get_reuse_expiry_time()).front().layer;
 }
 
 std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
@@ -151,13 +146,13 @@ std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
   if (hierarchy == nullptr || !is_subset(key.tiles, owned_tiles_)) {
     return std::nullopt;
   }
-  return hierarchy->plan_merge(key.range, Clock::now());
+  return hierarchy->plan_merge(key.range, get_reuse_expiry_time());
 }
 
 void LayerStore::evict_expired_layers(TimePoint now) {
   std::vector<LayerPtr> removed;
   const std::lock_guard lock(mutex_);
-  for (const EvictionCandidate& candidate : list_evictable_layers(now, config_.cache_timeout)) {
+  for (const EvictionCandidate& candidate : list_evictable_layers(now)) {
     if (!candidate.is_newest) {
       removed.push_back(remove_layer(*candidate.hierarchy, candidate.range));
     }
@@ -173,9 +168,14 @@ void LayerStore::evict_bytes(std::size_t byte_count) {
   byte_count = std::max(byte_count, config_.limit_bytes / kEvictionBatchDivisor);
   std::vector<LayerPtr> removed;
   const std::lock_guard lock(mutex_);
-  std::vector<EvictionCandidate> candidates = list_evictable_layers(Clock::now(), Duration::zero());
-  std::ranges::sort(candidates, {}, [](const EvictionCandidate& candidate) {
-    return std::pair(candidate.is_newest, -candidate.get_weighted_idle_time());
+  std::vector<EvictionCandidate> candidates = list_evictable_layers(TimePoint::max());
+  const TimePoint newest_expiry_time = Clock::now() + config_.cache_timeout;
+  std::ranges::sort(candidates, {}, [&](const EvictionCandidate& candidate) {
+    // Larger windows take longer to rebuild, so their age counts for less.
+    const Duration age = newest_expiry_time - candidate.expiry_time;
+    return std::pair(
+        candidate.is_newest,
+        -age / static_cast<int>(1 + std::bit_width(candidate.range.size() >> kSplitLevel)));
   });
   for (const EvictionCandidate& candidate : candidates) {
     removed.push_back(remove_layer(*candidate.hierarchy, candidate.range));
@@ -216,30 +216,22 @@ LayerPtr LayerStore::remove_layer(Hierarchy& hierarchy, OffsetRange range) {
   return layer;
 }
 
-std::vector<LayerPtr> LayerStore::remove_superseded_layers(Hierarchy& hierarchy,
-                                                           std::uint64_t valid_end) {
-  std::vector<LayerPtr> removed;
-  const auto& entries = hierarchy.get_entries();
-  for (auto entry = entries.begin(); entry != entries.end() && entry->first.begin < valid_end;) {
-    if (const OffsetRange range = (entry++)->first; hierarchy.is_superseded(range)) {
-      removed.push_back(remove_layer(hierarchy, range));
-    }
-  }
-  return removed;
+TimePoint LayerStore::get_reuse_expiry_time() const {
+  return Clock::now() + std::min(kReuseTimeout, config_.cache_timeout);
 }
 
 std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers(
-    TimePoint now, Duration min_idle_time) {
+    TimePoint max_expiry_time) {
   std::vector<EvictionCandidate> candidates;
   for (auto& [id, feed] : feeds_) {
     const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
     for (auto& [tiles, hierarchy] : feed.partitions) {
       const bool has_owned_tiles = (tiles & owned_tiles_).any();
       for (const auto& [range, entry] : hierarchy.get_entries()) {
-        if (now - entry.last_use < min_idle_time || entry.layer.use_count() > 1) {
+        if (entry.expiry_time > max_expiry_time || entry.layer.use_count() > 1) {
           continue;
         }
-        EvictionCandidate candidate{&hierarchy, range, now - entry.last_use};
+        EvictionCandidate candidate{&hierarchy, range, entry.expiry_time};
         if (has_owned_tiles && range.begin >= required_begin) {
           if (!hierarchy.is_superseded(range)) {
             continue;

@@ -34,7 +34,7 @@ struct LayerCover {
 //
 // A layer is *required* if it has owned tiles, is not superseded, and lies in its feed's open or
 // newest sealed window of kMaxLevel. Any other layer is evicted, unless it is referenced elsewhere,
-// when it is unused for config.cache_timeout or memory is short.
+// when memory is short, or when it is older than config.cache_timeout and was not just used.
 class LayerStore {
  public:
   // Registers a reclaimer with `budget`.
@@ -76,13 +76,14 @@ class LayerStore {
   };
   struct EvictionCandidate;
 
-  // These require mutex_. They return removed layers, to be freed after it is released.
+  // These require mutex_. A removed layer is returned, to be freed after mutex_ is released.
   [[nodiscard]] Hierarchy* find_hierarchy(const LayerKey& key);
   [[nodiscard]] LayerPtr remove_layer(Hierarchy& hierarchy, OffsetRange range);
-  [[nodiscard]] std::vector<LayerPtr> remove_superseded_layers(Hierarchy& hierarchy,
-                                                               std::uint64_t valid_end);
-  [[nodiscard]] std::vector<EvictionCandidate> list_evictable_layers(TimePoint now,
-                                                                     Duration min_idle_time);
+
+  [[nodiscard]] std::vector<EvictionCandidate> list_evictable_layers(TimePoint max_expiry_time);
+
+  // Returns the time until which a layer that is used now stays cached.
+  [[nodiscard]] TimePoint get_reuse_expiry_time() const;
 
   MemoryBudget& budget_;
   const LayerStoreConfig config_;

@@ -17,15 +17,17 @@ struct TileConfig {
   std::filesystem::path spill_directory;
 
   // The levels above kSplitLevel at which an owner sums its layers, in increasing order.
-  std::vector<int> cascade_levels = {23, 27};
+  // journal/cascade-levels.md compares the alternatives.
+  std::vector<int> cascade_levels = {22, 25};
 
   // Shares of the memory limit.
   double layer_memory_fraction = 0.6;
+  double delivery_cache_fraction = 0.2;
   double scan_memory_fraction = 0.2;       // For scans of the log; half as much caches them.
   double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
 
-  // An evictable layer is dropped when it has not been used for this long.
-  Duration layer_cache_timeout = std::chrono::seconds(25);
+  // An evictable layer is dropped this long after it was stored, unless it is still in use.
+  Duration layer_cache_timeout = std::chrono::seconds(24);
   Duration scan_cache_timeout = std::chrono::seconds(2);
 
   // A feed has no credit while a committed window has waited this long for a responsive owner.

@@ -38,13 +38,14 @@ Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
 }  // namespace
 
 TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
-                     ClusterView& cluster, LayerStore& store, Compactor& compactor,
-                     LayerLoader& loader)
+                     ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
+                     Compactor& compactor, LayerLoader& loader)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
       cluster_(cluster),
       store_(store),
+      deliveries_(deliveries),
       compactor_(compactor),
       loader_(loader),
       received_links_(context.metrics.get_counter(
@@ -84,18 +85,18 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
   const TimePoint response_deadline = Clock::now() + config_.owner_response_timeout / 2;
   TRAFMAT_CO_TRY(validate_delivery(request));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.message.tiles()));
-  TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
-                    co_await decode_in_parallel(context_.workers, Priority::kSeal,
-                                                std::move(request.attachments)));
+  TRAFMAT_CO_ASSIGN(
+      std::vector<LayerPtr> layers,
+      co_await decode_in_parallel(context_.workers, Priority::kSeal, request.attachments));
 
-  auto layer = layers.begin();
+  std::size_t index = 0;
   for (const wire::TileWindow& window : request.message.windows()) {
     OffsetRange range{window.valid_end(), window.valid_end()};
     if (window.has_layer()) {
       range.begin -= get_window_size(kSplitLevel);
-      received_links_.Increment(static_cast<double>((*layer)->get_link_count()));
-      co_await compactor_.add_layer({window.feed(), range, tiles}, std::move(*layer++),
-                                    Priority::kSeal);
+      add_window({window.feed(), range, tiles}, std::move(layers[index]),
+                 std::move(request.attachments[index]));
+      ++index;
     }
     advance_feed(window.feed(), range);
   }
@@ -109,6 +110,15 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
   wire::TileDeliveryResponse response;
   response.set_is_rebuilding(is_rebuilding_);
   co_return response;
+}
+
+void TileOwner::add_window(const LayerKey& key, LayerPtr layer, SharedBytes encoded_layer) {
+  received_links_.Increment(static_cast<double>(layer->get_link_count()));
+  // A second copy of high-cardinality windows would double their memory.
+  if (!has_high_cardinality(key, *layer)) {
+    deliveries_.insert_window(key, std::move(encoded_layer));
+  }
+  compactor_.add_layer(key, std::move(layer));
 }
 
 void TileOwner::advance_feed(FeedId feed, OffsetRange range) {

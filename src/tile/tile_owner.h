@@ -18,7 +18,8 @@ namespace trafmat {
 class TileOwner {
  public:
   TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
-            ClusterView& cluster, LayerStore& store, Compactor& compactor, LayerLoader& loader);
+            ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
+            Compactor& compactor, LayerLoader& loader);
 
   void start();
 
@@ -31,6 +32,7 @@ class TileOwner {
  private:
   Task<RpcResult<wire::TileDeliveryResponse>> handle_delivery(
       RpcRequest<wire::TileDeliveryRequest> request);
+  void add_window(const LayerKey& key, LayerPtr layer, SharedBytes encoded_layer);
   // Records that `range`, which is empty for an announcement, was delivered.
   void advance_feed(FeedId feed, OffsetRange range);
   void apply_placement(const Placement& placement);
@@ -46,6 +48,7 @@ class TileOwner {
   const Executor executor_;
   ClusterView& cluster_;
   LayerStore& store_;
+  DeliveryCache& deliveries_;
   Compactor& compactor_;
   LayerLoader& loader_;
 

@@ -6,7 +6,7 @@
 namespace trafmat {
 
 // A scan request covers at most a window of this level.
-inline constexpr int kMaxScanLevel = 23;
+inline constexpr int kMaxScanLevel = 22;
 
 // Scans use their own connection, so that deliveries do not queue behind a rebuild.
 inline constexpr std::uint32_t kScanConnectionIndex = 1;

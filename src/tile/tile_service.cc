@@ -23,6 +23,8 @@ struct TileService::Components {
         scan_cache(context.memory, {.limit_bytes = get_memory_share(
                                         context.memory, config.scan_memory_fraction / 2),
                                     .cache_timeout = config.scan_cache_timeout}),
+        deliveries(context.memory,
+                   get_memory_share(context.memory, config.delivery_cache_fraction)),
         store(context.memory,
               {.cascade_levels = config.cascade_levels,
                .limit_bytes = get_memory_share(context.memory, config.layer_memory_fraction),
@@ -31,8 +33,12 @@ struct TileService::Components {
         scanner(context, config, cluster.get_rpc_server(), log, scan_cache),
         scan_client(context.workers, cluster, log),
         compactor(context, config, executor, store),
-        loader(context, config, store, compactor, scan_client),
-        owner(context, config, executor, cluster, store, compactor, loader) {}
+        loader(context, config, store, deliveries, compactor, scan_client),
+        owner(context, config, executor, cluster, store, deliveries, compactor, loader) {}
+
+  [[nodiscard]] std::size_t get_memory_bytes() const {
+    return scan_cache.get_memory_bytes() + deliveries.get_memory_bytes() + store.get_memory_bytes();
+  }
 
   Task<> run_maintenance() {
     prometheus::Gauge& memory_bytes =
@@ -45,9 +51,10 @@ struct TileService::Components {
       co_await sleep_for(kMaintenanceInterval);
       co_await context.workers.run(Priority::kSeal, [this] {
         scan_cache.evict_expired_layers(Clock::now());
+        deliveries.evict_windows_before(Clock::now() - config.layer_cache_timeout);
         store.evict_expired_layers(Clock::now());
       });
-      memory_bytes.Set(static_cast<double>(store.get_memory_bytes()));
+      memory_bytes.Set(static_cast<double>(get_memory_bytes()));
       spilled_bytes.Set(static_cast<double>(compactor.get_spilled_bytes()));
       delivery_lag.Set(to_seconds(distributor.get_backlog().max_lag));
     }
@@ -56,7 +63,9 @@ struct TileService::Components {
   ServiceContext& context;
   const TileConfig config;
   const Executor executor;  // Of `compactor`, `loader` and `owner`.
-  LayerStore scan_cache;    // Precedes `store`, so that it is reclaimed first.
+  // These three are reclaimed in this order.
+  LayerStore scan_cache;
+  DeliveryCache deliveries;
   LayerStore store;
   Distributor distributor;
   LogScanner scanner;
@@ -97,7 +106,7 @@ TileStatus TileService::get_status() const {
   const LayerStore& store = components_->store;
   return {.owned_tile_count = store.get_owned_tiles().count(),
           .layer_count = store.get_layer_count(),
-          .memory_bytes = store.get_memory_bytes(),
+          .memory_bytes = components_->get_memory_bytes(),
           .spilled_bytes = components_->compactor.get_spilled_bytes(),
           .announced_packet_count = components_->owner.get_announced_packet_count(),
           .is_rebuilding = components_->owner.is_rebuilding(),

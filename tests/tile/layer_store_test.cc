@@ -86,14 +86,5 @@ TEST_F(LayerStoreTest, ErasedLayerStaysChargedUntilReleased) {
   EXPECT_EQ(budget_.get_used_bytes(), 0U);
 }
 
-TEST_F(LayerStoreTest, OnlyTheNewestHighCardinalitySumKeepsItsInputs) {
-  for (const std::uint64_t index : {0, 1}) {
-    insert_layer(make_key(20, 8 * index), 512);
-    insert_layer(make_key(23, index), 4096);
-  }
-  EXPECT_FALSE(holds_layer(make_key(20, 0)));
-  EXPECT_TRUE(holds_layer(make_key(20, 8)));
-}
-
 }  // namespace
 }  // namespace trafmat

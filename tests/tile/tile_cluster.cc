@@ -38,6 +38,7 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
   const auto create_services = [this, can_spill = options.can_spill](TestNode& node) {
     // Long timeouts keep the use of the log independent of the machine's load.
     const TileConfig config{.spill_directory = can_spill ? node.data_directory / "spill" : "",
+                            .layer_cache_timeout = std::chrono::minutes(10),
                             .scan_cache_timeout = std::chrono::minutes(1),
                             .owner_response_timeout = std::chrono::seconds(8),
                             .delivery_wait_timeout = std::chrono::minutes(1)};

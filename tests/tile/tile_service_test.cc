@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::uint64_t kSmallestWindow = get_window_size(kMinLevel);
 constexpr std::uint64_t kSplitWindow = get_window_size(kSplitLevel);
-constexpr std::uint64_t kLevel23Window = get_window_size(23);
+constexpr std::uint64_t kMergedWindow = get_window_size(22);
 constexpr const char* kScannedPackets = "tile_scanned_packets_total";
 
 void expect_exact_on_owners(TileCluster& cluster, const Cut& cut) {
@@ -50,14 +50,14 @@ void wait_for_owners(TileCluster& cluster, std::uint64_t packet_count) {
 TEST(TileServiceTest, OwnersCascadeDeliveredWindowsWithoutReadingTheLog) {
   TileCluster cluster({.profiles = {TrafficProfile::kBackbone, TrafficProfile::kChurn}});
   cluster.set_log_readable(false);
-  cluster.commit_packets(0, kLevel23Window + kSplitWindow + 5);
+  cluster.commit_packets(0, kMergedWindow + kSplitWindow + 5);
   cluster.commit_packets(1, 2 * kSplitWindow, kSplitWindow);
 
-  expect_exact_on_owners(cluster, {{0, {0, 9 * kSplitWindow}}, {1, {0, 2 * kSplitWindow}}});
-  const Cut level23_cut = {{0, {0, kLevel23Window}}};
-  EXPECT_EQ(compute_fingerprint(wait_for_merges(cluster, level23_cut, 1)),
-            cluster.compute_expected(level23_cut));
-  expect_exact_on_owners(cluster, {{0, get_window_range(21, 3)}, {1, {0, 0}}});
+  expect_exact_on_owners(cluster, {{0, {0, 5 * kSplitWindow}}, {1, {0, 2 * kSplitWindow}}});
+  const Cut merged_cut = {{0, {0, kMergedWindow}}};
+  EXPECT_EQ(compute_fingerprint(wait_for_merges(cluster, merged_cut, 1)),
+            cluster.compute_expected(merged_cut));
+  expect_exact_on_owners(cluster, {{0, get_window_range(21, 1)}, {1, {0, 0}}});
 }
 
 TEST(TileServiceTest, AnyNodeSuppliesAnyTilesOfAnyRange) {
@@ -92,8 +92,8 @@ TEST(TileServiceTest, OneHeaderFramesReachOpenAndSealedWindows) {
 
 TEST(TileServiceTest, LostLeadersTilesAreRebuiltWithOneScanAndMoveBack) {
   TileCluster cluster({.node_count = 4});
-  cluster.commit_packets(0, kLevel23Window + kSplitWindow + 77);
-  const Cut old_cut = {{0, {0, kLevel23Window + kSplitWindow}}};
+  cluster.commit_packets(0, kMergedWindow + kSplitWindow + 77);
+  const Cut old_cut = {{0, {0, kMergedWindow + kSplitWindow}}};
   wait_for_owners(cluster, count_packets(old_cut));
 
   const NodeId leader = cluster.get_placement().get_log_leader(0);
@@ -105,8 +105,8 @@ TEST(TileServiceTest, LostLeadersTilesAreRebuiltWithOneScanAndMoveBack) {
 
   // The first of these windows began in the lost leader's epoch.
   cluster.set_log_readable(true);
-  cluster.commit_packets(0, kLevel23Window + 3 * kSplitWindow);
-  const Cut new_cut = {{0, {0, kLevel23Window + 3 * kSplitWindow}}};
+  cluster.commit_packets(0, kMergedWindow + 3 * kSplitWindow);
+  const Cut new_cut = {{0, {0, kMergedWindow + 3 * kSplitWindow}}};
   expect_exact_on_owners(cluster, new_cut);
 
   // The feed is silent, so only an announcement can start the restarted node's rebuild.
@@ -134,11 +134,11 @@ TEST(TileServiceTest, UnreadableLogGivesAnErrorInsteadOfPartialLayers) {
 
 TEST(TileServiceTest, SimultaneousScanAndFloodSealsStayBalancedAndPacked) {
   TileCluster cluster({.profiles = {TrafficProfile::kScan, TrafficProfile::kFlood}});
-  for (const std::uint64_t valid_end : {kLevel23Window - 1, kLevel23Window}) {
+  for (const std::uint64_t valid_end : {kMergedWindow - 1, kMergedWindow}) {
     cluster.commit_packets(0, valid_end);
     cluster.commit_packets(1, valid_end);
   }
-  const Cut cut = {{0, {0, kLevel23Window}}, {1, {0, kLevel23Window}}};
+  const Cut cut = {{0, {0, kMergedWindow}}, {1, {0, kMergedWindow}}};
   const std::vector<LayerPtr> layers = wait_for_merges(cluster, cut, 2);
   EXPECT_EQ(compute_fingerprint(layers), cluster.compute_expected(cut));
   const std::size_t mean_link_count = count_stored_links(layers) / layers.size();

@@ -1,0 +1,62 @@
+#include "tile/delivery_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kEntryOverheadBytes = 256;
+
+}  // namespace
+
+DeliveryCache::DeliveryCache(MemoryBudget& budget, std::size_t limit_bytes)
+    : budget_(budget), limit_bytes_(limit_bytes) {
+  budget_.add_reclaimer([this](std::size_t byte_count) { evict_windows(byte_count); });
+}
+
+void DeliveryCache::insert_window(const LayerKey& key, SharedBytes encoded_layer) {
+  // The allocator rounds a size up by an eighth on average.
+  MemoryReservation reservation =
+      budget_.force_reserve(encoded_layer.size() * 9 / 8 + kEntryOverheadBytes);
+  {
+    const std::lock_guard lock(mutex_);
+    if (!newest_tiles_ || *newest_tiles_ != key.tiles) {
+      newest_tiles_ = std::make_shared<const TileSet>(key.tiles);
+    }
+    const auto [entry, is_new] = entries_.try_emplace(
+        {key.feed, key.range},
+        Entry{newest_tiles_, std::move(encoded_layer), Clock::now(), std::move(reservation)});
+    if (is_new) {
+      memory_bytes_ += entry->second.reservation.size();
+      arrival_order_.push_back(entry);
+    }
+  }
+  evict_windows(0);
+}
+
+SharedBytes DeliveryCache::find_window(const LayerKey& key) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find({key.feed, key.range});
+  const bool is_cached = entry != entries_.end() && *entry->second.tiles == key.tiles;
+  return is_cached ? entry->second.encoded_layer : SharedBytes();
+}
+
+std::size_t DeliveryCache::get_memory_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return memory_bytes_;
+}
+
+void DeliveryCache::evict_windows(std::size_t byte_count, TimePoint arrival_time) {
+  const std::lock_guard lock(mutex_);
+  const std::size_t target_bytes =
+      std::min(limit_bytes_, memory_bytes_ - std::min(memory_bytes_, byte_count));
+  while (!arrival_order_.empty() && (memory_bytes_ > target_bytes ||
+                                     arrival_order_.front()->second.arrival_time < arrival_time)) {
+    memory_bytes_ -= arrival_order_.front()->second.reservation.size();
+    entries_.erase(arrival_order_.front());
+    arrival_order_.pop_front();
+  }
+}
+
+}  // namespace trafmat
