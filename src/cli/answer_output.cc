@@ -48,7 +48,7 @@ void print_answer_tables(const json::object& answer) {
   }
   for (const auto& field : answer) {
     if (is_total(field)) {
-      fmt::print("{:<20} {}\n", std::string_view(field.key()), format_cell(field.value()));
+      fmt::print("{:<24} {}\n", std::string_view(field.key()), format_cell(field.value()));
     }
   }
   for (const auto& field : answer) {
