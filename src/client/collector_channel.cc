@@ -9,6 +9,9 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kMinLookupInterval = std::chrono::milliseconds(25);
+// Rotating among several nodes prevents a partitioned one from hiding a new leader. Others are
+// asked only if all of these fail, which bounds the connections in a large cluster.
+constexpr std::size_t kLookupNodeCount = 4;
 // The timeout doubles after each failure, which accommodates a slow network.
 constexpr Duration kMinLookupTimeout = std::chrono::milliseconds(250);
 constexpr std::uint32_t kMaxTimeoutDoublingCount = 4;
@@ -33,12 +36,17 @@ Task<Status> CollectorChannel::refresh_leader() {
   co_return lookup.get_value();
 }
 
+const std::string& CollectorChannel::select_lookup_address() {
+  const std::size_t index = node_index_ + (lookup_count_++ % kLookupNodeCount);
+  const std::string& address = node_addresses_[index % node_addresses_.size()];
+  // The old leader is the node most likely to have failed.
+  return address != leader_address_ ? address
+                                    : node_addresses_[(index + 1) % node_addresses_.size()];
+}
+
 Task<Status> CollectorChannel::query_next_node() {
-  // Rotating prevents one partitioned node from hiding a new leader. The old leader is skipped
-  // because it is the node most likely to have failed.
-  node_index_ = (node_index_ + 1) % node_addresses_.size();
-  if (node_addresses_[node_index_] == leader_address_) {
-    node_index_ = (node_index_ + 1) % node_addresses_.size();
+  if (failed_lookup_count_ >= kLookupNodeCount && lookup_count_ % kLookupNodeCount == 0) {
+    node_index_ += kLookupNodeCount;
   }
   wire::FindFeedLeaderRequest request;
   request.set_feed(feed_);
@@ -47,7 +55,7 @@ Task<Status> CollectorChannel::query_next_node() {
                                 (1 << std::min(failed_lookup_count_++, kMaxTimeoutDoublingCount))};
   TRAFMAT_CO_ASSIGN(
       const auto response,
-      co_await client_.call(node_addresses_[node_index_], kFindFeedLeaderMethod, request, options));
+      co_await client_.call(select_lookup_address(), kFindFeedLeaderMethod, request, options));
   failed_lookup_count_ = 0;
   if (response.message.placement_version() < placement_version_ &&
       Clock::now() < placement_time_ + kPlacementLifetime) {

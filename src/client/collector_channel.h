@@ -26,12 +26,14 @@ class CollectorChannel final : public LeaderChannel {
   Task<Status> refresh_leader() override;
   [[nodiscard]] std::uint64_t get_leader_generation() const override { return generation_; }
 
+  [[nodiscard]] const std::string& select_lookup_address();
   Task<Status> query_next_node();
 
   RpcClient& client_;
   std::vector<std::string> node_addresses_;
   FeedId feed_;
-  std::size_t node_index_;
+  std::size_t node_index_;  // The first of the nodes that lookups rotate among.
+  std::size_t lookup_count_ = 0;
   std::uint32_t failed_lookup_count_ = 0;  // Since the last successful one.
 
   std::string leader_address_;

@@ -43,8 +43,11 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
     open_group_.end.sequence += header_count;
     open_group_.end.valid_offset += valid_count;
     open_group_.input_cursor = input_cursor;
-    const bool is_full = is_open_group_full();
     const bool is_new = open_group_.batches.size() == 1;
+    if (is_new) {
+      open_time_ = Clock::now();
+    }
+    const bool is_full = is_open_group_full(valid_count);
     const std::uint64_t index = open_group_.index;
     lock.unlock();
 
@@ -99,11 +102,17 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
     return fits_beside(header_count, status_.buffered_header_count);
   }
 
-  // Requires mutex_.
-  [[nodiscard]] bool is_open_group_full() const {
+  // `valid_count` belongs to the newest batch. Requires mutex_.
+  [[nodiscard]] bool is_open_group_full(std::uint64_t valid_count) const {
     const FeedPosition begin = open_group_.begin;
     const FeedPosition end = open_group_.end;
-    return align_to_window(end.valid_offset, config_.frame_level) > begin.valid_offset ||
+    const auto reaches_boundary = [&](int level) {
+      return align_to_window(end.valid_offset, level) > end.valid_offset - valid_count;
+    };
+    // Ending early at the smaller boundary keeps the timer from splitting a block.
+    return reaches_boundary(config_.frame_level) ||
+           (reaches_boundary(config_.frame_level - 1) &&
+            Clock::now() - open_time_ >= config_.max_batch_delay / 2) ||
            end.sequence - begin.sequence > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
            open_group_.batches.size() == kMaxGroupBatchCount;
   }
@@ -196,9 +205,10 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
   std::unique_ptr<FrameSender> sender_;
   TimePoint acknowledgement_time_;
 
-  mutable std::mutex mutex_;  // Guards the next two members.
+  mutable std::mutex mutex_;  // Guards the next three members.
   FeedWriterStatus status_;
   BatchGroup open_group_;
+  TimePoint open_time_;  // When open_group_ got its first batch.
   Notifier status_changed_;
 };
 

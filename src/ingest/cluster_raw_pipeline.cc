@@ -44,9 +44,12 @@ class ClusterRawPipeline final : public RawBatchPipeline {
         executor_(context.runtime.get_next_executor()) {}
 
   Future<Result<BatchOutcome>> submit_batch(FeedId feed, std::uint64_t first_sequence,
-                                            SharedBytes body) override {
+                                            SharedBytes body, bool is_pipelined) override {
     Future<Result<BatchOutcome>> outcome;
-    if (const Status status = enqueue_batch(feed, first_sequence, std::move(body), outcome);
+    const OffsetRange sequences{first_sequence,
+                                first_sequence + (body.size() / sizeof(PacketHeader))};
+    if (const Status status =
+            enqueue_batch(feed, {sequences, std::move(body), is_pipelined, outcome});
         !status.ok()) {
       outcome.set_value(status.error());
     }
@@ -54,16 +57,14 @@ class ClusterRawPipeline final : public RawBatchPipeline {
   }
 
  private:
-  Status enqueue_batch(FeedId feed, std::uint64_t first_sequence, SharedBytes body,
-                       const Future<Result<BatchOutcome>>& outcome) {
+  Status enqueue_batch(FeedId feed, RawBatch batch) {
     TRAFMAT_TRY(find_feed_leader(*cluster_.get_placement(), feed));
-    TRAFMAT_ASSIGN(const std::size_t header_count, check_batch_size(first_sequence, body.size()));
+    TRAFMAT_TRY(check_batch_size(batch.sequences.begin, batch.body.size()));
     std::shared_ptr<RawBatchQueue>& queue = queues_[feed];
     if (!queue) {
       queue = std::make_shared<RawBatchQueue>(context_, builder_, feed,
                                               std::make_unique<PlacementChannel>(cluster_, feed));
     }
-    RawBatch batch{{first_sequence, first_sequence + header_count}, std::move(body), outcome};
     spawn_task(executor_, [queue, batch = std::move(batch)]() mutable {
       return queue->process_batch(std::move(batch));
     });

@@ -1,6 +1,5 @@
 #include "ingest/ingest_service.h"
 
-#include <algorithm>
 #include <chrono>
 #include <functional>
 

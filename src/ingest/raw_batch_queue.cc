@@ -20,6 +20,12 @@ constexpr std::uint32_t kConnectionIndex = 0x100;
 }  // namespace
 
 Task<> RawBatchQueue::process_batch(RawBatch batch) {
+  if (batch.is_pipelined && batch.sequences.begin == failed_sequence_end_) {
+    failed_sequence_end_ = batch.sequences.end;
+    batch.outcome.set_value(voided_outcome_);
+    co_return;
+  }
+  failed_sequence_end_.reset();
   batches_.push_back(std::move(batch));
   if (batches_.size() > 1) {
     co_return;
@@ -34,10 +40,8 @@ Task<> RawBatchQueue::process_batch(RawBatch batch) {
     const RpcResult<wire::BatchDecision> response = co_await std::move(request);
     if (response.ok()) {
       apply_decision(response->message, group.size());
-      continue;
-    }
-    while (!batches_.empty()) {
-      finish_first_batch(response.error());
+    } else {
+      fail_batches(response.error());
     }
   }
 }
@@ -109,14 +113,24 @@ void RawBatchQueue::apply_decision(const wire::BatchDecision& decision, std::siz
   for (std::size_t index = 0; index < decision.duplicate_count(); ++index) {
     finish_first_batch(BatchOutcome{.duplicate = true, .next_sequence = decision.next_sequence()});
   }
-  if (decision.refusal_code() == 0) {
-    return;
+  if (decision.refusal_code() != 0) {
+    const Error refusal{static_cast<ErrorCode>(decision.refusal_code()),
+                        decision.refusal_message()};
+    fail_batches(BatchOutcome{.refusal = refusal, .next_sequence = decision.next_sequence()});
   }
-  Error refusal{static_cast<ErrorCode>(decision.refusal_code()), decision.refusal_message()};
-  finish_first_batch(BatchOutcome{.refusal = refusal, .next_sequence = decision.next_sequence()});
-  refusal.message.insert(0, "an earlier batch of this pipeline was refused: ");
+}
+
+void RawBatchQueue::fail_batches(Result<BatchOutcome> failure) {
+  failed_sequence_end_ = batches_.back().sequences.end;
+  finish_first_batch(failure);
+  if (failure.ok()) {
+    if (std::optional<Error>& refusal = failure->refusal) {
+      refusal->message.insert(0, "an earlier batch of this pipeline was refused: ");
+    }
+  }
+  voided_outcome_ = std::move(failure);
   while (!batches_.empty()) {
-    finish_first_batch(BatchOutcome{.refusal = refusal, .next_sequence = decision.next_sequence()});
+    finish_first_batch(voided_outcome_);
   }
 }
 

@@ -18,6 +18,7 @@ namespace trafmat {
 struct RawBatch {
   OffsetRange sequences;
   SharedBytes body;
+  bool is_pipelined = false;
   Future<Result<BatchOutcome>> outcome;
 };
 
@@ -44,6 +45,8 @@ class RawBatchQueue {
       const RpcMethod<Request, wire::BatchDecision>& method, const Request& request,
       Attachments attachments);
   void apply_decision(const wire::BatchDecision& decision, std::size_t group_size);
+  // Gives `failure`, a refusal or an error, to the first batch and voids the others.
+  void fail_batches(Result<BatchOutcome> failure);
   void finish_first_batch(Result<BatchOutcome> outcome);
 
   ServiceContext& context_;
@@ -53,6 +56,9 @@ class RawBatchQueue {
   std::deque<RawBatch> batches_;
   std::optional<FeedPosition> log_end_;  // As last reported; the leader verifies it.
   TimePoint deadline_;                   // For deciding the first batch.
+  // Set while the newest batch has failed: its sequence end, and the outcome for its successor.
+  std::optional<std::uint64_t> failed_sequence_end_;
+  Result<BatchOutcome> voided_outcome_;
 };
 
 }  // namespace trafmat

@@ -73,6 +73,20 @@ TEST_F(RawBatchTest, RefusalVoidsTheRestOfThePipeline) {
   EXPECT_EQ(await_outcome(pipeline->submit_batch(0, 10, make_batch({10, 20}))), "appended 20");
 }
 
+TEST_F(RawBatchTest, RefusalVoidsPipelinedBatchesThatArriveLater) {
+  ASSERT_EQ(send_batch(0, {0, 10}), "appended 10");
+  const auto pipeline = make_pipeline(0);
+  const auto send_pipelined = [&](OffsetRange sequences, std::uint64_t seed) {
+    return await_outcome(
+        pipeline->submit_batch(0, sequences.begin, make_batch(sequences, seed), true));
+  };
+  EXPECT_EQ(send_pipelined({0, 10}, 2), "conflict 10");
+  EXPECT_EQ(send_pipelined({10, 20}, 2), "conflict 10");
+  EXPECT_EQ(send_pipelined({20, 30}, 2), "conflict 10");
+  EXPECT_EQ(send_pipelined({10, 20}, 1), "appended 20");
+  expect_log_contents(20);
+}
+
 TEST_F(RawBatchTest, InvalidRequestsLeaveTheFeedUnchanged) {
   const auto pipeline = make_pipeline(0);
   const SharedBytes batch = make_batch({0, 2});
