@@ -104,7 +104,7 @@ TEST_P(FrameTest, ValidationRefusesWrongSliceCounts) {
               HasSubstr("exceed its packet count"));
 }
 
-// Stored frames and digests must stay readable. A change of the encoder alone may update the hash;
+// A change of the encoder alone may update the hash;
 // a change of the format needs a new version.
 TEST_P(FrameTest, EveryTargetProducesTheSameBytes) {
   const SharedBytes bytes =

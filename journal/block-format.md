@@ -1,0 +1,69 @@
+# Block format
+
+## Problem
+
+Every byte of a frame crosses the network three times and is written to three disks. Earlier
+measurements put one byte per packet at about 6 ns of CPU on one machine and 25 ns between machines,
+in a budget of 50 ns. A prototype with one delta-coded block per 2^17 packets took 6.0 bytes per link,
+or 1.5 bytes per packet. At 0.156 links per packet, one bit per link is worth 0.75 to 3 ns per link,
+so almost any modelling that vectorizes pays for itself.
+
+All figures are for one block of 2^20 valid packets, on a shared Zen 5 virtual machine at 2.7 GHz
+with all 32 threads busy. Times varied by up to 2× between runs. The variants in one table were
+interleaved in one process, 40 times each. `block_benchmark` reproduces the current figures.
+
+## Decisions
+
+**One block per level-20 window.** A link is stored once, with its count in each of eight slices:
+0.156 links per packet instead of 0.248. The slice sections cost 0.74 bytes per link. Totals are
+stored apart from slice counts, so the common reader skips the slices (3.9 ns per link, against 6.7 ns
+to extract one slice), a block and an encoded layer share one codec, and the cascade to level 20 needs
+no merge. The same codec gives 1.03 bytes per packet on frames of 2^17 headers and 0.70 on 2^20. The
+price is that a level-17 query decodes a whole block, which takes about 1 ms per feed.
+
+**One column code for every field.** Tiers of fixed-width digits with continuation bitmaps adapt to
+counts, deltas and dictionary indexes alike, and need only vector compress and expand. A constant
+column of zeros takes one byte, so a sequential scan costs 0.26 bytes per packet with no special case.
+
+**A sampled destination dictionary.**
+
+| Sample | Slots | Bytes per packet | Encoding, ns per packet |
+|---|---|---|---|
+| none | | 0.883 | 0.91 |
+| 1/16 | 2^11 | 0.735 | 1.15 |
+| 1/4 | 2^12 | 0.715 | 1.24 |
+| 1/8 | 2^14 | 0.708 | 1.29 |
+| **1/4** | **2^14** | **0.701** | **1.33** |
+| 1/2 | 2^14 | 0.697 | 1.46 |
+| all links | 2^14 | 0.696 | 1.71 |
+
+For encoded layers, which cross the network once, it costs 0.55 ns per packet and saves 0.18 bytes.
+That breaks even at 3 ns per byte: a loss of about 0.4 ns on loopback and a gain of about 0.5 ns
+between machines. It stays on, because production runs between machines.
+
+**Choosing digit widths.** Sampling 64 instead of 128 values per column saved 0.08 ns per packet and
+cost 0.003 bytes. Charging 512 or 1,024 instead of 256 bits per tier cost 0.006 or 0.019 bytes and
+saved about 0.1 ns. Neither was a clear gain.
+
+## Result
+
+| Profile | Bytes per header | Validate | Decode | Encode layer | Decode layer |
+|---|---|---|---|---|---|
+| backbone | 0.70 | 5.5 | 3.9 | 6.1 | 3.4 |
+| churn | 2.28 | 5.4 | 4.3 | 7.0 | 4.4 |
+| scan | 4.64 | 4.1 | 3.1 | 3.8 | 6.3 |
+| flood | 4.62 | 4.9 | 4.0 | 6.7 | 6.5 |
+
+Times are ns per link. The goal was 1 to 1.5 ns, and the design estimate, made from the issue width of
+an idle core, was 2 to 3 times too low. The four steps together cost 2.9 ns per backbone packet.
+
+## Not built
+
+These were rejected on estimates, not on measurements.
+
+- A byte-aligned varint of 64-bit key differences should decode in under 1 ns per link, at about 0.96
+  bytes per packet. That is roughly even on one machine and 4 ns per packet worse between machines.
+- Level-22 blocks would save about 0.1 bytes per packet, but only for frames of 2^22 aligned packets,
+  and layer 0 would need three times the cache.
+- References to links in earlier frames would save more, but frames could no longer be built in
+  parallel, retried after a segment change, or decoded alone.
