@@ -1,6 +1,7 @@
 // CPU time of an evaluation per stored link, on the tiles of one node in six.
 #include <benchmark/benchmark.h>
 
+#include <bit>
 #include <map>
 
 #include "block/frame_builder.h"
@@ -8,6 +9,7 @@
 #include "common/process.h"
 #include "common/service_context.h"
 #include "evaluate/local_shard_group.h"
+#include "evaluate/summarize_layers.h"
 #include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
 #include "matrix/tile_split.h"
@@ -76,6 +78,26 @@ void measure_evaluation(benchmark::State& state, const Input& input, const Query
   report_time_per_link(state, layers);
 }
 
+// The alternative in journal/merged-windows.md: the sums over all feeds of the window's two halves
+// are kept; their sum is stored and evaluated as one layer.
+void measure_child_reuse(benchmark::State& state, const Input& input) {
+  const int level = input.layer_level + std::countr_zero(input.layers_per_feed);
+  const std::vector<LayerPtr>& halves = get_layers({input.feeds, level - 1, 2});
+  std::array<std::vector<LayerPtr>, 2> layers_by_half;
+  for (std::size_t index = 0; index < halves.size(); ++index) {
+    layers_by_half[index % 2].push_back(halves[index]);
+  }
+  const std::array children = {sum_layers(layers_by_half[0]), sum_layers(layers_by_half[1])};
+  ServiceContext context(1, 1, std::size_t{8} << 30);
+  for ([[maybe_unused]] auto iteration : state) {
+    benchmark::DoNotOptimize(context.runtime
+                                 .run_blocking(summarize_layers({sum_layers(children)},
+                                                                {kStoredTopCount}, context.workers))
+                                 .value());
+  }
+  report_time_per_link(state, get_layers(input));
+}
+
 void measure_streamed_sum(benchmark::State& state, const Input& input, LinkOrder order) {
   const std::vector<LayerPtr>& layers = get_layers(input);
   for ([[maybe_unused]] auto iteration : state) {
@@ -113,6 +135,7 @@ bool register_benchmarks() {
       {"backbone_1x20", {{kBackbone}, 20}},  {"backbone_1x23", {{kBackbone}, 23}},
       {"backbone_16x20", {backbone, 20}},    {"backbone_16x23", {backbone, 23}},
       {"backbone_16x22", {backbone, 20, 4}}, {"backbone_16x26", {backbone, 23, 8}},
+      {"backbone_16x25", {backbone, 23, 4}}, {"backbone_16x25_held", {backbone, 25}},
       {"backbone_16x27", {backbone, 27}},    {"mixed_16x23", {mixed, 23}},
       {"scan_1x26", {{kScan}, 23, 8}},       {"scan_1x27", {{kScan}, 27}},
       {"flood_1x26", {{kFlood}, 23, 8}}};
@@ -123,6 +146,7 @@ bool register_benchmarks() {
                   QueryOptions{kStoredTopCount, true});
     register_case(name + "/unordered_sum", &measure_streamed_sum, input, LinkOrder::kAny);
     register_case(name + "/ordered_sum", &measure_streamed_sum, input, LinkOrder::kByKey);
+    register_case(name + "/child_reuse", &measure_child_reuse, input);
     register_case(name + "/stored_sum", &measure_stored_sum, input);
   }
   return true;

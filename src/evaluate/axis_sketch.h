@@ -47,6 +47,10 @@ class AxisSketch {
   AxisSketch(AddressProjection projection, std::uint32_t top_count, std::uint32_t bucket_bits,
              std::span<const KeyedTotals> sampled_addresses);
 
+  [[nodiscard]] std::size_t get_memory_bytes() const {
+    return std::span(candidates_).size_bytes() + std::span(counters_).size_bytes();
+  }
+
   // The next two functions require that every Accumulator has been flushed.
 
   // `heavy_links` are distinct counted links with their packets. They give lower bounds for

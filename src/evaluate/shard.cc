@@ -15,12 +15,13 @@ constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 19;
 // A job holds up to two copies of its links (unpacked and selected), besides tables and buffers.
 constexpr std::size_t kJobBytesPerLink = 24;
-constexpr std::size_t kJobFixedBytes = std::size_t{1} << 20;
+constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
+constexpr std::size_t kBytesPerSample = 72;
 // All running jobs together, and one round of an exchange, each use this fraction of the memory.
 constexpr std::size_t kMemoryLimitDivisor = 10;
 
 // Each round reads all links again, so its buffer grows with the shard.
-constexpr std::size_t kRoundBytesPerLink = 2;
+constexpr std::size_t kRoundBytesPerLink = 3;
 constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 constexpr Duration kMemoryTimeout = std::chrono::seconds(5);
 
@@ -73,6 +74,15 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices,
   return totals;
 }
 
+// A round that is no larger than a job's scratch memory does not wait: finishing it releases the
+// layers, which is the fastest way to free memory.
+Task<Result<MemoryReservation>> reserve_round_memory(MemoryBudget& memory, std::size_t byte_count) {
+  if (byte_count <= kJobFixedBytes) {
+    co_return memory.force_reserve(byte_count);
+  }
+  co_return co_await memory.reserve(byte_count, kMemoryTimeout);
+}
+
 // Gathers the output of the encoders of one round and moves its memory charge from the round's
 // reservation to the messages. Thread-safe.
 class RoundOutput {
@@ -119,17 +129,22 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
   return selected.get_difference(AddressRangeSet(std::move(encoded)));
 }
 
-void encode_slices(const std::vector<LayerPtr>& slices, AddressProjection projection,
-                   const ExchangeRound& round, RoundOutput& output) {
+void encode_slices(const std::vector<LayerPtr>& slices, bool has_duplicates,
+                   AddressProjection projection, const ExchangeRound& round, RoundOutput& output) {
   if (slices.empty()) {
     return;
   }
   TotalsEncoder encoder(projection.axis, round.partition_boundaries);
   AddressBatch addresses;
-  stream_link_sum(slices, LinkOrder::kAny, [&](const LinkBatch& links) {
+  const LinkConsumer encode_links = [&](const LinkBatch& links) {
     reduce_links(links, projection, addresses);
     encoder.add_batch(addresses);
-  });
+  };
+  if (has_duplicates) {
+    stream_link_sum(slices, LinkOrder::kAny, encode_links);
+  } else {
+    stream_disjoint_links(slices, encode_links);
+  }
   output.add_messages(std::move(encoder).finish_messages());
 }
 
@@ -148,11 +163,7 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
 
 Task<Result<ShardReport>> Shard::scan_links() {
   co_await context_.workers.run(context_.priority, [this] {
-    const std::size_t job_bytes = context_.memory.get_limit_bytes() / kMemoryLimitDivisor /
-                                  context_.workers.get_thread_count();
-    key_ranges_ = partition_key_space(
-        layers_, std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, kMaxJobLinkCount));
-    shared_slices_.resize(key_ranges_.size());
+    create_pieces();
     create_sketches();
   });
 
@@ -160,12 +171,13 @@ Task<Result<ShardReport>> Shard::scan_links() {
   ShardReport report;
   TopSelector heavy_links(kHeavyLinksPerRank * options_.top_count);
   std::mutex mutex;
-  TRAFMAT_CO_TRY(co_await visit_key_ranges([&](const std::vector<LayerPtr>& slices) {
+  TRAFMAT_CO_TRY(co_await visit_pieces([&](Piece& piece, const std::vector<LayerPtr>& slices) {
     std::unique_lock lock(mutex);
     TopSelector job_heavy_links = heavy_links.fork_selector();
     lock.unlock();
-    const LinkTotals totals =
-        scan_slices(apply_filters(slices), sketches_, prefix_mask_, job_heavy_links);
+    const std::vector<LayerPtr> filtered = apply_filters(slices);
+    const LinkTotals totals = scan_slices(filtered, sketches_, prefix_mask_, job_heavy_links);
+    piece.has_duplicates = totals.link_count != count_stored_links(filtered);
     const std::uint64_t packet_count = has_filter ? sum_packets(slices) : totals.packet_count;
     lock.lock();
     heavy_links.merge_selector(job_heavy_links);
@@ -193,8 +205,8 @@ Task<Result<ShardReport>> Shard::scan_links() {
 Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRound& round) {
   const double estimated_bytes = round.entries_per_link * link_count_ * kTypicalEntryBytes;
   TRAFMAT_CO_ASSIGN(MemoryReservation reservation,
-                    co_await context_.memory.reserve(
-                        std::min<double>(estimated_bytes, get_max_round_bytes()), kMemoryTimeout));
+                    co_await reserve_round_memory(
+                        context_.memory, std::min<double>(estimated_bytes, get_max_round_bytes())));
   RoundOutput output(round.get_reducer_count(), context_.memory, std::move(reservation));
 
   std::vector<std::pair<Axis, LinkSelector>> selectors;
@@ -207,12 +219,14 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
     }
   });
   if (!selectors.empty()) {
-    TRAFMAT_CO_TRY(co_await visit_key_ranges([&](const std::vector<LayerPtr>& slices) {
-      const std::vector<LayerPtr> filtered = apply_filters(slices);
-      for (const auto& [axis, selector] : selectors) {
-        encode_slices(selector.select_links(filtered), get_projection(axis), round, output);
-      }
-    }));
+    TRAFMAT_CO_TRY(
+        co_await visit_pieces([&](const Piece& piece, const std::vector<LayerPtr>& slices) {
+          const std::vector<LayerPtr> filtered = apply_filters(slices);
+          for (const auto& [axis, selector] : selectors) {
+            encode_slices(selector.select_links(filtered), piece.has_duplicates,
+                          get_projection(axis), round, output);
+          }
+        }));
   }
   co_return output.take_messages();
 }
@@ -226,12 +240,24 @@ std::size_t Shard::get_max_round_bytes() const {
                   context_.memory.get_limit_bytes() / kMemoryLimitDivisor);
 }
 
+void Shard::create_pieces() {
+  const std::size_t job_bytes =
+      context_.memory.get_limit_bytes() / kMemoryLimitDivisor / context_.workers.get_thread_count();
+  const std::size_t job_link_count =
+      std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, kMaxJobLinkCount);
+  for (const KeyRange key_range : partition_key_space(layers_, job_link_count)) {
+    pieces_.push_back({key_range});
+  }
+}
+
 void Shard::create_sketches() {
   const std::size_t sample_size =
       AxisSketch::choose_sample_size(stored_link_count_, options_.top_count);
   if (sample_size == 0 || options_.count_unique_addresses) {
     return;
   }
+  const MemoryReservation scratch =
+      context_.memory.force_reserve(std::min(sample_size, stored_link_count_) * kBytesPerSample);
   // A packed layer has one key per block available; a smaller stride would repeat it.
   const std::size_t min_stride =
       std::ranges::any_of(layers_, &Layer::is_packed) ? PackedLinks::kBlockLinkCount : 1;
@@ -240,15 +266,18 @@ void Shard::create_sketches() {
   for (const LinkSelector& filter : filters_) {
     filter.erase_rejected_keys(sample);
   }
+  std::size_t sketch_bytes = 0;
   for (const Axis axis : kAxes) {
     sketches_[axis] = AxisSketch::from_sample(sample, get_projection(axis), options_.top_count);
+    sketch_bytes += sketches_[axis] ? sketches_[axis]->get_memory_bytes() : 0;
   }
+  sketch_reservation_ = context_.memory.force_reserve(sketch_bytes);
 }
 
-Result<std::vector<LayerPtr>> Shard::load_slices(std::size_t range_index) {
-  const KeyRange range = key_ranges_[range_index];
+Result<std::vector<LayerPtr>> Shard::load_slices(Piece& piece) const {
+  const KeyRange range = piece.key_range;
   const auto packed_begin = std::ranges::find_if(layers_, &Layer::is_packed);
-  std::vector<LayerPtr>& shared = shared_slices_[range_index];
+  std::vector<LayerPtr>& shared = piece.shared_slices;
   if (shared.empty()) {
     TRAFMAT_ASSIGN(shared, load_key_range({layers_.begin(), packed_begin}, range));
   }
@@ -257,7 +286,7 @@ Result<std::vector<LayerPtr>> Shard::load_slices(std::size_t range_index) {
   return slices;
 }
 
-Task<Status> Shard::visit_key_ranges(SliceVisitor visit) {
+Task<Status> Shard::visit_pieces(PieceVisitor visit) {
   Status status;
   std::mutex mutex;
   const auto run_job = [&](std::size_t index) {
@@ -265,17 +294,17 @@ Task<Status> Shard::visit_key_ranges(SliceVisitor visit) {
       return;
     }
     const MemoryReservation scratch = context_.memory.force_reserve(
-        kJobFixedBytes + stored_link_count_ / key_ranges_.size() * kJobBytesPerLink);
-    const Result<std::vector<LayerPtr>> slices = load_slices(index);
+        kJobFixedBytes + stored_link_count_ / pieces_.size() * kJobBytesPerLink);
+    const Result<std::vector<LayerPtr>> slices = load_slices(pieces_[index]);
     if (slices.ok()) {
-      visit(*slices);
+      visit(pieces_[index], *slices);
     } else {
       const std::lock_guard lock(mutex);
       status = slices.error();
       cancel_passes();
     }
   };
-  co_await context_.workers.run_parallel(context_.priority, key_ranges_.size(), run_job);
+  co_await context_.workers.run_parallel(context_.priority, pieces_.size(), run_job);
   if (status.ok() && is_cancelled_) {
     co_return make_error(ErrorCode::kUnavailable, "the evaluation was cancelled");
   }

@@ -39,16 +39,24 @@ class Shard {
   void cancel_passes() { is_cancelled_ = true; }
 
  private:
-  using SliceVisitor = std::function<void(const std::vector<LayerPtr>& slices)>;
+  // The input of one job in every pass.
+  struct Piece {
+    KeyRange key_range;
+    // The slices of the unpacked layers. They share the layers' storage and spare later searches.
+    std::vector<LayerPtr> shared_slices;
+    bool has_duplicates = true;  // Whether a link that passes the filters is in several layers.
+  };
+  using PieceVisitor = std::function<void(Piece& piece, const std::vector<LayerPtr>& slices)>;
 
   [[nodiscard]] AddressProjection get_projection(Axis axis) const { return {axis, prefix_mask_}; }
   [[nodiscard]] std::vector<LayerPtr> apply_filters(const std::vector<LayerPtr>& slices) const;
   [[nodiscard]] std::size_t get_max_round_bytes() const;
+  void create_pieces();
   void create_sketches();
-  Result<std::vector<LayerPtr>> load_slices(std::size_t range_index);
+  Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
 
-  // Calls `visit` on workers with the unpacked, unfiltered slices of each key range.
-  Task<Status> visit_key_ranges(SliceVisitor visit);
+  // Calls `visit` on workers with the unpacked, unfiltered slices of each piece.
+  Task<Status> visit_pieces(PieceVisitor visit);
 
   std::vector<LayerPtr> layers_;  // The packed ones come last.
   QueryOptions options_;
@@ -59,10 +67,9 @@ class Shard {
   std::atomic<bool> is_cancelled_ = false;
 
   // Set by scan_links().
-  std::vector<KeyRange> key_ranges_;
-  // The slices of the unpacked layers, which share their storage, kept to avoid repeated searches.
-  std::vector<std::vector<LayerPtr>> shared_slices_;
+  std::vector<Piece> pieces_;
   PerAxis<std::unique_ptr<AxisSketch>> sketches_;  // Null where bounds cannot help.
+  MemoryReservation sketch_reservation_;
   std::uint64_t link_count_ = 0;
 };
 

@@ -16,35 +16,19 @@ constexpr std::size_t kJobEntryCount = std::size_t{1} << 17;
 // A partition is divided into groups of about this many entries, which fit the cache.
 constexpr std::size_t kGroupEntryCount = 2048;
 
-struct Partition {
-  // Calls `visit` with each entry, converted to a WideEntry.
-  template <typename Visitor>
-  void visit_entries(Visitor visit) const {
-    for (const ByteSpan& block : narrow_blocks) {
-      prefetch_block(&block == &narrow_blocks.back() ? ByteSpan() : (&block)[1]);
-      for (const auto *entry = block.data(), *end = entry + block.size(); entry != end;
-           entry += 4) {
-        const auto narrow = load_unaligned<std::uint32_t>(entry);
-        visit(WideEntry::encode_entry(NarrowEntry::get_remainder(narrow),
-                                      NarrowEntry::get_totals(narrow)));
-      }
-    }
-    for (const ByteSpan block : wide_blocks) {
-      for (std::size_t offset = 0; offset < block.size(); offset += 8) {
-        visit(load_unaligned<std::uint64_t>(&block[offset]));
-      }
-    }
-  }
-
-  static void prefetch_block(ByteSpan block) {
-    for (std::size_t offset = 0; offset < block.size(); offset += 64) {
-      __builtin_prefetch(&block[offset]);
-    }
-  }
-
-  std::vector<ByteSpan> narrow_blocks;  // Without their headers.
-  std::vector<ByteSpan> wide_blocks;
+// The blocks of one partition and entry format, without their headers.
+struct BlockList {
+  std::vector<ByteSpan> payloads;
   std::size_t entry_count = 0;
+};
+
+struct Partition {
+  [[nodiscard]] std::size_t get_entry_count() const {
+    return narrow.entry_count + wide.entry_count;
+  }
+
+  BlockList narrow;
+  BlockList wide;
 };
 
 struct BlockIndex {
@@ -68,9 +52,9 @@ Status index_message(ByteSpan message, std::span<Partition> partitions) {
                         message.size());
     }
     Partition& partition = partitions[header.partition];
-    (header.entry_bytes == 4 ? partition.narrow_blocks : partition.wide_blocks)
-        .push_back(message.subspan(sizeof(header), header.get_payload_bytes()));
-    partition.entry_count += header.entry_count;
+    BlockList& blocks = header.entry_bytes == 4 ? partition.narrow : partition.wide;
+    blocks.payloads.push_back(message.subspan(sizeof(header), header.get_payload_bytes()));
+    blocks.entry_count += header.entry_count;
     message = message.subspan(block_bytes);
   }
   return {};
@@ -84,7 +68,7 @@ Result<BlockIndex> index_blocks(const TotalsMessages& messages) {
   std::size_t job_entry_count = kJobEntryCount;
   for (std::uint32_t number = 0; number < kTotalsPartitionCount; ++number) {
     const Partition& partition = index.partitions[number];
-    if (partition.entry_count == 0) {
+    if (partition.get_entry_count() == 0) {
       continue;
     }
     if (job_entry_count >= kJobEntryCount) {
@@ -92,56 +76,89 @@ Result<BlockIndex> index_blocks(const TotalsMessages& messages) {
       job_entry_count = 0;
     }
     index.jobs.back().push_back(number);
-    job_entry_count += partition.entry_count;
+    job_entry_count += partition.get_entry_count();
   }
   return index;
 }
+
+// The entries of a BlockList, counting-sorted by the top bits of their remainders.
+template <typename Format, typename Word>
+class GroupedEntries {
+ public:
+  void group_entries(const BlockList& blocks, int group_bits) {
+    const int shift = 8 * sizeof(Word) - group_bits;
+    entries_.resize(std::max(entries_.size(), blocks.entry_count));
+    boundaries_.assign((std::size_t{1} << group_bits) + 1, 0);
+    Word* const entries = entries_.data();
+    std::uint32_t* const offsets = &boundaries_[1];
+    visit_entries(blocks.payloads, [=](Word entry) { ++offsets[entry >> shift]; });
+    std::exclusive_scan(boundaries_.begin() + 1, boundaries_.end(), offsets, 0U);
+    visit_entries(blocks.payloads, [=](Word entry) { entries[offsets[entry >> shift]++] = entry; });
+  }
+
+  [[nodiscard]] std::size_t get_group_size(std::size_t group) const {
+    return boundaries_[group + 1] - boundaries_[group];
+  }
+
+  void decode_group(std::size_t group, AddressHash first_hash, std::uint64_t* addresses,
+                    AddressTotals* totals) const {
+    for (const Word entry :
+         std::span(entries_).subspan(boundaries_[group], get_group_size(group))) {
+      *addresses++ = invert_address_hash(first_hash | Format::get_remainder(entry));
+      *totals++ = Format::get_totals(entry);
+    }
+  }
+
+ private:
+  template <typename Visitor>
+  static void visit_entries(std::span<const ByteSpan> payloads, Visitor visit) {
+    for (std::size_t index = 0; index < payloads.size(); ++index) {
+      const ByteSpan payload = payloads[index];
+      const ByteSpan next_payload = payloads[std::min(index + 2, payloads.size() - 1)];
+      for (std::size_t offset = 0; offset < next_payload.size(); offset += 64) {
+        __builtin_prefetch(&next_payload[offset]);
+      }
+      for (std::size_t offset = 0; offset < payload.size(); offset += sizeof(Word)) {
+        visit(load_unaligned<Word>(&payload[offset]));
+      }
+    }
+  }
+
+  std::vector<Word> entries_;
+  std::vector<std::uint32_t> boundaries_;  // Group i is [boundaries_[i], boundaries_[i + 1]).
+};
 
 // Holds the scratch memory of one job.
 class PartitionReducer {
  public:
   void reduce_partition(std::uint32_t number, const Partition& partition, AxisRanker& ranker) {
-    group_entries(partition);
-    std::size_t begin = 0;
-    for (const std::size_t end : group_ends_) {
-      reduce_group(number, std::span(entries_).subspan(begin, end - begin), ranker);
-      begin = end;
+    const int group_bits = std::bit_width(partition.get_entry_count() / kGroupEntryCount | 1);
+    narrow_.group_entries(partition.narrow, group_bits);
+    wide_.group_entries(partition.wide, group_bits);
+    for (std::size_t group = 0; group < std::size_t{1} << group_bits; ++group) {
+      reduce_group(group, number << kHashRemainderBits, ranker);
     }
   }
 
  private:
-  // A counting sort by the top bits of the remainder.
-  void group_entries(const Partition& partition) {
-    const int group_bits = std::bit_width(partition.entry_count / kGroupEntryCount | 1);
-    const int shift = 64 - group_bits;
-    group_ends_.assign(std::size_t{1} << group_bits, 0);
-    entries_.resize(std::max(entries_.size(), partition.entry_count));
-    std::uint32_t* const offsets = group_ends_.data();
-    std::uint64_t* const entries = entries_.data();
-    partition.visit_entries([=](std::uint64_t entry) { ++offsets[entry >> shift]; });
-    std::exclusive_scan(group_ends_.begin(), group_ends_.end(), offsets, 0U);
-    partition.visit_entries(
-        [=](std::uint64_t entry) { entries[offsets[entry >> shift]++] = entry; });
-  }
-
-  void reduce_group(std::uint32_t number, std::span<const std::uint64_t> entries,
-                    AxisRanker& ranker) {
-    addresses_.resize(entries.size());
-    totals_.resize(entries.size());
-    const std::span addresses(addresses_);
-    const std::span totals(totals_);
-    for (std::size_t index = 0; index < entries.size(); ++index) {
-      const std::uint64_t entry = entries[index];
-      addresses[index] =
-          invert_address_hash(number << kHashRemainderBits | WideEntry::get_remainder(entry));
-      totals[index] = WideEntry::get_totals(entry);
+  void reduce_group(std::size_t group, AddressHash first_hash, AxisRanker& ranker) {
+    const std::size_t narrow_count = narrow_.get_group_size(group);
+    const std::size_t entry_count = narrow_count + wide_.get_group_size(group);
+    if (entry_count == 0) {
+      return;
     }
-    ranker.address_count += finder_.combine_values(addresses, totals.data());
-    ranker.offer_addresses(addresses, totals);
+    addresses_.resize(std::max(addresses_.size(), entry_count));
+    totals_.resize(addresses_.size());
+    narrow_.decode_group(group, first_hash, addresses_.data(), totals_.data());
+    wide_.decode_group(group, first_hash, addresses_.data() + narrow_count,
+                       totals_.data() + narrow_count);
+    const std::span addresses(addresses_.data(), entry_count);
+    ranker.address_count += finder_.combine_values(addresses, totals_.data());
+    ranker.offer_addresses(addresses, totals_);
   }
 
-  std::vector<std::uint32_t> group_ends_;
-  std::vector<std::uint64_t> entries_;
+  GroupedEntries<NarrowEntry, std::uint32_t> narrow_;
+  GroupedEntries<WideEntry, std::uint64_t> wide_;
   std::vector<std::uint64_t> addresses_;
   std::vector<AddressTotals> totals_;
   DuplicateFinder finder_;
@@ -164,7 +181,7 @@ Task<Result<Rankers>> reduce_totals(TotalsMessages messages, std::uint32_t top_c
     PartitionReducer reducer;
     for (const std::uint32_t number : index.jobs[job]) {
       const MemoryReservation scratch = context.memory.force_reserve(
-          index.partitions[number].entry_count * sizeof(std::uint64_t));
+          index.partitions[number].get_entry_count() * sizeof(std::uint64_t));
       reducer.reduce_partition(number, index.partitions[number],
                                job_rankers[number / kAxisPartitionCount]);
     }

@@ -13,7 +13,7 @@ struct Duplicate {
 };
 
 // Finds equal keys in unsorted arrays, fastest for a few thousand keys. Holds reusable scratch
-// memory of about 50 bytes per key.
+// memory of up to 56 bytes per key.
 class DuplicateFinder {
  public:
   // Returns all duplicates in increasing order of `later`, valid until the next call. Takes

@@ -22,40 +22,50 @@ using Vector = hn::Vec<decltype(kTag)>;
 
 constexpr std::size_t kPrefetchDistance = 512;
 
-// Writes the indexes in [begin, end) of the links whose projected value satisfies `matches`.
-template <typename Predicate>
-HWY_INLINE std::size_t find_links(LinkSpan links, std::size_t begin, std::size_t end,
-                                  AddressProjection projection, std::uint32_t* HWY_RESTRICT indexes,
-                                  Predicate matches) {
-  const auto load_addresses = [&](std::size_t index) HWY_ATTR {
-    __builtin_prefetch(links.keys + std::min(index + kPrefetchDistance, links.size));
-    return hn::BitCast(kTag, hn::ShiftRightSame(hn::LoadU(kKeyTag, links.keys + index),
+// Returns the projected values of one vector of links.
+HWY_INLINE Vector project_links(LinkSpan links, std::size_t index, AddressProjection projection) {
+  const auto load_addresses = [&](std::size_t offset) HWY_ATTR {
+    __builtin_prefetch(links.keys + std::min(offset + kPrefetchDistance, links.size));
+    return hn::BitCast(kTag, hn::ShiftRightSame(hn::LoadU(kKeyTag, links.keys + offset),
                                                 projection.get_key_shift()));
   };
-  std::size_t match_count = 0;
-  Vector lane_indexes = hn::Iota(kTag, begin);
-  for (std::size_t index = begin; index < end; index += kLaneCount) {
-    const Vector addresses =
-        hn::ConcatEven(kTag, load_addresses(index + kLaneCount / 2), load_addresses(index));
-    const auto is_match = matches(hn::Mul(hn::And(addresses, hn::Set(kTag, projection.prefix_mask)),
-                                          hn::Set(kTag, projection.multiplier)));
-    hn::StoreU(hn::Compress(lane_indexes, is_match), kTag, indexes + match_count);
-    match_count += hn::CountTrue(kTag, is_match);
-    lane_indexes = hn::Add(lane_indexes, hn::Set(kTag, kLaneCount));
-  }
-  while (match_count > 0 && indexes[match_count - 1] >= end) {
-    --match_count;
-  }
-  return match_count;
+  const Vector addresses =
+      hn::ConcatEven(kTag, load_addresses(index + kLaneCount / 2), load_addresses(index));
+  return hn::Mul(hn::And(addresses, hn::Set(kTag, projection.prefix_mask)),
+                 hn::Set(kTag, projection.multiplier));
 }
 
-std::size_t find_links_in_range(LinkSpan links, std::size_t begin, std::size_t end,
+// Copies the links in [begin, end) whose projected value is in `range`. Returns their number.
+std::size_t copy_links_in_range(LinkSpan links, std::size_t begin, std::size_t end,
                                 AddressProjection projection, AddressRange range,
-                                std::uint32_t* indexes) {
-  return find_links(links, begin, end, projection, indexes, [range](Vector values) HWY_ATTR {
-    const Vector offsets = hn::Sub(values, hn::Set(kTag, range.first));
-    return hn::Not(hn::Gt(offsets, hn::Set(kTag, range.last - range.first)));
-  });
+                                MutableLinkSpan output) {
+  constexpr hn::Rebind<std::uint32_t, decltype(kKeyTag)> kCountTag;
+  const auto broadcast = [](std::uint32_t value)
+                             HWY_ATTR { return hn::BitCast(kTag, hn::Set(kKeyTag, value)); };
+  std::size_t size = 0;
+  for (std::size_t index = begin; index < end; index += hn::Lanes(kKeyTag)) {
+    const std::size_t prefetch_index = std::min(index + kPrefetchDistance, links.size);
+    __builtin_prefetch(links.keys + prefetch_index);
+    __builtin_prefetch(links.counts + prefetch_index);
+    const auto keys = hn::LoadU(kKeyTag, links.keys + index);
+    const auto counts = hn::PromoteTo(kKeyTag, hn::LoadU(kCountTag, links.counts + index));
+    // The upper half of each 64-bit lane stays zero.
+    const Vector addresses =
+        hn::And(hn::BitCast(kTag, hn::ShiftRightSame(keys, projection.get_key_shift())),
+                broadcast(projection.prefix_mask));
+    const Vector offsets =
+        hn::Sub(hn::Mul(addresses, broadcast(projection.multiplier)), broadcast(range.first));
+    auto is_match = hn::Lt(hn::BitCast(kKeyTag, offsets),
+                           hn::Set(kKeyTag, std::uint64_t{range.last - range.first} + 1));
+    if (end - index < hn::Lanes(kKeyTag)) [[unlikely]] {
+      is_match = hn::And(is_match, hn::FirstN(kKeyTag, end - index));
+    }
+    hn::StoreU(hn::Compress(keys, is_match), kKeyTag, output.keys + size);
+    hn::StoreU(hn::TruncateTo(kCountTag, hn::Compress(counts, is_match)), kCountTag,
+               output.counts + size);
+    size += hn::CountTrue(kKeyTag, is_match);
+  }
+  return size;
 }
 
 // Folds `table` into one vector, which only adds false positives.
@@ -76,20 +86,31 @@ HWY_INLINE Vector probe_bloom_table(Vector table, Vector hashes) {
                  hn::And(hn::ShiftRight<kShift>(hashes), hn::Set(kTag, 31)));
 }
 
+// Writes the indexes in [begin, end) of the links that pass `filter`. Returns their number.
 std::size_t find_links_in_filter(LinkSpan links, std::size_t begin, std::size_t end,
                                  AddressProjection projection, const BlockBloomFilter& filter,
                                  std::uint32_t* indexes) {
   const Vector first = load_bloom_table(filter.tables[0]);
   const Vector second = load_bloom_table(filter.tables[1]);
   const Vector third = load_bloom_table(filter.tables[2]);
-  return find_links(links, begin, end, projection, indexes, [&](Vector values) HWY_ATTR {
-    const Vector hashes = hn::Mul(hn::ShiftRight<BlockBloomFilter::kBlockShift>(values),
-                                  hn::Set(kTag, kAddressMultiplier));
+  std::size_t match_count = 0;
+  Vector lane_indexes = hn::Iota(kTag, begin);
+  for (std::size_t index = begin; index < end; index += kLaneCount) {
+    const Vector blocks =
+        hn::ShiftRight<BlockBloomFilter::kBlockShift>(project_links(links, index, projection));
+    const Vector hashes = hn::Mul(blocks, hn::Set(kTag, kAddressMultiplier));
     const Vector bits =
         hn::And(hn::And(probe_bloom_table<0>(first, hashes), probe_bloom_table<1>(second, hashes)),
                 probe_bloom_table<2>(third, hashes));
-    return hn::TestBit(bits, hn::Set(kTag, 1));
-  });
+    const auto is_match = hn::TestBit(bits, hn::Set(kTag, 1));
+    hn::StoreU(hn::Compress(lane_indexes, is_match), kTag, indexes + match_count);
+    match_count += hn::CountTrue(kTag, is_match);
+    lane_indexes = hn::Add(lane_indexes, hn::Set(kTag, kLaneCount));
+  }
+  while (match_count > 0 && indexes[match_count - 1] >= end) {
+    --match_count;
+  }
+  return match_count;
 }
 
 }  // namespace
@@ -100,7 +121,7 @@ HWY_AFTER_NAMESPACE();
 namespace trafmat {
 namespace {
 
-HWY_EXPORT(find_links_in_range);
+HWY_EXPORT(copy_links_in_range);
 HWY_EXPORT(find_links_in_filter);
 
 constexpr int kBlockShift = BlockBloomFilter::kBlockShift;
@@ -152,47 +173,42 @@ void LinkSelector::erase_rejected_keys(std::vector<LinkKey>& keys) const {
   }
 }
 
-std::size_t LinkSelector::find_matches(LinkSpan links, std::size_t begin,
-                                       std::uint32_t* indexes) const {
+std::size_t LinkSelector::copy_matches(LinkSpan links, std::size_t begin, std::size_t end,
+                                       MutableLinkSpan output) const {
   const std::span<const AddressRange> ranges = accepted_.get_ranges();
-  const std::size_t end = std::min(begin + kStepLinkCount, links.size);
   if (ranges.size() == 1) {
-    return HWY_DYNAMIC_DISPATCH(find_links_in_range)(links, begin, end, projection_, ranges.front(),
-                                                     indexes);
+    return HWY_DYNAMIC_DISPATCH(copy_links_in_range)(links, begin, end, projection_, ranges.front(),
+                                                     output);
   }
+  std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes;
   const std::size_t candidate_count = HWY_DYNAMIC_DISPATCH(find_links_in_filter)(
-      links, begin, end, projection_, accepted_blocks_, indexes);
-  std::size_t match_count = 0;
-  for (const std::uint32_t index : std::span(indexes, candidate_count)) {
+      links, begin, end, projection_, accepted_blocks_, indexes.data());
+  std::size_t size = 0;
+  for (const std::uint32_t index : std::span(indexes).first(candidate_count)) {
     const std::uint32_t value = projection_.project_key(links.keys[index]);
     if (value <= ranges.back().last) {
       const AddressRange* range = &ranges[first_range_by_block_[value >> kBlockShift]];
       while (range->last < value) {
         ++range;
       }
-      indexes[match_count] = index;
-      match_count += range->first <= value ? 1 : 0;
+      indexes[size] = index;
+      size += range->first <= value ? 1 : 0;
     }
   }
-  return match_count;
+  for (std::size_t match = 0; match < size; ++match) {
+    output.keys[match] = links.keys[indexes[match]];
+    output.counts[match] = links.counts[indexes[match]];
+  }
+  return size;
 }
 
 LayerPtr LinkSelector::select_layer_links(const Layer& layer) const {
   LayerBuilder builder(layer.get_link_count());
-  std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes;
   for (const LayerChunk& chunk : layer.get_chunks()) {
-    const LinkSpan links = chunk.links;
-    for (std::size_t begin = 0; begin < links.size; begin += kStepLinkCount) {
-      const std::size_t match_count = find_matches(links, begin, indexes.data());
-      if (match_count == 0) {
-        continue;
-      }
-      const MutableLinkSpan output = builder.reserve_links(match_count);
-      for (std::size_t match = 0; match < match_count; ++match) {
-        output.keys[match] = links.keys[indexes[match]];
-        output.counts[match] = links.counts[indexes[match]];
-      }
-      builder.commit_links(match_count);
+    for (std::size_t begin = 0; begin < chunk.links.size; begin += kStepLinkCount) {
+      const std::size_t end = std::min(begin + kStepLinkCount, chunk.links.size);
+      builder.commit_links(
+          copy_matches(chunk.links, begin, end, builder.reserve_links(end - begin)));
     }
   }
   return builder.finish_layer();

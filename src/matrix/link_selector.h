@@ -44,8 +44,9 @@ class LinkSelector {
   void erase_rejected_keys(std::vector<LinkKey>& keys) const;
 
  private:
-  // Writes the indexes of the selected links in one step from `begin`, and returns their number.
-  std::size_t find_matches(LinkSpan links, std::size_t begin, std::uint32_t* indexes) const;
+  // Copies the selected links among [begin, end) and returns their number.
+  [[nodiscard]] std::size_t copy_matches(LinkSpan links, std::size_t begin, std::size_t end,
+                                         MutableLinkSpan output) const;
   [[nodiscard]] LayerPtr select_layer_links(const Layer& layer) const;
 
   AddressProjection projection_;

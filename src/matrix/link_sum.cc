@@ -1,6 +1,7 @@
 #include "matrix/link_sum.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -18,18 +19,31 @@ constexpr std::size_t kMinRangeLinkCount = 2048;
 constexpr std::size_t kMaxRangeLinkCount = 16384;
 
 // The unread part of a layer.
-struct LayerCursor {
-  LinkSpan links;
-  std::span<const LayerChunk> later_chunks;
+class LayerCursor {
+ public:
+  explicit LayerCursor(const Layer& layer) : later_chunks_(layer.get_chunks()) {
+    TRAFMAT_CHECK(!layer.is_packed());
+  }
 
   // Moves to the next chunk if necessary. Returns whether a key of at most `last_key` is unread.
   bool has_links_through(LinkKey last_key) {
-    if (links.size == 0 && !later_chunks.empty()) {
-      links = later_chunks.front().links;
-      later_chunks = later_chunks.subspan(1);
+    if (links_.size == 0 && !later_chunks_.empty()) {
+      links_ = later_chunks_.front().links;
+      later_chunks_ = later_chunks_.subspan(1);
     }
-    return links.size > 0 && links.keys[0] <= last_key;
+    return links_.size > 0 && links_.keys[0] <= last_key;
   }
+
+  // Reads from the current chunk only. Returns the number of links written.
+  std::size_t read_links_through(LinkKey last_key, WideLinkSpan output) {
+    const std::size_t link_count = copy_links_through(links_, last_key, output);
+    links_ = links_.subspan(link_count);
+    return link_count;
+  }
+
+ private:
+  LinkSpan links_;
+  std::span<const LayerChunk> later_chunks_;
 };
 
 // Growable, padded parallel arrays.
@@ -51,8 +65,7 @@ class RangeSum {
  public:
   explicit RangeSum(std::span<const LayerPtr> layers) {
     for (const LayerPtr& layer : layers) {
-      TRAFMAT_CHECK(!layer->is_packed());
-      cursors_.push_back({.later_chunks = layer->get_chunks()});
+      cursors_.emplace_back(*layer);
     }
   }
 
@@ -61,8 +74,13 @@ class RangeSum {
     concatenate_runs(last_key);
     WideLinkSpan links{links_.keys.data(), links_.values.data(), run_offsets_.back()};
     if (get_run_count() > 1) {
-      finder_.combine_values({links.keys, links.size}, links.counts);
-      links.size = order == LinkOrder::kAny ? remove_empty_links(links) : merge_runs();
+      const std::size_t distinct_count =
+          finder_.combine_values({links.keys, links.size}, links.counts);
+      if (order == LinkOrder::kByKey) {
+        links.size = merge_runs();
+      } else if (distinct_count < links.size) {
+        links.size = remove_empty_links(links);
+      }
     }
     return {links_.keys.data(), links_.values.data(), links.size};
   }
@@ -77,10 +95,8 @@ class RangeSum {
     for (LayerCursor& cursor : cursors_) {
       while (cursor.has_links_through(last_key)) {
         links_.reserve_links(size + kCopySize);
-        const std::size_t copied_count = copy_links_through(
-            cursor.links, last_key, {&links_.keys[size], &links_.values[size], kCopySize});
-        cursor.links = cursor.links.subspan(copied_count);
-        size += copied_count;
+        size += cursor.read_links_through(last_key,
+                                          {&links_.keys[size], &links_.values[size], kCopySize});
       }
       if (size > run_offsets_.back()) {
         run_offsets_.push_back(size);
@@ -149,18 +165,49 @@ class RangeSum {
   std::vector<std::uint64_t> sorted_counts_;
 };
 
+// Returns the last key of each range. Every sample is a cache miss, and these ranges need not be
+// even, so this takes far fewer samples than partition_key_space().
+std::vector<LinkKey> choose_range_ends(std::span<const LayerPtr> layers) {
+  constexpr std::size_t kSamplesPerRange = 4;
+  const std::size_t range_link_count =
+      std::clamp(layers.size() * kRangeLinksPerLayer, kMinRangeLinkCount, kMaxRangeLinkCount);
+  std::vector<LinkKey> samples = sample_keys(layers, range_link_count / kSamplesPerRange);
+  std::ranges::sort(samples);
+  std::vector<LinkKey> range_ends;
+  for (std::size_t index = kSamplesPerRange; index < samples.size(); index += kSamplesPerRange) {
+    range_ends.push_back(samples[index]);
+  }
+  range_ends.push_back(KeyRange().last);
+  return range_ends;
+}
+
 }  // namespace
 
 void stream_link_sum(std::span<const LayerPtr> layers, LinkOrder order,
                      const LinkConsumer& consume) {
+  if (layers.size() <= 1) {
+    stream_disjoint_links(layers, consume);
+    return;
+  }
   RangeSum sum(layers);
-  const std::size_t range_link_count =
-      std::clamp(layers.size() * kRangeLinksPerLayer, kMinRangeLinkCount, kMaxRangeLinkCount);
-  for (const KeyRange range : partition_key_space(layers, range_link_count)) {
-    const WideLinkSpan links = sum.sum_links_through(range.last, order);
+  for (const LinkKey last_key : choose_range_ends(layers)) {
+    const WideLinkSpan links = sum.sum_links_through(last_key, order);
     for (std::size_t offset = 0; offset < links.size; offset += LinkBatch::kMaxSize) {
       consume({links.keys + offset, links.counts + offset,
                std::min(LinkBatch::kMaxSize, links.size - offset)});
+    }
+  }
+}
+
+void stream_disjoint_links(std::span<const LayerPtr> layers, const LinkConsumer& consume) {
+  alignas(64) std::array<LinkKey, LinkBatch::kMaxSize + kLinkPadding> keys;
+  alignas(64) std::array<std::uint64_t, LinkBatch::kMaxSize + kLinkPadding> counts;
+  const LinkKey last_key = KeyRange().last;
+  for (const LayerPtr& layer : layers) {
+    for (LayerCursor cursor(*layer); cursor.has_links_through(last_key);) {
+      consume(
+          {keys.data(), counts.data(),
+           cursor.read_links_through(last_key, {keys.data(), counts.data(), LinkBatch::kMaxSize})});
     }
   }
 }

@@ -18,7 +18,7 @@ struct LinkBatch {
   std::size_t size = 0;  // In [1, kMaxSize].
 };
 
-// kAny is about three times as fast as kByKey.
+// kAny is about twice as fast as kByKey.
 enum class LinkOrder : std::uint8_t { kAny, kByKey };
 
 // The batch is valid only during the call.
@@ -30,8 +30,12 @@ using LinkConsumer = std::function<void(const LinkBatch&)>;
 // result of load_key_range() for each range of partition_key_space().
 //
 // For n stored links in m layers, takes O(n) expected time for kAny and O(n log m) for kByKey.
-// Scratch memory is about 100 KiB for up to 32 layers and about 1 MiB for hundreds.
+// Scratch memory is about 400 KiB for up to 32 layers and about 3 MiB for hundreds.
 void stream_link_sum(std::span<const LayerPtr> layers, LinkOrder order,
                      const LinkConsumer& consume);
+
+// As stream_link_sum(), but faster, for layers that have no key in common. Passes one layer after
+// the other, each in key order.
+void stream_disjoint_links(std::span<const LayerPtr> layers, const LinkConsumer& consume);
 
 }  // namespace trafmat

@@ -1,6 +1,8 @@
 #include "evaluate/evaluator.h"
 
 #include <atomic>
+#include <boost/asio/post.hpp>
+#include <future>
 
 #include "common/future.h"
 #include "matrix/tile_split.h"
@@ -60,13 +62,9 @@ class FakeLayerSource final : public LayerSource {
 };
 
 struct Services {
-  Services(TestNode& node, SharedMatrix& matrix)
+  Services(TestNode& node, SharedMatrix& matrix, const EvaluatorConfig& config)
       : source(matrix, node.view.get_node_id()),
-        evaluator(make_evaluator(node.context,
-                                 {.min_tiled_range_packets = 1,
-                                  .min_owner_packets = 1000,
-                                  .placement_timeout = std::chrono::seconds(60)},
-                                 node.view, source)) {}
+        evaluator(make_evaluator(node.context, config, node.view, source)) {}
 
   FakeLayerSource source;
   std::unique_ptr<Evaluator> evaluator;
@@ -74,6 +72,12 @@ struct Services {
 
 class EvaluatorTest : public testing::Test {
  protected:
+  explicit EvaluatorTest(Duration placement_timeout = std::chrono::seconds(60))
+      : config_{.min_tiled_range_packets = 1,
+                .min_owner_packets = 1000,
+                .placement_timeout = placement_timeout,
+                .timeout = std::chrono::hours(1)} {}
+
   void generate_matrix(reference::Shape shape, std::size_t link_count) {
     matrix_.layers = reference::generate_layers(shape, 5, link_count, random_);
   }
@@ -111,12 +115,13 @@ class EvaluatorTest : public testing::Test {
     EXPECT_TRUE(wait_until([&] { return matrix_.held_layer_count == 0; }));
   }
 
+  EvaluatorConfig config_;
   std::mt19937_64 random_{8};
   SharedMatrix matrix_;
   // The small memory limit divides a full exchange into several rounds.
   TestCluster cluster_{
       {.memory_limit_bytes = std::size_t{4} << 20, .create_services = [this](TestNode& node) {
-         return std::make_shared<Services>(node, matrix_);
+         return std::make_shared<Services>(node, matrix_, config_);
        }}};
 };
 
@@ -180,6 +185,28 @@ TEST_F(EvaluatorTest, MissingPacketsAreAnErrorInsteadOfAPartialSummary) {
   generate_matrix(reference::Shape::kHeavyTailed, 50'000);
   matrix_.fault = Fault::kMissingLayer;
   EXPECT_EQ(wait_for_result(start_evaluation(0)).error().code, ErrorCode::kInternal);
+}
+
+class EvaluatorWithoutEtcdTest : public EvaluatorTest {
+ protected:
+  EvaluatorWithoutEtcdTest() : EvaluatorTest(Duration::zero()) { cluster_.stop_etcd(); }
+};
+
+TEST_F(EvaluatorWithoutEtcdTest, PausedShardIsUnavailableAlthoughItIsNotMarkedDown) {
+  const auto result = start_stalled_evaluation(0);
+  Runtime& runtime = cluster_.get_node(kFaultyNode).context.runtime;
+  std::promise<void> resumption;
+  const auto pause_loop = [resumed = resumption.get_future().share()] { resumed.wait(); };
+  asio::post(runtime.get_control_executor(), pause_loop);
+  for (int loop_count = 0; loop_count < 16; ++loop_count) {
+    asio::post(runtime.get_next_executor(), pause_loop);
+  }
+  EXPECT_EQ(wait_for_result(result).error().code, ErrorCode::kUnavailable);
+
+  matrix_.fault = Fault::kNone;
+  resumption.set_value();
+  expect_layers_are_released();
+  EXPECT_EQ(wait_for_result(start_evaluation(0)).value(), compute_expected());
 }
 
 }  // namespace
