@@ -165,6 +165,51 @@ TEST_F(LogFaultTest, LeaderWithFailedSyncKeepsCommittingOnOtherDisks) {
   expect_records(find_follower(), 0, 40);
 }
 
+TEST_F(LogFaultTest, PendingRecordsMoveToNewGroupWhenBothFollowersFail) {
+  start_cluster(5);
+  append_until(5);
+  ASSERT_TRUE(wait_until_repaired());
+  const LogStatus before = get_status();
+
+  for (const NodeId node : before.members) {
+    sync_modes_[node] = node == before.leader ? SyncMode::kNormal : SyncMode::kFailing;
+  }
+  append_until(12);
+
+  for (NodeId node = 0; node < 5; ++node) {
+    expect_records(node, 0, 12);
+  }
+  EXPECT_TRUE(wait_until_repaired());
+}
+
+TEST_F(LogFaultTest, GroupsFormWithoutNodeWhoseDiskIsFull) {
+  start_cluster(3);
+  append_until(5);
+  stop_node(2);
+  quota_bytes_ = 1;
+  cluster_->start_node(2);
+  cluster_->wait_until_converged();
+
+  append_until(60);
+
+  EXPECT_TRUE(wait_until([&] { return !contains_node(get_status().members, 2); }));
+  EXPECT_GT(get_status().degraded_segment_count, 0u);
+  expect_records(2, 0, 60);
+}
+
+TEST_F(LogFaultTest, TakeoverSucceedsWhenEveryDiskIsFull) {
+  start_cluster(3);
+  append_until(20);
+  quota_bytes_ = 1;
+  for (NodeId node = 0; node < 3; ++node) {
+    stop_node(node);
+    cluster_->start_node(node);
+  }
+
+  EXPECT_EQ(cluster_->wait_for_writer(0)->get_tail().sequence_end, pattern_.get_sequence(20));
+  expect_records(0, 0, 20);
+}
+
 TEST_F(LogFaultTest, NothingCommitsWithoutQuorumAndWriterPushesBack) {
   options_.log.max_pending_bytes = 64 << 10;
   start_cluster(2);

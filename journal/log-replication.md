@@ -1,0 +1,78 @@
+# Log replication: segments, rolls and takeover
+
+## Problem
+
+A batch is acknowledged after `fdatasync` on two of three nodes. Acknowledgements must resume
+within 1 s of a kill and must not stall when a segment fills, and a node that returns with an old
+or empty disk must not vote. The same code has to run in a seeded simulation.
+
+All figures are from a 32-core virtual machine with one disk (about 1 GB/s: 16 concurrent `dd`
+writers with `oflag=direct,dsync`) that other builds and benchmarks were using. Its load average was
+30 to 290, so the worst cases say more about the machine than about the log.
+
+## Decisions made by reasoning; the alternatives were not built
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Replica groups | One per segment, recorded in etcd | Raft per feed: a new member must catch up before it counts, and a feed stays on three disks |
+| Fence | In memory. Only the creating process appends, so a restart is a fence | A durable mark: one more `fdatasync` in each takeover, on a disk that may be the slow one |
+| Write in progress at a fence | Report the durable end and withhold the acknowledgement | Waiting for it puts the slowest disk into the takeover |
+| Position | The feed's sequence number | Record numbers: a second index for no gain |
+| Creating copies | Before etcd lists the segment | On the first append: two more syncs before an acknowledgement, and a missing file would not prove a lost disk |
+| Roll | The old segment commits what it has | Always resending from the commit point writes the whole pipeline twice, most when the disk is saturated. It remains as the path for a lost quorum |
+| Copying for takeover, repair and drain | The leader reads and pushes (`SegmentTransfer`) | A pulling replica needs its own peer protocol and state |
+| Effects of the state machines | An injected environment with callbacks | Action lists need an id and a dispatch case for each of about 15 continuations |
+
+## Rolls
+
+4 nodes in one process, 4 logs, 256 KiB records at 40 per second each, 4 s, alternating runs.
+Latency from append to commit, in ms:
+
+| Segment size | Rolls | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| 256 MiB | 0 | 5.3, 6.4, 4.8 | 16, 17, 18 | 21, 22, 25 |
+| 4 MiB | 36 | 5.4, 6.0, 5.4 | 18, 144, 15 | 27, 194, 22 |
+
+One run with rolls had a long tail. A later 6 s run without any roll had p99 404 ms, so the shared
+disk produces such tails too.
+
+## Takeover
+
+| Version | Load | Time of one takeover |
+|---|---|---|
+| Tail transfer, then creation of the next segment | 6 nodes, 250 MB/s × 3 copies: the disk saturated, commit p50 0.3 to 1.1 s | 0.86 to 1.55 s (four takeovers) |
+| Both at once | Idle, 6 nodes | 32 to 46 ms (six takeovers) |
+| Both at once | `bench crash`, 4 nodes, 3 feeds, 45 million packets/s | 96, 196, 29 ms; acknowledgements resumed 287, 487, 107 ms after the kill |
+
+The rows have different loads, so they do not isolate the gain of the overlap. The first row shows
+what a takeover costs: about five sequential syncs (two etcd writes, a file and its directory, the
+tail), each as slow as the disk's queue. The overlap removes one. On a saturated disk the 1 s target
+is still out of reach. Creating the next segment before the epoch is claimed would save another,
+but two claimants would then create, and delete, the same segment id.
+
+## Cost per record
+
+Wrong guess: the CPU time of the log is per byte. At 160 records per second, 100-byte records took
+2.6 CPU seconds in 4 s and 256 KiB records 3.5, against 0.4 when nearly idle. That is about 3 ms per
+record on the loaded machine, with some 30 context switches, 65% in the kernel and a flat profile.
+At 32,000 records per second, group commit brings it to 0.11 to 0.16 ms. Frames of 2^20 packets or
+more keep this cost under 3 ns per packet.
+
+## Faults found
+
+- With all three copies corrupt in different records, reads and repair made no progress: every
+  multi-record read failed as a whole. A replica now retries with a single record, and the copies
+  heal each other.
+- The restart scan took a flipped bit in the middle of an open segment for a torn tail, which on one
+  node would have dropped acknowledged records silently (found by reading the code). The store now
+  reports the copy as damaged, and a takeover does not count it.
+- By reading the code: a full or failed disk would have made a three-node cluster roll every 5 s,
+  each time its exclusion ended. A full replica now refuses to create a copy unless a quorum needs
+  it, and a roll that no longer improves the group is abandoned.
+
+## Known limits
+
+- A takeover reads the whole chain from etcd, and status and repair scan it. Chains of more than a
+  few dozen segments have not been measured.
+- A copy that is corrupt on every node in the same record cannot be repaired. Reads of that record
+  get 503, and repair keeps retrying at its rate limit.
