@@ -31,17 +31,31 @@ using CutSummaryPtr = std::shared_ptr<const CutSummary>;
   return nullptr;
 }
 
+// Whether a summary that the publisher evaluates can answer a query with `options`.
+[[nodiscard]] inline bool has_default_metrics(const QueryOptions& options) {
+  return options.top_count <= kStoredTopCount && options == QueryOptions{options.top_count};
+}
+
 // Where the publisher's log may hold the summary of a cut.
 struct StoredSummaryHint {
   bool is_merged_window = false;      // The cut is one window index of all feeds.
   std::uint64_t summary_version = 0;  // If not 0, the version of a record to look in.
 };
 
+// The numeric values are part of the wire format.
+enum class Requester : std::uint8_t {
+  kAnalyst = 0,
+  // A newest cut of all feeds with default options. It is admitted first and charged to no one,
+  // because most queries wait for one and the publisher's pace limits their number.
+  kAllAnalysts = 1,
+  kPublisher = 2,  // Bypasses admission control.
+};
+
 struct CutSummaryRequest {
   Cut cut;
   QueryOptions options = {.top_count = kStoredTopCount};
   std::string analyst;
-  bool is_for_publisher = false;  // Bypasses admission control and runs at Priority::kSeal.
+  Requester requester = Requester::kAnalyst;
   StoredSummaryHint hint;
 };
 

@@ -12,6 +12,19 @@ namespace {
 // While this many rounds are unfinished, candidates are published without evaluation.
 constexpr std::size_t kMaxUnfinishedRounds = 2;
 
+// A round of small cuts spends its time waiting for messages, which is not charged.
+constexpr Duration kMaxChargePerPacket = std::chrono::nanoseconds(5);
+
+std::uint64_t count_new_packets(const std::vector<Cut>& cuts, const std::vector<Cut>& cached_cuts) {
+  std::uint64_t packet_count = 0;
+  for (const Cut& cut : cuts) {
+    if (std::ranges::find(cached_cuts, cut) == cached_cuts.end()) {
+      packet_count += count_packets(cut);
+    }
+  }
+  return packet_count;
+}
+
 // Changes when a level gets its first window for `now` or for `latest`.
 std::pair<int, int> get_highest_levels(const Frontier& frontier) {
   std::uint64_t sealed_end = 0;
@@ -61,25 +74,27 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
   }
   candidate_ = Candidate{.round_id = ++last_round_id_, .tails = tails};
   EvaluationRound round{kind_, last_round_id_, list_cuts(next, demand)};
-  if (round_start_times_.size() >= kMaxUnfinishedRounds) {
+  if (running_rounds_.size() >= kMaxUnfinishedRounds) {
     next_start_time_ = now + limits_.evaluation;
     return std::nullopt;
   }
   if (round.cuts.empty()) {
     return std::nullopt;
   }
-  round_start_times_[round.id] = now;
+  running_rounds_[round.id] = {
+      now, count_new_packets(round.cuts, last_round_cuts_) * kMaxChargePerPacket};
+  last_round_cuts_ = round.cuts;
   return round;
 }
 
 void FrontierPacer::complete_round(std::uint64_t id, std::vector<CutSummaryPtr> summaries,
                                    TimePoint now) {
-  const auto round = round_start_times_.extract(id);
+  const auto round = running_rounds_.extract(id);
   TRAFMAT_CHECK(!round.empty(), "round id={} is not running", id);
   // A token bucket, with a debt that is limited so that freshness returns soon after a load ends.
-  const TimePoint start_time = round.mapped();
-  const auto cost =
-      std::chrono::duration_cast<Duration>((now - start_time) / config_.evaluation_share);
+  const auto [start_time, max_charge] = round.mapped();
+  const auto cost = std::chrono::duration_cast<Duration>(std::min(now - start_time, max_charge) /
+                                                         config_.evaluation_share);
   next_start_time_ =
       std::min(std::max(next_start_time_, start_time - config_.evaluation_share_period) + cost,
                start_time + limits_.evaluation);
@@ -94,7 +109,7 @@ bool FrontierPacer::write_candidate(TimePoint now, Frontier& next,
     return false;
   }
   const bool is_overdue = is_lagging() && lag_begin_ + limits_.publication <= now;
-  if (round_start_times_.contains(candidate_->round_id) && !is_overdue) {
+  if (running_rounds_.contains(candidate_->round_id) && !is_overdue) {
     return false;
   }
   advance_offsets(candidate_->tails, next);

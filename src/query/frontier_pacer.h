@@ -58,6 +58,11 @@ class FrontierPacer {
     bool is_written = false;
   };
 
+  struct RunningRound {
+    TimePoint start_time;
+    Duration max_charge;
+  };
+
   [[nodiscard]] bool is_behind(const FeedFrontier& published, const FeedPrefix& tail) const;
   void advance_offsets(const ObservedTails& tails, Frontier& frontier) const;
   [[nodiscard]] std::vector<Cut> list_cuts(const Frontier& frontier, SelectorDemand demand) const;
@@ -72,7 +77,8 @@ class FrontierPacer {
   TimePoint next_start_time_ = TimePoint::min();
   std::optional<Candidate> candidate_;
   std::uint64_t last_round_id_ = 0;
-  std::map<std::uint64_t, TimePoint> round_start_times_;  // Of the unfinished rounds.
+  std::map<std::uint64_t, RunningRound> running_rounds_;
+  std::vector<Cut> last_round_cuts_;
   std::array<Cut, kStoredLevelCount> stored_now_cuts_;
 };
 

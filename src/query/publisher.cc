@@ -186,7 +186,7 @@ Task<> Publisher::evaluate_round(SessionPtr session, EvaluationRound round) {
   evaluations.reserve(round.cuts.size());
   for (Cut& cut : round.cuts) {
     evaluations.push_back(
-        summaries_.get_summary({.cut = std::move(cut), .is_for_publisher = true}));
+        summaries_.get_summary({.cut = std::move(cut), .requester = Requester::kPublisher}));
   }
   std::vector<CutSummaryPtr> summaries;
   for (const Result<CutSummaryPtr>& result : co_await gather_results(std::move(evaluations))) {
@@ -201,8 +201,8 @@ Task<> Publisher::evaluate_round(SessionPtr session, EvaluationRound round) {
 }
 
 Task<> Publisher::evaluate_window(SessionPtr session, ArchiveEvaluation evaluation) {
-  const Result<CutSummaryPtr> result =
-      co_await summaries_.get_summary({.cut = std::move(evaluation.cut), .is_for_publisher = true});
+  const Result<CutSummaryPtr> result = co_await summaries_.get_summary(
+      {.cut = std::move(evaluation.cut), .requester = Requester::kPublisher});
   session->prepare_input().complete_archive_evaluation(evaluation.level, result);
 }
 

@@ -158,7 +158,7 @@ wire::CutSummaryRequest to_wire(const CutSummaryRequest& request) {
   encode_filter(request.options.source_filter, *message.mutable_source_filter());
   encode_filter(request.options.destination_filter, *message.mutable_destination_filter());
   message.set_analyst(request.analyst);
-  message.set_is_for_publisher(request.is_for_publisher);
+  message.set_requester(static_cast<std::uint32_t>(request.requester));
   message.set_is_merged_window(request.hint.is_merged_window);
   message.set_summary_version(request.hint.summary_version);
   return message;
@@ -172,7 +172,7 @@ CutSummaryRequest from_wire(const wire::CutSummaryRequest& message) {
                       .source_filter = decode_filter(message.source_filter()),
                       .destination_filter = decode_filter(message.destination_filter())},
           .analyst = message.analyst(),
-          .is_for_publisher = message.is_for_publisher(),
+          .requester = static_cast<Requester>(message.requester()),
           .hint = {message.is_merged_window(), message.summary_version()}};
 }
 

@@ -4,28 +4,15 @@
 
 #include <algorithm>
 
+#include "query/retry.h"
+
 namespace trafmat {
 namespace {
 
 using Kind = Selector::Kind;
 
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
-constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(40);
 // A query for a time this far in the future waits for it, since clocks differ.
 constexpr UnixMicros kMaxClockSkewMicros = 2'000'000;
-
-// Repeats `attempt(deadline)` while it returns a retryable error.
-template <typename Attempt>
-std::invoke_result_t<Attempt, TimePoint> retry_attempt(Duration timeout, Attempt attempt) {
-  const TimePoint deadline = Clock::now() + timeout;
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    auto result = co_await attempt(deadline);
-    if (result || !is_retryable(result.error().code) || Clock::now() + 2 * delay >= deadline) {
-      co_return result;
-    }
-    co_await sleep_for(delay);
-  }
-}
 
 SelectorDemand get_demand(const Selector& selector) {
   const std::uint32_t bit = selector.feeds ? 1 : std::uint32_t{1} << selector.level;

@@ -16,10 +16,13 @@ constexpr std::uint64_t kLargeCutCoordinatorCount = 8;
 // The approximate cost of a full exchange of totals, relative to the default metrics.
 constexpr std::uint64_t kFullExchangeCostFactor = 8;
 
-// Requests share evaluations by rounding up to one of three ranking lengths.
-std::uint32_t round_top_count(std::uint32_t top_count) {
-  std::uint32_t rounded = kStoredTopCount;
-  while (rounded < top_count) {
+// Requests share evaluations by rounding the ranking length up to a power of 10. Only a small ad
+// hoc cut gets fewer than kStoredTopCount: it is rarely requested twice, and costs less that way.
+std::uint32_t round_top_count(const CutSummaryRequest& request) {
+  const bool is_small = request.requester == Requester::kAnalyst &&
+                        count_packets(request.cut) < get_window_size(kMinStoredLevel);
+  std::uint32_t rounded = is_small ? kDefaultTopCount : kStoredTopCount;
+  while (rounded < request.options.top_count) {
     rounded *= 10;
   }
   return rounded;
@@ -80,13 +83,13 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest request) {
-  request.options.top_count = round_top_count(request.options.top_count);
+  request.options.top_count = round_top_count(request);
   const Outcome outcome =
       share_request(forwarded_requests_, request, &SummaryProvider::ask_coordinator);
   const Duration timeout =
       is_large(request) ? config_.large_cut_timeout : config_.small_cut_timeout;
   // The publisher counts its unfinished evaluations, so it waits for their end.
-  if (!request.is_for_publisher && !co_await outcome.wait_for(timeout)) {
+  if (request.requester != Requester::kPublisher && !co_await outcome.wait_for(timeout)) {
     co_return make_error(ErrorCode::kTimeout,
                          "the evaluation is still running after {} s; repeat the query",
                          to_seconds(timeout));
@@ -102,12 +105,22 @@ QueryStatus SummaryProvider::get_status() const {
       .cached_summary_bytes = cache_.get_byte_count()};
 }
 
+CutSummaryPtr SummaryProvider::find_cached_summary(Key key) {
+  for (std::uint32_t& top_count = key.second.top_count; top_count <= kMaxTopCount;
+       top_count *= 10) {
+    if (CutSummaryPtr cached = cache_.find_value(key)) {
+      return cached;
+    }
+  }
+  return nullptr;
+}
+
 // Returns the cached result, or that of an equal request in `pending`, or else starts `produce`.
 SummaryProvider::Outcome SummaryProvider::share_request(
     PendingRequests& pending, const CutSummaryRequest& request,
     Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest)) {
   Key key(request.cut, request.options);
-  if (CutSummaryPtr cached = cache_.find_value(key)) {
+  if (CutSummaryPtr cached = find_cached_summary(key)) {
     cache_hits_.Increment();
     Outcome outcome;
     outcome.set_value(std::move(cached));
@@ -154,7 +167,7 @@ Task<Result<CutSummaryPtr>> SummaryProvider::coordinate_request(const CutSummary
 
 Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest request) {
   Result<CutSummaryPtr> stored = nullptr;
-  if (request.options == QueryOptions{.top_count = kStoredTopCount}) {
+  if (has_default_metrics(request.options)) {
     stored = co_await publisher_log_.find_summary(request.cut, request.hint);
   }
   if (stored && *stored) {
@@ -169,11 +182,16 @@ Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest 
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryRequest request) {
-  if (request.is_for_publisher) {
-    co_return co_await evaluate_cut(request.cut, request.options, Priority::kSeal);
+  if (request.requester == Requester::kPublisher) {
+    // The publisher has seconds and a query has milliseconds, so they share the workers equally
+    // unless queries are saturating them.
+    const bool is_saturated = small_queue_.get_queued_count() + large_queue_.get_queued_count() > 0;
+    co_return co_await evaluate_cut(request.cut, request.options,
+                                    is_saturated ? Priority::kSeal : Priority::kQuery);
   }
   AdmissionQueue& queue = is_large(request) ? large_queue_ : small_queue_;
-  TRAFMAT_CO_TRY(co_await queue.acquire_slot(request.analyst, estimate_cost(request)));
+  const std::uint64_t cost = request.requester == Requester::kAnalyst ? estimate_cost(request) : 0;
+  TRAFMAT_CO_TRY(co_await queue.acquire_slot(request.analyst, cost));
   Result<CutSummaryPtr> result =
       co_await evaluate_cut(request.cut, request.options, Priority::kQuery);
   queue.release_slot(request.analyst);

@@ -33,6 +33,7 @@ class SummaryProvider {
   using Outcome = Future<Result<CutSummaryPtr>>;
   using PendingRequests = std::map<Key, Outcome>;
 
+  [[nodiscard]] CutSummaryPtr find_cached_summary(Key key);
   Outcome share_request(PendingRequests& pending, const CutSummaryRequest& request,
                         Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest));
   Task<Result<CutSummaryPtr>> ask_coordinator(CutSummaryRequest request);

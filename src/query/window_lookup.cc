@@ -1,15 +1,18 @@
 #include "query/window_lookup.h"
 
+#include "query/retry.h"
+
 namespace trafmat {
 namespace {
+
+constexpr Duration kTakeoverTimeout = std::chrono::milliseconds(1500);
 
 bool ends_at_boundary(OffsetRange range) {
   return !range.empty() && range.end == align_to_window(range.end, kMinLevel);
 }
 
-}  // namespace
-
-Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges) {
+Task<Result<std::vector<Window>>> read_windows(LogService& logs,
+                                               const std::vector<FeedRange>& ranges) {
   std::vector<BoundaryKey> keys;
   for (const auto& [feed, range] : ranges) {
     keys.push_back({feed, range.begin});
@@ -40,6 +43,13 @@ Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<
     windows.push_back(window);
   }
   co_return windows;
+}
+
+}  // namespace
+
+Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges) {
+  co_return co_await retry_attempt(kTakeoverTimeout,
+                                   [&](TimePoint) { return read_windows(logs, ranges); });
 }
 
 }  // namespace trafmat

@@ -211,7 +211,7 @@ TEST(QueryServiceTest, ConcurrentQueriesOnAllNodesShareOneEvaluation) {
   cluster.evaluator.is_paused = true;
   ASSERT_TRUE(wait_until([&] { return cluster.evaluator.call_count == 1; }));  // The publisher's.
   std::vector<std::future<std::string>> results(12);
-  for (int top_count = 1; auto& result : results) {
+  for (int top_count = 20; auto& result : results) {
     const std::string target = fmt::format("query?level=17&index=0&top={}", top_count++);
     result = std::async(std::launch::async, [&, target] { return cluster.get_windows(target); });
   }
@@ -220,6 +220,7 @@ TEST(QueryServiceTest, ConcurrentQueriesOnAllNodesShareOneEvaluation) {
   for (auto& result : results) {
     EXPECT_EQ(result.get(), "0:0");
   }
+  EXPECT_EQ(cluster.get_windows("query?level=17&index=0&top=1"), "0:0");
   EXPECT_EQ(cluster.evaluator.call_count, 2);
 }
 
