@@ -1,10 +1,18 @@
 #include "ingest/raw_frame.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "ingest/batch_rules.h"
 
 namespace trafmat {
+namespace {
+
+// The scratch memory of FrameBuilder when every link is distinct.
+constexpr std::size_t kScratchBytesPerInputByte = 4;
+constexpr std::size_t kMaxScratchBytes = std::size_t{36} << 20;
+
+}  // namespace
 
 Task<Result<SharedBytes>> build_raw_frame(ServiceContext& context, const FrameBuilder& builder,
                                           FeedPosition position,
@@ -25,8 +33,14 @@ Task<Result<SharedBytes>> build_raw_frame(ServiceContext& context, const FrameBu
                          "frame has {} batches and {} headers; the limits are {} and {}",
                          batches.size(), header_count, kMaxFrameBatchCount, kMaxFrameHeaderCount);
   }
-  co_return co_await run_ingest_job(context.workers, header_count * sizeof(PacketHeader),
-                                    [&] { return builder.build_frame(position, spans); });
+  const std::size_t byte_count = header_count * sizeof(PacketHeader);
+  co_return co_await run_ingest_job(context.workers, byte_count, [&] {
+    // The workers bound the total. Waiting for memory instead could starve every build once the
+    // queued batches fill the budget.
+    const MemoryReservation scratch = context.memory.force_reserve(
+        std::min(kScratchBytesPerInputByte * byte_count, kMaxScratchBytes));
+    return builder.build_frame(position, spans);
+  });
 }
 
 }  // namespace trafmat
