@@ -32,7 +32,6 @@ class LoadDriver {
     const Result<double> initial_etcd_seconds = run_task(monitor_.read_etcd_cpu_seconds());
     run_task(monitor_.sample_status());
     const double initial_cpu_seconds = read_cpu_seconds();
-    const double initial_machine_seconds = read_machine_cpu_seconds();
     run_task(call_on(state_.executor, [this] {
       analysts_.start();
       probes_.start();
@@ -46,7 +45,6 @@ class LoadDriver {
 
     wire::DriverMeasurements& measurements = state_.measurements;
     measurements.set_cpu_seconds(read_cpu_seconds() - initial_cpu_seconds);
-    measurements.set_machine_cpu_seconds(read_machine_cpu_seconds() - initial_machine_seconds);
     if (initial_etcd_seconds && etcd_seconds) {
       measurements.set_etcd_cpu_seconds(*etcd_seconds - *initial_etcd_seconds);
     }
@@ -117,6 +115,7 @@ class LoadDriver {
 
   // The backlog has drained when the final windows of all levels are published and answered.
   Status drain_backlog() {
+    run_task(monitor_.sample_status());
     const TimePoint deadline = Clock::now() + kDrainTimeout;
     TRAFMAT_TRY(wait_until([&] {
       return Clock::now() >= deadline || run_task(call_on(state_.executor, [this] {

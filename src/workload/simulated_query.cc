@@ -14,18 +14,13 @@ namespace {
 namespace json = boost::json;
 
 std::string format_selector(const SimulatedQuery& query) {
-  switch (query.selector) {
-    case SimulatedSelector::kIndex:
-      return fmt::format("index={}", query.index);
-    case SimulatedSelector::kLatest:
-      return "index=latest";
-    case SimulatedSelector::kOpen:
-      return "index=open";
-    case SimulatedSelector::kNow:
-      return "at=now";
-    case SimulatedSelector::kTime:
-      return "at=" + format_time(query.time);
+  if (query.selector == SimulatedSelector::kIndex) {
+    return fmt::format("index={}", query.index);
   }
+  if (query.selector == SimulatedSelector::kTime) {
+    return "at=" + format_time(query.time);
+  }
+  return std::string(kSelectorNames[static_cast<std::size_t>(query.selector)]);
 }
 
 std::uint64_t get_integer(const json::value& object, std::string_view key) {

@@ -25,6 +25,9 @@ inline constexpr std::array<std::string_view, 5> kQueryClassNames = {
 
 enum class SimulatedSelector : std::uint8_t { kIndex, kLatest, kOpen, kNow, kTime };
 
+inline constexpr std::array<std::string_view, 5> kSelectorNames = {
+    "index=K", "index=latest", "index=open", "at=now", "at=TIME"};
+
 // One GET /v1/query with the default metrics.
 struct SimulatedQuery {
   SimulatedSelector selector = SimulatedSelector::kNow;

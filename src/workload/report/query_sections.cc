@@ -43,6 +43,23 @@ void add_latency_section(const wire::DriverMeasurements& driver, Report& report)
   report.sections["first_refusals"] = std::move(refusals);
 }
 
+void add_slowest_query_section(const wire::DriverMeasurements& driver, Report& report) {
+  constexpr std::size_t kRowCount = 5;
+  std::multimap<double, const wire::QueryMeasurement*, std::greater<>> queries;
+  for (const wire::QueryMeasurement& query : driver.queries()) {
+    queries.emplace(query.response_time() - query.send_time(), &query);
+  }
+  json::array& rows = report.sections["slowest_queries"].emplace_array();
+  for (auto entry = queries.begin(); entry != queries.end() && rows.size() < kRowCount; ++entry) {
+    const auto& [seconds, query] = *entry;
+    rows.push_back({{"class", kQueryClassNames.at(query->query_class())},
+                    {"selector", kSelectorNames.at(query->selector())},
+                    {"level", query->level()},
+                    {"send_time", round_for_report(query->send_time())},
+                    {"response_ms", round_for_report(1000 * seconds)}});
+  }
+}
+
 void add_probe_section(const wire::DriverMeasurements& driver,
                        const AcknowledgementHistories& feeds, Report& report) {
   std::map<int, std::array<LatencySample, 2>> samples;  // By level, then is_merged.
@@ -99,10 +116,10 @@ double measure_staleness(const wire::QueryMeasurement& query,
 void add_staleness_section(const wire::DriverMeasurements& driver,
                            const AcknowledgementHistories& feeds, Report& report) {
   json::array& rows = report.sections["staleness"].emplace_array();
-  for (const auto& [selector, name, limit] :
-       {std::tuple{SimulatedSelector::kNow, "at=now", kMaxSealSeconds},
-        {SimulatedSelector::kLatest, "index=latest", kMaxSealSeconds},
-        {SimulatedSelector::kOpen, "index=open", kMaxOpenStalenessSeconds}}) {
+  for (const auto& [selector, limit] : {std::tuple{SimulatedSelector::kNow, kMaxSealSeconds},
+                                        {SimulatedSelector::kLatest, kMaxSealSeconds},
+                                        {SimulatedSelector::kOpen, kMaxOpenStalenessSeconds}}) {
+    const std::string_view name = kSelectorNames[static_cast<std::size_t>(selector)];
     LatencySample sample;
     for (const wire::QueryMeasurement& query : driver.queries()) {
       if (query.selector() == static_cast<std::uint32_t>(selector) && !query.valid_ends().empty()) {
@@ -147,6 +164,7 @@ void add_link_ratio_section(const wire::RunRecord& record, Report& report) {
 void add_query_sections(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
                         Report& report) {
   add_latency_section(record.driver(), report);
+  add_slowest_query_section(record.driver(), report);
   add_probe_section(record.driver(), feeds, report);
   add_staleness_section(record.driver(), feeds, report);
   add_link_ratio_section(record, report);

@@ -63,6 +63,7 @@ Result<Report> make_report(const wire::RunRecord& record, const ReportOptions& o
   add_ingest_sections(record, feeds, report);
   add_query_sections(record, feeds, report);
   add_crash_sections(record, feeds, report);
+  add_timeline_section(record, feeds, report);
   TRAFMAT_TRY(add_oracle_section(record, feeds, options, report));
   add_resource_sections(record, report);
   return report;

@@ -132,7 +132,8 @@ void add_cpu_section(const wire::RunRecord& record, Report& report) {
   }
   report.cpu_ns_per_packet += add_row("analysts", driver.cpu_seconds());
   add_row("total", report.cpu_ns_per_packet * static_cast<double>(report.packet_count) / 1e9);
-  add_row("analysts_machine", driver.machine_cpu_seconds());
+  add_row("analysts_machine", driver.samples().rbegin()->machine_cpu_seconds() -
+                                  driver.samples(0).machine_cpu_seconds());
 }
 
 void add_memory_section(const wire::RunRecord& record, Report& report) {

@@ -19,6 +19,9 @@ void add_query_sections(const wire::RunRecord& record, const AcknowledgementHist
 void add_crash_sections(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
                         Report& report);
 
+void add_timeline_section(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
+                          Report& report);
+
 // Needs packet_count, and sets cpu_ns_per_packet.
 void add_resource_sections(const wire::RunRecord& record, Report& report);
 

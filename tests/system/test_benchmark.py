@@ -1,0 +1,71 @@
+"""Runs small benchmark scenarios. Timing conditions are printed but not asserted."""
+
+import datetime
+import json
+
+import pytest
+from harness.processes import TIMEOUT_SECONDS, run_trafmat, start_trafmat
+
+REPORT_OPTIONS = ["--correctness-only", "--format", "json"]
+
+
+def read_report(result):
+    report = json.loads(result.stdout)
+    print(report["violations"])
+    return report
+
+
+def run_smoke(tmp_path, *options):
+    return read_report(
+        run_trafmat("bench", "smoke", "--data-dir", tmp_path / "bench", *REPORT_OPTIONS, *options))
+
+
+def test_smoke_checks_every_class_to_level_22_and_removes_its_files(tmp_path):
+    report = run_smoke(tmp_path, "--rate", "1M", "--duration", "20s")
+    assert report["oracle"]["max_level"] == 22
+    assert report["oracle"]["checked_answers"] == 30
+    cpu_seconds = {row["processes"]: row["seconds"] for row in report["cpu"]}
+    assert all(cpu_seconds[kind] > 0 for kind in ["collectors", "nodes", "etcd", "analysts"])
+    assert not list((tmp_path / "bench").iterdir())
+
+
+@pytest.mark.parametrize("transport", ["--raw=false", "--raw=true"])
+def test_uneven_mixed_traffic_stays_exact_through_a_crash(tmp_path, transport):
+    report = run_smoke(
+        tmp_path, transport, "--rate", "500k", "--duration", "8s", "--rate-spread", 4,
+        "--profile", "scan,flood,churn,backbone", "--crash-time", 3)
+    assert report["ingest"]["retries"] > 0
+    assert report["crash"]["acknowledgements_resumed_ms"] is not None
+    assert report["oracle"]["checked_answers"] > 0
+
+
+def test_separate_collector_processes_continue_an_existing_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(feed_count=4)
+    traffic = ["--cluster", cluster.cluster_file, "--seed", 7, "--rate", "400k", "--duration", "3s"]
+    run_trafmat("simulate", *traffic)
+
+    start_time = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(seconds=10)
+    traffic += ["--start-time", start_time.isoformat()]
+    collectors = [
+        start_trafmat("simulate", "--scenario", "smoke", *traffic, "--feeds", feeds,
+                      "--record", tmp_path / f"{feeds}.record", log_path=tmp_path / "simulate.log")
+        for feeds in ["0,2", "1,3"]
+    ]
+    run_trafmat("bench", "smoke", *traffic, "--external-collectors", "--data-dir", tmp_path,
+                "--record", tmp_path / "analysts.record")
+    for collector in collectors:
+        collector.wait(TIMEOUT_SECONDS)
+
+    report = read_report(run_trafmat("bench-report", "--key-file", cluster.directory / "key",
+                                     *REPORT_OPTIONS, *tmp_path.glob("*.record")))
+    seen_count = sum(feed["seen_packets"] for feed in cluster.api.get_status()["feeds"])
+    assert report["ingest"]["acknowledged_packets"] == seen_count - 1_200_000
+    assert report["oracle"]["checked_answers"] >= 10
+
+
+def test_cluster_with_other_feeds_or_traffic_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    bench = ["bench", "smoke", "--cluster", cluster.cluster_file, "--data-dir", tmp_path]
+    assert "needs exactly feeds 0-3" in run_trafmat(*bench, check=False).stderr
+    cluster.api.request("POST", "/v1/feeds/0/batches?first_sequence=0", bytes(9 * 5000))
+    assert "not generated from seed" in run_trafmat(*bench, "--feeds", 1, check=False).stderr
