@@ -184,7 +184,7 @@ Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& s
   if (!is_published()) {
     // The tails are read before the frontier is confirmed. A feed change that this frontier does
     // not announce is thus decided from later tails, and leaves the feeds of a sealed window as is.
-    const Status sealed = co_await check_sealed(selector.level, cut);
+    Status sealed = co_await check_sealed(selector.level, cut);
     TRAFMAT_CO_ASSIGN(view, co_await frontiers_.confirm_frontier({}, deadline));
     const Cut checked_cut =
         std::exchange(cut, view.frontier->get_merged_cut(selector.level, index));
@@ -192,7 +192,7 @@ Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& s
       if (view.frontier->has_undecided_feed() || cut != checked_cut) {
         co_return make_membership_error();
       }
-      TRAFMAT_CO_TRY(sealed);
+      TRAFMAT_CO_TRY(std::move(sealed));
     }
   }
   if (cut.empty()) {
