@@ -28,7 +28,9 @@ Task<HttpResult> post_batch(IngestService* ingest, HttpRequest request) {
   RawBatchPipeline& pipeline = get_pipeline(*ingest, *request.connection_state);
   TRAFMAT_CO_ASSIGN(
       const BatchOutcome outcome,
-      co_await pipeline.submit_batch(feed, first_sequence, std::move(request.body)).wait());
+      co_await pipeline
+          .submit_batch(feed, first_sequence, std::move(request.body), request.is_pipelined)
+          .wait());
   if (outcome.refusal) {
     co_return make_error_response(*outcome.refusal, {{"next_sequence", outcome.next_sequence}});
   }

@@ -19,6 +19,7 @@ struct HttpRequest {
   std::string path_argument;  // The path segment that matched "*" in the route.
   Principal principal;
   SharedBytes body;
+  bool is_pipelined = false;  // It arrived before the response to an earlier request was sent.
   // Shared by the requests of one connection, whose handlers start in request order.
   std::shared_ptr<std::any> connection_state;
 };

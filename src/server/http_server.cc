@@ -65,6 +65,7 @@ class HttpSession {
     Future<HttpResult> result;
     std::size_t request_bytes = 0;
     bool keep_alive = false;
+    bool is_being_sent = false;
   };
 
   Task<> read_requests() {
@@ -107,6 +108,7 @@ class HttpSession {
                                              .fetch_site = header["Sec-Fetch-Site"],
                                              .authorization = header[http::field::authorization],
                                              .peer_address = peer_address_}));
+    routed.request.is_pipelined = !pending_.empty() && !pending_.back().is_being_sent;
     MemoryReservation reservation;
     if (!parser.is_done()) {
       const std::size_t max_body_bytes = routed.route->max_body_bytes;
@@ -168,8 +170,9 @@ class HttpSession {
         is_writing_ = co_await changed_.wait_for(kIdleTimeout);
         continue;
       }
-      const PendingResponse& next = pending_.front();
+      PendingResponse& next = pending_.front();
       HttpResult result = co_await next.result.wait();
+      next.is_being_sent = true;
       is_writing_ = co_await write_response(
           result ? std::move(*result) : make_error_response(result.error()), next.keep_alive);
       pending_bytes_ -= next.request_bytes;
