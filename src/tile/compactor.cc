@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/asio/post.hpp>
 #include <utility>
 
 #include "matrix/layer_sum.h"
@@ -46,7 +47,12 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor
       merged_links_(context.metrics.get_counter("tile_merged_links_total",
                                                 "Input links of cascade merges on this node.")),
       spill_failures_(context.metrics.get_counter("tile_spill_failures_total",
-                                                  "Layers dropped because a spill failed.")) {}
+                                                  "Layers dropped because a spill failed.")) {
+  context.memory.add_reclaimer([this](std::size_t byte_count) {
+    const std::size_t memory_bytes = store_.get_memory_bytes();
+    start_spills(memory_bytes - std::min(memory_bytes, byte_count));
+  });
+}
 
 Task<LayerPtr> Compactor::pack_if_high_cardinality(LayerKey key, LayerPtr layer,
                                                    Priority priority) {
@@ -59,15 +65,14 @@ Task<LayerPtr> Compactor::pack_if_high_cardinality(LayerKey key, LayerPtr layer,
 LayerPtr Compactor::add_layer(const LayerKey& key, LayerPtr layer) {
   layer = store_.insert_layer(key, std::move(layer));
   start_merge(key);
-  if (is_store_full() && !std::exchange(is_spilling_, true)) {
-    spawn_task(executor_, spill_largest_layers());
-  }
+  start_spills(store_.get_limit_bytes());
   return layer;
 }
 
 bool Compactor::can_pin_layer(const Layer& layer) {
+  constexpr std::size_t kMaxHeadroomBytes = std::size_t{256} << 20;
   const std::size_t headroom_bytes =
-      (context_.memory.get_limit_bytes() - store_.get_limit_bytes()) / 2;
+      std::min(kMaxHeadroomBytes, context_.memory.get_limit_bytes() / 3);
   return context_.memory.try_reserve(layer.get_memory_bytes() + headroom_bytes).has_value();
 }
 
@@ -145,9 +150,9 @@ Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<L
     }
   }
   const std::size_t max_sum_bytes = count_stored_links(inputs) * kBytesPerLink;
-  if (max_sum_bytes > store_.get_limit_bytes() / (2 * kMaxConcurrentMerges)) {
+  if (max_sum_bytes > context_.memory.get_limit_bytes() / (4 * kMaxConcurrentMerges)) {
     co_return make_error(ErrorCode::kTooLarge, "max_sum_bytes={} is too large for limit_bytes={}",
-                         max_sum_bytes, store_.get_limit_bytes());
+                         max_sum_bytes, context_.memory.get_limit_bytes());
   }
   TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                     co_await context_.memory.reserve(max_sum_bytes, Duration::zero()));
@@ -157,12 +162,15 @@ Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<L
   co_return co_await pack_if_high_cardinality(output_key, std::move(sum), Priority::kSeal);
 }
 
-bool Compactor::is_store_full() const {
-  return store_.get_memory_bytes() > store_.get_limit_bytes();
+void Compactor::start_spills(std::size_t target_bytes) {
+  if (store_.get_memory_bytes() > target_bytes && !is_spilling_.exchange(true)) {
+    // The caller may hold locks, so the task must not start inline.
+    asio::post(executor_, [=, this] { spawn_task(executor_, spill_largest_layers(target_bytes)); });
+  }
 }
 
-Task<> Compactor::spill_largest_layers() {
-  while (is_store_full()) {
+Task<> Compactor::spill_largest_layers(std::size_t target_bytes) {
+  while (store_.get_memory_bytes() > std::min(target_bytes, store_.get_limit_bytes())) {
     std::optional<KeyedLayer> largest = store_.find_largest_layer();
     // Less than a byte per link is an index only, so a spill would release nothing.
     if (!largest || largest->layer->get_memory_bytes() < largest->layer->get_link_count()) {

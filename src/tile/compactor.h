@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <list>
 
 #include "common/notifier.h"
@@ -16,6 +17,7 @@ namespace trafmat {
 // until it ends. Confined to `executor`, except get_spilled_bytes().
 class Compactor {
  public:
+  // Registers a reclaimer that spills.
   Compactor(ServiceContext& context, const TileConfig& config, Executor executor,
             LayerStore& store);
 
@@ -42,8 +44,9 @@ class Compactor {
 
   Task<LayerPtr> pack_if_high_cardinality(LayerKey key, LayerPtr layer, Priority priority);
 
-  [[nodiscard]] bool is_store_full() const;
-  Task<> spill_largest_layers();
+  // Starts spilling unless the store is within `target_bytes` or a spill is running. Thread-safe.
+  void start_spills(std::size_t target_bytes);
+  Task<> spill_largest_layers(std::size_t target_bytes);
   Task<Result<LayerPtr>> spill_layer(KeyedLayer input, Priority priority);
 
   ServiceContext& context_;
@@ -53,7 +56,7 @@ class Compactor {
 
   WeightedSemaphore merge_slots_;
   std::list<LayerKey> pending_merges_;
-  bool is_spilling_ = false;
+  std::atomic<bool> is_spilling_ = false;
   Notifier spills_finished_;
 
   prometheus::Counter& merged_links_;

@@ -19,8 +19,8 @@ namespace {
 
 constexpr Duration kBacklogCheckInterval = std::chrono::milliseconds(10);
 
-// A job holds the decoded, split and encoded forms of its frames: about this many times their size.
-constexpr std::size_t kJobMemoryFactor = 8;
+// A job holds two decoded copies of its frames: about this many times their size.
+constexpr std::size_t kJobMemoryFactor = 6;
 
 }  // namespace
 
@@ -197,10 +197,11 @@ Task<Result<Distributor::EncodedWindow>> Distributor::encode_window(PartSums ear
   const auto run_job = [&, routing = routing_]() -> Result<EncodedWindow> {
     const MemoryReservation reservation = context_.memory.force_reserve(job_bytes);
     TRAFMAT_ASSIGN(layers.emplace_back(), sum_frames(last_part.frames, last_part.range));
-    const LayerPtr sum = sum_layers(std::exchange(layers, {}));
+    LayerPtr sum = sum_layers(std::exchange(layers, {}));
+    std::vector<LayerPtr> parts = routing->splitter.split_layer(*std::exchange(sum, nullptr));
     EncodedWindow window{routing};
-    for (const LayerPtr& part : routing->splitter.split_layer(*sum)) {
-      window.parts.push_back(encode_layer(*part));
+    for (LayerPtr& part : parts) {
+      window.parts.push_back(encode_layer(*std::exchange(part, nullptr)));
     }
     return window;
   };

@@ -12,6 +12,13 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
 
+// Frames and jobs need some memory however small the limit is, so a small node spills sooner.
+std::size_t get_store_limit_bytes(const TileConfig& config, const MemoryBudget& budget) {
+  constexpr std::size_t kFixedWorkingBytes = std::size_t{96} << 20;
+  const std::size_t share_bytes = get_memory_share(budget, config.layer_memory_fraction);
+  return share_bytes - std::min(kFixedWorkingBytes, share_bytes * 3 / 4);
+}
+
 }  // namespace
 
 struct TileService::Components {
@@ -25,10 +32,9 @@ struct TileService::Components {
                                     .cache_timeout = config.scan_cache_timeout}),
         deliveries(context.memory,
                    get_memory_share(context.memory, config.delivery_cache_fraction)),
-        store(context.memory,
-              {.cascade_levels = config.cascade_levels,
-               .limit_bytes = get_memory_share(context.memory, config.layer_memory_fraction),
-               .cache_timeout = config.layer_cache_timeout}),
+        store(context.memory, {.cascade_levels = config.cascade_levels,
+                               .limit_bytes = get_store_limit_bytes(config, context.memory),
+                               .cache_timeout = config.layer_cache_timeout}),
         distributor(context, config, cluster, log, scan_cache),
         scanner(context, config, cluster.get_rpc_server(), log, scan_cache),
         scan_client(context.workers, cluster, log),
