@@ -1,0 +1,133 @@
+"""Records clients of a cluster under faults, and checks the record against each promise."""
+
+import argparse
+import contextlib
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from promises.checker import PROMISES, check_history
+from promises.client import ClientContext
+from promises.connection import Site
+from promises.faults import FAULTS
+from promises.history import HistoryWriter, read_history
+from promises.local_cluster import RUNTIME_DIRECTORY, LocalCluster
+from promises.report import print_report
+from promises.schedule import draw_rounds, is_in_fault_model, run_rounds
+from promises.traffic import Traffic
+from promises.workload import RecoveryTimeout, Workload
+
+HISTORY_NAME = "history.jsonl"
+
+
+def parse_round(text):
+    names = text.split("+")
+    if not set(names) <= set(FAULTS):
+        raise argparse.ArgumentTypeError(f"the faults are {', '.join(sorted(FAULTS))}")
+    if not is_in_fault_model(names):
+        raise argparse.ArgumentTypeError(f"{text} damages more than one disk")
+    return names
+
+
+def parse_arguments():
+    common = argparse.ArgumentParser(add_help=False)
+    common.add_argument("output_directory", type=lambda text: Path(text).resolve())
+    common.add_argument("--ignore", action="append", default=[], choices=PROMISES,
+                        metavar="PROMISE", help="a promise that does not affect the exit code")
+    recording = argparse.ArgumentParser(add_help=False, parents=[common])
+    recording.add_argument("--seed", type=int, default=1)
+    recording.add_argument("--rate", type=int, default=400_000, help="headers/s of one feed")
+    recording.add_argument("--recovery-timeout", type=float, default=120, metavar="SECONDS")
+    recording.add_argument("--clock-error", type=float, default=1, metavar="SECONDS",
+                           help="the tolerance of at=TIME")
+
+    parser = argparse.ArgumentParser(prog="check-promises.sh", description=__doc__)
+    commands = parser.add_subparsers(required=True, dest="command")
+    run = commands.add_parser("run", parents=[recording], help="inject faults on this machine")
+    run.set_defaults(site=None)
+    run.add_argument("--nodes", type=int, default=5, choices=range(3, 33), metavar="3..32")
+    run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
+                     type=lambda text: text.split("=", 1), help="a setting for every node")
+    run.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
+    faults = run.add_mutually_exclusive_group()
+    faults.add_argument("--random-faults", type=int, metavar="COUNT")
+    faults.add_argument("--rounds", nargs="+", type=parse_round, metavar="FAULT[+FAULT]",
+                        default=[[name] for name in FAULTS], help="default: each fault singly")
+    record = commands.add_parser("record", parents=[recording], help="load an existing cluster")
+    record.add_argument("--site", type=Path, required=True, help="the output of `trafmat init`")
+    record.add_argument("--duration", type=float, default=300, metavar="SECONDS")
+    record.add_argument("--has-retention", action="store_true", help="the nodes delete old data")
+    check = commands.add_parser("check", parents=[common], help="check a recorded history again")
+    check.add_argument("--site", type=Path, help="default: OUTPUT_DIRECTORY/site")
+    return parser.parse_args()
+
+
+def enter_namespaces():
+    """Restarts as the first process of new namespaces, which the kernel removes at its exit."""
+    os.execvp("unshare", [
+        "unshare", "--map-root-user", "--net", "--mount", "--pid", "--mount-proc", "--kill-child",
+        sys.executable, "-m", "promises", *sys.argv[1:], "--in-namespaces"])
+
+
+def create_history(arguments, has_retention):
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    return HistoryWriter(
+        arguments.output_directory / HISTORY_NAME, seed=arguments.seed,
+        clock_error=arguments.clock_error, has_retention=has_retention)
+
+
+def create_workload(arguments, history):
+    context = ClientContext(Site(arguments.site), history, Traffic(arguments.seed), arguments.seed)
+    return Workload(context, arguments.rate, arguments.recovery_timeout)
+
+
+def record_local_cluster(arguments):
+    if not arguments.in_namespaces:
+        enter_namespaces()
+    settings = dict(arguments.set)
+    history = create_history(arguments, any(name.startswith("retention") for name in settings))
+    cluster = LocalCluster(arguments.output_directory, history, arguments.nodes, settings)
+    tempfile.tempdir = str(RUNTIME_DIRECTORY)
+    rounds = arguments.rounds
+    if arguments.random_faults is not None:
+        rounds = draw_rounds(arguments.seed, arguments.random_faults)
+    with contextlib.suppress(RecoveryTimeout):
+        run_rounds(cluster, create_workload(arguments, history), rounds, arguments.seed)
+    cluster.kill_servers()
+    history.close()
+
+
+def record_existing_cluster(arguments):
+    history = create_history(arguments, arguments.has_retention)
+    workload = create_workload(arguments, history)
+    with contextlib.suppress(RecoveryTimeout):
+        workload.start_clients()
+        print(f"The clients are running. Inject faults for {arguments.duration} s.", flush=True)
+        time.sleep(arguments.duration)
+        workload.wait_for_recovery()
+        workload.stop_clients()
+        workload.read_final_state()
+    history.close()
+
+
+def main():
+    arguments = parse_arguments()
+    arguments.site = arguments.site or arguments.output_directory / "site"
+    history_path = arguments.output_directory / HISTORY_NAME
+    if arguments.command != "check" and history_path.exists():
+        sys.exit(f"{history_path} exists; select a new output_directory")
+    if arguments.command == "run":
+        record_local_cluster(arguments)
+    elif arguments.command == "record":
+        record_existing_cluster(arguments)
+    events = read_history(history_path)
+    key = (arguments.site / "collector" / "key").read_bytes()
+    violations = check_history(events, Traffic(events[0]["seed"]), key)
+    print_report(events, violations)
+    return int(any(violation.promise not in arguments.ignore for violation in violations))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,92 @@
+"""Checks the responses to batches, the collectors' exits and the feeds' counters."""
+
+import json
+
+from promises.history import select_events
+from promises.model import Violation, list_committed_positions
+
+
+def check_appends(batches, model):
+    appended = set()
+    for batch in batches:
+        if batch["status"] != 200:
+            continue
+        body = json.loads(batch["body"])
+        end = batch["first"] + batch["count"]
+        if body["next_sequence"] < end or (body["next_sequence"] > end and not body["duplicate"]):
+            yield Violation("batch_rules", f"next_sequence contradicts the end {end}", batch)
+        if body["duplicate"]:
+            continue
+        key = (batch["feed"], batch["first"])
+        committed = model.committed[batch["feed"]].get_before(batch["begin"])
+        if key in appended or committed > batch["first"]:
+            yield Violation("exactly_once", "a committed range was appended again", batch)
+        appended.add(key)
+
+
+def is_refusal_correct(batch, body, model):
+    stream = model.batch_streams.get((batch["feed"], batch["first"], batch["count"]))
+    if body["error"] == "gap":
+        return batch["first"] > body["next_sequence"]
+    if batch["first"] >= body["next_sequence"]:
+        return False
+    if body["error"] == "conflict":
+        return stream != batch["stream"]
+    return body["error"] == "overlap" and (stream is None or model.has_retention)
+
+
+def check_duplicates_and_refusals(batches, model):
+    for batch in batches:
+        if batch["status"] not in (200, 409) or batch["voided"]:
+            continue
+        body = json.loads(batch["body"])
+        committed = model.committed[batch["feed"]].get_before(batch["begin"])
+        if body["next_sequence"] < committed:
+            yield Violation("durability", f"the log had reached {committed}", batch)
+        if batch["status"] == 409 and not is_refusal_correct(batch, body, model):
+            yield Violation("batch_rules", f"{body['error']} does not apply", batch)
+
+
+def check_collectors(runs):
+    for run in runs:
+        allowed_codes = [0] + [-9] * run["killed"] + [1] * run["contested"]
+        if run["exit_code"] not in allowed_codes:
+            yield Violation("collector_retries", f"exit_code={run['exit_code']}", run)
+
+
+def check_counters(statuses, model):
+    for status in statuses:
+        for feed in status["feeds"]:
+            content = model.contents[feed["feed"]]
+            seen = feed.get("next_sequence")
+            if seen is None or seen > content.length:
+                continue
+            valid = content.count_valid_before(seen)
+            expected = {
+                "seen_packets": seen, "valid_packets": valid, "skipped_packets": seen - valid}
+            if not expected.items() <= feed.items():
+                yield Violation("exactly_once", f"feed={feed['feed']} must have {expected}", status)
+
+
+def check_final_positions(events, model):
+    """Without a final event, batches may be in flight, and the end of each log is unknown."""
+    for final in select_events(events, "final"):
+        for feed, content in enumerate(model.contents):
+            actual = final["next_sequences"][feed]
+            if actual != content.length:
+                promise = "durability" if actual < content.length else "exactly_once"
+                yield Violation(promise, f"feed={feed} must end at {content.length}", final)
+        for event in events:
+            for feed, sequence in list_committed_positions(event):
+                if sequence > model.contents[feed].length:
+                    yield Violation("exactly_once", f"feed={feed} never reached {sequence}", event)
+
+
+def check_ingest(events, model):
+    batches = select_events(events, "batch")
+    yield from model.violations
+    yield from check_appends(batches, model)
+    yield from check_duplicates_and_refusals(batches, model)
+    yield from check_collectors(select_events(events, "collector"))
+    yield from check_counters(select_events(events, "status"), model)
+    yield from check_final_positions(events, model)

@@ -1,0 +1,44 @@
+"""State and pacing that all recorded clients share."""
+
+import random
+import threading
+import time
+from dataclasses import dataclass, field
+
+from promises.connection import Site
+from promises.history import HistoryWriter
+from promises.traffic import FEED_COUNT, Traffic
+
+ANALYST_CREDENTIAL = "operator"
+
+
+@dataclass
+class ClientContext:
+    site: Site
+    history: HistoryWriter
+    traffic: Traffic
+    seed: int
+    load_factor: float = 1
+    stopping: threading.Event = field(default_factory=threading.Event)
+    # Estimates that guide the selection of queries. The checker does not use them.
+    valid_counts: list = field(default_factory=lambda: [0] * FEED_COUNT)
+    # Queries whose answers must not change.
+    repeatable_queries: list = field(default_factory=list)
+
+    def make_random(self, name):
+        return random.Random(f"{self.seed} {name}")
+
+
+class RateLimiter:
+    """Limits headers per second. After a stall it allows a burst of one second's headers."""
+
+    def __init__(self, context, rate):
+        self.context = context
+        self.rate = rate
+        self.next_time = time.monotonic()
+
+    def acquire_headers(self, count):
+        now = time.monotonic()
+        self.next_time = max(self.next_time, now - 1)
+        time.sleep(max(0, self.next_time - now))
+        self.next_time += count / (self.rate * self.context.load_factor)

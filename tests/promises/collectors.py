@@ -1,0 +1,152 @@
+"""Feeds that are written by `trafmat collect`."""
+
+import contextlib
+import json
+import queue
+import subprocess
+import tempfile
+import threading
+import time
+
+from harness.processes import BINARY
+from promises.client import RateLimiter
+
+CHUNK_SIZE = 30_011
+# Separates the stream offsets of successive standard input collectors.
+RUN_OFFSET_STEP = 123_457
+
+
+class CollectorProcess:
+    """One `trafmat collect` whose input is `count` headers of the feed's stream from `offset`."""
+
+    def __init__(self, context, feed, source, offset, count, has_key):
+        self.history = context.history
+        self.count = count
+        self.fields = {
+            "begin": self.history.get_time(), "feed": feed, "offset": offset, "has_key": has_key,
+            "input": "stdin" if source == "-" else "file", "killed": False, "contested": False}
+        self.stderr = tempfile.TemporaryFile("w+")
+        bundle = context.site.directory / ("collector" if has_key else "client")
+        self.process = subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL",
+             BINARY, "collect", "--cluster", bundle / "cluster.json", "--feed", str(feed),
+             "--token-file", context.site.get_token_path(f"feed-{feed}"), "--threads", "1",
+             "--buffer-size", "64MiB", "--format", "json", "--input-format", "hdr", source],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.stderr)
+
+    def kill_process(self):
+        self.fields["killed"] = True
+        self.process.kill()
+
+    def mark_contested(self, other):
+        self.fields["contested"] = other.fields["contested"] = True
+
+    def wait_for_exit(self):
+        with self.stderr, self.process.stdout:
+            output = self.process.stdout.read()
+            exit_code = self.process.wait()
+            self.stderr.seek(0)
+            self.history.record_event(
+                "collector", **self.fields, count=self.count, exit_code=exit_code,
+                summary=json.loads(output) if exit_code == 0 else None,
+                stderr=self.stderr.read()[-500:])
+        return exit_code
+
+
+class CollectorDriver:
+    def __init__(self, context, feed, rate):
+        self.context = context
+        self.feed = feed
+        self.rate = rate
+        self.stream = context.traffic.streams[feed]
+        self.random = context.make_random(f"collector {feed}")
+        # Holds "kill" or "duplicate". A task is done once a collector has succeeded after it.
+        self.fault_requests = queue.Queue()
+
+    def start_process(self, source, offset, count):
+        return CollectorProcess(
+            self.context, self.feed, source, offset, count, has_key=self.random.random() < 0.75)
+
+    def take_fault_request(self, timeout):
+        with contextlib.suppress(queue.Empty):
+            return self.fault_requests.get(timeout=timeout)
+
+
+class FileCollectorDriver(CollectorDriver):
+    """Sends the stream as consecutive files, and runs `collect` on each until it exits with 0."""
+
+    def send_file(self, path, offset, count):
+        fault = self.take_fault_request(0)
+        if fault == "kill":
+            for delay in sorted(self.random.uniform(0, 0.3) for _ in range(4)):
+                collector = self.start_process(path, offset, count)
+                time.sleep(delay)
+                collector.kill_process()
+                collector.wait_for_exit()
+        elif fault == "duplicate":
+            first, second = (self.start_process(path, offset, count) for _ in range(2))
+            first.mark_contested(second)
+            first.wait_for_exit()
+            second.wait_for_exit()
+        # A tenth of the successful runs are repeated, which must send nothing.
+        while self.start_process(path, offset, count).wait_for_exit() or self.random.random() < 0.1:
+            time.sleep(0.2)
+        if fault:
+            self.fault_requests.task_done()
+
+    def run_collectors(self):
+        rate_limiter = RateLimiter(self.context, self.rate)
+        offset = 0
+        while not self.context.stopping.is_set():
+            count = self.random.randint(self.rate // 2, 2 * self.rate)
+            rate_limiter.acquire_headers(count)
+            if not self.fault_requests.empty():
+                count += 5 << 20  # Several frames, so that a fault can interrupt the file.
+            with tempfile.NamedTemporaryFile(suffix=".hdr") as file:
+                file.write(self.stream.read_bytes(offset, count))
+                file.flush()
+                self.send_file(file.name, offset, count)
+            offset += count
+
+
+class StdinCollectorDriver(CollectorDriver):
+    """Keeps a collector supplied through standard input.
+
+    Only the next collector's summary tells how many headers a killed or fenced collector
+    committed, so the collector after a fault always reaches the end of its input.
+    """
+
+    def write_input(self, collector, finished):
+        rate_limiter = RateLimiter(self.context, self.rate)
+        with contextlib.suppress(BrokenPipeError), collector.process.stdin as pipe:
+            while not (collector.count and finished.is_set()):
+                offset = collector.fields["offset"] + collector.count
+                collector.count += CHUNK_SIZE
+                pipe.write(self.stream.read_bytes(offset, CHUNK_SIZE))
+                rate_limiter.acquire_headers(CHUNK_SIZE)
+
+    @contextlib.contextmanager
+    def supply_collector(self):
+        collector = self.start_process("-", self.random.randrange(100) * RUN_OFFSET_STEP, 0)
+        finished = threading.Event()
+        threading.Thread(target=self.write_input, args=(collector, finished), daemon=True).start()
+        yield collector
+        finished.set()
+        collector.wait_for_exit()
+
+    def replace_collector(self, collector, fault):
+        if fault == "kill":
+            collector.kill_process()
+        with self.supply_collector() as successor:
+            if fault == "duplicate":
+                successor.mark_contested(collector)
+            time.sleep(1.5)
+        self.fault_requests.task_done()
+
+    def run_collectors(self):
+        while not self.context.stopping.is_set():
+            with self.supply_collector() as collector:
+                while not self.context.stopping.is_set() and collector.process.poll() is None:
+                    if fault := self.take_fault_request(0.2):
+                        self.replace_collector(collector, fault)
+                        break

@@ -1,0 +1,281 @@
+"""The faults of a local cluster.
+
+Each is a generator that injects the fault, yields a dictionary of details for the history, and
+removes the fault. details["node"] is a node that need not answer meanwhile.
+"""
+
+import contextlib
+import functools
+import time
+from dataclasses import dataclass
+from random import Random
+from typing import Callable
+
+from promises.local_cluster import RPC_PORT, LocalCluster
+from promises.machine import NORMAL_SYNC_DELAY_US
+from promises.network import CLIENT_HOST
+from promises.workload import Workload
+
+OVERLOAD_FACTOR = 10
+LONG_PAUSE_SECONDS = 65
+
+
+@dataclass(frozen=True)
+class Fault:
+    inject: Callable
+    # If this is the only fault, ingest and queries must continue before it is removed.
+    keeps_service: bool
+    # The fault model allows one such fault until the cluster is healthy again.
+    destroys_data: bool
+
+
+FAULTS = {}
+
+
+def register_fault(name, keeps_service=True, destroys_data=False, **arguments):
+    def register(generator):
+        inject = functools.partial(contextlib.contextmanager(generator), **arguments)
+        FAULTS[name] = Fault(inject, keeps_service, destroys_data)
+        return generator
+    return register
+
+
+@dataclass
+class FaultContext:
+    cluster: LocalCluster
+    workload: Workload
+    random: Random
+
+    def select_node(self, role=None):
+        """Returns a node that had the role in the last status; by default, a random role."""
+        status = self.workload.status
+        feed = self.random.choice(status["feeds"])
+        candidates = {
+            "leader": [feed.get("leader")],
+            "follower": [node for node in feed.get("replicas", []) if node != feed["leader"]],
+            "tile_owner": [node["id"] for node in status["nodes"] if node.get("tiles")],
+            "publisher": [status["publisher"].get("leader")],
+        }
+        nodes = candidates[role or self.random.choice(list(candidates))]
+        return self.random.choice(
+            [node for node in nodes if node is not None] or self.get_all_nodes())
+
+    def get_all_nodes(self):
+        return list(range(len(self.cluster.nodes)))
+
+    def split_hosts(self, node):
+        """Returns the node's host and the hosts of its peers."""
+        hosts = self.cluster.node_hosts
+        return hosts[node], hosts[:node] + hosts[node + 1:]
+
+
+@register_fault("kill_leader", role="leader")
+@register_fault("kill_follower", role="follower")
+@register_fault("kill_tile_owner", role="tile_owner")
+@register_fault("kill_publisher", role="publisher")
+def kill_node(context, role):
+    node = context.select_node(role)
+    context.cluster.kill_node(node)
+    yield {"node": node}
+    context.cluster.nodes[node].start_process()
+
+
+@register_fault("restart")
+def restart_node(context):
+    node = context.select_node()
+    context.cluster.kill_node(node)
+    context.cluster.nodes[node].start_process()
+    yield {"node": node}
+
+
+@register_fault("power_loss_one", node_count=1)
+@register_fault("power_loss_two", keeps_service=False, node_count=2)
+@register_fault("power_loss_all", keeps_service=False, node_count=None)
+def cut_power(context, node_count):
+    cluster = context.cluster
+    first = context.select_node()
+    others = [node for node in context.get_all_nodes() if node != first]
+    nodes = [first, *context.random.sample(others, len(others))][:node_count]
+    # Slow synchronization just before the power loss leaves more writes to lose.
+    for node in nodes:
+        cluster.machines[node].control.sync_delay_us = context.random.randint(20_000, 200_000)
+    time.sleep(0.5)
+    unsynced_count = cluster.cut_power(nodes, context.random)
+    members = [] if node_count else cluster.etcd_members
+    for member in members:
+        member.kill_process()
+    yield {"node": first, "nodes": nodes, "unsynced_operations": unsynced_count}
+    for node in nodes:
+        cluster.machines[node].control.sync_delay_us = NORMAL_SYNC_DELAY_US
+    servers = members + [cluster.nodes[node] for node in nodes]
+    for server in context.random.sample(servers, len(servers)):
+        server.start_process()
+        time.sleep(context.random.uniform(0, 0.4))
+
+
+@register_fault("pause", seconds=0)
+@register_fault("long_pause", seconds=LONG_PAUSE_SECONDS)
+def pause_node(context, seconds):
+    node = context.select_node()
+    deadline = time.monotonic() + seconds
+    with context.cluster.nodes[node].pause_process():
+        yield {"node": node}
+        time.sleep(max(0, deadline - time.monotonic()))
+
+
+@register_fault("partition_from_all", groups=["peers", "etcd", "clients"])
+@register_fault("partition_from_cluster", groups=["peers", "etcd"])
+@register_fault("partition_from_peers", groups=["peers"])
+@register_fault("partition_from_one_peer", groups=["one_peer"])
+@register_fault("partition_from_etcd", groups=["etcd"])
+def partition_node(context, groups):
+    node = context.select_node()
+    host, peers = context.split_hosts(node)
+    hosts = {"peers": peers, "one_peer": [context.random.choice(peers)],
+             "etcd": context.cluster.etcd_hosts, "clients": [CLIENT_HOST]}
+    unreachable = [other for group in groups for other in hosts[group]]
+    with context.cluster.network.partition_hosts([host], unreachable):
+        yield {"node": node, "unreachable": unreachable}
+
+
+@register_fault("drop_inbound_packets", inbound=True, port=None)
+@register_fault("drop_outbound_packets", inbound=False, port=None)
+@register_fault("drop_inbound_connections", inbound=True, port=RPC_PORT)
+@register_fault("drop_outbound_connections", inbound=False, port=RPC_PORT)
+def partition_one_way(context, inbound, port):
+    node = context.select_node()
+    host, peers = context.split_hosts(node)
+    pairs = [(peer, host) if inbound else (host, peer) for peer in peers]
+    with context.cluster.network.drop_packets(pairs, port):
+        yield {"node": node}
+
+
+@register_fault("partition_halves", keeps_service=False)
+def partition_halves(context):
+    cluster = context.cluster
+    side = context.random.sample(cluster.node_hosts, len(cluster.node_hosts) // 2)
+    side += context.random.sample(cluster.etcd_hosts, context.random.randint(1, 2))
+    other_side = [host for host in cluster.node_hosts + cluster.etcd_hosts if host not in side]
+    with cluster.network.partition_hosts(side, other_side):
+        yield {"side": side}
+
+
+@register_fault("etcd_member_down", member_count=1)
+@register_fault("etcd_without_quorum", member_count=2)
+@register_fault("etcd_down", member_count=3)
+def stop_etcd(context, member_count):
+    members = context.random.sample(context.cluster.etcd_members, member_count)
+    paused = context.random.random() < 0.4
+    with contextlib.ExitStack() as stack:
+        for member in members:
+            if paused:
+                stack.enter_context(member.pause_process())
+            else:
+                member.kill_process()
+                stack.callback(member.start_process)
+        yield {"members": [member.host for member in members], "paused": paused}
+
+
+@register_fault("empty_disk", destroys_data=True, snapshots=[None])
+@register_fault("old_disk", destroys_data=True, snapshots=["initial", "recent", "recent"])
+def replace_disk(context, snapshots):
+    node = context.select_node()
+    server, machine = context.cluster.nodes[node], context.cluster.machines[node]
+    snapshot = context.random.choice(snapshots)
+    if snapshot == "recent":
+        with server.pause_process():
+            machine.save_snapshot(snapshot)
+        time.sleep(context.random.uniform(0.5, 2))
+    context.cluster.kill_node(node)
+    if snapshot:
+        machine.restore_snapshot(snapshot)
+    else:
+        machine.erase_disk()
+    time.sleep(context.random.choice([0, 0, 2]))
+    server.start_process()
+    yield {"node": node, "snapshot": snapshot}
+
+
+@register_fault("bit_flips", destroys_data=True)
+def flip_bits(context):
+    node = context.select_node()
+    with context.cluster.nodes[node].pause_process():
+        bit_count = context.cluster.machines[node].flip_bits(context.random)
+    yield {"node": node, "flipped_bits": bit_count}
+    # The restart starts a scrub, which finds the corruption that no query has read.
+    context.cluster.kill_node(node)
+    context.cluster.nodes[node].start_process()
+
+
+@register_fault("failed_fsync")
+def fail_fsync(context):
+    node = context.select_node(context.random.choice(["leader", "follower", "publisher"]))
+    control = context.cluster.machines[node].control
+    control.failed_sync_count = 0
+    control.sync_fails = 1
+    time.sleep(1.5)
+    # After a transient error, a node that retried the call would see it succeed.
+    control.sync_fails = control.failed_sync_count == 0 or context.random.random() < 0.5
+    details = {"node": node, "transient": not control.sync_fails}
+    yield details
+    details["unsynced_operations"] = context.cluster.cut_power([node], context.random)
+    details["failed_syncs"] = control.failed_sync_count
+    control.sync_fails = 0
+    context.cluster.nodes[node].start_process()
+
+
+@register_fault("slow_disk")
+def slow_disk(context):
+    node = context.select_node()
+    control = context.cluster.machines[node].control
+    control.sync_delay_us = context.random.choice([200_000, 1_500_000, 8_000_000])
+    yield {"node": node, "sync_delay_us": control.sync_delay_us}
+    control.sync_delay_us = NORMAL_SYNC_DELAY_US
+
+
+@register_fault("full_disk_one", on_all_nodes=False)
+@register_fault("full_disk_all", keeps_service=False, on_all_nodes=True)
+def fill_disks(context, on_all_nodes):
+    nodes = context.get_all_nodes() if on_all_nodes else [context.select_node()]
+    free_bytes = context.random.choice([0, 40 << 20])
+    for node in nodes:
+        with context.cluster.nodes[node].pause_process():
+            context.cluster.machines[node].fill_disk(free_bytes)
+    yield {"nodes": nodes, "free_bytes": free_bytes}
+    for node in nodes:
+        context.cluster.machines[node].free_disk()
+
+
+@register_fault("clock_skew")
+def skew_clock(context):
+    node = context.select_node(context.random.choice(["leader", "publisher"]))
+    control = context.cluster.machines[node].control
+    control.clock_offset_seconds = context.random.choice([-600, -20, -3, 3, 20, 600])
+    yield {"node": node, "clock_offset_seconds": control.clock_offset_seconds}
+    control.clock_offset_seconds = 0
+
+
+@register_fault("collector_killed", request="kill")
+@register_fault("two_collectors", request="duplicate")
+def disturb_collectors(context, request):
+    for collector in context.workload.collectors:
+        collector.fault_requests.put(request)
+    yield {}
+
+
+@register_fault("overload", keeps_service=False)
+def overload_cluster(context):
+    """Limits each disk to the busiest disk's present write rate, then multiplies the load."""
+    controls = [machine.control for machine in context.cluster.machines]
+    for control in controls:
+        control.written_bytes = 0
+    time.sleep(2)
+    bytes_per_second = max(200_000, *(control.written_bytes // 2 for control in controls))
+    for control in controls:
+        control.bytes_per_second = bytes_per_second
+    context.workload.context.load_factor = OVERLOAD_FACTOR
+    time.sleep(5)
+    yield {"bytes_per_second": bytes_per_second}
+    context.workload.context.load_factor = 1
+    for control in controls:
+        control.bytes_per_second = 0

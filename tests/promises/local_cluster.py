@@ -1,0 +1,123 @@
+"""A `trafmat init` deployment on one machine, with a network namespace for each process."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from harness.processes import BINARY, run_trafmat
+from promises.machine import Machine, build_shim, mount_tmpfs
+from promises.network import Network
+from promises.traffic import FEED_COUNT
+
+# Private to the check's mount namespace. `ip netns` keeps its files here too.
+RUNTIME_DIRECTORY = Path("/run")
+RPC_PORT = 7501
+# Small segments and fast repair make rolls, scrubbing and repair coincide with the faults.
+SETTINGS = {
+    "memory_limit": "512MiB", "worker_threads": 2, "io_threads": 2, "weight": 100,
+    "segment_size": "8MiB", "repair_delay": "3s", "scrub_rate": "1GiB"}
+
+
+class Server:
+    """A node or etcd process. Every method is valid in any state, so that faults can overlap."""
+
+    def __init__(self, host, command, directory, history, environment):
+        self.host = host
+        self.command = [
+            "ip", "netns", "exec", host, "env", "--chdir", directory / "site" / host,
+            *(f"{name}={value}" for name, value in environment.items()), *command]
+        self.log_path = directory / f"{host}.log"
+        self.history = history
+        self.process = None
+        self.pause_count = 0
+
+    def check_process(self):
+        """Records a crash if the process has exited by itself."""
+        if self.process and self.process.poll() is not None:
+            self.history.record_event(
+                "crash", host=self.host, exit_code=self.process.returncode,
+                log=self.log_path.read_text(errors="replace")[-600:])
+            self.process = None
+
+    def start_process(self):
+        self.check_process()
+        if not self.process:
+            with open(self.log_path, "ab") as log:
+                self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+
+    def send_signal(self, signal_number):
+        self.check_process()
+        if self.process:
+            self.process.send_signal(signal_number)
+
+    def kill_process(self):
+        self.send_signal(signal.SIGKILL)
+        if self.process:
+            self.process.wait()
+            self.process = None
+
+    @contextlib.contextmanager
+    def pause_process(self):
+        self.pause_count += 1
+        self.send_signal(signal.SIGSTOP)
+        if self.process:
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        yield
+        self.pause_count -= 1
+        if self.pause_count == 0:
+            self.send_signal(signal.SIGCONT)
+
+
+class LocalCluster:
+    def __init__(self, directory, history, node_count, settings):
+        self.node_hosts = [f"node-{index}" for index in range(node_count)]
+        self.etcd_hosts = [f"etcd-{index}" for index in range(3)]
+        mount_tmpfs(RUNTIME_DIRECTORY)
+        self.network = Network(self.node_hosts + self.etcd_hosts)
+        run_trafmat(
+            "init", "--output-dir", directory / "site", "--feeds", FEED_COUNT,
+            "--hosts", ",".join(self.network.addresses[host] for host in self.node_hosts),
+            "--etcd-hosts", ",".join(self.network.addresses[host] for host in self.etcd_hosts),
+            "--data-dir", RUNTIME_DIRECTORY / "data",
+            *(f"--set={name}={value}" for name, value in (SETTINGS | settings).items()))
+        library = build_shim(RUNTIME_DIRECTORY)
+        self.machines = [
+            Machine(RUNTIME_DIRECTORY / "data" / host, RUNTIME_DIRECTORY / "shim" / host, library)
+            for host in self.node_hosts]
+        for machine in self.machines:
+            mount_tmpfs(machine.disk)
+        self.nodes = [
+            Server(host, [BINARY, "node", "--config", "node.toml"], directory, history,
+                   machine.environment)
+            for host, machine in zip(self.node_hosts, self.machines)]
+        self.etcd_members = [
+            Server(host, ["sh", "-c", "set -a; . ./etcd.env; exec etcd"], directory, history,
+                   {"GOMAXPROCS": 2})
+            for host in self.etcd_hosts]
+
+    def start_servers(self):
+        """Starts every server that is not running."""
+        for server in self.etcd_members + self.nodes:
+            server.start_process()
+
+    def kill_servers(self):
+        for server in self.nodes + self.etcd_members:
+            server.kill_process()
+
+    def kill_node(self, node):
+        """Returns the undo records of the node's unsynchronized writes, which stay on its disk."""
+        self.nodes[node].kill_process()
+        return self.machines[node].take_undo_records()
+
+    def cut_power(self, nodes, random):
+        """Stops the nodes together. Returns the number of unsynchronized operations."""
+        for node in nodes:
+            self.nodes[node].send_signal(signal.SIGSTOP)
+        operation_count = 0
+        for node in nodes:
+            undo_records = self.kill_node(node)
+            self.machines[node].revert_writes(undo_records, random)
+            operation_count += len(undo_records)
+        return operation_count

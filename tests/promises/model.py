@@ -1,0 +1,107 @@
+"""What a history proves about each feed: its content, and when each prefix was committed."""
+
+import bisect
+import itertools
+import json
+from dataclasses import dataclass
+
+from promises.history import select_events
+from promises.oracle import FeedContent
+from promises.traffic import FEED_COUNT
+
+
+@dataclass
+class Violation:
+    promise: str
+    message: str
+    event: dict
+
+
+class RunningMaximum:
+    """The largest value that was observed before a given time."""
+
+    def __init__(self, observations):
+        ordered = sorted(observations)
+        self.times = [time for time, _ in ordered]
+        self.maxima = list(itertools.accumulate((value for _, value in ordered), max, initial=0))
+
+    def get_before(self, time):
+        return self.maxima[bisect.bisect_left(self.times, time)]
+
+
+def list_committed_positions(event):
+    """Returns the (feed, next_sequence) pairs that the event reports as committed."""
+    if event["type"] == "batch" and event["status"] in (200, 409):
+        return [(event["feed"], json.loads(event["body"]).get("next_sequence", 0))]
+    if event["type"] == "collector" and event["summary"]:
+        return [(event["feed"], event["summary"]["next_sequence"])]
+    if event["type"] == "status":
+        return [(feed["feed"], feed.get("next_sequence", 0)) for feed in event["feeds"]]
+    if event["type"] == "query" and event["status"] == 200:
+        windows = json.loads(event["body"])["windows"]
+        return [(window["feed"], window["sequence_end"]) for window in windows]
+    return []
+
+
+class Model:
+    """`violations` lists acknowledgements that contradict each other."""
+
+    def __init__(self, events, traffic):
+        self.streams = traffic.streams
+        self.has_retention = events[0]["has_retention"]
+        self.contents = [FeedContent() for _ in range(FEED_COUNT)]
+        # Maps (feed, first, count) of each acknowledged HTTP batch to its stream.
+        self.batch_streams = {}
+        self.violations = [
+            *self.add_batches(select_events(events, "batch", status=200)),
+            *self.add_files(select_events(events, "collector", input="file", exit_code=0)),
+            *self.add_stdin_runs(select_events(events, "collector", input="stdin"))]
+        observations = [[] for _ in range(FEED_COUNT)]
+        for event in events:
+            for feed, sequence in list_committed_positions(event):
+                observations[feed].append((event["end"], sequence))
+        self.committed = [RunningMaximum(pairs) for pairs in observations]
+
+    def count_committed_valid(self, feed, time):
+        """Returns a lower bound of the feed's committed valid packets at that time."""
+        return self.contents[feed].count_valid_before(self.committed[feed].get_before(time))
+
+    def add_batches(self, batches):
+        for batch in sorted(batches, key=lambda batch: (batch["first"], batch["end"])):
+            content = self.contents[batch["feed"]]
+            key = (batch["feed"], batch["first"], batch["count"])
+            if batch["first"] == content.length:
+                self.batch_streams[key] = batch["stream"]
+                content.append_headers(self.streams[batch["stream"]], *key[1:])
+            elif self.batch_streams.get(key) != batch["stream"]:
+                yield Violation("batch_rules", "a gap, overlap or conflict got status 200", batch)
+
+    def add_files(self, runs):
+        for run in sorted(runs, key=lambda run: run["offset"]):
+            content, summary = self.contents[run["feed"]], run["summary"]
+            if run["offset"] == content.length:
+                content.append_headers(self.streams[run["feed"]], run["offset"], run["count"])
+            if (summary["next_sequence"] != content.length
+                    or summary["resumed_packets"] + summary["total_packets"] != run["count"]):
+                yield Violation("exactly_once", f"the file must end at {content.length}", run)
+
+    def add_stdin_runs(self, runs):
+        """A failed run owns the headers that precede the next successful run."""
+        succeeded = [run for run in runs if run["summary"]]
+        failed = sorted((run for run in runs if not run["summary"]), key=lambda run: run["begin"])
+        for run in sorted(succeeded, key=lambda run: run["summary"]["first_sequence"]):
+            content, stream = self.contents[run["feed"]], self.streams[run["feed"]]
+            predecessors = [other for other in failed if other["begin"] < run["end"]]
+            failed = failed[len(predecessors):]
+            missing_count = run["summary"]["first_sequence"] - content.length
+            if missing_count < 0:
+                yield Violation("durability", f"the log had reached {content.length}", run)
+                return
+            if missing_count > (predecessors[0]["count"] if predecessors else 0):
+                yield Violation("exactly_once", f"no client sent {missing_count} headers", run)
+                return
+            if missing_count:
+                content.append_headers(stream, predecessors[0]["offset"], missing_count)
+            content.append_headers(stream, run["offset"], run["count"])
+            if run["summary"]["next_sequence"] != content.length:
+                yield Violation("exactly_once", f"the input must end at {content.length}", run)

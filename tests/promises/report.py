@@ -1,0 +1,56 @@
+"""Prints what a history covers and the result for each promise."""
+
+import itertools
+import json
+from collections import Counter
+
+from promises.checker import PROMISES
+from promises.history import select_events
+
+EXAMPLES_PER_PROMISE = 3
+
+
+def format_counts(values):
+    return ", ".join(f"{value}: {count}" for value, count in sorted(Counter(values).items()))
+
+
+def list_acknowledgement_gaps(events):
+    """Returns (duration, begin, feed) between first acknowledgements of consecutive batches."""
+    times = {}
+    for batch in select_events(events, "batch", status=200):
+        times.setdefault(batch["feed"], {}).setdefault(batch["first"], batch["end"])
+    return [
+        (end - begin, begin, feed)
+        for feed in times for begin, end in itertools.pairwise(sorted(times[feed].values()))]
+
+
+def print_coverage(events):
+    for title, event_type, field in [
+            ("Faults", "fault", "name"), ("Batches by status", "batch", "status"),
+            ("Queries by status", "query", "status"),
+            ("Collectors by exit code", "collector", "exit_code")]:
+        values = [event[field] for event in select_events(events, event_type)]
+        print(f"{title} ({len(values)}): {format_counts(values)}")
+    for field in ["unsynced_operations", "failed_syncs", "flipped_bits"]:
+        print(f"{field}: {sum(fault.get(field, 0) for fault in select_events(events, 'fault'))}")
+    for final in select_events(events, "final"):
+        print(f"Headers by feed: {final['next_sequences']}")
+    gaps = sorted(list_acknowledgement_gaps(events), reverse=True)[:3]
+    print("Longest acknowledgement gaps:", ", ".join(
+        f"{duration:.1f} s (feed {feed} at {begin:.0f} s)" for duration, begin, feed in gaps))
+    for event_type in ["failover", "recovery"]:
+        durations = sorted(
+            (event["end"] - event["begin"], "+".join(event["names"]))
+            for event in select_events(events, event_type))
+        print(f"Slowest {event_type}:", ", ".join(
+            f"{duration:.1f} s ({names})" for duration, names in durations[:-4:-1]))
+
+
+def print_report(events, violations):
+    print_coverage(events)
+    for promise in PROMISES:
+        selected = [violation for violation in violations if violation.promise == promise]
+        print(f"{promise:20}{f'VIOLATED {len(selected)} times' if selected else 'ok'}")
+        for violation in selected[:EXAMPLES_PER_PROMISE]:
+            print(f"  line {violation.event['line']}: {violation.message[:600]}")
+            print(f"    {json.dumps(violation.event)[:900]}")

@@ -1,0 +1,109 @@
+"""A correct history for the checker's tests, with answers from the brute-force reference."""
+
+import json
+from datetime import datetime, timezone
+
+import numpy as np
+from harness.reference import HEADER, compute_metrics
+from promises.traffic import CONFLICT_STREAM, Traffic
+
+KEY = bytes(range(32))
+TRAFFIC = Traffic(1)
+LEVEL = 17
+# The (stream, offset, count) parts of each feed. Feed 0 exceeds the period of its stream, a retry
+# with other content won in feed 1, and feed 3 begins with part of a killed collector's input.
+FEED_PARTS = [
+    [(0, 0, 1_200_000)],
+    [(1, 0, 100_000), (CONFLICT_STREAM, 100_000, 200_000)],
+    [(2, 0, 300_000)],
+    [(3, 500, 70_000), (3, 900_000, 230_000)]]
+HEADERS = [
+    np.frombuffer(b"".join(
+        TRAFFIC.streams[stream].read_bytes(offset, count) for stream, offset, count in parts),
+        HEADER)
+    for parts in FEED_PARTS]
+
+
+def make_answer(ranges, state="sealed"):
+    """ranges maps each feed to (valid_begin, valid_end)."""
+    windows, parts = [], []
+    for feed, (begin, end) in ranges.items():
+        sequences = np.flatnonzero(HEADERS[feed]["status"] == 0)
+        parts.append(HEADERS[feed][sequences[begin:end]])
+        windows.append({
+            "feed": feed, "index": begin >> LEVEL, "valid_begin": begin, "valid_end": end,
+            "sequence_begin": sequences[begin - 1] + 1 if begin else 0,
+            "sequence_end": sequences[end - 1] + 1, "time_end": "2030-01-01T00:00:00Z"})
+    return {"state": state, "level": LEVEL, "windows": windows, "missing_feeds": [],
+            **compute_metrics(KEY, np.concatenate(parts))}
+
+
+def make_sealed_answer(index, feeds=(0,)):
+    return make_answer({feed: (index << LEVEL, index + 1 << LEVEL) for feed in feeds})
+
+
+def make_query(time, body, status=200, **parameters):
+    return {"type": "query", "begin": time, "end": time + 0.5, "status": status, "body": body,
+            "retry_after": status == 503, "parameters": {"level": LEVEL, "feeds": "0"} | parameters}
+
+
+def make_batch(time, feed, first, count, stream, status=200, **body):
+    defaults = {"next_sequence": first + count, "duplicate": False} if status == 200 else {}
+    return {"type": "batch", "begin": time, "end": time + 0.5, "feed": feed, "first": first,
+            "count": count, "stream": stream, "voided": False, "status": status,
+            "retry_after": status == 503, "body": defaults | body}
+
+
+def make_collector(time, feed, offset, count, first_sequence=None, resumed_count=0):
+    """A collector without first_sequence was killed."""
+    killed = first_sequence is None
+    summary = None if killed else {
+        "first_sequence": first_sequence, "next_sequence": first_sequence + count - resumed_count,
+        "resumed_packets": resumed_count, "total_packets": count - resumed_count}
+    return {"type": "collector", "begin": time, "end": time + 0.5, "feed": feed, "offset": offset,
+            "count": count, "input": "file" if feed == 2 else "stdin", "killed": killed,
+            "contested": False, "exit_code": -9 if killed else 0, "summary": summary}
+
+
+def format_time(time):
+    return datetime.fromtimestamp(time, timezone.utc).isoformat()
+
+
+def make_named_events():
+    valid_count = np.count_nonzero(HEADERS[0]["status"] == 0)
+    return {
+        "run": {"type": "run", "unix_origin": 0, "clock_error": 1, "has_retention": False},
+        "append": make_batch(1, 0, 0, 300_000, 0),
+        "refused": make_batch(1, 1, 0, 100_000, 1, 503, error="unavailable"),
+        "retry": make_batch(2, 1, 0, 100_000, 1, duplicate=True),
+        "other_content": make_batch(3, 1, 100_000, 200_000, CONFLICT_STREAM),
+        "conflict": make_batch(
+            4, 1, 100_000, 200_000, 1, 409, error="conflict", next_sequence=300_000),
+        "killed_file": make_collector(1, 2, 0, 300_000),
+        "resumed_file": make_collector(2, 2, 0, 300_000, 1000, resumed_count=1000),
+        "killed_stdin": make_collector(1, 3, 500, 80_000),
+        "next_stdin": make_collector(2, 3, 900_000, 230_000, 70_000),
+        "early_now": make_query(5, make_sealed_answer(1), at="now"),
+        "not_sealed": make_query(6, {"error": "not_sealed"}, 404, index="2"),
+        "second_append": make_batch(10, 0, 300_000, 900_000, 0),
+        "duplicate": make_batch(11, 0, 0, 300_000, 0, duplicate=True, next_sequence=1_200_000),
+        "lagging_now": make_query(11, make_sealed_answer(7), at="now"),
+        "latest": make_query(12, make_sealed_answer(8), index="latest"),
+        "lagging_open": make_query(
+            11, make_answer({0: (8 << LEVEL, 1_100_000)}, "open"), index="open"),
+        "open": make_query(12, make_answer({0: (9 << LEVEL, valid_count)}, "open"), index="open"),
+        "merged": make_query(13, make_sealed_answer(0, range(4)), index="0", feeds="0,1,2,3"),
+        "repeated": make_query(14, make_sealed_answer(0, range(4)), index="0", feeds="0,1,2,3"),
+        "past": make_query(15, make_sealed_answer(1), at=format_time(8)),
+        "unavailable": make_query(16, {"error": "unavailable"}, 503, at="now"),
+        "status": {"type": "status", "begin": 17, "end": 18, "feeds": [{
+            "feed": 0, "next_sequence": 1_200_000, "seen_packets": 1_200_000,
+            "valid_packets": valid_count, "skipped_packets": 1_200_000 - valid_count}]},
+        "final": {"type": "final", "next_sequences": [len(headers) for headers in HEADERS]},
+    }
+
+
+def encode_events(named_events):
+    return [
+        event | {"line": line, "body": json.dumps(event.get("body"), default=int)}
+        for line, event in enumerate(named_events.values(), 1)]

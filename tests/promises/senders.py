@@ -1,0 +1,107 @@
+"""HTTP batch senders."""
+
+import contextlib
+import time
+from dataclasses import asdict, dataclass, replace
+
+from promises.client import RateLimiter
+from promises.connection import Connection
+from promises.traffic import CONFLICT_STREAM
+
+# Shorter batches of two streams could be equal by chance.
+MIN_CONFLICT_COUNT = 64
+# The short timeouts make retries overlap attempts that are still in flight.
+TIMEOUTS_SECONDS = [0.3, 1, 3, 10]
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Headers [first, first + count) of a stream, sent with first_sequence=first."""
+
+    first: int
+    count: int
+    stream: int
+
+
+class BatchSender:
+    """Pipelines batches to random nodes and retries until each range is acknowledged.
+
+    With probability conflict_share, a retry competes with its earlier attempts by sending other
+    content. The sender also repeats old batches and sends batches that must be refused.
+    """
+
+    def __init__(self, context, feed, rate, max_batch_size, conflict_share):
+        self.context = context
+        self.feed = feed
+        self.max_batch_size = max_batch_size
+        self.conflict_share = conflict_share
+        self.random = context.make_random(f"sender {feed}")
+        self.rate_limiter = RateLimiter(context, rate)
+        self.acknowledged = []
+        self.next_sequence = 0
+        self.connection = self.make_connection()
+
+    def make_connection(self):
+        site = self.context.site
+        return Connection(site, self.random.choice(site.nodes), f"feed-{self.feed}",
+                          self.random.choice(TIMEOUTS_SECONDS))
+
+    def send_batches(self, connection, batches):
+        """Makes one attempt. Returns the number of leading batches that got status 200."""
+        requests = [
+            (f"/v1/feeds/{self.feed}/batches?first_sequence={batch.first}",
+             self.context.traffic.streams[batch.stream].read_bytes(batch.first, batch.count))
+            for batch in batches]
+        begin = self.context.history.get_time()
+        acknowledged_count = 0
+        for index, response in enumerate(connection.exchange_requests(requests)):
+            voided = acknowledged_count < index
+            self.context.history.record_event(
+                "batch", begin=begin, feed=self.feed, node=connection.node, voided=voided,
+                **asdict(batches[index]), **asdict(response))
+            acknowledged_count += response.status == 200 and not voided
+        return acknowledged_count
+
+    def change_content(self, batch):
+        if batch.count < MIN_CONFLICT_COUNT:
+            return batch
+        return replace(batch, stream=CONFLICT_STREAM if batch.stream == self.feed else self.feed)
+
+    def commit_batches(self, batches):
+        while batches:
+            count = self.send_batches(self.connection, batches)
+            self.acknowledged += batches[:count]
+            batches = batches[count:]
+            if batches or self.random.random() < 0.05:
+                self.connection.close()
+                self.connection = self.make_connection()
+            if batches:
+                if self.random.random() < self.conflict_share:
+                    batches[0] = self.change_content(batches[0])
+                time.sleep(0.05)
+
+    def make_batch(self):
+        count = self.random.randint(1, self.max_batch_size) if self.random.random() < 0.8 else 1
+        self.next_sequence += count
+        return Batch(self.next_sequence - count, count, self.feed)
+
+    def run_appends(self):
+        stream = self.context.traffic.streams[self.feed]
+        while not self.context.stopping.is_set():
+            depth = self.random.randint(1, int(4 * self.context.load_factor))
+            batches = [self.make_batch() for _ in range(depth)]
+            self.rate_limiter.acquire_headers(sum(batch.count for batch in batches))
+            self.commit_batches(batches)
+            self.context.valid_counts[self.feed] = stream.count_valid_before(self.next_sequence)
+
+    def run_repeats(self):
+        """Sends duplicates, conflicts, overlaps and gaps concurrently with run_appends."""
+        while not self.context.stopping.wait(0.25):
+            if not self.acknowledged:
+                continue
+            batch = self.random.choice(self.acknowledged[-self.random.choice([1, 20, 10**9]):])
+            variant = self.random.choice([
+                batch, batch, self.change_content(batch), replace(batch, count=batch.count + 1),
+                replace(batch, first=1 << 40)])
+            with contextlib.closing(self.make_connection()) as connection:
+                self.send_batches(connection, [variant])

@@ -1,0 +1,141 @@
+"""The checker accepts a correct history, and names the promise that each modification violates."""
+
+import copy
+import functools
+import operator
+
+import pytest
+from promises.checker import PROMISES, check_history
+from promises.sample_history import (
+    KEY, TRAFFIC, encode_events, format_time, make_batch, make_named_events, make_query)
+from promises.schedule import draw_rounds, is_in_fault_model
+
+NOT_SEALED = {"error": "not_sealed"}
+
+
+def set_fields(*path, **fields):
+    return lambda events: functools.reduce(operator.getitem, path, events).update(fields)
+
+
+def add_to_field(*path, amount):
+    def modify(events):
+        functools.reduce(operator.getitem, path[:-1], events)[path[-1]] += amount
+    return modify
+
+
+def add_event(event):
+    return set_fields(added=event)
+
+
+def move_event(name, time):
+    return set_fields(name, begin=time, end=time + 0.5)
+
+
+def copy_body(source, destination, keep=()):
+    def modify(events):
+        kept = {name: events[destination]["body"][name] for name in keep}
+        events[destination]["body"] = events[source]["body"] | kept
+    return modify
+
+
+MODIFICATIONS = {
+    "durability": {
+        "log_is_short": add_to_field("final", "next_sequences", 0, amount=-1),
+        "gap_after_acknowledgement": add_event(
+            make_batch(20, 0, 1_200_000, 5, 0, 409, error="gap", next_sequence=300_000)),
+        "sealed_window_is_not_found": move_event("not_sealed", 11),
+    },
+    "exactly_once": {
+        "log_is_long": add_to_field("final", "next_sequences", 2, amount=1),
+        "retry_is_appended": add_event(make_batch(20, 0, 0, 300_000, 0)),
+        "concurrent_retry_is_appended": add_event(make_batch(1, 0, 0, 300_000, 0)),
+        "file_is_sent_twice": add_to_field("resumed_file", "summary", "next_sequence", amount=1000),
+        "log_exceeds_killed_collector_input": set_fields("killed_stdin", count=69_999),
+        "counter_is_wrong": add_to_field("status", "feeds", 0, "valid_packets", amount=1),
+        "answer_exceeds_log": add_to_field("open", "body", "windows", 0, "sequence_end", amount=9),
+    },
+    "batch_rules": {
+        "conflict_is_acknowledged": add_event(
+            make_batch(20, 1, 100_000, 200_000, 1, duplicate=True)),
+        "gap_is_acknowledged": add_event(make_batch(20, 1, 300_001, 5, 1)),
+        "overlap_is_acknowledged": add_event(make_batch(20, 1, 5, 299_995, 1, duplicate=True)),
+        "duplicate_is_refused": add_event(
+            make_batch(20, 1, 0, 100_000, 1, 409, error="conflict", next_sequence=300_000)),
+    },
+    "collector_retries": {"collector_fails": set_fields("killed_file", killed=False, exit_code=1)},
+    "window_bounds": {
+        "sequence_end_is_wrong": add_to_field(
+            "latest", "body", "windows", 0, "sequence_end", amount=1),
+        "sequence_begin_is_wrong": add_to_field(
+            "latest", "body", "windows", 0, "sequence_begin", amount=-1),
+        "partial_window_is_marked_sealed": copy_body("lagging_open", "latest", keep=["state"]),
+        "other_index_is_returned": set_fields("merged", "parameters", index="1"),
+    },
+    "exact_answers": {
+        "link_is_missing": add_to_field("latest", "body", "unique_links", amount=-1),
+        "packet_is_counted_twice": add_to_field(
+            "open", "body", "top_sources", 9, "value", amount=1),
+        "ranking_is_reversed": lambda events: events["latest"]["body"]["top_fan_in"].reverse(),
+        "metrics_are_of_another_window": copy_body("lagging_now", "latest", keep=["windows"]),
+    },
+    "complete_answers": {"feed_is_omitted": set_fields("early_now", "parameters", feeds="0,1")},
+    "immutable_answers": {
+        "bytes_change": set_fields("repeated", "body", cached=True),
+        "window_time_changes": set_fields("past", "body", "windows", 0, time_end=None),
+    },
+    "monotonic_prefixes": {
+        "now_is_behind_latest": move_event("lagging_now", 13),
+        "open_moves_backward": move_event("lagging_open", 13),
+        "other_level_is_behind": add_event(make_query(13, NOT_SEALED, 404, at="now", level=20)),
+    },
+    "past_times": {
+        "past_is_ahead_of_later_now": copy_body("latest", "past"),
+        "past_is_behind_earlier_now": set_fields("past", "parameters", at=format_time(14)),
+    },
+    "freshness": {
+        "now_is_stale": move_event("lagging_now", 15.6),
+        "open_is_stale": move_event("lagging_open", 20.6),
+    },
+    "explicit_refusals": {
+        "retry_after_is_missing": set_fields("unavailable", retry_after=False),
+        "internal_error": set_fields("refused", status=500),
+        "expired_without_retention": set_fields("not_sealed", status=410),
+    },
+    "no_crashes": {"node_exits": add_event({"type": "crash", "host": "node-1"})},
+    "recovery": {
+        "timeout": add_event({"type": "timeout", "expected": "a healthy cluster"}),
+        "run_is_incomplete": lambda events: events.pop("final"),
+    },
+}
+
+
+@pytest.fixture(scope="module")
+def named_events():
+    return make_named_events()
+
+
+def find_violated_promises(named_events, modify):
+    modified = copy.deepcopy(named_events)
+    modify(modified)
+    return {violation.promise for violation in check_history(encode_events(modified), TRAFFIC, KEY)}
+
+
+def test_correct_history_has_no_violations(named_events):
+    assert check_history(encode_events(named_events), TRAFFIC, KEY) == []
+
+
+def test_concurrent_answers_may_have_either_order(named_events):
+    assert not find_violated_promises(named_events, move_event("lagging_now", 12.4))
+
+
+@pytest.mark.parametrize(
+    "promise, name", [(promise, name) for promise in PROMISES for name in MODIFICATIONS[promise]])
+def test_modified_history_violates_promise(named_events, promise, name):
+    assert promise in find_violated_promises(named_events, MODIFICATIONS[promise][name])
+
+
+def test_random_rounds_are_repeatable_and_in_the_fault_model():
+    rounds = draw_rounds(7, 500)
+    assert rounds == draw_rounds(7, 500)
+    assert sum(map(len, rounds)) == 500
+    assert all(map(is_in_fault_model, rounds))
