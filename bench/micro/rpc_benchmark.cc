@@ -28,6 +28,9 @@ Task<> run_calls(benchmark::State* state, RpcClient* client, std::string address
       TRAFMAT_CHECK(response.ok());
       calls.pop_front();
     }
+    if (state->range(3) != 0) {
+      client->disconnect(address, {});
+    }
   }
   state->SetBytesProcessed(state->iterations() * state->range(1));
 }
@@ -56,8 +59,9 @@ void measure_calls(benchmark::State& state) {
 }
 
 BENCHMARK(measure_calls)
-    ->ArgNames({"tls", "bytes", "in_flight"})
-    ->ArgsProduct({{0, 1}, {64, 16 << 10, 1 << 20}, {1, 16}})
+    ->ArgNames({"tls", "bytes", "in_flight", "reconnect"})
+    ->ArgsProduct({{0, 1}, {64, 16 << 10, 1 << 20}, {1, 16}, {0}})
+    ->ArgsProduct({{0, 1}, {64}, {1}, {1}})
     ->MeasureProcessCPUTime()
     ->UseRealTime();
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ctime>
 #include <future>
 #include <random>
 #include <vector>
@@ -13,35 +14,36 @@
 namespace trafmat {
 namespace {
 
-// Spans several 100 ms periods of a cgroup CPU quota, so that the quota is part of the result.
-constexpr std::chrono::milliseconds kMeasurementDuration{300};
 constexpr std::size_t kKeyCount = 1 << 14;
-constexpr double kReferenceKeysPerSecond = 20e6;
+constexpr std::size_t kSortCount = 256;
+constexpr double kReferenceKeysPerSecond = 16e6;
 
-std::size_t count_keys_sorted_until(TimePoint deadline) {
+// Must run on a new thread. Dividing by CPU time excludes the time given to other processes.
+double measure_keys_per_cpu_second() {
   std::mt19937_64 random;
   std::vector<std::uint64_t> keys(kKeyCount);
-  std::size_t sorted_count = 0;
-  while (Clock::now() < deadline) {
+  for (std::size_t index = 0; index < kSortCount; ++index) {
     std::ranges::generate(keys, std::ref(random));
     std::ranges::sort(keys);
     TRAFMAT_CHECK(keys.front() <= keys.back());  // Keeps the compiler from removing the sort.
-    sorted_count += kKeyCount;
   }
-  return sorted_count;
+  timespec cpu_time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+  return kSortCount * kKeyCount /
+         to_seconds(std::chrono::seconds(cpu_time.tv_sec) +
+                    std::chrono::nanoseconds(cpu_time.tv_nsec));
 }
 
 }  // namespace
 
 std::uint32_t measure_node_weight(std::size_t thread_count) {
-  const TimePoint deadline = Clock::now() + kMeasurementDuration;
-  std::vector<std::future<std::size_t>> counts(thread_count);
-  for (auto& count : counts) {
-    count = std::async(std::launch::async, count_keys_sorted_until, deadline);
+  std::vector<std::future<double>> rates(thread_count);
+  for (auto& rate : rates) {
+    rate = std::async(std::launch::async, measure_keys_per_cpu_second);
   }
   double keys_per_second = 0;
-  for (auto& count : counts) {
-    keys_per_second += static_cast<double>(count.get()) / to_seconds(kMeasurementDuration);
+  for (auto& rate : rates) {
+    keys_per_second += rate.get();
   }
   const auto weight = std::lround(kDefaultNodeWeight * keys_per_second / kReferenceKeysPerSecond);
   return std::max<std::uint32_t>(1, weight);

@@ -7,7 +7,8 @@
 namespace trafmat {
 namespace {
 
-constexpr std::chrono::seconds kIdleCheckInterval{30};
+// A TLS handshake takes milliseconds, so periodic calls to every node must find open connections.
+constexpr std::chrono::minutes kIdleCheckInterval{5};
 
 }  // namespace
 

@@ -33,8 +33,11 @@ Result<TlsContext> create_tls_context(const TlsFiles& files) {
   TRAFMAT_CHECK(context != nullptr, "{}", take_openssl_error());
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  // Some systems prefer P-384, which doubles the CPU time of a handshake.
+  SSL_CTX_set1_groups_list(context.get(), "X25519:P-256");
   SSL_CTX_set_num_tickets(context.get(), 0);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  // By default OpenSSL also sends the authority's certificate, which the peer has already.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   if (SSL_CTX_load_verify_file(context.get(), files.ca_file.c_str()) != 1) {
     return make_load_error("ca_file", files.ca_file);
   }
