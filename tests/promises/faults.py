@@ -1,7 +1,7 @@
 """The faults of a local cluster.
 
 Each is a generator that injects the fault, yields a dictionary of details for the history, and
-removes the fault. details["node"] is a node that need not answer meanwhile.
+removes the fault. Meanwhile one node need not answer: details["node"], or details["peer"] instead.
 """
 
 import contextlib
@@ -126,16 +126,23 @@ def pause_node(context, seconds):
 @register_fault("partition_from_all", groups=["peers", "etcd", "clients"])
 @register_fault("partition_from_cluster", groups=["peers", "etcd"])
 @register_fault("partition_from_peers", groups=["peers"])
-@register_fault("partition_from_one_peer", groups=["one_peer"])
 @register_fault("partition_from_etcd", groups=["etcd"])
 def partition_node(context, groups):
     node = context.select_node()
     host, peers = context.split_hosts(node)
-    hosts = {"peers": peers, "one_peer": [context.random.choice(peers)],
-             "etcd": context.cluster.etcd_hosts, "clients": [CLIENT_HOST]}
+    hosts = {"peers": peers, "etcd": context.cluster.etcd_hosts, "clients": [CLIENT_HOST]}
     unreachable = [other for group in groups for other in hosts[group]]
     with context.cluster.network.partition_hosts([host], unreachable):
-        yield {"node": node, "unreachable": unreachable}
+        yield {"node": node}
+
+
+@register_fault("partition_from_one_peer")
+def partition_pair(context):
+    node = context.select_node()
+    host, peers = context.split_hosts(node)
+    peer = context.random.choice(peers)
+    with context.cluster.network.partition_hosts([host], [peer]):
+        yield {"node": node, "peer": context.cluster.node_hosts.index(peer)}
 
 
 @register_fault("drop_inbound_packets", inbound=True, port=None)

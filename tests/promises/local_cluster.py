@@ -45,7 +45,9 @@ class Server:
         self.check_process()
         if not self.process:
             with open(self.log_path, "ab") as log:
-                self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+                # In the shell's session, job control would send SIGHUP to a paused server.
+                self.process = subprocess.Popen(
+                    self.command, stdout=log, stderr=log, start_new_session=True)
 
     def send_signal(self, signal_number):
         self.check_process()

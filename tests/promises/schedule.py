@@ -53,6 +53,14 @@ def wait_for_scrub(workload):
     workload.wait_until("the end of scrubbing", is_scrub_finished)
 
 
+def wait_for_failover(workload, details):
+    affected = [details.get("node"), details.get("peer")]
+    workload.wait_for_service(
+        [node for node in workload.context.site.nodes if node not in affected])
+    if "peer" in details:
+        workload.wait_for_answers(affected)
+
+
 def run_round(context, names):
     workload, history = context.workload, context.workload.history
     delays = [context.random.uniform(0, 1.5) for _ in range(2 * len(names))]
@@ -62,8 +70,7 @@ def run_round(context, names):
             stack.callback(time.sleep, delays.pop())
             if names == [name] and FAULTS[name].keeps_service:
                 begin = history.get_time()
-                workload.wait_for_service(
-                    [node for node in context.get_all_nodes() if node != details.get("node")])
+                wait_for_failover(workload, details)
                 history.record_event("failover", begin=begin, names=names)
             time.sleep(delays.pop())
         time.sleep(context.random.choice([0, 1, 1, 5]))

@@ -106,7 +106,7 @@ class Workload:
         self.wait_until(f"an answer to {parameters} from nodes={nodes}", is_answered)
 
     def wait_for_service(self, nodes):
-        """Waits until every feed advances and each of nodes answers small and large queries."""
+        """Waits until every feed advances and each of nodes answers queries."""
         batch_counts = [len(sender.acknowledged) for sender in self.senders]
         initial = self.wait_until("the feeds' positions", lambda: self.get_positions(nodes))
         self.wait_until("progress of every feed", lambda: all(
@@ -114,8 +114,12 @@ class Workload:
         self.wait_until("acknowledgements over HTTP", lambda: all(
             len(sender.acknowledged) > count for sender, count in zip(self.senders, batch_counts)))
         for node in nodes:
-            self.query_until_answered({"level": 17, "at": "now"}, [node])
-            self.query_until_answered({"level": 27, "index": "open"}, [node])
+            self.wait_for_answers([node])
+
+    def wait_for_answers(self, nodes):
+        """Waits until any of nodes answers a small and a large query."""
+        self.query_until_answered({"level": 17, "at": "now"}, nodes)
+        self.query_until_answered({"level": 27, "index": "open"}, nodes)
 
     def wait_for_recovery(self):
         self.wait_for_service(self.context.site.nodes)
