@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <iterator>
+#include <map>
 #include <utility>
 
 #include "block/layer_codec.h"
@@ -17,13 +18,39 @@ constexpr std::uint64_t kMaxConcurrentSteps = 32;
 }  // namespace
 
 struct LayerLoader::Load {
-  Priority priority = Priority::kSeal;
+  Priority priority = Priority::kQuery;
   bool keeps_layers = false;
+  std::vector<LayerPtr> layers;
+
   // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
   // scans the log.
-  std::vector<KeyedLayer> steps;
+  struct FeedSteps {
+    std::vector<KeyedLayer> pending;
+    std::size_t running_count = 0;
+  };
+  std::map<FeedId, FeedSteps> feeds;
+  std::uint64_t step_count = 0;
+  std::uint64_t max_step_packet_count = 1;
 
-  std::vector<LayerPtr> layers;
+  void add_step(KeyedLayer step) {
+    ++step_count;
+    max_step_packet_count = std::max(max_step_packet_count,
+                                     step.key.range.size() * step.key.tiles.count() / kTileCount);
+    feeds[step.key.feed].pending.push_back(std::move(step));
+  }
+
+  // Returns the unfinished feed with the fewest running steps, or null. This spreads the scans over
+  // the replicas, and a feed without a leader delays no other.
+  FeedSteps* choose_feed() {
+    FeedSteps* chosen = nullptr;
+    for (auto& [id, feed] : feeds) {
+      if (!feed.pending.empty() &&
+          (chosen == nullptr || feed.running_count < chosen->running_count)) {
+        chosen = &feed;
+      }
+    }
+    return chosen;
+  }
 };
 
 LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
@@ -60,7 +87,9 @@ void LayerLoader::plan_key(const LayerKey& key, Load& load) {
   const OffsetRange windows = get_whole_windows(key.range);
   LayerCover cover = store_.find_cover({key.feed, windows, key.tiles});
   std::ranges::move(cover.layers, std::back_inserter(load.layers));
-  std::ranges::move(cover.supersets, std::back_inserter(load.steps));
+  for (KeyedLayer& superset : cover.supersets) {
+    load.add_step(std::move(superset));
+  }
   for (const LayerKey& gap : cover.gaps) {
     plan_gap(gap, load);
   }
@@ -75,7 +104,7 @@ void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
     const LayerKey window{gap.feed, get_window_range(kSplitLevel, index), gap.tiles};
     if (!deliveries_.find_window(window).empty()) {
       plan_scans({gap.feed, {uncached_begin, window.range.begin}, gap.tiles}, load);
-      load.steps.push_back({window, nullptr});
+      load.add_step({window, nullptr});
       uncached_begin = window.range.end;
     }
   }
@@ -88,27 +117,14 @@ void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
   for (OffsetRange remainder = gap.range; !remainder.empty();) {
     const OffsetRange range =
         intersect_ranges(remainder, get_window_range(level, remainder.begin >> level));
-    load.steps.push_back({{gap.feed, range, gap.tiles}, nullptr});
+    load.add_step({{gap.feed, range, gap.tiles}, nullptr});
     remainder.begin = range.end;
   }
 }
 
 Task<Status> LayerLoader::run_load(Load& load) {
-  if (load.steps.empty()) {
-    co_return Status{};
-  }
-  // Alternating feeds spread the scans over the replicas. Every node uses this order, so their
-  // requests for one range arrive while its scan is cached.
-  std::ranges::sort(load.steps, {}, [](const KeyedLayer& step) {
-    return std::pair(step.key.range.begin % get_window_size(kMaxLevel), step.key.feed);
-  });
-  std::uint64_t max_link_count = 1;
-  for (const KeyedLayer& step : load.steps) {
-    max_link_count =
-        std::max(max_link_count, step.key.range.size() * step.key.tiles.count() / kTileCount);
-  }
-  const std::uint64_t concurrency =
-      std::min({1 + scan_capacity_ / max_link_count, kMaxConcurrentSteps, load.steps.size()});
+  const std::uint64_t concurrency = std::min(
+      {1 + scan_capacity_ / load.max_step_packet_count, kMaxConcurrentSteps, load.step_count});
   std::vector<Task<Status>> runners;
   std::generate_n(std::back_inserter(runners), concurrency, [&] { return run_steps(load); });
   for (const Status& status : co_await gather_results(std::move(runners))) {
@@ -119,17 +135,23 @@ Task<Status> LayerLoader::run_load(Load& load) {
 
 Task<Status> LayerLoader::run_steps(Load& load) {
   Status status;
-  while (!load.steps.empty()) {
-    const KeyedLayer step = std::move(load.steps.back());
-    load.steps.pop_back();
+  while (Load::FeedSteps* const feed = load.choose_feed()) {
+    // Newest first: small windows recover soonest, and all owners ask for a range while it is
+    // cached.
+    const KeyedLayer step = std::move(feed->pending.back());
+    feed->pending.pop_back();
+    ++feed->running_count;
     Result<LayerPtr> layer =
         co_await running_steps_.run_task(step.key, produce_layer(step, load.priority));
+    --feed->running_count;
     if (!layer.ok()) {
       status = layer.error();
       // A prefetch continues with the other feeds.
-      std::erase_if(load.steps, [&](const KeyedLayer& other) {
-        return load.keeps_layers || other.key.feed == step.key.feed;
-      });
+      for (auto& [id, other] : load.feeds) {
+        if (load.keeps_layers || &other == feed) {
+          other.pending.clear();
+        }
+      }
     } else if (load.keeps_layers) {
       load.layers.push_back(std::move(*layer));
     }

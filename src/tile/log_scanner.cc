@@ -19,7 +19,12 @@ constexpr std::size_t kMaxScanBytesPerPacket = 32;
 
 constexpr std::size_t kMaxBufferedPartCount = 16;
 
-constexpr Priority kScanPriority = Priority::kSeal;
+bool is_small_scan(OffsetRange range) { return range.size() <= get_window_size(kSplitLevel); }
+
+// A rebuild must not delay deliveries.
+Priority get_scan_priority(OffsetRange range) {
+  return is_small_scan(range) ? Priority::kSeal : Priority::kQuery;
+}
 
 }  // namespace
 
@@ -57,8 +62,8 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
     return encode_layer(*filter_layer(sum_layers(slices), tiles));
   };
   TRAFMAT_CO_ASSIGN(Attachments parts,
-                    co_await map_key_ranges<SharedBytes>(context_.workers, kScanPriority, {layer},
-                                                         encode_slices));
+                    co_await map_key_ranges<SharedBytes>(context_.workers, get_scan_priority(range),
+                                                         {layer}, encode_slices));
   co_return RpcResponse<wire::TileScanResponse>({}, std::move(parts));
 }
 
@@ -67,7 +72,7 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key) {
     co_return cached;
   }
   WeightedSemaphore& scan_packets =
-      key.range.size() <= get_window_size(kSplitLevel) ? small_scan_packets_ : large_scan_packets_;
+      is_small_scan(key.range) ? small_scan_packets_ : large_scan_packets_;
   co_return co_await running_scans_.run_task(
       key, scan_packets.run_task(key.range.size(), build_layer(key)));
 }
@@ -77,8 +82,9 @@ Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key) {
   for (const LayerKey& gap : cover.gaps) {
     TRAFMAT_CO_TRY(co_await decode_range(gap.feed, gap.range, cover.layers));
   }
-  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, kScanPriority,
-                                                           std::move(cover.layers)));
+  TRAFMAT_CO_ASSIGN(LayerPtr sum,
+                    co_await sum_in_parallel(context_.workers, get_scan_priority(key.range),
+                                             std::move(cover.layers)));
   co_return cache_.insert_layer(key, std::move(sum));
 }
 
@@ -92,7 +98,7 @@ Task<Status> LogScanner::decode_range(FeedId feed, OffsetRange range,
       return charge_layer(context_.memory, std::move(layer));
     };
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> sums,
-                      co_await map_in_parallel<LayerPtr>(context_.workers, kScanPriority,
+                      co_await map_in_parallel<LayerPtr>(context_.workers, get_scan_priority(range),
                                                          parts.size(), sum_part));
     std::ranges::move(sums, std::back_inserter(layers));
     range.begin = parts.back().range.end;

@@ -17,8 +17,13 @@ constexpr std::chrono::seconds kScanTimeout(10);
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
   TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes, co_await find_scanners(key.feed, key.range));
-  Result<LayerPtr> layer = make_error(ErrorCode::kUnavailable, "feed={} has no leader", key.feed);
+  Result<LayerPtr> layer =
+      make_error(ErrorCode::kUnavailable, "no node with frames of feed={} is up", key.feed);
   for (const NodeId node : nodes) {
+    // A call to a node that went down during an earlier attempt would wait for its timeout.
+    if (!cluster_.get_placement()->is_node_up(node)) {
+      continue;
+    }
     layer = co_await request_scan(node, key, priority);
     if (layer.ok() || !is_retryable(layer.error().code)) {
       break;
@@ -37,10 +42,8 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(FeedId feed, OffsetR
               return location.valid.size();
             })->nodes;
   }
-  const PlacementPtr placement = cluster_.get_placement();
-  std::erase_if(nodes, [&](NodeId node) { return !placement->is_node_up(node); });
-  const NodeId leader = placement->get_log_leader(feed);
-  if (leader != kNoNode && std::ranges::find(nodes, leader) == nodes.end()) {
+  const NodeId leader = cluster_.get_placement()->get_log_leader(feed);
+  if (std::ranges::find(nodes, leader) == nodes.end()) {
     nodes.push_back(leader);
   }
   co_return nodes;

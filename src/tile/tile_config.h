@@ -23,7 +23,8 @@ struct TileConfig {
   // Shares of the memory limit.
   double layer_memory_fraction = 0.6;
   double delivery_cache_fraction = 0.2;
-  double scan_memory_fraction = 0.2;       // For scans of the log; half as much caches them.
+  double scan_memory_fraction = 0.2;  // For scans of the log.
+  double scan_cache_fraction = 0.04;
   double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
 
   // An evictable layer is dropped this long after it was stored, unless it is still in use.

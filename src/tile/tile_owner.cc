@@ -166,7 +166,9 @@ Task<> TileOwner::rebuild_required_windows() {
     }
     const Status status = co_await loader_.prefetch_layers(std::move(keys));
     if (!status.ok()) {
-      spdlog::debug("tile rebuild is incomplete: {}", status.error().message);
+      // The delay grows with each failure, so a lasting failure is reported only a few times.
+      spdlog::log(delay < kMaxRebuildDelay ? spdlog::level::info : spdlog::level::debug,
+                  "tile rebuild is incomplete: {}", status.error().message);
       // Without memory or spill space, another pass would only drop the layers again.
       needs_rebuild_ = needs_rebuild_ || status.error().code != ErrorCode::kDiskFull;
     }

@@ -12,6 +12,12 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
 
+// The cache must hold a scan, or each owner's request would repeat it.
+std::size_t get_scan_cache_bytes(const TileConfig& config, const MemoryBudget& budget) {
+  constexpr std::size_t kMinBytes = std::size_t{14} << 20;
+  return std::max(kMinBytes, get_memory_share(budget, config.scan_cache_fraction));
+}
+
 // Frames and jobs need some memory however small the limit is, so a small node spills sooner.
 std::size_t get_store_limit_bytes(const TileConfig& config, const MemoryBudget& budget) {
   constexpr std::size_t kFixedWorkingBytes = std::size_t{96} << 20;
@@ -27,8 +33,7 @@ struct TileService::Components {
       : context(service_context),
         config(std::move(tile_config)),
         executor(context.runtime.get_next_executor()),
-        scan_cache(context.memory, {.limit_bytes = get_memory_share(
-                                        context.memory, config.scan_memory_fraction / 2),
+        scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
                                     .cache_timeout = config.scan_cache_timeout}),
         deliveries(context.memory,
                    get_memory_share(context.memory, config.delivery_cache_fraction)),
