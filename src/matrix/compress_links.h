@@ -5,9 +5,9 @@
 
 #include "matrix/layer.h"
 
-// Stream compaction. Kernels first record which links to keep and then call these functions: where
-// speculative store bypass is disabled, as on many virtual machines, a store whose address depends
-// on a comparison delays every later load.
+// Stream compaction. Kernels first record which links to keep and then call these functions,
+// because a store whose address depends on a comparison delays later loads
+// (journal/merge-kernel.md).
 namespace trafmat {
 
 inline constexpr std::size_t kBitmapWordBits = 64;

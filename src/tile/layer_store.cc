@@ -92,7 +92,11 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
       hierarchy = &feed.partitions.back().hierarchy;
     }
     replaced = remove_layer(*hierarchy, key.range);
-    hierarchy->insert_layer(key.range, layer, Clock::now() + config_.cache_timeout);
+    const bool duplicates_links =
+        has_high_cardinality(key, *layer) && hierarchy->is_superseded(key.range);
+    hierarchy->insert_layer(
+        key.range, layer,
+        duplicates_links ? get_reuse_expiry_time() : Clock::now() + config_.cache_timeout);
     ++layer_count_;
     memory_bytes_ += layer->get_memory_bytes();
   }

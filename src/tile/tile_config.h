@@ -20,7 +20,7 @@ struct TileConfig {
   // journal/cascade-levels.md compares the alternatives.
   std::vector<int> cascade_levels = {22, 25};
 
-  // Shares of the memory limit.
+  // Upper bounds, as shares of the memory budget. Caches yield when the whole budget is used.
   double layer_memory_fraction = 0.6;
   double delivery_cache_fraction = 0.2;
   double scan_memory_fraction = 0.2;  // For scans of the log.
@@ -29,7 +29,7 @@ struct TileConfig {
 
   // An evictable layer is dropped this long after it was stored, unless it is still in use.
   Duration layer_cache_timeout = std::chrono::seconds(24);
-  Duration scan_cache_timeout = std::chrono::seconds(2);
+  Duration scan_cache_timeout = std::chrono::seconds(1);
 
   // A feed has no credit while a committed window has waited this long for a responsive owner.
   Duration max_delivery_lag = std::chrono::seconds(1);

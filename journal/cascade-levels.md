@@ -1,0 +1,68 @@
+# Which levels the tile owners keep
+
+## Problem
+
+Owners receive level-20 windows. Each further level costs a merge and 12 bytes per link for as long
+as analysts ask about it (20 s), and saves work in every evaluation that uses it. The first version
+kept levels 20, 23 and 27, all decoded, each for 25 s after its last use.
+
+Its first profile (`reference` with 8 feeds, 100 million packets/s, 30 s) held 10.2 GB of layers,
+3.4 bytes per packet. The top entry was no kernel of ours: page zeroing took 19% of all CPU, and
+merges took under 3%. A separate test explained why. On this virtual machine the first touch of a
+page cost 2.83 ns per byte, and 0.06 to 0.08 ns once the guest had used the page before. Resident
+growth is therefore CPU time. Also, 25 s at 300 million packets/s would not have fitted in the
+23 GB that six 8 GiB nodes give to layers.
+
+## Measurements
+
+One owner's sixth of 8 `backbone` feeds over 2^27 packets each, on one core of a machine with a load
+average near 50. Absolute times are inflated by that load. Evaluations ran three times and merges
+once.
+
+| Layers of level | Layer count | Bytes per packet | Evaluation, ns per packet |
+|---|---|---|---|
+| 20 | 1,024 | 1.99 | 7.77 to 8.05 |
+| 22 | 256 | 1.34 | 2.33 to 2.38 |
+| 23 | 128 | 1.14 | 1.57 to 1.66 |
+| 24 | 64 | 0.99 | 1.20 to 1.32 |
+| 25 | 32 | 0.90 | 1.42 to 1.47 |
+| 27 | 8 | 0.79 | 0.91 to 1.14 |
+
+| Merge | 20-22 | 20-23 | 22-24 | 22-25 | 23-25 | 24-27 | 25-27 | 23-27 |
+|---|---|---|---|---|---|---|---|---|
+| ns per packet | 0.68 | 0.97 | 0.52 | 0.73 | 0.47 | 0.70 | 0.51 | 0.98 |
+
+Two guesses were wrong. A larger ratio saves almost no merge time: 23 to 27 costs the same in one
+step as in two, because comparisons, not memory, are the limit. And evaluation is not linear in the
+links: past about 128 layers its cost per link rises, to about three times at 1,024. With 16 feeds,
+levels 23 and 27 reach 256 layers in an open window.
+
+## Options
+
+Derived from the tables, not run end to end. "Links read" is the stored links per packet, summed over
+one evaluation of each level from 21 to 27. Memory includes level 20 in encoded form (0.72).
+
+| Levels above 20 | Merge, ns per packet | Links read | Bytes per packet |
+|---|---|---|---|
+| 23, 27, with level 20 decoded | 1.95 | 0.78 | 3.9 |
+| 23, 25, 27 | 1.95 | 0.74 | 3.6 |
+| 23, 25 | 1.44 | 0.75 | 2.8 |
+| 22, 24, 27 | 1.90 | 0.71 | 3.8 |
+| **22, 25** | 1.41 | 0.73 | 3.0 |
+
+A level-27 layer has only 12% fewer links than four of level 25, and would be the largest burst of
+work at the moment when every level seals. It is not built.
+
+## Result
+
+The change has three parts: levels 22 and 25; level 20 kept as the delivered bytes (4.4 instead of
+12 bytes per link, for 5 ns per link on each use); and expiry 24 s after creation, because one query
+at age 20 s used to keep a layer until 45 s. `reference` at 150 million packets/s for 20 s then held
+3.1 bytes per packet. That figure includes cached scans, which the earlier one omits;
+the earlier run had also begun to expire layers. Page zeroing was still 14% of CPU, since so short a
+run only grows.
+
+The split level stays 20 and no other was built. A block is one level-20 window, so level 17 would
+send 0.25 instead of 0.156 links per packet. Level 22 would send 0.11, but levels 20 and 21 would
+then come from the log. Levels 17 to 19 and open windows already do, and their responses are half as
+many bytes as all deliveries (1.1 against 2.1 GB in that run).
