@@ -1,11 +1,13 @@
 #include "server/node.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include <thread>
 
 #include "anonymize/key.h"
 #include "cluster/cluster_view.h"
+#include "cluster/node_weight.h"
 #include "common/process.h"
 #include "evaluate/evaluator.h"
 #include "ingest/ingest_service.h"
@@ -25,6 +27,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Huge pages add 25 to 60 MiB of resident memory, which a smaller node cannot spare.
+constexpr std::uint64_t kMinHugePageMemoryBytes = std::uint64_t{1} << 30;
+
 NodeConfig resolve_defaults(NodeConfig config) {
   const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
   if (config.memory_limit_bytes == 0) {
@@ -37,7 +42,7 @@ NodeConfig resolve_defaults(NodeConfig config) {
     config.io_thread_count = std::clamp(cpu_count / 2, 1U, 8U);
   }
   if (config.cluster.weight == 0) {
-    config.cluster.weight = kDefaultNodeWeight * config.worker_thread_count;
+    config.cluster.weight = measure_node_weight(config.worker_thread_count);
   }
   return config;
 }
@@ -78,6 +83,9 @@ class Node::Services {
   }
 
   Status start() {
+    if (config_.memory_limit_bytes < kMinHugePageMemoryBytes) {
+      prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+    }
     TRAFMAT_ASSIGN(key_, load_key_file(config_.key_file));
     TRAFMAT_ASSIGN(directory_,
                    DataDirectory::open(config_.data_directory, config_.cluster.node_id));

@@ -1,5 +1,6 @@
 import contextlib
 import json
+import os
 import shutil
 import socket
 import ssl
@@ -10,8 +11,8 @@ from harness.api import Api
 from harness.processes import run_trafmat, start_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 
-# Below the ports that `trafmat up --base-port 0` and the kernel select.
-BASE_PORT = 9600
+# Below the ports that `trafmat up --base-port 0` and the kernel select; one range per test worker.
+BASE_PORT = 4000 + 120 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 BATCH_TARGET = "/v1/feeds/1/batches?first_sequence=0"
 
 
@@ -111,3 +112,15 @@ def test_cluster_with_tls_grows_and_enforces_credentials(deployment, tmp_path):
     wait_until(lambda: [node["state"] for node in api.get_status()["nodes"]] == ["up"] * 4)
     key = (deployment.site / "authority" / "key").read_bytes()
     check_answer(api.query(level=20, index=0, feeds=2), key, {2: headers})
+
+
+def test_benchmark_uses_tls_and_credentials(deployment, tmp_path):
+    site = deployment.site
+    shutil.copy(site / "tokens" / "ana.token", site / "tokens" / "analyst.token")
+    for transport in ["--raw=false", "--raw=true"]:
+        result = run_trafmat(
+            "bench", "smoke", "--cluster", site / "collector" / "cluster.json", "--feeds", 2,
+            "--token-dir", site / "tokens", "--node-config", site / "node-0" / "node.toml",
+            "--seed", 1, "--rate", "300k", "--duration", "3s", "--data-dir", tmp_path, transport,
+            "--correctness-only", "--format", "json")
+        assert None not in [row["seconds"] for row in json.loads(result.stdout)["cpu"]]
