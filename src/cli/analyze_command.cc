@@ -1,30 +1,26 @@
 #include <boost/json/value.hpp>
 
 #include "cli/answer_output.h"
+#include "cli/export_options.h"
+#include "cli/filter_options.h"
+#include "cli/input_export.h"
 #include "cli/input_options.h"
 #include "client/input_matrix.h"
 #include "common/service_context.h"
 #include "common/summary_json.h"
 #include "evaluate/summarize_layers.h"
+#include "query/query_request.h"
 
 namespace trafmat {
 namespace {
-
-void append_maxima_json(const Summary& summary, boost::json::object& output) {
-  const auto get_maximum = [](const Ranking& ranking) {
-    return ranking.empty() ? 0 : ranking[0].value;
-  };
-  output["max_source_packets"] = get_maximum(summary.top_sources);
-  output["max_destination_packets"] = get_maximum(summary.top_destinations);
-  output["max_fan_out"] = get_maximum(summary.top_fan_out);
-  output["max_fan_in"] = get_maximum(summary.top_fan_in);
-}
 
 struct AnalyzeCommand {
   std::vector<std::string> input_names;
   InputOptions input_options;
   std::string key_path;
-  QueryOptions query{.count_unique_addresses = true};
+  Parameters parameters = {{"metrics", "all"}};  // As for /v1/query and /v1/export.
+  std::string output_path;
+  bool exports_real_addresses = false;
   OutputFormat format = OutputFormat::kTable;
 
   void add_options(CLI::App& command) {
@@ -34,19 +30,21 @@ struct AnalyzeCommand {
                     "Anonymization key; without it, real addresses are shown")
         ->type_name("FILE");
     input_options.add_options(command);
-    command.add_option("--top", query.top_count, "Entries per ranking")
-        ->check(CLI::Range(1U, kMaxTopCount))
-        ->capture_default_str();
+    add_parameter_option(command, parameters, "top",
+                         "Entries per ranking: 1 to 10000 (default: 10)");
+    add_filter_options(command, parameters);
     add_format_option(command, format);
-  }
 
-  Result<InputMatrix> build_matrix(std::span<const Input> inputs) const {
-    std::unique_ptr<CryptoPan> crypto_pan;
-    if (!key_path.empty()) {
-      TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(key_path));
-      crypto_pan = std::make_unique<CryptoPan>(key);
+    CLI::Option* export_format = command.add_option_function<std::string>(
+        "--export", [this](const std::string& name) { parameters["format"] = name; },
+        "Write the matrix instead of its metrics: csv, table, json, mtx, grb, links or tar");
+    export_format->type_name("FORMAT")->excludes("--top", "--format");
+    for (CLI::Option* option : add_export_options(command, parameters, output_path)) {
+      option->needs(export_format);
     }
-    return build_input_matrix(inputs, crypto_pan.get(), input_options.thread_count);
+    command.add_flag("--real-addresses", exports_real_addresses, "Export without anonymization")
+        ->needs(export_format)
+        ->excludes("--key-file");
   }
 
   Status run() const {
@@ -54,7 +52,30 @@ struct AnalyzeCommand {
     for (const std::string& name : input_names) {
       TRAFMAT_ASSIGN(inputs.emplace_back(), Input::resolve(name, input_options.format));
     }
-    TRAFMAT_ASSIGN(const InputMatrix matrix, build_matrix(inputs));
+    std::unique_ptr<CryptoPan> crypto_pan;
+    if (!key_path.empty()) {
+      TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(key_path));
+      crypto_pan = std::make_unique<CryptoPan>(key);
+    }
+    return parameters.contains("format") ? write_matrix(inputs, crypto_pan.get())
+                                         : print_report(inputs, crypto_pan.get());
+  }
+
+  Status write_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan) const {
+    TRAFMAT_ASSIGN(const ExportOptions options, parse_export_options(parameters));
+    if (crypto_pan == nullptr && !exports_real_addresses) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--export requires --key-file, or --real-addresses to skip anonymization");
+    }
+    return write_export(output_path, [&](ExportOutput& output) {
+      return export_inputs(inputs, crypto_pan, options, input_options.thread_count, output);
+    });
+  }
+
+  Status print_report(std::span<const Input> inputs, const CryptoPan* crypto_pan) const {
+    TRAFMAT_ASSIGN(const QueryOptions query, parse_query_options(parameters));
+    TRAFMAT_ASSIGN(const InputMatrix matrix,
+                   build_input_matrix(inputs, crypto_pan, input_options.thread_count));
     ServiceContext context(1, input_options.thread_count, SIZE_MAX);
     TRAFMAT_ASSIGN(const Summary summary, context.runtime.run_blocking(summarize_layers(
                                               matrix.layers, query, context.workers)));
@@ -62,7 +83,7 @@ struct AnalyzeCommand {
     boost::json::object report{{"anonymized", !key_path.empty()}};
     append_status_counts_json(matrix.status_counts, report);
     append_summary_json(summary, query.top_count, report);
-    append_maxima_json(summary, report);
+    append_maxima_json(report);
     boost::json::array& input_reports = report["inputs"].emplace_array();
     for (std::size_t index = 0; index < inputs.size(); ++index) {
       print_input_warnings(inputs[index], matrix.statistics[index]);
@@ -77,11 +98,13 @@ struct AnalyzeCommand {
 };
 
 const CommandRegistration kRegistration(
-    "analyze", {"Compute all metrics of capture files, without a cluster",
-                "  trafmat analyze capture.pcap.gz\n"
-                "  trafmat analyze --key-file key --format json monday.pcapng tuesday.pcapng\n"
-                "  trafmat analyze --input-format sflow datagrams.pcap",
-                &configure_command<AnalyzeCommand>});
+    "analyze",
+    {"Compute all metrics of capture files, without a cluster",
+     "  trafmat analyze capture.pcap.gz\n"
+     "  trafmat analyze --key-file key --format json monday.pcapng tuesday.pcapng\n"
+     "  trafmat analyze --key-file key --export tar --byte-order swapped -o 0.tar in.pcap\n"
+     "  trafmat analyze --input-format sflow datagrams.pcap",
+     &configure_command<AnalyzeCommand>});
 
 }  // namespace
 }  // namespace trafmat

@@ -100,12 +100,17 @@ class MatrixBuilder {
 
 }  // namespace
 
-Result<InputMatrix> build_input_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan,
-                                       std::size_t thread_count) {
+Status check_inputs_are_finite(std::span<const Input> inputs) {
   if (const auto live = std::ranges::find_if(inputs, &Input::is_live); live != inputs.end()) {
     return make_error(ErrorCode::kInvalidArgument, "{} is a live input, which has no end",
                       live->name);
   }
+  return {};
+}
+
+Result<InputMatrix> build_input_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan,
+                                       std::size_t thread_count) {
+  TRAFMAT_TRY(check_inputs_are_finite(inputs));
   MatrixBuilder builder(inputs, crypto_pan);
   {
     std::vector<std::jthread> threads(thread_count);

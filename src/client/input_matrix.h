@@ -16,6 +16,9 @@ struct InputMatrix {
   std::vector<InputStatistics> statistics;  // One per input.
 };
 
+// Returns kInvalidArgument for a live input.
+Status check_inputs_are_finite(std::span<const Input> inputs);
+
 // Reads `inputs` to their ends, in order, on `thread_count` threads. Addresses stay unchanged if
 // `crypto_pan` is null. Returns kInvalidArgument for a live input.
 Result<InputMatrix> build_input_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan,

@@ -1,2 +1,2 @@
-trafmat_add_library(server trafmat_ingest trafmat_tile trafmat_evaluate trafmat_query Boost::url
+trafmat_add_library(server trafmat_ingest trafmat_explore Boost::url
                     PkgConfig::toml)

@@ -10,6 +10,8 @@
 #include "cluster/node_weight.h"
 #include "common/process.h"
 #include "evaluate/evaluator.h"
+#include "explore/audit_log.h"
+#include "explore/explore_service.h"
 #include "ingest/ingest_service.h"
 #include "log/replicated_log_service.h"
 #include "query/query_service.h"
@@ -76,6 +78,9 @@ class Node::Services {
         router_(config_.tls.is_enabled(), std::bind_front(&Services::authenticate_token, this)) {}
 
   ~Services() {
+    if (audit_) {
+      audit_->stop();
+    }
     context_.stop();
     if (store_) {
       store_->stop();
@@ -152,6 +157,8 @@ class Node::Services {
                     [this](FeedId feed) { return tiles_->has_credit(feed); });
     evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);
     queries_.emplace(context_, QueryConfig(), *cluster_, *logs_, *evaluator_);
+    explore_.emplace(context_, ExploreConfig(), *cluster_, *tiles_, *evaluator_, *queries_);
+    audit_.emplace(*cluster_, config_.data_directory / "audit.jsonl");
     status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_});
   }
 
@@ -167,6 +174,8 @@ class Node::Services {
   void add_routes() {
     add_batch_routes(router_, *ingest_);
     add_query_routes(router_, *queries_);
+    add_explore_routes(router_, *explore_, compute_key_fingerprint(key_));
+    add_reveal_routes(router_, key_, context_.workers, *audit_);
     add_status_routes(router_, *status_);
     add_membership_routes(router_, *cluster_, *logs_, *queries_);
     add_credential_routes(router_, *credentials_);
@@ -195,6 +204,8 @@ class Node::Services {
   std::optional<IngestService> ingest_;
   std::unique_ptr<Evaluator> evaluator_;
   std::optional<QueryService> queries_;
+  std::optional<ExploreService> explore_;
+  std::optional<AuditLog> audit_;
   std::optional<StatusService> status_;
   HttpRouter router_;
   std::optional<HttpServer> http_server_;

@@ -1,0 +1,167 @@
+#include <absl/strings/str_split.h>
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
+
+#include "cli/answer_output.h"
+#include "cli/export_options.h"
+#include "cli/export_output.h"
+#include "cli/filter_options.h"
+#include "common/text.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+using ResponseHeaders = std::map<std::string, std::string>;
+
+class Sha256 {
+ public:
+  Sha256() { TRAFMAT_CHECK(EVP_DigestInit(context_.get(), EVP_sha256()) == 1); }
+
+  void add_bytes(std::string_view bytes) {
+    TRAFMAT_CHECK(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
+  }
+
+  std::string finish_digest() {
+    std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+    TRAFMAT_CHECK(EVP_DigestFinal(context_.get(), digest.data(), nullptr) == 1);
+    return format_hex(digest);
+  }
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context_{EVP_MD_CTX_new(),
+                                                                   &EVP_MD_CTX_free};
+};
+
+json::object convert_export_headers(const ResponseHeaders& headers) {
+  const auto level = json::parse(headers.at("trafmat-level")).to_number<int>();
+  json::array windows;
+  for (const auto entry : absl::StrSplit(headers.at("trafmat-cut"), ',', absl::SkipEmpty())) {
+    const std::vector<std::string> fields = absl::StrSplit(entry, absl::ByAnyChar(":-"));
+    windows.emplace_back(json::object{{"feed", std::stoull(fields.at(0))},
+                                      {"index", std::stoull(fields.at(1)) >> level},
+                                      {"valid_begin", std::stoull(fields.at(1))},
+                                      {"valid_end", std::stoull(fields.at(2))}});
+  }
+  json::object manifest{{"format_version", 1},
+                        {"state", headers.at("trafmat-state")},
+                        {"level", level},
+                        {"windows", windows},
+                        {"key_fingerprint", headers.at("trafmat-key-fingerprint")}};
+  if (headers.contains("trafmat-links")) {
+    manifest["valid_packets"] = std::stoull(headers.at("trafmat-packets"));
+    manifest["unique_links"] = std::stoull(headers.at("trafmat-links"));
+  }
+  return manifest;
+}
+
+void print_export_summary(const ResponseHeaders& headers, std::uint64_t byte_count) {
+  const std::string totals =
+      headers.contains("trafmat-links")
+          ? fmt::format("{} links, {} packets, ", headers.at("trafmat-links"),
+                        headers.at("trafmat-packets"))
+          : "";
+  fmt::print(stderr, "exported {}{}\nlevel {}, {}; valid offsets by feed: {}\n", totals,
+             format_byte_size(byte_count), headers.at("trafmat-level"), headers.at("trafmat-state"),
+             headers.at("trafmat-cut"));
+}
+
+struct ExportCommand {
+  ClientOptions client;
+  Parameters parameters;
+  std::string format = "csv";
+  std::string output_path;
+  std::string manifest_path;
+  bool prints_statistics = false;
+
+  void add_options(CLI::App& command) {
+    client.add_options(command);
+    add_selector_options(command, parameters);
+    add_filter_options(command, parameters);
+    command.add_option("--format", format, "csv, table, json, mtx, grb, links or tar")
+        ->capture_default_str();
+    const auto [byte_order, output] = add_export_options(command, parameters, output_path);
+    CLI::Option* manifest = command.add_option(
+        "--manifest", manifest_path, "Also write the cut, totals and SHA-256 to this JSON file");
+    command
+        .add_flag("--statistics", prints_statistics,
+                  "Print the Graph Challenge's nine quantities instead of the links")
+        ->excludes(byte_order, output, manifest->type_name("FILE"));
+  }
+
+  Status print_statistics() const {
+    static const std::map<std::string, OutputFormat> kFormats = {{"table", OutputFormat::kTable},
+                                                                 {"json", OutputFormat::kJson},
+                                                                 {"csv", OutputFormat::kCsv}};
+    if (!kFormats.contains(format)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--format={} must be csv, table or json with --statistics", format);
+    }
+    ApiRequest request{.path = "/v1/query", .parameters = parameters};
+    request.parameters.insert({{"metrics", "all"}, {"top", "1"}});
+    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
+    json::object answer = json::parse(body).as_object();
+    append_maxima_json(answer);
+    for (const char* ranking : {"top_sources", "top_destinations", "top_fan_out", "top_fan_in"}) {
+      answer.stable_erase(ranking);
+    }
+    print_answer(answer, kFormats.at(format));
+    return {};
+  }
+
+  Status download_links() const {
+    TRAFMAT_ASSIGN(const auto api, client.create_client());
+    ApiRequest request{.path = "/v1/export", .parameters = parameters};
+    request.parameters["format"] = format;
+    ResponseHeaders headers;
+    std::uint64_t byte_count = 0;
+    Sha256 checksum;
+    TRAFMAT_TRY(write_export(output_path, [&](ExportOutput& output) {
+      const auto write_part = [&](const HttpClientResponse& response, std::string_view part) {
+        if (headers.empty()) {
+          headers = response.headers;
+          const auto estimate = parse_integer("estimate", headers["trafmat-estimated-bytes"]);
+          output.set_estimated_bytes(estimate ? *estimate : 0);
+        }
+        if (!manifest_path.empty()) {
+          checksum.add_bytes(part);
+        }
+        byte_count += part.size();
+        return output.write_bytes(as_byte_span(part));
+      };
+      return api->stream_response(request, write_part);
+    }));
+    print_export_summary(headers, byte_count);
+    if (manifest_path.empty()) {
+      return {};
+    }
+
+    json::object manifest = convert_export_headers(headers);
+    manifest["parameters"] = json::value_from(request.parameters);
+    manifest["bytes"] = byte_count;
+    manifest["sha256"] = checksum.finish_digest();
+    return write_export(manifest_path, [&](ExportOutput& output) {
+      return output.write_bytes(as_byte_span(json::serialize(manifest) + "\n"));
+    });
+  }
+
+  Status run() const { return prints_statistics ? print_statistics() : download_links(); }
+};
+
+const CommandRegistration kRegistration(
+    "export",
+    {"Write the anonymized matrix of a window to a file",
+     "  export TRAFMAT_CLUSTER=cluster.json\n"
+     "  trafmat export --level 20 --index 5 > links.csv\n"
+     "  trafmat export --level 27 --sources 135.242.180.132 -o peers.csv\n"
+     "  trafmat export --level 27 --at=-1h --format grb -o matrix.grb --manifest matrix.json\n"
+     "  trafmat export --level 23 --feeds 0 --format tar --byte-order swapped -o challenge.tar",
+     &configure_command<ExportCommand>});
+
+}  // namespace
+}  // namespace trafmat

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "common/bytes.h"
+#include "common/clock.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+// Writes to a file descriptor, with a progress bar if standard error is a terminal.
+class ExportOutput {
+ public:
+  explicit ExportOutput(int descriptor);
+  ExportOutput(const ExportOutput&) = delete;
+  ExportOutput& operator=(const ExportOutput&) = delete;
+  ~ExportOutput();
+
+  [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_; }
+  void set_estimated_bytes(std::uint64_t byte_count) { estimated_bytes_ = byte_count; }
+
+  Status write_bytes(ByteSpan bytes);
+
+ private:
+  void print_progress() const;
+
+  int descriptor_;
+  bool shows_progress_;
+  std::uint64_t estimated_bytes_ = 0;
+  std::uint64_t written_bytes_ = 0;
+  TimePoint next_progress_time_;
+};
+
+using ExportWriter = std::function<Status(ExportOutput&)>;
+
+// Calls `writer` for the file `path`, or for standard output if `path` is empty or "-". After a
+// failure the output cannot be mistaken for complete: see docs/export.md.
+Status write_export(const std::string& path, const ExportWriter& writer);
+
+}  // namespace trafmat

@@ -1,0 +1,94 @@
+#include <boost/json/parse.hpp>
+
+#include "cli/export_options.h"
+#include "cli/filter_options.h"
+#include "cli/table.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+// Adds the window indexes and the first entry of each ranking as scalar fields.
+void flatten_point(json::object& point) {
+  json::array indexes;
+  for (const json::value& window : point.at("windows").as_array()) {
+    indexes.emplace_back(format_cell(window.at("feed")) + ":" + format_cell(window.at("index")));
+  }
+  point["feed_indexes"] = std::move(indexes);
+  append_maxima_json(point);
+  for (auto& field : point) {
+    if (field.key().starts_with("top_") && !field.value().as_array().empty()) {
+      field.value() = format_cell(field.value().at(0).at("address"));
+    }
+  }
+}
+
+Table make_history_table(json::array points, bool has_all_metrics) {
+  bool has_error = false;
+  for (json::value& point : points) {
+    if (point.as_object().contains("error")) {
+      has_error = true;
+    } else {
+      flatten_point(point.as_object());
+    }
+  }
+  std::vector<std::string> columns = {
+      "time",        "valid_packets",      "unique_links",     "max_link_packets",
+      "top_sources", "max_source_packets", "top_destinations", "max_destination_packets",
+      "top_fan_out", "max_fan_out",        "top_fan_in",       "max_fan_in",
+      "feed_indexes"};
+  if (has_all_metrics) {
+    columns.insert(columns.begin() + 3, {"unique_sources", "unique_destinations"});
+  }
+  if (has_error) {
+    columns.emplace_back("error");
+  }
+  return make_table(points, columns);
+}
+
+struct HistoryCommand {
+  ClientOptions client;
+  ApiRequest request{.path = "/v1/history", .parameters = {{"metrics", "default"}}};
+  OutputFormat format = OutputFormat::kTable;
+
+  void add_options(CLI::App& command) {
+    client.add_options(command);
+    for (const auto& [name, description] :
+         {std::pair("level", "A window holds 2^LEVEL valid packets: 17 to 27"),
+          {"feeds", "Feeds such as 0-3,7 (default: all)"},
+          {"from", "Start time: RFC 3339, or relative such as -1h (default: -5m)"},
+          {"to", "End time (default: now)"},
+          {"step", "Time between points, such as 10s (default: 1/60 of the range)"},
+          {"top", "Entries per ranking with --format json: 1 to 100 (default: 1)"},
+          {"metrics", "\"all\" adds unique_sources and unique_destinations"},
+          {"group", "Rank prefixes of this length instead of addresses"}}) {
+      add_parameter_option(command, request.parameters, name, description);
+    }
+    command.get_option("--level")->type_name("LEVEL")->required();
+    add_filter_options(command, request.parameters);
+    add_format_option(command, format);
+  }
+
+  Status run() const {
+    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
+    if (format == OutputFormat::kJson) {
+      fmt::print("{}\n", body);
+    } else {
+      print_table(make_history_table(json::parse(body).at("points").as_array(),
+                                     request.parameters.at("metrics") == "all"),
+                  format);
+    }
+    return {};
+  }
+};
+
+const CommandRegistration kRegistration(
+    "history",
+    {"Show how the live view changed over time",
+     "  trafmat history --cluster cluster.json --level 27 --from=-1h --step 1m\n"
+     "  trafmat history --cluster cluster.json --level 20 --sources 135.242.180.132 --format csv",
+     &configure_command<HistoryCommand>});
+
+}  // namespace
+}  // namespace trafmat

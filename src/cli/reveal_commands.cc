@@ -1,0 +1,94 @@
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <iostream>
+
+#include "cli/client_options.h"
+#include "cli/table.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+// `trafmat anonymize` if kHasRealInput, and `trafmat reveal` otherwise.
+template <bool kHasRealInput>
+struct MappingCommand {
+  ClientOptions client;
+  std::vector<std::string> arguments;
+  OutputFormat format = OutputFormat::kTable;
+
+  void add_options(CLI::App& command) {
+    command.add_option(kHasRealInput ? "ADDRESS" : "PSEUDONYM", arguments,
+                       "Up to 1000 addresses or CIDR prefixes (default: read standard input)");
+    client.add_options(command);
+    add_format_option(command, format);
+  }
+
+  Status run() const {
+    json::array inputs(arguments.begin(), arguments.end());
+    for (std::string word; arguments.empty() && std::cin >> word;) {
+      inputs.emplace_back(word);
+    }
+    const json::object document{{kHasRealInput ? "addresses" : "pseudonyms", inputs}};
+    TRAFMAT_ASSIGN(const std::string body,
+                   client.send_request({.method = "POST",
+                                        .path = kHasRealInput ? "/v1/anonymize" : "/v1/reveal",
+                                        .body = json::serialize(document)}));
+    if (format == OutputFormat::kJson) {
+      fmt::print("{}\n", body);
+    } else {
+      print_table(make_table(json::parse(body).at("mappings"), {"pseudonym", "address"}), format);
+    }
+    return {};
+  }
+};
+
+struct AuditCommand {
+  ClientOptions client;
+  ApiRequest request{.path = "/v1/audit"};
+  OutputFormat format = OutputFormat::kTable;
+
+  void add_options(CLI::App& command) {
+    client.add_options(command);
+    add_parameter_option(command, request.parameters, "limit",
+                         "The newest records to list: 1 to 1000 (default: 100)");
+    add_parameter_option(command, request.parameters, "before",
+                         "List only older records: RFC 3339, or relative such as -1h");
+    add_format_option(command, format);
+  }
+
+  Status run() const {
+    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
+    if (format == OutputFormat::kJson) {
+      fmt::print("{}\n", body);
+      return {};
+    }
+    const json::value listing = json::parse(body);
+    print_table(make_table(listing.at("records"),
+                           {"time", "node", "credential", "operation", "pseudonyms"}),
+                format);
+    if (const json::value& nodes = listing.at("unreachable_nodes"); !nodes.as_array().empty()) {
+      fmt::print(stderr, "warning: these nodes did not answer: {}\n", format_cell(nodes));
+    }
+    return {};
+  }
+};
+
+const CommandRegistration kRevealRegistration(
+    "reveal", {"Map pseudonyms to real addresses (audited; needs the role reveal)",
+               "  trafmat reveal --cluster cluster.json --token-file ana.token 135.242.180.132",
+               &configure_command<MappingCommand<false>>});
+
+const CommandRegistration kAnonymizeRegistration(
+    "anonymize",
+    {"Map real addresses to pseudonyms (audited; needs the role reveal)",
+     "  trafmat anonymize --cluster cluster.json --token-file ana.token < addresses.txt",
+     &configure_command<MappingCommand<true>>});
+
+const CommandRegistration kAuditRegistration(
+    "audit", {"List the uses of reveal and anonymize",
+              "  trafmat audit --cluster cluster.json --token-file tokens/operator.token",
+              &configure_command<AuditCommand>});
+
+}  // namespace
+}  // namespace trafmat

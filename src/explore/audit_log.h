@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <boost/json/object.hpp>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/identifiers.h"
+#include "common/result.h"
+#include "common/worker_pool.h"
+
+namespace trafmat {
+
+class ClusterView;
+
+struct AuditListing {
+  std::vector<std::string> records;  // JSON objects, newest first.
+  std::vector<NodeId> unreachable_nodes;
+};
+
+// The cluster's record of revealed addresses (docs/anonymization.md). It uses neither etcd nor a
+// leader, so it works while any two nodes do. Thread-safe.
+class AuditLog {
+ public:
+  static constexpr std::uint32_t kMaxListedRecordCount = 1000;
+
+  // Registers RPC handlers. This node's copies are appended to `path`.
+  AuditLog(ClusterView& cluster, std::filesystem::path path);
+
+  // Stops the disk thread. Call it before the event loops stop.
+  void stop() { disk_thread_.stop(); }
+
+  // Stores `event`, with a version, time and identity, on a replica group. Succeeds once it is
+  // durable on a write quorum. After an error the record may or may not exist.
+  Task<Status> append_event(boost::json::object event);
+
+  // Returns the newest `limit` records of all nodes that are older than `before_time`.
+  Task<AuditListing> list_records(UnixMicros before_time, std::uint32_t limit);
+
+ private:
+  ClusterView& cluster_;
+  const std::filesystem::path path_;
+  std::atomic<std::uint64_t> next_sequence_ = 0;
+  WorkerPool disk_thread_{1, "audit"};
+};
+
+}  // namespace trafmat

@@ -1,0 +1,103 @@
+#include "explore/export_server.h"
+
+#include <algorithm>
+
+#include "block/layer_codec.h"
+#include "evaluate/wire_format.h"
+#include "explore/layer_link_reader.h"
+#include "explore/shard_caller.h"
+#include "protocol/conversions.h"
+#include "tile/parallel_layers.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kIdleCheckInterval = std::chrono::seconds(3);
+
+}  // namespace
+
+ExportServer::ExportServer(ServiceContext& context, RpcServer& server, LayerSource& layers)
+    : context_{context.workers, context.memory, Priority::kQuery},
+      layers_(layers),
+      executor_(context.runtime.get_next_executor()) {
+  for (const auto& [method, handler] : {std::pair(kIndexExportMethod, &ExportServer::handle_index),
+                                        {kReadExportMethod, &ExportServer::handle_read},
+                                        {kCloseExportMethod, &ExportServer::handle_close}}) {
+    server.register_handler(method, executor_, [this, handler](auto request) {
+      return (this->*handler)(std::move(request.message));
+    });
+  }
+}
+
+Task<ExportServer::Response> ExportServer::handle_index(wire::ExportRequest request) {
+  TRAFMAT_CO_ASSIGN(const ReaderPtr reader, co_await get_reader(request));
+  const auto sample_stride = std::clamp<std::size_t>(request.sample_stride(), 1, UINT32_MAX);
+  TRAFMAT_CO_ASSIGN(const LinkIndex index, co_await reader->build_index(sample_stride));
+  wire::ExportResponse response;
+  *response.mutable_totals() = to_wire(index.totals);
+  response.mutable_sample_keys()->Add(index.sample_keys.begin(), index.sample_keys.end());
+  co_return response;
+}
+
+Task<ExportServer::Response> ExportServer::handle_read(wire::ExportRequest request) {
+  TRAFMAT_CO_ASSIGN(const ReaderPtr reader, co_await get_reader(request));
+  TRAFMAT_CO_ASSIGN(const std::vector<LayerPtr> layers,
+                    co_await reader->read_links({request.first_key(), request.last_key()}));
+  TRAFMAT_CO_ASSIGN(Attachments encoded_layers,
+                    co_await map_in_parallel<SharedBytes>(
+                        context_.workers, context_.priority, layers.size(),
+                        [&](std::size_t index) { return encode_layer(*layers[index]); }));
+  co_return RpcResponse<wire::ExportResponse>({}, std::move(encoded_layers));
+}
+
+Task<ExportServer::Response> ExportServer::handle_close(wire::ExportRequest request) {
+  std::erase_if(sessions_,
+                [&](const auto& entry) { return entry.first.first == request.export_id(); });
+  co_return wire::ExportResponse();
+}
+
+Task<Result<ExportServer::ReaderPtr>> ExportServer::get_reader(const wire::ExportRequest& request) {
+  const SessionKey key(request.export_id(), request.shard().tiles());
+  if (const auto entry = sessions_.find(key); entry != sessions_.end()) {
+    entry->second->was_used = true;
+    co_return co_await entry->second->reader.wait();
+  }
+  const auto session = std::make_shared<Session>();
+  sessions_.emplace(key, session);
+  Result<ReaderPtr> reader = co_await open_reader(request);
+  session->reader.set_value(reader);
+  if (reader) {
+    spawn_task(executor_, expire_session(key, session));
+  } else {
+    sessions_.erase(key);
+  }
+  co_return reader;
+}
+
+Task<Result<ExportServer::ReaderPtr>> ExportServer::open_reader(
+    const wire::ExportRequest& request) {
+  TRAFMAT_CO_ASSIGN(const QueryOptions filters, decode_query_options(request.filters()));
+  TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.shard().tiles()));
+  TRAFMAT_CO_ASSIGN(
+      std::vector<LayerPtr> layers,
+      co_await layers_.acquire_layers(from_wire(request.shard().cut()), tiles, context_.priority));
+  const LinkSelection selection{filters.source_filter, filters.destination_filter,
+                                request.swaps_bytes()};
+  TRAFMAT_CO_ASSIGN(ReaderPtr reader,
+                    co_await open_layer_reader(std::move(layers), selection, context_));
+  co_return reader;
+}
+
+Task<> ExportServer::expire_session(SessionKey key, std::weak_ptr<Session> weak_session) {
+  while (!weak_session.expired()) {
+    co_await sleep_for(kIdleCheckInterval);
+    if (const std::shared_ptr<Session> session = weak_session.lock()) {
+      const bool has_running_request = session->reader.get_value()->use_count() > 1;
+      if (!std::exchange(session->was_used, has_running_request)) {
+        sessions_.erase(key);
+      }
+    }
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,51 @@
+#include <absl/strings/str_join.h>
+
+#include "explore/explore_service.h"
+#include "server/routes.h"
+
+namespace trafmat {
+namespace {
+
+Task<HttpResult> answer_drill_down(ExploreService* explore, HttpRequest request) {
+  TRAFMAT_CO_ASSIGN(std::string body, co_await explore->answer_drill_down(request.parameters,
+                                                                          request.principal.name));
+  co_return HttpResponse{.body = SharedBytes::from_string(std::move(body))};
+}
+
+void append_window_range(std::string* text, const Window& window) {
+  *text += fmt::format("{}:{}-{}", window.feed, window.valid.begin, window.valid.end);
+}
+
+Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_fingerprint,
+                               HttpRequest request) {
+  TRAFMAT_CO_ASSIGN(const RunningExport running,
+                    co_await explore->start_export(request.parameters, request.principal.name));
+  const ExportFormatInfo& format = get_format_info(running.format);
+  const ExportSize& size = running.stream.get_size();
+  HttpResponse response{.content_type = std::string(format.content_type),
+                        .body_stream = [stream = running.stream] { return stream.read_part(); }};
+  response.headers = {
+      {"Content-Disposition", fmt::format("attachment; filename=matrix.{}", format.name)},
+      {"Trafmat-State", running.cut.is_open ? "open" : "sealed"},
+      {"Trafmat-Level", std::to_string(running.cut.level)},
+      {"Trafmat-Cut", absl::StrJoin(running.cut.windows, ",", append_window_range)},
+      {"Trafmat-Key-Fingerprint", fmt::format("{:016x}", key_fingerprint)},
+      {"Trafmat-Estimated-Bytes", std::to_string(size.estimated_bytes)}};
+  if (size.totals) {
+    response.headers["Trafmat-Packets"] = std::to_string(size.totals->packet_count);
+    response.headers["Trafmat-Links"] = std::to_string(size.totals->link_count);
+  }
+  co_return response;
+}
+
+}  // namespace
+
+void add_explore_routes(HttpRouter& router, ExploreService& explore,
+                        std::uint64_t key_fingerprint) {
+  router.add_route(
+      {.path = "/v1/drill-down", .handler = std::bind_front(answer_drill_down, &explore)});
+  router.add_route(
+      {.path = "/v1/export", .handler = std::bind_front(stream_export, &explore, key_fingerprint)});
+}
+
+}  // namespace trafmat

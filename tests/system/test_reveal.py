@@ -1,0 +1,91 @@
+import ipaddress
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+from harness.api import Api
+from harness.processes import run_trafmat, wait_until
+from harness.reference import anonymize_addresses
+
+REAL_ADDRESS = "198.51.100.77"
+REVEAL_BODY = json.dumps({"pseudonyms": ["1.2.3.4"]})
+
+
+def compute_pseudonym(key, address):
+    value = np.array([int(ipaddress.IPv4Address(address))], np.uint32)
+    return str(ipaddress.IPv4Address(int(anonymize_addresses(key, value)[0])))
+
+
+def connect_to_first_node(cluster):
+    """Returns clients with the roles operator and reveal, and the token of the second."""
+    operator = Api(cluster.api.addresses[:1], cluster.read_token("operator"))
+    token = operator.request("POST", "/v1/credentials/ana?roles=reveal").json["token"]
+    for address in cluster.api.addresses:  # A new credential reaches the nodes asynchronously.
+        wait_until(lambda: Api([address], token).request("GET", "/v1/node").status == 403)
+    return operator, Api(operator.addresses, token), token
+
+
+def test_both_directions_are_exact_and_audited_without_real_addresses(start_cluster, tmp_path):
+    cluster = start_cluster()
+    operator, revealer, token = connect_to_first_node(cluster)
+    pseudonym = compute_pseudonym(cluster.key, REAL_ADDRESS)
+    prefix = str(ipaddress.ip_network(f"{pseudonym}/24", strict=False))
+    expected = [{"pseudonym": pseudonym, "address": REAL_ADDRESS},
+                {"pseudonym": prefix, "address": "198.51.100.0/24"}]
+
+    (tmp_path / "token").write_text(token)
+    options = ["--cluster", cluster.cluster_file, "--token-file", tmp_path / "token"]
+    output = run_trafmat("anonymize", *options, "--format", "json",
+                         input=f"{REAL_ADDRESS}\n{REAL_ADDRESS}/24\n").stdout
+    assert json.loads(output) == {"mappings": expected}
+    output = run_trafmat("reveal", *options, "--format", "csv", pseudonym, prefix).stdout
+    assert output.split() == ["pseudonym,address"] + [",".join(row.values()) for row in expected]
+
+    records = operator.get_json("/v1/audit")["records"]
+    assert [(record["credential"], record["operation"], record["pseudonyms"]) for record in records
+            ] == [("ana", name, [pseudonym, prefix]) for name in ("reveal", "anonymize")]
+    assert operator.get_json("/v1/audit", limit=1)["records"] == records[:1]
+    assert operator.get_json("/v1/audit", before=records[0]["time"])["records"] == records[1:]
+    paths = [*cluster.directory.rglob("audit.jsonl"), *cluster.directory.rglob("node-*.log")]
+    assert len(paths) == 6 and not any("198.51.100." in path.read_text() for path in paths)
+
+    cluster.kill_node(0)
+    shutil.rmtree(cluster.nodes[0]["data_directory"])
+    listing = run_trafmat("audit", "--cluster", cluster.cluster_file, "--format", "json",
+                          "--token-file", cluster.directory / "tokens" / "operator.token").stdout
+    assert json.loads(listing) == {"records": records, "unreachable_nodes": [0]}
+
+
+def test_requests_without_the_role_or_a_valid_body_are_refused(start_cluster):
+    cluster = start_cluster(node_count=1)
+    operator, revealer, _ = connect_to_first_node(cluster)
+    for target in ("/v1/reveal", "/v1/anonymize"):
+        assert cluster.api.request("POST", target, REVEAL_BODY).status == 401
+        assert operator.request("POST", target, REVEAL_BODY).status == 403
+        assert revealer.request("GET", f"{target}?address={REAL_ADDRESS}").status == 404
+    assert cluster.api.request("GET", "/v1/audit").status == 401
+    assert revealer.request("GET", "/v1/audit").status == 403
+
+    for document in [REAL_ADDRESS, [REAL_ADDRESS], {"addresses": REAL_ADDRESS}, {"addresses": []},
+                     {"addresses": [f"{REAL_ADDRESS}/40"]}, {"addresses": [7]}, {REAL_ADDRESS: []},
+                     {"addresses": [REAL_ADDRESS] * 1001}, {"pseudonyms": [REAL_ADDRESS]}]:
+        for body in (json.dumps(document), json.dumps(document)[:-1]):
+            response = revealer.request("POST", "/v1/anonymize", body)
+            assert response.status == 400 and REAL_ADDRESS.encode() not in response.body
+    assert operator.get_json("/v1/audit")["records"] == []
+    assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+
+
+def test_nothing_is_revealed_until_two_copies_of_the_audit_record_are_durable(start_cluster):
+    cluster = start_cluster()
+    _, revealer, _ = connect_to_first_node(cluster)
+    paths = [Path(node["data_directory"]) / "audit.jsonl" for node in cluster.nodes]
+    for path in paths[1:]:
+        path.mkdir()
+    refusal = revealer.request_once("POST", "/v1/reveal", REVEAL_BODY)
+    assert refusal.status == 503 and list(refusal.json) == ["error", "message"]
+
+    paths[1].rmdir()
+    wait_until(lambda: revealer.request_once("POST", "/v1/reveal", REVEAL_BODY).status == 200)
+    assert json.loads(paths[1].read_text().splitlines()[-1])["pseudonyms"] == ["1.2.3.4"]
