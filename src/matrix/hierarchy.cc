@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <utility>
 
 #include "common/check.h"
@@ -26,8 +27,9 @@ std::vector<Hierarchy::Segment> Hierarchy::cover_range(OffsetRange range, TimePo
   std::vector<Segment> segments;
   while (!range.empty()) {
     // Entries are ordered by begin, then by end, so the longest fit precedes the upper bound.
-    auto entry = entries_.upper_bound(range);
-    if (entry != entries_.begin() && (--entry)->first.begin == range.begin) {
+    const auto bound = entries_.upper_bound(range);
+    if (bound != entries_.begin() && std::prev(bound)->first.begin == range.begin) {
+      const auto entry = std::prev(bound);
       entry->second.expiry_time = std::max(entry->second.expiry_time, expiry_time);
       segments.push_back({entry->first, entry->second.layer});
     } else {
