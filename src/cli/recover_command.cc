@@ -154,7 +154,7 @@ struct RecoverCommand {
     }
     TRAFMAT_TRY(
         run_with_etcd(cluster, [&](EtcdClient& etcd) { return apply_recovery(etcd, plan); }));
-    fmt::print("etcd is rebuilt. Start the nodes, then retire feeds and drain nodes again.\n");
+    fmt::print("etcd is rebuilt. Start the nodes, then repeat any unfinished drain.\n");
     return {};
   }
 

@@ -11,7 +11,8 @@ namespace {
 struct Run {
   std::vector<StoredSegment> segments;
   RecordMetadata last_record;
-  bool has_closed_copy = false;
+  // Known if its first segment is closed or starts an epoch.
+  bool follows_committed_record = false;
 
   [[nodiscard]] OffsetRange get_sequences() const {
     return {segments.front().extent.sequences.begin, last_record.sequences.end};
@@ -20,11 +21,11 @@ struct Run {
 
 // Returns the longest copy as a run of one segment, which may be empty.
 Run merge_copies(SegmentId id, const std::map<NodeId, CopyState>& copies) {
-  Run run{.segments = {{.id = id}}};
+  Run run{.segments = {{.id = id}}, .follows_committed_record = id.index == 0};
   StoredSegment& segment = run.segments.front();
   for (const auto& [node, copy] : copies) {
     segment.nodes.push_back(node);
-    run.has_closed_copy = run.has_closed_copy || copy.is_closed;
+    run.follows_committed_record = run.follows_committed_record || copy.is_closed;
     if (copy.extent.sequences.end > segment.extent.sequences.end) {
       segment.extent = copy.extent;
       run.last_record = copy.last_record;
@@ -34,28 +35,40 @@ Run merge_copies(SegmentId id, const std::map<NodeId, CopyState>& copies) {
 }
 
 // A later epoch replaces whatever follows its first sequence number. Within an epoch, equal
-// positions hold equal records, so a segment matters only if it extends a run.
-void add_segment(std::vector<Run>& runs, Run addition) {
+// positions hold equal records, so a segment matters only if it extends that epoch's records in
+// either direction.
+void extend_run(Run& run, const Run& addition) {
   const StoredSegment& segment = addition.segments.front();
-  const OffsetRange sequences = segment.extent.sequences;
-  const auto run = std::ranges::find_if(
-      runs, [&](const Run& candidate) { return sequences.begin <= candidate.get_sequences().end; });
-  if (run == runs.end()) {
-    runs.push_back(std::move(addition));
-  } else if (segment.id.epoch != run->segments.back().id.epoch ||
-             sequences.end > run->get_sequences().end) {
-    splice_segment(run->segments, segment);
-    run->last_record = addition.last_record;
-    run->has_closed_copy = run->has_closed_copy || addition.has_closed_copy;
-    runs.erase(run + 1, runs.end());
+  const auto epoch_begin = std::ranges::lower_bound(
+      run.segments, SegmentId{segment.id.log, segment.id.epoch, 0}, {}, &StoredSegment::id);
+  if (epoch_begin == run.segments.end() ||
+      segment.extent.sequences.begin < epoch_begin->extent.sequences.begin ||
+      segment.extent.sequences.end > run.get_sequences().end) {
+    splice_segment(run.segments, segment);
+    run.last_record = addition.last_record;
   }
 }
 
-// A crash during a roll can leave records in the new segment and a gap at the end of the old one.
-bool is_interrupted_roll(const Run& previous, const Run& last) {
-  SegmentId successor = previous.segments.back().id;
-  ++successor.index;
-  return !last.has_closed_copy && last.segments.front().id == successor;
+// Returns the segments with records that have not expired, in id order, from the one that begins at
+// the floor. Earlier ones were abandoned by a roll.
+std::vector<Run> list_unexpired_segments(const SegmentCopies& copies) {
+  std::vector<Run> segments;
+  std::uint64_t sequence_floor = 0;
+  for (const auto& [id, segment_copies] : copies) {
+    Run segment = merge_copies(id, segment_copies);
+    if (is_floor_marker(id)) {
+      sequence_floor = id.index;
+    } else if (!segment.get_sequences().empty() &&
+               segment.get_sequences().begin >= sequence_floor) {
+      segments.push_back(std::move(segment));
+    }
+  }
+  const auto first = std::ranges::find(
+      segments, sequence_floor, [](const Run& segment) { return segment.get_sequences().begin; });
+  if (first != segments.end()) {
+    segments.erase(segments.begin(), first);
+  }
+  return segments;
 }
 
 }  // namespace
@@ -77,24 +90,28 @@ void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment) {
 ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
   ReconstructedLog result;
   LogHead& head = result.metadata.head;
-  std::vector<Run> runs;
-  for (const auto& [id, segment_copies] : copies) {
-    head.epoch = id.epoch;
-    head.newest_segment = id;
-    if (Run addition = merge_copies(id, segment_copies); !addition.get_sequences().empty()) {
-      add_segment(runs, std::move(addition));
-    }
+  if (!copies.empty()) {
+    head.newest_segment = copies.rbegin()->first;
+    head.epoch = head.newest_segment.epoch;
   }
-  if (runs.empty()) {
+  const std::vector<Run> segments = list_unexpired_segments(copies);
+  if (segments.empty()) {
     return result;
   }
-  const bool skips_last = runs.size() > 1 && is_interrupted_roll(runs.end()[-2], runs.back());
-  Run& selected = skips_last ? runs.end()[-2] : runs.back();
-  for (const Run& run : runs) {
-    if (&run != &selected) {
-      result.omitted.push_back(run.get_sequences());
+  Run selected = segments.front();
+  // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
+  std::vector<OffsetRange> uncommitted;
+  for (const Run& segment : segments) {
+    if (segment.get_sequences().begin <= selected.get_sequences().end) {
+      extend_run(selected, segment);
+      uncommitted.clear();
+    } else if (segment.follows_committed_record) {
+      result.omitted.push_back(std::exchange(selected, segment).get_sequences());
+    } else {
+      uncommitted.push_back(segment.get_sequences());
     }
   }
+  result.omitted.insert(result.omitted.end(), uncommitted.begin(), uncommitted.end());
   const SegmentExtent& oldest = selected.segments.front().extent;
   head.last_closed_record = selected.last_record;
   head.sequence_floor = oldest.sequences.begin;

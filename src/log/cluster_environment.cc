@@ -22,8 +22,12 @@ void ClusterEnvironment::call_replica(NodeId node, ReplicaRequest request, Durat
                       std::move(done));
 }
 
-void ClusterEnvironment::load_metadata(LogId log, bool with_closed_segments, LoadCallback done) {
-  spawn_with_callback(executor_, load_log_metadata(cluster_.get_etcd(), log, with_closed_segments),
+void ClusterEnvironment::load_head(LogId log, HeadCallback done) {
+  spawn_with_callback(executor_, load_log_head(cluster_.get_etcd(), log), std::move(done));
+}
+
+void ClusterEnvironment::load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) {
+  spawn_with_callback(executor_, load_closed_segments(cluster_.get_etcd(), log, sequences),
                       std::move(done));
 }
 

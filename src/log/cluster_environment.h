@@ -16,7 +16,8 @@ class ClusterEnvironment final : public LeaderEnvironment {
   void schedule_callback(Duration delay, std::function<void()> callback) override;
   void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
                     ReplicaCallback done) override;
-  void load_metadata(LogId log, bool with_closed_segments, LoadCallback done) override;
+  void load_head(LogId log, HeadCallback done) override;
+  void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) override;
   void update_metadata(MetadataUpdate update, UpdateCallback done) override;
 
  private:

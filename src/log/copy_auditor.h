@@ -33,32 +33,47 @@ class CopyAuditor {
   void request_audit(NodeId node);
   void handle_placement_change(const Placement& previous);
 
-  // Records what the writer or a transfer has learned about a copy.
-  void set_copy_complete(SegmentId segment, NodeId node, bool is_complete);
+  // Records what the writer or a transfer has learned about a copy from the process `member`. If
+  // the node has restarted since, the copy counts as damaged.
+  void set_copy_complete(SegmentId segment, Member member, bool is_complete);
 
   // No copy of `segment` is removed, because one may be about to be listed.
   void set_segment_in_repair(std::optional<SegmentId> segment) { segment_in_repair_ = segment; }
 
-  [[nodiscard]] CopyHealth get_health(SegmentId segment, NodeId node) const;
+  [[nodiscard]] std::vector<NodeId> find_copies(const StoredSegment& segment,
+                                                CopyHealth health) const;
 
   // Returns the nodes of `segment` that have a complete copy and are not draining.
   [[nodiscard]] std::vector<NodeId> find_permanent_copies(const StoredSegment& segment) const;
+
+  // Whether `segment` lists exactly g copies, all of them permanent.
+  [[nodiscard]] bool is_settled(const StoredSegment& segment) const;
 
  private:
   struct NodeState {
     std::optional<TimePoint> unconfirmed_since;
     std::set<SegmentId> damaged;
     bool is_audit_due = false;
+    bool is_invalidated = false;  // Since the last audit started.
     bool is_auditing = false;
   };
 
+  // The copies that one process has of the segments in [first, end).
+  struct Listing {
+    Member member;
+    SegmentId first;
+    std::optional<SegmentId> end;  // Absent in the last listing of an audit.
+    std::vector<CopyState> copies;
+  };
+
+  [[nodiscard]] CopyHealth get_health(SegmentId segment, NodeId node) const;
   void invalidate_node(NodeId node);
   void start_audits();
-  void audit_node(NodeId node);
+  void audit_batch(NodeId node, SegmentId first, bool should_repeat);
   void finish_audit(NodeId node, bool should_repeat);
-  void reconcile_listed_copies(NodeId node, const std::vector<CopyState>& copies);
+  void reconcile_listed_copies(const Listing& listing);
   // Returns whether a copy had to be kept for now.
-  bool remove_unlisted_copies(Member member, const std::vector<CopyState>& copies);
+  bool remove_unlisted_copies(const Listing& listing);
 
   LeaderContext& context_;
   ScopedEnvironment environment_;

@@ -19,13 +19,15 @@ Leader::Leader(LogId log, Member self, const LogConfig& config, PlacementPtr pla
                environment, repair_limiter, NodeSelector(self.node, std::move(placement))},
       environment_(environment),
       callbacks_(std::move(callbacks)) {
-  environment_.load_metadata(log, true, [this](Result<LogMetadata> metadata) {
-    metadata.ok() ? claim_epoch(std::move(*metadata)) : stop_leading(metadata.error());
+  environment_.load_head(log, [this](Result<VersionedHead> head) {
+    head.ok() ? claim_epoch(std::move(*head)) : stop_leading(head.error());
   });
 }
 
 Leader::~Leader() {
-  repairer_.reset();  // Its pending confirmations must not start new requests.
+  // Pending confirmations must not start new requests.
+  environment_.cancel_callbacks();
+  repairer_.reset();
   if (probe_) {
     probe_->fail_requests(make_error(ErrorCode::kNotLeader, "epoch {} of log {} has ended",
                                      context_.get_epoch(), format_log_id(context_.log)));
@@ -37,7 +39,9 @@ void Leader::set_placement(PlacementPtr placement) {
   if (!is_ready() || previous->nodes == context_.get_placement().nodes) {
     return;
   }
-  repairer_->get_auditor().handle_placement_change(*previous);
+  if (repairer_) {
+    repairer_->get_auditor().handle_placement_change(*previous);
+  }
   // Either side may be stale, so only the member itself can tell whether it restarted.
   for (const MemberProgress& progress : replicator_->get_segments().back().members) {
     const NodeInfo* info = context_.get_placement().find_node(progress.member.node);
@@ -50,6 +54,12 @@ void Leader::set_placement(PlacementPtr placement) {
 
 void Leader::append_records(std::vector<LogRecord> records) {
   replicator_->append_records(std::move(records));
+}
+
+Status Leader::request_audit(NodeId node) {
+  TRAFMAT_TRY(check_chain_loaded());
+  repairer_->get_auditor().request_audit(node);
+  return {};
 }
 
 LogTail Leader::get_tail() const {
@@ -89,7 +99,15 @@ LogStatus Leader::get_status() const {
       std::ranges::copy(healthy, std::back_inserter(status.critical_nodes));
     }
   }
-  repairer_->add_status(status);
+  status.segment_count += chain_->get_closed_segments().size();
+  if (!repairer_ || !repairer_->try_add_status(status)) {
+    // Until every closed segment has been examined, any node may hold a last copy.
+    ++status.degraded_segment_count;
+    status.storing_nodes.clear();
+    std::ranges::transform(context_.get_placement().nodes, std::back_inserter(status.storing_nodes),
+                           &NodeInfo::id);
+    status.critical_nodes = status.storing_nodes;
+  }
   return status;
 }
 
@@ -127,6 +145,9 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
                         is_sequence ? "sequence numbers" : "valid offsets", stored.begin,
                         stored.end, query.range.begin, query.range.end);
     }
+    if (select_range(query, chain_->get_preceding_extent()).contains(query.range.begin)) {
+      TRAFMAT_TRY(check_chain_loaded());
+    }
   }
   std::vector<StoredSegment> open_segments;
   for (const SegmentProgress& segment : replicator_->get_segments()) {
@@ -138,6 +159,7 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
   match_segments(chain_->get_closed_segments(), query, limit, matches);
   match_segments(open_segments, query, limit, matches);
   if (query.key == RecordKey::kTime && matches.empty()) {
+    TRAFMAT_TRY(check_chain_loaded());
     return make_error(head.sequence_floor == 0 ? ErrorCode::kNotFound : ErrorCode::kExpired,
                       "log {} has no record at or before {}", format_log_id(context_.log),
                       format_time(query.time));
@@ -147,24 +169,26 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
 
 // The claim makes every later metadata change of the previous leader fail, so the open segments
 // that it lists are all that need a fence.
-void Leader::claim_epoch(LogMetadata metadata) {
-  context_.stamp.epoch = metadata.head.epoch + 1;
-  chain_ = std::make_unique<SegmentChain>(context_, std::move(metadata), [this] {
-    stop_leading(make_error(ErrorCode::kNotLeader, "another leader has claimed log {} in etcd",
-                            format_log_id(context_.log)));
-  });
-  const auto set_leader = [this](LogHead& head) {
-    head.epoch = context_.get_epoch();
-    head.leader = context_.self;
+void Leader::claim_epoch(VersionedHead head) {
+  const Epoch epoch = head.head.epoch + 1;
+  takeover_ = std::make_unique<Takeover>(
+      context_, head.head, epoch, [this](const Result<RecoveredTail>& tail) {
+        takeover_.reset();
+        tail.ok() ? start_writing(*tail) : stop_leading(tail.error());
+      });
+  chain_ = std::make_unique<SegmentChain>(
+      context_, std::move(head),
+      SegmentChain::Callbacks{[this] { continue_startup(); },
+                              [this](const Error& error) { stop_leading(error); }});
+  const auto set_leader = [this, epoch](LogHead& next) {
+    next.epoch = epoch;
+    next.leader = context_.self;
   };
-  const auto start_takeover = [this] {
-    takeover_ = std::make_unique<Takeover>(
-        context_, chain_->get_head(), [this](const Result<RecoveredTail>& tail) {
-          takeover_.reset();
-          tail.ok() ? start_writing(*tail) : stop_leading(tail.error());
-        });
+  const auto fence_segments = [this, epoch] {
+    context_.stamp.epoch = epoch;
+    takeover_->fence_segments();
   };
-  chain_->submit_change({.edit_head = set_leader, .on_applied = start_takeover});
+  chain_->submit_change({.edit_head = set_leader, .on_applied = fence_segments});
 }
 
 void Leader::start_writing(const RecoveredTail& tail) {
@@ -175,18 +199,42 @@ void Leader::start_writing(const RecoveredTail& tail) {
   replicator_ = std::make_unique<Replicator>(
       context_, tail.last_record,
       Replicator::Callbacks{callbacks_.on_commit, [this] { check_segments(); }, handle_fence});
-  roller_ = std::make_unique<SegmentRoller>(
-      context_, *chain_, *replicator_,
-      [this](const SegmentProgress& segment) { repairer_->add_closed_segment(segment); });
-  roller_->record_takeover(tail, [this] { start_maintenance(); });
+  roller_ = std::make_unique<SegmentRoller>(context_, *chain_, *replicator_,
+                                            [this](const SegmentProgress& segment) {
+                                              if (repairer_) {
+                                                repairer_->add_closed_segment(segment);
+                                              }
+                                            });
+  roller_->record_takeover(tail, [this] { continue_startup(); });
 }
 
-void Leader::start_maintenance() {
-  probe_ = std::make_unique<LeadershipProbe>(context_, *replicator_);
-  repairer_ = std::make_unique<Repairer>(context_, *chain_, *probe_);
-  retention_ = std::make_unique<RetentionEnforcer>(context_, *chain_);
-  callbacks_.on_ready();
-  run_periodic_checks();
+// Runs when the takeover is recorded and after each loaded batch, in either order.
+void Leader::continue_startup() {
+  const bool is_recorded = replicator_ && !replicator_->get_segments().empty();
+  if (is_stopped_ || !is_recorded || !chain_->has_newest_segments()) {
+    return;
+  }
+  const bool was_ready = is_ready();
+  if (!was_ready) {
+    probe_ = std::make_unique<LeadershipProbe>(context_, *replicator_);
+  }
+  if (chain_->is_loaded()) {
+    repairer_ = std::make_unique<Repairer>(context_, *chain_, *probe_);
+    retention_ = std::make_unique<RetentionEnforcer>(context_, *chain_,
+                                                     [this] { repairer_->refresh_health(); });
+  }
+  if (!was_ready) {
+    callbacks_.on_ready();
+    run_periodic_checks();
+  }
+}
+
+Status Leader::check_chain_loaded() const {
+  if (chain_->is_loaded()) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the new leader of log {} is loading older segments",
+                    format_log_id(context_.log));
 }
 
 void Leader::check_segments() {
@@ -202,10 +250,17 @@ void Leader::check_segments() {
 void Leader::run_periodic_checks() {
   replicator_->check_lagging_members();
   check_segments();
-  retention_->enforce_limits(replicator_->get_last_committed().valid.end, get_stored_bytes());
+  if (retention_) {
+    retention_->enforce_limits(replicator_->get_last_committed().valid.end, get_stored_bytes());
+  }
   if (environment_.get_time() >= next_probe_time_) {
     next_probe_time_ = environment_.get_time() + kProbeInterval;
-    confirm_leadership([](const Status&) {});
+    // Members report no fence once they have restarted, or a successor has removed their copies.
+    confirm_leadership(environment_.guard_callback([this](const Status& status) {
+      if (!status.ok()) {
+        chain_->verify_epoch();
+      }
+    }));
   }
   environment_.schedule_callback(kCheckInterval, [this] { run_periodic_checks(); });
 }

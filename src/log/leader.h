@@ -40,13 +40,14 @@ class Leader {
 
   void set_placement(PlacementPtr placement);
 
-  [[nodiscard]] bool is_ready() const { return repairer_ != nullptr && !is_stopped_; }
+  [[nodiscard]] bool is_ready() const { return probe_ != nullptr && !is_stopped_; }
 
   // The remaining methods require is_ready().
 
   void append_records(std::vector<LogRecord> records);
   void confirm_leadership(StatusCallback done) { probe_->confirm_leadership(std::move(done)); }
-  void request_audit(NodeId node) { repairer_->get_auditor().request_audit(node); }
+  // Fails with kUnavailable until the whole chain is loaded.
+  Status request_audit(NodeId node);
 
   [[nodiscard]] LogTail get_tail() const;
   [[nodiscard]] LogStatus get_status() const;
@@ -55,14 +56,16 @@ class Leader {
   Status check_quorum() const;
 
   // Returns the first `limit` segments with committed records that `query` selects. Fails with
-  // kExpired below the floor, kUnavailable beyond the tail, and kNotFound before the first record.
+  // kExpired below the floor, kUnavailable beyond the tail or in a part of the chain that is not
+  // loaded yet, and kNotFound before the first record.
   Result<std::vector<StoredSegment>> find_segments(const SegmentReadRequest& query,
                                                    std::size_t limit) const;
 
  private:
-  void claim_epoch(LogMetadata metadata);
+  void claim_epoch(VersionedHead head);
   void start_writing(const RecoveredTail& tail);
-  void start_maintenance();
+  void continue_startup();
+  Status check_chain_loaded() const;
   void check_segments();
   void run_periodic_checks();
   void stop_leading(const Error& reason);
@@ -76,7 +79,7 @@ class Leader {
   std::unique_ptr<Replicator> replicator_;
   std::unique_ptr<SegmentRoller> roller_;
   std::unique_ptr<LeadershipProbe> probe_;
-  std::unique_ptr<Repairer> repairer_;
+  std::unique_ptr<Repairer> repairer_;  // Null, like retention_, until the whole chain is loaded.
   std::unique_ptr<RetentionEnforcer> retention_;
   TimePoint next_probe_time_;
   bool is_stopped_ = false;

@@ -67,6 +67,10 @@ struct LeaderContext {
         kDiskTimeout, [](const auto&) {});
   }
   void remove_copy(Member member, SegmentId segment) {
+    // Claimants of one epoch create the same segment, and only the winner owns it.
+    if (get_epoch() == 0) {
+      return;
+    }
     environment.call_replica(member.node,
                              {.operation = ReplicaOperation::kRemove,
                               .segment = segment,

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "common/clock.h"
 #include "log/metadata.h"
@@ -16,7 +17,8 @@ namespace trafmat {
 // the Leader's thread, and never inside a call from the Leader.
 class LeaderEnvironment {
  public:
-  using LoadCallback = std::function<void(Result<LogMetadata>)>;
+  using HeadCallback = std::function<void(Result<VersionedHead>)>;
+  using SegmentsCallback = std::function<void(Result<std::vector<StoredSegment>>)>;
   // Gets the head's new revision, or nullopt if the expected revision did not match. After an
   // Error the update may have been applied, or may still be.
   using UpdateCallback = std::function<void(Result<std::optional<std::int64_t>>)>;
@@ -30,8 +32,10 @@ class LeaderEnvironment {
   virtual void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
                             ReplicaCallback done) = 0;
 
-  // A linearizable read of one snapshot.
-  virtual void load_metadata(LogId log, bool with_closed_segments, LoadCallback done) = 0;
+  // Both reads are linearizable. load_segments gets, in order, the closed segments that begin in
+  // `sequences`.
+  virtual void load_head(LogId log, HeadCallback done) = 0;
+  virtual void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) = 0;
   virtual void update_metadata(MetadataUpdate update, UpdateCallback done) = 0;
 };
 
@@ -71,8 +75,11 @@ class ScopedEnvironment final : public LeaderEnvironment {
                     ReplicaCallback done) override {
     target_.call_replica(node, std::move(request), timeout, guard_callback(std::move(done)));
   }
-  void load_metadata(LogId log, bool with_closed_segments, LoadCallback done) override {
-    target_.load_metadata(log, with_closed_segments, guard_callback(std::move(done)));
+  void load_head(LogId log, HeadCallback done) override {
+    target_.load_head(log, guard_callback(std::move(done)));
+  }
+  void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) override {
+    target_.load_segments(log, sequences, guard_callback(std::move(done)));
   }
   void update_metadata(MetadataUpdate update, UpdateCallback done) override {
     target_.update_metadata(std::move(update), guard_callback(std::move(done)));

@@ -74,8 +74,7 @@ Task<Status> LeaderServer::answer_query(const LeaderQuery& query, wire::log::Lea
       *answer.mutable_status() = to_wire(leader->get_status());
       break;
     case LeaderQuery::kAuditNode:
-      leader->request_audit(query.audit_node());
-      break;
+      co_return leader->request_audit(query.audit_node());
     case LeaderQuery::KIND_NOT_SET:
       co_return make_error(ErrorCode::kInvalidArgument, "unknown kind of leader query");
   }

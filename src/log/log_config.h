@@ -38,6 +38,8 @@ struct LogConfig {
   std::uint64_t scrub_bytes_per_second = std::uint64_t{16} << 20;   // Per node.
   // The pause between scrub passes. The first pass starts with the process.
   Duration scrub_interval = std::chrono::minutes(10);
+  // The number of segments that one step of loading, auditing or scanning a chain handles.
+  std::size_t segment_batch_size = 512;
 };
 
 }  // namespace trafmat

@@ -28,6 +28,13 @@ namespace trafmat {
   return fmt::format("{}/{}/{}", format_log_id(id.log), id.epoch, id.index);
 }
 
+// A disk records a log's sequence floor as the index of an empty segment of epoch 0.
+[[nodiscard]] constexpr SegmentId make_floor_marker(LogId log, std::uint64_t sequence_floor) {
+  return {log, 0, sequence_floor};
+}
+
+[[nodiscard]] constexpr bool is_floor_marker(SegmentId id) { return id.epoch == 0; }
+
 // Summarizes consecutive records.
 struct SegmentExtent {
   OffsetRange sequences;
@@ -107,8 +114,12 @@ struct LogHead {
   bool operator==(const LogHead&) const = default;
 };
 
+struct VersionedHead {
+  std::int64_t revision = 0;  // 0 if the log has no head yet.
+  LogHead head;
+};
+
 struct LogMetadata {
-  std::int64_t revision = 0;  // Of the head; 0 if the log has none yet.
   LogHead head;
   std::vector<StoredSegment> closed_segments;  // Contiguous, in sequence order.
 };

@@ -20,34 +20,39 @@ std::string format_segment_key(LogId log, std::uint64_t sequence_begin) {
   return fmt::format("{}segments/{:020}", format_log_prefix(log), sequence_begin);
 }
 
-Status parse_entry(LogId log, const EtcdEntry& entry, LogMetadata& metadata) {
-  wire::log::LogHead head;
-  wire::log::StoredSegment segment;
-  const bool is_head = entry.key == format_head_key(log);
-  if (is_head && head.ParseFromString(entry.value) && head.format_version() == kFormatVersion) {
-    metadata.head = from_wire(head);
-    metadata.revision = entry.mod_revision;
-  } else if (!is_head && segment.ParseFromString(entry.value)) {
-    metadata.closed_segments.push_back(from_wire(segment));
-  } else {
-    return make_error(ErrorCode::kCorrupt, "etcd key {} does not hold format version {}", entry.key,
-                      kFormatVersion);
-  }
-  return {};
+Error make_format_error(const EtcdEntry& entry) {
+  return make_error(ErrorCode::kCorrupt, "etcd key {} does not hold format version {}", entry.key,
+                    kFormatVersion);
 }
 
 }  // namespace
 
-Task<Result<LogMetadata>> load_log_metadata(EtcdClient& etcd, LogId log,
-                                            bool with_closed_segments) {
-  EtcdKeyRange keys = with_closed_segments ? EtcdKeyRange::from_prefix(format_log_prefix(log))
-                                           : EtcdKeyRange{.begin = format_head_key(log)};
-  TRAFMAT_CO_ASSIGN(const EtcdRangeResult range, co_await etcd.get_range(std::move(keys)));
-  LogMetadata metadata;
-  for (const EtcdEntry& entry : range.entries) {
-    TRAFMAT_CO_TRY(parse_entry(log, entry, metadata));
+Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log) {
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(format_head_key(log)));
+  if (!entry) {
+    co_return VersionedHead{};
   }
-  co_return metadata;
+  wire::log::LogHead head;
+  if (!head.ParseFromString(entry->value) || head.format_version() != kFormatVersion) {
+    co_return make_format_error(*entry);
+  }
+  co_return VersionedHead{entry->mod_revision, from_wire(head)};
+}
+
+Task<Result<std::vector<StoredSegment>>> load_closed_segments(EtcdClient& etcd, LogId log,
+                                                              OffsetRange sequences) {
+  EtcdKeyRange keys{format_segment_key(log, sequences.begin),
+                    format_segment_key(log, sequences.end)};
+  TRAFMAT_CO_ASSIGN(const EtcdRangeResult range, co_await etcd.get_range(std::move(keys)));
+  std::vector<StoredSegment> segments;
+  wire::log::StoredSegment message;
+  for (const EtcdEntry& entry : range.entries) {
+    if (!message.ParseFromString(entry.value)) {
+      co_return make_format_error(entry);
+    }
+    segments.push_back(from_wire(message));
+  }
+  co_return segments;
 }
 
 Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,

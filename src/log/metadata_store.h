@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "cluster/etcd_client.h"
 #include "log/metadata.h"
@@ -9,7 +10,10 @@
 // Stores log metadata in etcd, under "/trafmat/logs/". LeaderEnvironment states the contracts.
 namespace trafmat {
 
-Task<Result<LogMetadata>> load_log_metadata(EtcdClient& etcd, LogId log, bool with_closed_segments);
+Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log);
+
+Task<Result<std::vector<StoredSegment>>> load_closed_segments(EtcdClient& etcd, LogId log,
+                                                              OffsetRange sequences);
 
 Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
                                                               MetadataUpdate update);

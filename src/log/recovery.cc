@@ -6,18 +6,46 @@
 
 #include "cluster/placement_changes.h"
 #include "common/file.h"
+#include "common/runtime.h"
 #include "log/chain_reconstruction.h"
 #include "log/metadata_store.h"
 #include "log/replica_service.h"
 #include "log/wire_format.h"
+#include "protocol/query.pb.h"
 
 namespace trafmat {
 
 namespace {
 
-constexpr std::uint32_t kInventoryVersion = 1;
+constexpr std::uint32_t kInventoryVersion = 2;
 constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
 constexpr UnixMicros kForcedTakeoverMicros = 60'000'000;
+
+// Retirement is permanent, so an uncommitted record proves it too.
+std::vector<FeedId> read_retired_feeds(SegmentStore& store) {
+  std::vector<SegmentInfo> segments = store.list_segments();
+  Runtime runtime(1);
+  wire::PublisherRecord newest;
+  for (; !segments.empty() && segments.back().id.log == kPublisherLog; segments.pop_back()) {
+    const SegmentInfo& segment = segments.back();
+    const auto records = runtime.run_blocking(
+        store.read_records(segment.id, {.range = segment.last_record.sequences}));
+    if (records.ok() && !records->empty() &&
+        newest.ParseFromArray(records->back().payload.data(),
+                              static_cast<int>(records->back().payload.size()))) {
+      break;
+    }
+  }
+  store.stop();
+  runtime.stop();
+  std::vector<FeedId> feeds;
+  for (const auto& entry : newest.frontier().feeds()) {
+    if (entry.is_retired()) {
+      feeds.push_back(entry.feed());
+    }
+  }
+  return feeds;
+}
 
 // Adds the nodes and feeds that joined after the cluster was created.
 Status add_inventory(Placement& placement, const DiskInventory& inventory) {
@@ -40,7 +68,8 @@ Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segmen
   TRAFMAT_ASSIGN(const auto store,
                  SegmentStore::open({.directory = segment_directory,
                                      .identity = {.key_fingerprint = key_fingerprint}}));
-  return DiskInventory{node, store->get_identity(), list_stored_copies(*store)};
+  return DiskInventory{node, store->get_identity(), list_stored_copies(*store),
+                       read_retired_feeds(*store)};
 }
 
 Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory) {
@@ -52,6 +81,8 @@ Status write_inventory(const std::filesystem::path& path, const DiskInventory& i
   for (const CopyState& copy : inventory.copies) {
     *message.add_copies() = to_wire(copy);
   }
+  message.mutable_retired_feeds()->Add(inventory.retired_feeds.begin(),
+                                       inventory.retired_feeds.end());
   message.set_copy_count(inventory.copies.size());
   return write_file_atomically(path, message.SerializeAsString());
 }
@@ -69,6 +100,7 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
   for (const wire::log::CopyState& copy : message.copies()) {
     inventory.copies.push_back(from_wire(copy));
   }
+  inventory.retired_feeds.assign(message.retired_feeds().begin(), message.retired_feeds().end());
   return inventory;
 }
 
@@ -91,6 +123,14 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     nodes_with_data.insert(inventory.node);
     for (const CopyState& copy : inventory.copies) {
       copies[copy.id.log][copy.id][inventory.node] = copy;
+    }
+  }
+  for (const DiskInventory& inventory : inventories) {
+    for (const FeedId feed : inventory.retired_feeds) {
+      if (placement.find_feed(feed) == nullptr) {
+        TRAFMAT_TRY(apply_feed_addition(placement, feed));
+      }
+      TRAFMAT_TRY(apply_feed_retirement(placement, feed));
     }
   }
   if (nodes_with_data.empty()) {
@@ -131,11 +171,11 @@ Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan) {
 
 Task<Status> force_takeover(EtcdClient& etcd, LogId log) {
   while (true) {
-    TRAFMAT_CO_ASSIGN(const LogMetadata metadata, co_await load_log_metadata(etcd, log, false));
-    if (metadata.revision == 0) {
+    TRAFMAT_CO_ASSIGN(const VersionedHead current, co_await load_log_head(etcd, log));
+    if (current.revision == 0) {
       co_return make_error(ErrorCode::kNotFound, "log {} does not exist", format_log_id(log));
     }
-    MetadataUpdate update{log, metadata.revision, metadata.head};
+    MetadataUpdate update{log, current.revision, current.head};
     ++update.head.version;
     update.head.forced_takeover_deadline = get_unix_micros() + kForcedTakeoverMicros;
     TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, std::move(update)));

@@ -17,6 +17,7 @@ struct DiskInventory {
   NodeId node = 0;
   StoreIdentity identity;
   std::vector<CopyState> copies;
+  std::vector<FeedId> retired_feeds;  // According to the newest stored record of the publisher.
 };
 
 // Returns kConflict if the node is running or its files were written with another key.

@@ -9,8 +9,14 @@ namespace trafmat {
 
 namespace {
 
-constexpr Duration kScanDelay = std::chrono::milliseconds(200);  // Batches changes.
-constexpr Duration kRescanInterval = std::chrono::seconds(1);    // While repairs are outstanding.
+constexpr Duration kPassDelay = std::chrono::milliseconds(200);  // Batches changes.
+constexpr Duration kPassInterval = std::chrono::seconds(1);      // While repairs are outstanding.
+constexpr Duration kBatchInterval = std::chrono::milliseconds(5);
+
+void merge_nodes(std::set<NodeId> nodes, std::vector<NodeId>& output) {
+  nodes.insert(output.begin(), output.end());
+  output.assign(nodes.begin(), nodes.end());
+}
 
 }  // namespace
 
@@ -18,63 +24,41 @@ Repairer::Repairer(LeaderContext& context, SegmentChain& chain, LeadershipProbe&
     : context_(context),
       environment_(context.environment),
       chain_(chain),
-      auditor_(context, chain, probe, [this] { schedule_scan(kScanDelay); }) {
-  schedule_scan(kScanDelay);
+      auditor_(context, chain, probe, [this] { refresh_health(); }),
+      survey_(context, chain, auditor_, [this] { handle_scan(); }) {
+  refresh_health();
 }
 
 void Repairer::add_closed_segment(const SegmentProgress& segment) {
   for (const MemberProgress& progress : segment.members) {
     // A dropped member may have lost what it acknowledged.
-    const NodeInfo* info = context_.get_placement().find_node(progress.member.node);
-    const bool is_intact =
-        !progress.is_dropped && info != nullptr && info->incarnation == progress.member.incarnation;
-    auditor_.set_copy_complete(segment.id, progress.member.node,
-                               is_intact && progress.acknowledged_end >= segment.sequences.end);
+    auditor_.set_copy_complete(
+        segment.id, progress.member,
+        !progress.is_dropped && progress.acknowledged_end >= segment.sequences.end);
   }
-  if (!is_settled(segment.describe_committed())) {
-    schedule_scan(kScanDelay);
-  }
+  refresh_health();
 }
 
-void Repairer::add_status(LogStatus& status) const {
-  std::set<NodeId> storing(status.storing_nodes.begin(), status.storing_nodes.end());
-  std::set<NodeId> critical(status.critical_nodes.begin(), status.critical_nodes.end());
-  const std::size_t group_size = context_.get_group_size();
-  for (const StoredSegment& segment : chain_.get_closed_segments()) {
-    const std::vector<NodeId> complete = find_copies(segment, CopyHealth::kComplete);
-    const std::size_t permanent_count = auditor_.find_permanent_copies(segment).size();
-    ++status.segment_count;
-    status.degraded_segment_count += complete.size() < group_size ? 1 : 0;
-    status.unavailable_segment_count += complete.empty() ? 1 : 0;
-    status.repair_pending_bytes +=
-        segment.extent.byte_count * (group_size - std::min(group_size, permanent_count));
-    storing.insert(segment.nodes.begin(), segment.nodes.end());
-    if (complete.size() == 1) {
-      critical.insert(complete.front());
-    }
+bool Repairer::try_add_status(LogStatus& status) const {
+  const std::optional<ChainHealth>& health = survey_.get_health();
+  if (!health) {
+    return false;
   }
+  status.degraded_segment_count += health->degraded_segment_count;
+  status.unavailable_segment_count += health->unavailable_segment_count;
+  status.repair_pending_bytes += health->repair_pending_bytes;
   status.repaired_bytes = repaired_bytes_ + (transfer_ ? transfer_->get_transferred_bytes() : 0);
-  status.storing_nodes.assign(storing.begin(), storing.end());
-  status.critical_nodes.assign(critical.begin(), critical.end());
-}
-
-bool Repairer::is_settled(const StoredSegment& segment) const {
-  return segment.nodes.size() == context_.get_group_size() &&
-         auditor_.find_permanent_copies(segment).size() == segment.nodes.size();
-}
-
-std::vector<NodeId> Repairer::find_copies(const StoredSegment& segment, CopyHealth health) const {
-  std::vector<NodeId> nodes = segment.nodes;
-  std::erase_if(nodes,
-                [&](NodeId node) { return auditor_.get_health(segment.id, node) != health; });
-  return nodes;
+  merge_nodes(health->storing_nodes, status.storing_nodes);
+  merge_nodes(health->critical_nodes, status.critical_nodes);
+  return true;
 }
 
 std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) const {
-  const std::vector<NodeId> damaged = find_copies(segment, CopyHealth::kDamaged);
+  const std::vector<NodeId> damaged = auditor_.find_copies(segment, CopyHealth::kDamaged);
   const std::size_t expected_count = auditor_.find_permanent_copies(segment).size() +
-                                     find_copies(segment, CopyHealth::kUnconfirmed).size();
-  const bool has_source = !damaged.empty() || !find_copies(segment, CopyHealth::kComplete).empty();
+                                     auditor_.find_copies(segment, CopyHealth::kUnconfirmed).size();
+  const bool has_source =
+      !damaged.empty() || !auditor_.find_copies(segment, CopyHealth::kComplete).empty();
   if (expected_count >= context_.get_group_size() || !has_source) {
     return std::nullopt;
   }
@@ -96,32 +80,27 @@ std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) cons
   return std::nullopt;
 }
 
-void Repairer::schedule_scan(Duration delay) {
-  if (!std::exchange(is_scan_scheduled_, true)) {
-    environment_.schedule_callback(delay, [this] { scan_segments(); });
+void Repairer::handle_scan() {
+  is_queue_outdated_ = true;
+  schedule_pass(kPassDelay);
+}
+
+void Repairer::schedule_pass(Duration delay) {
+  if (!std::exchange(is_pass_scheduled_, true)) {
+    environment_.schedule_callback(delay, [this] { start_pass(); });
   }
 }
 
-void Repairer::scan_segments() {
-  is_scan_scheduled_ = false;
-  std::vector<std::pair<std::size_t, SegmentId>> unsettled;
-  for (const StoredSegment& segment : chain_.get_closed_segments()) {
-    if (!is_settled(segment)) {
-      // Segments without a complete copy are last, so that failing transfers delay no other.
-      const std::size_t copy_count = find_copies(segment, CopyHealth::kComplete).size();
-      unsettled.emplace_back(copy_count == 0 ? SIZE_MAX : copy_count, segment.id);
+void Repairer::start_pass() {
+  is_pass_scheduled_ = false;
+  if (std::exchange(is_queue_outdated_, false) || queue_.empty()) {
+    queue_.clear();
+    for (const std::vector<SegmentId>& segments : survey_.get_health()->unsettled_segments) {
+      queue_.insert(queue_.end(), segments.begin(), segments.end());
     }
   }
-  // Among equals the newest is first, because retention may soon delete the oldest.
-  std::ranges::sort(unsettled, [](const auto& left, const auto& right) {
-    return std::tie(left.first, right.second) < std::tie(right.first, left.second);
-  });
-  queue_.clear();
-  for (const auto& [priority, id] : unsettled) {
-    queue_.push_back(id);
-  }
   if (!queue_.empty()) {
-    schedule_scan(kRescanInterval);
+    schedule_pass(kPassInterval);
   }
   if (!is_repairing_) {
     repair_next_segment();
@@ -130,10 +109,13 @@ void Repairer::scan_segments() {
 
 void Repairer::repair_next_segment() {
   is_repairing_ = true;
-  while (!queue_.empty()) {
+  for (std::size_t count = 0; !queue_.empty(); ++count) {
+    if (count == context_.config.segment_batch_size) {
+      return environment_.schedule_callback(kBatchInterval, [this] { repair_next_segment(); });
+    }
     const StoredSegment* segment = chain_.find_closed_segment(queue_.front());
     queue_.pop_front();
-    if (segment == nullptr || is_settled(*segment)) {
+    if (segment == nullptr || auditor_.is_settled(*segment)) {
       continue;
     }
     auditor_.set_segment_in_repair(segment->id);
@@ -151,25 +133,26 @@ void Repairer::repair_next_segment() {
 void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
   transfer_ = std::make_unique<SegmentTransfer>(
       context_, segment, target, TransferUrgency::kBackground,
-      [this, id = segment.id, target](const Status& status) {
+      [this, id = segment.id](const Status& status) {
+        const Member member = transfer_->get_target();
         repaired_bytes_ += transfer_->get_transferred_bytes();
         transfer_.reset();
         const StoredSegment* current = chain_.find_closed_segment(id);
         if (!status.ok() || current == nullptr) {
-          auditor_.request_audit(target);  // Removes a partial copy once it is unnecessary.
+          auditor_.request_audit(member.node);  // Removes a partial copy once it is unnecessary.
           return repair_next_segment();
         }
-        context_.close_copy(target, id, current->extent.sequences);
-        auditor_.set_copy_complete(id, target, true);
-        record_copies(id, target);
+        context_.close_copy(member.node, id, current->extent.sequences);
+        auditor_.set_copy_complete(id, member, true);
+        record_copies(id, member);
       });
 }
 
-void Repairer::record_copies(SegmentId id, std::optional<NodeId> added_node) {
+void Repairer::record_copies(SegmentId id, std::optional<Member> added) {
   const StoredSegment& current = *chain_.find_closed_segment(id);
   StoredSegment segment = current;
-  if (added_node && !contains_node(segment.nodes, *added_node)) {
-    segment.nodes.push_back(*added_node);
+  if (added && !contains_node(segment.nodes, added->node)) {
+    segment.nodes.push_back(added->node);
   }
   std::vector<NodeId> unlisted = segment.nodes;
   if (std::vector<NodeId> permanent = auditor_.find_permanent_copies(segment);
@@ -178,7 +161,12 @@ void Repairer::record_copies(SegmentId id, std::optional<NodeId> added_node) {
     segment.nodes = std::move(permanent);
   }
   std::erase_if(unlisted, [&](NodeId node) { return contains_node(segment.nodes, node); });
-  const auto finish_repair = [this, id, unlisted] {
+  const auto finish_repair = [this, id, added, unlisted] {
+    // An audit after a restart of the node ignored the copy if it was not listed yet.
+    if (added) {
+      auditor_.set_copy_complete(id, *added, true);
+    }
+    refresh_health();
     for (const NodeId node : unlisted) {
       context_.remove_copy(node, id);
     }

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "log/copy_auditor.h"
+#include "log/chain_survey.h"
 #include "log/log_types.h"
 #include "log/replicator.h"
 #include "log/segment_transfer.h"
@@ -24,30 +24,33 @@ class Repairer {
   // Call it as soon as the chain lists `segment` as closed.
   void add_closed_segment(const SegmentProgress& segment);
 
-  // Adds the closed segments to the counts and node lists of `status`.
-  void add_status(LogStatus& status) const;
+  // Call it as soon as retention has shortened the chain.
+  void refresh_health() { survey_.refresh_health(); }
+
+  // Adds the health of the closed segments to `status`, unless it is not known yet.
+  [[nodiscard]] bool try_add_status(LogStatus& status) const;
 
  private:
-  [[nodiscard]] bool is_settled(const StoredSegment& segment) const;
-  [[nodiscard]] std::vector<NodeId> find_copies(const StoredSegment& segment,
-                                                CopyHealth health) const;
   [[nodiscard]] std::optional<NodeId> select_target(const StoredSegment& segment) const;
 
-  void schedule_scan(Duration delay);
-  void scan_segments();
+  void handle_scan();
+  void schedule_pass(Duration delay);
+  void start_pass();
   void repair_next_segment();
   void start_transfer(const StoredSegment& segment, NodeId target);
-  void record_copies(SegmentId id, std::optional<NodeId> added_node);
+  void record_copies(SegmentId id, std::optional<Member> added);
 
   LeaderContext& context_;
   ScopedEnvironment environment_;
   SegmentChain& chain_;
   CopyAuditor auditor_;
+  ChainSurvey survey_;
   std::deque<SegmentId> queue_;
   std::unique_ptr<SegmentTransfer> transfer_;
   std::uint64_t repaired_bytes_ = 0;
   bool is_repairing_ = false;
-  bool is_scan_scheduled_ = false;
+  bool is_pass_scheduled_ = false;
+  bool is_queue_outdated_ = false;
 };
 
 }  // namespace trafmat

@@ -27,6 +27,9 @@ Replica::Replica(Incarnation incarnation, ReplicaDisk& disk, std::vector<CopySta
     : incarnation_(incarnation), disk_(disk) {
   for (CopyState& state : copies) {
     state.is_original = false;
+    if (state.is_corrupt) {
+      corrupt_copies_.insert(state.id);
+    }
     Copy& copy = copies_[state.id];
     copy.state = std::move(state);
   }
@@ -36,9 +39,12 @@ void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
   switch (request.operation) {
     case ReplicaOperation::kRead:
       return read_records(request.segment, request.query, respond);
-    case ReplicaOperation::kList:
-      return respond(
-          ReplicaResponse{.incarnation = incarnation_, .copies = list_copies(request.segment.log)});
+    case ReplicaOperation::kList: {
+      std::vector<CopyState> copies = list_copies(request.segment, request.copy_limit);
+      std::erase_if(copies,
+                    [&](const CopyState& copy) { return copy.id.log != request.segment.log; });
+      return respond(ReplicaResponse{.incarnation = incarnation_, .copies = std::move(copies)});
+    }
     case ReplicaOperation::kProbe:
       if (const Status status = check_appendable(request); !status.ok()) {
         return respond(status.error());
@@ -47,6 +53,14 @@ void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
     case ReplicaOperation::kFence:
     case ReplicaOperation::kFenceOpen:
       return respond(fence_copy(request));
+    case ReplicaOperation::kMarkFloor:
+      respond = [this, marker = request.segment, respond](const Result<ReplicaResponse>& response) {
+        if (response.ok()) {
+          remove_older_markers(marker);
+        }
+        respond(response);
+      };
+      break;
     default:
       break;
   }
@@ -58,26 +72,16 @@ void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
   start_writes(**copy);
 }
 
-std::vector<CopyState> Replica::list_copies(std::optional<LogId> log) const {
+std::vector<CopyState> Replica::list_copies(SegmentId first, std::size_t limit) const {
   std::vector<CopyState> states;
-  for (auto entry = copies_.lower_bound({.log = log.value_or(0)});
-       entry != copies_.end() && (!log || entry->first.log == *log); ++entry) {
+  for (auto entry = copies_.lower_bound(first); entry != copies_.end() && states.size() < limit;
+       ++entry) {
     if (entry->second.has_file) {
       states.push_back(entry->second.state);
       states.back().last_record = {};
     }
   }
   return states;
-}
-
-std::vector<SegmentId> Replica::list_corrupt_copies() const {
-  std::vector<SegmentId> ids;
-  for (const auto& [id, copy] : copies_) {
-    if (copy.state.is_corrupt) {
-      ids.push_back(id);
-    }
-  }
-  return ids;
 }
 
 // Records are appended only to segments that etcd lists, so records in a newer one prove that etcd
@@ -159,7 +163,8 @@ Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
   if (request.operation == ReplicaOperation::kCreate) {
     return admit_creation(request);
   }
-  if (request.operation == ReplicaOperation::kRestore) {
+  if (request.operation == ReplicaOperation::kRestore ||
+      request.operation == ReplicaOperation::kMarkFloor) {
     Copy& copy = find_or_add_copy(request.segment);
     copy.is_fenced = true;
     copy.stamp = std::max(copy.stamp, request.stamp);
@@ -174,17 +179,17 @@ Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
 
 Result<Replica::Copy*> Replica::admit_creation(const ReplicaRequest& request) {
   TRAFMAT_TRY(check_not_ahead(request));
-  SegmentId& newest = newest_created_[request.segment.log];
+  std::uint64_t& next_index = next_indexes_[{request.segment.log, request.segment.epoch}];
   const auto entry = copies_.find(request.segment);
   if (entry != copies_.end() && !entry->second.is_fenced) {
     return &entry->second;
   }
   // A delayed duplicate must not replace a removed copy with an empty original.
-  if (entry != copies_.end() || request.segment <= newest) {
+  if (entry != copies_.end() || request.segment.index < next_index) {
     return make_error(ErrorCode::kUnavailable, "segment {} or a newer one was already created",
                       format_segment_id(request.segment));
   }
-  newest = request.segment;
+  next_index = request.segment.index + 1;
   Copy& copy = find_or_add_copy(request.segment);
   copy.state.is_original = true;
   copy.is_fenced = false;
@@ -193,6 +198,15 @@ Result<Replica::Copy*> Replica::admit_creation(const ReplicaRequest& request) {
 
 Replica::Copy& Replica::find_or_add_copy(SegmentId id) {
   return copies_.try_emplace(id, Copy{.state = {.id = id}, .has_file = false}).first->second;
+}
+
+void Replica::remove_older_markers(SegmentId marker) {
+  for (auto entry = copies_.lower_bound({.log = marker.log}); entry->first != marker; ++entry) {
+    handle_request({.operation = ReplicaOperation::kRemove,
+                    .segment = entry->first,
+                    .incarnation = incarnation_},
+                   [](const auto&) {});
+  }
 }
 
 void Replica::read_records(SegmentId id, SegmentReadRequest query, const ReplicaCallback& respond) {
@@ -212,6 +226,7 @@ void Replica::read_records(SegmentId id, SegmentReadRequest query, const Replica
     const ErrorCode code = records.error().code;
     if (entry != copies_.end() && (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound)) {
       entry->second.state.is_corrupt = true;
+      corrupt_copies_.insert(id);
       // The first record may be intact, and corrupt in every other copy.
       if (std::exchange(query.max_bytes, 0) != 0) {
         return read_records(id, query, respond);
@@ -338,6 +353,7 @@ void Replica::erase_copy(Copy& copy, const Error& reason) {
   while (!copy.queue.empty()) {
     complete_first_write(copy, reason);
   }
+  corrupt_copies_.erase(copy.state.id);
   copies_.erase(SegmentId(copy.state.id));
 }
 

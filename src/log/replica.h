@@ -4,6 +4,8 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "log/replica_messages.h"
@@ -45,8 +47,12 @@ class Replica {
   // Calls `respond` exactly once, possibly before returning.
   void handle_request(ReplicaRequest request, ReplicaCallback respond);
 
-  [[nodiscard]] std::vector<CopyState> list_copies(std::optional<LogId> log = std::nullopt) const;
-  [[nodiscard]] std::vector<SegmentId> list_corrupt_copies() const;
+  // Returns at most `limit` copies from `first` on, in id order.
+  [[nodiscard]] std::vector<CopyState> list_copies(SegmentId first = {},
+                                                   std::size_t limit = SIZE_MAX) const;
+  [[nodiscard]] std::vector<SegmentId> list_corrupt_copies() const {
+    return {corrupt_copies_.begin(), corrupt_copies_.end()};
+  }
 
   // The disk error, such as a failed fsync, after which this replica only serves reads.
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
@@ -72,6 +78,7 @@ class Replica {
   Result<Copy*> admit_write(const ReplicaRequest& request);
   Result<Copy*> admit_creation(const ReplicaRequest& request);
   Copy& find_or_add_copy(SegmentId id);
+  void remove_older_markers(SegmentId marker);
   void read_records(SegmentId id, SegmentReadRequest query, const ReplicaCallback& respond);
 
   void start_writes(Copy& copy);
@@ -87,7 +94,9 @@ class Replica {
   Incarnation incarnation_;
   ReplicaDisk& disk_;
   std::map<SegmentId, Copy> copies_;
-  std::map<LogId, SegmentId> newest_created_;
+  std::set<SegmentId> corrupt_copies_;
+  // The lowest index that kCreate still accepts.
+  std::map<std::pair<LogId, Epoch>, std::uint64_t> next_indexes_;
   std::optional<Error> failure_;
 };
 

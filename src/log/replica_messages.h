@@ -32,9 +32,11 @@ enum class ReplicaOperation : std::uint8_t {
   // Finalizes the file of a segment that is closed in etcd, if it reaches `sequences.end`.
   kClose = 7,
   kRemove = 8,
-  // Returns the state of each copy of `segment.log`.
+  // Returns the states of the first `copy_limit` copies of `segment.log` from `segment` on.
   kList = 9,
   kRead = 10,
+  // Makes the floor marker `segment` durable, and then removes the log's older markers.
+  kMarkFloor = 11,
 };
 
 // Orders the maintenance requests of successive leaders, so that a delayed kRemove cannot delete
@@ -56,7 +58,8 @@ struct ReplicaRequest {
   std::vector<LogRecord> records;  // kAppend, kRestore: consecutive.
   // kCreate, kRead, kRestore: neither bulk traffic nor a full disk may block the request.
   bool is_urgent = false;
-  SegmentReadRequest query;  // kRead.
+  SegmentReadRequest query;    // kRead.
+  std::size_t copy_limit = 0;  // kList.
 };
 
 // The durable contents of one node's copy of a segment.

@@ -191,13 +191,14 @@ void Replicator::send_append(const SegmentProgress& segment, MemberProgress& pro
   ++progress.pending_request_count;
   environment_.call_replica(
       progress.member.node, std::move(request), kDiskTimeout,
-      [this, id = segment.id, node = progress.member.node,
-       failure_count = progress.failure_count](const Result<ReplicaResponse>& response) {
-        handle_append_response(id, node, failure_count, response);
+      [this, id = segment.id, node = progress.member.node, failure_count = progress.failure_count,
+       request_end = progress.sent_end](const Result<ReplicaResponse>& response) {
+        handle_append_response(id, node, failure_count, request_end, response);
       });
 }
 
 void Replicator::handle_append_response(SegmentId segment, NodeId node, std::uint64_t failure_count,
+                                        std::uint64_t request_end,
                                         const Result<ReplicaResponse>& response) {
   MemberProgress* progress = find_member(segment, node);
   if (progress == nullptr) {
@@ -212,7 +213,8 @@ void Replicator::handle_append_response(SegmentId segment, NodeId node, std::uin
     progress->sent_end = std::max(progress->sent_end, progress->acknowledged_end);
     progress->error.reset();
     commit_records();
-  } else if (is_current) {
+  } else if (is_current && progress->acknowledged_end < request_end) {
+    // Otherwise there is nothing to resend, and so no success that would clear the error.
     retry_after_error(segment, *progress, response.error());
     handle_member_error(*progress, response.error());
   }

@@ -93,7 +93,7 @@ class Replicator {
   void send_records();
   void send_append(const SegmentProgress& segment, MemberProgress& progress);
   void handle_append_response(SegmentId segment, NodeId node, std::uint64_t failure_count,
-                              const Result<ReplicaResponse>& response);
+                              std::uint64_t request_end, const Result<ReplicaResponse>& response);
   void retry_after_error(SegmentId segment, MemberProgress& progress, const Error& error);
   void handle_member_error(MemberProgress& progress, const Error& error);
   void commit_records();

@@ -1,6 +1,7 @@
 #include "log/retention.h"
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 namespace trafmat {
@@ -66,6 +67,23 @@ RetentionFloor compute_publisher_floor(const RetentionInput& input) {
   return {.sequence = input.closed_segments[count].extent.sequences.begin};
 }
 
+void expire_copies(LeaderContext& context, ScopedEnvironment& environment, NodeId node,
+                   std::uint64_t sequence_floor, std::vector<SegmentId> segments) {
+  environment.call_replica(
+      node,
+      {.operation = ReplicaOperation::kMarkFloor,
+       .segment = make_floor_marker(context.log, sequence_floor)},
+      kDiskTimeout,
+      [&context, node, segments = std::move(segments)](const Result<ReplicaResponse>& response) {
+        // A disk without space even for the marker must still be able to free some.
+        if (response.ok() || response.error().code == ErrorCode::kDiskFull) {
+          for (const SegmentId segment : segments) {
+            context.remove_copy(node, segment);
+          }
+        }
+      });
+}
+
 void RetentionEnforcer::enforce_limits(std::uint64_t valid_end, std::uint64_t stored_bytes) {
   const RetentionInput input{chain_.get_closed_segments(), stored_bytes,
                              context_.get_retention_limits(), context_.environment.get_wall_time()};
@@ -94,20 +112,21 @@ std::uint64_t RetentionEnforcer::delay_valid_end(std::uint64_t valid_end) {
 }
 
 void RetentionEnforcer::record_floor(RetentionFloor floor) {
-  std::vector<StoredSegment> expired;
+  std::map<NodeId, std::vector<SegmentId>> expired;
   for (const StoredSegment& segment : chain_.get_closed_segments()) {
     if (segment.extent.sequences.begin >= floor.sequence) {
       break;
     }
-    expired.push_back(segment);
-  }
-  const auto remove_copies = [this, expired = std::move(expired)] {
-    is_recording_ = false;
-    for (const StoredSegment& segment : expired) {
-      for (const NodeId node : segment.nodes) {
-        context_.remove_copy(node, segment.id);
-      }
+    for (const NodeId node : segment.nodes) {
+      expired[node].push_back(segment.id);
     }
+  }
+  const auto remove_copies = [this, floor, expired = std::move(expired)] {
+    is_recording_ = false;
+    for (const auto& [node, segments] : expired) {
+      expire_copies(context_, environment_, node, floor.sequence, segments);
+    }
+    on_advanced_();
   };
   const auto set_floor = [floor](LogHead& head) {
     head.valid_floor = floor.valid;

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <utility>
+#include <vector>
 
 #include "log/leader_context.h"
 #include "log/segment_chain.h"
@@ -32,11 +34,20 @@ struct RetentionInput {
 // For a log without windows. The newest closed segment is kept, so the last record always is.
 [[nodiscard]] RetentionFloor compute_publisher_floor(const RetentionInput& input);
 
+// Marks `sequence_floor` on the disk of `node`, so that rebuilding etcd can tell expired segments
+// from missing ones, and then removes the node's copies of `segments`.
+void expire_copies(LeaderContext& context, ScopedEnvironment& environment, NodeId node,
+                   std::uint64_t sequence_floor, std::vector<SegmentId> segments);
+
 // Applies the retention limits of one log: records each new floor in etcd, then deletes copies.
 class RetentionEnforcer {
  public:
-  RetentionEnforcer(LeaderContext& context, SegmentChain& chain)
-      : context_(context), chain_(chain) {}
+  // `on_advanced` is called as soon as the chain shows a new floor.
+  RetentionEnforcer(LeaderContext& context, SegmentChain& chain, std::function<void()> on_advanced)
+      : context_(context),
+        environment_(context.environment),
+        chain_(chain),
+        on_advanced_(std::move(on_advanced)) {}
 
   // Call it periodically with the committed extent of the log.
   void enforce_limits(std::uint64_t valid_end, std::uint64_t stored_bytes);
@@ -47,7 +58,9 @@ class RetentionEnforcer {
   void record_floor(RetentionFloor floor);
 
   LeaderContext& context_;
+  ScopedEnvironment environment_;
   SegmentChain& chain_;
+  std::function<void()> on_advanced_;
   std::deque<std::pair<TimePoint, std::uint64_t>> seal_times_;
   std::uint64_t delayed_valid_end_ = 0;
   bool is_recording_ = false;

@@ -5,16 +5,22 @@
 
 namespace trafmat {
 
-SegmentChain::SegmentChain(LeaderContext& context, LogMetadata metadata,
-                           std::function<void()> on_conflict)
+namespace {
+
+// Covers the windows that live queries and tile rebuilds read.
+constexpr std::uint64_t kFirstBatchSequenceCount = 4 * get_window_size(kMaxLevel);
+
+}  // namespace
+
+SegmentChain::SegmentChain(LeaderContext& context, VersionedHead head, Callbacks callbacks)
     : environment_(context.environment),
-      on_conflict_(std::move(on_conflict)),
-      head_(std::move(metadata.head)),
-      update_{.log = context.log, .expected_revision = metadata.revision} {
-  for (StoredSegment& segment : metadata.closed_segments) {
-    closed_bytes_ += segment.extent.byte_count;
-    closed_.push_back(std::move(segment));
-  }
+      callbacks_(std::move(callbacks)),
+      batch_size_(context.config.segment_batch_size),
+      head_(std::move(head.head)),
+      unloaded_{head_.sequence_floor, head_.last_closed_record.sequences.end},
+      batch_sequence_count_(kFirstBatchSequenceCount),
+      update_{.log = context.log, .expected_revision = head.revision} {
+  load_batch();
 }
 
 void SegmentChain::submit_change(ChainChange change) {
@@ -22,6 +28,21 @@ void SegmentChain::submit_change(ChainChange change) {
   if (changes_.size() == 1) {
     start_update();
   }
+}
+
+void SegmentChain::verify_epoch() {
+  environment_.load_head(update_.log, [this](const Result<VersionedHead>& current) {
+    if (current.ok() && current->head.epoch > head_.epoch) {
+      report_conflict();
+    }
+  });
+}
+
+SegmentExtent SegmentChain::get_preceding_extent() const {
+  const RecordMetadata& last = head_.last_closed_record;
+  return {
+      .sequences = {0, closed_.empty() ? last.sequences.end : closed_[0].extent.sequences.begin},
+      .valid = {0, closed_.empty() ? last.valid.end : closed_[0].extent.valid.begin}};
 }
 
 const StoredSegment* SegmentChain::find_closed_segment(SegmentId id) const {
@@ -32,6 +53,58 @@ const StoredSegment* SegmentChain::find_closed_segment(SegmentId id) const {
 bool SegmentChain::is_open_or_future(SegmentId id) const {
   return id > head_.newest_segment ||
          std::ranges::count(head_.open_segments, id, &OpenSegment::id) != 0;
+}
+
+// A batch is a range of sequence numbers, not a limit on a larger range: etcd visits every key of
+// a range whatever the limit.
+void SegmentChain::load_batch() {
+  if (is_loaded()) {
+    return;
+  }
+  const OffsetRange range{unloaded_.end - std::min(batch_sequence_count_, unloaded_.size()),
+                          unloaded_.end};
+  environment_.load_segments(
+      update_.log, range, [this, range](Result<std::vector<StoredSegment>> segments) {
+        if (!segments.ok()) {
+          return environment_.schedule_callback(kRetryDelay, [this] { load_batch(); });
+        }
+        if (segments->size() <= batch_size_ / 2) {
+          batch_sequence_count_ = 2 * std::min(batch_sequence_count_, UINT64_MAX / 2);
+        } else if (segments->size() > batch_size_) {
+          batch_sequence_count_ /= 2;
+        }
+        prepend_segments(std::move(*segments), range.begin);
+      });
+}
+
+void SegmentChain::prepend_segments(std::vector<StoredSegment> segments,
+                                    std::uint64_t sequence_begin) {
+  std::uint64_t expected_end = get_preceding_extent().sequences.end;
+  for (; !segments.empty() && segments.back().extent.sequences.end == expected_end;
+       segments.pop_back()) {
+    expected_end = segments.back().extent.sequences.begin;
+    closed_bytes_ += segments.back().extent.byte_count;
+    closed_.push_front(std::move(segments.back()));
+  }
+  if (!segments.empty() || (sequence_begin == unloaded_.begin && expected_end != sequence_begin)) {
+    // If a successor's retention has deleted it, the next attempt succeeds.
+    return report_failure(make_error(ErrorCode::kCorrupt,
+                                     "etcd lacks the segment of log {} that ends at sequence={}",
+                                     format_log_id(update_.log), expected_end));
+  }
+  unloaded_.end = sequence_begin;
+  has_loaded_batch_ = true;
+  load_batch();
+  callbacks_.on_batch_loaded();
+}
+
+void SegmentChain::report_failure(const Error& error) {
+  environment_.finish_with([on_failure = callbacks_.on_failure, error] { on_failure(error); });
+}
+
+void SegmentChain::report_conflict() {
+  report_failure(make_error(ErrorCode::kNotLeader, "another leader has claimed log {} in etcd",
+                            format_log_id(update_.log)));
 }
 
 void SegmentChain::start_update() {
@@ -64,13 +137,13 @@ void SegmentChain::send_update() {
 
 // The head may have been changed by an earlier attempt whose response was lost.
 void SegmentChain::resolve_mismatch() {
-  environment_.load_metadata(update_.log, false, [this](const Result<LogMetadata>& metadata) {
-    if (!metadata.ok()) {
+  environment_.load_head(update_.log, [this](const Result<VersionedHead>& current) {
+    if (!current.ok()) {
       environment_.schedule_callback(kRetryDelay, [this] { resolve_mismatch(); });
-    } else if (metadata->head == update_.head) {
-      apply_update(metadata->revision);
+    } else if (current->head == update_.head) {
+      apply_update(current->revision);
     } else {
-      environment_.finish_with(on_conflict_);
+      report_conflict();
     }
   });
 }

@@ -22,6 +22,8 @@ class SegmentTransfer {
   SegmentTransfer(LeaderContext& context, StoredSegment segment, NodeId target,
                   TransferUrgency urgency, StatusCallback done);
 
+  // The process whose copy was inspected.
+  [[nodiscard]] Member get_target() const { return target_; }
   [[nodiscard]] std::uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
  private:

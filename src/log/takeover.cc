@@ -42,16 +42,27 @@ bool is_fence_complete(const OpenSegment& segment, const FenceResponses& respons
          (responses.size() == member_count && intact_count >= required_count);
 }
 
-Takeover::Takeover(LeaderContext& context, LogHead head, Callback done)
+Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback done)
     : context_(context),
       environment_(context.environment),
       head_(std::move(head)),
       is_forced_(environment_.get_wall_time() < head_.forced_takeover_deadline),
       done_(std::move(done)),
       tail_{.last_record = head_.last_closed_record} {
+  creation_ = std::make_unique<SegmentCreation>(
+      context_, SegmentId{context_.log, epoch, 0}, head_.newest_segment,
+      /*is_urgent=*/true, [this](const Result<OpenSegment>& segment) {
+        if (!segment.ok()) {
+          return finish_step(segment.error());
+        }
+        tail_.next_segment = *segment;
+        finish_step({});
+      });
+}
+
+void Takeover::fence_segments() {
   if (head_.open_segments.empty()) {
-    adopt_tail();
-    return;
+    return adopt_tail();
   }
   for (const OpenSegment& segment : head_.open_segments) {
     responses_[segment.id] = {};
@@ -71,8 +82,9 @@ void Takeover::fence_member(SegmentId segment, Member member) {
        .stamp = context_.issue_stamp()},
       kControlTimeout, [this, segment, member](Result<ReplicaResponse> response) {
         if (!response.ok() && response.error().code == ErrorCode::kConflict) {
-          return finish_takeover(make_error(ErrorCode::kConflict, "node {}: {}", member.node,
-                                            response.error().message));
+          environment_.cancel_callbacks();
+          return finish_step(make_error(ErrorCode::kConflict, "node {}: {}", member.node,
+                                        response.error().message));
         }
         if (!response.ok()) {
           return environment_.schedule_callback(
@@ -83,7 +95,7 @@ void Takeover::fence_member(SegmentId segment, Member member) {
           copy = std::move(response->copies.front());
           copy->is_original = copy->is_original && response->incarnation == member.incarnation;
         }
-        if (find_unfenced_segment() == nullptr) {
+        if (try_discard_corrupt_copies()) {
           adopt_tail();
         }
       });
@@ -98,12 +110,30 @@ const OpenSegment* Takeover::find_unfenced_segment() const {
   return nullptr;
 }
 
+// A corrupt copy may end with an uncommitted record that is readable nowhere.
+bool Takeover::try_discard_corrupt_copies() {
+  std::map<SegmentId, FenceResponses> remaining = responses_;
+  for (const OpenSegment& segment : head_.open_segments) {
+    for (auto& [node, copy] : remaining.at(segment.id)) {
+      if (copy && copy->is_corrupt) {
+        copy.reset();
+      }
+    }
+    if (!is_fence_complete(segment, remaining.at(segment.id))) {
+      return false;
+    }
+  }
+  responses_ = std::move(remaining);
+  return true;
+}
+
 void Takeover::handle_timeout() {
-  if (is_forced_) {
+  if (is_forced_ || find_unfenced_segment() == nullptr) {
     return adopt_tail();
   }
+  environment_.cancel_callbacks();
   const OpenSegment& segment = *find_unfenced_segment();
-  finish_takeover(make_error(
+  finish_step(make_error(
       ErrorCode::kUnavailable,
       "cannot determine the end of segment {}: {}; start the missing nodes, or, if their data is "
       "lost, run `trafmat recover --force-takeover {}`",
@@ -117,15 +147,6 @@ void Takeover::adopt_tail() {
     adopt_segment(segment);
   }
   replicate_segment(0, {});
-  creation_ = std::make_unique<SegmentCreation>(
-      context_, SegmentId{context_.log, context_.get_epoch(), 0}, head_.newest_segment,
-      /*is_urgent=*/true, [this](const Result<OpenSegment>& segment) {
-        if (!segment.ok()) {
-          return finish_step(segment.error());
-        }
-        tail_.next_segment = *segment;
-        finish_step({});
-      });
 }
 
 // All open segments have one writer, so equal positions hold equal records. A segment that begins
@@ -202,14 +223,10 @@ void Takeover::finish_step(const Status& status) {
   if (--running_step_count_ > 0) {
     return;
   }
-  if (status_.ok()) {
-    return finish_takeover(tail_);
+  if (!status_.ok()) {
+    context_.remove_copies(tail_.next_segment);
   }
-  context_.remove_copies(tail_.next_segment);
-  finish_takeover(status_.error());
-}
-
-void Takeover::finish_takeover(const Result<RecoveredTail>& result) {
+  const auto result = status_.ok() ? Result<RecoveredTail>(tail_) : status_.error();
   environment_.finish_with([done = done_, result] { done(result); });
 }
 

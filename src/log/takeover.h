@@ -28,24 +28,29 @@ struct RecoveredTail {
 };
 
 // Ends the earlier epochs of a log: fences their open segments, adopts the longest tail, makes
-// it durable on a quorum, and meanwhile creates the next segment. The caller has claimed the epoch
-// in etcd and records the result there.
+// it durable on a quorum, and meanwhile creates the next segment. The caller claims the epoch in
+// etcd and records the result there.
 class Takeover {
  public:
   using Callback = std::function<void(Result<RecoveredTail>)>;
 
+  // Starts to create the first segment of `epoch`, which does not disturb the current leader.
   // `done` may destroy this object.
-  Takeover(LeaderContext& context, LogHead head, Callback done);
+  Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback done);
+
+  // Call it once the claim of `epoch` has replaced `head` in etcd.
+  void fence_segments();
 
  private:
   void fence_member(SegmentId segment, Member member);
   [[nodiscard]] const OpenSegment* find_unfenced_segment() const;
+  // Succeeds if the fences are complete without them.
+  bool try_discard_corrupt_copies();
   void handle_timeout();
   void adopt_tail();
   void adopt_segment(const OpenSegment& segment);
   void replicate_segment(std::size_t index, std::vector<NodeId> tried_targets);
   void finish_step(const Status& status);
-  void finish_takeover(const Result<RecoveredTail>& result);
 
   LeaderContext& context_;
   ScopedEnvironment environment_;

@@ -281,13 +281,14 @@ wire::log::ReplicaRequest to_wire(const ReplicaRequest& request, Attachments& at
   encode_records(request.records, *message.mutable_records(), attachments);
   message.set_is_urgent(request.is_urgent);
   *message.mutable_query() = to_wire(request.query);
+  message.set_copy_limit(request.copy_limit);
   return message;
 }
 
 Result<ReplicaRequest> from_wire(const wire::log::ReplicaRequest& message,
                                  const Attachments& attachments) {
   if (message.operation() < static_cast<std::uint32_t>(ReplicaOperation::kCreate) ||
-      message.operation() > static_cast<std::uint32_t>(ReplicaOperation::kRead)) {
+      message.operation() > static_cast<std::uint32_t>(ReplicaOperation::kMarkFloor)) {
     return make_error(ErrorCode::kInvalidArgument, "unknown replica operation={}",
                       message.operation());
   }
@@ -300,7 +301,8 @@ Result<ReplicaRequest> from_wire(const wire::log::ReplicaRequest& message,
                         .stamp = {message.stamp_epoch(), message.stamp_counter()},
                         .records = std::move(records),
                         .is_urgent = message.is_urgent(),
-                        .query = from_wire(message.query())};
+                        .query = from_wire(message.query()),
+                        .copy_limit = message.copy_limit()};
 }
 
 wire::log::ReplicaResponse to_wire(const ReplicaResponse& response, Attachments& attachments) {

@@ -56,6 +56,28 @@ TEST(ChainReconstructionTest, SegmentThatTakeoverDroppedLeavesNoGap) {
   EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-97", "2/0 97-99"));
 }
 
+TEST(ChainReconstructionTest, SeveralInterruptedRollsDoNotReplaceTheLog) {
+  const ReconstructedLog log = reconstruct_from(
+      {make_copy(1, 0, {0, 97}), make_copy(1, 2, {100, 105}), make_copy(1, 3, {110, 120})});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-97"));
+}
+
+TEST(ChainReconstructionTest, FloorMarkerTellsAnExpiredCopyFromAnInterruptedRoll) {
+  const ReconstructedLog log = reconstruct_from(
+      {make_copy(1, 0, {0, 97}), make_copy(1, 1, {100, 150}), {.id = make_floor_marker(0, 100)}});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/1 100-150"));
+  EXPECT_THAT(log.omitted, IsEmpty());
+}
+
+TEST(ChainReconstructionTest, RollAfterAStallReplacesAnAbandonedSegment) {
+  const ReconstructedLog log = reconstruct_from(
+      {make_copy(1, 0, {0, 100}), make_copy(2, 1, {95, 120}), make_copy(2, 2, {90, 110})});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-90", "2/2 90-110"));
+}
+
 TEST(ChainReconstructionTest, InterruptedRollIsOmittedAndReported) {
   const ReconstructedLog log =
       reconstruct_from({make_copy(1, 0, {0, 97}), make_copy(1, 1, {100, 105})});

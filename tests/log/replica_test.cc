@@ -69,6 +69,19 @@ class ReplicaTest : public testing::Test {
   std::optional<Replica> replica_{std::in_place, kIncarnation, disk_, std::vector<CopyState>{}};
 };
 
+TEST_F(ReplicaTest, FloorMarkerReplacesOlderOnesOnceItIsDurable) {
+  const auto mark_floor = [this](std::uint64_t floor, const Status& disk) {
+    const ReplicaRequest request{.operation = kMarkFloor, .segment = make_floor_marker(3, floor)};
+    EXPECT_EQ(execute_request(request, disk).ok(), disk.ok());
+    EXPECT_EQ(replica_->list_copies().size(), 2u);
+    return replica_->list_copies().front().id.index;
+  };
+
+  EXPECT_EQ(mark_floor(100, {}), 100u);
+  EXPECT_EQ(mark_floor(200, Error{ErrorCode::kDiskFull}), 100u);
+  EXPECT_EQ(mark_floor(200, {}), 200u);
+}
+
 TEST_F(ReplicaTest, AppendsAreAcknowledgedAfterOneSharedSync) {
   const std::vector responses = {start_request(make_append(0, 1)), start_request(make_append(1, 2)),
                                  start_request(make_append(2, 4))};

@@ -46,6 +46,19 @@ def test_etcd_is_rebuilt_although_one_disk_is_lost_too(cluster, traffic):
     wait_until(lambda: cluster.api.get_status()["healthy"])
 
 
+def test_retired_feed_stays_retired(cluster, traffic):
+    assert cluster.api.request("DELETE", "/v1/feeds/1").status == 200
+    answer = cluster.api.query(level=19, index=0)
+    delete_etcd(cluster)
+
+    run_trafmat("recover", "--data-dir", cluster.directory)
+
+    cluster.start()
+    assert [feed["retired"] for feed in cluster.api.get_status()["feeds"]] == [False, True]
+    assert cluster.api.post_batch(1, SENT_COUNT, traffic[1][:10]).status == 404
+    assert cluster.api.query(level=19, index=0) == answer
+
+
 def test_running_cluster_and_intact_etcd_are_refused(cluster, traffic):
     command = ["recover", "--data-dir", cluster.directory]
     assert "already running" in run_trafmat(*command, check=False).stderr

@@ -1,0 +1,114 @@
+#include "simulation/log_simulation.h"
+
+#include "simulation/fault_injector.h"
+#include "simulation/simulated_clients.h"
+
+namespace trafmat::simulation {
+namespace {
+
+constexpr Duration kFaultPeriod = 20s;
+constexpr Duration kCheckInterval = 500ms;
+// A pause or a delayed message can outlast the faults by 15 s, and a lost request by 10 s more.
+constexpr Duration kIngestTimeout = 40s;
+constexpr Duration kRepairTimeout = 180s;
+
+using Problem = std::optional<std::string>;
+
+class LogSimulation {
+ public:
+  LogSimulation(std::uint64_t seed, Defect defect, bool is_tracing)
+      : simulator_(seed, is_tracing), scenario_(draw_scenario(simulator_, defect)) {}
+
+  SimulationResult run_phases() {
+    simulator_.trace_event("node_count={} segment_bytes={}", scenario_.node_count,
+                           scenario_.config.segment_bytes);
+    second_collector_.set_enabled(simulator_.draw_boolean(0.5));
+    start_reader(cluster_);
+    for (Duration elapsed{}; elapsed < kFaultPeriod; elapsed += kCheckInterval) {
+      run_interval();
+      storage_.check_reconstruction();
+    }
+    faults_.stop_faults();
+    second_collector_.set_enabled(false);
+    wait_for_acknowledgement();
+    wait_until_solved(kRepairTimeout, [this] { return find_repair_problem(); });
+    request_audits();
+    wait_until_solved(kRepairTimeout, [this] { return storage_.find_obsolete_copy(); });
+    wait_for_acknowledgement();
+    storage_.check_reconstruction();
+    return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
+  }
+
+ private:
+  void run_interval() {
+    simulator_.run_for(kCheckInterval);
+    storage_.check_closed_segments();
+  }
+
+  void wait_until_solved(Duration timeout, const std::function<Problem()>& find_problem) {
+    for (Duration elapsed{}; simulator_.get_violation().empty(); elapsed += kCheckInterval) {
+      const Problem problem = find_problem();
+      if (!problem) {
+        return;
+      }
+      simulator_.check_condition(elapsed < timeout, "liveness: {}", *problem);
+      run_interval();
+    }
+  }
+
+  void wait_for_acknowledgement() {
+    collector_.set_enabled(true);
+    wait_until_solved(kIngestTimeout,
+                      [this, committed_end = cluster_.history.get_end()]() -> Problem {
+                        if (collector_.get_acknowledged_end() > committed_end) {
+                          return std::nullopt;
+                        }
+                        return "no new batch is acknowledged: " +
+                               find_status_problem().value_or("no reported problem");
+                      });
+    collector_.set_enabled(false);
+  }
+
+  [[nodiscard]] Problem find_status_problem() const {
+    SimulatedProcess& process = *cluster_.find_process(cluster_.get_assigned_leader());
+    if (process.find_leader() == nullptr) {
+      return "no leader: " + process.get_problem();
+    }
+    const LogStatus status = process.find_leader()->get_status();
+    if (status.problem.empty() && status.degraded_segment_count == 0 &&
+        status.repair_pending_bytes == 0) {
+      return std::nullopt;
+    }
+    return fmt::format("degraded_segment_count={} repair_pending_bytes={} {}",
+                       status.degraded_segment_count, status.repair_pending_bytes, status.problem);
+  }
+
+  [[nodiscard]] Problem find_repair_problem() const {
+    const Problem problem = storage_.find_incomplete_segment();
+    return problem ? problem : find_status_problem();
+  }
+
+  // Stands in for the scrubber's periodic passes, on which only deletion may depend.
+  void request_audits() {
+    for (NodeId node = 0; node < scenario_.node_count; ++node) {
+      cluster_.find_process(node)->request_audit();
+    }
+    simulator_.schedule_event(kRepairTimeout / 4, [this] { request_audits(); });
+  }
+
+  Simulator simulator_;
+  Scenario scenario_;
+  SimulatedCluster cluster_{simulator_, scenario_};
+  StorageChecker storage_{cluster_};
+  FaultInjector faults_{cluster_, storage_};
+  SimulatedCollector collector_{cluster_, 0, scenario_.batch_interval};
+  SimulatedCollector second_collector_{cluster_, 1, 4 * scenario_.batch_interval};
+};
+
+}  // namespace
+
+SimulationResult run_log_simulation(std::uint64_t seed, Defect defect, bool is_tracing) {
+  return LogSimulation(seed, defect, is_tracing).run_phases();
+}
+
+}  // namespace trafmat::simulation

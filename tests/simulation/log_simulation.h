@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "simulation/scenario.h"
+
+namespace trafmat::simulation {
+
+struct SimulationResult {
+  std::string violation;  // Empty if every check passed.
+  Coverage coverage;
+  std::uint64_t schedule_hash = 0;
+};
+
+// Runs one log with two collectors and a reader through 20 simulated seconds of faults, and checks
+// safety throughout. Then stops the faults and checks that ingest resumes, that repair restores all
+// copies, and that obsolete copies are deleted. The result depends only on `seed` and `defect`.
+// Thread-safe.
+[[nodiscard]] SimulationResult run_log_simulation(std::uint64_t seed, Defect defect = Defect::kNone,
+                                                  bool is_tracing = false);
+
+}  // namespace trafmat::simulation

@@ -1,0 +1,95 @@
+#include "simulation/log_simulation.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "support/seeds.h"
+
+namespace trafmat::simulation {
+namespace {
+
+std::uint64_t current_seed = 0;
+
+// A failed TRAFMAT_CHECK in production code aborts the test program.
+void print_current_seed(int) { fmt::print(stderr, "aborted in seed={}\n", current_seed); }
+
+// Expects that some seed reports `symptom`, and passes without the defect.
+void expect_detection(Defect defect, std::string_view symptom) {
+  for (const std::uint64_t seed : list_seeds(3000)) {
+    const std::string violation = run_log_simulation(seed, defect).violation;
+    if (violation.find(symptom) != std::string::npos) {
+      fmt::print("seed={} {}\n", seed, violation);
+      EXPECT_EQ(run_log_simulation(seed).violation, "");
+      return;
+    }
+  }
+  ADD_FAILURE() << "no seed reports: " << symptom;
+}
+
+TEST(LogSimulationTest, GuaranteesHoldUnderRandomFaultsAndTheLogRecovers) {
+  const bool is_tracing = std::getenv("TRAFMAT_TRACE") != nullptr;
+  std::signal(SIGABRT, print_current_seed);
+  Coverage coverage;
+  for (const std::uint64_t seed : list_seeds(1000)) {
+    current_seed = seed;
+    const SimulationResult result = run_log_simulation(seed, Defect::kNone, is_tracing);
+    EXPECT_TRUE(result.violation.empty()) << "seed=" << seed << " " << result.violation;
+    for (const auto& [situation, count] : result.coverage) {
+      coverage[situation] += count;
+    }
+  }
+  for (const auto& [situation, count] : coverage) {
+    fmt::print("coverage: {} = {}\n", situation, count);
+  }
+}
+
+TEST(LogSimulationTest, SeedsReachEveryCriticalSituation) {
+  std::vector<std::string_view> missing = {"concurrent leaders",
+                                           "conflict or overlap",
+                                           "copy moved by repair",
+                                           "corrupt disk",
+                                           "duplicate batch",
+                                           "duplicated message",
+                                           "empty disk",
+                                           "fenced collector",
+                                           "record read",
+                                           "retention floor advanced",
+                                           "rolled-back disk",
+                                           "takeover after a stalled roll",
+                                           "takeover that adopts several segments",
+                                           "takeover with a gap between segments",
+                                           "torn write",
+                                           "unknown etcd outcome"};
+  for (std::uint64_t seed = 0; seed < 1000 && !missing.empty(); ++seed) {
+    for (const SimulationResult result = run_log_simulation(seed);
+         const auto& entry : result.coverage) {
+      std::erase(missing, entry.first);
+    }
+  }
+  EXPECT_THAT(missing, testing::IsEmpty());
+}
+
+TEST(LogSimulationTest, SeedDeterminesTheSchedule) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    const std::uint64_t hash = run_log_simulation(seed).schedule_hash;
+    EXPECT_NE(run_log_simulation(seed + 1).schedule_hash, hash);
+    EXPECT_EQ(run_log_simulation(seed).schedule_hash, hash);
+  }
+}
+
+TEST(LogSimulationTest, DetectsAnAcknowledgementBeforeFsync) {
+  expect_detection(Defect::kAcknowledgementBeforeFsync, "lost committed records");
+}
+
+TEST(LogSimulationTest, DetectsASkippedFence) {
+  expect_detection(Defect::kSkippedFence, "after the takeover");
+}
+
+TEST(LogSimulationTest, DetectsAnEmptyReplicaCountedAsAVote) {
+  expect_detection(Defect::kEmptyReplicaVotes, "lost committed records");
+}
+
+}  // namespace
+}  // namespace trafmat::simulation

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "log/leader_environment.h"
+#include "simulation/simulated_network.h"
+
+namespace trafmat::simulation {
+
+// The linearizable metadata of one log, behind the simulated network: an update whose caller got
+// an error may have been applied, or may be applied later.
+class SimulatedEtcd {
+ public:
+  // Called after each applied update, with the head that it replaced.
+  using Listener = std::function<void(const LogHead& previous, const MetadataUpdate&)>;
+
+  SimulatedEtcd(Simulator& simulator, const Scenario& scenario, SimulatedNetwork& network)
+      : simulator_(simulator), latency_(scenario.etcd_latency), network_(network) {}
+
+  void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
+
+  void load_head(NodeId caller, LeaderEnvironment::HeadCallback done);
+  void load_segments(NodeId caller, OffsetRange sequences,
+                     LeaderEnvironment::SegmentsCallback done);
+  void update_metadata(NodeId caller, MetadataUpdate update,
+                       LeaderEnvironment::UpdateCallback done);
+
+  [[nodiscard]] const LogHead& get_head() const { return head_; }
+  // By first sequence number.
+  [[nodiscard]] const std::map<std::uint64_t, StoredSegment>& get_closed_segments() const {
+    return closed_segments_;
+  }
+
+ private:
+  std::optional<std::int64_t> apply_update(const MetadataUpdate& update);
+
+  Simulator& simulator_;
+  Duration latency_;
+  SimulatedNetwork& network_;
+  std::vector<Listener> listeners_;
+  std::int64_t revision_ = 0;
+  LogHead head_;
+  std::map<std::uint64_t, StoredSegment> closed_segments_;
+};
+
+}  // namespace trafmat::simulation

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "simulation/simulated_cluster.h"
+
+namespace trafmat::simulation {
+
+// Compares all disks with etcd and the History, and so finds a missing copy before a further fault
+// turns it into a loss. It also enforces the fault model: one damaged disk until it is repaired.
+class StorageChecker {
+ public:
+  // With an injected defect nothing is checked, so that only an effect on clients reveals it.
+  explicit StorageChecker(SimulatedCluster& cluster);
+
+  // Returns whether the disk of `node` may lose data now, and if so expects that it does.
+  [[nodiscard]] bool try_admit_damage(NodeId node);
+
+  // Every closed segment is durable on a quorum.
+  void check_closed_segments();
+  // Rebuilding etcd from the disks at this instant would keep every committed record.
+  void check_reconstruction();
+
+  // Each returns a description of the first one, or nullopt.
+  [[nodiscard]] std::optional<std::string> find_incomplete_segment() const;
+  [[nodiscard]] std::optional<std::string> find_obsolete_copy() const;
+
+ private:
+  void check_new_record(const LogRecord& record);
+  void count_update(const LogHead& previous, const MetadataUpdate& update);
+  [[nodiscard]] bool has_copy(NodeId node, SegmentId id, OffsetRange sequences) const;
+  // The damaged disk counts as a copy.
+  [[nodiscard]] bool has_quorum(const std::vector<NodeId>& nodes, SegmentId id,
+                                OffsetRange sequences) const;
+  [[nodiscard]] bool is_damage_repaired() const;
+  // The sequence numbers of the longest copy.
+  [[nodiscard]] OffsetRange get_stored_range(const OpenSegment& segment) const;
+
+  SimulatedCluster& cluster_;
+  bool is_enabled_;
+  NodeId damaged_node_ = kNoNode;
+  SegmentId newest_damaged_segment_;
+};
+
+}  // namespace trafmat::simulation
