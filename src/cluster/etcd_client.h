@@ -61,7 +61,8 @@ struct EtcdTransactionResult {
 struct EtcdConfig {
   std::vector<std::string> endpoints;  // host:port of each member.
   TlsContext tls;
-  Duration request_timeout = std::chrono::seconds(3);  // Per endpoint.
+  // Per endpoint. It is five times as long until the first request has succeeded.
+  Duration request_timeout = std::chrono::seconds(3);
 };
 
 class EtcdGateway;

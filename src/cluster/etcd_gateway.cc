@@ -10,7 +10,12 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::chrono::milliseconds kHedgeDelay{150};
+// The hedge delay follows the latest read's duration, so an overloaded etcd gets no extra requests.
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(150);
+constexpr Duration kMaxHedgeDelay = std::chrono::seconds(3);
+constexpr int kHedgeDelayFactor = 4;
+// When many nodes start at once, handshakes queue in etcd. Abandoning them would only add more.
+constexpr int kStartupTimeoutFactor = 5;
 constexpr std::size_t kMaxIdleConnections = 2;  // Per endpoint.
 constexpr std::size_t kMaxErrorTextBytes = 200;
 
@@ -47,6 +52,8 @@ struct EtcdGateway::HedgedRead {
 EtcdGateway::EtcdGateway(Executor executor, EtcdConfig config)
     : executor_(std::move(executor)),
       config_(std::move(config)),
+      hedge_delay_(kMaxHedgeDelay),
+      timeout_(kStartupTimeoutFactor * config_.request_timeout),
       idle_connections_(config_.endpoints.size()) {
   TRAFMAT_CHECK(!config_.endpoints.empty());
 }
@@ -60,6 +67,7 @@ Task<EtcdGateway::Response> EtcdGateway::send_write(std::string path, const json
 }
 
 Task<EtcdGateway::Response> EtcdGateway::run_hedged_read(HttpClientRequest request) {
+  const TimePoint start_time = Clock::now();
   const auto read = std::make_shared<HedgedRead>();
   const std::size_t first_index = preferred_index_;
   const std::size_t endpoint_count = config_.endpoints.size();
@@ -67,11 +75,13 @@ Task<EtcdGateway::Response> EtcdGateway::run_hedged_read(HttpClientRequest reque
     const std::uint64_t version = read->attempt_finished.get_version();
     ++read->running_count;
     spawn_task(executor_, run_read_attempt((first_index + offset) % endpoint_count, request, read));
-    co_await read->attempt_finished.wait_for_change(version, Clock::now() + kHedgeDelay);
+    co_await read->attempt_finished.wait_for_change(version, Clock::now() + hedge_delay_);
   }
   while (!read->response.ok() && read->running_count > 0) {
     co_await read->attempt_finished.wait();
   }
+  hedge_delay_ =
+      std::clamp(kHedgeDelayFactor * (Clock::now() - start_time), kMinHedgeDelay, kMaxHedgeDelay);
   co_return std::move(read->response);
 }
 
@@ -105,7 +115,7 @@ Task<EtcdGateway::Response> EtcdGateway::run_write(HttpClientRequest request) {
 
 Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index,
                                                       HttpClientRequest request) {
-  const TimePoint deadline = Clock::now() + config_.request_timeout;
+  const TimePoint deadline = Clock::now() + timeout_;
   std::vector<HttpConnection>& pool = idle_connections_[endpoint_index];
   HttpConnection connection(config_.endpoints[endpoint_index], config_.tls);
   if (!pool.empty()) {
@@ -114,7 +124,7 @@ Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index
   }
 
   Attempt attempt;
-  const Status sent = co_await connection.send_request(std::move(request), config_.request_timeout);
+  const Status sent = co_await connection.send_request(std::move(request), timeout_);
   attempt.was_sent = sent.ok();
   if (sent.ok()) {
     const auto response = co_await connection.receive_response(deadline - Clock::now());
@@ -129,7 +139,10 @@ Task<EtcdGateway::Attempt> EtcdGateway::call_endpoint(std::size_t endpoint_index
     if (preferred_index_ == endpoint_index) {
       preferred_index_ = (endpoint_index + 1) % config_.endpoints.size();
     }
-  } else if (pool.size() < kMaxIdleConnections) {
+    co_return attempt;
+  }
+  timeout_ = config_.request_timeout;
+  if (pool.size() < kMaxIdleConnections) {
     pool.push_back(std::move(connection));
   }
   co_return attempt;

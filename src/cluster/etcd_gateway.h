@@ -41,6 +41,8 @@ class EtcdGateway {
   const Executor executor_;
   const EtcdConfig config_;
   std::size_t preferred_index_ = 0;
+  Duration hedge_delay_;
+  Duration timeout_;
   std::vector<std::vector<HttpConnection>> idle_connections_;  // Indexed by endpoint.
 };
 

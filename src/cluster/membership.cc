@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <iterator>
 
 #include "cluster/placement_changes.h"
@@ -14,9 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A join goes to the writer of a placement that is younger than this.
-constexpr std::chrono::microseconds kRecentWriteAge = 3s;
-constexpr Duration kJoinTimeout = 3s;
+constexpr Duration kJoinTimeout = 10s;
 // Bounds the placement pushes that joins cause to 500 per second in the whole cluster.
 constexpr Duration kJoinBatchIntervalPerNode = 2ms;
 
@@ -64,6 +61,10 @@ Task<> Membership::run_lifecycle() {
   }
 }
 
+Duration Membership::get_join_interval() const {
+  return kJoinBatchIntervalPerNode * std::ssize(context_.placements.get_placement()->nodes);
+}
+
 Task<Status> Membership::try_join() {
   const ClusterConfig& config = context_.config;
   const NodeInfo self{.id = config.node_id,
@@ -71,17 +72,24 @@ Task<Status> Membership::try_join() {
                       .http_address = config.http_address,
                       .incarnation = context_.incarnation,
                       .weight = config.weight};
-  TRAFMAT_CO_TRY(co_await replicator_.refresh_placement());
+  // Joining through the latest writer lets it commit many joins at once.
   const PlacementPtr placement = context_.placements.get_placement();
-  if (placement->writer != self.id && placement->is_node_up(placement->writer) &&
-      std::abs(get_unix_micros() - placement->write_time) < kRecentWriteAge.count()) {
+  const NodeId writer = placement->writer;
+  if (writer != self.id && placement->is_node_up(writer) &&
+      co_await monitor_.exchange_heartbeat(writer,
+                                           config.failure_timeout / 2 + get_join_interval()) ==
+          HeartbeatOutcome::kAnswered) {
     wire::ClusterJoinRequest request;
     *request.mutable_node() = encode_node_info(self);
-    const auto response =
-        co_await context_.peers.call(placement->writer, kClusterJoinMethod, request, kJoinTimeout);
-    if (response.ok()) {
-      co_return replicator_.accept_placement(response->message.placement());
-    }
+    TRAFMAT_CO_ASSIGN(const auto response, co_await context_.peers.call(writer, kClusterJoinMethod,
+                                                                        request, kJoinTimeout));
+    co_return replicator_.accept_placement(response.message.placement());
+  }
+  // A random delay lets one of the nodes that start together become the writer.
+  co_await sleep_for(Duration(absl::Uniform(random_, 0, get_join_interval().count())));
+  TRAFMAT_CO_TRY(co_await replicator_.refresh_placement());
+  if (context_.placements.get_placement() != placement) {
+    co_return Error{ErrorCode::kUnavailable, "the placement changed before the join"};
   }
   // After a conflict, the next attempt goes through the node that won it.
   co_return co_await replicator_.commit_change(
@@ -199,8 +207,7 @@ Task<> Membership::commit_join_batches() {
       }
       return Status{};
     }));
-    co_await sleep_for(kJoinBatchIntervalPerNode *
-                       std::ssize(context_.placements.get_placement()->nodes));
+    co_await sleep_for(get_join_interval());
   }
 }
 

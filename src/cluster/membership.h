@@ -21,6 +21,7 @@ class Membership {
 
  private:
   Task<> run_lifecycle();
+  [[nodiscard]] Duration get_join_interval() const;
   Task<Status> try_join();
   Task<> maintain_while_up();
   Task<> rejoin_when_reachable();

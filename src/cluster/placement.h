@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "common/clock.h"
 #include "common/identifiers.h"
 #include "common/tile_set.h"
 
@@ -63,7 +62,6 @@ struct Placement {
   // Tile -> the node that owned it before going down. The tile returns when that node does.
   std::map<std::uint32_t, NodeId> displaced_tiles;
   NodeId writer = kNoNode;  // The node that committed this version.
-  UnixMicros write_time = 0;
 
   [[nodiscard]] bool is_formed() const { return !tile_owners.empty(); }
 

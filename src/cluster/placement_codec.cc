@@ -60,7 +60,6 @@ wire::ClusterPlacement encode_placement(const Placement& placement) {
     (*message.mutable_displaced_tiles())[tile] = owner;
   }
   message.set_writer(placement.writer);
-  message.set_write_time(placement.write_time);
   return message;
 }
 
@@ -70,8 +69,7 @@ Result<Placement> decode_placement(const wire::ClusterPlacement& message) {
       .publisher = message.publisher(),
       .tile_owners = {message.tile_owners().begin(), message.tile_owners().end()},
       .displaced_tiles = {message.displaced_tiles().begin(), message.displaced_tiles().end()},
-      .writer = message.writer(),
-      .write_time = message.write_time()};
+      .writer = message.writer()};
   for (const wire::PlacementNode& node : message.nodes()) {
     TRAFMAT_ASSIGN(placement.nodes.emplace_back(), decode_node_info(node));
   }

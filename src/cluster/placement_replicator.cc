@@ -20,7 +20,7 @@ constexpr Duration kConflictBackoff = 10ms;
 // The interval grows with the cluster, so etcd serves at most 100 polls per second.
 constexpr Duration kMinPollInterval = 500ms;
 constexpr Duration kPollIntervalPerNode = 10ms;
-constexpr Duration kPollTimeout = 1s;
+constexpr Duration kMinPollTimeout = 1s;
 constexpr int kFailedPollLimit = 2;
 
 }  // namespace
@@ -40,7 +40,7 @@ void PlacementReplicator::start(std::function<void(bool)> on_poll) {
   spawn_task(context_.executor, poll_etcd(std::move(on_poll)));
 }
 
-Task<Result<ClusterRecord>> PlacementReplicator::refresh_placement() {
+Task<Result<ClusterRecord>> PlacementReplicator::load_record() {
   TRAFMAT_CO_ASSIGN(auto record, co_await read_cluster_record(context_.etcd));
   if (!record || record->cluster_id != context_.cluster_id) {
     co_return make_error(ErrorCode::kUnavailable, "etcd no longer holds cluster_id={:016x}",
@@ -64,7 +64,7 @@ Task<Status> PlacementReplicator::commit_change(Change change, int max_attempt_c
 }
 
 Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change) {
-  TRAFMAT_CO_ASSIGN(ClusterRecord record, co_await refresh_placement());
+  TRAFMAT_CO_ASSIGN(ClusterRecord record, co_await load_record());
   // The cache is ahead of `record` after a concurrent commit, in which case the swap fails, or
   // after etcd was restored from a snapshot, in which case versions must keep increasing.
   const PlacementPtr current = context_.placements.get_placement();
@@ -76,7 +76,7 @@ Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change) 
   }
   ++next.version;
   next.writer = context_.config.node_id;
-  next.write_time = get_unix_micros();
+
   TRAFMAT_CO_ASSIGN(const bool is_committed,
                     co_await replace_cluster_record(context_.etcd, record));
   if (is_committed) {
@@ -121,10 +121,10 @@ Task<RpcResult<wire::PlacementPushResponse>> PlacementReplicator::handle_push(
   co_return wire::PlacementPushResponse();
 }
 
-Task<Status> PlacementReplicator::check_stored_version() {
+Task<Status> PlacementReplicator::refresh_placement() {
   TRAFMAT_CO_ASSIGN(const std::uint64_t version, co_await read_placement_version(context_.etcd));
   if (version != context_.placements.get_placement()->version) {
-    TRAFMAT_CO_TRY(co_await refresh_placement());
+    TRAFMAT_CO_TRY(co_await load_record());
   }
   co_return Status{};
 }
@@ -139,8 +139,8 @@ Task<> PlacementReplicator::poll_etcd(std::function<void(bool)> on_poll) {
         std::max(kMinPollInterval,
                  kPollIntervalPerNode * std::ssize(context_.placements.get_placement()->nodes));
     co_await sleep_for(interval);
-    const Future<Status> poll = start_task(context_.executor, check_stored_version());
-    const Status status = co_await poll.wait_for(kPollTimeout)
+    const Future<Status> poll = start_task(context_.executor, refresh_placement());
+    const Status status = co_await poll.wait_for(std::max(kMinPollTimeout, interval))
                               ? poll.get_value()
                               : Error{ErrorCode::kTimeout, "the read timed out"};
     failure_count = status.ok() ? 0 : std::min(failure_count + 1, kFailedPollLimit);

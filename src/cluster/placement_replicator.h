@@ -30,7 +30,7 @@ class PlacementReplicator {
   Task<Status> commit_change(Change change, int max_attempt_count = 8);
 
   // Installs the placement that etcd holds now.
-  Task<Result<ClusterRecord>> refresh_placement();
+  Task<Status> refresh_placement();
 
   // Installs a placement that a peer sent.
   Status accept_placement(const wire::ClusterPlacement& message);
@@ -42,7 +42,7 @@ class PlacementReplicator {
   Task<Result<bool>> try_commit_change(const Change* change);
   void push_placement(wire::ClusterPlacement placement, std::span<const NodeId> receivers);
   Task<RpcResult<wire::PlacementPushResponse>> handle_push(wire::PlacementPushRequest request);
-  Task<Status> check_stored_version();
+  Task<Result<ClusterRecord>> load_record();
   Task<> poll_etcd(std::function<void(bool)> on_poll);
 
   const MemberContext& context_;
