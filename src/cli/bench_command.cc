@@ -147,10 +147,6 @@ CommandAction configure_command(CLI::App& command) {
   command.add_flag("--newest-only", scenario.queries_newest_only,
                    "Analysts ask only about the newest merged windows");
   command
-      .add_option("--crash-time", scenario.crash_time,
-                  "When a node fails, in seconds after the start")
-      ->check(CLI::PositiveNumber);
-  command
       .add_flag("--search", options->searches_rate,
                 "Find the highest valid rate, starting at --rate")
       ->excludes("--start-time");

@@ -47,6 +47,10 @@ void add_traffic_options(CLI::App& command, ScenarioOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("LIST");
+  command
+      .add_option("--crash-time", options.crash_time,
+                  "When a node fails, in seconds after the start")
+      ->check(CLI::PositiveNumber);
   command.add_flag("--raw", options.sends_raw_batches, "Post raw batches over HTTP");
   command.add_option("--seed", options.seed, "Seed of the traffic (default: random)");
   command

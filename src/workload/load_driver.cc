@@ -38,7 +38,10 @@ class LoadDriver {
     }));
     TRAFMAT_TRY(inject_crash());
     TRAFMAT_TRY(wait_until([this] { return have_collectors_finished(); }));
-    TRAFMAT_TRY(drain_backlog());
+    // Collectors finish in the first half of a run only by failing.
+    if (state_.clock.get_time() > state_.scenario.end_time() / 2) {
+      TRAFMAT_TRY(drain_backlog());
+    }
     run_task(monitor_.sample_status());
     const Result<double> etcd_seconds = run_task(monitor_.read_etcd_cpu_seconds());
     runtime_.stop();

@@ -65,6 +65,7 @@ std::vector<ScenarioDefinition> list_definitions() {
       {.name = "scan-memory",
        .rate = 16e6,
        .feed_count = 4,
+       .analyst_count = 20,
        .min_seconds = 0,
        .min_packets_per_feed = 9 << 24,
        .profiles = {kScan}},
@@ -194,6 +195,7 @@ std::vector<std::string> format_traffic_arguments(const ScenarioOptions& options
   add_argument("--rate", options.rate);
   add_argument("--rate-spread", options.rate_spread);
   add_argument("--duration", options.duration_seconds, "s");
+  add_argument("--crash-time", options.crash_time);
   add_argument("--feed-count", options.feed_count);
   for (const TrafficProfile profile : options.profiles) {
     add_argument("--profile", std::optional(get_profile_name(profile)));
