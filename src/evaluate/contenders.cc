@@ -83,7 +83,8 @@ std::optional<std::vector<Contender>> find_contenders(std::span<const ShardRepor
     }
   }
   for (auto [hash, upper_bound] : known) {
-    if (reaches_threshold(upper_bound += residuals[hash >> shift])) {
+    upper_bound += residuals[hash >> shift];
+    if (reaches_threshold(upper_bound)) {
       contenders.push_back({{hash, hash}, reports.size()});
     }
   }

@@ -138,7 +138,7 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
 
 Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
     const std::shared_ptr<Session>& session, const wire::EvaluationFetchRequest& request) {
-  const std::shared_ptr<Round> latest = session->round;
+  std::shared_ptr<Round> latest = session->round;
   if (latest && latest->index == request.round_index()) {
     return latest;
   }
@@ -146,7 +146,7 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
     return make_error(ErrorCode::kInvalidArgument, "round_index={} arrived during round {}",
                       request.round_index(), latest->index);
   }
-  const auto round = std::make_shared<Round>();
+  auto round = std::make_shared<Round>();
   round->index = request.round_index();
   TRAFMAT_ASSIGN(round->plan, decode_exchange_round(request.round()));
   session->round = round;
