@@ -56,6 +56,9 @@ struct QueryConfig {
 
   // A query waits this long for a confirmed, fresh frontier.
   Duration frontier_timeout = std::chrono::seconds(3);
+  // `now`, `latest` and `open` are resolved again after an evaluation this long, and refused if
+  // their cut has changed.
+  Duration recheck_threshold = std::chrono::seconds(5);
   // The share of the memory limit that caches summaries.
   double cache_fraction = 1.0 / 128;
 };

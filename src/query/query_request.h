@@ -23,6 +23,8 @@ struct Selector {
   std::vector<std::uint64_t> indexes;        // For kIndex: one, or one per feed in feed order.
   UnixMicros time = 0;                       // For kTime.
 
+  // Whether its cut advances as packets arrive.
+  [[nodiscard]] bool is_live() const { return kind != Kind::kIndex && kind != Kind::kTime; }
   bool operator==(const Selector&) const = default;
 };
 

@@ -30,9 +30,9 @@ std::string serialize_answer(const Answer& answer, std::uint32_t top_count) {
 
 // Retention can overtake a frontier that lags, but never the next one.
 Error convert_expiry(const Selector& selector, Error error) {
-  const bool is_live =
+  const bool is_retained =
       selector.kind == Selector::Kind::kNow || selector.kind == Selector::Kind::kOpen;
-  if (is_live && error.code == ErrorCode::kExpired) {
+  if (is_retained && error.code == ErrorCode::kExpired) {
     error.code = ErrorCode::kUnavailable;
   }
   return error;
@@ -47,6 +47,7 @@ class QueryService::State {
         LogService& log_service, Evaluator& evaluator)
       : context(service_context),
         logs(log_service),
+        recheck_threshold(config.recheck_threshold),
         executor(context.runtime.get_next_executor()),
         publisher_log(logs, context.memory, kFrontierCacheBytes),
         frontiers(executor, cluster, publisher_log),
@@ -56,16 +57,26 @@ class QueryService::State {
 
   Task<Result<Answer>> find_answer(Selector selector, QueryOptions options, std::string analyst) {
     TRAFMAT_CO_ASSIGN(const Selection selection, co_await resolver.resolve_selector(selector));
+    const TimePoint recheck_time = Clock::now() + recheck_threshold;
     const Result<CutSummaryPtr> summary = co_await summaries.get_summary(
         selection.make_summary_request(std::move(options), std::move(analyst)));
     if (!summary) {
       co_return convert_expiry(selector, summary.error());
+    }
+    if (selector.is_live() && Clock::now() >= recheck_time) {
+      TRAFMAT_CO_ASSIGN(const Selection current, co_await resolver.resolve_selector(selector));
+      if (current.cut != selection.cut) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "newer windows were published during an evaluation of over {} s",
+                             to_seconds(recheck_threshold));
+      }
     }
     co_return Answer{selection.make_resolved_cut((*summary)->windows), *summary};
   }
 
   ServiceContext& context;
   LogService& logs;
+  Duration recheck_threshold;
   Executor executor;
   PublisherLogReader publisher_log;
   FrontierClient frontiers;

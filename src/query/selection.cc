@@ -28,8 +28,7 @@ Result<std::vector<FeedId>> find_oldest_feeds(const Frontier& frontier, std::siz
 CutSummaryRequest Selection::make_summary_request(QueryOptions options, std::string analyst) const {
   CutSummaryRequest request{
       .cut = cut, .options = std::move(options), .analyst = std::move(analyst)};
-  const bool is_newest = selector.kind != Kind::kIndex && selector.kind != Kind::kTime;
-  if (is_newest && !selector.feeds && has_default_metrics(request.options)) {
+  if (selector.is_live() && !selector.feeds && has_default_metrics(request.options)) {
     request.requester = Requester::kAllAnalysts;
     request.analyst.clear();
   }

@@ -18,6 +18,15 @@ constexpr std::uint64_t kWindow = get_window_size(kMinLevel);
 
 std::string format_current_time() { return format_time(get_unix_micros()); }
 
+// Waits, without an evaluation, until `at=now` selects this window of the only feed.
+bool wait_for_published_window(QueryCluster& cluster, int level, std::uint64_t index) {
+  return wait_until([&] {
+    const Result<ResolvedCut> cut = cluster.nodes.get_node(0).run_blocking(
+        cluster.get_service(0).resolve_cut({{"level", std::to_string(level)}}));
+    return cut && cut->get_cut() == Cut{{0, get_window_range(level, index)}};
+  });
+}
+
 TEST(QueryServiceTest, ExplicitIndexIsRefusedUntilEveryFeedHasSealedIt) {
   QueryCluster cluster({.feed_count = 3});
   cluster.append_packets(0, kWindow - 1);
@@ -224,16 +233,27 @@ TEST(QueryServiceTest, ConcurrentQueriesOnAllNodesShareOneEvaluation) {
   EXPECT_EQ(cluster.evaluator.call_count, 2);
 }
 
+TEST(QueryServiceTest, CutThatIsSupersededDuringASlowEvaluationIsRefused) {
+  QueryCluster cluster({.node_count = 1},
+                       {.small_cut_timeout = 1h, .frontier_timeout = 1h, .recheck_threshold = 0s});
+  cluster.append_packets(0, 2 * kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:1"));
+  cluster.evaluator.is_paused = true;
+  auto result = std::async(std::launch::async,
+                           [&] { return cluster.send_request("query?level=17&metrics=all"); });
+  EXPECT_TRUE(wait_until([&] { return cluster.evaluator.call_count == 2; }));
+  cluster.append_packets(0, kWindow);
+  EXPECT_TRUE(wait_for_published_window(cluster, 17, 2));
+  cluster.evaluator.is_paused = false;
+  EXPECT_EQ(result.get().error().code, ErrorCode::kUnavailable);
+}
+
 TEST(QueryServiceTest, FailedEvaluationIsNotCachedAndDoesNotDelayTheFrontier) {
   QueryCluster cluster({});
   cluster.evaluator.is_failing = true;
   cluster.append_packets(0, get_window_size(24));
   EXPECT_EQ(cluster.send_request("query?level=24").error().code, ErrorCode::kUnavailable);
-  ASSERT_TRUE(wait_until([&] {
-    const auto cut = cluster.nodes.get_node(0).run_blocking(
-        cluster.get_service(0).resolve_cut({{"level", "24"}}));
-    return cut && cut->get_cut() == Cut{{0, get_window_range(24, 0)}};
-  }));
+  ASSERT_TRUE(wait_for_published_window(cluster, 24, 0));
   cluster.evaluator.is_failing = false;
   EXPECT_EQ(cluster.get_windows("query?level=24"), "0:0");
 }
