@@ -69,19 +69,27 @@ RetentionFloor compute_publisher_floor(const RetentionInput& input) {
 
 void expire_copies(LeaderContext& context, ScopedEnvironment& environment, NodeId node,
                    std::uint64_t sequence_floor, std::vector<SegmentId> segments) {
-  environment.call_replica(
-      node,
-      {.operation = ReplicaOperation::kMarkFloor,
-       .segment = make_floor_marker(context.log, sequence_floor)},
-      kDiskTimeout,
-      [&context, node, segments = std::move(segments)](const Result<ReplicaResponse>& response) {
-        // A disk without space even for the marker must still be able to free some.
-        if (response.ok() || response.error().code == ErrorCode::kDiskFull) {
-          for (const SegmentId segment : segments) {
-            context.remove_copy(node, segment);
-          }
-        }
-      });
+  const auto handle_response = [&context, &environment, node, sequence_floor,
+                                segments =
+                                    std::move(segments)](const Result<ReplicaResponse>& response) {
+    // A disk without space even for the marker must still be able to free some.
+    if (response.ok() || response.error().code == ErrorCode::kDiskFull) {
+      for (const SegmentId segment : segments) {
+        context.remove_copy(node, segment);
+      }
+    } else if (response.error().code != ErrorCode::kIoError &&
+               context.get_placement().is_node_up(node)) {
+      // In the other cases, the node is audited when it restarts or rejoins.
+      environment.schedule_callback(
+          kRetryDelay, [&context, &environment, node, sequence_floor, segments] {
+            expire_copies(context, environment, node, sequence_floor, segments);
+          });
+    }
+  };
+  environment.call_replica(node,
+                           {.operation = ReplicaOperation::kMarkFloor,
+                            .segment = make_floor_marker(context.log, sequence_floor)},
+                           kDiskTimeout, handle_response);
 }
 
 void RetentionEnforcer::enforce_limits(std::uint64_t valid_end, std::uint64_t stored_bytes) {
