@@ -51,9 +51,17 @@ def check_refusals(events, queries, model, clock_error):
             + [410] * may_be_expired(query, model))
 
 
+def is_refusal_to_start(crash, events):
+    """A node that is started while its fsync calls fail may exit with that error."""
+    return crash["exit_code"] == 1 and crash["log"].endswith("Input/output error\n") and any(
+        crash["host"] == f"node-{fault['node']}" and fault["begin"] < crash["begin"] < fault["end"]
+        for fault in select_events(events, "fault", name="failed_fsync", transient=False))
+
+
 def check_liveness(events):
     for event in select_events(events, "crash"):
-        yield Violation("no_crashes", f"{event['host']} exited by itself", event)
+        if not is_refusal_to_start(event, events):
+            yield Violation("no_crashes", f"{event['host']} exited by itself", event)
     for event in select_events(events, "client_error"):
         yield Violation("no_crashes", "a recorded client raised an exception", event)
     timeouts = select_events(events, "timeout")

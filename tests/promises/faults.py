@@ -7,10 +7,11 @@ removes the fault. Meanwhile one node need not answer: details["node"], or detai
 import contextlib
 import functools
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import Callable
 
+from harness.processes import run_trafmat
 from promises.local_cluster import RPC_PORT, LocalCluster
 from promises.machine import NORMAL_SYNC_DELAY_US
 from promises.network import CLIENT_HOST
@@ -18,13 +19,18 @@ from promises.workload import Workload
 
 OVERLOAD_FACTOR = 10
 LONG_PAUSE_SECONDS = 65
+# Less than a node's disk reserve.
+RESERVE_FREE_BYTES = 40 << 20
+# At the default rate, a feed fills its preallocated segment in this time.
+PREALLOCATION_SECONDS = 20
 
 
 @dataclass(frozen=True)
 class Fault:
     inject: Callable
-    # If this is the only fault, ingest and queries must continue before it is removed.
-    keeps_service: bool
+    # What must continue while this is the only fault.
+    keeps_ingest: bool
+    keeps_queries: bool
     # The fault model allows one such fault until the cluster is healthy again.
     destroys_data: bool
 
@@ -32,10 +38,10 @@ class Fault:
 FAULTS = {}
 
 
-def register_fault(name, keeps_service=True, destroys_data=False, **arguments):
+def register_fault(name, keeps_service=True, keeps_queries=False, destroys_data=False, **arguments):
     def register(generator):
         inject = functools.partial(contextlib.contextmanager(generator), **arguments)
-        FAULTS[name] = Fault(inject, keeps_service, destroys_data)
+        FAULTS[name] = Fault(inject, keeps_service, keeps_service or keeps_queries, destroys_data)
         return generator
     return register
 
@@ -45,6 +51,14 @@ class FaultContext:
     cluster: LocalCluster
     workload: Workload
     random: Random
+    # Returned to service after all faults of the round, since that needs etcd.
+    draining_nodes: list = field(default_factory=list)
+
+    def run_admin_command(self, *arguments):
+        site = self.workload.context.site
+        return run_trafmat(
+            "admin", "--cluster", site.directory / "client" / "cluster.json", "--timeout", "3s",
+            "--token-file", site.get_token_path("operator"), *arguments, check=False).returncode
 
     def select_node(self, role=None):
         """Returns a node that had the role in the last status; by default, a random role."""
@@ -86,6 +100,13 @@ def restart_node(context):
     context.cluster.kill_node(node)
     context.cluster.nodes[node].start_process()
     yield {"node": node}
+
+
+@register_fault("drain")
+def drain_node(context):
+    node = context.select_node()
+    context.draining_nodes.append(node)
+    yield {"node": node, "exit_code": context.run_admin_command("drain-node", node)}
 
 
 @register_fault("power_loss_one", node_count=1)
@@ -240,14 +261,17 @@ def slow_disk(context):
     control.sync_delay_us = NORMAL_SYNC_DELAY_US
 
 
-@register_fault("full_disk_one", on_all_nodes=False)
-@register_fault("full_disk_all", keeps_service=False, on_all_nodes=True)
-def fill_disks(context, on_all_nodes):
+@register_fault("full_disk_one", on_all_nodes=False, free_sizes=[0, RESERVE_FREE_BYTES])
+@register_fault("full_disk_all", keeps_service=False, on_all_nodes=True, free_sizes=[0])
+@register_fault("only_reserve_free", keeps_service=False, keeps_queries=True, on_all_nodes=True,
+                free_sizes=[RESERVE_FREE_BYTES])
+def fill_disks(context, on_all_nodes, free_sizes):
     nodes = context.get_all_nodes() if on_all_nodes else [context.select_node()]
-    free_bytes = context.random.choice([0, 40 << 20])
+    free_bytes = context.random.choice(free_sizes)
     for node in nodes:
         with context.cluster.nodes[node].pause_process():
             context.cluster.machines[node].fill_disk(free_bytes)
+    time.sleep(PREALLOCATION_SECONDS)
     yield {"nodes": nodes, "free_bytes": free_bytes}
     for node in nodes:
         context.cluster.machines[node].free_disk()

@@ -37,13 +37,14 @@ class Server:
         """Records a crash if the process has exited by itself."""
         if self.process and self.process.poll() is not None:
             self.history.record_event(
-                "crash", host=self.host, exit_code=self.process.returncode,
+                "crash", begin=self.start_time, host=self.host, exit_code=self.process.returncode,
                 log=self.log_path.read_text(errors="replace")[-600:])
             self.process = None
 
     def start_process(self):
         self.check_process()
         if not self.process:
+            self.start_time = self.history.get_time()
             with open(self.log_path, "ab") as log:
                 # In the shell's session, job control would send SIGHUP to a paused server.
                 self.process = subprocess.Popen(

@@ -99,6 +99,10 @@ def make_named_events():
         "status": {"type": "status", "begin": 17, "end": 18, "feeds": [{
             "feed": 0, "next_sequence": 1_200_000, "seen_packets": 1_200_000,
             "valid_packets": valid_count, "skipped_packets": 1_200_000 - valid_count}]},
+        "failed_fsync": {"type": "fault", "begin": 30, "end": 35, "name": "failed_fsync",
+                         "node": 1, "transient": False},
+        "failed_start": {"type": "crash", "begin": 31, "end": 32, "host": "node-1",
+                         "exit_code": 1, "log": "cannot fsync: Input/output error\n"},
         "final": {"type": "final", "next_sequences": [len(headers) for headers in HEADERS]},
     }
 

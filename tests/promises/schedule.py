@@ -53,10 +53,13 @@ def wait_for_scrub(workload):
     workload.wait_until("the end of scrubbing", is_scrub_finished)
 
 
-def wait_for_failover(workload, details):
+def wait_for_failover(workload, fault, details):
     affected = [details.get("node"), details.get("peer")]
-    workload.wait_for_service(
-        [node for node in workload.context.site.nodes if node not in affected])
+    nodes = [node for node in workload.context.site.nodes if node not in affected]
+    if fault.keeps_ingest:
+        workload.wait_for_ingest(nodes)
+    for node in nodes:
+        workload.wait_for_answers([node])
     if "peer" in details:
         workload.wait_for_answers(affected)
 
@@ -68,14 +71,17 @@ def run_round(context, names):
         for name in names:
             details = stack.enter_context(record_fault(context, name))
             stack.callback(time.sleep, delays.pop())
-            if names == [name] and FAULTS[name].keeps_service:
+            if names == [name] and FAULTS[name].keeps_queries:
                 begin = history.get_time()
-                wait_for_failover(workload, details)
+                wait_for_failover(workload, FAULTS[name], details)
                 history.record_event("failover", begin=begin, names=names)
             time.sleep(delays.pop())
         time.sleep(context.random.choice([0, 1, 1, 5]))
     begin = history.get_time()
     context.cluster.start_servers()
+    for node in context.draining_nodes:
+        workload.wait_until(
+            "undrain-node", lambda: context.run_admin_command("undrain-node", node) == 0)
     workload.wait_until("the end of the collector faults", lambda: not any(
         collector.fault_requests.unfinished_tasks for collector in workload.collectors))
     workload.wait_for_recovery()

@@ -101,7 +101,11 @@ MODIFICATIONS = {
         "internal_error": set_fields("refused", status=500),
         "expired_without_retention": set_fields("not_sealed", status=410),
     },
-    "no_crashes": {"node_exits": add_event({"type": "crash", "host": "node-1"})},
+    "no_crashes": {
+        "node_aborts": set_fields("failed_start", exit_code=-6),
+        "running_node_exits": set_fields("failed_start", begin=0),
+        "node_without_fault_exits": set_fields("failed_start", host="node-2"),
+    },
     "recovery": {
         "timeout": add_event({"type": "timeout", "expected": "a healthy cluster"}),
         "run_is_incomplete": lambda events: events.pop("final"),

@@ -105,16 +105,14 @@ class Workload:
 
         self.wait_until(f"an answer to {parameters} from nodes={nodes}", is_answered)
 
-    def wait_for_service(self, nodes):
-        """Waits until every feed advances and each of nodes answers queries."""
+    def wait_for_ingest(self, nodes):
+        """Waits until every feed advances, according to the status of nodes."""
         batch_counts = [len(sender.acknowledged) for sender in self.senders]
         initial = self.wait_until("the feeds' positions", lambda: self.get_positions(nodes))
         self.wait_until("progress of every feed", lambda: all(
             new > old for new, old in zip(self.get_positions(nodes) or initial, initial)))
         self.wait_until("acknowledgements over HTTP", lambda: all(
             len(sender.acknowledged) > count for sender, count in zip(self.senders, batch_counts)))
-        for node in nodes:
-            self.wait_for_answers([node])
 
     def wait_for_answers(self, nodes):
         """Waits until any of nodes answers a small and a large query."""
@@ -122,7 +120,9 @@ class Workload:
         self.query_until_answered({"level": 27, "index": "open"}, nodes)
 
     def wait_for_recovery(self):
-        self.wait_for_service(self.context.site.nodes)
+        self.wait_for_ingest(self.context.site.nodes)
+        for node in self.context.site.nodes:
+            self.wait_for_answers([node])
         self.wait_until("a healthy cluster", self.is_healthy)
 
     def stop_clients(self):
