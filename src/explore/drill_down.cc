@@ -131,9 +131,14 @@ DrillDownEvaluator::DrillDownEvaluator(JobContext context, ClusterView& cluster,
 
 Task<Result<PerAxis<PeerSummary>>> DrillDownEvaluator::evaluate_query(DrillDownQuery query) {
   TRAFMAT_CO_ASSIGN(const PrefixScan scan, co_await scan_shards(query));
+  std::vector<Task<Result<PeerSummary>>> tasks(kAxes.size());
+  for (const Axis axis : kAxes) {
+    tasks[axis] = summarize_peers(query, axis, scan.traffic[axis]);
+  }
+  auto results = co_await gather_results(std::move(tasks));
   PerAxis<PeerSummary> summaries;
   for (const Axis axis : kAxes) {
-    TRAFMAT_CO_ASSIGN(summaries[axis], co_await summarize_peers(query, axis, scan.traffic[axis]));
+    TRAFMAT_CO_ASSIGN(summaries[axis], std::move(results[axis]));
   }
   co_return summaries;
 }

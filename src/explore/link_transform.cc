@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
 
 namespace trafmat {
@@ -30,21 +31,6 @@ class WideLayerBuilder {
     }
   }
 
-  void append_links(const LinkBatch& links) {
-    const std::uint64_t packet_count = compute_link_totals(links).packet_count;
-    if (packet_count >= free_packet_count_) {
-      for (std::size_t index = 0; index < links.size; ++index) {
-        append_link(links.keys[index], links.counts[index]);
-      }
-      return;
-    }
-    const MutableLinkSpan output = builder_.reserve_links(links.size);
-    std::copy_n(links.keys, links.size, output.keys);
-    std::copy_n(links.counts, links.size, output.counts);
-    builder_.commit_links(links.size);
-    free_packet_count_ -= packet_count;
-  }
-
   std::vector<LayerPtr> finish_layers() {
     if (free_packet_count_ < UINT32_MAX) {
       finish_layer();
@@ -66,9 +52,19 @@ class WideLayerBuilder {
 }  // namespace
 
 std::vector<LayerPtr> consolidate_layers(std::span<const LayerPtr> layers) {
+  std::uint64_t packet_count = 0;
+  for (const LayerPtr& layer : layers) {
+    packet_count += layer->count_packets();
+  }
+  if (packet_count > 0 && packet_count <= UINT32_MAX) {
+    return {sum_layers(layers)};
+  }
   WideLayerBuilder builder(count_stored_links(layers));
-  stream_link_sum(layers, LinkOrder::kByKey,
-                  [&](const LinkBatch& links) { builder.append_links(links); });
+  stream_link_sum(layers, LinkOrder::kByKey, [&](const LinkBatch& links) {
+    for (std::size_t index = 0; index < links.size; ++index) {
+      builder.append_link(links.keys[index], links.counts[index]);
+    }
+  });
   return builder.finish_layers();
 }
 

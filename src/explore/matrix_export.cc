@@ -10,6 +10,7 @@
 #include "explore/graphblas_blob.h"
 #include "explore/link_encoding.h"
 #include "explore/ordered_pipeline.h"
+#include "explore/page_cache.h"
 
 namespace trafmat {
 namespace {
@@ -17,7 +18,7 @@ namespace {
 using Layers = std::vector<LayerPtr>;
 
 constexpr std::size_t kMinBufferedLinkCount = std::size_t{1} << 12;
-constexpr std::size_t kMaxBufferedLinkCount = std::size_t{1} << 20;
+constexpr std::size_t kMaxBufferedLinkCount = std::size_t{3} << 20;
 constexpr std::size_t kMaxPageLinkCount = std::size_t{1} << 17;
 constexpr std::size_t kSamplesPerPage = 16;
 constexpr Duration kMemoryTimeout = std::chrono::seconds(5);
@@ -38,7 +39,7 @@ std::vector<KeyRange> plan_pages(std::vector<LinkKey> sample_keys) {
 class MatrixWriter {
  public:
   MatrixWriter(LinkReader& reader, JobContext context, ExportSink& sink)
-      : reader_(reader), context_(context), sink_(sink) {}
+      : reader_(reader), context_(context), sink_(sink), cache_(context.memory) {}
 
   Task<Status> prepare_pages() {
     const std::size_t buffered_link_count =
@@ -67,8 +68,9 @@ class MatrixWriter {
     co_return co_await write_text(encode_footer(format));
   }
 
-  // Reads the matrix once to count its rows, and once more for each array.
+  // Reads the pages once to count the rows, and once more for each array.
   Task<Status> write_graphblas_blob() {
+    cache_.set_limit_bytes(context_.memory.get_limit_bytes() / 6);
     RowSummary matrix;
     std::vector<RowSummary> preceding;  // By page.
     TRAFMAT_CO_TRY(co_await process_pages<RowSummary>(
@@ -109,9 +111,16 @@ class MatrixWriter {
   template <typename T, typename Transform, typename Consumer>
   Task<Status> process_pages(Transform transform, Consumer consume) {
     const auto read_page = [this, transform](std::size_t page) -> Task<Result<T>> {
-      TRAFMAT_CO_ASSIGN(const Layers layers, co_await reader_.read_links(pages_[page]));
-      co_return co_await context_.workers.run(context_.priority,
-                                              [&] { return transform(layers, page); });
+      Layers layers = cache_.find_page(page);
+      if (layers.empty()) {
+        TRAFMAT_CO_ASSIGN(layers, co_await reader_.read_links(pages_[page]));
+      }
+      co_return co_await context_.workers.run(context_.priority, [&]() -> Result<T> {
+        TRAFMAT_ASSIGN(const Layers unpacked, load_key_range(layers, {}));
+        const Layers sum = consolidate_layers(unpacked);
+        cache_.offer_page(page, sum);
+        return transform(sum, page);
+      });
     };
     return run_ordered_pipeline<T>(pages_.size(), pipeline_depth_, read_page, consume);
   }
@@ -135,6 +144,7 @@ class MatrixWriter {
   LinkReader& reader_;
   JobContext context_;
   ExportSink& sink_;
+  PageCache cache_;
   LinkTotals totals_;
   std::vector<KeyRange> pages_;
   std::size_t pipeline_depth_ = 0;

@@ -11,7 +11,7 @@ namespace trafmat {
 
 // Writes the matrix of `reader` to `sink` in any format except kTar. The output depends only on the
 // matrix, `format` and `description`. Buffers take about 1/16 of the memory limit at most; the
-// result is kOverloaded if that does not become available.
+// result is kOverloaded if that does not become available. kGrb also uses free memory as a cache.
 Task<Status> export_matrix(LinkReader& reader, ExportFormat format, boost::json::object description,
                            JobContext context, ExportSink& sink);
 

@@ -94,7 +94,8 @@ TEST(MatrixExportTest, MatchesTheReferenceForEveryShapeFilterAndByteOrder) {
 
 TEST(MatrixExportTest, BytesDoNotDependOnLayersOrPageSize) {
   std::mt19937_64 random(2);
-  const auto layers = reference::generate_layers(reference::Shape::kScan, 4, 60'000, random);
+  // Under kSmallMemoryLimit, the PageCache holds only part of this matrix.
+  const auto layers = reference::generate_layers(reference::Shape::kScan, 4, 400'000, random);
   const LayerPtr sum = reference::build_layer(reference::sum_links(reference::list_links(layers)));
   for (const ExportFormat format : {ExportFormat::kCsv, ExportFormat::kTable, ExportFormat::kJson,
                                     ExportFormat::kGrb, ExportFormat::kLinks}) {

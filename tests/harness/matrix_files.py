@@ -1,4 +1,4 @@
-"""Reads the export formats without any product code, as arrays of (source, destination, packets)."""
+"""Reads the export formats without product code, as arrays of (source, destination, packets)."""
 
 import ctypes
 import functools
@@ -14,7 +14,7 @@ LINK = np.dtype([("source", "<u4"), ("destination", "<u4"), ("packets", "<u8")])
 
 
 def stack_links(sources, destinations, packets):
-    return np.column_stack([np.asarray(part, np.uint64) for part in (sources, destinations, packets)])
+    return np.column_stack([part.astype(np.uint64) for part in (sources, destinations, packets)])
 
 
 def convert_records(records):

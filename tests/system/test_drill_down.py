@@ -52,7 +52,8 @@ def test_addresses_and_prefixes_are_exact_in_every_kind_of_cut(start_cluster):
                 expected = describe_prefix(own_links, network, 1)
                 assert len(entry) == 4 and entry == {name: expected[name] for name in entry}
 
-    for parameters, status in [("", 400), ("address=1.2.3.4/33", 400), ("address=1.2.3.4&top=0", 400),
+    for parameters, status in [("", 400), ("address=", 400),
+                               ("address=1.2.3.4/33", 400), ("address=1.2.3.4&top=0", 400),
                                ("address=1.2.3.4&group=8", 400), ("address=1.2.3.4&index=99", 404)]:
         assert cluster.api.request("GET", f"/v1/drill-down?level=17&{parameters}").status == status
 

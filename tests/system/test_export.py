@@ -76,8 +76,9 @@ def test_every_format_has_the_exact_matrix_and_the_same_bytes_on_every_node(star
     assert stated["Trafmat-Cut"] == f"0:0-{1 << level},1:0-{1 << level}"
     assert (stated["Trafmat-State"], stated["Trafmat-Links"]) == ("sealed", str(len(expected)))
 
-    body = request_export(cluster.api, level=level, index=0, format="grb", byte_order="swapped").body
-    assert np.array_equal(READERS["grb"](body), compute_expected(cluster.key, headers, swapped=True))
+    swapped = request_export(cluster.api, level=level, index=0, format="grb", byte_order="swapped")
+    assert np.array_equal(
+        READERS["grb"](swapped.body), compute_expected(cluster.key, headers, swapped=True))
 
     source = expected[expected[:, 2].argmax(), 0]
     body = request_export(cluster.api, level=level, index=0, exclude_destinations="0.0.0.0/2",
@@ -98,8 +99,9 @@ def test_open_and_empty_cuts_are_exported(start_cluster):
     valid = [headers[headers["status"] == 0] for headers in traffic]
     wait_until(lambda: cluster.api.query(**selector)["valid_packets"] == sum(map(len, valid)))
     body = request_export(cluster.api, format="json", **selector).body
-    assert np.array_equal(select_cut(json.loads(body), traffic), np.concatenate(valid))
-    assert np.array_equal(READERS["json"](body), compute_expected(cluster.key, np.concatenate(valid)))
+    selected = select_cut(json.loads(body), traffic)
+    assert np.array_equal(selected, np.concatenate(valid))
+    assert np.array_equal(READERS["json"](body), compute_expected(cluster.key, selected))
     archive = request_export(cluster.api, format="tar", byte_order="swapped", **selector)
     check_archive(archive.body, cluster.key, valid)
 
