@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kSuccessorCount = 2;
 
-// A small sample of the nodes indicates a majority only if all witnesses but one agree. If they do
+// A small sample of the nodes indicates a majority only if it is unanimous. If it is
 // not, a large sample decides by simple majority.
 constexpr std::size_t kSmallSampleSize = 8;
 constexpr std::size_t kLargeSampleSize = 64;
@@ -28,6 +28,14 @@ constexpr int kExtensionDecayTicks = 32;
 
 // When etcd recovers for everyone, a peer notices within this many of this node's polls.
 constexpr int kPollsWithoutEtcdLimit = 5;
+
+// Returns the up nodes other than `node`, in cyclic id order from its successor.
+std::vector<NodeId> get_ring_after(const Placement& placement, NodeId node) {
+  std::vector<NodeId> ring = placement.get_up_nodes();
+  std::erase(ring, node);
+  std::ranges::rotate(ring, std::ranges::upper_bound(ring, node));
+  return ring;
+}
 
 }  // namespace
 
@@ -74,9 +82,7 @@ void FailureDetector::select_successors() {
   for (auto& [node, peer] : peers_) {
     peer.is_successor = false;
   }
-  std::vector<NodeId> ring = placement_->get_up_nodes();
-  std::erase(ring, config_.node_id);
-  std::ranges::rotate(ring, std::ranges::upper_bound(ring, config_.node_id));
+  std::vector<NodeId> ring = get_ring_after(*placement_, config_.node_id);
   ring.resize(std::min(ring.size(), kSuccessorCount));
   for (const NodeId node : ring) {
     peers_[node].is_successor = true;
@@ -151,6 +157,30 @@ void FailureDetector::record_incoming_heartbeat(NodeId sender) {
   }
 }
 
+FailureDetector::Witnesses FailureDetector::select_witnesses(NodeId node, const Peer& peer) {
+  std::vector<NodeId> candidates = get_ring_after(*placement_, node);
+  std::erase(candidates, config_.node_id);
+  if (candidates.size() <= kSmallSampleSize) {
+    return {candidates, (candidates.size() / 2) + 1};
+  }
+  const std::optional<ProbeRound>& previous = peer.silence->decided_round;
+  if (!peer.is_successor &&
+      (!previous || previous->reachable_count + previous->unreachable_count > 0)) {
+    // While the peer's predecessors answer, they dispute the silence or act on it themselves.
+    return {{candidates.end() - kSuccessorCount, candidates.end()}, kSuccessorCount + 1};
+  }
+
+  std::vector<NodeId> sample;
+  if (previous && previous->unreachable_count >= previous->reachable_count) {
+    std::ranges::sample(candidates, std::back_inserter(sample), kLargeSampleSize, random_);
+    return {sample, (sample.size() / 2) + 1};
+  }
+  // A copy of the generator repeats the sample, so false alarms reuse open connections.
+  std::ranges::sample(candidates, std::back_inserter(sample), kSmallSampleSize,
+                      std::minstd_rand(random_));
+  return {sample, kSmallSampleSize};
+}
+
 void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer) {
   // A witness waits for half a failure timeout, so the round ends when the timeout does.
   if (!peer.silence || peer.silence->running_round || starting_nodes_.contains(node) ||
@@ -158,20 +188,9 @@ void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer) {
       get_weighted_silence(peer) < get_timeout() - config_.failure_timeout / 2) {
     return;
   }
-  std::vector<NodeId> candidates = placement_->get_up_nodes();
-  std::erase_if(candidates, [&](NodeId id) { return id == node || id == config_.node_id; });
-  std::vector<NodeId> witnesses;
-  const std::optional<ProbeRound>& previous = peer.silence->decided_round;
-  const bool is_small_sample =
-      candidates.size() > kSmallSampleSize &&
-      (!previous || previous->unreachable_count <= previous->reachable_count);
-  std::ranges::sample(candidates, std::back_inserter(witnesses),
-                      is_small_sample ? kSmallSampleSize : kLargeSampleSize, random_);
-
+  const auto [witnesses, required_count] = select_witnesses(node, peer);
   const ProbeRound round{
-      .id = next_round_id_++,
-      .required_count = is_small_sample ? kSmallSampleSize - 1 : (witnesses.size() / 2) + 1,
-      .pending_count = witnesses.size()};
+      .id = next_round_id_++, .required_count = required_count, .pending_count = witnesses.size()};
   (witnesses.empty() ? peer.silence->decided_round : peer.silence->running_round) = round;
   for (const NodeId witness : witnesses) {
     actions_.probes.push_back({node, witness, round.id});
@@ -179,9 +198,7 @@ void FailureDetector::start_probe_round_if_due(NodeId node, Peer& peer) {
 }
 
 void FailureDetector::record_probe_outcome(const IndirectProbe& probe, ProbeOutcome outcome) {
-  if (outcome == ProbeOutcome::kNoAnswer) {
-    report_unresponsive(probe.witness);
-  } else {
+  if (outcome != ProbeOutcome::kNoAnswer) {
     last_answer_time_ = now_;
   }
   const auto entry = peers_.find(probe.target);
@@ -189,6 +206,12 @@ void FailureDetector::record_probe_outcome(const IndirectProbe& probe, ProbeOutc
     return;
   }
   Silence& silence = *entry->second.silence;
+  // Finds the other nodes of a mass failure. The conditions prevent a chain reaction under
+  // overload.
+  if (outcome == ProbeOutcome::kNoAnswer && entry->second.is_successor &&
+      get_weighted_silence(entry->second) >= get_timeout()) {
+    report_unresponsive(probe.witness);
+  }
   if (!silence.running_round || silence.running_round->id != probe.round_id) {
     return;
   }
@@ -236,6 +259,8 @@ DetectorVerdict FailureDetector::get_verdict() const {
   if (!placement_->is_process_up(config_.node_id, incarnation_)) {
     return verdict;
   }
+  // In a large cluster, a majority needs longer to find all nodes of a minority.
+  const int undisputed_factor = placement_->nodes.size() > kSmallSampleSize + 2 ? 2 : 1;
   Duration disconnected_time{};
   for (const auto& [node, peer] : peers_) {
     if (peer.polls_without_etcd >= kPollsWithoutEtcdLimit &&
@@ -248,7 +273,7 @@ DetectorVerdict FailureDetector::get_verdict() const {
     const ProbeRound& round = *peer.silence->decided_round;
     const Duration silence = now_ - peer.silence->start_time;
     const bool is_disputed = round.reachable_count > 0 || is_sending_blocked();
-    if (silence < kUnconfirmedTimeouts * get_timeout()) {
+    if (silence < (is_disputed ? 1 : undisputed_factor) * kUnconfirmedTimeouts * get_timeout()) {
       if (round.has_majority() && !is_disputed && get_weighted_silence(peer) >= get_timeout()) {
         verdict.failed_nodes.push_back(node);
       }

@@ -107,7 +107,13 @@ class FailureDetector {
     std::optional<int> polls_without_etcd;
   };
 
+  struct Witnesses {
+    std::vector<NodeId> nodes;
+    std::size_t required_count = 0;  // The confirmations that indicate a majority.
+  };
+
   void select_successors();
+  Witnesses select_witnesses(NodeId node, const Peer& peer);
   void send_heartbeat(NodeId node, Peer& peer);
   void start_probe_round_if_due(NodeId node, Peer& peer);
   [[nodiscard]] Duration get_timeout() const;

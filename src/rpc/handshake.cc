@@ -96,7 +96,15 @@ Task<Result<AcceptedClient>> receive_hello(Stream* stream, const RpcServerConfig
                          "cluster_id={:016x} differs from the server's {:016x}", hello.cluster_id,
                          cluster_id);
   }
-  co_return AcceptedClient{std::move(caller), hello.traffic_class};
+  co_return AcceptedClient{std::move(caller), hello.traffic_class, std::move(token)};
+}
+
+bool is_still_authorized(const AcceptedClient& client, const RpcServerConfig& config) {
+  if (client.caller.is_node) {
+    return true;
+  }
+  const auto feeds = config.authenticate_collector(client.token);
+  return feeds.ok() && *feeds == client.caller.feeds;
 }
 
 }  // namespace trafmat

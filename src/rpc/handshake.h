@@ -18,10 +18,14 @@ Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, Traffic
 struct AcceptedClient {
   Caller caller;
   TrafficClass traffic_class = TrafficClass::kControl;
+  std::string token;
 };
 
 // Reads and checks a client's hello. The caller sends the outcome in an envelope with call id 0.
 Task<Result<AcceptedClient>> receive_hello(Stream* stream, const RpcServerConfig* config,
                                            std::uint64_t cluster_id);
+
+// Returns false if the client's token was revoked or changed after the handshake.
+[[nodiscard]] bool is_still_authorized(const AcceptedClient& client, const RpcServerConfig& config);
 
 }  // namespace trafmat

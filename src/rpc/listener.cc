@@ -38,9 +38,14 @@ void Listener::start(ConnectionHandler handler) {
   spawn_task(acceptor_.get_executor(), accept_connections());
 }
 
+void Listener::start(Executor executor, ConnectionHandler handler) {
+  handler_executor_ = std::move(executor);
+  start(std::move(handler));
+}
+
 Task<> Listener::accept_connections() {
   while (true) {
-    const Executor executor = runtime_.get_next_executor();
+    const Executor executor = handler_executor_ ? handler_executor_ : runtime_.get_next_executor();
     tcp::socket socket(executor);
     boost::system::error_code error;
     co_await acceptor_.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));

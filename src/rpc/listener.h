@@ -26,6 +26,9 @@ class Listener {
   // The handler calls Stream::accept_tls.
   void start(ConnectionHandler handler);
 
+  // As above, but every handler runs on `executor`.
+  void start(Executor executor, ConnectionHandler handler);
+
  private:
   Task<> accept_connections();
 
@@ -33,6 +36,7 @@ class Listener {
   asio::ip::tcp::acceptor acceptor_;
   std::string address_;
   ConnectionHandler handler_;
+  Executor handler_executor_;  // Null selects the general loops.
 };
 
 }  // namespace trafmat

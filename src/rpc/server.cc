@@ -105,7 +105,8 @@ struct RpcServer::State {
   }
 
   Task<> accept_connection(Stream stream) {
-    if (!co_await stream.accept_tls(tls, kHandshakeTimeout, /*request_certificate=*/true)) {
+    if (!co_await stream.accept_tls(tls, kHandshakeTimeout, /*request_certificate=*/true,
+                                    &context.workers)) {
       co_return;
     }
     Result<AcceptedClient> client;
@@ -117,25 +118,25 @@ struct RpcServer::State {
       std::make_shared<Channel>(std::move(stream))->send_envelope({.payload = client.error()});
       co_return;
     }
-    if (client->caller.is_node && client->traffic_class == TrafficClass::kMembership) {
-      stream.set_executor(context.runtime.get_control_executor());
+    if (!client->caller.is_node || client->traffic_class != TrafficClass::kMembership) {
+      stream.set_executor(context.runtime.get_next_executor());
     }
     const Executor executor = stream.get_executor();
-    spawn_task(executor, serve_requests(std::move(stream), std::move(client->caller)));
+    spawn_task(executor, serve_requests(std::move(stream), std::move(*client)));
   }
 
-  Task<> serve_requests(Stream stream, Caller caller) const {
+  Task<> serve_requests(Stream stream, AcceptedClient client) const {
     const auto channel = std::make_shared<Channel>(std::move(stream));
     const auto connection = std::make_shared<ServerConnection>(
         ServerConnection{channel->get_stream().get_executor(), channel,
-                         std::make_shared<const Caller>(std::move(caller))});
+                         std::make_shared<const Caller>(client.caller)});
     channel->send_envelope({.payload = RpcPayload{}});
     while (true) {
       while (connection->exceeds_limits(config)) {
         co_await channel->get_progress_notifier().wait();
       }
       Result<Envelope> request = co_await channel->receive_envelope();
-      if (!request.ok() || !request->payload.ok()) {
+      if (!request.ok() || !request->payload.ok() || !is_still_authorized(client, config)) {
         channel->get_stream().close();
         co_return;
       }
@@ -170,9 +171,11 @@ Status RpcServer::listen() {
 
 void RpcServer::start() {
   state_->is_started = true;
-  state_->listener.start([state = state_.get()](Stream stream) {
-    return state->accept_connection(std::move(stream));
-  });
+  // On the control loop, a new connection for heartbeats does not wait for busy general loops.
+  state_->listener.start(state_->context.runtime.get_control_executor(),
+                         [state = state_.get()](Stream stream) {
+                           return state->accept_connection(std::move(stream));
+                         });
 }
 
 const std::string& RpcServer::get_address() const { return state_->listener.get_address(); }

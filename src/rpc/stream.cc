@@ -8,6 +8,7 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "common/worker_pool.h"
 #include "rpc/address.h"
 #include "rpc/tls_session.h"
 
@@ -105,7 +106,7 @@ Task<Result<Stream>> Stream::connect(std::string address, TlsContext tls, Durati
   if (stream.ok() && tls) {
     stream->tls_ = TlsSession::create_client(tls, target.host);
     const StreamTimeout handshake_timeout(*stream, deadline - Clock::now());
-    if (const Status status = co_await stream->run_tls_handshake(); !status.ok()) {
+    if (const Status status = co_await stream->run_tls_handshake(nullptr); !status.ok()) {
       co_return make_error(status.error().code, "connect to {}: {}", address,
                            status.error().message);
     }
@@ -113,18 +114,22 @@ Task<Result<Stream>> Stream::connect(std::string address, TlsContext tls, Durati
   co_return stream;
 }
 
-Task<Status> Stream::accept_tls(TlsContext tls, Duration timeout, bool request_certificate) {
+Task<Status> Stream::accept_tls(TlsContext tls, Duration timeout, bool request_certificate,
+                                WorkerPool* workers) {
   if (!tls) {
     co_return Status{};
   }
   tls_ = TlsSession::create_server(tls, request_certificate);
   const StreamTimeout handshake_timeout(*this, timeout);
-  co_return co_await run_tls_handshake();
+  co_return co_await run_tls_handshake(workers);
 }
 
-Task<Status> Stream::run_tls_handshake() {
+Task<Status> Stream::run_tls_handshake(WorkerPool* workers) {
+  const auto advance_handshake = [this] { return tls_->advance_handshake(); };
   while (true) {
-    const Progress progress = tls_->advance_handshake();
+    const Progress progress = workers == nullptr
+                                  ? advance_handshake()
+                                  : co_await workers->run(Priority::kIngest, advance_handshake);
     error_code error = co_await send_ciphertext();  // After a failure, this sends the alert.
     if (progress == Progress::kFailed || progress == Progress::kClosed) {
       co_return make_error(ErrorCode::kUnauthenticated, "TLS handshake: {}",

@@ -14,6 +14,7 @@
 namespace trafmat {
 
 class TlsSession;
+class WorkerPool;
 
 // A TCP connection, with or without TLS. It is an Asio AsyncReadStream and AsyncWriteStream, so
 // Beast and asio::async_write accept it. Use it on its executor, with at most one read and one
@@ -34,8 +35,10 @@ class Stream {
   static Task<Result<Stream>> connect(std::string address, TlsContext tls, Duration timeout);
 
   // Runs the server side of the TLS handshake; does nothing if `tls` is null. A requested client
-  // certificate is optional, but an invalid one fails the handshake.
-  Task<Status> accept_tls(TlsContext tls, Duration timeout, bool request_certificate = false);
+  // certificate is optional, but an invalid one fails the handshake. The public-key operations run
+  // on `workers` unless it is null.
+  Task<Status> accept_tls(TlsContext tls, Duration timeout, bool request_certificate = false,
+                          WorkerPool* workers = nullptr);
 
   [[nodiscard]] bool has_verified_peer_certificate() const;
 
@@ -106,7 +109,7 @@ class Stream {
                    });
   }
 
-  Task<Status> run_tls_handshake();
+  Task<Status> run_tls_handshake(WorkerPool* workers);
   Task<Transfer> read_tls(std::vector<asio::mutable_buffer> buffers);
   Task<Transfer> write_tls(std::vector<asio::const_buffer> buffers);
   Task<boost::system::error_code> receive_ciphertext();

@@ -81,8 +81,8 @@ class RpcFixture : public testing::Test {
  protected:
   explicit RpcFixture(bool has_tls) {
     server_config_.listen_address = address_;
-    server_config_.authenticate_collector = [](auto token) -> Result<std::vector<FeedId>> {
-      if (token != "secret") {
+    server_config_.authenticate_collector = [this](auto token) -> Result<std::vector<FeedId>> {
+      if (token != "secret" || is_token_revoked_) {
         return Error{ErrorCode::kUnauthenticated, "unknown token"};
       }
       return std::vector<FeedId>{3};
@@ -114,6 +114,7 @@ class RpcFixture : public testing::Test {
     return runtime_.run_blocking(start_call(method, value, std::move(attachments)));
   }
 
+  std::atomic<bool> is_token_revoked_ = false;
   const TemporaryDirectory directory_;
   const PortRange ports_ = reserve_port_range(1).value();
   const std::string address_ = fmt::format("127.0.0.1:{}", ports_.first_port);
@@ -220,7 +221,18 @@ TEST_P(RpcTest, FullQueuesPushBackWithoutBlockingOtherTrafficClasses) {
   server_->release.set_value(true);
   const auto responses = runtime_.run_blocking(gather_results(std::move(calls)));
   EXPECT_EQ(std::ranges::count_if(responses, &RpcResult<Number>::ok), server_->request_count);
-  EXPECT_OK(execute_call(kEchoMethod));
+  // The requests of the timed-out calls may still fill the queue.
+  EXPECT_TRUE(wait_until([&] { return execute_call(kEchoMethod).ok(); }));
+}
+
+TEST_P(RpcTest, MembershipCallsDoNotNeedTheGeneralLoops) {
+  std::promise<void> resume;
+  const std::shared_future<void> resumed = resume.get_future();
+  for (int loop = 0; loop < 2; ++loop) {
+    asio::post(server_->context.runtime.get_next_executor(), [resumed] { resumed.wait(); });
+  }
+  EXPECT_OK(execute_call({kEchoMethod.name, TrafficClass::kMembership}));
+  resume.set_value();
 }
 
 TEST_P(RpcTest, OversizedPayloadsAndUnknownMethodsAreRefused) {
@@ -254,6 +266,16 @@ TEST_P(RpcTest, CollectorIsLimitedToItsMethodsAndFeeds) {
 
   client_config_.token = "incorrect";
   recreate_client();
+  EXPECT_EQ(execute_call(kWriteFeedMethod, 3).error().code, ErrorCode::kUnauthenticated);
+}
+
+TEST_P(RpcTest, RevokedTokenEndsAnOpenConnection) {
+  client_config_.token = "secret";
+  recreate_client();
+  ASSERT_OK(execute_call(kWriteFeedMethod, 3));
+
+  is_token_revoked_ = true;
+  EXPECT_EQ(execute_call(kWriteFeedMethod, 3).error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(execute_call(kWriteFeedMethod, 3).error().code, ErrorCode::kUnauthenticated);
 }
 
