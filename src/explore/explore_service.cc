@@ -2,14 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
 #include <utility>
 
 #include "common/prefix_text.h"
-#include "common/summary_json.h"
+#include "explore/answer_cache.h"
 #include "explore/archive_export.h"
 #include "explore/cluster_link_reader.h"
-#include "explore/drill_down.h"
+#include "explore/explore_json.h"
 #include "explore/export_server.h"
 #include "explore/matrix_export.h"
 #include "query/admission_queue.h"
@@ -20,37 +20,14 @@
 namespace trafmat {
 namespace {
 
-namespace json = boost::json;
-
-void append_totals_json(const LinkTotals& sent, const LinkTotals& received, json::object& output) {
-  output["sent_packets"] = sent.packet_count;
-  output["sent_links"] = sent.link_count;
-  output["received_packets"] = received.packet_count;
-  output["received_links"] = received.link_count;
-}
-
-std::string serialize_drill_down(const ResolvedCut& cut, AddressPrefix prefix,
-                                 const PerAxis<PeerSummary>& summaries) {
-  const auto& [sent, received] = summaries;
-  json::object answer;
-  append_cut_json(cut, answer);
-  answer["address"] = format_prefix(prefix);
-  append_totals_json(sent.totals, received.totals, answer);
-  answer["fan_out"] = sent.peer_count;
-  answer["fan_in"] = received.peer_count;
-  json::object rankings;
-  append_summary_json({.top_sources = received.top_peers, .top_destinations = sent.top_peers},
-                      kMaxTopCount, rankings);
-  for (const char* name : {"top_destinations", "top_sources"}) {
-    answer[name] = std::move(rankings[name]);
+Result<AddressPrefix> parse_heat_map_prefix(const Parameters& parameters, std::string_view name) {
+  TRAFMAT_ASSIGN(const AddressPrefix prefix,
+                 parse_prefix(name, get_parameter_or(parameters, name, "0.0.0.0/0")));
+  if (prefix.length > kMaxHeatMapPrefixLength) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has prefix length {}; the limit is {}", name,
+                      prefix.length, kMaxHeatMapPrefixLength);
   }
-  json::array& feeds = answer["feeds"].emplace_array();
-  for (std::size_t index = 0; index < cut.windows.size(); ++index) {
-    json::object feed{{"feed", cut.windows[index].feed}};
-    append_totals_json(sent.feed_totals[index], received.feed_totals[index], feed);
-    feeds.emplace_back(std::move(feed));
-  }
-  return json::serialize(answer);
+  return prefix;
 }
 
 }  // namespace
@@ -67,11 +44,14 @@ struct ExploreService::State {
         small_queue(config.small_admission),
         large_queue(config.large_admission),
         export_queue(config.export_admission),
+        answers(context.memory, config.cache_fraction * context.memory.get_limit_bytes()),
         drill_downs(jobs, cluster, layers, evaluator),
+        heat_maps(jobs, cluster, layers),
         export_server(context, cluster.get_rpc_server(), layers),
         running_exports(context.metrics.get_gauge("exports", "Exports that this node is sending.")),
-        drill_down_latency(context.metrics.get_latency_histogram(
-            "drill_down_seconds", "Duration of the drill-downs that this node answered.")) {}
+        scan_latency(context.metrics.get_latency_histogram(
+            "explore_scan_seconds",
+            "Duration of the drill-downs and heat maps that this node computed.")) {}
 
   // Runs `task` on the caller's executor while holding a slot of `queue`.
   template <typename T>
@@ -83,9 +63,28 @@ struct ExploreService::State {
     co_return result;
   }
 
+  template <typename QueryEvaluator, typename Query>
+  Task<Result<SharedBytes>> compute_fields(QueryEvaluator& evaluator, const Query& query) {
+    const TimePoint start_time = Clock::now();
+    TRAFMAT_CO_ASSIGN(const auto result, co_await evaluator.evaluate_query(query));
+    scan_latency.Observe(to_seconds(Clock::now() - start_time));
+    co_return co_await jobs.workers.run(jobs.priority,
+                                        [&] { return serialize_fields(query, result); });
+  }
+
+  // `question` must determine `query`, apart from its cut.
+  template <typename QueryEvaluator, typename Query>
+  Task<Result<SharedBytes>> get_fields(QueryEvaluator& evaluator, const Query& query,
+                                       const std::string& question, const std::string& analyst) {
+    const std::uint64_t cost = count_packets(query.cut);
+    AdmissionQueue& queue = cost > large_cut_packets ? large_queue : small_queue;
+    auto task = run_admitted(queue, analyst, cost, compute_fields(evaluator, query));
+    return run_on(queue_executor, answers.get_answer({query.cut, question}, std::move(task)));
+  }
+
   Task<Status> export_summed_cut(const ResolvedCut& cut, const ExportOptions& options,
                                  ExportSink& sink) {
-    json::object description;
+    boost::json::object description;
     append_cut_json({.level = cut.level, .is_open = cut.is_open, .windows = cut.windows},
                     description);
     ClusterLinkReader reader(cluster, cut.get_cut(), options.selection, jobs);
@@ -113,14 +112,16 @@ struct ExploreService::State {
   LayerSource& layers;
   QueryService& queries;
   std::uint64_t large_cut_packets;
-  Executor queue_executor;
+  Executor queue_executor;  // Of the queues and `answers`.
   AdmissionQueue small_queue;
   AdmissionQueue large_queue;
   AdmissionQueue export_queue;
+  AnswerCache answers;
   DrillDownEvaluator drill_downs;
+  HeatMapEvaluator heat_maps;
   ExportServer export_server;
   prometheus::Gauge& running_exports;
-  prometheus::Histogram& drill_down_latency;
+  prometheus::Histogram& scan_latency;
 };
 
 ExploreService::ExploreService(ServiceContext& context, const ExploreConfig& config,
@@ -132,7 +133,6 @@ ExploreService::~ExploreService() = default;
 
 Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters,
                                                             std::string analyst) {
-  const TimePoint start_time = Clock::now();
   TRAFMAT_CO_TRY(
       check_parameter_names(parameters, {"level", "index", "at", "feeds", "address", "top"}));
   TRAFMAT_CO_ASSIGN(const std::string_view address, get_required_parameter(parameters, "address"));
@@ -140,15 +140,29 @@ Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameter
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
   TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
 
-  const std::uint64_t cost = count_packets(cut.get_cut());
-  AdmissionQueue& queue =
-      cost > state_->large_cut_packets ? state_->large_queue : state_->small_queue;
-  auto evaluation = state_->drill_downs.evaluate_query({cut.get_cut(), prefix, options.top_count});
-  TRAFMAT_CO_ASSIGN(const PerAxis<PeerSummary> summaries,
-                    co_await state_->run_admitted(queue, analyst, cost, std::move(evaluation)));
-  state_->drill_down_latency.Observe(to_seconds(Clock::now() - start_time));
-  co_return co_await state_->jobs.workers.run(
-      Priority::kQuery, [&] { return serialize_drill_down(cut, prefix, summaries); });
+  const DrillDownQuery query{cut.get_cut(), prefix, options.top_count};
+  const std::string question =
+      fmt::format("drill-down {} {}", format_prefix(prefix), query.top_count);
+  TRAFMAT_CO_ASSIGN(const SharedBytes fields,
+                    co_await state_->get_fields(state_->drill_downs, query, question, analyst));
+  co_return prepend_cut(cut, fields);
+}
+
+Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
+                                                          std::string analyst) {
+  TRAFMAT_CO_TRY(check_parameter_names(parameters,
+                                       {"level", "index", "at", "feeds", "source", "destination"}));
+  HeatMapQuery query;
+  TRAFMAT_CO_ASSIGN(query.source, parse_heat_map_prefix(parameters, "source"));
+  TRAFMAT_CO_ASSIGN(query.destination, parse_heat_map_prefix(parameters, "destination"));
+  TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
+
+  query.cut = cut.get_cut();
+  const std::string question =
+      fmt::format("heat-map {} {}", format_prefix(query.source), format_prefix(query.destination));
+  TRAFMAT_CO_ASSIGN(const SharedBytes fields,
+                    co_await state_->get_fields(state_->heat_maps, query, question, analyst));
+  co_return prepend_cut(cut, fields);
 }
 
 Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters,

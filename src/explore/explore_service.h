@@ -20,11 +20,14 @@ class LayerSource;
 class QueryService;
 
 struct ExploreConfig {
-  // Drill-downs of larger cuts have their own queue, so small ones never wait for them.
+  // Drill-downs and heat maps of larger cuts have their own queue, so small ones never wait.
   std::uint64_t large_cut_packets = std::uint64_t{1} << 26;
   AdmissionConfig small_admission = {.max_running_count = 8};
   AdmissionConfig large_admission = {.max_running_count = 2,
                                      .queue_timeout = std::chrono::seconds(15)};
+  // The share of the memory limit that caches their answers.
+  double cache_fraction = 1.0 / 512;
+
   AdmissionConfig export_admission = {.max_running_count = 3,
                                       .queue_timeout = std::chrono::seconds(15)};
 };
@@ -35,8 +38,8 @@ struct RunningExport {
   ExportStream stream;
 };
 
-// Serves drill-downs (docs/drill-down.md) and exports (docs/export.md) on any node. Callable from
-// any thread. `parameters` and `analyst` are as for QueryService.
+// Serves drill-downs, heat maps (docs/drill-down.md) and exports (docs/export.md) on any node.
+// Callable from any thread. `parameters` and `analyst` are as for QueryService.
 class ExploreService {
  public:
   // Registers RPC handlers. The references must outlive the service.
@@ -44,8 +47,9 @@ class ExploreService {
                  LayerSource& layers, Evaluator& evaluator, QueryService& queries);
   ~ExploreService();
 
-  // Returns the JSON body of a 200 response.
+  // Return the JSON body of a 200 response.
   Task<Result<std::string>> answer_drill_down(Parameters parameters, std::string analyst);
+  Task<Result<std::string>> answer_heat_map(Parameters parameters, std::string analyst);
 
   // Returns once the size of the export is known. Read the stream on the caller's executor.
   Task<Result<RunningExport>> start_export(Parameters parameters, std::string analyst);

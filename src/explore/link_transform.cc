@@ -51,11 +51,16 @@ class WideLayerBuilder {
 
 }  // namespace
 
-std::vector<LayerPtr> consolidate_layers(std::span<const LayerPtr> layers) {
+std::uint64_t count_layer_packets(std::span<const LayerPtr> layers) {
   std::uint64_t packet_count = 0;
   for (const LayerPtr& layer : layers) {
     packet_count += layer->count_packets();
   }
+  return packet_count;
+}
+
+std::vector<LayerPtr> consolidate_layers(std::span<const LayerPtr> layers) {
+  const std::uint64_t packet_count = count_layer_packets(layers);
   if (packet_count > 0 && packet_count <= UINT32_MAX) {
     return {sum_layers(layers)};
   }

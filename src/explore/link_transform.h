@@ -1,6 +1,6 @@
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -36,6 +36,9 @@ class LinkFilter {
   LinkSelector sources_;
   LinkSelector destinations_;
 };
+
+// `layers` must be unpacked.
+[[nodiscard]] std::uint64_t count_layer_packets(std::span<const LayerPtr> layers);
 
 // Returns the sum of the unpacked `layers`: no layer if it is empty, one if it has fewer than 2^32
 // packets, and otherwise as few as can hold them.

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "explore/link_transform.h"
 #include "explore/scan_jobs.h"
 #include "matrix/link_selector.h"
 #include "tile/parallel_layers.h"
@@ -74,9 +75,7 @@ Result<std::uint64_t> scan_key_range(const std::vector<Layers>& layers_by_feed, 
   PerAxis<Layers> selected;
   for (std::size_t feed_index = 0; feed_index < layers_by_feed.size(); ++feed_index) {
     TRAFMAT_ASSIGN(const Layers slices, load_key_range(layers_by_feed[feed_index], range));
-    for (const LayerPtr& slice : slices) {
-      packet_count += slice->count_packets();
-    }
+    packet_count += count_layer_packets(slices);
     for (const Axis axis : kAxes) {
       accumulators[axis].add_feed_links(feed_index, slices, selected[axis]);
     }

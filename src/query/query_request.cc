@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "common/prefix_text.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -77,15 +78,7 @@ Result<std::vector<AddressPrefix>> parse_prefixes(const Parameters& parameters,
                       items.size(), kMaxFilterPrefixCount);
   }
   for (const std::string& item : items) {
-    const std::size_t slash = item.find('/');
-    const auto address = parse_address(name, item.substr(0, slash));
-    const auto length =
-        parse_integer(name, slash == std::string::npos ? "32" : item.substr(slash + 1), 0, 32);
-    if (!address || !length) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} must be a list of IPv4 addresses or CIDR prefixes", name);
-    }
-    prefixes.push_back({*address, static_cast<std::uint32_t>(*length)});
+    TRAFMAT_ASSIGN(prefixes.emplace_back(), parse_prefix(name, item));
   }
   return prefixes;
 }

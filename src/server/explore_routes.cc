@@ -6,9 +6,11 @@
 namespace trafmat {
 namespace {
 
-Task<HttpResult> answer_drill_down(ExploreService* explore, HttpRequest request) {
-  TRAFMAT_CO_ASSIGN(std::string body, co_await explore->answer_drill_down(request.parameters,
-                                                                          request.principal.name));
+using AnswerMethod = Task<Result<std::string>> (ExploreService::*)(Parameters, std::string);
+
+Task<HttpResult> answer_request(ExploreService* explore, AnswerMethod method, HttpRequest request) {
+  TRAFMAT_CO_ASSIGN(std::string body,
+                    co_await (explore->*method)(request.parameters, request.principal.name));
   co_return HttpResponse{.body = SharedBytes::from_string(std::move(body))};
 }
 
@@ -43,7 +45,11 @@ Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_finger
 void add_explore_routes(HttpRouter& router, ExploreService& explore,
                         std::uint64_t key_fingerprint) {
   router.add_route(
-      {.path = "/v1/drill-down", .handler = std::bind_front(answer_drill_down, &explore)});
+      {.path = "/v1/drill-down",
+       .handler = std::bind_front(answer_request, &explore, &ExploreService::answer_drill_down)});
+  router.add_route(
+      {.path = "/v1/heat-map",
+       .handler = std::bind_front(answer_request, &explore, &ExploreService::answer_heat_map)});
   router.add_route(
       {.path = "/v1/export", .handler = std::bind_front(stream_export, &explore, key_fingerprint)});
 }

@@ -58,6 +58,30 @@ def test_addresses_and_prefixes_are_exact_in_every_kind_of_cut(start_cluster):
         assert cluster.api.request("GET", f"/v1/drill-down?level=17&{parameters}").status == status
 
 
+def test_heat_map_cells_are_exact(start_cluster):
+    cluster = start_cluster(feed_count=2)
+    traffic = [make_headers(feed, 1_100_000) for feed in range(2)]
+    for feed, headers in enumerate(traffic):
+        cluster.api.send_headers(feed, headers)
+    for level in (17, 20):
+        cut = cluster.api.query(level=level, index=0)
+        *addresses, packets = compute_links(cluster.key, select_cut(cut, traffic))
+        for lengths in [(0, 0), (3, 0), (0, 28), (28, 28)]:
+            networks = [ipaddress.ip_network((int(axis[packets.argmax()]), length), strict=False)
+                        for axis, length in zip(addresses, lengths)]
+            edges = [np.linspace(int(network[0]), int(network[-1]) + 1, 17) - 0.5
+                     for network in networks]
+            prefixes = dict(zip(("source", "destination"), map(str, networks)))
+            answer = cluster.api.get_json(
+                "/v1/heat-map", level=level, index=0, **(prefixes if any(lengths) else {}))
+            assert answer == prefixes | {
+                "state": "sealed", "level": level, "windows": cut["windows"],
+                "packets": np.histogram2d(*addresses, edges, weights=packets)[0].tolist(),
+                "links": np.histogram2d(*addresses, edges)[0].tolist(),
+            }
+    assert cluster.api.request("GET", "/v1/heat-map?level=17&source=1.2.3.0/29").status == 400
+
+
 def test_commands_print_drill_downs_history_and_windows_in_every_format(start_cluster):
     cluster = start_cluster(node_count=1)
     cluster.api.send_headers(0, make_headers(0, 280_000))
