@@ -153,6 +153,7 @@ Task<> FeedLeader::wait_for_loss() {
 Task<Status> FeedLeader::wait_for_commit() {
   const Future<Status> commit = last_commit_;
   if (!co_await commit.wait_for(kFrameCommitTimeout)) {
+    TRAFMAT_CO_TRY(writer_->check_writable());
     co_return make_error(ErrorCode::kTimeout, "feed {} did not reach a write quorum within {} s",
                          writer_->get_log(), to_seconds(kFrameCommitTimeout));
   }

@@ -35,6 +35,11 @@ Result<Future<Status>> EpochWriter::append(LogRecord record) {
   return pending_.back().commit;
 }
 
+Status EpochWriter::check_writable() const {
+  const std::lock_guard lock(mutex_);
+  return admission_;
+}
+
 Task<Status> EpochWriter::confirm_leadership() {
   return run_on(executor_, confirm_on_executor(shared_from_this()));
 }

@@ -20,6 +20,7 @@ class EpochWriter final : public LogWriter, public std::enable_shared_from_this<
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
   [[nodiscard]] LogTail get_tail() const override;
   Result<Future<Status>> append(LogRecord record) override;
+  Status check_writable() const override;
   Task<Status> confirm_leadership() override;
   [[nodiscard]] Future<Error> get_loss() const override { return loss_; }
 

@@ -32,6 +32,9 @@ class LogWriter {
   // the epoch ends; the next epoch's tail then tells whether the record was committed.
   virtual Result<Future<Status>> append(LogRecord record) = 0;
 
+  // Fails with kDiskFull while pending records wait for disk space, or with kNotLeader.
+  virtual Status check_writable() const { return {}; }
+
   // Succeeds only if no later epoch had a writer when the call started. Concurrent calls share
   // quorum round trips. Returns kNotLeader, or kUnavailable within about 2 s.
   virtual Task<Status> confirm_leadership() = 0;

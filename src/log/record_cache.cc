@@ -28,12 +28,18 @@ void RecordCache::insert_record(LogId log, const LogRecord& record) {
     return;
   }
   const std::lock_guard lock(mutex_);
-  const auto [position, is_new] = entries_.insert({log, record, std::move(*reservation)});
+  const auto [position, is_new] =
+      entries_.insert({log, record, std::move(*reservation), Clock::now()});
   if (is_new) {
     insertion_order_.push_back(position);
     byte_count_ += size;
     shrink_to(max_bytes_);
   }
+}
+
+void RecordCache::expire_records(TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  shrink_to(max_bytes_ / 8, time);
 }
 
 std::vector<LogRecord> RecordCache::find_records(LogId log, SegmentReadRequest query) const {
@@ -58,8 +64,8 @@ std::size_t RecordCache::get_byte_count() const {
   return byte_count_;
 }
 
-void RecordCache::shrink_to(std::size_t byte_count) {
-  while (byte_count_ > byte_count) {
+void RecordCache::shrink_to(std::size_t byte_count, TimePoint inserted_before) {
+  while (byte_count_ > byte_count && insertion_order_.front()->insertion_time < inserted_before) {
     byte_count_ -= insertion_order_.front()->reservation.size();
     entries_.erase(insertion_order_.front());
     insertion_order_.pop_front();

@@ -22,6 +22,10 @@ class RecordCache {
   // `record` must be committed.
   void insert_record(LogId log, const LogRecord& record);
 
+  // Evicts the records that were inserted before `time`, until an eighth of `max_bytes` remains.
+  // That part serves slow feeds, whose open windows are read repeatedly.
+  void expire_records(TimePoint time);
+
   // Returns the cached prefix, possibly empty, of the records that a range query selects.
   [[nodiscard]] std::vector<LogRecord> find_records(LogId log, SegmentReadRequest query) const;
 
@@ -32,6 +36,7 @@ class RecordCache {
     LogId log;
     LogRecord record;
     MemoryReservation reservation;
+    TimePoint insertion_time;
   };
 
   struct Lookup {
@@ -56,7 +61,7 @@ class RecordCache {
   using Entries = std::set<Entry, EntryOrder>;
 
   // Requires mutex_.
-  void shrink_to(std::size_t byte_count);
+  void shrink_to(std::size_t byte_count, TimePoint inserted_before = TimePoint::max());
 
   MemoryBudget& memory_;
   const std::size_t max_bytes_;

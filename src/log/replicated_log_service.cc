@@ -17,6 +17,14 @@ using wire::log::LeaderAnswer;
 using wire::log::LeaderQuery;
 
 constexpr std::size_t kMemoryShareDivisor = 16;
+constexpr Duration kCachedRecordLifetime = std::chrono::seconds(4);
+
+Task<> expire_records_periodically(RecordCache& cache) {
+  while (true) {
+    co_await sleep_for(kCachedRecordLifetime / 4);
+    cache.expire_records(Clock::now() - kCachedRecordLifetime);
+  }
+}
 
 // Converts one field of each answer.
 template <typename Value, typename Message>
@@ -69,6 +77,7 @@ class ReplicatedLogService final : public LogService {
     cluster_.subscribe(
         executor_, [this](PlacementPtr placement) { host_.set_placement(std::move(placement)); });
     scrubber_.start(executor_);
+    spawn_task(executor_, expire_records_periodically(cache_));
   }
 
   [[nodiscard]] std::shared_ptr<LogWriter> find_writer(LogId log) const override {

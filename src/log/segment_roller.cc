@@ -59,12 +59,14 @@ bool SegmentRoller::should_roll() const {
 bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
   const std::size_t available_count =
       context_.selector.get_preferred_group_size(context_.environment.get_time());
-  const bool has_preferred_quorum = available_count >= get_quorum_size(context_.get_group_size());
+  const Placement& placement = context_.get_placement();
   std::size_t preferred_count = 0;
   for (const MemberProgress& progress : segment.members) {
-    // Even a smaller group is better than one with a dead member, which could block a takeover.
+    // A dead member could block takeovers and confirmed reads, so even a smaller group, or one of
+    // full disks, is better.
     if (progress.is_dropped ||
-        (has_preferred_quorum && !context_.get_placement().is_node_up(progress.member.node))) {
+        (!placement.is_node_up(progress.member.node) &&
+         placement.get_up_nodes().size() >= get_quorum_size(context_.get_group_size()))) {
       return true;
     }
     preferred_count += context_.is_preferred(progress.member.node) ? 1 : 0;
@@ -90,7 +92,9 @@ void SegmentRoller::open_segment(const OpenSegment& segment) {
   const auto start_segment = [this, segment] {
     const bool resends_records = replicator_.find_stalled_segment() != nullptr;
     replicator_.start_segment(segment);
-    finish_roll(resends_records ? kRetryDelay : Duration::zero());
+    const bool is_preferred = std::ranges::all_of(
+        segment.members, [this](Member member) { return context_.is_preferred(member.node); });
+    finish_roll(resends_records || !is_preferred ? kRetryDelay : Duration::zero());
   };
   chain_.submit_change({.edit_head = [segment](LogHead& head) { add_open_segment(head, segment); },
                         .on_applied = start_segment});

@@ -7,7 +7,12 @@ namespace trafmat {
 
 namespace {
 
-constexpr std::size_t kChunkBytes = std::size_t{4} << 20;
+// Each chunk waits for a read and a sync, so a takeover copies a lagging member's tail in few.
+std::size_t get_chunk_bytes(const LogConfig& config, TransferUrgency urgency) {
+  constexpr std::size_t kMinChunkBytes = std::size_t{4} << 20;
+  return std::max(kMinChunkBytes,
+                  urgency == TransferUrgency::kTakeover ? config.max_pending_bytes / 2 : 0);
+}
 
 }  // namespace
 
@@ -58,19 +63,20 @@ void SegmentTransfer::read_records(std::size_t attempt_count) {
                                       format_segment_id(segment_.id), next_sequence_));
   }
   const std::uint64_t end = segment_.extent.sequences.end;
-  environment_.call_replica(
-      segment_.nodes.front(),
-      {.operation = ReplicaOperation::kRead,
-       .segment = segment_.id,
-       .is_urgent = urgency_ == TransferUrgency::kTakeover,
-       .query = {.range = {next_sequence_, end}, .sequence_limit = end, .max_bytes = kChunkBytes}},
-      kDiskTimeout, [this, attempt_count](Result<ReplicaResponse> response) {
-        if (response.ok()) {
-          return write_records(std::move(response->records));
-        }
-        std::ranges::rotate(segment_.nodes, segment_.nodes.begin() + 1);
-        read_records(attempt_count + 1);
-      });
+  environment_.call_replica(segment_.nodes.front(),
+                            {.operation = ReplicaOperation::kRead,
+                             .segment = segment_.id,
+                             .is_urgent = urgency_ == TransferUrgency::kTakeover,
+                             .query = {.range = {next_sequence_, end},
+                                       .sequence_limit = end,
+                                       .max_bytes = get_chunk_bytes(context_.config, urgency_)}},
+                            kDiskTimeout, [this, attempt_count](Result<ReplicaResponse> response) {
+                              if (response.ok()) {
+                                return write_records(std::move(response->records));
+                              }
+                              std::ranges::rotate(segment_.nodes, segment_.nodes.begin() + 1);
+                              read_records(attempt_count + 1);
+                            });
 }
 
 void SegmentTransfer::write_records(std::vector<LogRecord> records) {

@@ -1,8 +1,7 @@
 #include <gmock/gmock.h>
 
-#include <cstdlib>
-
 #include "query/publisher_simulation.h"
+#include "support/seeds.h"
 
 namespace trafmat {
 namespace {
@@ -130,9 +129,8 @@ void inject_random_event(PublisherSimulation& simulation, bool has_clock_skew,
 
 // TRAFMAT_SEED_COUNT sets the number of runs.
 TEST(PublisherSimulationTest, GuaranteesHoldUnderRandomFaultsAndThePublisherRecovers) {
-  const char* seed_count_text = std::getenv("TRAFMAT_SEED_COUNT");
-  const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 100;
-  for (std::uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
+  for (const std::uint64_t seed : list_seeds(100)) {
+    ASSERT_FALSE(HasFailure());
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     const bool has_clock_skew = seed % 2 == 0;
     std::mt19937 random(seed);

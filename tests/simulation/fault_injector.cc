@@ -44,6 +44,17 @@ void FaultInjector::stop_faults() {
   cluster_.publish_placement();
 }
 
+void FaultInjector::fail_node_permanently(NodeId node) {
+  using Self = FaultInjector;
+  const auto [fault, is_detected] =
+      simulator_.draw_element<std::pair<Fault, bool>>({{&Self::crash_node, true},
+                                                       {&Self::pause_node, true},
+                                                       {&Self::fail_disk, false},
+                                                       {&Self::stall_disk, false}});
+  (this->*fault)(node, 24h);
+  cluster_.publish_placement(kNoNode, is_detected ? node : kNoNode);
+}
+
 void FaultInjector::inject_periodically() {
   const Fault fault = faults_[simulator_.draw_integer(0, faults_.size() - 1)];
   const NodeId node = simulator_.draw_boolean(0.3) ? cluster_.draw_leader() : cluster_.draw_node();

@@ -17,6 +17,9 @@ class FaultInjector {
   // lost, and a drain continues.
   void stop_faults();
 
+  // Crashes or pauses `node`, or makes its disk fail or stall, which no placement shows.
+  void fail_node_permanently(NodeId node);
+
  private:
   using Fault = void (FaultInjector::*)(NodeId node, Duration duration);
 

@@ -35,6 +35,9 @@ class LogSimulation {
     request_audits();
     wait_until_solved(kRepairTimeout, [this] { return storage_.find_obsolete_copy(); });
     wait_for_acknowledgement();
+    if (scenario_.node_count >= 3) {
+      lose_one_node();
+    }
     storage_.check_reconstruction();
     return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
   }
@@ -67,6 +70,32 @@ class LogSimulation {
                                find_status_problem().value_or("no reported problem");
                       });
     collector_.set_enabled(false);
+  }
+
+  void wait_for_confirmed_tail() {
+    const auto is_confirmed = std::make_shared<bool>(false);
+    wait_until_solved(kIngestTimeout, [this, is_confirmed]() -> Problem {
+      if (*is_confirmed) {
+        return std::nullopt;
+      }
+      read_confirmed_tail(cluster_, [is_confirmed] { *is_confirmed = true; });
+      return "no tail is confirmed: " + find_status_problem().value_or("no reported problem");
+    });
+  }
+
+  // The log must serve although one node never returns. With full disks it must still serve reads.
+  void lose_one_node() {
+    const bool fills_disks = simulator_.draw_boolean(0.3);
+    for (NodeId node = 0; fills_disks && node < scenario_.node_count; ++node) {
+      cluster_.get_disk(node).fill_for(kRepairTimeout);
+      collector_.set_enabled(true);
+      run_interval();
+    }
+    faults_.fail_node_permanently(cluster_.draw_node());
+    if (!fills_disks) {
+      wait_for_acknowledgement();
+    }
+    wait_for_confirmed_tail();
   }
 
   [[nodiscard]] Problem find_status_problem() const {

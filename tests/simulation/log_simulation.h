@@ -15,8 +15,8 @@ struct SimulationResult {
 
 // Runs one log with two collectors and a reader through 20 simulated seconds of faults, and checks
 // safety throughout. Then stops the faults and checks that ingest resumes, that repair restores all
-// copies, and that obsolete copies are deleted. The result depends only on `seed` and `defect`.
-// Thread-safe.
+// copies, and that obsolete copies are deleted. Finally, one node fails permanently. The result
+// depends only on `seed` and `defect`. Thread-safe.
 [[nodiscard]] SimulationResult run_log_simulation(std::uint64_t seed, Defect defect = Defect::kNone,
                                                   bool is_tracing = false);
 

@@ -19,22 +19,6 @@ void check_confirmed_end(SimulatedCluster& cluster, std::uint64_t sequence_end,
       cluster.history.get_end());
 }
 
-void read_confirmed_tail(SimulatedCluster& cluster) {
-  cluster.call_leader<LogTail>(
-      kClientEndpoint, cluster.draw_leader(),
-      [](SimulatedProcess& process, const Responder<LogTail>& respond) {
-        Leader& leader = *process.find_leader();
-        leader.confirm_leadership([tail = leader.get_tail(), respond](const Status& status) {
-          status.ok() ? respond(tail) : respond(status.error());
-        });
-      },
-      [&cluster, committed_end = cluster.history.get_end()](const Result<LogTail>& tail) {
-        if (tail.ok()) {
-          check_confirmed_end(cluster, tail->sequence_end, committed_end);
-        }
-      });
-}
-
 void read_random_record(SimulatedCluster& cluster) {
   const std::uint64_t sequence = cluster.simulator.draw_integer(0, cluster.history.get_end());
   cluster.call_leader<LogRecord>(
@@ -185,8 +169,26 @@ void SimulatedCollector::restart_pipeline(FeedPosition position) {
   pipeline_begin_ = retry_position_ = next_position_ = position;
 }
 
+void read_confirmed_tail(SimulatedCluster& cluster, const std::function<void()>& on_confirmed) {
+  cluster.call_leader<LogTail>(
+      kClientEndpoint, cluster.draw_leader(),
+      [](SimulatedProcess& process, const Responder<LogTail>& respond) {
+        Leader& leader = *process.find_leader();
+        leader.confirm_leadership([tail = leader.get_tail(), respond](const Status& status) {
+          status.ok() ? respond(tail) : respond(status.error());
+        });
+      },
+      [&cluster, on_confirmed,
+       committed_end = cluster.history.get_end()](const Result<LogTail>& tail) {
+        if (tail.ok()) {
+          check_confirmed_end(cluster, tail->sequence_end, committed_end);
+          on_confirmed();
+        }
+      });
+}
+
 void start_reader(SimulatedCluster& cluster) {
-  read_confirmed_tail(cluster);
+  read_confirmed_tail(cluster, [] {});
   read_random_record(cluster);
   cluster.simulator.schedule_event(cluster.simulator.draw_duration(3s),
                                    [&cluster] { start_reader(cluster); });

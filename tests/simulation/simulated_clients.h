@@ -46,6 +46,8 @@ class SimulatedCollector {
   std::vector<BatchRequest> sent_requests_;
 };
 
+void read_confirmed_tail(SimulatedCluster& cluster, const std::function<void()>& on_confirmed);
+
 // Periodically reads a random record, and a confirmed tail, from any node that acts as the leader.
 void start_reader(SimulatedCluster& cluster);
 
