@@ -1,6 +1,7 @@
 #include "evaluate/shard.h"
 
 #include <algorithm>
+#include <iterator>
 #include <mutex>
 #include <utility>
 
@@ -219,14 +220,19 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
     }
   });
   if (!selectors.empty()) {
-    TRAFMAT_CO_TRY(
-        co_await visit_pieces([&](const Piece& piece, const std::vector<LayerPtr>& slices) {
-          const std::vector<LayerPtr> filtered = apply_filters(slices);
-          for (const auto& [axis, selector] : selectors) {
-            encode_slices(selector.select_links(filtered), piece.has_duplicates,
-                          get_projection(axis), round, output);
-          }
-        }));
+    TRAFMAT_CO_TRY(co_await visit_pieces([&](const Piece& piece,
+                                             const std::vector<LayerPtr>& slices) {
+      // The second selector finds each slice in the cache.
+      PerAxis<std::vector<LayerPtr>> selected;
+      for (const LayerPtr& slice : apply_filters(slices)) {
+        for (const auto& [axis, selector] : selectors) {
+          std::ranges::move(selector.select_links({&slice, 1}), std::back_inserter(selected[axis]));
+        }
+      }
+      for (const Axis axis : kAxes) {
+        encode_slices(selected[axis], piece.has_duplicates, get_projection(axis), round, output);
+      }
+    }));
   }
   co_return output.take_messages();
 }
