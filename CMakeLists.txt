@@ -29,6 +29,8 @@ foreach(directory common matrix anonymize capture block protocol rpc cluster sto
   endif()
 endforeach()
 
+add_subdirectory(web)
+
 enable_testing()
 add_subdirectory(tests)
 add_subdirectory(bench/micro)

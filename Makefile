@@ -17,7 +17,8 @@ build-all: $(BUILD_DIRECTORY)/build.ninja
 demo: build
 	scripts/demo.sh
 
-test: build-all
+test: build-all build/scipy
+	@scripts/install-packages.sh scripts/test-packages.txt
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOBS)
 	TRAFMAT_BINARY=$(CURDIR)/$(BUILD_DIRECTORY)/trafmat $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
@@ -35,3 +36,9 @@ dependencies:
 
 $(BUILD_DIRECTORY)/build.ninja: | dependencies
 	cmake --preset $(PRESET)
+
+# Unpacked, not installed: python3-scipy depends on libboost-dev, which conflicts with Boost 1.81.
+build/scipy:
+	mkdir -p $@.partial
+	cd $@.partial && apt-get download python3-scipy && dpkg --extract *.deb . && rm *.deb
+	mv $@.partial $@

@@ -1,2 +1,2 @@
 trafmat_add_library(server trafmat_ingest trafmat_explore Boost::url
-                    PkgConfig::toml)
+                    PkgConfig::toml trafmat_console_assets)

@@ -179,6 +179,7 @@ class Node::Services {
     add_status_routes(router_, *status_);
     add_membership_routes(router_, *cluster_, *logs_, *queries_);
     add_credential_routes(router_, *credentials_);
+    add_console_routes(router_);
     router_.start();
   }
 

@@ -25,5 +25,6 @@ void add_status_routes(HttpRouter& router, StatusService& status);
 void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService& logs,
                            QueryService& queries);
 void add_credential_routes(HttpRouter& router, CredentialStore& credentials);
+void add_console_routes(HttpRouter& router);
 
 }  // namespace trafmat

@@ -1,0 +1,737 @@
+openapi: 3.0.3
+info:
+  title: trafmat HTTP API
+  version: 0.1.0
+  description: >-
+    Exact, anonymized traffic matrices. Every node serves every endpoint. A cut is one window of
+    valid packets per feed. Addresses are pseudonyms unless stated otherwise. A cluster without TLS
+    listens only on loopback and needs no token, except where an operation requires one.
+servers:
+  - url: /
+security:
+  - token: []
+  - {}
+
+paths:
+  /v1/feeds/{feed}/batches:
+    post:
+      operationId: sendBatch
+      summary: Save a batch exactly once. Needs a credential of this feed.
+      description: After 429, 503 or no response, send the same batch again to any node.
+      parameters:
+        - $ref: "#/components/parameters/feed"
+        - {name: first_sequence, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 0}
+      requestBody:
+        required: true
+        description: >-
+          1 to 4,194,304 records of 9 bytes: the real source and destination as little-endian u32,
+          and a status that is 0 for a valid packet.
+        content:
+          application/octet-stream: {schema: {type: string, format: binary}}
+      responses:
+        "409":
+          description: The batch is a gap, overlap or conflict, and is not saved.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Error"}}
+        "200":
+          description: The batch is durable.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Acknowledgement"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/query:
+    get:
+      operationId: queryCut
+      summary: The totals and rankings of a cut
+      parameters:
+        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/feeds"
+        - $ref: "#/components/parameters/top"
+        - $ref: "#/components/parameters/metrics"
+        - $ref: "#/components/parameters/group"
+        - $ref: "#/components/parameters/sources"
+        - $ref: "#/components/parameters/destinations"
+        - $ref: "#/components/parameters/exclude_sources"
+        - $ref: "#/components/parameters/exclude_destinations"
+      responses:
+        "200":
+          description: Complete for the stated cut
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/QueryAnswer"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: The answers of at=TIME at regular times, by default for the last 5 minutes
+      parameters:
+        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/feeds"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - name: step
+          in: query
+          description: A duration, for at most 500 intervals. The default is 1/60 of the range.
+          schema: {type: string}
+          example: 10s
+        - {name: top, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 1}}
+        - $ref: "#/components/parameters/metrics"
+        - $ref: "#/components/parameters/group"
+        - $ref: "#/components/parameters/sources"
+        - $ref: "#/components/parameters/destinations"
+        - $ref: "#/components/parameters/exclude_sources"
+        - $ref: "#/components/parameters/exclude_destinations"
+      responses:
+        "200":
+          description: One point per distinct cut
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/History"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/windows:
+    get:
+      operationId: listWindows
+      summary: The sealed windows that each feed's log holds
+      parameters:
+        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/feeds"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - name: limit
+          in: query
+          description: The newest windows to describe per feed, at most 10,240 over all feeds
+          schema: {type: integer, default: 10}
+        - {name: before, in: query, description: Only indexes below this, schema: {$ref: "#/components/schemas/Count"}, example: 1}
+      responses:
+        "200":
+          description: One entry per feed
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/WindowList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/drill-down:
+    get:
+      operationId: getDrillDown
+      summary: The traffic of one address or prefix
+      parameters:
+        - {name: address, in: query, required: true, schema: {$ref: "#/components/schemas/Prefix"}, example: 128.0.0.0/1}
+        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/feeds"
+        - $ref: "#/components/parameters/top"
+      responses:
+        "200":
+          description: Complete for the stated cut
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DrillDown"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/heat-map:
+    get:
+      operationId: getHeatMap
+      summary: The traffic between the 16 subprefixes of two prefixes of length 0 to 28
+      parameters:
+        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/feeds"
+        - {name: source, in: query, schema: {type: string, default: 0.0.0.0/0}}
+        - {name: destination, in: query, schema: {type: string, default: 0.0.0.0/0}}
+      responses:
+        "200":
+          description: Complete for the stated cut
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/HeatMap"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/export:
+    get:
+      operationId: exportLinks
+      summary: The links of a cut, ordered by source and then by destination
+      parameters:
+        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/index"
+        - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/feeds"
+        - $ref: "#/components/parameters/sources"
+        - $ref: "#/components/parameters/destinations"
+        - $ref: "#/components/parameters/exclude_sources"
+        - $ref: "#/components/parameters/exclude_destinations"
+        - name: format
+          in: query
+          schema: {type: string, enum: [csv, table, json, mtx, grb, links, tar], default: csv}
+        - name: byte_order
+          in: query
+          description: How an address becomes an index in mtx, grb, links and tar
+          schema: {type: string, enum: [numeric, swapped], default: numeric}
+      responses:
+        "200":
+          description: A chunked stream. After a failure it ends without its final chunk.
+          headers:
+            Trafmat-State: {required: true, schema: {type: string, enum: [sealed, open]}}
+            Trafmat-Level: {required: true, schema: {$ref: "#/components/schemas/Level"}}
+            Trafmat-Cut:
+              description: FEED:VALID_BEGIN-VALID_END for each window, separated by commas
+              required: true
+              schema: {type: string}
+            Trafmat-Packets: {description: Absent for tar, schema: {$ref: "#/components/schemas/Count"}}
+            Trafmat-Links: {description: Absent for tar, schema: {$ref: "#/components/schemas/Count"}}
+            Trafmat-Key-Fingerprint: {required: true, schema: {type: string}}
+            Trafmat-Estimated-Bytes: {required: true, schema: {$ref: "#/components/schemas/Count"}}
+          content:
+            text/csv: {}
+            text/plain: {}
+            application/json: {schema: {$ref: "#/components/schemas/JsonExport"}}
+            application/octet-stream: {}
+            application/x-tar: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reveal:
+    post:
+      operationId: revealPseudonyms
+      summary: Map pseudonyms to real addresses. Needs the role reveal, and is audited.
+      security: [token: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [pseudonyms], properties: {pseudonyms: {$ref: "#/components/schemas/MappingInput"}}}
+            example: {pseudonyms: [135.242.180.132, 135.242.0.0/16]}
+      responses:
+        "200":
+          description: In request order
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Mappings"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/anonymize:
+    post:
+      operationId: anonymizeAddresses
+      summary: Map real addresses to pseudonyms. Needs the role reveal, and is audited.
+      security: [token: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [addresses], properties: {addresses: {$ref: "#/components/schemas/MappingInput"}}}
+            example: {addresses: [192.0.2.1]}
+      responses:
+        "200":
+          description: In request order
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Mappings"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      operationId: listAuditRecords
+      summary: Who revealed what. Needs the role operator.
+      security: [token: []]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: before, in: query, schema: {$ref: "#/components/schemas/TimeParameter"}, example: now}
+      responses:
+        "200":
+          description: Complete if unreachable_nodes has at most one entry
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AuditList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getClusterStatus
+      summary: The nodes and feeds
+      responses:
+        "200":
+          description: A field that could not be obtained is absent.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node:
+    get:
+      operationId: getNodeStatus
+      summary: This node's part of the status
+      responses:
+        "200":
+          description: The node's resources
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/NodeReport"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ready:
+    get:
+      operationId: checkReadiness
+      summary: Whether every feed accepts batches
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Whether this node has joined the cluster
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Probe"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: This node's metrics
+      responses:
+        "200": {description: Prometheus text format, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/feeds/{feed}:
+    parameters:
+      - $ref: "#/components/parameters/feed"
+    put:
+      operationId: addFeed
+      summary: Add a feed. Needs the role operator.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: retireFeed
+      summary: Retire a feed permanently. Needs the role operator.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/drain:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    put:
+      operationId: startDrain
+      summary: Start moving a node's data and roles to other nodes. Needs the role operator.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelDrain
+      summary: Cancel draining. Needs the role operator.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    delete:
+      operationId: removeNode
+      summary: Remove a drained, stopped node. Needs the role operator.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials:
+    get:
+      operationId: listCredentials
+      summary: The credentials. Needs the role operator.
+      security: [token: []]
+      responses:
+        "200":
+          description: Without their tokens
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CredentialList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}, example: ana}
+    post:
+      operationId: addCredential
+      summary: Create a credential. Needs the role operator.
+      security: [token: []]
+      parameters:
+        - name: roles
+          in: query
+          description: Any of analyst, reveal and operator, separated by commas
+          schema: {type: string}
+          example: analyst,reveal
+        - {name: feeds, in: query, description: The feeds that it may write, schema: {type: string}, example: 0-3}
+      responses:
+        "200":
+          description: The token cannot be obtained again.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Token"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeCredential
+      summary: Revoke another credential. Needs the role operator.
+      security: [token: []]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /:
+    get:
+      operationId: getConsolePage
+      security: []
+      responses:
+        "200": {description: The web console, content: {text/html: {}}}
+  /console.js:
+    get:
+      operationId: getConsoleScript
+      security: []
+      responses:
+        "200": {description: The console's script, content: {text/javascript: {}}}
+  /console.css:
+    get:
+      operationId: getConsoleStyleSheet
+      security: []
+      responses:
+        "200": {description: The console's style sheet, content: {text/css: {}}}
+  /icon.svg:
+    get:
+      operationId: getConsoleIcon
+      security: []
+      responses:
+        "200": {description: The console's icon, content: {image/svg+xml: {}}}
+  /openapi.yaml:
+    get:
+      operationId: getOpenApiDocument
+      security: []
+      responses:
+        "200": {description: This document, content: {application/yaml: {}}}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Needs the role analyst unless the operation names another.}
+
+  parameters:
+    feed: {name: feed, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}, example: 0}
+    node: {name: node, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}, example: 3}
+    level: {name: level, in: query, required: true, schema: {$ref: "#/components/schemas/Level"}, example: 17}
+    index:
+      name: index
+      in: query
+      description: A window index, one index per feed separated by commas, latest or open. Excludes at.
+      schema: {type: string, pattern: '^(latest|open|\d+(,\d+)*)$'}
+      example: "0"
+    at:
+      name: at
+      in: query
+      description: Selects each feed's newest sealed window at this time. The default selector is at=now.
+      schema: {$ref: "#/components/schemas/TimeParameter"}
+      example: now
+    from: {name: from, in: query, schema: {$ref: "#/components/schemas/TimeParameter"}, example: -1h}
+    to: {name: to, in: query, schema: {$ref: "#/components/schemas/TimeParameter"}, example: now}
+    feeds:
+      name: feeds
+      in: query
+      description: Numbers and ranges separated by commas, or all
+      schema: {type: string, default: all}
+      example: 0-1
+    top:
+      name: top
+      in: query
+      description: The length of each ranking
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 10}
+    metrics:
+      name: metrics
+      in: query
+      description: all adds unique_sources and unique_destinations.
+      schema: {type: string, enum: [default, all], default: default}
+    group:
+      name: group
+      in: query
+      description: Ranks prefixes of this length, each named by its first address.
+      schema: {type: integer, minimum: 1, maximum: 32, default: 32}
+    sources: {name: sources, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 128.0.0.0/1}
+    destinations: {name: destinations, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 128.0.0.0/1}
+    exclude_sources: {name: exclude_sources, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 12.0.3.77}
+    exclude_destinations: {name: exclude_destinations, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 12.0.3.77}
+
+  responses:
+    Done:
+      description: The change is durable.
+      content:
+        application/json: {schema: {type: object}}
+    Probe:
+      description: The condition holds. Otherwise the status is 503.
+      content:
+        application/json:
+          schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
+    Error:
+      description: A refusal with the status 400, 401, 403, 404, 409, 410, 413, 429, 500 or 503
+      headers:
+        Retry-After: {description: Present with 429 and 503, schema: {$ref: "#/components/schemas/Count"}}
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Error"}}
+
+  schemas:
+    Count: {type: integer, format: int64, minimum: 0}
+    Id: {type: integer, minimum: 0, maximum: 1023, description: The number of a feed or a node}
+    IdList: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    Level: {type: integer, minimum: 17, maximum: 27, description: A window holds 2^level valid packets.}
+    Address: {type: string, format: ipv4}
+    Prefix: {type: string, pattern: '^\d+(\.\d+){3}(/\d+)?$', description: An address or a CIDR prefix}
+    PrefixList: {type: string, description: Up to 256 addresses or CIDR prefixes separated by commas}
+    TimeParameter: {type: string, description: "now, RFC 3339, or relative such as -90s, -1h or -7d"}
+    Problem: {type: string, nullable: true, description: Null if there is none}
+    MappingInput: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Prefix"}}
+    Ranking: {type: array, description: By decreasing value and then by address, items: {$ref: "#/components/schemas/RankedAddress"}}
+    Grid:
+      description: Rows are sources and columns are destinations, both in increasing order.
+      type: array
+      minItems: 16
+      maxItems: 16
+      items: {type: array, minItems: 16, maxItems: 16, items: {$ref: "#/components/schemas/Count"}}
+    ErrorCode:
+      type: string
+      enum: [invalid_argument, unauthenticated, permission_denied, not_found, not_sealed, gap, overlap, conflict,
+             expired, too_large, overloaded, internal, unavailable, timeout, not_leader, disk_full, corrupt, io_error]
+    Error:
+      type: object
+      required: [error, message]
+      properties:
+        error: {$ref: "#/components/schemas/ErrorCode"}
+        message: {type: string}
+        next_sequence: {$ref: "#/components/schemas/Count"}
+    Acknowledgement:
+      type: object
+      required: [next_sequence, duplicate]
+      properties:
+        next_sequence: {$ref: "#/components/schemas/Count"}
+        duplicate: {type: boolean}
+    Window:
+      type: object
+      required: [feed, index, valid_begin, valid_end, sequence_begin, sequence_end, time_begin, time_end]
+      properties:
+        feed: {$ref: "#/components/schemas/Id"}
+        index: {$ref: "#/components/schemas/Count"}
+        valid_begin: {$ref: "#/components/schemas/Count"}
+        valid_end: {$ref: "#/components/schemas/Count"}
+        sequence_begin: {$ref: "#/components/schemas/Count"}
+        sequence_end: {$ref: "#/components/schemas/Count"}
+        time_begin: {type: string, format: date-time, nullable: true}
+        time_end: {type: string, format: date-time, nullable: true}
+    Cut:
+      type: object
+      required: [state, level, windows]
+      properties:
+        state: {type: string, enum: [sealed, open]}
+        level: {$ref: "#/components/schemas/Level"}
+        windows: {type: array, items: {$ref: "#/components/schemas/Window"}}
+        silent_feeds: {$ref: "#/components/schemas/IdList"}
+        missing_feeds: {$ref: "#/components/schemas/IdList"}
+    RankedAddress:
+      type: object
+      required: [address, value]
+      properties:
+        address: {$ref: "#/components/schemas/Address"}
+        value: {$ref: "#/components/schemas/Count"}
+    QueryAnswer:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cut"}]
+      required: [valid_packets, unique_links, max_link_packets, top_sources, top_destinations, top_fan_out, top_fan_in]
+      properties:
+        valid_packets: {$ref: "#/components/schemas/Count"}
+        unique_links: {$ref: "#/components/schemas/Count"}
+        max_link_packets: {$ref: "#/components/schemas/Count"}
+        unique_sources: {$ref: "#/components/schemas/Count"}
+        unique_destinations: {$ref: "#/components/schemas/Count"}
+        top_sources: {$ref: "#/components/schemas/Ranking"}
+        top_destinations: {$ref: "#/components/schemas/Ranking"}
+        top_fan_out: {$ref: "#/components/schemas/Ranking"}
+        top_fan_in: {$ref: "#/components/schemas/Ranking"}
+    HistoryPoint:
+      type: object
+      allOf: [{$ref: "#/components/schemas/QueryAnswer"}]
+      required: [time]
+      properties:
+        time: {type: string, format: date-time}
+    ExpiredPoint:
+      type: object
+      required: [time, error]
+      properties:
+        time: {type: string, format: date-time}
+        error: {type: string, enum: [expired]}
+    History:
+      type: object
+      required: [level, points]
+      properties:
+        level: {$ref: "#/components/schemas/Level"}
+        points:
+          type: array
+          items: {oneOf: [{$ref: "#/components/schemas/HistoryPoint"}, {$ref: "#/components/schemas/ExpiredPoint"}]}
+    FeedWindows:
+      type: object
+      required: [feed, retired, index_begin, index_end, windows]
+      properties:
+        feed: {$ref: "#/components/schemas/Id"}
+        retired: {type: boolean}
+        index_begin: {$ref: "#/components/schemas/Count"}
+        index_end: {$ref: "#/components/schemas/Count"}
+        windows: {type: array, items: {$ref: "#/components/schemas/Window"}}
+    WindowList:
+      type: object
+      required: [level, feeds]
+      properties:
+        level: {$ref: "#/components/schemas/Level"}
+        feeds: {type: array, items: {$ref: "#/components/schemas/FeedWindows"}}
+    Traffic:
+      type: object
+      required: [sent_packets, sent_links, received_packets, received_links]
+      properties:
+        sent_packets: {$ref: "#/components/schemas/Count"}
+        sent_links: {$ref: "#/components/schemas/Count"}
+        received_packets: {$ref: "#/components/schemas/Count"}
+        received_links: {$ref: "#/components/schemas/Count"}
+    FeedTraffic:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Traffic"}]
+      required: [feed]
+      properties:
+        feed: {$ref: "#/components/schemas/Id"}
+    DrillDown:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cut"}, {$ref: "#/components/schemas/Traffic"}]
+      required: [address, fan_out, fan_in, top_destinations, top_sources, feeds]
+      properties:
+        address: {$ref: "#/components/schemas/Prefix"}
+        fan_out: {$ref: "#/components/schemas/Count"}
+        fan_in: {$ref: "#/components/schemas/Count"}
+        top_destinations: {$ref: "#/components/schemas/Ranking"}
+        top_sources: {$ref: "#/components/schemas/Ranking"}
+        feeds: {type: array, items: {$ref: "#/components/schemas/FeedTraffic"}}
+    HeatMap:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cut"}]
+      required: [source, destination, packets, links]
+      properties:
+        source: {$ref: "#/components/schemas/Prefix"}
+        destination: {$ref: "#/components/schemas/Prefix"}
+        packets: {$ref: "#/components/schemas/Grid"}
+        links: {$ref: "#/components/schemas/Grid"}
+    Link:
+      type: object
+      required: [source, destination, packets]
+      properties:
+        source: {$ref: "#/components/schemas/Address"}
+        destination: {$ref: "#/components/schemas/Address"}
+        packets: {$ref: "#/components/schemas/Count"}
+    JsonExport:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Cut"}]
+      required: [valid_packets, unique_links, links]
+      properties:
+        valid_packets: {$ref: "#/components/schemas/Count"}
+        unique_links: {$ref: "#/components/schemas/Count"}
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+    Mapping:
+      type: object
+      required: [pseudonym, address]
+      properties:
+        pseudonym: {$ref: "#/components/schemas/Prefix"}
+        address: {$ref: "#/components/schemas/Prefix"}
+    Mappings:
+      type: object
+      required: [mappings]
+      properties:
+        mappings: {type: array, items: {$ref: "#/components/schemas/Mapping"}}
+    AuditRecord:
+      type: object
+      required: [version, time, node, sequence, credential, operation, pseudonyms]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        time: {type: string, format: date-time}
+        node: {$ref: "#/components/schemas/Id"}
+        sequence: {$ref: "#/components/schemas/Count"}
+        credential: {type: string}
+        operation: {type: string, enum: [reveal, anonymize]}
+        pseudonyms: {type: array, items: {$ref: "#/components/schemas/Prefix"}}
+    AuditList:
+      type: object
+      required: [records, unreachable_nodes]
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/AuditRecord"}}
+        unreachable_nodes: {$ref: "#/components/schemas/IdList"}
+    Credential:
+      type: object
+      required: [name, roles, feeds]
+      properties:
+        name: {type: string}
+        roles: {type: array, items: {type: string, enum: [analyst, reveal, operator]}}
+        feeds: {$ref: "#/components/schemas/IdList"}
+    CredentialList:
+      type: object
+      required: [credentials]
+      properties:
+        credentials: {type: array, items: {$ref: "#/components/schemas/Credential"}}
+    Token:
+      type: object
+      required: [token]
+      properties:
+        token: {type: string}
+    NodeReport:
+      type: object
+      required: [id]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        version: {type: string}
+        problem: {$ref: "#/components/schemas/Problem"}
+        etcd_reachable: {type: boolean}
+        cpu_seconds: {type: number}
+        system_cpu_seconds: {type: number}
+        ingest_cpu_seconds: {type: number}
+        seal_cpu_seconds: {type: number}
+        query_cpu_seconds: {type: number}
+        threads: {$ref: "#/components/schemas/Count"}
+        peer_connections: {$ref: "#/components/schemas/Count"}
+        resident_bytes: {$ref: "#/components/schemas/Count"}
+        peak_resident_bytes: {$ref: "#/components/schemas/Count"}
+        memory_used_bytes: {$ref: "#/components/schemas/Count"}
+        memory_budget_bytes: {$ref: "#/components/schemas/Count"}
+        disk_used_bytes: {$ref: "#/components/schemas/Count"}
+        disk_available_bytes: {$ref: "#/components/schemas/Count"}
+        disk_written_bytes: {$ref: "#/components/schemas/Count"}
+        disk_full: {type: boolean}
+        segments: {$ref: "#/components/schemas/Count"}
+        corrupt_segments: {$ref: "#/components/schemas/Count"}
+        scrubbed_bytes: {$ref: "#/components/schemas/Count"}
+        tiles: {$ref: "#/components/schemas/Count"}
+        tile_memory_bytes: {$ref: "#/components/schemas/Count"}
+        tile_spilled_bytes: {$ref: "#/components/schemas/Count"}
+        rebuilding_tiles: {type: boolean}
+        running_evaluations: {$ref: "#/components/schemas/Count"}
+        queued_evaluations: {$ref: "#/components/schemas/Count"}
+        feed_lag_seconds: {type: object, additionalProperties: {type: number}}
+    NodeStatus:
+      type: object
+      allOf: [{$ref: "#/components/schemas/NodeReport"}]
+      required: [http_address, state, safe_to_stop, weight]
+      properties:
+        http_address: {type: string}
+        state: {type: string, enum: [up, down, draining, drained]}
+        safe_to_stop: {type: boolean}
+        weight: {type: number}
+    LogStatus:
+      type: object
+      required: [leader, problem]
+      properties:
+        leader: {type: integer, nullable: true}
+        problem: {$ref: "#/components/schemas/Problem"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        replicas: {$ref: "#/components/schemas/IdList"}
+        pending_bytes: {$ref: "#/components/schemas/Count"}
+        stored_bytes: {$ref: "#/components/schemas/Count"}
+        segments: {$ref: "#/components/schemas/Count"}
+        degraded_segments: {$ref: "#/components/schemas/Count"}
+        unavailable_segments: {$ref: "#/components/schemas/Count"}
+        repair_pending_bytes: {$ref: "#/components/schemas/Count"}
+        repaired_bytes: {$ref: "#/components/schemas/Count"}
+    FeedStatus:
+      type: object
+      allOf: [{$ref: "#/components/schemas/LogStatus"}]
+      required: [feed, state, retired]
+      properties:
+        feed: {$ref: "#/components/schemas/Id"}
+        state: {type: string, enum: [active, silent, unavailable, retired]}
+        retired: {type: boolean}
+        next_sequence: {$ref: "#/components/schemas/Count"}
+        seen_packets: {$ref: "#/components/schemas/Count"}
+        valid_packets: {$ref: "#/components/schemas/Count"}
+        skipped_packets: {$ref: "#/components/schemas/Count"}
+        skipped_by_reason: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        retention_floor: {$ref: "#/components/schemas/Count"}
+        last_acknowledged: {type: string, format: date-time}
+        idle_seconds: {type: number}
+        lag_seconds: {type: number}
+    ClusterStatus:
+      type: object
+      required: [cluster_id, healthy, degraded_segments, repair_pending_bytes, publisher, nodes, feeds]
+      properties:
+        cluster_id: {type: string}
+        healthy: {type: boolean}
+        degraded_segments: {$ref: "#/components/schemas/Count"}
+        repair_pending_bytes: {$ref: "#/components/schemas/Count"}
+        publisher: {$ref: "#/components/schemas/LogStatus"}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        feeds: {type: array, items: {$ref: "#/components/schemas/FeedStatus"}}

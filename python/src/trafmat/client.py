@@ -1,0 +1,140 @@
+"""The endpoints of the HTTP API."""
+
+import json
+import os
+import shutil
+from collections.abc import Iterable, Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import Any, BinaryIO, Literal, Unpack, cast
+
+from .answers import DrillDown, ExpiredPoint, FeedWindows, HeatMap, HistoryPoint, QueryAnswer
+from .links import Links, parse_links
+from .parameters import ExportParameters, MetricOptions, Prefix, QueryParameters, Selector, Time
+from .sender import DEFAULT_BATCH_SIZE, BatchSender
+from .transport import Transport
+
+
+class Client:
+    """Calls any node of a cluster. Thread-safe.
+
+    After a connection error, a 429, a 503 or `response_timeout` seconds without data, a request is
+    repeated on the next node, until `retry_timeout` seconds after its first failure. `ca_file`
+    replaces the system's certificate authorities.
+    """
+
+    def __init__(self, urls: str | Sequence[str], *, token: str | None = None,
+                 ca_file: str | Path | None = None, response_timeout: float = 45,
+                 retry_timeout: float = 60) -> None:
+        self._transport = Transport(
+            [urls] if isinstance(urls, str) else urls, token and token.strip(),
+            str(ca_file) if ca_file else None, response_timeout, retry_timeout)
+
+    @classmethod
+    def from_cluster_file(cls, path: str | Path | None = None,
+                          token_file: str | Path | None = None, **timeouts: float) -> "Client":
+        """Reads cluster.json. The defaults are $TRAFMAT_CLUSTER and $TRAFMAT_TOKEN_FILE."""
+        path = path or os.environ.get("TRAFMAT_CLUSTER")
+        token_file = token_file or os.environ.get("TRAFMAT_TOKEN_FILE")
+        if not path:
+            raise ValueError("path is required unless TRAFMAT_CLUSTER is set")
+        cluster = json.loads(Path(path).read_text())
+        if "nodes" not in cluster or cluster.get("format_version", 1) != 1:
+            raise ValueError(f"path={path} is not a cluster file with format_version=1")
+        ca_file = Path(path).parent / cluster["ca_file"] if cluster.get("ca_file") else None
+        scheme = "https" if ca_file else "http"
+        return cls([f"{scheme}://{node['http_address']}" for node in cluster["nodes"]],
+                   token=Path(token_file).read_text() if token_file else None,
+                   ca_file=ca_file, **timeouts)
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._transport.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def query_cut(self, **parameters: Unpack[QueryParameters]) -> QueryAnswer:
+        """Returns the exact totals and rankings of a cut."""
+        return cast(QueryAnswer, self._transport.request_json("/v1/query", parameters))
+
+    def get_history(self, *, level: int, feeds: int | Sequence[int] | str = "all",
+                    start: Time = "-5m", end: Time = "now", step: str | timedelta | None = None,
+                    **options: Unpack[MetricOptions]) -> list[HistoryPoint | ExpiredPoint]:
+        """Returns the distinct answers of `at=TIME` for times from `start` to `end`."""
+        history = self._transport.request_json("/v1/history", dict(
+            {"level": level, "feeds": feeds, "from": start, "to": end, "step": step}, **options))
+        return cast(list[HistoryPoint | ExpiredPoint], history["points"])
+
+    def list_windows(self, *, level: int, feeds: int | Sequence[int] | str = "all",
+                     limit: int = 10, before: int | None = None, start: Time | None = None,
+                     end: Time | None = None) -> list[FeedWindows]:
+        """Returns each feed's range of sealed windows, and its newest `limit` windows."""
+        listing = self._transport.request_json("/v1/windows", {
+            "level": level, "feeds": feeds, "limit": limit, "before": before,
+            "from": start, "to": end})
+        return cast(list[FeedWindows], listing["feeds"])
+
+    def get_drill_down(self, address: Prefix, *, top: int = 10,
+                       **selector: Unpack[Selector]) -> DrillDown:
+        """Returns the traffic of one pseudonym or prefix in a cut."""
+        parameters = dict(selector, address=address, top=top)
+        return cast(DrillDown, self._transport.request_json("/v1/drill-down", parameters))
+
+    def get_heat_map(self, *, source: Prefix = "0.0.0.0/0", destination: Prefix = "0.0.0.0/0",
+                     **selector: Unpack[Selector]) -> HeatMap:
+        """Returns the traffic between the 16 subprefixes of `source` and those of `destination`."""
+        parameters = dict(selector, source=source, destination=destination)
+        return cast(HeatMap, self._transport.request_json("/v1/heat-map", parameters))
+
+    def read_links(self, **parameters: Unpack[ExportParameters]) -> Links:
+        """Reads every link of a cut into memory, at 16 bytes each."""
+        return self._transport.send_request(
+            "/v1/export", dict(parameters, format="links", byte_order="numeric"), None, parse_links)
+
+    def export_file(self, path: str | Path, *,
+                    format: Literal["csv", "table", "json", "mtx", "grb", "links", "tar"] = "csv",
+                    byte_order: Literal["numeric", "swapped"] | None = None,
+                    **parameters: Unpack[ExportParameters]) -> None:
+        """Streams a cut to `path`, which is replaced only by a complete export."""
+        if Path(path).exists() and not Path(path).is_file():
+            raise ValueError(f"path={path} must be a regular file")
+        partial_path = Path(f"{path}.partial")
+
+        def write_file(body: BinaryIO) -> None:
+            with partial_path.open("wb") as file:
+                shutil.copyfileobj(body, file)
+
+        try:
+            self._transport.send_request(
+                "/v1/export", dict(parameters, format=format, byte_order=byte_order), None,
+                write_file)
+            partial_path.replace(path)
+        finally:
+            partial_path.unlink(missing_ok=True)
+
+    def reveal_pseudonyms(self, pseudonyms: Iterable[Prefix]) -> list[str]:
+        """Returns the real addresses of 1 to 1,000 pseudonyms. The cluster audits the request."""
+        return self._map_prefixes("/v1/reveal", "pseudonyms", pseudonyms, "address")
+
+    def anonymize_addresses(self, addresses: Iterable[Prefix]) -> list[str]:
+        """Returns the pseudonyms of 1 to 1,000 real addresses. The cluster audits the request."""
+        return self._map_prefixes("/v1/anonymize", "addresses", addresses, "pseudonym")
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns the state of the nodes and feeds."""
+        return cast(dict[str, Any], self._transport.request_json("/v1/status", {}))
+
+    def create_sender(self, *, feed: int, first_sequence: int,
+                      batch_size: int = DEFAULT_BATCH_SIZE) -> BatchSender:
+        """Returns a sender whose first header gets the sequence number `first_sequence`."""
+        return BatchSender(self._transport, feed, first_sequence, batch_size)
+
+    def _map_prefixes(self, path: str, input_field: str, prefixes: Iterable[Prefix],
+                      output_field: str) -> list[str]:
+        body = json.dumps({input_field: list(map(str, prefixes))}).encode()
+        mappings = self._transport.request_json(path, {}, body)["mappings"]
+        return [mapping[output_field] for mapping in mappings]

@@ -1,0 +1,52 @@
+"""Conversion of answers to pandas DataFrames."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any
+
+from .answers import Cut, DrillDown, ExpiredPoint, FeedWindows, HistoryPoint, QueryAnswer, Window
+
+if TYPE_CHECKING:
+    import pandas
+
+_MAXIMUM_BY_RANKING = {
+    "top_sources": "max_source_packets",
+    "top_destinations": "max_destination_packets",
+    "top_fan_out": "max_fan_out",
+    "top_fan_in": "max_fan_in",
+}
+
+
+def _make_frame(rows: Iterable[Mapping[str, object]], columns: Iterable[str]) -> "pandas.DataFrame":
+    import pandas
+
+    frame = pandas.DataFrame(list(rows), columns=list(columns))
+    for name in frame.columns.intersection(["time", "time_begin", "time_end"]):
+        frame[name] = pandas.to_datetime(frame[name], utc=True)
+    return frame
+
+
+def make_ranking_frame(answer: QueryAnswer | DrillDown) -> "pandas.DataFrame":
+    """Returns the columns address and value, indexed by ranking name and 1-based rank."""
+    fields: Mapping[str, Any] = answer
+    rows = ({"ranking": name, "rank": rank, **entry}
+            for name in _MAXIMUM_BY_RANKING for rank, entry in enumerate(fields.get(name, []), 1))
+    return _make_frame(rows, ["ranking", "rank", "address", "value"]).set_index(["ranking", "rank"])
+
+
+def make_window_frame(answer: Cut | FeedWindows) -> "pandas.DataFrame":
+    """Returns one row per window."""
+    return _make_frame(answer["windows"], Window.__annotations__)
+
+
+def _add_maxima(point: Mapping[str, Any]) -> Mapping[str, object]:
+    return {**point, **{maximum: point[name][0]["value"] if point[name] else 0
+                        for name, maximum in _MAXIMUM_BY_RANKING.items() if name in point}}
+
+
+def make_history_frame(points: Sequence[HistoryPoint | ExpiredPoint]) -> "pandas.DataFrame":
+    """Returns the totals and each ranking's largest value by time. Expired points have NA."""
+    columns = ["time", "valid_packets", "unique_links", "max_link_packets",
+               *_MAXIMUM_BY_RANKING.values()]
+    if any("unique_sources" in point for point in points):
+        columns += ["unique_sources", "unique_destinations"]
+    return _make_frame(map(_add_maxima, points), columns).set_index("time").astype("Int64")

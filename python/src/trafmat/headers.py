@@ -1,0 +1,38 @@
+"""Packet headers in the .hdr format."""
+
+from ipaddress import IPv4Address
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+HEADER_DTYPE = np.dtype([("source", "<u4"), ("destination", "<u4"), ("status", "u1")])
+"""1.2.3.4 is 0x01020304. A header with a nonzero status is counted as skipped."""
+
+
+def _check_integers(name: str, values: ArrayLike, maximum: int) -> NDArray[np.uint32]:
+    array = np.asarray(values)
+    if array.size and (array.dtype.kind not in "iu" or array.min() < 0 or array.max() > maximum):
+        raise ValueError(f"{name} must hold integers in [0, {maximum}]")
+    return array.astype(np.uint32, copy=False)
+
+
+def _convert_addresses(name: str, values: ArrayLike) -> NDArray[np.uint32]:
+    array = np.atleast_1d(values)
+    if array.dtype.kind in "OU":
+        try:
+            return np.array([int(IPv4Address(value)) for value in array.tolist()], np.uint32)
+        except ValueError:
+            # The original message quotes what may be a real address.
+            raise ValueError(f"{name} has a value that is not an IPv4 address") from None
+    return _check_integers(name, array, 2**32 - 1)
+
+
+def make_headers(sources: ArrayLike, destinations: ArrayLike,
+                 statuses: ArrayLike = 0) -> NDArray[np.void]:
+    """Returns an array of HEADER_DTYPE from integers or dotted quads. Scalars are broadcast."""
+    columns = np.broadcast_arrays(_convert_addresses("sources", sources),
+                                  _convert_addresses("destinations", destinations),
+                                  _check_integers("statuses", statuses, 255))
+    headers = np.empty(columns[0].shape, HEADER_DTYPE)
+    headers["source"], headers["destination"], headers["status"] = columns
+    return headers

@@ -1,0 +1,72 @@
+"""The keyword arguments of requests, and their encoding as a query string."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, datetime, timedelta
+from ipaddress import IPv4Address, IPv4Network, IPv6Network
+from typing import Literal, Required, TypeAlias, TypedDict
+from urllib.parse import quote, urlencode
+
+from .answers import Cut
+
+Prefix: TypeAlias = str | IPv4Address | IPv4Network
+Time: TypeAlias = str | datetime | timedelta
+"""A time in the API's syntax, a datetime with a time zone, or a negative offset from now."""
+
+
+class Selector(TypedDict, total=False):
+    level: Required[int]
+    index: int | Sequence[int] | Literal["latest", "open"]
+    at: Time
+    feeds: int | Sequence[int] | str
+
+
+class Filters(TypedDict, total=False):
+    sources: Prefix | Iterable[Prefix]
+    destinations: Prefix | Iterable[Prefix]
+    exclude_sources: Prefix | Iterable[Prefix]
+    exclude_destinations: Prefix | Iterable[Prefix]
+
+
+class MetricOptions(Filters, total=False):
+    top: int
+    metrics: Literal["default", "all"]
+    group: int
+
+
+class QueryParameters(Selector, MetricOptions):
+    pass
+
+
+class ExportParameters(Selector, Filters):
+    pass
+
+
+def pin_cut(answer: Cut) -> Selector:
+    """Returns keyword arguments that select the same sealed windows as `answer`."""
+    if answer["state"] != "sealed":
+        raise ValueError(f"a cut with state={answer['state']} cannot be selected again")
+    return {
+        "level": answer["level"],
+        "feeds": [window["feed"] for window in answer["windows"]],
+        "index": [window["index"] for window in answer["windows"]],
+    }
+
+
+def _format_value(name: str, value: object) -> str:
+    if isinstance(value, datetime):
+        if value.utcoffset() is None:
+            raise ValueError(f"{name}={value} must have a time zone")
+        return value.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    if isinstance(value, timedelta):
+        return f"{value // timedelta(milliseconds=1)}ms"
+    if isinstance(value, Iterable) and not isinstance(value, (str, IPv4Network, IPv6Network)):
+        return ",".join(map(str, value))
+    return str(value)
+
+
+def encode_parameters(parameters: Mapping[str, object]) -> str:
+    """Omits None and empty exclusions. The server refuses any other empty list."""
+    pairs = [(name, _format_value(name, value))
+             for name, value in parameters.items() if value is not None]
+    pairs = [(name, text) for name, text in pairs if text or not name.startswith("exclude_")]
+    return urlencode(pairs, safe=",/:", quote_via=quote)

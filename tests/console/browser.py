@@ -1,0 +1,78 @@
+"""Drives the console in headless Chromium."""
+
+import os
+import shutil
+from urllib.parse import parse_qsl, urlsplit
+
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
+
+CHROMIUM_FLAGS = [
+    "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+    "--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--window-size=1440,1200",
+]
+
+
+class Browser:
+    """Methods that look for an element wait until it exists."""
+
+    def __init__(self):
+        options = webdriver.ChromeOptions()
+        options.binary_location = shutil.which("chromium")
+        # Each test deployment has its own certificate authority.
+        options.accept_insecure_certs = True
+        options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
+        for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+            options.add_argument(flag)
+        service = Service(shutil.which("chromedriver"))
+        self.driver = webdriver.Chrome(service=service, options=options)
+        self.driver.implicitly_wait(TIMEOUT_SECONDS)
+
+    def open_console(self, address, fragment="", scheme="http"):
+        self.driver.get("about:blank")
+        self.driver.get(f"{scheme}://{address}/#{fragment}")
+
+    def get_view(self):
+        return dict(parse_qsl(urlsplit(self.driver.current_url).fragment))
+
+    def find_element(self, selector):
+        return self.driver.find_element(By.CSS_SELECTOR, selector)
+
+    def read_attributes(self, selector, name="textContent"):
+        """Reads all matches at one instant, without waiting."""
+        return self.driver.execute_script(
+            "return Array.from(document.querySelectorAll(arguments[0]), e => e[arguments[1]])",
+            selector, name)
+
+    def read_rows(self, panel_title):
+        return self.driver.execute_script(
+            "return Array.from(document.querySelectorAll(arguments[0]),"
+            "                  row => Array.from(row.cells, cell => cell.textContent))",
+            f'section[aria-label="{panel_title}"] tbody tr')
+
+    def wait_for_text(self, text, selector="body"):
+        wait_until(lambda: any(text in content for content in self.read_attributes(selector)))
+
+    def click_control(self, text):
+        path = f'(//a | //button | //summary)[starts-with(normalize-space(), "{text}")]'
+        self.driver.find_element(By.XPATH, path).click()
+
+    def find_field(self, label):
+        path = f'(//input | //select)[@aria-label = "{label}" or ../span = "{label}"]'
+        return self.driver.find_element(By.XPATH, path)
+
+    def select_option(self, label, value):
+        Select(self.find_field(label)).select_by_value(value)
+
+    def enter_text(self, label, text):
+        self.find_field(label).send_keys(Keys.CONTROL, "a", Keys.NULL, text, Keys.ENTER)
+
+    def check_log(self):
+        """Fails after an uncaught exception or a violation of the Content-Security-Policy."""
+        entries = self.driver.get_log("browser")
+        assert [entry for entry in entries if entry["source"] != "network"] == []

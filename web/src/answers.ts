@@ -1,0 +1,106 @@
+// The fields of docs/openapi.yaml that the console reads.
+
+export interface FeedWindow {
+  feed: number;
+  index: number;
+  valid_begin: number;
+  valid_end: number;
+  sequence_begin: number;
+  sequence_end: number;
+  time_begin: string | null;
+  time_end: string | null;
+}
+
+export interface Cut {
+  state: "sealed" | "open";
+  level: number;
+  windows: FeedWindow[];
+  silent_feeds?: number[];
+  missing_feeds?: number[];
+}
+
+export interface RankedAddress {
+  address: string;
+  value: number;
+}
+
+export interface QueryAnswer extends Cut {
+  valid_packets: number;
+  unique_links: number;
+  max_link_packets: number;
+  top_sources: RankedAddress[];
+  top_destinations: RankedAddress[];
+  top_fan_out: RankedAddress[];
+  top_fan_in: RankedAddress[];
+}
+
+export interface History {
+  points: ({ time: string } & (QueryAnswer | { error: string }))[];
+}
+
+export interface HeatMap extends Cut {
+  source: string;
+  destination: string;
+  packets: number[][];
+  links: number[][];
+}
+
+interface Traffic {
+  sent_packets: number;
+  sent_links: number;
+  received_packets: number;
+  received_links: number;
+}
+
+export interface DrillDown extends Cut, Traffic {
+  fan_out: number;
+  fan_in: number;
+  top_destinations: RankedAddress[];
+  top_sources: RankedAddress[];
+  feeds: ({ feed: number } & Traffic)[];
+}
+
+export interface Mappings {
+  mappings: [{ pseudonym: string; address: string }];
+}
+
+export interface NodeStatus {
+  id: number;
+  http_address: string;
+  state: string;
+  safe_to_stop: boolean;
+  problem?: string | null;
+  etcd_reachable?: boolean;
+  disk_full?: boolean;
+  rebuilding_tiles?: boolean;
+  corrupt_segments?: number;
+  resident_bytes?: number;
+  disk_used_bytes?: number;
+  disk_available_bytes?: number;
+  tiles?: number;
+  tile_memory_bytes?: number;
+}
+
+export interface FeedStatus {
+  feed: number;
+  state: string;
+  leader: number | null;
+  problem: string | null;
+  replicas?: number[];
+  valid_packets?: number;
+  skipped_packets?: number;
+  skipped_by_reason?: Record<string, number>;
+  last_acknowledged?: string;
+  lag_seconds?: number;
+  stored_bytes?: number;
+  degraded_segments?: number;
+}
+
+export interface ClusterStatus {
+  healthy: boolean;
+  degraded_segments: number;
+  repair_pending_bytes: number;
+  publisher: { problem?: string | null };
+  nodes: NodeStatus[];
+  feeds: FeedStatus[];
+}

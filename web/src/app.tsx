@@ -1,0 +1,80 @@
+import { useState } from "react";
+import type { ClusterStatus } from "./answers";
+import { AddressSearch } from "./components/address_search";
+import { Badge } from "./components/layout";
+import { TokenForm } from "./components/token_form";
+import { DrillDownPage } from "./pages/drill_down_page";
+import { HealthPage } from "./pages/health_page";
+import { TrafficPage } from "./pages/traffic_page";
+import { getBackgroundIntervalMs, getLiveIntervalMs } from "./poll_policies";
+import { type Resource, useResource } from "./resource";
+import { setToken, useToken } from "./token";
+import { makeViewUrl, useView } from "./view";
+
+function getHealthLabel({ answer, error, isLate }: Resource<ClusterStatus>): string {
+  if (!answer || error || isLate) return "unknown";
+  return answer.healthy ? "healthy" : "degraded";
+}
+
+function Page({ status }: { status: Resource<ClusterStatus> }) {
+  const view = useView();
+  if (view.page === "health") return <HealthPage status={status} />;
+  const feeds = status.answer?.feeds ?? [];
+  return view.address ? (
+    <DrillDownPage key={view.address} feeds={feeds} />
+  ) : (
+    <TrafficPage feeds={feeds} />
+  );
+}
+
+function Session({ hasToken }: { hasToken: boolean }) {
+  const view = useView();
+  const isHealthPage = view.page === "health";
+  const status = useResource<ClusterStatus>(
+    "status",
+    {},
+    isHealthPage ? getLiveIntervalMs : getBackgroundIntervalMs,
+  );
+  const [isSigningIn, setIsSigningIn] = useState(false);
+  const isDenied = status.error?.status === 401 || status.error?.status === 403;
+  return (
+    <>
+      <header className="page-header">
+        <h1>
+          <img src="icon.svg" alt="" /> trafmat
+        </h1>
+        <nav>
+          <a
+            href={makeViewUrl(view, { page: "", address: "", pin: "" })}
+            aria-current={!isHealthPage && "page"}
+          >
+            Traffic
+          </a>
+          <a href={makeViewUrl(view, { page: "health" })} aria-current={isHealthPage && "page"}>
+            Health <Badge state={getHealthLabel(status)} />
+          </a>
+        </nav>
+        {!isDenied && <AddressSearch />}
+        {hasToken && <button onClick={() => setToken("")}>Sign out</button>}
+        {!hasToken && !isDenied && (
+          <button onClick={() => setIsSigningIn(!isSigningIn)}>
+            {isSigningIn ? "Cancel" : "Sign in"}
+          </button>
+        )}
+      </header>
+      <main>
+        {isDenied || isSigningIn ? (
+          <TokenForm error={hasToken ? status.error : undefined} />
+        ) : (
+          <Page status={status} />
+        )}
+      </main>
+    </>
+  );
+}
+
+export function App() {
+  const token = useToken();
+  // The key discards every answer that another credential obtained.
+  return <Session key={token} hasToken={token !== ""} />;
+}

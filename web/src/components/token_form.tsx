@@ -1,0 +1,35 @@
+import { type FormEvent, useState } from "react";
+import type { ApiError } from "../api";
+import { setToken } from "../token";
+import { Panel } from "./layout";
+import { ErrorNotice } from "./resource_view";
+
+export function TokenForm({ error }: { error?: ApiError }) {
+  const [text, setText] = useState("");
+  const submitToken = (event: FormEvent) => {
+    event.preventDefault();
+    setToken(text);
+  };
+  return (
+    <form className="token-form" onSubmit={submitToken}>
+      <Panel title="Sign in">
+        <p>
+          Paste the token of a credential with the role <code>analyst</code>. Real addresses also
+          need the role <code>reveal</code>. Only this browser tab keeps the token.
+        </p>
+        {error && <ErrorNotice error={error} />}
+        <input
+          type="password"
+          aria-label="Token"
+          placeholder="Token"
+          pattern="[!-~]+"
+          required
+          autoFocus
+          value={text}
+          onChange={(event) => setText(event.target.value.trim())}
+        />
+        <button className="primary">Continue</button>
+      </Panel>
+    </form>
+  );
+}

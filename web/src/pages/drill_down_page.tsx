@@ -1,0 +1,115 @@
+import { useState } from "react";
+import type { DrillDown, FeedStatus } from "../answers";
+import { CutSelector } from "../components/cut_selector";
+import { CutSummary } from "../components/cut_summary";
+import { HistoryPanel, VOLUME_METRICS } from "../components/history_panel";
+import { type Column, Panel, Statistic, Table } from "../components/layout";
+import { RankingPanel, TopCountField } from "../components/ranking_panel";
+import { ResourceView } from "../components/resource_view";
+import { RevealButton } from "../components/reveal_button";
+import { formatInteger } from "../format";
+import { getScanIntervalMs } from "../poll_policies";
+import { useResource } from "../resource";
+import { changeView, getCutParameters, isLive, useView } from "../view";
+
+const NETWORK_RANKINGS = {
+  address: "",
+  group: "16",
+  sources: "",
+  destinations: "",
+  exclude_sources: "",
+  exclude_destinations: "",
+};
+
+const FEED_COLUMNS: Column<DrillDown["feeds"][number]>[] = [
+  { title: "Feed", isText: true, renderCell: (row) => row.feed },
+  { title: "Sent packets", renderCell: (row) => formatInteger(row.sent_packets) },
+  { title: "Sent links", renderCell: (row) => formatInteger(row.sent_links) },
+  { title: "Received packets", renderCell: (row) => formatInteger(row.received_packets) },
+  { title: "Received links", renderCell: (row) => formatInteger(row.received_links) },
+];
+
+function Peers({ answer }: { answer: DrillDown }) {
+  return (
+    <>
+      <CutSummary cut={answer}>
+        <Statistic label="Sent packets" value={formatInteger(answer.sent_packets)} />
+        <Statistic label="Fan-out" value={formatInteger(answer.fan_out)} />
+        <Statistic label="Received packets" value={formatInteger(answer.received_packets)} />
+        <Statistic label="Fan-in" value={formatInteger(answer.fan_in)} />
+      </CutSummary>
+      <div className="columns peers">
+        <RankingPanel
+          title="Sends to"
+          subtitle="top destinations"
+          valueTitle="Packets"
+          cut={answer}
+          entries={answer.top_destinations}
+          total={answer.sent_packets}
+        />
+        <RankingPanel
+          title="Receives from"
+          subtitle="top sources"
+          valueTitle="Packets"
+          cut={answer}
+          entries={answer.top_sources}
+          total={answer.received_packets}
+        />
+        <Panel title="By feed">
+          <Table columns={FEED_COLUMNS} rows={answer.feeds} getKey={(row) => row.feed} />
+        </Panel>
+      </div>
+    </>
+  );
+}
+
+export function DrillDownPage({ feeds }: { feeds: FeedStatus[] }) {
+  const view = useView();
+  const { address, top } = view;
+  const drillDown = useResource<DrillDown>(
+    "drill-down",
+    { ...getCutParameters(view), address, top },
+    isLive(view) ? getScanIntervalMs : null,
+  );
+  // A filtered history costs one evaluation per point, so it is loaded on request.
+  const [isHistoryShown, setIsHistoryShown] = useState(false);
+  return (
+    <>
+      <div className="toolbar">
+        <CutSelector feeds={feeds} />
+        <TopCountField />
+      </div>
+      <div className="toolbar">
+        <h2 className="address-title">
+          <small>Pseudonym</small> <code>{address}</code>
+        </h2>
+
+        <button onClick={() => setIsHistoryShown(!isHistoryShown)}>
+          {isHistoryShown ? "Hide history" : "Show history"}
+        </button>
+        <button onClick={() => changeView({ ...NETWORK_RANKINGS, sources: address })}>
+          Target networks
+        </button>
+        <button onClick={() => changeView({ ...NETWORK_RANKINGS, destinations: address })}>
+          Source networks
+        </button>
+        <RevealButton pseudonym={address} />
+      </div>
+      <ResourceView resource={drillDown}>{(answer) => <Peers answer={answer} />}</ResourceView>
+      {isHistoryShown && (
+        <div className="columns">
+          <HistoryPanel
+            title="Sent over time"
+            metrics={VOLUME_METRICS}
+            filters={{ sources: address }}
+          />
+          <HistoryPanel
+            title="Received over time"
+            metrics={VOLUME_METRICS}
+            filters={{ destinations: address }}
+          />
+        </div>
+      )}
+    </>
+  );
+}

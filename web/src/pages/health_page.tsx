@@ -1,0 +1,111 @@
+import { useState } from "react";
+import type { ClusterStatus, FeedStatus, NodeStatus } from "../answers";
+import { Badge, type Column, Panel, Statistic, Table } from "../components/layout";
+import { ResourceView } from "../components/resource_view";
+import { UNKNOWN_VALUE, formatBytes, formatInteger, formatTime } from "../format";
+import type { ResourceState } from "../resource";
+
+function describeNodeProblems(node: NodeStatus): string {
+  return [
+    node.problem,
+    node.disk_full && "disk full",
+    node.etcd_reachable === false && "etcd unreachable",
+    node.rebuilding_tiles && "rebuilding tiles",
+    node.corrupt_segments && `corrupt segments: ${node.corrupt_segments}`,
+  ]
+    .filter(Boolean)
+    .join("; ");
+}
+
+function describeSkippedPackets(feed: FeedStatus): string {
+  return Object.entries(feed.skipped_by_reason ?? {})
+    .map(([reason, count]) => `${reason}: ${formatInteger(count)}`)
+    .join("\n");
+}
+
+const NODE_COLUMNS: Column<NodeStatus>[] = [
+  { title: "Node", isText: true, renderCell: (node) => node.id },
+  { title: "State", isText: true, renderCell: (node) => <Badge state={node.state} /> },
+  { title: "Address", isText: true, renderCell: (node) => node.http_address },
+  { title: "Safe to stop", isText: true, renderCell: (node) => (node.safe_to_stop ? "yes" : "no") },
+  { title: "Resident memory", renderCell: (node) => formatBytes(node.resident_bytes) },
+  { title: "Tiles", renderCell: (node) => formatInteger(node.tiles) },
+  { title: "Tile memory", renderCell: (node) => formatBytes(node.tile_memory_bytes) },
+  { title: "Disk used", renderCell: (node) => formatBytes(node.disk_used_bytes) },
+  { title: "Disk available", renderCell: (node) => formatBytes(node.disk_available_bytes) },
+  { title: "Problem", isText: true, renderCell: describeNodeProblems },
+];
+
+const FEED_COLUMNS: Column<FeedStatus & { packetRate?: number }>[] = [
+  { title: "Feed", isText: true, renderCell: (feed) => feed.feed },
+  { title: "State", isText: true, renderCell: (feed) => <Badge state={feed.state} /> },
+  { title: "Packets/s", renderCell: (feed) => formatInteger(feed.packetRate) },
+  { title: "Valid packets", renderCell: (feed) => formatInteger(feed.valid_packets) },
+  {
+    title: "Skipped",
+    renderCell: (feed) => (
+      <abbr title={describeSkippedPackets(feed)}>{formatInteger(feed.skipped_packets)}</abbr>
+    ),
+  },
+  { title: "Last batch (UTC)", renderCell: (feed) => formatTime(feed.last_acknowledged) },
+  { title: "Lag (s)", renderCell: (feed) => feed.lag_seconds?.toFixed(1) ?? UNKNOWN_VALUE },
+  { title: "Leader", renderCell: (feed) => feed.leader ?? UNKNOWN_VALUE },
+  { title: "Replicas", renderCell: (feed) => feed.replicas?.join(", ") ?? UNKNOWN_VALUE },
+  { title: "Stored", renderCell: (feed) => formatBytes(feed.stored_bytes) },
+  { title: "Degraded segments", renderCell: (feed) => formatInteger(feed.degraded_segments) },
+  { title: "Problem", isText: true, renderCell: (feed) => feed.problem },
+];
+
+interface StatusSample {
+  status: ClusterStatus;
+  timeMs: number;
+}
+
+/** Adds each feed's rate of valid packets since the previous sample. */
+function useFeedRates(sample: StatusSample) {
+  const [[previous, current], setSamples] = useState([sample, sample]);
+  if (current.status !== sample.status) setSamples([current, sample]);
+  const elapsedSeconds = (current.timeMs - previous.timeMs) / 1000;
+  const previousCounts = new Map(
+    previous.status.feeds.map((feed) => [feed.feed, feed.valid_packets]),
+  );
+  return current.status.feeds.map((feed) => {
+    const rate =
+      ((feed.valid_packets ?? NaN) - (previousCounts.get(feed.feed) ?? NaN)) / elapsedSeconds;
+    return { ...feed, packetRate: Number.isFinite(rate) ? rate : undefined };
+  });
+}
+
+function formatStateCount(members: { state: string }[], state: string): string {
+  return `${members.filter((member) => member.state === state).length} of ${members.length}`;
+}
+
+function Health(sample: StatusSample) {
+  const { status } = sample;
+  const feeds = useFeedRates(sample);
+  return (
+    <>
+      <section className="panel summary" aria-label="Cluster">
+        <Statistic label="Nodes up" value={formatStateCount(status.nodes, "up")} />
+        <Statistic label="Active feeds" value={formatStateCount(feeds, "active")} />
+        <Statistic label="Degraded segments" value={formatInteger(status.degraded_segments)} />
+        <Statistic label="Pending repair" value={formatBytes(status.repair_pending_bytes)} />
+      </section>
+      {status.publisher.problem && <p className="notice">Publisher: {status.publisher.problem}</p>}
+      <Panel title="Feeds">
+        <Table columns={FEED_COLUMNS} rows={feeds} getKey={(feed) => feed.feed} />
+      </Panel>
+      <Panel title="Nodes">
+        <Table columns={NODE_COLUMNS} rows={status.nodes} getKey={(node) => node.id} />
+      </Panel>
+    </>
+  );
+}
+
+export function HealthPage({ status }: { status: ResourceState<ClusterStatus> }) {
+  return (
+    <ResourceView resource={status}>
+      {(answer) => <Health status={answer} timeMs={status.answerTimeMs ?? NaN} />}
+    </ResourceView>
+  );
+}

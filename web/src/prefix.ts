@@ -1,0 +1,31 @@
+// CIDR arithmetic for the heat map, whose axes split a prefix by its next SPLIT_BITS bits.
+
+const SPLIT_BITS = 4;
+
+function parsePrefix(text: string): { address: number; length: number } {
+  const [quad = "", length = "32"] = text.split("/");
+  return {
+    address: quad.split(".").reduce((sum, octet) => sum * 256 + Number(octet), 0),
+    length: Number(length),
+  };
+}
+
+function formatPrefix(address: number, length: number): string {
+  const firstAddress = address - (address % 2 ** (32 - length));
+  const quad = [24, 16, 8, 0].map((shift) => (firstAddress >>> shift) & 255).join(".");
+  return length === 32 ? quad : `${quad}/${length}`;
+}
+
+export function canSplitPrefix(prefix: string): boolean {
+  return parsePrefix(prefix).length + SPLIT_BITS <= 32;
+}
+
+export function getSubprefix(prefix: string, index: number): string {
+  const { address, length } = parsePrefix(prefix);
+  return formatPrefix(address + index * 2 ** (32 - length - SPLIT_BITS), length + SPLIT_BITS);
+}
+
+export function getParentPrefix(prefix: string): string {
+  const { address, length } = parsePrefix(prefix);
+  return formatPrefix(address, length > SPLIT_BITS ? length - SPLIT_BITS : 0);
+}
