@@ -32,3 +32,13 @@ have turned ingest lag into false `not_sealed` refusals.
 - The first `reference` run was exact but missed every query limit. The report's machine-wide CPU row
   showed why: unrelated processes had used 19 of the 32 cores. The per-second timeline was added so
   that such interference can be told from a stall of the system.
+
+## Peers
+
+GraphBLAS 9.4.5 on 16 feeds to level 20, one run each on a busy machine, all with equal answers:
+
+| Variant | ns per packet |
+|---|---|
+| Reduce columns with a transposing descriptor | 436 |
+| Transpose in place, then reduce rows (kept) | 421 |
+| Build one matrix from all feeds' tuples instead of summing per-feed matrices | 508 |

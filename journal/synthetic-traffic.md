@@ -56,3 +56,9 @@ the sources and once per share of the destinations.
 |---|---|---|---|---|
 | 16 `backbone` feeds, 126 million links | 32 | 32 GiB | 6.0 s | 172 s |
 | 1 `scan` feed, 134 million links | 8 | 8 GiB | 13.9 s | 105 s |
+
+## Open problem
+
+On an otherwise idle machine the generator costs 4.7 to 6.9 ns per packet inside `reference`, against
+its limit of 5 ns. In a profile its thread spent about 30% in the vector kernel, 22% packing 9-byte
+records and 18% in page faults. Untried: packing with a byte permutation, and reusing batch buffers.
