@@ -11,6 +11,9 @@ namespace {
 
 // Covers a leader failover, so that most clients never see one.
 constexpr Duration kRetryTimeout = std::chrono::seconds(3);
+// A node that is cut off never learns of a new leader, so its client must soon try another node.
+constexpr Duration kCallTimeout =
+    kFrameAdmissionTimeout + kFrameCommitTimeout + std::chrono::milliseconds(500);
 // A group ends with the batch that reaches this many headers.
 constexpr std::uint64_t kTargetGroupHeaderCount = get_window_size(kBlockLevel + 1);
 static_assert(kTargetGroupHeaderCount + kMaxBatchHeaderCount <= kMaxFrameHeaderCount);
@@ -65,8 +68,7 @@ Task<RpcResult<wire::BatchDecision>> RawBatchQueue::call_leader(
     const RpcMethod<Request, wire::BatchDecision>& method, const Request& request,
     Attachments attachments) {
   // Backpressure is passed on to the client instead of being retried.
-  return channel_->call(method, request,
-                        {kLeaderCallTimeout, std::move(attachments), kConnectionIndex},
+  return channel_->call(method, request, {kCallTimeout, std::move(attachments), kConnectionIndex},
                         [this](const Error& error) {
                           return error.code != ErrorCode::kOverloaded &&
                                  error.code != ErrorCode::kDiskFull && Clock::now() < deadline_;
