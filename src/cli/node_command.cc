@@ -1,6 +1,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "cli/allocator_monitor.h"
 #include "cli/command.h"
 #include "cli/termination_signals.h"
 #include "server/node.h"
@@ -29,9 +30,7 @@ struct NodeCommand {
 
     Node node(std::move(config));
     TRAFMAT_TRY(node.start());
-    while (true) {
-      pause();
-    }
+    run_allocator_monitor(node.get_memory_limit_bytes());
   }
 };
 

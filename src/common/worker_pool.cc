@@ -11,6 +11,12 @@ namespace trafmat {
 
 namespace {
 
+constexpr std::size_t kQueryJobsPerTurn = 4;
+
+std::size_t get_queue_index(Priority priority) {
+  return static_cast<std::size_t>(std::min(priority, Priority::kUrgentQuery));
+}
+
 Duration get_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -20,9 +26,10 @@ Duration get_thread_cpu_time() {
 }  // namespace
 
 struct WorkerPool::JobGroup {
-  JobGroup(std::size_t count, std::function<void(std::size_t)> body)
-      : function(std::move(body)), job_count(count), unfinished_count(count) {}
+  JobGroup(Priority group_priority, std::size_t count, std::function<void(std::size_t)> body)
+      : priority(group_priority), function(std::move(body)), job_count(count), unfinished_count(count) {}
 
+  Priority priority;
   std::function<void(std::size_t)> function;
   std::size_t job_count;
   std::size_t next_index = 0;  // Guarded by mutex_.
@@ -42,12 +49,11 @@ WorkerPool::~WorkerPool() { stop(); }
 
 Duration WorkerPool::get_cpu_time(Priority priority) const {
   const std::lock_guard lock(mutex_);
-  return cpu_times_[static_cast<std::size_t>(priority)];
+  return cpu_times_[get_queue_index(priority)];
 }
 
 void WorkerPool::post(Priority priority, std::function<void()> job) {
-  enqueue_group(priority,
-                std::make_shared<JobGroup>(1, [body = std::move(job)](std::size_t) { body(); }));
+  enqueue_group(std::make_shared<JobGroup>(priority, 1, [body = std::move(job)](std::size_t) { body(); }));
 }
 
 Task<> WorkerPool::run_parallel(Priority priority, std::size_t count,
@@ -56,9 +62,9 @@ Task<> WorkerPool::run_parallel(Priority priority, std::size_t count,
     co_return;
   }
   const Future<bool> completion;
-  auto group = std::make_shared<JobGroup>(count, std::ref(function));
+  auto group = std::make_shared<JobGroup>(priority, count, std::ref(function));
   group->completion = completion;
-  enqueue_group(priority, std::move(group));
+  enqueue_group(std::move(group));
   co_await completion.wait();
 }
 
@@ -77,18 +83,34 @@ void WorkerPool::stop() {
   }
 }
 
-void WorkerPool::enqueue_group(Priority priority, std::shared_ptr<JobGroup> group) {
+void WorkerPool::enqueue_group(std::shared_ptr<JobGroup> group) {
   const std::size_t wake_count = std::min(group->job_count, threads_.size());
   {
     const std::lock_guard lock(mutex_);
     if (stopped_) {
       return;
     }
-    queues_[static_cast<std::size_t>(priority)].push_back(std::move(group));
+    queues_[get_queue_index(group->priority)].push_back(std::move(group));
   }
   for (std::size_t index = 0; index < wake_count; ++index) {
     work_available_.notify_one();
   }
+}
+
+std::pair<std::shared_ptr<WorkerPool::JobGroup>, std::size_t> WorkerPool::take_job(
+    GroupQueue& queue) {
+  const bool is_turn = &queue != &queues_.back() || ++query_job_count_ % kQueryJobsPerTurn == 0;
+  const auto get_rank = [](const std::shared_ptr<JobGroup>& group) {
+    return std::pair(group->priority, group->job_count - group->next_index);
+  };
+  const auto chosen = is_turn ? queue.begin() : std::ranges::min_element(queue, {}, get_rank);
+  std::shared_ptr<JobGroup> group = std::move(*chosen);
+  queue.erase(chosen);
+  const std::size_t index = group->next_index++;
+  if (group->next_index < group->job_count) {
+    queue.push_back(group);
+  }
+  return {std::move(group), index};
 }
 
 void WorkerPool::run_worker() {
@@ -100,12 +122,7 @@ void WorkerPool::run_worker() {
       work_available_.wait(lock);
       continue;
     }
-    std::shared_ptr<JobGroup> group = std::move(queue->front());
-    queue->pop_front();
-    const std::size_t index = group->next_index++;
-    if (group->next_index < group->job_count) {
-      queue->push_back(group);
-    }
+    auto [group, index] = take_job(*queue);
     lock.unlock();
     group->function(index);
     if (--group->unfinished_count == 0 && group->completion) {

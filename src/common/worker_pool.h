@@ -10,6 +10,7 @@
 #include <optional>
 #include <thread>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "common/async.h"
@@ -17,11 +18,21 @@
 namespace trafmat {
 
 // In decreasing order of urgency.
-enum class Priority : std::uint8_t { kIngest = 0, kSeal = 1, kQuery = 2 };
+enum class Priority : std::uint8_t {
+  kIngest = 0,
+  kSeal = 1,
+  kUrgentQuery = 2,
+  kQuery = 3,
+  kBackgroundQuery = 4,
+};
 
-// Threads for CPU-bound work. Jobs start in priority order, then in submission order, and are not
-// preempted, so each should take a few milliseconds at most. Callers bound the number of jobs that
-// they have outstanding. Thread-safe.
+// Threads for CPU-bound work. Jobs are not preempted, so each should take a few milliseconds at
+// most. Callers bound the number of jobs that they have outstanding. Thread-safe.
+//
+// kIngest, kSeal and the query priorities have one queue each, served in that order. Calls in one
+// queue take turns. Between two turns of the query queue, a few jobs go to the call with the most
+// urgent priority and then the fewest remaining jobs, so short queries finish first and none
+// starves.
 class WorkerPool {
  public:
   explicit WorkerPool(std::size_t thread_count, const char* thread_name = "worker");
@@ -29,7 +40,7 @@ class WorkerPool {
 
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
 
-  // The CPU time that finished jobs of `priority` have used.
+  // The CPU time that finished jobs in the queue of `priority` have used.
   [[nodiscard]] Duration get_cpu_time(Priority priority) const;
 
   void post(Priority priority, std::function<void()> job);
@@ -47,7 +58,6 @@ class WorkerPool {
   }
 
   // Calls `function(index)` for every index in [0, count), starting them in increasing order.
-  // Concurrent calls of equal priority take turns, so a short one does not wait for a long one.
   Task<> run_parallel(Priority priority, std::size_t count,
                       std::function<void(std::size_t)> function);
 
@@ -57,12 +67,17 @@ class WorkerPool {
  private:
   struct JobGroup;
 
-  void enqueue_group(Priority priority, std::shared_ptr<JobGroup> group);
+  using GroupQueue = std::deque<std::shared_ptr<JobGroup>>;
+
+  void enqueue_group(std::shared_ptr<JobGroup> group);
+  // Returns the group and index of the next job of a non-empty queue. Requires mutex_.
+  std::pair<std::shared_ptr<JobGroup>, std::size_t> take_job(GroupQueue& queue);
   void run_worker();
 
   mutable std::mutex mutex_;
   std::condition_variable work_available_;
-  std::array<std::deque<std::shared_ptr<JobGroup>>, 3> queues_;  // Indexed by Priority.
+  std::array<GroupQueue, 3> queues_;
+  std::size_t query_job_count_ = 0;
   std::array<Duration, 3> cpu_times_{};
   bool stopped_ = false;
   std::vector<std::thread> threads_;

@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint64_t kLargeCutCoordinatorCount = 8;
 // The approximate cost of a full exchange of totals, relative to the default metrics.
 constexpr std::uint64_t kFullExchangeCostFactor = 8;
+// A shorter queue of evaluations is a burst that drains by itself.
+constexpr std::size_t kSaturatedQueueLength = 4;
 
 // Requests share evaluations by rounding the ranking length up to a power of 10. Only a small ad
 // hoc cut gets fewer than kStoredTopCount: it is rarely requested twice, and costs less that way.
@@ -183,11 +185,11 @@ Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest 
 
 Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryRequest request) {
   if (request.requester == Requester::kPublisher) {
-    // The publisher has seconds and a query has milliseconds, so they share the workers equally
-    // unless queries are saturating them.
-    const bool is_saturated = small_queue_.get_queued_count() + large_queue_.get_queued_count() > 0;
+    // The publisher has seconds and a query has milliseconds, so the publisher yields unless
+    // queries are saturating the workers.
+    const bool is_saturated = small_queue_.get_queued_count() + large_queue_.get_queued_count() >= kSaturatedQueueLength;
     co_return co_await evaluate_cut(request.cut, request.options,
-                                    is_saturated ? Priority::kSeal : Priority::kQuery);
+                                    is_saturated ? Priority::kUrgentQuery : Priority::kBackgroundQuery);
   }
   AdmissionQueue& queue = is_large(request) ? large_queue_ : small_queue_;
   const std::uint64_t cost = request.requester == Requester::kAnalyst ? estimate_cost(request) : 0;

@@ -110,6 +110,8 @@ class Node::Services {
     return {};
   }
 
+  [[nodiscard]] std::uint64_t get_memory_limit_bytes() const { return config_.memory_limit_bytes; }
+
  private:
   Status connect_to_cluster() {
     ClusterConfig cluster_config = config_.cluster;
@@ -216,6 +218,8 @@ Node::Node(NodeConfig config)
     : services_(std::make_unique<Services>(resolve_defaults(std::move(config)))) {}
 
 Node::~Node() = default;
+
+std::uint64_t Node::get_memory_limit_bytes() const { return services_->get_memory_limit_bytes(); }
 
 Status Node::start() { return services_->start(); }
 

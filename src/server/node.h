@@ -15,6 +15,8 @@ class Node {
   // Returns once the node serves. Blocks for as long as etcd is unreachable.
   Status start();
 
+  [[nodiscard]] std::uint64_t get_memory_limit_bytes() const;
+
  private:
   class Services;
 

@@ -14,7 +14,7 @@ namespace trafmat {
 namespace {
 
 // Few merges run at once, so that a seal of every feed takes a bounded share of workers and memory.
-constexpr std::uint64_t kMaxConcurrentMerges = 2;
+constexpr std::uint64_t kMaxConcurrentMerges = 4;
 
 // Packed layers are merged only if their sum has at most this share of their links.
 constexpr double kMaxPackedSumRatio = 0.7;
@@ -43,7 +43,7 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor
       executor_(std::move(executor)),
       store_(store),
       spills_(config.spill_directory),
-      merge_slots_(kMaxConcurrentMerges),
+      merge_slots_(std::clamp<std::uint64_t>(context.workers.get_thread_count() / 2, 2, kMaxConcurrentMerges)),
       merged_links_(context.metrics.get_counter("tile_merged_links_total",
                                                 "Input links of cascade merges on this node.")),
       spill_failures_(context.metrics.get_counter("tile_spill_failures_total",
@@ -91,6 +91,17 @@ Task<Result<LayerPtr>> Compactor::add_pinned_layer(LayerKey key, LayerPtr layer,
   co_return spilled;
 }
 
+Task<> Compactor::wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline) {
+  for (const LayerKey& key : keys) {
+    const auto is_within_key = [&](const LayerKey& merge) {
+      return merge.feed == key.feed && intersect_ranges(merge.range, key.range) == merge.range;
+    };
+    while (std::ranges::any_of(pending_merges_, is_within_key) && Clock::now() < deadline) {
+      co_await merge_finished_.wait_until(deadline);
+    }
+  }
+}
+
 Task<> Compactor::wait_for_spills(TimePoint deadline) {
   if (is_spilling_) {
     co_await spills_finished_.wait_until(deadline);
@@ -116,6 +127,7 @@ Task<> Compactor::run_merge(LayerKey input_key, std::list<LayerKey>::iterator ou
                   status.error().message);
   }
   pending_merges_.erase(output_key);
+  merge_finished_.notify_all();
 }
 
 Task<Status> Compactor::merge_layers(LayerKey input_key) {
@@ -150,7 +162,7 @@ Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<L
     }
   }
   const std::size_t max_sum_bytes = count_stored_links(inputs) * kBytesPerLink;
-  if (max_sum_bytes > context_.memory.get_limit_bytes() / (4 * kMaxConcurrentMerges)) {
+  if (max_sum_bytes > context_.memory.get_limit_bytes() / (2 * kMaxConcurrentMerges)) {
     co_return make_error(ErrorCode::kTooLarge, "max_sum_bytes={} is too large for limit_bytes={}",
                          max_sum_bytes, context_.memory.get_limit_bytes());
   }

@@ -13,7 +13,7 @@
 namespace trafmat {
 
 // Keeps a LayerStore compact: runs the cascade, packs high-cardinality layers, and spills required
-// layers that do not fit. No acknowledgement or query waits for a merge, because its inputs serve
+// layers that do not fit. The inputs of a merge serve queries
 // until it ends. Confined to `executor`, except get_spilled_bytes().
 class Compactor {
  public:
@@ -30,6 +30,9 @@ class Compactor {
   // As add_layer, for a caller that keeps the result: spills `layer` itself if memory is short.
   // Returns kDiskFull if it fits neither on disk nor in memory.
   Task<Result<LayerPtr>> add_pinned_layer(LayerKey key, LayerPtr layer, Priority priority);
+
+  // Returns when no merge within one of `keys` is pending, or at `deadline`.
+  Task<> wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline);
 
   // Returns when no spill is in progress, or at `deadline`.
   Task<> wait_for_spills(TimePoint deadline);
@@ -56,6 +59,7 @@ class Compactor {
 
   WeightedSemaphore merge_slots_;
   std::list<LayerKey> pending_merges_;
+  Notifier merge_finished_;
   std::atomic<bool> is_spilling_ = false;
   Notifier spills_finished_;
 

@@ -37,6 +37,8 @@ struct TileConfig {
   Duration owner_response_timeout = std::chrono::milliseconds(500);
   // acquire_layers reads the log if a committed window does not arrive within this time.
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
+  // acquire_layers waits this long for pending merges, whose results are cheaper to evaluate.
+  Duration merge_wait_timeout = std::chrono::milliseconds(300);
 };
 
 [[nodiscard]] inline std::size_t get_memory_share(const MemoryBudget& budget, double fraction) {

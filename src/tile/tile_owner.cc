@@ -77,6 +77,7 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
       co_await delivery_received_.wait_until(deadline);
     }
   }
+  co_await compactor_.wait_for_merges(keys, Clock::now() + config_.merge_wait_timeout);
   co_return co_await loader_.load_layers(std::move(keys), priority);
 }
 

@@ -71,6 +71,25 @@ TEST(WorkerPoolTest, JobsStartInPriorityOrder) {
   EXPECT_THAT(order, testing::ElementsAre(Priority::kIngest, Priority::kSeal, Priority::kQuery));
 }
 
+TEST(WorkerPoolTest, BackgroundQueryYieldsToQueriesWithoutStarving) {
+  constexpr int kQueryCount = 20;
+  std::latch all_posted(1);
+  std::latch all_finished(kQueryCount + 1);
+  std::vector<Priority> order;
+  WorkerPool workers(1);
+  workers.post(Priority::kIngest, [&] { all_posted.wait(); });
+  for (int index = 0; index <= kQueryCount; ++index) {
+    const Priority priority = index == 0 ? Priority::kBackgroundQuery : Priority::kQuery;
+    workers.post(priority, [&, priority] {
+      order.push_back(priority);
+      all_finished.count_down();
+    });
+  }
+  all_posted.count_down();
+  all_finished.wait();
+  EXPECT_EQ(std::ranges::find(order, Priority::kBackgroundQuery) - order.begin(), 3);
+}
+
 TEST_F(ConcurrencyTest, StopDestroysCoroutinesSuspendedAcrossLoops) {
   Notifier never_notified;
   std::latch suspended(1);
