@@ -114,6 +114,8 @@ def run_cluster(options, node_count):
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
             try:
                 seconds = wait_until(lambda: cluster_file.exists() or supervisor.poll() is not None)
+                if supervisor.returncode is not None:
+                    raise subprocess.CalledProcessError(supervisor.returncode, command)
                 print(f"== {node_count} nodes, ready after {seconds:.1f} s", flush=True)
                 yield cluster_file
             finally:

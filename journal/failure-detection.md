@@ -1,0 +1,86 @@
+# Failure detection and placement
+
+Measurements are from one 32-vCPU virtual machine that other jobs loaded (load average 20 to 290),
+one run each unless stated.
+
+## Problem
+
+Acknowledgements must resume within 1 s of a failure, but etcd's shortest lease is 2 s, and a lease
+says nothing about a node that reaches etcd and no peer. Nothing may grow with the square of 400 nodes.
+
+## Design
+
+Each node monitors two successors and asks witnesses before it marks one down. Any node commits by
+compare-and-swap, so there is no coordinator to elect first. The verdict is computed again after
+reading etcd and is void if its author was marked down, which settles mutual accusations. Placements
+are pushed between nodes. Watches were not built: 400 watchers had been measured to cut a key's write
+rate from 2,167 to 33 per second.
+
+`bench/scale.py`, 64 idle feeds; CPU is in percent of one core:
+
+| Nodes | Ready, s | Placement versions | CPU per node | etcd CPU | Sockets per node | Tiles per node | Kill seen, s | Pause seen, s |
+|---|---|---|---|---|---|---|---|---|
+| 8 | 0.7 | 6 | 2.8 | 20 | 27 | 512 | 0.03 | 0.56 |
+| 32 | 0.8 | 5 | 1.4 | 33 | 26 | 128 | 0.03 | 0.52 |
+| 128 | 1.8 | 10 | 0.9 | 44 | 28 | 32 | 0.08 | 0.59 |
+| 400 | 8.2 | 10 | 0.7 | 104 | 25 | 10 to 11 | 0.16 | 0.67 |
+
+Every node served 16 heartbeats per second at every size. This table predates the fixes to startup
+and probing below. After them, 400 nodes idled at 0.6 per node and 53 in etcd, and on a busier machine
+a kill and a pause were seen after 0.15 and 0.58 s with 8 nodes, and 0.10 and 0.77 s with 32.
+
+## How many witnesses
+
+The simulation cuts off a third of 3 to 62 nodes, with 50 seeds, and expects only those to go down.
+
+| Rule | Result |
+|---|---|
+| 3 of 4 random witnesses | Failed on several seeds: a minority node often draws three from its own side. |
+| 7 of 8, else a majority of 64 | Passed, then failed on one seed after an unrelated change. |
+| 8 of 8, else a majority of 64 (kept) | Passes. A wrong verdict is still possible in about 1 of 6,500 accusations by a minority of a third; that node rejoins. |
+
+## Starting 400 nodes overloaded etcd
+
+A start under load did not finish in 70 s. On 6 shared cores it was reproducible: after 49 s, one
+node had joined and etcd had logged 4,885 rejected connections. Reads were hedged after a fixed 150 ms,
+handshakes were abandoned after 3 s and begun again, and every join attempt read the whole placement.
+Now the hedge delay follows the last read's duration, the first request may take 15 s, and joins go
+through the latest writer whenever it answers a heartbeat. The same start then took 26 s with no
+rejected connection. The three changes were measured only together.
+
+## Probes caused a chain reaction
+
+With 400 nodes, a run queue of 700 and 18% steal time, there were 619 probes per second, 177,000
+sockets and three false verdicts. A silent witness became a suspect with 8 new witnesses, and each new
+connection waited for a busy data loop. Now handshakes use the control loop, a node reuses its
+witnesses, nodes other than the predecessors ask only those two, and a silent witness is suspected
+only after a full timeout. Two later runs with run queues up to 630 had under one probe per second and
+no false verdict, but their steal time was at most 7%, so they were easier.
+
+The first version of that fix broke the partition simulation on three seeds: the majority no longer
+found a long run of adjacent minority nodes before those nodes' own 2 s fallback. Large clusters now
+wait 4 s, and a node escalates when the predecessors do not answer.
+
+## Under load
+
+`reference` at 30 million packets/s for 15 s, with 64 feeds, 300 analysts and 192 MiB per node. No run
+met the timing conditions on the loaded machine. Each had 30 answers checked, all exact.
+
+| Nodes | ns per packet | Largest resident size, MiB | Note |
+|---|---|---|---|
+| 8 | 333 | 244 | Above the memory limit |
+| 32 | 265 | 121 | Query p99 of 1.0 to 1.5 s |
+| 400 | 2,354 | 134 | Ingest fell to 16 million packets/s and half of the queries were refused |
+
+At 400 nodes, two of seven runs kept up with the traffic. Besides competition for the machine,
+the cause is partly quadratic: any node could coordinate a cut of up to 2^26 packets and then called 64 leaders
+or all owners, with no cluster-wide limit. Restricting such cuts to 16 coordinators, in one pair of
+runs, cut scan calls from 4,882 to 1,791 per second, the mean evaluation from 215 to 133 ms and
+connections from 79,000 to 70,000. Most remaining connections grow with nodes times feeds.
+
+## Weights
+
+A node with `weight = 0` times a sort on all its processors. Eight runs of one thread on the loaded
+machine gave 37 to 59 by wall time, and 73 to 82 by CPU time (with another scale). CPU time is kept,
+because noise in the weights unbalances equal machines; it does not see a cgroup quota. Adjusting
+weights from live utilization was not built: each move makes a node rebuild tiles from the log.
