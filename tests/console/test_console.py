@@ -76,6 +76,8 @@ def test_selectors_choose_the_cut_and_urls_restore_it(start_cluster, browser):
     browser.select_option("Windows", "open")
     wait_for_metrics(browser, cluster.key, third, top=25)
     browser.wait_for_text("open", "[data-state=open]")
+    browser.open_console(cluster.api.addresses[1], "level=17&feeds=1&index=0&top=10000")
+    wait_for_metrics(browser, cluster.key, other, top=100)
 
 
 def test_addresses_filters_and_chart_points_lead_to_their_traffic(start_cluster, browser):

@@ -4,6 +4,9 @@ import { useMemo, useSyncExternalStore } from "react";
 import type { Cut } from "./answers";
 import { type Parameters, encodeParameters } from "./api";
 
+/** Rankings of the API's maximum length would block the page for seconds at each refresh. */
+const MAX_TOP_COUNT = 100;
+
 const DEFAULT_VIEW = {
   page: "traffic",
   address: "",
@@ -30,9 +33,10 @@ export type View = typeof DEFAULT_VIEW;
 
 function parseView(fragment: string): View {
   const parameters = new URLSearchParams(fragment.slice(1));
-  return Object.fromEntries(
+  const view = Object.fromEntries(
     Object.entries(DEFAULT_VIEW).map(([name, value]) => [name, parameters.get(name) ?? value]),
   ) as View;
+  return Number(view.top) > MAX_TOP_COUNT ? { ...view, top: `${MAX_TOP_COUNT}` } : view;
 }
 
 function addListener(listener: () => void): () => void {
