@@ -140,6 +140,7 @@ bool register_benchmarks() {
       {"scan_1x26", {{kScan}, 23, 8}},       {"scan_1x27", {{kScan}, 27}},
       {"flood_1x26", {{kFlood}, 23, 8}}};
   for (const auto& [name, input] : inputs) {
+    register_case(name + "/top10", &measure_evaluation, input, QueryOptions{});
     register_case(name + "/top100", &measure_evaluation, input, QueryOptions{kStoredTopCount});
     register_case(name + "/top10000", &measure_evaluation, input, QueryOptions{kMaxTopCount});
     register_case(name + "/all_metrics", &measure_evaluation, input,

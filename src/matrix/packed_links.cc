@@ -1,6 +1,7 @@
 #include "matrix/packed_links.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -66,15 +67,32 @@ auto make_count_getter(LinkSpan links) {
   return [links](std::size_t index) { return std::uint64_t{links.counts[index] - 1}; };
 }
 
+// Eight fields fill whole bytes, so a constant `kDeltaBits` makes every shift a constant.
+template <unsigned kDeltaBits>
+void unpack_keys(const std::uint8_t* input, LinkKey key, std::span<LinkKey> keys) {
+  constexpr std::size_t kGroupSize = 8;
+  const auto add_delta = [&](std::size_t index, std::uint64_t delta) {
+    keys[index + 1] = key += delta;
+  };
+  for (keys[0] = key; keys.size() > kGroupSize; keys = keys.subspan(kGroupSize)) {
+    input = read_fields(input, kGroupSize, kDeltaBits, add_delta);
+  }
+  read_fields(input, keys.size() - 1, kDeltaBits, add_delta);
+}
+
+// Indexed by Block::delta_bits.
+constexpr auto kKeyUnpackers = []<unsigned... kBits>(std::integer_sequence<unsigned, kBits...>) {
+  return std::array{&unpack_keys<kBits>...};
+}(std::make_integer_sequence<unsigned, 65>());
+
 void unpack_block(const PackedLinks::Block& block, const std::uint8_t* input,
                   std::size_t link_count, MutableLinkSpan output) {
-  LinkKey key = block.first_key;
-  output.keys[0] = key;
-  input = read_fields(input, link_count - 1, block.delta_bits,
-                      [&](std::size_t index, std::uint64_t delta) {
-                        key += delta;
-                        output.keys[index + 1] = key;
-                      });
+  kKeyUnpackers[block.delta_bits](input, block.first_key, {output.keys, link_count});
+  if (block.count_bits == 0) {
+    std::fill_n(output.counts, link_count, 1);
+    return;
+  }
+  input += get_array_bytes(link_count - 1, block.delta_bits);
   read_fields(input, link_count, block.count_bits, [&](std::size_t index, std::uint64_t field) {
     output.counts[index] = static_cast<std::uint32_t>(field) + 1;
   });

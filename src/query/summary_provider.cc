@@ -13,17 +13,21 @@ namespace {
 // Large cuts use every node, so at most this many nodes coordinate them. That bounds their number
 // in a cluster of any size.
 constexpr std::uint64_t kLargeCutCoordinatorCount = 8;
+// The coordinator of a wide cut calls many feed leaders or tile owners. If any node could
+// coordinate one, the number of connections would grow with the square of the node count.
+constexpr std::uint64_t kWideCutCoordinatorCount = 16;
+constexpr std::size_t kMaxNarrowCutFeedCount = 8;
+constexpr std::uint64_t kMaxNarrowCutPackets = std::uint64_t{1} << 24;
 // The approximate cost of a full exchange of totals, relative to the default metrics.
 constexpr std::uint64_t kFullExchangeCostFactor = 8;
 // A shorter queue of evaluations is a burst that drains by itself.
 constexpr std::size_t kSaturatedQueueLength = 4;
 
-// Requests share evaluations by rounding the ranking length up to a power of 10. Only a small ad
-// hoc cut gets fewer than kStoredTopCount: it is rarely requested twice, and costs less that way.
+// Requests share evaluations by rounding the ranking length up to a power of 10. Only an ad hoc cut
+// gets fewer than kStoredTopCount: it is rarely requested twice, and costs less that way.
 std::uint32_t round_top_count(const CutSummaryRequest& request) {
-  const bool is_small = request.requester == Requester::kAnalyst &&
-                        count_packets(request.cut) < get_window_size(kMinStoredLevel);
-  std::uint32_t rounded = is_small ? kDefaultTopCount : kStoredTopCount;
+  std::uint32_t rounded =
+      request.requester == Requester::kAnalyst ? kDefaultTopCount : kStoredTopCount;
   while (rounded < request.options.top_count) {
     rounded *= 10;
   }
@@ -187,9 +191,11 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
   if (request.requester == Requester::kPublisher) {
     // The publisher has seconds and a query has milliseconds, so the publisher yields unless
     // queries are saturating the workers.
-    const bool is_saturated = small_queue_.get_queued_count() + large_queue_.get_queued_count() >= kSaturatedQueueLength;
-    co_return co_await evaluate_cut(request.cut, request.options,
-                                    is_saturated ? Priority::kUrgentQuery : Priority::kBackgroundQuery);
+    const bool is_saturated =
+        small_queue_.get_queued_count() + large_queue_.get_queued_count() >= kSaturatedQueueLength;
+    co_return co_await evaluate_cut(
+        request.cut, request.options,
+        is_saturated ? Priority::kUrgentQuery : Priority::kBackgroundQuery);
   }
   AdmissionQueue& queue = is_large(request) ? large_queue_ : small_queue_;
   const std::uint64_t cost = request.requester == Requester::kAnalyst ? estimate_cost(request) : 0;
@@ -229,6 +235,9 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
   }
   if (is_large(request)) {
     cut_hash %= kLargeCutCoordinatorCount;
+  } else if (request.cut.size() > kMaxNarrowCutFeedCount ||
+             count_packets(request.cut) > kMaxNarrowCutPackets) {
+    cut_hash %= kWideCutCoordinatorCount;
   }
   std::pair<std::uint64_t, NodeId> best = {0, cluster_.get_node_id()};
   for (const NodeId node : cluster_.get_placement()->get_eligible_nodes()) {
