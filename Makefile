@@ -38,7 +38,7 @@ $(BUILD_DIRECTORY)/build.ninja: | dependencies
 	cmake --preset $(PRESET)
 
 # Unpacked, not installed: python3-scipy depends on libboost-dev, which conflicts with Boost 1.81.
-build/scipy:
+build/scipy: | dependencies
 	mkdir -p $@.partial
 	cd $@.partial && apt-get download python3-scipy && dpkg --extract *.deb . && rm *.deb
 	mv $@.partial $@

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times `analyze` and, with --cluster, `collect` and one-header HTTP batches, which write feed 0."""
+"""Times `analyze` and, with --cluster, `collect` and one-header HTTP batches on feed 0."""
 
 import argparse
 import gzip
@@ -11,6 +11,7 @@ import struct
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +21,7 @@ PCAP_HEADER = struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)
 PCAPNG_HEADER = struct.pack("<4IqI5I", 0x0A0D0D0A, 28, 0x1A2B3C4D, 1, -1, 28, 1, 20, 1, 0, 20)
 
 
-def make_records(count, template, address_offset):
+def make_records(count: int, template: bytes, address_offset: int) -> bytes:
     """Returns copies of `template` that hold heavy-tailed links at `address_offset`."""
     links = np.random.default_rng().zipf(1.15, count).astype(np.uint64)
     addresses = np.stack([links // 3 * 2654435761, links * 2246822519], axis=1).astype(np.uint32)
@@ -29,21 +30,21 @@ def make_records(count, template, address_offset):
     return records.tobytes()
 
 
-def make_frame(size):
+def make_frame(size: int) -> bytes:
     return (bytes(12) + b"\x08\x00\x45").ljust(size, b"\0")
 
 
-def make_pcap(count, size):
+def make_pcap(count: int, size: int) -> bytes:
     record = struct.pack("<4I", 0, 0, size, size) + make_frame(size)
     return PCAP_HEADER + make_records(count, record, 16 + 26)
 
 
-def make_pcapng(count):
+def make_pcapng(count: int) -> bytes:
     block = struct.pack("<7I64sI", 6, 96, 0, 0, 0, 64, 64, make_frame(64), 96)
     return PCAPNG_HEADER + make_records(count, block, 28 + 26)
 
 
-INPUTS = [
+INPUTS: list[tuple[str, int, Callable[[int], bytes]]] = [
     ("headers.hdr", 1 << 25, lambda count: make_records(count, bytes(9), 0)),
     ("64-byte.pcap", 1 << 24, lambda count: make_pcap(count, 64)),
     ("64-byte.pcapng", 1 << 24, make_pcapng),
@@ -53,12 +54,12 @@ INPUTS = [
 ]
 
 
-def get_child_cpu_seconds():
+def get_child_cpu_seconds() -> float:
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return usage.ru_utime + usage.ru_stime
 
 
-def time_command(command, path, count):
+def time_command(command: list[str], path: Path, count: int) -> None:
     """Passes the file as standard input, which `collect` appends again on every run."""
     input_format = "hdr" if path.suffix == ".hdr" else "pcap"
     seconds, cpu_seconds = [], []
@@ -75,7 +76,7 @@ def time_command(command, path, count):
           "ns of CPU per packet", flush=True)
 
 
-def time_one_header_batches(cluster_path):
+def time_one_header_batches(cluster_path: Path) -> None:
     address = json.loads(cluster_path.read_text())["nodes"][0]["http_address"]
     connection = http.client.HTTPConnection(address)
     sequence = 1 << 62  # The refusal gives the end of the feed.
@@ -91,7 +92,7 @@ def time_one_header_batches(cluster_path):
     print(f"one-header batch: median {percentiles[49]:.2f} ms, p99 {percentiles[98]:.2f} ms")
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default=Path(__file__).parent.parent / "build" / "trafmat")
     parser.add_argument("--cluster", type=Path, help="cluster.json of a local cluster")

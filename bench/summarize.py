@@ -24,7 +24,7 @@ def format_rows(rows: list[Row], *columns: str) -> str:
 
 def summarize_report(report: Row) -> dict[str, str]:
     probes = [row for row in report["seal_to_answer"] if row["max_ms"] is not None]
-    slowest_probes = sorted(probes, key=lambda row: -row["max_ms"])
+    slowest_probes = sorted(probes, key=lambda row: -float(row["max_ms"]))
     return {
         report["scenario"]["name"]: format_rows(
             [report], "valid", "packets_per_second", "cpu_ns_per_packet"),

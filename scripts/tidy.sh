@@ -3,6 +3,6 @@
 # Runs clang-tidy on the given .cc files, or on all of them. Requires a finished build.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-(($# > 0)) || set -- src tests bench
+(($# > 0)) || set -- src tests bench web/*.cc
 find "$@" -name '*.cc' -print0 |
   xargs -0 -n 1 -P "$(nproc)" nice clang-tidy-19 -p build --quiet --extra-arg=-fno-caret-diagnostics

@@ -44,7 +44,8 @@ def test_replaced_publisher_never_answers_from_its_old_frontier(start_cluster):
             os.kill(node["pid"], signal.SIGSTOP)
             try:
                 seal_window_without(node, 2 * WINDOW_SIZE)
-                queued_queries = [executor.submit(get_valid_end, Api([node["http_address"]]), selector)
+                address = node["http_address"]
+                queued_queries = [executor.submit(get_valid_end, Api([address]), selector)
                                   for selector in SELECTORS]
             finally:
                 os.kill(node["pid"], signal.SIGCONT)
