@@ -56,6 +56,7 @@ the sources and once per share of the destinations.
 |---|---|---|---|---|
 | 16 `backbone` feeds, 126 million links | 32 | 32 GiB | 6.0 s | 172 s |
 | 1 `scan` feed, 134 million links | 8 | 8 GiB | 13.9 s | 105 s |
+| 64 feeds with one `scan`, 615 million links, busy machine | 8 | 16 GiB (9.7 GiB used) | 207 s | 1,334 s |
 
 ## Open problem
 

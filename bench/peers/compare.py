@@ -97,6 +97,7 @@ def main() -> None:
     )
     costs["trafmat"] = report["cpu_ns_per_packet"]
     print(f"seed={seed}; answers are equal; trafmat run: valid={report['valid']}")
+    print(f"deviations from reference: {report['scenario']['deviations'] or 'none'}")
     for program, cost in costs.items():
         print(f"{program:<12}{cost:8.1f} ns per packet{cost / costs['trafmat']:7.1f}x")
 
