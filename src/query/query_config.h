@@ -16,9 +16,9 @@ struct LagLimits {
 };
 
 struct PublisherConfig {
-  LagLimits sealed_lag = {std::chrono::milliseconds(3000), std::chrono::milliseconds(4000),
+  LagLimits sealed_lag = {std::chrono::milliseconds(2500), std::chrono::milliseconds(4000),
                           std::chrono::milliseconds(4900)};
-  LagLimits open_lag = {std::chrono::milliseconds(7500), std::chrono::milliseconds(9000),
+  LagLimits open_lag = {std::chrono::milliseconds(6500), std::chrono::milliseconds(9000),
                         std::chrono::milliseconds(9900)};
   // Below LagLimits::evaluation, each frontier is being evaluated for at most this share of the
   // time, averaged over evaluation_share_period.
