@@ -72,7 +72,6 @@ more keep this cost under 3 ns per packet.
 
 ## Known limits
 
-- A takeover reads the whole chain from etcd, and status and repair scan it. Chains of more than a
-  few dozen segments have not been measured.
+- [simulation.md](simulation.md) continues the work on takeovers and long chains.
 - A copy that is corrupt on every node in the same record cannot be repaired. Reads of that record
   get 503, and repair keeps retrying at its rate limit.

@@ -49,10 +49,10 @@ RetentionFloor compute_feed_floor(const RetentionInput& input, std::uint64_t val
   const std::uint64_t sealed_end = std::max(align_to_window(valid_end, kMaxLevel), kFloorStep);
   floor.valid = std::min(floor.valid, sealed_end - kFloorStep);
   for (const StoredSegment& segment : input.closed_segments) {
+    floor.sequence = segment.extent.sequences.begin;
     if (segment.extent.valid.end >= floor.valid) {
       break;
     }
-    floor.sequence = segment.extent.sequences.end;
   }
   return floor;
 }

@@ -27,7 +27,8 @@ struct RetentionInput {
 
 // Returns the lowest floor that satisfies the limits, but at most the start of the newest level-27
 // window that ends at or before `valid_end`. The segment with the last packet below the floor is
-// kept, because it defines the first window's sequence_begin.
+// kept, because it defines the first window's sequence_begin. So is the newest closed segment, from
+// which rebuilding etcd continues if no disk has marked the floor yet.
 [[nodiscard]] RetentionFloor compute_feed_floor(const RetentionInput& input,
                                                 std::uint64_t valid_end);
 

@@ -43,6 +43,11 @@ TEST_F(RetentionTest, SizeLimitIsMet) {
   EXPECT_EQ(compute_publisher_floor(make_input({.max_bytes = 850})), (RetentionFloor{0, 20}));
 }
 
+TEST_F(RetentionTest, NewestClosedSegmentIsKeptBelowTheFloor) {
+  EXPECT_EQ(compute_feed_floor(make_input({.max_bytes = 1}), 2 * kValidEnd),
+            (RetentionFloor{16 * kWindow, 90}));
+}
+
 TEST_F(RetentionTest, AgeLimitKeepsNewerPacketsAndTheOneBelowTheFloor) {
   EXPECT_EQ(compute_feed_floor(make_input({.max_age = 7ms}), kValidEnd),
             (RetentionFloor{3 * kWindow, 10}));

@@ -1,6 +1,7 @@
 #include "simulation/simulated_disk.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace trafmat::simulation {
@@ -138,13 +139,12 @@ std::vector<CopyState> SimulatedDisk::load_copies() {
 
 void SimulatedDisk::corrupt_random_record() {
   // The newest files matter most, because a takeover depends on them.
-  for (auto entry = files_.rbegin(); entry != files_.rend(); ++entry) {
-    SimulatedFile& file = entry->second;
+  for (auto& [id, file] : std::views::reverse(files_)) {
     if (file.synced_count != 0 && simulator_.draw_boolean(0.5)) {
       const std::size_t last_index = file.synced_count - 1;
       file.corrupt_indexes.insert(
           simulator_.draw_boolean(0.5) ? last_index : simulator_.draw_integer(0, last_index));
-      return simulator_.trace_event("corrupt {}", format_segment_id(entry->first));
+      return simulator_.trace_event("corrupt {}", format_segment_id(id));
     }
   }
 }
