@@ -12,6 +12,7 @@
 #include "evaluate/summarize_layers.h"
 #include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
+#include "matrix/packed_links.h"
 #include "matrix/tile_split.h"
 #include "workload/traffic_generator.h"
 
@@ -25,6 +26,7 @@ struct Input {
   std::vector<TrafficProfile> feeds;
   int layer_level = 23;
   std::size_t layers_per_feed = 1;
+  bool is_packed = false;
 
   auto operator<=>(const Input&) const = default;
 };
@@ -50,9 +52,10 @@ const std::vector<LayerPtr>& get_layers(const Input& input) {
     WorkerPool workers(std::min<std::size_t>(get_cpu_count(), 8), "generator");
     runtime.run_blocking(workers.run_parallel(Priority::kQuery, layers.size(), [&](auto index) {
       const FeedId feed = index / input.layers_per_feed;
-      layers[index] =
+      const LayerPtr layer =
           generate_layer(TrafficGenerator(1, feed, input.feeds[feed]),
                          get_window_range(input.layer_level, index % input.layers_per_feed));
+      layers[index] = input.is_packed ? pack_layer(layer) : layer;
     }));
   }
   return layers;
@@ -132,13 +135,23 @@ bool register_benchmarks() {
   std::vector<TrafficProfile> mixed = {kScan, kFlood, kChurn, kChurn};
   mixed.resize(16, kBackbone);
   const std::vector<std::pair<std::string, Input>> inputs = {
-      {"backbone_1x20", {{kBackbone}, 20}},  {"backbone_1x23", {{kBackbone}, 23}},
-      {"backbone_16x20", {backbone, 20}},    {"backbone_16x23", {backbone, 23}},
-      {"backbone_16x22", {backbone, 20, 4}}, {"backbone_16x26", {backbone, 23, 8}},
-      {"backbone_16x25", {backbone, 23, 4}}, {"backbone_16x25_held", {backbone, 25}},
-      {"backbone_16x27", {backbone, 27}},    {"mixed_16x23", {mixed, 23}},
-      {"scan_1x26", {{kScan}, 23, 8}},       {"scan_1x27", {{kScan}, 27}},
-      {"flood_1x26", {{kFlood}, 23, 8}}};
+      {"backbone_1x20", {{kBackbone}, 20}},
+      {"backbone_1x23", {{kBackbone}, 23}},
+      {"backbone_16x20", {backbone, 20}},
+      {"backbone_16x23", {backbone, 23}},
+      {"backbone_16x22", {backbone, 20, 4}},
+      {"backbone_16x26", {backbone, 23, 8}},
+      {"backbone_16x25", {backbone, 23, 4}},
+      {"backbone_16x25_held", {backbone, 25}},
+      {"backbone_16x27", {backbone, 27}},
+      {"mixed_16x23", {mixed, 23}},
+      {"scan_1x26", {{kScan}, 23, 8}},
+      {"scan_1x27", {{kScan}, 27}},
+      {"flood_1x26", {{kFlood}, 23, 8}},
+      {"packed_scan_1x23", {{kScan}, 22, 2, true}},
+      {"packed_scan_1x27", {{kScan}, 22, 32, true}},
+      {"packed_flood_1x27", {{kFlood}, 22, 32, true}},
+      {"packed_scan_4x25", {{4, kScan}, 20, 32, true}}};
   for (const auto& [name, input] : inputs) {
     register_case(name + "/top10", &measure_evaluation, input, QueryOptions{});
     register_case(name + "/top100", &measure_evaluation, input, QueryOptions{kStoredTopCount});
