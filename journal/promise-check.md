@@ -1,0 +1,93 @@
+# Checking the promises from outside
+
+## Problem
+
+Unit tests and the simulation share their authors' assumptions. The promise check was written from
+the brief, the design and `docs/` by a model that wrote none of the product and read `src/` only
+afterwards, to diagnose findings. It must verify every answer, including level-27 cuts of several
+feeds, from Python, on a machine with a load average of 60 to 370 on 32 cores.
+
+## Design
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Oracle | Keep all headers and sort each cut; periodic streams over a fixed link set | Periodic. A merged level-27 cut is 4.8 GB of headers. With a prime period of 1,000,003 and 2^17 links, any cut is a difference of prefix counts. Its tests compare it with the brute-force reference. |
+| Partitions | A TCP proxy; nftables; routing rules | `ip rule ... blackhole` in a router namespace. It drops packets silently, selects by direction and port, and needs only iproute2. Non-loopback addresses also force TLS, as in production. |
+| Disk | Loop devices; a shim alone; tmpfs and a shim | tmpfs gives a real `ENOSPC` inside a user namespace. The shim keeps undo records until `fsync`, so a power loss reverts random sectors and unsynchronized file creations. It removes `O_DIRECT`; the run on separate machines covers that. |
+| Ten times the load | Send faster; slow the cluster | Python cannot saturate the product, so each disk is limited to the measured write rate and the clients' rates are multiplied by ten. |
+| Position of a killed stdin collector | Trust `status`; derive it | The next collector's summary gives `first_sequence`, and the oracle then checks the content on both sides of it. |
+
+Only the chosen options were built.
+
+## Can it fail?
+
+- 41 modified histories are each rejected with the expected promise.
+- With a shim changed so that `fsync` leaves a write volatile, which equals acknowledging before
+  `fsync`, one `power_loss_all` gave 13 `durability`, 173 `exactly_once`, 120 `window_bounds` and 7
+  `immutable_answers` violations.
+
+## Runs on one machine
+
+| Commit | Runs (seed: options) | Faults | Reports |
+|---|---|---|---|
+| 9325a41 | Trial, single faults; 3, 4, 5: 35 random faults on 5, 3, 4 nodes | 140 | Check errors 1 and 2 below |
+| 1ec07f7 | Single faults; 11 to 14: 102 random faults on 5, 3, 4, 3 nodes, segments of 1 to 256 MiB; 15: 68 with retention | 510 | Check error 3 |
+| 6f09f13 | Draining and full disks; 33: 72 with `memory_limit=96MiB`; 34: 72 on 8 nodes; 35: 40 rounds of one damaged disk plus three other faults on 3 nodes | 323 | None |
+| a9ce692 | Single faults; 41: 72; 42: 72 with retention; 43: the findings below | 200 | None |
+| a8eacb0 | Single faults; an isolated node under overload | 56 | None |
+
+In total: 1,229 faults, 259,261 acknowledgements, 105,599 answers with status 200, 6,367 runs of
+`collect` and 11.8 billion headers. Power losses hit 1,854 unsynchronized operations. No batch was lost
+or counted twice, and no answer was wrong, partial, changed or behind an earlier one.
+
+## Run on separate machines
+
+Commit 4a25a5f ran on five 2-core virtual machines with ext4, with the clients on a sixth, for 470 s
+and 2.2 billion headers. The 47 faults were 8 power losses of one machine, 8 of all five with etcd, 3
+pauses, 4 disks limited to 20 operations/s, and 24 partitions (10 isolating, 8 of two against three, 6
+one-way). Every promise held over 17,088 acknowledgements and 5,626 answers, and no node exited.
+
+| Fault | Longest gap between a feed's HTTP acknowledgements |
+|---|---|
+| Power loss of one | 0.4 to 1.6 s, and one of 10.1 s |
+| Power loss of all, restarted after 2 s | 3.4 to 3.9 s, and one of 10.2 s |
+| Pause | 2.1 to 3.1 s |
+| Slow disk | 0.5 to 0.6 s |
+
+These include the sender's own timeout of up to 10 s on a node that has stopped, so they are upper
+bounds on the takeover time.
+
+## Findings in the product
+
+All came from reading the histories, since refusals and delays violate no promise.
+
+| Finding | Outcome |
+|---|---|
+| With all disks below the reserve and one node paused, live queries of one feed got 503 for all 65 s. A roll required nodes with space. | Fixed in a9ce692; four short repetitions had no 503 |
+| With all disks full, batches got `timeout`, not `disk_full` | Fixed in a9ce692; seen 105 times since |
+| An isolated node held HTTP batches for over 10 s | Fixed; the slowest refusal is now 5.5 s |
+| A tile rebuild can exceed 5 s with two workers per node: up to 14.5 s on the loaded machine and 19.7 s on the virtual machines under back-to-back faults. Large queries wait meanwhile. | Open |
+
+The first guess for the slow rebuild was a timeout on a silent node, because it was first seen after a
+partition. The data does not support that: from 60 s into a run, the median was 1.5 s after 30 pauses
+and partitions and 3.2 s after 25 kills. The kills that had looked fast came early, when the open
+level-27 windows were nearly empty.
+
+## Errors in the check
+
+1. Two paused nodes died of `SIGHUP` when the launching shell exited. Servers now have their own
+   sessions.
+2. With one link between A and B broken, the check required B to answer, but the cluster excluded B.
+   It now requires all nodes except either one.
+3. Three nodes that were started while every `fsync` failed exited with that error, which is correct.
+   Exactly that case is now allowed.
+
+The model that wrote the server reviewed the changes for 2 and 3.
+
+## Not covered
+
+- `overload` produced delays and 503 but never a 429, so the queue limits rest on other tests.
+- The link set is small, so memory pressure is far below that of scan traffic.
+- Freshness is measured at the start of a request, and a 503 is always allowed. The check proves that
+  no stale 200 is served, not that an answer arrives within 5 s.
+- On one machine, etcd is killed but loses no writes.
