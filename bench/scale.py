@@ -14,17 +14,21 @@ import subprocess
 import tempfile
 import time
 import urllib.request
-from collections import Counter
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
+
+JsonObject = dict[str, Any]
+Sample = dict[str, float]
 
 PARALLEL_REQUEST_COUNT = 8
 POLL_SECONDS = 0.01
 TIMEOUT_SECONDS = 180
 
 
-def wait_until(condition):
+def wait_until(condition: Callable[[], bool]) -> float:
     """Returns the seconds until condition() was true."""
     start_time = time.monotonic()
     while not condition():
@@ -34,14 +38,14 @@ def wait_until(condition):
     return time.monotonic() - start_time
 
 
-def read_metrics(node):
+def read_metrics(node: JsonObject) -> Sample:
     url = f"http://{node['http_address']}/metrics"
     with urllib.request.urlopen(url, timeout=TIMEOUT_SECONDS) as response:
         samples = re.findall(r"^trafmat_(.+) (\S+)$", response.read().decode(), re.MULTILINE)
     return {name: float(value) for name, value in samples}
 
 
-def read_process_usage(process):
+def read_process_usage(process: JsonObject) -> Sample:
     directory = Path(f"/proc/{process['pid']}")
     fields = (directory / "stat").read_text().rpartition(")")[2].split()
     status = dict(line.split(":", 1) for line in (directory / "status").read_text().splitlines())
@@ -58,25 +62,25 @@ def read_process_usage(process):
     }
 
 
-def take_snapshot(cluster):
+def take_snapshot(cluster: JsonObject) -> dict[str, list[Sample]]:
     with ThreadPoolExecutor(PARALLEL_REQUEST_COUNT) as pool:
         nodes = pool.map(lambda node: read_metrics(node) | read_process_usage(node),
                          cluster["nodes"])
         return {"nodes": list(nodes), "etcd": list(map(read_process_usage, cluster["etcd"]))}
 
 
-def compute_rates(before, after, name):
+def compute_rates(before: list[Sample], after: list[Sample], name: str) -> list[float]:
     return [(new.get(name, 0) - old.get(name, 0)) / (new["time"] - old["time"])
             for old, new in zip(before, after)]
 
 
-def print_distribution(label, values):
+def print_distribution(label: str, values: list[float]) -> None:
     print(f"  {label:50} total {sum(values):9.1f}  min {min(values):8.1f}  "
           f"mean {sum(values) / len(values):8.1f}  max {max(values):8.1f}", flush=True)
 
 
 @contextmanager
-def report_usage(title, cluster):
+def report_usage(title: str, cluster: JsonObject) -> Iterator[None]:
     before = take_snapshot(cluster)
     yield
     after = take_snapshot(cluster)
@@ -96,7 +100,8 @@ def report_usage(title, cluster):
                 print_distribution(f"{match[2]} {match[1].replace('_bytes', ' MB')}/s", rates)
 
 
-def report_detection_time(cluster, node_index, signal_number):
+def report_detection_time(cluster: JsonObject, node_index: int,
+                          signal_number: signal.Signals) -> None:
     observer = cluster["nodes"][len(cluster["nodes"]) // 2]
     up_count = read_metrics(observer)["cluster_nodes_up"]
     os.kill(cluster["nodes"][node_index]["pid"], signal_number)
@@ -105,7 +110,7 @@ def report_detection_time(cluster, node_index, signal_number):
 
 
 @contextmanager
-def run_cluster(options, node_count):
+def run_cluster(options: argparse.Namespace, node_count: int) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(dir=options.data_dir) as directory:
         cluster_file = Path(directory) / "cluster.json"
         command = [options.binary, "up", "--data-dir", directory, "--base-port", "0",
@@ -122,7 +127,7 @@ def run_cluster(options, node_count):
                 supervisor.terminate()
 
 
-def measure_cluster(options, cluster_file):
+def measure_cluster(options: argparse.Namespace, cluster_file: Path) -> None:
     cluster = json.loads(cluster_file.read_text())
     with report_usage("Idle", cluster):
         time.sleep(options.idle_seconds)
@@ -134,7 +139,7 @@ def measure_cluster(options, cluster_file):
     report_detection_time(cluster, 1, signal.SIGSTOP)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default=Path(__file__).parents[1] / "build" / "trafmat")
     parser.add_argument("--data-dir", default="/var/tmp", help="parent of the temporary directory")
