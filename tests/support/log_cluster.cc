@@ -27,6 +27,7 @@ LogNode::LogNode(TestNode& node, const LogConfig& log_config, SegmentStoreConfig
   store_config.directory = node.data_directory / "segments";
   store_config.identity = {node.view.get_cluster_id(), node.view.get_config().key_fingerprint};
   store = SegmentStore::open(store_config).value();
+  node.stop_disk_threads = [this] { store->stop(); };
   logs = make_log_service(node.context, log_config, node.view, *store);
 }
 

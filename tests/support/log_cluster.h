@@ -14,7 +14,6 @@ namespace trafmat {
 // A node's segment store and its real LogService.
 struct LogNode {
   LogNode(TestNode& node, const LogConfig& log_config, SegmentStoreConfig store_config = {});
-  ~LogNode() { store->stop(); }
 
   std::unique_ptr<SegmentStore> store;
   std::unique_ptr<LogService> logs;

@@ -23,7 +23,10 @@ TestNode::TestNode(std::size_t memory_limit_bytes, RpcServerConfig server_config
   }
 }
 
-TestNode::~TestNode() { context.stop(); }
+TestNode::~TestNode() {
+  stop_disk_threads();
+  context.stop();
+}
 
 struct TestCluster::State {
   explicit State(TestClusterOptions settings)

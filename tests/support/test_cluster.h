@@ -34,6 +34,8 @@ struct TestNode {
   RpcServer server;
   ClusterView view;
   std::shared_ptr<void> services;
+  // Called before context.stop(), because disk threads post handlers to the event loops.
+  std::function<void()> stop_disk_threads = [] {};
 };
 
 struct TestClusterOptions {
