@@ -7,9 +7,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxInFlightFrameCount = 16;
-constexpr std::size_t kMaxInFlightBytes = std::size_t{24} << 20;
 // One TCP connection between virtual machines can be slower than a feed of scan traffic.
-constexpr std::uint32_t kConnectionsPerFeed = 2;
+constexpr std::uint32_t kConnectionsPerFeed = 4;
 
 Status check_decision(const wire::BatchDecision& decision, std::size_t batch_count) {
   if (decision.appended() || decision.duplicate_count() == batch_count) {
@@ -87,7 +86,7 @@ Task<Status> FrameSender::append_group(const BatchGroup& group, Attachments atta
 bool FrameSender::can_send(std::uint64_t index, std::size_t byte_count) const {
   return index == completed_count_ ||
          (index == sent_count_ && index < completed_count_ + kMaxInFlightFrameCount &&
-          in_flight_bytes_ + byte_count <= kMaxInFlightBytes);
+          in_flight_bytes_ + byte_count <= window_bytes_);
 }
 
 }  // namespace trafmat

@@ -31,11 +31,13 @@ class FrameSender {
   // `prototype` has the feed, the session and the input aliases. If `builder` is null, the leader
   // builds the frames.
   FrameSender(ServiceContext& context, const FrameBuilder* builder,
-              std::unique_ptr<LeaderChannel> channel, wire::AppendFrameRequest prototype)
+              std::unique_ptr<LeaderChannel> channel, wire::AppendFrameRequest prototype,
+              std::size_t window_bytes)
       : context_(context),
         builder_(builder),
         channel_(std::move(channel)),
-        prototype_(std::move(prototype)) {}
+        prototype_(std::move(prototype)),
+        window_bytes_(window_bytes) {}
 
   // Returns the number of bytes sent, once the group and all earlier ones are acknowledged. Calls
   // complete in index order, and fail from the first failed one on. `should_retry` is consulted
@@ -55,6 +57,7 @@ class FrameSender {
   const FrameBuilder* builder_;
   std::unique_ptr<LeaderChannel> channel_;
   wire::AppendFrameRequest prototype_;
+  std::size_t window_bytes_;
 
   std::uint64_t sent_count_ = 0;
   std::uint64_t completed_count_ = 0;

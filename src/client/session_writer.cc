@@ -267,7 +267,8 @@ Task<Result<std::unique_ptr<FeedWriter>>> open_session_writer(
   const Executor executor = co_await asio::this_coro::executor;
   co_return std::make_unique<SessionWriter>(std::make_shared<BatchBuffer>(
       executor, std::move(config),
-      std::make_unique<FrameSender>(context, builder, std::move(channel), std::move(prototype)),
+      std::make_unique<FrameSender>(context, builder, std::move(channel), std::move(prototype),
+                                    response.message.window_bytes()),
       std::move(status)));
 }
 

@@ -20,6 +20,7 @@ struct ClusterConfig {
   std::string http_address;
   std::map<std::string, std::string> address_overrides;  // As in RpcClientConfig.
   std::uint32_t weight = kDefaultNodeWeight;             // See measure_node_weight().
+  std::vector<FeedId> dedicated_feeds;                   // As in NodeInfo.
 
   std::vector<std::string> etcd_endpoints;  // host:port
   TlsFiles etcd_tls;

@@ -32,6 +32,8 @@ struct NodeInfo {
   // False while the node's peers reach etcd and it does not. It then leads no log.
   bool reaches_etcd = true;
   std::uint32_t weight = kDefaultNodeWeight;  // Relative capacity, at least 1.
+  // If not empty, the node leads these feeds, and has other roles only as a last resort.
+  std::vector<FeedId> dedicated_feeds;
 
   // Whether the node may be given tiles and new replicas.
   [[nodiscard]] bool is_eligible() const { return is_up && !is_draining; }

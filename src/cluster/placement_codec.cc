@@ -23,6 +23,7 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.set_is_draining(node.is_draining);
   message.set_reaches_etcd(node.reaches_etcd);
   message.set_weight(node.weight);
+  message.mutable_dedicated_feeds()->Add(node.dedicated_feeds.begin(), node.dedicated_feeds.end());
   return message;
 }
 
@@ -31,14 +32,16 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
     return make_error(ErrorCode::kCorrupt, "invalid placement entry: node={}, weight={}",
                       message.id(), message.weight());
   }
-  return NodeInfo{.id = message.id(),
-                  .rpc_address = message.rpc_address(),
-                  .http_address = message.http_address(),
-                  .incarnation = message.incarnation(),
-                  .is_up = message.is_up(),
-                  .is_draining = message.is_draining(),
-                  .reaches_etcd = message.reaches_etcd(),
-                  .weight = message.weight()};
+  return NodeInfo{
+      .id = message.id(),
+      .rpc_address = message.rpc_address(),
+      .http_address = message.http_address(),
+      .incarnation = message.incarnation(),
+      .is_up = message.is_up(),
+      .is_draining = message.is_draining(),
+      .reaches_etcd = message.reaches_etcd(),
+      .weight = message.weight(),
+      .dedicated_feeds = {message.dedicated_feeds().begin(), message.dedicated_feeds().end()}};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {

@@ -24,7 +24,8 @@ Candidates select_candidates(const Placement& placement, RoleKind kind) {
   int best_rank = 0;
   for (const NodeInfo& node : placement.nodes) {
     const bool is_capable = kind == RoleKind::kTileOwner || node.reaches_etcd;
-    const int rank = (is_capable ? 2 : 0) + (node.is_draining ? 0 : 1);
+    const int rank =
+        (is_capable ? 4 : 0) + (node.is_draining ? 0 : 2) + (node.dedicated_feeds.empty() ? 1 : 0);
     if (!node.is_up || rank < best_rank) {
       continue;
     }
@@ -105,11 +106,25 @@ void assign_tiles(Placement& placement) {
   balance_roles(tiles, select_candidates(placement, RoleKind::kTileOwner));
 }
 
+NodeId find_dedicated_leader(const Placement& placement, FeedId feed) {
+  for (const NodeInfo& node : placement.nodes) {
+    if (node.is_eligible() && node.reaches_etcd &&
+        std::ranges::count(node.dedicated_feeds, feed) > 0) {
+      return node.id;
+    }
+  }
+  return kNoNode;
+}
+
 void assign_log_leaders(Placement& placement) {
   Roles active_feeds;
   Roles retired_feeds;
   for (FeedInfo& feed : placement.feeds) {
-    (feed.is_retired ? retired_feeds : active_feeds).push_back(&feed.leader);
+    if (const NodeId leader = find_dedicated_leader(placement, feed.id); leader != kNoNode) {
+      feed.leader = leader;
+    } else {
+      (feed.is_retired ? retired_feeds : active_feeds).push_back(&feed.leader);
+    }
   }
   const Candidates candidates = select_candidates(placement, RoleKind::kLogLeader);
   balance_roles(retired_feeds, candidates);

@@ -97,6 +97,7 @@ std::size_t AxisSketch::choose_sample_size(std::size_t link_count, std::uint32_t
 }
 
 std::unique_ptr<AxisSketch> AxisSketch::from_sample(std::span<const LinkKey> sample,
+                                                    std::size_t missing_count,
                                                     AddressProjection projection,
                                                     std::uint32_t top_count) {
   const std::vector<KeyedTotals> repeated = find_repeated_addresses(sample, projection);
@@ -111,7 +112,7 @@ std::unique_ptr<AxisSketch> AxisSketch::from_sample(std::span<const LinkKey> sam
   if (!is_ranking_sampled && singleton_count >= kMinConclusiveSampleSize) {
     return nullptr;
   }
-  std::size_t unranked_count = sample.size();
+  std::size_t unranked_count = sample.size() + missing_count;
   std::size_t last_frequency = is_ranking_sampled ? sample.size() : 2;
   for (const RankedKey address : most_frequent.get_entries()) {
     unranked_count -= address.value;

@@ -40,7 +40,9 @@ class AxisSketch {
                                                       std::uint32_t top_count);
 
   // Returns null if `sample` shows a distribution too flat to bound its top `top_count` addresses.
+  // A uniform sample would have `missing_count` more keys, which are assumed to be distinct.
   [[nodiscard]] static std::unique_ptr<AxisSketch> from_sample(std::span<const LinkKey> sample,
+                                                               std::size_t missing_count,
                                                                AddressProjection projection,
                                                                std::uint32_t top_count);
 

@@ -264,17 +264,22 @@ void Shard::create_sketches() {
   }
   const MemoryReservation scratch =
       context_.memory.force_reserve(std::min(sample_size, stored_link_count_) * kBytesPerSample);
+  const std::size_t stride = stored_link_count_ / sample_size + 1;
+  const auto packed_begin = std::ranges::find_if(layers_, &Layer::is_packed);
+  std::vector<LinkKey> sample = sample_keys({layers_.begin(), packed_begin}, stride);
   // A packed layer has one key per block available; a smaller stride would repeat it.
-  const std::size_t min_stride =
-      std::ranges::any_of(layers_, &Layer::is_packed) ? PackedLinks::kBlockLinkCount : 1;
-  std::vector<LinkKey> sample =
-      sample_keys(layers_, std::max(stored_link_count_ / sample_size + 1, min_stride));
+  std::ranges::copy(
+      sample_keys({packed_begin, layers_.end()}, std::max(stride, PackedLinks::kBlockLinkCount)),
+      std::back_inserter(sample));
+  const std::size_t missing_count =
+      std::max(stored_link_count_ / stride, sample.size()) - sample.size();
   for (const LinkSelector& filter : filters_) {
     filter.erase_rejected_keys(sample);
   }
   std::size_t sketch_bytes = 0;
   for (const Axis axis : kAxes) {
-    sketches_[axis] = AxisSketch::from_sample(sample, get_projection(axis), options_.top_count);
+    sketches_[axis] =
+        AxisSketch::from_sample(sample, missing_count, get_projection(axis), options_.top_count);
     sketch_bytes += sketches_[axis] ? sketches_[axis]->get_memory_bytes() : 0;
   }
   sketch_reservation_ = context_.memory.force_reserve(sketch_bytes);

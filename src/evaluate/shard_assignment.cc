@@ -10,7 +10,7 @@ namespace {
 // to one link per packet.
 constexpr std::size_t kMemoryBytesPerPacket = 48;
 // Beyond this many owners, reading the log would save CPU time but take too long.
-constexpr std::size_t kMaxCountedOwners = 64;
+constexpr std::size_t kMaxCountedOwners = 16;
 
 void rotate_to_coordinator(std::vector<NodeId>& sorted_nodes, NodeId coordinator) {
   std::ranges::rotate(sorted_nodes, std::ranges::lower_bound(sorted_nodes, coordinator));

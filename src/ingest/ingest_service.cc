@@ -33,6 +33,12 @@ Result<std::vector<BatchEntry>> parse_batch_entries(const wire::CheckBatchesRequ
   return entries;
 }
 
+// A larger window lets a fast feed overlap more transfers, but its frames wait in this node's
+// memory.
+std::size_t choose_window_bytes(std::size_t budget_bytes) {
+  return std::clamp(std::size_t{24} << 20, budget_bytes / 48, budget_bytes / 16);
+}
+
 }  // namespace
 
 IngestService::IngestService(ServiceContext& context, const AnonymizationKey& key,
@@ -84,6 +90,7 @@ Task<RpcResult<wire::OpenSessionResponse>> IngestService::open_session(
   TRAFMAT_CO_ASSIGN(auto response, co_await leader->open_session(request.message));
   const AesKey cursor_key = derive_key(key_, fmt::format("input cursor of feed {}", feed));
   response.set_cursor_key(cursor_key.data(), cursor_key.size());
+  response.set_window_bytes(choose_window_bytes(context_.memory.get_limit_bytes()));
   co_return response;
 }
 

@@ -14,6 +14,9 @@ namespace {
 
 // Weighted rendezvous hashing: an exponential variate whose rate is the node's weight.
 double compute_rendezvous_cost(SegmentId segment, const NodeInfo& node) {
+  if (!node.dedicated_feeds.empty()) {
+    return HUGE_VAL;
+  }
   const std::array<std::uint64_t, 4> key = {segment.log, segment.epoch, segment.index, node.id};
   const auto hash = static_cast<double>(XXH3_64bits(key.data(), sizeof(key)) | 1);
   return -std::log(std::ldexp(hash, -64)) / node.weight;

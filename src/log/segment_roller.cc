@@ -53,7 +53,14 @@ bool SegmentRoller::should_roll() const {
   const bool is_overage =
       max_age != Duration::zero() && !newest.committed.empty() && now - newest.start_time > max_age;
   return newest.committed.byte_count >= context_.config.segment_bytes || is_overage ||
-         (stalled != nullptr && stalled != &newest) || can_improve_group(newest);
+         (stalled != nullptr && stalled != &newest) || can_improve_group(newest) || should_stripe();
+}
+
+// The next segment has other followers, so its transfers overlap with those of the earlier ones.
+bool SegmentRoller::should_stripe() const {
+  return context_.get_placement().nodes.size() > 2 * context_.get_group_size() &&
+         replicator_.get_segments().size() < kMaxOpenSegments / 2 &&
+         replicator_.count_backlog_bytes() >= context_.config.stripe_backlog_bytes;
 }
 
 bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {

@@ -240,8 +240,9 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
     cut_hash %= kWideCutCoordinatorCount;
   }
   std::pair<std::uint64_t, NodeId> best = {0, cluster_.get_node_id()};
-  for (const NodeId node : cluster_.get_placement()->get_eligible_nodes()) {
-    if (node != excluded_node) {
+  const PlacementPtr placement = cluster_.get_placement();
+  for (const NodeId node : placement->get_eligible_nodes()) {
+    if (node != excluded_node && placement->find_node(node)->dedicated_feeds.empty()) {
       best = std::max(best, {combine_hash(cut_hash, node), node});
     }
   }

@@ -16,6 +16,7 @@ namespace trafmat {
 namespace {
 
 using Path = std::filesystem::path;
+using FeedList = std::vector<FeedId>;
 using StringList = std::vector<std::string>;
 
 constexpr std::int64_t kFormatVersion = 1;
@@ -29,7 +30,7 @@ struct IntegerField {
 
 // std::uint64_t fields are byte sizes.
 using Field = std::variant<IntegerField, std::uint64_t*, std::chrono::milliseconds*, Duration*,
-                           std::string*, Path*, StringList*>;
+                           std::string*, Path*, StringList*, FeedList*>;
 
 std::map<std::string_view, Field> get_fields(NodeConfig& config) {
   ClusterConfig& cluster = config.cluster;
@@ -39,6 +40,7 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"initial_node_count", IntegerField{&cluster.initial_node_count, 1, kMaxNodeCount}},
       {"initial_feed_count", IntegerField{&cluster.initial_feed_count, 1, kMaxFeedCount}},
       {"weight", IntegerField{&cluster.weight, 0, 100'000}},
+      {"dedicated_feeds", &cluster.dedicated_feeds},
       {"http_address", &cluster.http_address},
       {"rpc_address", &cluster.rpc_address},
       {"listen_host", &config.listen_host},
@@ -101,6 +103,13 @@ struct FieldParser {
     *field = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
     return {};
   }
+  Status operator()(FeedList* field) const {
+    field->clear();
+    if (!text.empty()) {
+      TRAFMAT_ASSIGN(*field, parse_id_list(key, text, kMaxFeedCount - 1));
+    }
+    return {};
+  }
   template <typename Text>
   Status operator()(Text* field) const {
     *field = text;
@@ -122,6 +131,9 @@ struct FieldFormatter {
     return (std::ostringstream() << toml::value(*field)).str();
   }
   std::string operator()(const Path* field) const { return (*this)(&field->native()); }
+  std::string operator()(const FeedList* field) const {
+    return fmt::format("'{}'", fmt::join(*field, ","));
+  }
   std::string operator()(const StringList* field) const {
     toml::array items;
     items.insert(items.end(), field->begin(), field->end());
@@ -180,6 +192,7 @@ Status validate_config(const NodeConfig& config) {
   for (const auto& [key, is_missing] : std::initializer_list<std::pair<std::string_view, bool>>{
            {"data_directory", config.data_directory.empty()},
            {"key_file", config.key_file.empty()},
+           {"dedicated_feeds", &cluster.dedicated_feeds},
            {"http_address", cluster.http_address.empty()},
            {"rpc_address", cluster.rpc_address.empty()},
            {"etcd_endpoints", cluster.etcd_endpoints.empty()},

@@ -15,6 +15,9 @@ namespace {
 
 // Few merges run at once, so that a seal of every feed takes a bounded share of workers and memory.
 constexpr std::uint64_t kMaxConcurrentMerges = 4;
+// A merge of fewer links takes a part of a slot. With many nodes, a merge is so small that it
+// spends most of its time waiting for threads, and whole slots would limit the rate of merges.
+constexpr std::uint64_t kLinksPerMergeSlot = std::uint64_t{1} << 19;
 
 // Packed layers are merged only if their sum has at most this share of their links.
 constexpr double kMaxPackedSumRatio = 0.7;
@@ -43,7 +46,9 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor
       executor_(std::move(executor)),
       store_(store),
       spills_(config.spill_directory),
-      merge_slots_(std::clamp<std::uint64_t>(context.workers.get_thread_count() / 2, 2, kMaxConcurrentMerges)),
+      merge_slots_(kLinksPerMergeSlot *
+                   std::clamp<std::uint64_t>(context.workers.get_thread_count() / 2, 2,
+                                             kMaxConcurrentMerges)),
       merged_links_(context.metrics.get_counter("tile_merged_links_total",
                                                 "Input links of cascade merges on this node.")),
       spill_failures_(context.metrics.get_counter("tile_spill_failures_total",
@@ -115,13 +120,20 @@ void Compactor::start_merge(const LayerKey& input_key) {
   }
   const LayerKey output_key{input_key.feed, merge->window, input_key.tiles};
   if (std::ranges::find(pending_merges_, output_key) == pending_merges_.end()) {
+    std::uint64_t link_count = 1;
+    for (const Hierarchy::Segment& input : merge->inputs) {
+      link_count += input.layer->get_link_count();
+    }
     spawn_task(executor_,
-               run_merge(input_key, pending_merges_.insert(pending_merges_.end(), output_key)));
+               run_merge(input_key, pending_merges_.insert(pending_merges_.end(), output_key),
+                         link_count));
   }
 }
 
-Task<> Compactor::run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key) {
-  const Status status = co_await merge_slots_.run_task(1, merge_layers(input_key));
+Task<> Compactor::run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key,
+                            std::uint64_t link_count) {
+  const Status status = co_await merge_slots_.run_task(std::min(link_count, kLinksPerMergeSlot),
+                                                       merge_layers(input_key));
   if (!status.ok()) {
     spdlog::debug("feed={} keeps the inputs of a merge: {}", input_key.feed,
                   status.error().message);

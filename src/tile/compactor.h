@@ -41,7 +41,8 @@ class Compactor {
 
  private:
   void start_merge(const LayerKey& input_key);
-  Task<> run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key);
+  Task<> run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key,
+                   std::uint64_t link_count);
   Task<Status> merge_layers(LayerKey input_key);
   Task<Result<LayerPtr>> compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs);
 

@@ -16,11 +16,14 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 // In a cluster of many nodes each part of a window is small, so a leader waits for more of them
 // and sends at most about kMaxSmallRequestRate small requests per second.
-constexpr std::size_t kSmallRequestBytes = std::size_t{32} << 10;
-constexpr std::size_t kMaxSmallRequestRate = 4000;
+constexpr std::size_t kSmallRequestBytes = std::size_t{256} << 10;
+constexpr std::size_t kMaxSmallRequestRate = 500;
+constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(300);
 
 Duration get_coalescing_delay(const Placement& placement) {
-  return Duration(std::chrono::seconds(1)) * placement.nodes.size() / kMaxSmallRequestRate;
+  return std::min<Duration>(
+      Duration(std::chrono::seconds(1)) * placement.nodes.size() / kMaxSmallRequestRate,
+      kMaxCoalescingDelay);
 }
 
 SharedBytes charge_bytes(MemoryBudget& budget, const SharedBytes& bytes) {

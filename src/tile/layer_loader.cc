@@ -13,7 +13,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint64_t kMaxConcurrentSteps = 32;
+constexpr std::uint64_t kMaxConcurrentSteps = 64;
 
 }  // namespace
 
@@ -54,9 +54,11 @@ struct LayerLoader::Load {
 };
 
 LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
-                         DeliveryCache& deliveries, Compactor& compactor, ScanClient& scans)
+                         LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
+                         ScanClient& scans)
     : context_(context),
       store_(store),
+      tails_(tails),
       deliveries_(deliveries),
       compactor_(compactor),
       scans_(scans),
@@ -164,6 +166,9 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority prio
   if (LayerPtr stored = store_.find_layer(key)) {
     co_return stored;
   }
+  if (LayerPtr cached = tails_.find_layer(key)) {
+    co_return cached;
+  }
   LayerPtr layer;
   if (step.layer) {
     const SumOptions options{.tiles = key.tiles, .packs_result = step.layer->is_packed()};
@@ -179,7 +184,9 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority prio
     TRAFMAT_CO_ASSIGN(layer, co_await scans_.fetch_layer(key, priority));
   }
   if (get_whole_windows(key.range) != key.range) {
-    co_return charge_layer(context_.memory, std::move(layer));
+    // The open windows of all levels end with the same range.
+    co_return key.tiles.all() ? charge_layer(context_.memory, std::move(layer))
+                              : tails_.insert_layer(key, std::move(layer));
   }
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), priority);
 }

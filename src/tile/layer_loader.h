@@ -15,7 +15,8 @@ namespace trafmat {
 class LayerLoader {
  public:
   LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
-              DeliveryCache& deliveries, Compactor& compactor, ScanClient& scans);
+              LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
+              ScanClient& scans);
 
   // Returns non-empty layers whose sum is that of the matrices of `keys`.
   Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority);
@@ -35,6 +36,7 @@ class LayerLoader {
 
   ServiceContext& context_;
   LayerStore& store_;
+  LayerStore& tails_;  // Caches the ranges after the last whole window of kSplitLevel.
   DeliveryCache& deliveries_;
   Compactor& compactor_;
   ScanClient& scans_;

@@ -43,9 +43,9 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(FeedId feed, OffsetR
             })->nodes;
   }
   const NodeId leader = cluster_.get_placement()->get_log_leader(feed);
-  if (std::ranges::find(nodes, leader) == nodes.end()) {
-    nodes.push_back(leader);
-  }
+  // The leader comes last, because it already sends every frame of the feed three times.
+  std::erase(nodes, leader);
+  nodes.push_back(leader);
   co_return nodes;
 }
 

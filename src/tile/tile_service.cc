@@ -35,6 +35,9 @@ struct TileService::Components {
         executor(context.runtime.get_next_executor()),
         scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
                                     .cache_timeout = config.scan_cache_timeout}),
+        tails(context.memory,
+              {.limit_bytes = get_memory_share(context.memory, config.scan_cache_fraction),
+               .cache_timeout = config.scan_cache_timeout}),
         deliveries(context.memory,
                    get_memory_share(context.memory, config.delivery_cache_fraction)),
         store(context.memory, {.cascade_levels = config.cascade_levels,
@@ -44,11 +47,12 @@ struct TileService::Components {
         scanner(context, config, cluster.get_rpc_server(), log, scan_cache),
         scan_client(context.workers, cluster, log),
         compactor(context, config, executor, store),
-        loader(context, config, store, deliveries, compactor, scan_client),
+        loader(context, config, store, tails, deliveries, compactor, scan_client),
         owner(context, config, executor, cluster, store, deliveries, compactor, loader) {}
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
-    return scan_cache.get_memory_bytes() + deliveries.get_memory_bytes() + store.get_memory_bytes();
+    return scan_cache.get_memory_bytes() + tails.get_memory_bytes() +
+           deliveries.get_memory_bytes() + store.get_memory_bytes();
   }
 
   Task<> run_maintenance() {
@@ -62,6 +66,7 @@ struct TileService::Components {
       co_await sleep_for(kMaintenanceInterval);
       co_await context.workers.run(Priority::kSeal, [this] {
         scan_cache.evict_expired_layers(Clock::now());
+        tails.evict_expired_layers(Clock::now());
         deliveries.evict_windows_before(Clock::now() - config.layer_cache_timeout);
         store.evict_expired_layers(Clock::now());
       });
@@ -74,8 +79,9 @@ struct TileService::Components {
   ServiceContext& context;
   const TileConfig config;
   const Executor executor;  // Of `compactor`, `loader` and `owner`.
-  // These three are reclaimed in this order.
+  // These four are reclaimed in this order.
   LayerStore scan_cache;
+  LayerStore tails;
   DeliveryCache deliveries;
   LayerStore store;
   Distributor distributor;

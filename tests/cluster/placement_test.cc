@@ -71,6 +71,29 @@ void expect_balanced_roles(const Placement& placement) {
   ASSERT_THAT(eligible, testing::Contains(placement.publisher));
 }
 
+TEST(PlacementTest, DedicatedNodeLeadsOnlyItsFeedsWhileOtherNodesAreUp) {
+  Placement placement = create_formed_placement({100, 100}, 4);
+  const NodeInfo dedicated_node{.id = 2, .incarnation = 1, .dedicated_feeds = {3}};
+  apply_node_join(placement, dedicated_node);
+  assign_roles(placement);
+  EXPECT_EQ(placement.get_log_leader(3), 2U);
+  EXPECT_EQ(std::ranges::count(placement.feeds, 2U, &FeedInfo::leader), 1);
+  EXPECT_TRUE(placement.get_owned_tiles(2).none());
+  EXPECT_EQ(decode_node_info(encode_node_info(dedicated_node))->dedicated_feeds,
+            dedicated_node.dedicated_feeds);
+
+  placement.nodes[2].is_up = false;
+  assign_roles(placement);
+  EXPECT_LT(placement.get_log_leader(3), 2U);
+
+  for (NodeInfo& node : placement.nodes) {
+    node.is_up = node.id == 2;
+  }
+  assign_roles(placement);
+  EXPECT_EQ(std::ranges::count(placement.feeds, 2U, &FeedInfo::leader), 4);
+  EXPECT_TRUE(placement.get_owned_tiles(2).all());
+}
+
 TEST(PlacementTest, RandomChangesKeepRolesBalancedStableAndEncodable) {
   std::mt19937 random(1);
   Placement placement = create_formed_placement({100, 100, 100, 100, 100}, 8);
