@@ -17,6 +17,10 @@ class Inflater {
   // Advances `input` and returns the output size, which is 0 only if `input` is exhausted.
   Result<std::size_t> decompress_bytes(ByteSpan& input, std::span<std::uint8_t> output) {
     while (true) {
+      // Block devices and archivers pad a member with zeros, which gzip(1) also ignores.
+      while (!is_within_member_ && !input.empty() && input.front() == 0) {
+        input = input.subspan(1);
+      }
       is_within_member_ |= !input.empty();
       state_->next_in = const_cast<std::uint8_t*>(input.data());
       state_->avail_in = static_cast<std::uint32_t>(input.size());

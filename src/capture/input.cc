@@ -46,6 +46,9 @@ Result<InputKind> detect_kind(const std::string& name) {
     return InputKind::kUdpSocket;
   }
   if (struct stat status{}; stat(name.c_str(), &status) == 0) {
+    if (S_ISDIR(status.st_mode)) {
+      return make_system_error(EISDIR, name);
+    }
     return S_ISREG(status.st_mode) ? InputKind::kFile : InputKind::kStream;
   }
   const int error_number = errno;
@@ -53,6 +56,16 @@ Result<InputKind> detect_kind(const std::string& name) {
     return InputKind::kInterface;
   }
   return make_system_error(error_number, name);
+}
+
+Result<std::unique_ptr<ByteSource>> open_byte_source(const std::string& name,
+                                                     const StopFlag& stop) {
+  FileDescriptor descriptor(name == "-" ? dup(STDIN_FILENO)
+                                        : open(name.c_str(), O_RDONLY | O_CLOEXEC));
+  if (descriptor.get() < 0) {
+    return make_system_error(errno, "open");
+  }
+  return make_descriptor_source(std::move(descriptor), stop);
 }
 
 Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input,
@@ -63,13 +76,24 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input,
   if (input.kind == InputKind::kUdpSocket) {
     return open_sflow_listener(input.name.substr(kUdpScheme.size()), input.sflow_senders, stop);
   }
-  FileDescriptor descriptor(input.name == "-" ? dup(STDIN_FILENO)
-                                              : open(input.name.c_str(), O_RDONLY | O_CLOEXEC));
-  if (descriptor.get() < 0) {
-    return make_system_error(errno, "open");
+  TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));
+  return open_stream_source(std::move(bytes), input.format, input.name);
+}
+
+Status verify_unnamed_checksums(const Input& input, const StopFlag& stop) {
+  struct stat status{};
+  const bool is_redirected_file =
+      input.name == "-" && fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode);
+  if (input.kind != InputKind::kFile && !is_redirected_file) {
+    return {};
   }
-  return open_stream_source(make_descriptor_source(std::move(descriptor), stop), input.format,
-                            input.name);
+  const off_t initial_offset = is_redirected_file ? lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
+  TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));
+  TRAFMAT_TRY(verify_stream_checksums(std::move(bytes), input.format, input.name));
+  if (is_redirected_file && lseek(STDIN_FILENO, initial_offset, SEEK_SET) < 0) {
+    return make_system_error(errno, "lseek");
+  }
+  return {};
 }
 
 }  // namespace
@@ -96,6 +120,11 @@ Result<std::unique_ptr<HeaderSource>> Input::open_source(const StopFlag& stop) c
     return prefix_error(get_display_name(), source.error());
   }
   return std::make_unique<NamedSource>(get_display_name(), std::move(*source));
+}
+
+Status Input::verify_checksums(const StopFlag& stop) const {
+  const Status status = verify_unnamed_checksums(*this, stop);
+  return status.ok() ? status : prefix_error(get_display_name(), status.error());
 }
 
 std::vector<std::string> describe_losses(const InputStatistics& statistics) {

@@ -27,6 +27,10 @@ struct Input {
   // `stop` must outlive the source. Errors, including the source's, begin with the input's name.
   [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop) const;
 
+  // Decompresses a gzip file, also one that is standard input, and discards the output. A source
+  // reaches a checksum only after the headers that it covers. Does not read a pipe or live input.
+  [[nodiscard]] Status verify_checksums(const StopFlag& stop) const;
+
   // Whether the input ends only by a StopFlag.
   [[nodiscard]] bool is_live() const {
     return kind == InputKind::kInterface || kind == InputKind::kUdpSocket;

@@ -29,9 +29,9 @@ class PcapParser final : public CaptureParser {
     while (bytes.size() >= kRecordHeaderBytes) {
       const std::size_t captured_bytes = load_field<std::uint32_t>(bytes, 8);
       if (captured_bytes > kMaxPacketBytes) {
+        // The message omits the length, which is packet data if the previous length was wrong.
         return make_error(ErrorCode::kInvalidArgument,
-                          "corrupt pcap record: captured length {} exceeds {}", captured_bytes,
-                          kMaxPacketBytes);
+                          "corrupt pcap record: the captured length exceeds {}", kMaxPacketBytes);
       }
       if (bytes.size() < kRecordHeaderBytes + captured_bytes) {
         break;

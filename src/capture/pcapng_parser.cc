@@ -33,9 +33,9 @@ std::size_t get_fixed_field_bytes(std::uint32_t type) {
   }
 }
 
-[[gnu::cold]] Error make_field_error(std::string_view field, std::size_t value) {
-  return make_error(ErrorCode::kInvalidArgument, "corrupt pcapng block: invalid {} {}", field,
-                    value);
+// The message omits the field's value, which can be a real address in a corrupt file.
+[[gnu::cold]] Error make_field_error(std::string_view field) {
+  return make_error(ErrorCode::kInvalidArgument, "corrupt pcapng block: invalid {}", field);
 }
 
 class PcapngParser final : public CaptureParser {
@@ -49,13 +49,13 @@ class PcapngParser final : public CaptureParser {
       const std::size_t length = load_field<std::uint32_t>(bytes, 4);
       if (length < kFramingBytes + get_fixed_field_bytes(type) || length > kMaxBlockBytes ||
           length % 4 != 0) {
-        return make_field_error("length", length);
+        return make_field_error("length");
       }
       if (bytes.size() < length) {
         break;
       }
       if (load_field<std::uint32_t>(bytes, length - 4) != length) {
-        return make_field_error("trailer for length", length);
+        return make_field_error("trailer");
       }
       TRAFMAT_TRY(parse_block(type, bytes.subspan(8, length - kFramingBytes), packets));
       bytes = bytes.subspan(length);
@@ -123,10 +123,10 @@ class PcapngParser final : public CaptureParser {
   Status add_packet(std::size_t interface_index, std::size_t captured_bytes, ByteSpan data,
                     std::vector<CapturedPacket>& packets) const {
     if (interface_index >= interfaces_.size()) {
-      return make_field_error("interface id", interface_index);
+      return make_field_error("interface id");
     }
     if (captured_bytes > data.size()) {
-      return make_field_error("captured length", captured_bytes);
+      return make_field_error("captured length");
     }
     const Result<LinkLayer>& link_layer = interfaces_[interface_index].link_layer;
     if (!link_layer.ok()) {

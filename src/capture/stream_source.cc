@@ -106,4 +106,18 @@ Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSou
   return std::make_unique<CaptureSource>(std::move(input));
 }
 
+Status verify_stream_checksums(std::unique_ptr<ByteSource> bytes, InputFormat format,
+                               std::string_view file_name) {
+  InputBuffer input(std::move(bytes));
+  TRAFMAT_ASSIGN(const bool is_gzip, detect_gzip(input, format, file_name));
+  if (!is_gzip) {
+    return {};
+  }
+  InputBuffer output(make_gzip_source(std::move(input)));
+  for (bool has_more = true; has_more; output.consume_bytes(output.get_bytes().size())) {
+    TRAFMAT_ASSIGN(has_more, output.read_more());
+  }
+  return {};
+}
+
 }  // namespace trafmat

@@ -21,4 +21,8 @@ Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSou
                                                          InputFormat format,
                                                          std::string_view file_name = {});
 
+// If open_stream_source() would decompress `bytes`, reads them to the end to verify the checksums.
+Status verify_stream_checksums(std::unique_ptr<ByteSource> bytes, InputFormat format,
+                               std::string_view file_name);
+
 }  // namespace trafmat

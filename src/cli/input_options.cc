@@ -46,6 +46,7 @@ boost::json::object convert_input_statistics(const Input& input,
                        {"sequence_gaps", sflow->sequence_gap_count},
                        {"missing_datagrams", sflow->missing_datagram_count},
                        {"late_datagrams", sflow->late_datagram_count},
+                       {"duplicate_datagrams", sflow->duplicate_datagram_count},
                        {"malformed_datagrams", sflow->malformed_datagram_count},
                        {"ignored_packets", sflow->ignored_packet_count}};
   }

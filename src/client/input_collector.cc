@@ -23,6 +23,7 @@ std::span<const PacketHeader> take_prefix(std::span<const PacketHeader>& headers
 Status InputCollector::collect_input(FeedWriterConfig config, std::string token) {
   // Opening the writer fences the feed's collector, so an unusable input must fail before that.
   // Only a stream cannot be checked without waiting for its data.
+  TRAFMAT_TRY(input_.verify_checksums(stop_));
   if (input_.kind == InputKind::kFile) {
     TRAFMAT_ASSIGN(config.input_aliases, compute_input_aliases(input_));
     TRAFMAT_TRY(fetch_headers());

@@ -103,12 +103,13 @@ TEST(StreamSourceTest, ErrorNamesCauseAndFollowsIntactPackets) {
   expect_error("", 0, "not a pcap or pcapng capture");
   expect_error(std::string(100, 'x'), 0, "not a pcap or pcapng capture");
   expect_error(make_pcap_file({packet}, 147), 0, "unsupported link type 147");
-  expect_error(make_pcap_file({packet}) + encode_u32({0, 0, UINT32_MAX, 0}), 1, "captured length");
+  expect_error(make_pcap_file({packet}) + encode_u32({0, 0, UINT32_MAX, 0}), 1,
+               "captured length exceeds");
   expect_error(pcapng + make_interface(189) + make_enhanced_packet(1, packet), 1, "link type 189");
-  expect_error(pcapng + make_enhanced_packet(1, packet), 1, "interface id 1");
-  expect_error(pcapng + make_section() + make_enhanced_packet(0, packet), 1, "interface id 0");
-  expect_error(pcapng + make_pcapng_block(6, encode_u32({0, 0, 0, 4, 4})), 1, "captured length 4");
-  expect_error(pcapng + encode_u32({6, 12, 12}), 1, "invalid length 12");
+  expect_error(pcapng + make_enhanced_packet(1, packet), 1, "interface id");
+  expect_error(pcapng + make_section() + make_enhanced_packet(0, packet), 1, "interface id");
+  expect_error(pcapng + make_pcapng_block(6, encode_u32({0, 0, 0, 4, 4})), 1, "captured length");
+  expect_error(pcapng + encode_u32({6, 12, 12}), 1, "invalid length (after 1 packets)");
   expect_error(pcapng + encode_u32({9, 12, 16}), 1, "trailer");
   expect_error(pcapng + encode_u32({0x0A0D0D0A, 28, 0}), 1, "byte-order magic");
 
@@ -125,6 +126,14 @@ TEST(StreamSourceTest, ReadsConcatenatedGzipMembers) {
   ASSERT_OK(input.status);
   EXPECT_FALSE(input.statistics.is_truncated);
   EXPECT_TRUE(encode_headers(input) == headers);
+}
+
+TEST(StreamSourceTest, IgnoresZeroPaddingAfterGzipMembers) {
+  const std::string member = compress_gzip(make_random_bytes(90)) + std::string(512, 0);
+  const DecodedInput input = decode_input(member + member, InputFormat::kHdr);
+  ASSERT_OK(input.status);
+  EXPECT_EQ(input.headers.size(), 20U);
+  EXPECT_FALSE(input.statistics.is_truncated);
 }
 
 TEST(StreamSourceTest, GzipMemberWithoutTrailerIsTruncated) {
