@@ -83,6 +83,11 @@ json::object encode_transaction(const EtcdTransaction& transaction) {
     operations.emplace_back(json::object()).get_object()["request_delete_range"] =
         encode_range(range);
   }
+  // Without an operation, etcd evaluates the conditions on one member's possibly stale copy.
+  if (operations.empty()) {
+    operations.emplace_back(json::object()).get_object()["request_range"] =
+        json::object{{"key", absl::Base64Escape("/")}, {"count_only", true}};
+  }
   return {{"compare", std::move(comparisons)}, {"success", std::move(operations)}};
 }
 

@@ -115,6 +115,16 @@ TEST_F(EtcdClientTest, ToleratesAPausedMember) {
   }));
 }
 
+TEST_F(EtcdClientTest, MemberWithoutQuorumConfirmsNoCondition) {
+  start_etcd(3);
+  const EtcdTransaction comparison{.conditions = {{"key", 0}}};
+  ASSERT_TRUE(wait_until([&] { return commit_transaction(comparison).ok(); }));
+  etcd_->kill_member(1);
+  etcd_->kill_member(2);
+
+  EXPECT_FALSE(commit_transaction(comparison).ok());
+}
+
 TEST_F(EtcdClientTest, RecoversAfterEtcdRestarts) {
   start_etcd(1);
   ASSERT_OK(commit_transaction({.puts = {{"key", "value"}}}));
