@@ -21,6 +21,8 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr std::size_t kBodyPartBytes = std::size_t{64} << 10;
+// Beast's default of 8 KiB is too small for an export's header, which lists a range for each feed.
+constexpr std::uint32_t kMaxHeaderBytes = 64 << 10;
 
 HttpClientResponse convert_header(const http::response_header<>& header) {
   HttpClientResponse response{.status = header.result_int()};
@@ -161,6 +163,7 @@ Task<Result<HttpClientResponse>> HttpConnection::receive_header(Duration timeout
     co_return *session->failure;
   }
   session->parser.emplace().body_limit(UINT64_MAX);
+  session->parser->header_limit(kMaxHeaderBytes);
   const StreamTimeout stream_timeout(*session->stream, deadline - Clock::now());
   boost::system::error_code error;
   co_await http::async_read_header(*session->stream, session->input, *session->parser,

@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 namespace http = boost::beast::http;
 
 constexpr Duration kTimeout = 2min;
+constexpr std::size_t kLargeHeaderBytes = 48 << 10;
 
 // The server echoes each request's body. The target selects how.
 class HttpConnectionTest : public testing::TestWithParam<bool> {
@@ -45,6 +46,9 @@ class HttpConnectionTest : public testing::TestWithParam<bool> {
       co_await http::async_read(stream, buffer, request = {}, token);
       http::response<http::string_body> response(http::status::accepted, 11, request.body());
       response.set("X-Echo", request["X-Test"]);
+      if (request.target() == "/large-header") {
+        response.set("X-Echo", std::string(kLargeHeaderBytes, 'x'));
+      }
       response.prepare_payload();
       // Beast would write an empty body as two final chunks.
       if (request.target() == "/chunked" && !request.body().empty()) {
@@ -81,6 +85,12 @@ class HttpConnectionTest : public testing::TestWithParam<bool> {
 
 INSTANTIATE_TEST_SUITE_P(Transports, HttpConnectionTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Tls" : "Tcp"; });
+
+TEST_P(HttpConnectionTest, AcceptsAHeaderThatListsEveryFeed) {
+  const auto response = execute_request("/large-header", "body");
+  ASSERT_OK(response);
+  EXPECT_EQ(response->headers.at("x-echo").size(), kLargeHeaderBytes);
+}
 
 TEST_P(HttpConnectionTest, RequestsShareOneConnection) {
   for (const std::size_t size : {0, 1, 65536, 900000}) {
