@@ -86,10 +86,16 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
 }
 
 Status make_directories(const std::filesystem::path& path) {
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error) {
-    return make_system_error(error.value(), "cannot create " + path.string());
+  std::filesystem::path directory;
+  for (const std::filesystem::path& component : path) {
+    directory /= component;
+    std::error_code error;
+    // A new directory survives a power loss only once its parent is synchronized.
+    if (std::filesystem::create_directory(directory, error)) {
+      TRAFMAT_TRY(sync_directory(directory / ".."));
+    } else if (error) {
+      return make_system_error(error.value(), "cannot create " + directory.string());
+    }
   }
   return {};
 }

@@ -26,7 +26,6 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path, Nod
   directory.path_ = path;
   directory.node_ = node;
   TRAFMAT_TRY(make_directories(path));
-  TRAFMAT_TRY(sync_directory(path / ".."));
   TRAFMAT_ASSIGN(directory.lock_, open_file(path, O_RDONLY | O_DIRECTORY));
   if (flock(directory.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     return make_error(ErrorCode::kConflict, "another process uses data_directory={}",
