@@ -29,7 +29,7 @@ ClusterFile convert_document(const json::value& document, const std::filesystem:
     cluster.nodes.push_back({.id = json::value_to<NodeId>(node.at("id")),
                              .pid = get_optional_field<int>(node, "pid"),
                              .http_address = json::value_to<std::string>(node.at("http_address")),
-                             .rpc_address = json::value_to<std::string>(node.at("rpc_address")),
+                             .rpc_address = get_optional_field<std::string>(node, "rpc_address"),
                              .config_path = get_path(node, "config_path"),
                              .data_directory = get_path(node, "data_directory")});
   }
@@ -60,7 +60,7 @@ Result<ClusterFile> read_cluster_file(const std::filesystem::path& path) {
   } catch (const std::exception&) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is not a cluster file: expected JSON with a list \"nodes\" of objects "
-                      "with id, http_address and rpc_address",
+                      "with id and http_address",
                       path.string());
   }
 }

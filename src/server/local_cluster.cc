@@ -34,6 +34,28 @@ Status check_running(ChildProcess& process, const Path& log_path) {
                     log ? log->substr(log->rfind('\n') + 1) : log.error().message);
 }
 
+// Returns the resources of one of `node_count` nodes that share the machine.
+NodeConfig compute_resource_share(std::uint32_t node_count) {
+  const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
+  // Twice a node's share of workers lets a query use idle cores.
+  return {.memory_limit_bytes = get_physical_memory_bytes() / 2 / node_count,
+          .worker_thread_count = std::max(2U, std::min(cpu_count, 2 * cpu_count / node_count)),
+          .io_thread_count = std::clamp(2 * cpu_count / (3 * node_count), 1U, 8U)};
+}
+
+// Keeps each value that differs from `old_share`, because the operator has set it.
+void replace_resource_share(const NodeConfig& old_share, const NodeConfig& new_share,
+                            NodeConfig& config) {
+  const auto replace_field = [&](auto field) {
+    if (config.*field == 0 || config.*field == old_share.*field) {
+      config.*field = new_share.*field;
+    }
+  };
+  replace_field(&NodeConfig::memory_limit_bytes);
+  replace_field(&NodeConfig::worker_thread_count);
+  replace_field(&NodeConfig::io_thread_count);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<LocalCluster>> LocalCluster::start(LocalClusterOptions options) {
@@ -42,7 +64,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(LocalClusterOptions op
   options.executable = std::filesystem::weakly_canonical(options.executable);
   auto cluster = std::make_unique<LocalCluster>(std::move(options));
   TRAFMAT_TRY(cluster->lock_directory());
-  TRAFMAT_TRY(cluster->load_node_template());
+  TRAFMAT_TRY(cluster->load_node_configs());
   TRAFMAT_TRY(cluster->prepare_key());
   TRAFMAT_TRY(cluster->assign_addresses());
   TRAFMAT_TRY(cluster->write_node_configs());
@@ -112,7 +134,21 @@ Status LocalCluster::lock_directory() {
   return {};
 }
 
-Status LocalCluster::load_node_template() {
+Result<NodeConfig> LocalCluster::create_initial_config() const {
+  const Path config_directory = get_config_path(0).parent_path();
+  NodeConfig config{.credentials_file = config_directory / "credentials.json"};
+  config.cluster.initial_node_count = options_.node_count;
+  config.cluster.initial_feed_count = std::max(options_.feed_count, 1U);
+  // Without mutual TLS, etcd would accept requests from any web page in a local browser.
+  config.cluster.etcd_tls = get_tls_files(config_directory);
+  TRAFMAT_TRY(issue_certificate(config_directory, {"127.0.0.1"}, config_directory));
+  TRAFMAT_TRY(ensure_credentials(
+      config.credentials_file, options_.directory / "tokens",
+      {{.name = "reveal", .roles = {std::string(kAnalystRole), std::string(kRevealRole)}}}));
+  return config;
+}
+
+Status LocalCluster::load_node_configs() {
   NodeId existing_count = 0;
   while (std::filesystem::exists(get_config_path(existing_count))) {
     ++existing_count;
@@ -124,34 +160,28 @@ Status LocalCluster::load_node_template() {
     return make_error(ErrorCode::kInvalidArgument, "{} holds {} nodes, more than node_count={}",
                       options_.directory.string(), existing_count, options_.node_count);
   }
-  NodeConfig& config = node_template_;
-  if (existing_count > 0) {
-    TRAFMAT_ASSIGN(config, read_node_config(get_config_path(0)));
-  } else {
-    const Path config_directory = get_config_path(0).parent_path();
-    config.cluster.initial_node_count = options_.node_count;
-    config.cluster.initial_feed_count = std::max(options_.feed_count, 1U);
-    // Without mutual TLS, etcd would accept requests from any web page in a local browser.
-    config.cluster.etcd_tls = get_tls_files(config_directory);
-    TRAFMAT_TRY(issue_certificate(config_directory, {"127.0.0.1"}, config_directory));
-    config.credentials_file = config_directory / "credentials.json";
-    TRAFMAT_TRY(ensure_credentials(
-        config.credentials_file, options_.directory / "tokens",
-        {{.name = "reveal", .roles = {std::string(kAnalystRole), std::string(kRevealRole)}}}));
+  TRAFMAT_ASSIGN(const NodeConfig new_node_config, existing_count > 0
+                                                       ? read_node_config(get_config_path(0))
+                                                       : create_initial_config());
+  for (NodeId node = 0; node < options_.node_count; ++node) {
+    NodeConfig& config = node_configs_.emplace_back(new_node_config);
+    config.cluster.node_id = node;
+    config.data_directory = options_.directory / fmt::format("node-{}", node);
+    if (node < existing_count) {
+      TRAFMAT_ASSIGN(config, read_node_config(get_config_path(node)));
+    }
+    replace_resource_share(compute_resource_share(std::max(existing_count, 1U)),
+                           compute_resource_share(options_.node_count), config);
+    if (options_.memory_limit_bytes != 0) {
+      config.memory_limit_bytes = options_.memory_limit_bytes;
+    }
+    TRAFMAT_TRY(apply_settings(options_.settings, config));
   }
-  // The nodes share the machine. Twice a node's share of workers lets a query use idle cores.
-  const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
-  config.worker_thread_count =
-      std::max(2U, std::min(cpu_count, 2 * cpu_count / options_.node_count));
-  config.io_thread_count = std::clamp(2 * cpu_count / (3 * options_.node_count), 1U, 8U);
-  config.memory_limit_bytes = options_.memory_limit_bytes != 0
-                                  ? options_.memory_limit_bytes
-                                  : get_physical_memory_bytes() / 2 / options_.node_count;
-  return apply_settings(options_.settings, config);
+  return {};
 }
 
 Status LocalCluster::prepare_key() {
-  Path& key_file = node_template_.key_file;
+  Path key_file = node_configs_.front().key_file;
   if (!options_.key_file.empty()) {
     TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(options_.key_file));
     if (const auto existing_key = load_key_file(key_file); existing_key && *existing_key != key) {
@@ -164,6 +194,9 @@ Status LocalCluster::prepare_key() {
     TRAFMAT_TRY(ensure_key_file(key_file));
   }
   cluster_file_.key_file = key_file;
+  for (NodeConfig& config : node_configs_) {
+    config.key_file = key_file;
+  }
   return {};
 }
 
@@ -175,9 +208,8 @@ Status LocalCluster::assign_addresses() {
   const PortLayout layout{ports_.first_port};
   TRAFMAT_TRY(layout.check_capacity(options_.node_count));
   const auto format_loopback = [](std::size_t port) { return fmt::format("127.0.0.1:{}", port); };
-  std::vector<std::string>& endpoints = node_template_.cluster.etcd_endpoints;
-  endpoints.clear();
-  etcd_.resize(get_etcd_member_count(node_template_.cluster.initial_node_count));
+  std::vector<std::string> endpoints;
+  etcd_.resize(get_etcd_member_count(node_configs_.front().cluster.initial_node_count));
   for (std::size_t member = 0; member < etcd_.size(); ++member) {
     endpoints.push_back(format_loopback(layout.get_etcd_client_port(member)));
     cluster_file_.etcd.push_back({.client_address = endpoints.back()});
@@ -186,24 +218,22 @@ Status LocalCluster::assign_addresses() {
   for (NodeId node = 0; node < options_.node_count; ++node) {
     // Another cluster on these ports would answer the readiness checks.
     TRAFMAT_TRY(check_port_is_free(layout.get_http_port(node)));
-    cluster_file_.nodes.push_back(
-        {.id = node,
-         .http_address = format_loopback(layout.get_http_port(node)),
-         .rpc_address = format_loopback(layout.get_rpc_port(node)),
-         .config_path = get_config_path(node),
-         .data_directory = options_.directory / fmt::format("node-{}", node)});
+    ClusterConfig& cluster = node_configs_[node].cluster;
+    cluster.etcd_endpoints = endpoints;
+    cluster.http_address = format_loopback(layout.get_http_port(node));
+    cluster.rpc_address = format_loopback(layout.get_rpc_port(node));
+    cluster_file_.nodes.push_back({.id = node,
+                                   .http_address = cluster.http_address,
+                                   .rpc_address = cluster.rpc_address,
+                                   .config_path = get_config_path(node),
+                                   .data_directory = node_configs_[node].data_directory});
   }
   return {};
 }
 
 Status LocalCluster::write_node_configs() const {
-  for (const ClusterFileNode& node : cluster_file_.nodes) {
-    NodeConfig config = node_template_;
-    config.cluster.node_id = node.id;
-    config.cluster.http_address = node.http_address;
-    config.cluster.rpc_address = node.rpc_address;
-    config.data_directory = node.data_directory;
-    TRAFMAT_TRY(write_node_config(node.config_path, std::move(config), options_.directory));
+  for (NodeId node = 0; node < node_configs_.size(); ++node) {
+    TRAFMAT_TRY(write_node_config(get_config_path(node), node_configs_[node], options_.directory));
   }
   return {};
 }
@@ -224,7 +254,7 @@ Status LocalCluster::start_etcd(std::size_t member) {
                       .data_directory = options_.directory / fmt::format("etcd-{}", member),
                       .client_url = "https://" + entry.client_address,
                       .listen_client_url = "https://" + entry.client_address,
-                      .tls = node_template_.cluster.etcd_tls};
+                      .tls = node_configs_.front().cluster.etcd_tls};
   // etcd stores its peer URLs. Unix sockets, which it creates in its working directory, stay valid
   // when the cluster reopens on other ports.
   for (std::size_t index = 0; index < etcd_.size(); ++index) {
@@ -258,7 +288,7 @@ Status LocalCluster::wait_until_serving() {
     TRAFMAT_TRY(retry_request(node, "GET", "/healthz"));
   }
   const ClusterFileNode& first_node = cluster_file_.nodes.front();
-  for (FeedId feed = node_template_.cluster.initial_feed_count; feed < options_.feed_count;
+  for (FeedId feed = node_configs_.front().cluster.initial_feed_count; feed < options_.feed_count;
        ++feed) {
     TRAFMAT_TRY(retry_request(first_node, "PUT", fmt::format("/v1/feeds/{}", feed)));
   }

@@ -22,7 +22,7 @@ struct LocalClusterOptions {
   std::uint32_t feed_count = 0;
   std::filesystem::path key_file;  // If empty: the cluster's existing key, or a generated one.
   std::uint16_t base_port = 0;     // 0 selects free ports.
-  // Per node. 0 divides half of the machine's memory among the nodes.
+  // Per node. 0 keeps an earlier limit, or divides half of the machine's memory among the nodes.
   std::uint64_t memory_limit_bytes = 0;
   // Further settings for every node, each "key=value" as in the node's configuration file, such as
   // "retention_size=1GiB".
@@ -61,7 +61,8 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path get_etcd_log_path(std::size_t member) const;
 
   Status lock_directory();
-  Status load_node_template();
+  Result<NodeConfig> create_initial_config() const;
+  Status load_node_configs();
   Status prepare_key();
   Status assign_addresses();
   Status write_node_configs() const;
@@ -74,7 +75,7 @@ class LocalCluster {
 
   LocalClusterOptions options_;
   FileDescriptor directory_lock_;
-  NodeConfig node_template_;
+  std::vector<NodeConfig> node_configs_;
   PortRange ports_;
   ClusterFile cluster_file_;
   std::vector<ChildProcess> etcd_;

@@ -1,3 +1,7 @@
+import json
+import tomllib
+from pathlib import Path
+
 import pytest
 from harness.processes import run_trafmat
 
@@ -43,3 +47,27 @@ def test_directory_in_use_and_wrong_key_are_refused(start_cluster, tmp_path):
     (tmp_path / "other-key").write_bytes(bytes(32))
     assert "differs" in run_trafmat(*up, "--key-file", tmp_path / "other-key", check=False).stderr
     cluster.start()
+
+
+def test_reopening_keeps_the_settings_of_each_node(start_cluster, tmp_path):
+    cluster = start_cluster("--memory-limit", "300MiB", node_count=2)
+    cluster.stop()
+    moved_directory = Path(cluster.nodes[1]["data_directory"]).rename(tmp_path / "moved")
+    path = Path(cluster.nodes[1]["config_path"])
+    path.write_text(path.read_text().replace("../node-1", str(moved_directory)) + "weight = 50\n")
+
+    cluster.start("--nodes", 3)
+    configs = [tomllib.loads(Path(node["config_path"]).read_text()) for node in cluster.nodes]
+    assert [config.get("weight") for config in configs] == [None, 50, None]
+    assert {config["memory_limit"] for config in configs} == {"300MiB"}
+    assert cluster.nodes[1]["data_directory"] == str(moved_directory)
+    assert not (cluster.directory / "node-1").exists()
+
+
+def test_analyst_needs_only_http_addresses(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    path = tmp_path / "analyst.json"
+    path.write_text(json.dumps({"nodes": [{"id": 0, "http_address": cluster.api.addresses[0]}]}),
+                    encoding="utf-8-sig")
+    status = json.loads(run_trafmat("status", "--cluster", path, "--format", "json").stdout)
+    assert len(status["feeds"]) == 1
