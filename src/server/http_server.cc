@@ -118,7 +118,12 @@ class HttpSession {
                              body_bytes, max_body_bytes);
       }
       parser.body_limit(max_body_bytes);
-      TRAFMAT_CO_ASSIGN(reservation, co_await context_.memory.reserve(body_bytes, kMemoryTimeout));
+      // On the smallest nodes the largest body exceeds the budget, and would get 429 forever. It
+      // reserves the majority instead, so that it is admitted, but only one at a time.
+      const std::size_t reserved_bytes =
+          std::min(body_bytes, context_.memory.get_limit_bytes() / 2 + 1);
+      TRAFMAT_CO_ASSIGN(reservation,
+                        co_await context_.memory.reserve(reserved_bytes, kMemoryTimeout));
       TRAFMAT_CO_ASSIGN(routed.request.body, co_await read_body(parser));
       reservation.shrink_to(routed.request.body.size());
     }

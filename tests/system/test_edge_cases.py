@@ -1,0 +1,55 @@
+"""The extremes of batch sizes, counts and cluster shapes."""
+
+import json
+
+import numpy as np
+import pytest
+from harness.processes import wait_until
+from harness.reference import HEADER, check_answer, make_headers
+
+WINDOW = 1 << 17
+MAX_BATCH_SIZE = 1 << 22
+
+
+def post_batches(api, batches):
+    """Sends consecutive batches to feed 0, and returns the `duplicate` field of each response."""
+    sequences = np.cumsum([0, *map(len, batches)])
+    return [api.post_batch(0, sequence, batch).json["duplicate"]
+            for sequence, batch in zip(sequences, batches)]
+
+
+def test_invalid_batches_at_window_boundaries_survive_a_restart(start_cluster):
+    cluster = start_cluster(feed_count=2)
+    invalid = make_headers(1, 5, invalid_share=1)
+    valid = make_headers(2, 2 * WINDOW, invalid_share=0)
+    batches = [invalid, valid[:WINDOW], invalid, valid[WINDOW:-1], invalid,
+               np.concatenate([valid[-1:], invalid]), invalid]
+    feeds = {0: np.concatenate(batches), 1: valid[:0]}
+    assert not any(post_batches(cluster.api, batches))
+    targets = [f"/v1/query?feeds=0&level={level}&index={index}"
+               for level, index in [(17, 0), (17, 1), (18, 0)]]
+    bodies = [cluster.api.request("GET", target).body for target in targets]
+
+    cluster.stop()
+    cluster.start()
+    assert all(post_batches(cluster.api, batches))
+    for target, body in zip(targets, bodies):
+        assert cluster.api.request("GET", target).body == body
+        check_answer(json.loads(body), cluster.key, feeds)
+    wait_until(lambda: cluster.api.query(level=27, index="open")["valid_packets"] == len(valid))
+    for level in (17, 27):
+        check_answer(cluster.api.query(level=level, index="open"), cluster.key, feeds)
+
+
+@pytest.mark.parametrize("memory_limit", ["64MiB", "192MiB"])
+def test_small_nodes_accept_the_largest_batch(start_cluster, memory_limit):
+    cluster = start_cluster("--memory-limit", memory_limit)
+    headers = np.zeros(MAX_BATCH_SIZE + 1, HEADER)
+    for seed, field in enumerate(["source", "destination"]):
+        headers[field] = np.random.default_rng(seed).integers(0, 2**32, len(headers))
+    assert cluster.api.post_batch(0, 0, headers).status == 413
+    for is_duplicate in (False, True):
+        assert cluster.api.post_batch(0, 0, headers[:-1]).json == {
+            "next_sequence": MAX_BATCH_SIZE, "duplicate": is_duplicate}
+    check_answer(cluster.api.query(level=17, index=31), cluster.key, {0: headers})
+    assert cluster.api.query(level=22, index=0)["unique_links"] == MAX_BATCH_SIZE
