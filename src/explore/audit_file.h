@@ -1,17 +1,20 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "common/clock.h"
+#include "common/identifiers.h"
 #include "common/result.h"
 
-// One node's audit records: JSON objects with a `time` field, one per line.
+// One node's audit records: JSON objects with `time` and `node` fields, one per line.
 namespace trafmat {
 
 // Keeps the newest `limit` distinct records that are older than `before_time`.
@@ -33,6 +36,19 @@ class AuditPage {
 
 // Blocks until `record` is durable. Calls for one `path` must not overlap.
 Status append_audit_record(const std::filesystem::path& path, const std::string& record);
+
+// As append_audit_record(), for each of `records` that `path` lacks.
+Status restore_audit_records(const std::filesystem::path& path, std::set<std::string> records);
+
+struct AuditChunk {
+  std::map<NodeId, std::vector<std::string>> records;  // By the node that created them.
+  std::uint64_t end_offset = 0;
+};
+
+// Reads about `max_bytes` from `offset`, which is 0 or an earlier chunk's end. At the end of the
+// file, the chunk ends at `offset`.
+Result<AuditChunk> read_audit_chunk(const std::filesystem::path& path, std::uint64_t offset,
+                                    std::size_t max_bytes);
 
 // Adds every record of `path` to `page`. A missing file has none.
 Status read_audit_records(const std::filesystem::path& path, AuditPage& page);

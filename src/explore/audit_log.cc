@@ -16,6 +16,11 @@ constexpr RpcMethod<wire::AuditAppendRequest, wire::AuditAppendResponse> kAppend
     "audit.append"};
 constexpr RpcMethod<wire::AuditListRequest, wire::AuditListResponse> kListAuditMethod{
     "audit.list", TrafficClass::kBulk};
+constexpr RpcMethod<wire::AuditRestoreRequest, wire::AuditAppendResponse> kRestoreAuditMethod{
+    "audit.restore", TrafficClass::kBulk};
+
+constexpr Duration kRepairCheckInterval = std::chrono::seconds(1);
+constexpr std::size_t kRepairChunkBytes = std::size_t{1} << 20;
 
 Task<RpcResult<wire::AuditAppendResponse>> append_local_record(wire::AuditAppendRequest request,
                                                                const std::filesystem::path& path,
@@ -23,6 +28,12 @@ Task<RpcResult<wire::AuditAppendResponse>> append_local_record(wire::AuditAppend
   TRAFMAT_CO_TRY(co_await disk_thread.run(
       Priority::kIngest, [&] { return append_audit_record(path, request.record()); }));
   co_return wire::AuditAppendResponse();
+}
+
+RpcResult<wire::AuditAppendResponse> restore_local_records(const wire::AuditRestoreRequest& request,
+                                                           const std::filesystem::path& path) {
+  TRAFMAT_TRY(restore_audit_records(path, {request.records().begin(), request.records().end()}));
+  return wire::AuditAppendResponse();
 }
 
 RpcResult<wire::AuditListResponse> list_local_records(const wire::AuditListRequest& request,
@@ -36,14 +47,33 @@ RpcResult<wire::AuditListResponse> list_local_records(const wire::AuditListReque
   return response;
 }
 
-// Returns `local_node` and the eligible nodes that follow it in cyclic id order.
-std::vector<NodeId> select_replicas(const Placement& placement, NodeId local_node) {
+// Returns the first eligible nodes in cyclic id order from `origin`, which created the record.
+std::vector<NodeId> select_replicas(const Placement& placement, NodeId origin) {
   std::vector<NodeId> nodes = placement.get_eligible_nodes();
-  std::erase(nodes, local_node);
-  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, local_node));
-  nodes.insert(nodes.begin(), local_node);
+  std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, origin));
   nodes.resize(std::min(nodes.size(), placement.get_replica_count()));
   return nodes;
+}
+
+std::vector<Incarnation> list_eligible_processes(const Placement& placement) {
+  std::vector<Incarnation> processes;
+  for (const NodeInfo& node : placement.nodes) {
+    if (node.is_eligible()) {
+      processes.push_back(node.incarnation);
+    }
+  }
+  return processes;
+}
+
+std::map<NodeId, wire::AuditRestoreRequest> make_restore_requests(const AuditChunk& chunk,
+                                                                  const Placement& placement) {
+  std::map<NodeId, wire::AuditRestoreRequest> requests;
+  for (const auto& [origin, records] : chunk.records) {
+    for (const NodeId replica : select_replicas(placement, origin)) {
+      requests[replica].mutable_records()->Add(records.begin(), records.end());
+    }
+  }
+  return requests;
 }
 
 }  // namespace
@@ -58,6 +88,43 @@ AuditLog::AuditLog(ClusterView& cluster, std::filesystem::path path)
       return list_local_records(message, path_);
     });
   });
+  cluster.get_rpc_server().register_handler(kRestoreAuditMethod, [this](auto request) {
+    return disk_thread_.run(Priority::kQuery, [this, message = std::move(request.message)] {
+      return restore_local_records(message, path_);
+    });
+  });
+}
+
+Task<> AuditLog::repair_continuously() {
+  std::vector<Incarnation> repaired_processes;
+  while (true) {
+    co_await sleep_for(kRepairCheckInterval);
+    const PlacementPtr placement = cluster_.get_placement();
+    if (auto processes = list_eligible_processes(*placement); processes != repaired_processes) {
+      const Status status = co_await send_records_to_replicas(placement);
+      repaired_processes = status.ok() ? std::move(processes) : std::vector<Incarnation>();
+    }
+  }
+}
+
+Task<Status> AuditLog::send_records_to_replicas(PlacementPtr placement) {
+  Status status;
+  for (std::uint64_t offset = 0;;) {
+    TRAFMAT_CO_ASSIGN(const AuditChunk chunk, co_await disk_thread_.run(Priority::kQuery, [&] {
+      return read_audit_chunk(path_, offset, kRepairChunkBytes);
+    }));
+    if (std::exchange(offset, chunk.end_offset) == chunk.end_offset) {
+      co_return status;
+    }
+    auto requests = make_restore_requests(chunk, *placement);
+    requests.erase(cluster_.get_node_id());
+    for (const auto& [replica, request] : requests) {
+      if (const auto response = co_await cluster_.call(replica, kRestoreAuditMethod, request);
+          !response) {
+        status = response.error();
+      }
+    }
+  }
 }
 
 Task<Status> AuditLog::append_event(boost::json::object event) {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "common/identifiers.h"
+#include "cluster/placement.h"
 #include "common/result.h"
 #include "common/worker_pool.h"
 
@@ -29,6 +29,9 @@ class AuditLog {
   // Registers RPC handlers. This node's copies are appended to `path`.
   AuditLog(ClusterView& cluster, std::filesystem::path path);
 
+  // Restores missing copies of this node's records whenever a node joins, restarts or leaves.
+  void start(const Executor& executor) { spawn_task(executor, repair_continuously()); }
+
   // Stops the disk thread. Call it before the event loops stop.
   void stop() { disk_thread_.stop(); }
 
@@ -40,6 +43,9 @@ class AuditLog {
   Task<AuditListing> list_records(UnixMicros before_time, std::uint32_t limit);
 
  private:
+  Task<> repair_continuously();
+  Task<Status> send_records_to_replicas(PlacementPtr placement);
+
   ClusterView& cluster_;
   const std::filesystem::path path_;
   std::atomic<std::uint64_t> next_sequence_ = 0;

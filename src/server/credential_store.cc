@@ -3,12 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "common/file.h"
+#include "common/future.h"
+#include "protocol/server.pb.h"
 
 namespace trafmat {
 namespace {
 
 constexpr const char* kEtcdKey = "/trafmat/credentials";
 constexpr Duration kPollInterval = std::chrono::seconds(3);
+constexpr RpcMethod<wire::AdoptCredentialsRequest, wire::AdoptCredentialsResponse>
+    kAdoptCredentialsMethod{"credentials.adopt"};
 
 Result<CredentialTable> read_table(const std::filesystem::path& path) {
   TRAFMAT_ASSIGN(const std::string text, read_text_file(path));
@@ -17,9 +21,20 @@ Result<CredentialTable> read_table(const std::filesystem::path& path) {
 
 }  // namespace
 
-CredentialStore::CredentialStore(ServiceContext& context, EtcdClient& etcd,
+CredentialStore::CredentialStore(ServiceContext& context, ClusterView& cluster,
                                  std::filesystem::path saved_file)
-    : context_(context), etcd_(etcd), saved_file_(std::move(saved_file)) {}
+    : context_(context),
+      cluster_(cluster),
+      etcd_(cluster.get_etcd()),
+      saved_file_(std::move(saved_file)) {
+  cluster.get_rpc_server().register_handler(
+      kAdoptCredentialsMethod,
+      [this](auto request) -> Task<RpcResult<wire::AdoptCredentialsResponse>> {
+        TRAFMAT_CO_ASSIGN(auto table, CredentialTable::parse(request.message.table_json()));
+        adopt_if_newer(std::move(table));
+        co_return wire::AdoptCredentialsResponse();
+      });
+}
 
 Task<Status> CredentialStore::initialize(std::filesystem::path initial_file) {
   // The saved file is absent on an empty disk, and etcd replaces a damaged one.
@@ -42,7 +57,7 @@ void CredentialStore::start() {
 }
 
 Task<Status> CredentialStore::synchronize_table() {
-  return update_table([](CredentialTable&) { return Status(); });
+  return commit_change([](CredentialTable&) { return Status(); });
 }
 
 Task<> CredentialStore::poll_for_changes() {
@@ -65,6 +80,26 @@ std::shared_ptr<const CredentialTable> CredentialStore::get_table() const {
 }
 
 Task<Status> CredentialStore::update_table(std::function<Status(CredentialTable&)> change) {
+  TRAFMAT_CO_TRY(co_await commit_change(std::move(change)));
+  co_await broadcast_table();
+  co_return Status();
+}
+
+Task<> CredentialStore::broadcast_table() {
+  wire::AdoptCredentialsRequest request;
+  request.set_table_json(get_table()->serialize());
+  const RpcPayload payload = serialize_payload(request, {});
+  std::vector<Task<Result<RpcPayload>>> calls;
+  for (const NodeId node : cluster_.get_placement()->get_up_nodes()) {
+    calls.push_back(cluster_.send_request(node, kAdoptCredentialsMethod.name,
+                                          kAdoptCredentialsMethod.traffic_class, payload,
+                                          {.timeout = kPollInterval}));
+  }
+  // A node that does not answer gets the table from its next poll.
+  co_await gather_results(std::move(calls));
+}
+
+Task<Status> CredentialStore::commit_change(std::function<Status(CredentialTable&)> change) {
   while (true) {
     TRAFMAT_CO_ASSIGN(const std::optional<EtcdEntry> entry, co_await etcd_.get_entry(kEtcdKey));
     const EtcdRevision mod_revision = entry ? entry->mod_revision : 0;

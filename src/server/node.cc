@@ -119,7 +119,7 @@ class Node::Services {
     cluster_config.expected_cluster_id = directory_.get_cluster_id();
     cluster_.emplace(context_, std::move(cluster_config), rpc_server_);
     TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->initialize(); }));
-    credentials_.emplace(context_, cluster_->get_etcd(), directory_.get_credentials_file());
+    credentials_.emplace(context_, *cluster_, directory_.get_credentials_file());
     return retry_until_etcd_answers(
         [this] { return credentials_->initialize(config_.credentials_file); });
   }
@@ -171,6 +171,7 @@ class Node::Services {
     logs_->start();
     tiles_->start();
     evaluator_->start();
+    audit_->start(context_.runtime.get_next_executor());
   }
 
   void add_routes() {

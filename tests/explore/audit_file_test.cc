@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 
 std::string make_record(UnixMicros time) {
-  return fmt::format(R"({{"time":"{}"}})", format_time(time));
+  return fmt::format(R"({{"time":"{}","node":7}})", format_time(time));
 }
 
 TEST(AuditFileTest, TornRecordHidesNeitherEarlierNorLaterRecords) {
@@ -31,6 +31,20 @@ TEST(AuditFileTest, MissingFileIsEmptyButUnreadableFileIsAnError) {
   AuditPage page(INT64_MAX, 10);
   EXPECT_OK(read_audit_records(directory.get_path() / "absent", page));
   EXPECT_FALSE(read_audit_records(directory.get_path(), page).ok());
+}
+
+TEST(AuditFileTest, ChunksHoldEachRestoredRecordOnce) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "audit.jsonl";
+  ASSERT_OK(append_audit_record(path, make_record(2)));
+  ASSERT_OK(restore_audit_records(path, {make_record(1), make_record(2), make_record(3)}));
+
+  AuditChunk chunk;
+  for (const UnixMicros time : {2, 1, 3}) {
+    chunk = read_audit_chunk(path, chunk.end_offset, 1).value();
+    EXPECT_THAT(chunk.records[7], ElementsAre(make_record(time)));
+  }
+  EXPECT_EQ(read_audit_chunk(path, chunk.end_offset, 1)->end_offset, chunk.end_offset);
 }
 
 TEST(AuditPageTest, KeepsTheNewestDistinctRecordsBeforeItsTime) {

@@ -21,8 +21,6 @@ def connect_to_first_node(cluster):
     """Returns clients with the roles operator and reveal, and the token of the second."""
     operator = Api(cluster.api.addresses[:1], cluster.read_token("operator"))
     token = operator.request("POST", "/v1/credentials/ana?roles=reveal").json["token"]
-    for address in cluster.api.addresses:  # A new credential reaches the nodes asynchronously.
-        wait_until(lambda: Api([address], token).request("GET", "/v1/node").status == 403)
     return operator, Api(operator.addresses, token), token
 
 
@@ -55,6 +53,29 @@ def test_both_directions_are_exact_and_audited_without_real_addresses(start_clus
     listing = run_trafmat("audit", "--cluster", cluster.cluster_file, "--format", "json",
                           "--token-file", cluster.directory / "tokens" / "operator.token").stdout
     assert json.loads(listing) == {"records": records, "unreachable_nodes": [0]}
+
+
+def test_credential_changes_apply_on_every_node_at_once(start_cluster):
+    cluster = start_cluster("--set", "failure_timeout=60s")
+    operator, _, token = connect_to_first_node(cluster)
+    clients = [Api([address], token) for address in cluster.api.addresses]
+    assert {client.request("POST", "/v1/reveal", REVEAL_BODY).status for client in clients} == {200}
+    assert operator.request("DELETE", "/v1/credentials/ana").status == 200
+    assert {client.request("POST", "/v1/reveal", REVEAL_BODY).status for client in clients} == {401}
+
+
+def test_audit_records_survive_replacing_every_disk_in_turn(start_cluster):
+    cluster = start_cluster()
+    operator, revealer, _ = connect_to_first_node(cluster)
+    assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+    records = operator.get_json("/v1/audit")["records"]
+    for node in cluster.nodes:
+        cluster.kill_node(node["id"])
+        shutil.rmtree(node["data_directory"])
+        cluster.restart_node(node["id"])
+        path = Path(node["data_directory"]) / "audit.jsonl"
+        wait_until(lambda: path.exists() and records[0]["time"] in path.read_text())
+    wait_until(lambda: records[0] in operator.get_json("/v1/audit")["records"])
 
 
 def test_requests_without_the_role_or_a_valid_body_are_refused(start_cluster):
