@@ -1,13 +1,12 @@
 #pragma once
 
 #include <cstddef>
-#include <map>
 #include <string>
 #include <utility>
 
 #include "common/bytes.h"
 #include "common/cut.h"
-#include "common/future.h"
+#include "common/single_flight.h"
 #include "query/lru_cache.h"
 
 namespace trafmat {
@@ -26,21 +25,16 @@ class AnswerCache {
     if (SharedBytes cached = answers_.find_value(key); !cached.empty()) {
       co_return cached;
     }
-    const auto [running, is_new] = running_tasks_.try_emplace(key);
-    if (!is_new) {
-      co_return co_await running->second.wait();
-    }
-    Result<SharedBytes> answer = co_await std::move(task);
+    Result<SharedBytes> answer = co_await running_tasks_.run_task(key, std::move(task));
     if (answer) {
       answers_.insert_value(key, *answer, answer->size() + key.first.size() * sizeof(FeedRange));
     }
-    running_tasks_.extract(running).mapped().set_value(answer);
     co_return answer;
   }
 
  private:
   LruCache<Key, SharedBytes> answers_;
-  std::map<Key, Future<Result<SharedBytes>>> running_tasks_;
+  SingleFlight<Key, Result<SharedBytes>> running_tasks_;
 };
 
 }  // namespace trafmat
