@@ -421,7 +421,9 @@ components:
     group:
       name: group
       in: query
-      description: Ranks prefixes of this length, each named by its first address.
+      description: >-
+        Ranks prefixes of this length, each named by its first address. Below 32, top_source_links
+        and top_destination_links replace top_fan_out and top_fan_in.
       schema: {type: integer, minimum: 1, maximum: 32, default: 32}
     sources: {name: sources, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 128.0.0.0/1}
     destinations: {name: destinations, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 128.0.0.0/1}
@@ -510,7 +512,7 @@ components:
     QueryAnswer:
       type: object
       allOf: [{$ref: "#/components/schemas/Cut"}]
-      required: [valid_packets, unique_links, max_link_packets, top_sources, top_destinations, top_fan_out, top_fan_in]
+      required: [valid_packets, unique_links, max_link_packets, top_sources, top_destinations]
       properties:
         valid_packets: {$ref: "#/components/schemas/Count"}
         unique_links: {$ref: "#/components/schemas/Count"}
@@ -521,6 +523,8 @@ components:
         top_destinations: {$ref: "#/components/schemas/Ranking"}
         top_fan_out: {$ref: "#/components/schemas/Ranking"}
         top_fan_in: {$ref: "#/components/schemas/Ranking"}
+        top_source_links: {$ref: "#/components/schemas/Ranking"}
+        top_destination_links: {$ref: "#/components/schemas/Ranking"}
     HistoryPoint:
       type: object
       allOf: [{$ref: "#/components/schemas/QueryAnswer"}]

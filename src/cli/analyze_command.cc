@@ -1,8 +1,8 @@
 #include <boost/json/value.hpp>
 
 #include "cli/answer_output.h"
+#include "cli/client_options.h"
 #include "cli/export_options.h"
-#include "cli/filter_options.h"
 #include "cli/input_export.h"
 #include "cli/input_options.h"
 #include "client/input_matrix.h"
@@ -20,15 +20,15 @@ struct AnalyzeCommand {
   std::string key_path;
   Parameters parameters = {{"metrics", "all"}};  // As for /v1/query and /v1/export.
   std::string output_path;
-  bool exports_real_addresses = false;
+  bool shows_real_addresses = false;
   OutputFormat format = OutputFormat::kTable;
 
   void add_options(CLI::App& command) {
     command.add_option("FILE", input_names, "Files to sum, or - for standard input")->required();
-    command
-        .add_option("--key-file", key_path,
-                    "Anonymization key; without it, real addresses are shown")
+    command.add_option("--key-file", key_path, "Anonymization key (default: a random one)")
         ->type_name("FILE");
+    command.add_flag("--real-addresses", shows_real_addresses, "Skip anonymization")
+        ->excludes("--key-file");
     input_options.add_options(command);
     add_parameter_option(command, parameters, "top",
                          "Entries per ranking: 1 to 10000 (default: 10)");
@@ -42,9 +42,19 @@ struct AnalyzeCommand {
     for (CLI::Option* option : add_export_options(command, parameters, output_path)) {
       option->needs(export_format);
     }
-    command.add_flag("--real-addresses", exports_real_addresses, "Export without anonymization")
-        ->needs(export_format)
-        ->excludes("--key-file");
+  }
+
+  Result<AnonymizationKey> select_key() const {
+    if (!key_path.empty()) {
+      return load_key_file(key_path);
+    }
+    // An export must be reproducible, and a filter cannot name the pseudonyms of a random key.
+    if (!check_parameter_names(parameters, {"metrics", "top"})) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "a filter or --export requires --key-file, or --real-addresses to skip anonymization");
+    }
+    return generate_key();
   }
 
   Status run() const {
@@ -53,8 +63,8 @@ struct AnalyzeCommand {
       TRAFMAT_ASSIGN(inputs.emplace_back(), Input::resolve(name, input_options.format));
     }
     std::unique_ptr<CryptoPan> crypto_pan;
-    if (!key_path.empty()) {
-      TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(key_path));
+    if (!shows_real_addresses) {
+      TRAFMAT_ASSIGN(const AnonymizationKey key, select_key());
       crypto_pan = std::make_unique<CryptoPan>(key);
     }
     return parameters.contains("format") ? write_matrix(inputs, crypto_pan.get())
@@ -63,10 +73,6 @@ struct AnalyzeCommand {
 
   Status write_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan) const {
     TRAFMAT_ASSIGN(const ExportOptions options, parse_export_options(parameters));
-    if (crypto_pan == nullptr && !exports_real_addresses) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "--export requires --key-file, or --real-addresses to skip anonymization");
-    }
     return write_export(output_path, [&](ExportOutput& output) {
       return export_inputs(inputs, crypto_pan, options, input_options.thread_count, output);
     });
@@ -80,9 +86,9 @@ struct AnalyzeCommand {
     TRAFMAT_ASSIGN(const Summary summary, context.runtime.run_blocking(summarize_layers(
                                               matrix.layers, query, context.workers)));
 
-    boost::json::object report{{"anonymized", !key_path.empty()}};
+    boost::json::object report{{"anonymized", crypto_pan != nullptr}};
     append_status_counts_json(matrix.status_counts, report);
-    append_summary_json(summary, query.top_count, report);
+    append_summary_json(summary, query, report);
     append_maxima_json(report);
     boost::json::array& input_reports = report["inputs"].emplace_array();
     for (std::size_t index = 0; index < inputs.size(); ++index) {

@@ -30,7 +30,8 @@ void print_answer_csv(const json::object& answer) {
 }
 
 void print_ranking(const json::object& answer, const json::key_value_pair& ranking) {
-  const bool counts_links = ranking.key().starts_with("top_fan_");
+  const bool counts_links =
+      ranking.key().starts_with("top_fan_") || ranking.key().ends_with("_links");
   const auto total = answer.at(counts_links ? "unique_links" : "valid_packets").to_number<double>();
   Table table = {{ranking.key(), counts_links ? "links" : "packets", "share"}};
   for (const json::value& entry : ranking.value().as_array()) {
@@ -59,6 +60,21 @@ void print_answer_tables(const json::object& answer) {
 }
 
 }  // namespace
+
+void append_maxima_json(json::object& answer) {
+  for (const auto& [name, ranking_name] : {std::pair("max_source_packets", "top_sources"),
+                                           {"max_destination_packets", "top_destinations"},
+                                           {"max_fan_out", "top_fan_out"},
+                                           {"max_fan_in", "top_fan_in"},
+                                           {"max_source_links", "top_source_links"},
+                                           {"max_destination_links", "top_destination_links"}}) {
+    if (const json::value* field = answer.if_contains(ranking_name)) {
+      const json::array& ranking = field->as_array();
+      const auto maximum = ranking.empty() ? 0 : ranking[0].at("value").to_number<std::uint64_t>();
+      answer[name] = maximum;
+    }
+  }
+}
 
 void print_cut(const json::object& answer) {
   fmt::print("Level {}, {}\n", format_cell(answer.at("level")), format_cell(answer.at("state")));

@@ -45,16 +45,36 @@ CLI::Option* add_parameter_option(CLI::App& command, Parameters& parameters,
       description);
 }
 
-void add_selector_options(CLI::App& command, Parameters& parameters) {
+void add_window_options(CLI::App& command, Parameters& parameters) {
   add_parameter_option(command, parameters, "level",
                        "A window holds 2^LEVEL valid packets: 17 to 27")
       ->type_name("LEVEL")
       ->required();
+  add_parameter_option(command, parameters, "feeds", "Feeds such as 0-3,7 (default: all)");
+}
+
+void add_selector_options(CLI::App& command, Parameters& parameters) {
+  add_window_options(command, parameters);
   add_parameter_option(command, parameters, "index",
                        "A window index, one index per feed (4,9), latest or open");
   add_parameter_option(command, parameters, "at",
                        "Each feed's newest sealed window at: now (default), RFC 3339, or -1h");
-  add_parameter_option(command, parameters, "feeds", "Feeds such as 0-3,7 (default: all)");
+}
+
+void add_filter_options(CLI::App& command, Parameters& parameters) {
+  add_parameter_option(command, parameters, "sources",
+                       "Use only links from these anonymized addresses or CIDR prefixes");
+  add_parameter_option(command, parameters, "destinations", "Use only links to these");
+  add_parameter_option(command, parameters, "exclude_sources", "Omit links from these");
+  add_parameter_option(command, parameters, "exclude_destinations", "Omit links to these");
+}
+
+void add_metric_options(CLI::App& command, Parameters& parameters) {
+  add_parameter_option(command, parameters, "metrics",
+                       "\"all\" adds unique_sources and unique_destinations");
+  add_parameter_option(command, parameters, "group",
+                       "Rank prefixes of this length, such as 24, instead of addresses");
+  add_filter_options(command, parameters);
 }
 
 }  // namespace trafmat

@@ -26,7 +26,16 @@ struct ClientOptions {
 CLI::Option* add_parameter_option(CLI::App& command, Parameters& parameters,
                                   const std::string& name, const std::string& description);
 
-// Adds --level, --index, --at and --feeds.
+// Adds --level and --feeds.
+void add_window_options(CLI::App& command, Parameters& parameters);
+
+// Adds --level, --feeds, --index and --at.
 void add_selector_options(CLI::App& command, Parameters& parameters);
+
+// Adds --sources, --destinations, --exclude-sources and --exclude-destinations.
+void add_filter_options(CLI::App& command, Parameters& parameters);
+
+// Adds --metrics, --group and the filter options.
+void add_metric_options(CLI::App& command, Parameters& parameters);
 
 }  // namespace trafmat

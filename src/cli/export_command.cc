@@ -7,9 +7,9 @@
 #include <boost/json/value_from.hpp>
 
 #include "cli/answer_output.h"
+#include "cli/client_options.h"
 #include "cli/export_options.h"
 #include "cli/export_output.h"
-#include "cli/filter_options.h"
 #include "common/text.h"
 
 namespace trafmat {

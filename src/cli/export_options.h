@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <boost/json/object.hpp>
 #include <string>
 
 #include "cli/command.h"
@@ -13,9 +12,5 @@ namespace trafmat {
 // Adds --byte-order and --output, and returns them.
 std::array<CLI::Option*, 2> add_export_options(CLI::App& command, Parameters& parameters,
                                                std::string& output_path);
-
-// Adds the first value of each ranking of `answer`, which completes the Graph Challenge's nine
-// quantities.
-void append_maxima_json(boost::json::object& answer);
 
 }  // namespace trafmat

@@ -1,7 +1,7 @@
 #include <boost/json/parse.hpp>
 
-#include "cli/export_options.h"
-#include "cli/filter_options.h"
+#include "cli/answer_output.h"
+#include "cli/client_options.h"
 #include "cli/table.h"
 
 namespace trafmat {
@@ -26,18 +26,25 @@ void flatten_point(json::object& point) {
 
 Table make_history_table(json::array points, bool has_all_metrics) {
   bool has_error = false;
+  bool is_grouped = false;
   for (json::value& point : points) {
     if (point.as_object().contains("error")) {
       has_error = true;
     } else {
+      is_grouped = point.as_object().contains("top_source_links");
       flatten_point(point.as_object());
     }
   }
   std::vector<std::string> columns = {
       "time",        "valid_packets",      "unique_links",     "max_link_packets",
-      "top_sources", "max_source_packets", "top_destinations", "max_destination_packets",
-      "top_fan_out", "max_fan_out",        "top_fan_in",       "max_fan_in",
-      "feed_indexes"};
+      "top_sources", "max_source_packets", "top_destinations", "max_destination_packets"};
+  if (is_grouped) {
+    columns.insert(columns.end(), {"top_source_links", "max_source_links", "top_destination_links",
+                                   "max_destination_links"});
+  } else {
+    columns.insert(columns.end(), {"top_fan_out", "max_fan_out", "top_fan_in", "max_fan_in"});
+  }
+  columns.emplace_back("feed_indexes");
   if (has_all_metrics) {
     columns.insert(columns.begin() + 3, {"unique_sources", "unique_destinations"});
   }
@@ -54,19 +61,15 @@ struct HistoryCommand {
 
   void add_options(CLI::App& command) {
     client.add_options(command);
+    add_window_options(command, request.parameters);
     for (const auto& [name, description] :
-         {std::pair("level", "A window holds 2^LEVEL valid packets: 17 to 27"),
-          {"feeds", "Feeds such as 0-3,7 (default: all)"},
-          {"from", "Start time: RFC 3339, or relative such as -1h (default: -5m)"},
+         {std::pair("from", "Start time: RFC 3339, or relative such as -1h (default: -5m)"),
           {"to", "End time (default: now)"},
           {"step", "Time between points, such as 10s (default: 1/60 of the range)"},
-          {"top", "Entries per ranking with --format json: 1 to 100 (default: 1)"},
-          {"metrics", "\"all\" adds unique_sources and unique_destinations"},
-          {"group", "Rank prefixes of this length instead of addresses"}}) {
+          {"top", "Entries per ranking with --format json: 1 to 100 (default: 1)"}}) {
       add_parameter_option(command, request.parameters, name, description);
     }
-    command.get_option("--level")->type_name("LEVEL")->required();
-    add_filter_options(command, request.parameters);
+    add_metric_options(command, request.parameters);
     add_format_option(command, format);
   }
 

@@ -14,17 +14,9 @@ struct QueryCommand {
   void add_options(CLI::App& command) {
     client.add_options(command);
     add_selector_options(command, request.parameters);
-    for (const auto& [name, description] :
-         std::initializer_list<std::pair<const char*, const char*>>{
-             {"top", "Entries per ranking: 1 to 10000 (default: 10)"},
-             {"metrics", "\"all\" adds unique_sources and unique_destinations"},
-             {"group", "Rank prefixes of this length instead of addresses: 8, 16 or 24"},
-             {"sources", "Count only links from these anonymized addresses or CIDR prefixes"},
-             {"destinations", "Count only links to these"},
-             {"exclude_sources", "Omit links from these"},
-             {"exclude_destinations", "Omit links to these"}}) {
-      add_parameter_option(command, request.parameters, name, description);
-    }
+    add_parameter_option(command, request.parameters, "top",
+                         "Entries per ranking: 1 to 10000 (default: 10)");
+    add_metric_options(command, request.parameters);
     add_format_option(command, format);
   }
 

@@ -30,16 +30,14 @@ struct WindowsCommand {
 
   void add_options(CLI::App& command) {
     client.add_options(command);
+    add_window_options(command, request.parameters);
     for (const auto& [name, description] :
-         {std::pair("level", "A window holds 2^LEVEL valid packets: 17 to 27"),
-          {"feeds", "Feeds such as 0-3,7 (default: all)"},
-          {"limit", "The newest windows to list per feed (default: 10)"},
+         {std::pair("limit", "The newest windows to list per feed (default: 10)"),
           {"before", "List only indexes below this one"},
           {"from", "List only windows sealed after this time: RFC 3339, or relative such as -1h"},
           {"to", "List only windows sealed up to this time"}}) {
       add_parameter_option(command, request.parameters, name, description);
     }
-    command.get_option("--level")->type_name("LEVEL")->required();
     add_format_option(command, format);
   }
 

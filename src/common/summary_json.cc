@@ -7,7 +7,6 @@
 #include "common/text.h"
 
 namespace trafmat {
-namespace {
 
 boost::json::array convert_ranking(const Ranking& ranking, std::size_t top_count) {
   boost::json::array entries;
@@ -18,9 +17,7 @@ boost::json::array convert_ranking(const Ranking& ranking, std::size_t top_count
   return entries;
 }
 
-}  // namespace
-
-void append_summary_json(const Summary& summary, std::uint32_t top_count,
+void append_summary_json(const Summary& summary, const QueryOptions& options,
                          boost::json::object& output) {
   output["valid_packets"] = summary.valid_packets;
   output["unique_links"] = summary.unique_links;
@@ -31,10 +28,14 @@ void append_summary_json(const Summary& summary, std::uint32_t top_count,
   if (summary.unique_destinations) {
     output["unique_destinations"] = *summary.unique_destinations;
   }
+  const std::size_t top_count = options.top_count;
+  const bool is_grouped = options.group_prefix_length < 32;
   output["top_sources"] = convert_ranking(summary.top_sources, top_count);
   output["top_destinations"] = convert_ranking(summary.top_destinations, top_count);
-  output["top_fan_out"] = convert_ranking(summary.top_fan_out, top_count);
-  output["top_fan_in"] = convert_ranking(summary.top_fan_in, top_count);
+  output[is_grouped ? "top_source_links" : "top_fan_out"] =
+      convert_ranking(summary.top_fan_out, top_count);
+  output[is_grouped ? "top_destination_links" : "top_fan_in"] =
+      convert_ranking(summary.top_fan_in, top_count);
 }
 
 }  // namespace trafmat

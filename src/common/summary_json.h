@@ -1,14 +1,19 @@
 #pragma once
 
+#include <boost/json/array.hpp>
 #include <boost/json/object.hpp>
-#include <cstdint>
+#include <cstddef>
 
 #include "common/summary.h"
 
 namespace trafmat {
 
-// Adds the metrics to `output` under their API names, with at most `top_count` entries per ranking.
-void append_summary_json(const Summary& summary, std::uint32_t top_count,
+// Returns the first `top_count` entries.
+[[nodiscard]] boost::json::array convert_ranking(const Ranking& ranking, std::size_t top_count);
+
+// Adds the metrics to `output` under their API names. The degree rankings of prefixes count links
+// instead of distinct peers, so they are not named fan-out and fan-in.
+void append_summary_json(const Summary& summary, const QueryOptions& options,
                          boost::json::object& output);
 
 }  // namespace trafmat

@@ -35,12 +35,8 @@ SharedBytes serialize_fields(const DrillDownQuery& query, const PerAxis<PeerSumm
   append_totals_json(sent.totals, received.totals, fields);
   fields["fan_out"] = sent.peer_count;
   fields["fan_in"] = received.peer_count;
-  json::object rankings;
-  append_summary_json({.top_sources = received.top_peers, .top_destinations = sent.top_peers},
-                      query.top_count, rankings);
-  for (const char* name : {"top_destinations", "top_sources"}) {
-    fields[name] = std::move(rankings[name]);
-  }
+  fields["top_destinations"] = convert_ranking(sent.top_peers, query.top_count);
+  fields["top_sources"] = convert_ranking(received.top_peers, query.top_count);
   json::array& feeds = fields["feeds"].emplace_array();
   for (std::size_t index = 0; index < query.cut.size(); ++index) {
     json::object feed{{"feed", query.cut[index].feed}};

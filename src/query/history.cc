@@ -119,7 +119,7 @@ std::string serialize_history(const HistoryRequest& request,
     entry["time"] = format_time(point.selection.frontier->time);
     if (point.summary) {
       append_cut_json(point.selection.make_resolved_cut(point.summary->windows), entry);
-      append_summary_json(point.summary->summary, request.options.top_count, entry);
+      append_summary_json(point.summary->summary, request.options, entry);
     } else {
       entry["error"] = get_error_name(ErrorCode::kExpired);
     }

@@ -21,10 +21,10 @@ struct Answer {
   CutSummaryPtr summary;
 };
 
-std::string serialize_answer(const Answer& answer, std::uint32_t top_count) {
+std::string serialize_answer(const Answer& answer, const QueryOptions& options) {
   boost::json::object output;
   append_cut_json(answer.cut, output);
-  append_summary_json(answer.summary->summary, top_count, output);
+  append_summary_json(answer.summary->summary, options, output);
   return boost::json::serialize(output);
 }
 
@@ -100,7 +100,7 @@ Task<Result<std::string>> QueryService::answer_query(Parameters parameters, std:
   TRAFMAT_CO_ASSIGN(const Answer answer,
                     co_await run_on(state_->executor,
                                     state_->find_answer(selector, options, std::move(analyst))));
-  const auto serialize_body = [&] { return serialize_answer(answer, options.top_count); };
+  const auto serialize_body = [&] { return serialize_answer(answer, options); };
   if (options.top_count <= kStoredTopCount) {
     co_return serialize_body();
   }

@@ -115,6 +115,8 @@ def test_addresses_filters_and_chart_points_lead_to_their_traffic(start_cluster,
     browser.wait_for_text("Change")
     prefix = f"{packets_by_prefix.argmax()}.0.0.0/8"
     assert browser.read_rows("Top sources")[0] == [prefix, f"{packets_by_prefix.max():,}", "0%"]
+    links_by_prefix = np.bincount(sources.astype(np.int64) >> 24)
+    assert browser.read_rows("Source prefixes")[0][1] == f"{links_by_prefix.max():,}"
     browser.click_control(prefix)
     wait_for_statistic(browser, "Sent packets", packets_by_prefix.max())
 

@@ -110,3 +110,19 @@ def test_commands_print_drill_downs_history_and_windows_in_every_format(start_cl
     assert listing["feeds"][0]["windows"] == expected["windows"]
     assert rows == [{name: str(value) for name, value in expected["windows"][0].items()}]
     assert expected["windows"][0]["time_end"] in table
+
+
+def test_grouped_rankings_report_links_and_no_fan_in(start_cluster):
+    cluster = start_cluster(node_count=1)
+    headers = make_headers(1, 1 << 17, invalid_share=0)
+    cluster.api.send_headers(0, headers)
+    answer = cluster.api.query(level=17, index=0, group=8)
+    sources, destinations, _ = compute_links(cluster.key, headers)
+    assert answer["top_source_links"] == rank_addresses(sources >> 24 << 24, None, 10)
+    assert answer["top_destination_links"] == rank_addresses(destinations >> 24 << 24, None, 10)
+    assert not {"top_fan_out", "top_fan_in"} & answer.keys()
+
+    history = ["history", "--cluster", cluster.cluster_file, "--level", 17, "--group", 8]
+    rows = wait_until(lambda: list(csv.DictReader(
+        run_trafmat(*history, "--format", "csv").stdout.splitlines())))
+    assert int(rows[0]["max_source_links"]) == answer["top_source_links"][0]["value"]

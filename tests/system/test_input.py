@@ -136,6 +136,15 @@ def test_analyze_sums_and_anonymizes_several_files(tmp_path):
     assert sum(report["skipped"].values()) == len(headers) - report["valid_packets"]
 
 
+def test_analyze_shows_real_addresses_only_on_request(tmp_path):
+    (tmp_path / "a.hdr").write_bytes(struct.pack("<IIB", 0xC6336401, 0xC6336402, 0))
+    arguments = ["analyze", "--format", "json", tmp_path / "a.hdr"]
+    assert "198.51.100." not in run_trafmat(*arguments).stdout
+    arguments += ["--sources", "198.51.100.1"]
+    assert "requires --key-file" in run_trafmat(*arguments, check=False).stderr
+    assert "198.51.100.2" in run_trafmat(*arguments, "--real-addresses").stdout
+
+
 def test_same_file_resumes_and_other_inputs_append(start_cluster, tmp_path):
     cluster = start_cluster()
     headers, other_headers = make_headers(1, 300_000), make_headers(2, 400_000)
@@ -160,6 +169,22 @@ def test_same_file_resumes_and_other_inputs_append(start_cluster, tmp_path):
     copy.write_bytes(other_headers.tobytes())
     assert count_sent_packets(copy) == 400_000
     check_feed(cluster, np.concatenate([headers, headers, headers, other_headers]))
+
+
+def test_corrupt_gzip_file_sends_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    headers = make_headers(1, 300_000)
+    path = tmp_path / "a.hdr.gz"
+    compressed = bytearray(gzip.compress(headers.tobytes(), compresslevel=0))
+    for is_corrupt in (True, False):
+        compressed[1000] ^= 1
+        path.write_bytes(compressed)
+        with path.open("rb") as stream:
+            for name in (path, "-"):
+                result = run_collect(cluster, "--input-format", "hdr", name, stdin=stream,
+                                     check=not is_corrupt)
+                assert ("checksum mismatch" in result.stderr) == is_corrupt
+    check_feed(cluster, np.concatenate([headers, headers]))
 
 
 def test_killed_collector_resumes_exactly(start_cluster, tmp_path):
@@ -201,7 +226,8 @@ def test_only_a_usable_input_fences_the_collector(start_cluster, start_collector
     collector = start_collector(cluster, "--input-format", "hdr", "-")
     (tmp_path / "text").write_text("x" * 100)
     (tmp_path / "usb").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 189))
-    causes = {"absent": "No such file", "text": "not a pcap", "usb": "link type 189"}
+    causes = {"absent": "No such file", "text": "not a pcap", "usb": "link type 189",
+              ".": "Is a directory"}
     for name, cause in causes.items():
         result = run_collect(cluster, tmp_path / name, check=False)
         assert result.returncode == 1
@@ -226,7 +252,7 @@ def test_sflow_listener_reports_rate_and_gaps_on_termination(start_cluster, star
     record = [1, 36, 11, 1500, 4, 20, 0x45000000, 0, 0, 0x01020304, 0x05060708]
     sample = [1, 32 + 4 * len(record), 1, 1, 2048, 0, 0, 1, 2, 1, *record]
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        for sequence in (1, 2, 5):
+        for sequence in (1, 1, 2, 1, 5):
             words = [5, 1, 0xC0000201, 0, sequence, 1000, 1, *sample]
             sender.sendto(struct.pack(f">{len(words)}I", *words), address)
     wait_for_seen_packets(cluster, 3)
@@ -235,3 +261,4 @@ def test_sflow_listener_reports_rate_and_gaps_on_termination(start_cluster, star
     assert collector.returncode == 0
     sflow = json.loads(output)["inputs"][0]["sflow"]
     assert (sflow["max_sampling_rate"], sflow["missing_datagrams"]) == (2048, 2)
+    assert (sflow["datagrams"], sflow["duplicate_datagrams"]) == (3, 2)

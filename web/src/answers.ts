@@ -30,8 +30,11 @@ export interface QueryAnswer extends Cut {
   max_link_packets: number;
   top_sources: RankedAddress[];
   top_destinations: RankedAddress[];
-  top_fan_out: RankedAddress[];
-  top_fan_in: RankedAddress[];
+  top_fan_out?: RankedAddress[];
+  top_fan_in?: RankedAddress[];
+  // With a `group` below 32, these replace the previous two.
+  top_source_links?: RankedAddress[];
+  top_destination_links?: RankedAddress[];
 }
 
 export interface History {

@@ -38,8 +38,11 @@ class QueryAnswer(CutTotals):
     unique_destinations: NotRequired[int]
     top_sources: list[RankedAddress]
     top_destinations: list[RankedAddress]
-    top_fan_out: list[RankedAddress]
-    top_fan_in: list[RankedAddress]
+    top_fan_out: NotRequired[list[RankedAddress]]
+    top_fan_in: NotRequired[list[RankedAddress]]
+    # With a `group` below 32, these replace the previous two.
+    top_source_links: NotRequired[list[RankedAddress]]
+    top_destination_links: NotRequired[list[RankedAddress]]
 
 
 class HistoryPoint(QueryAnswer):

@@ -13,6 +13,8 @@ _MAXIMUM_BY_RANKING = {
     "top_destinations": "max_destination_packets",
     "top_fan_out": "max_fan_out",
     "top_fan_in": "max_fan_in",
+    "top_source_links": "max_source_links",
+    "top_destination_links": "max_destination_links",
 }
 
 

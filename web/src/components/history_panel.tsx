@@ -37,12 +37,12 @@ export const LINK_METRICS = [
   {
     label: "Largest fan-out",
     color: "#e0821f",
-    getValue: (answer: QueryAnswer) => answer.top_fan_out[0]?.value ?? 0,
+    getValue: (answer: QueryAnswer) => answer.top_fan_out?.[0]?.value ?? 0,
   },
   {
     label: "Largest fan-in",
     color: "#a45bd6",
-    getValue: (answer: QueryAnswer) => answer.top_fan_in[0]?.value ?? 0,
+    getValue: (answer: QueryAnswer) => answer.top_fan_in?.[0]?.value ?? 0,
   },
 ];
 

@@ -38,6 +38,18 @@ const RANKINGS = [
   { name: "top_fan_out", title: "Fan-out", subtitle: "reach the most destinations", unit: "Links" },
   { name: "top_fan_in", title: "Fan-in", subtitle: "draw the most sources", unit: "Links" },
   {
+    name: "top_source_links",
+    title: "Source prefixes",
+    subtitle: "have the most links",
+    unit: "Links",
+  },
+  {
+    name: "top_destination_links",
+    title: "Destination prefixes",
+    subtitle: "have the most links",
+    unit: "Links",
+  },
+  {
     name: "top_destinations",
     title: "Top destinations",
     subtitle: "receive the most",
@@ -78,14 +90,14 @@ function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAn
         ))}
       </CutSummary>
       <div className="columns rankings">
-        {RANKINGS.map(({ name, title, subtitle, unit }) => (
+        {RANKINGS.filter(({ name }) => name in answer).map(({ name, title, subtitle, unit }) => (
           <RankingPanel
             key={name}
             title={title}
             subtitle={subtitle}
             valueTitle={unit}
             cut={answer}
-            entries={answer[name]}
+            entries={answer[name] ?? []}
             total={unit === "Packets" ? answer.valid_packets : answer.unique_links}
             prefixLength={group}
             baseline={baseline?.[name]}
