@@ -192,7 +192,6 @@ Status validate_config(const NodeConfig& config) {
   for (const auto& [key, is_missing] : std::initializer_list<std::pair<std::string_view, bool>>{
            {"data_directory", config.data_directory.empty()},
            {"key_file", config.key_file.empty()},
-           {"dedicated_feeds", &cluster.dedicated_feeds},
            {"http_address", cluster.http_address.empty()},
            {"rpc_address", cluster.rpc_address.empty()},
            {"etcd_endpoints", cluster.etcd_endpoints.empty()},
