@@ -13,9 +13,7 @@ namespace trafmat {
 class LocalShardGroup final : public ShardGroup {
  public:
   LocalShardGroup(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context)
-      : shard_(std::move(layers), options, context),
-        top_count_(options.top_count),
-        context_(context) {}
+      : shard_(std::move(layers), options, context), options_(options), context_(context) {}
 
   Task<Result<std::vector<ShardReport>>> scan_shards() override {
     std::vector<ShardReport> reports(1);
@@ -26,15 +24,15 @@ class LocalShardGroup final : public ShardGroup {
   Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
                                                      bool /*is_last_round*/) override {
     TRAFMAT_CO_ASSIGN(auto messages, co_await shard_.collect_totals(round));
-    std::vector<Rankers> results = {make_rankers(top_count_)};
+    std::vector<Rankers> results = {make_rankers(options_.top_count)};
     TRAFMAT_CO_ASSIGN(results.front(),
-                      co_await reduce_totals(std::move(messages.front()), top_count_, context_));
+                      co_await reduce_totals(std::move(messages.front()), options_, context_));
     co_return results;
   }
 
  private:
   Shard shard_;
-  std::uint32_t top_count_;
+  QueryOptions options_;
   JobContext context_;
 };
 

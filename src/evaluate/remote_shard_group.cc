@@ -51,6 +51,7 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
   wire::EvaluationReduceRequest request;
   request.mutable_shard_nodes()->Add(nodes.begin(), nodes.end());
   request.set_top_count(top_count);
+  request.set_count_unique_addresses(attempt_.options.count_unique_addresses);
   request.set_priority(static_cast<std::uint32_t>(context_.priority));
   request.set_timeout_ms(std::max(attempt_.deadline - Clock::now(), Duration::zero()) /
                          std::chrono::milliseconds(1));

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <iterator>
 #include <mutex>
+#include <optional>
 #include <utility>
 
 #include "evaluate/totals_encoder.h"
+#include "matrix/layer_reader.h"
 #include "matrix/link_sum.h"
 #include "matrix/packed_links.h"
 
@@ -14,15 +16,15 @@ namespace {
 
 constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 19;
-// A job holds up to two copies of its links (unpacked and selected), besides tables and buffers.
+// A job holds up to two copies of its links (filtered and selected), besides tables and buffers.
 constexpr std::size_t kJobBytesPerLink = 24;
 constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
 constexpr std::size_t kBytesPerSample = 72;
 // All running jobs together, and one round of an exchange, each use this fraction of the memory.
 constexpr std::size_t kMemoryLimitDivisor = 10;
 
-// Each round reads all links again, so its buffer grows with the shard.
-constexpr std::size_t kRoundBytesPerLink = 3;
+// Each round reads all links again, so within these limits its buffer holds a whole axis.
+constexpr std::size_t kMaxRoundBytes = std::size_t{256} << 20;
 constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 constexpr Duration kMemoryTimeout = std::chrono::seconds(5);
 
@@ -30,9 +32,9 @@ constexpr std::size_t kHeavyLinksPerRank = 4;
 
 std::uint64_t sum_packets(const std::vector<LayerPtr>& layers) {
   std::uint64_t packet_count = 0;
-  for (const LayerPtr& layer : layers) {
-    packet_count += layer->count_packets();
-  }
+  stream_disjoint_links(layers, [&](const LinkBatch& links) {
+    packet_count += compute_link_totals(links).packet_count;
+  });
   return packet_count;
 }
 
@@ -91,10 +93,10 @@ class RoundOutput {
   RoundOutput(std::size_t reducer_count, MemoryBudget& memory, MemoryReservation reservation)
       : memory_(memory), reservation_(std::move(reservation)), messages_(reducer_count) {}
 
-  void add_messages(const std::vector<SharedBytes>& messages) {
+  void add_messages(const std::vector<TotalsMessages>& messages) {
     const std::lock_guard lock(mutex_);
     for (std::size_t reducer = 0; reducer < messages.size(); ++reducer) {
-      if (const SharedBytes& message = messages[reducer]; !message.empty()) {
+      for (const SharedBytes& message : messages[reducer]) {
         reservation_.shrink_to(reservation_.size() - std::min(reservation_.size(), message.size()));
         messages_[reducer].emplace_back(std::make_shared<std::pair<SharedBytes, MemoryReservation>>(
                                             message, memory_.force_reserve(message.size())),
@@ -130,24 +132,45 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
   return selected.get_difference(AddressRangeSet(std::move(encoded)));
 }
 
-void encode_slices(const std::vector<LayerPtr>& slices, bool has_duplicates,
-                   AddressProjection projection, const ExchangeRound& round, RoundOutput& output) {
-  if (slices.empty()) {
-    return;
+// Encodes the totals of one axis for one job.
+class SliceEncoder {
+ public:
+  SliceEncoder(AddressProjection projection, const ExchangeRound& round, bool has_duplicates)
+      : projection_(projection), round_(round), has_duplicates_(has_duplicates) {}
+
+  // Slices without duplicates are encoded at once, while they are in the cache.
+  void add_slices(std::vector<LayerPtr> slices) {
+    if (has_duplicates_) {
+      std::ranges::move(slices, std::back_inserter(pending_slices_));
+    } else {
+      stream_disjoint_links(slices, [this](const LinkBatch& links) { encode_links(links); });
+    }
   }
-  TotalsEncoder encoder(projection.axis, round.partition_boundaries);
-  AddressBatch addresses;
-  const LinkConsumer encode_links = [&](const LinkBatch& links) {
-    reduce_links(links, projection, addresses);
-    encoder.add_batch(addresses);
-  };
-  if (has_duplicates) {
-    stream_link_sum(slices, LinkOrder::kAny, encode_links);
-  } else {
-    stream_disjoint_links(slices, encode_links);
+
+  void finish_messages(RoundOutput& output) {
+    stream_link_sum(pending_slices_, LinkOrder::kAny,
+                    [this](const LinkBatch& links) { encode_links(links); });
+    if (encoder_) {
+      output.add_messages(std::move(*encoder_).finish_messages());
+    }
   }
-  output.add_messages(std::move(encoder).finish_messages());
-}
+
+ private:
+  void encode_links(const LinkBatch& links) {
+    if (!encoder_) {
+      encoder_.emplace(projection_.axis, round_.partition_boundaries);
+    }
+    reduce_links(links, projection_, addresses_);
+    encoder_->add_batch(addresses_);
+  }
+
+  AddressBatch addresses_;
+  std::optional<TotalsEncoder> encoder_;
+  AddressProjection projection_;
+  const ExchangeRound& round_;
+  bool has_duplicates_;
+  std::vector<LayerPtr> pending_slices_;
+};
 
 }  // namespace
 
@@ -220,19 +243,24 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
     }
   });
   if (!selectors.empty()) {
-    TRAFMAT_CO_TRY(co_await visit_pieces([&](const Piece& piece,
-                                             const std::vector<LayerPtr>& slices) {
-      // The second selector finds each slice in the cache.
-      PerAxis<std::vector<LayerPtr>> selected;
-      for (const LayerPtr& slice : apply_filters(slices)) {
-        for (const auto& [axis, selector] : selectors) {
-          std::ranges::move(selector.select_links({&slice, 1}), std::back_inserter(selected[axis]));
-        }
-      }
-      for (const Axis axis : kAxes) {
-        encode_slices(selected[axis], piece.has_duplicates, get_projection(axis), round, output);
-      }
-    }));
+    TRAFMAT_CO_TRY(
+        co_await visit_pieces([&](const Piece& piece, const std::vector<LayerPtr>& slices) {
+          PerAxis<SliceEncoder> encoders = {
+              SliceEncoder(get_projection(kSourceAxis), round, piece.has_duplicates),
+              SliceEncoder(get_projection(kDestinationAxis), round, piece.has_duplicates)};
+          for (LayerPtr slice : apply_filters(slices)) {
+            // The second selector finds each slice unpacked and in the cache.
+            if (selectors.size() > 1) {
+              slice = unpack_layer(slice);
+            }
+            for (const auto& [axis, selector] : selectors) {
+              encoders[axis].add_slices(selector.select_links({&slice, 1}));
+            }
+          }
+          for (SliceEncoder& encoder : encoders) {
+            encoder.finish_messages(output);
+          }
+        }));
   }
   co_return output.take_messages();
 }
@@ -242,8 +270,9 @@ std::vector<LayerPtr> Shard::apply_filters(const std::vector<LayerPtr>& slices) 
 }
 
 std::size_t Shard::get_max_round_bytes() const {
-  return std::min(std::max(stored_link_count_ * kRoundBytesPerLink, kMinRoundBytes),
-                  context_.memory.get_limit_bytes() / kMemoryLimitDivisor);
+  return std::min(
+      std::clamp(stored_link_count_ * kTypicalEntryBytes, kMinRoundBytes, kMaxRoundBytes),
+      context_.memory.get_limit_bytes() / kMemoryLimitDivisor);
 }
 
 void Shard::create_pieces() {
@@ -290,9 +319,9 @@ Result<std::vector<LayerPtr>> Shard::load_slices(Piece& piece) const {
   const auto packed_begin = std::ranges::find_if(layers_, &Layer::is_packed);
   std::vector<LayerPtr>& shared = piece.shared_slices;
   if (shared.empty()) {
-    TRAFMAT_ASSIGN(shared, load_key_range({layers_.begin(), packed_begin}, range));
+    TRAFMAT_ASSIGN(shared, slice_key_range({layers_.begin(), packed_begin}, range));
   }
-  TRAFMAT_ASSIGN(auto slices, load_key_range({packed_begin, layers_.end()}, range));
+  TRAFMAT_ASSIGN(auto slices, slice_key_range({packed_begin, layers_.end()}, range));
   slices.insert(slices.end(), shared.begin(), shared.end());
   return slices;
 }

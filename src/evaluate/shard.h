@@ -55,7 +55,7 @@ class Shard {
   void create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
 
-  // Calls `visit` on workers with the unpacked, unfiltered slices of each piece.
+  // Calls `visit` on workers with the unfiltered slices of each piece.
   Task<Status> visit_pieces(PieceVisitor visit);
 
   std::vector<LayerPtr> layers_;  // The packed ones come last.

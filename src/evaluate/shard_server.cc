@@ -18,7 +18,7 @@ namespace trafmat {
 namespace {
 
 // Keeps a fetch response within the RPC limit even if one reducer gets only wide entries.
-constexpr std::uint64_t kMaxRoundEntryCount = kMaxRpcMessageBytes / 10;
+constexpr std::uint64_t kMaxResponseEntryCount = kMaxRpcMessageBytes / 10;
 
 Error make_session_error(std::uint64_t evaluation_id) {
   return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} has no session", evaluation_id);
@@ -83,7 +83,10 @@ Task<RpcResult<wire::EvaluationScanResponse>> ShardServer::handle_scan(
   session->shard.emplace(std::move(layers), options, job_context);
   TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
   session->is_scanned = true;
-  report.max_round_entry_count = std::min(report.max_round_entry_count, kMaxRoundEntryCount);
+  // A large round has a reducer on every shard, and the largest shard determines the round count.
+  const std::size_t shard_count = kTileCount / std::max<std::size_t>(tiles.count(), 1);
+  report.max_round_entry_count =
+      std::min(report.max_round_entry_count, kMaxResponseEntryCount * shard_count);
   co_return encode_shard_report(report);
 }
 
@@ -112,7 +115,9 @@ Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
 
 Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
     wire::EvaluationReduceRequest request) {
-  TRAFMAT_CO_TRY(validate_query_options({.top_count = request.top_count()}));
+  const QueryOptions options{.top_count = request.top_count(),
+                             .count_unique_addresses = request.count_unique_addresses()};
+  TRAFMAT_CO_TRY(validate_query_options(options));
   const JobContext job_context = make_job_context(request.priority());
   const std::vector<NodeId> nodes(request.shard_nodes().begin(), request.shard_nodes().end());
   TRAFMAT_CO_ASSIGN(auto responses,
@@ -131,7 +136,7 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   // Only senders wait for memory. If reducers did too, concurrent evaluations could deadlock.
   const MemoryReservation reservation = context_.memory.force_reserve(received_bytes);
   TRAFMAT_CO_ASSIGN(const Rankers rankers,
-                    co_await reduce_totals(std::move(messages), request.top_count(), job_context));
+                    co_await reduce_totals(std::move(messages), options, job_context));
   co_return co_await context_.workers.run(job_context.priority,
                                           [&] { return encode_rankers(rankers); });
 }

@@ -1,6 +1,7 @@
 #include "evaluate/totals_encoder.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "common/check.h"
@@ -12,6 +13,9 @@ constexpr int kCacheBits = 12;
 // After a batch in which the cache absorbs less than this share, some batches skip the cache.
 constexpr std::size_t kMinAbsorbedPercent = 10;
 constexpr std::size_t kBypassBatchCount = 15;
+// The unfinished messages for all reducers together have about this capacity.
+constexpr std::size_t kOpenMessageBytes = std::size_t{1} << 19;
+constexpr std::size_t kMinMessageBytes = std::size_t{1} << 14;
 
 // Hashes again, because the top bits of the hashes in one round can be nearly constant.
 std::size_t get_cache_slot(AddressHash hash) { return hash_address(hash) >> (32 - kCacheBits); }
@@ -23,7 +27,8 @@ TotalsEncoder::TotalsEncoder(Axis axis, std::span<const std::uint32_t> partition
       partition_boundaries_(partition_boundaries),
       cached_hashes_(std::size_t{1} << kCacheBits),
       cached_totals_(cached_hashes_.size()),
-      messages_(partition_boundaries.size() - 1) {}
+      open_messages_(partition_boundaries.size() - 1),
+      messages_(open_messages_.size()) {}
 
 void TotalsEncoder::add_batch(const AddressBatch& batch) {
   if (bypass_batch_count_ > 0) {
@@ -49,16 +54,19 @@ void TotalsEncoder::add_totals(AddressHash hash, AddressTotals totals) {
   }
 }
 
-std::vector<SharedBytes> TotalsEncoder::finish_messages() && {
+std::vector<TotalsMessages> TotalsEncoder::finish_messages() && {
   flush_cache();
   for (std::uint32_t block = 0; block < kAxisPartitionCount; ++block) {
     finish_block(narrow_blocks_, block);
     finish_block(wide_blocks_, block);
   }
-  // Copying drops the spare capacity of the strings.
-  std::vector<SharedBytes> messages(messages_.size());
-  std::ranges::transform(messages_, messages.begin(), SharedBytes::copy_from, as_byte_span);
-  return messages;
+  for (std::size_t reducer = 0; reducer < messages_.size(); ++reducer) {
+    if (!open_messages_[reducer].empty()) {
+      // Copying drops the spare capacity of the string.
+      messages_[reducer].push_back(SharedBytes::copy_from(as_byte_span(open_messages_[reducer])));
+    }
+  }
+  return std::move(messages_);
 }
 
 std::size_t TotalsEncoder::add_through_cache(const AddressBatch& batch) {
@@ -126,7 +134,16 @@ void TotalsEncoder::finish_block(Blocks& blocks, std::uint32_t index) {
   const auto boundary = std::ranges::upper_bound(partition_boundaries_, header.partition);
   TRAFMAT_CHECK(boundary != partition_boundaries_.begin() &&
                 boundary != partition_boundaries_.end());
-  std::string& message = messages_[boundary - partition_boundaries_.begin() - 1];
+  const std::size_t reducer = boundary - partition_boundaries_.begin() - 1;
+  std::string& message = open_messages_[reducer];
+  // A large message is finished instead of reallocated, so its entries are written only once.
+  const std::size_t required_bytes = message.size() + sizeof(header) + header.get_payload_bytes();
+  if (required_bytes > std::max(message.capacity(), kMinMessageBytes)) {
+    messages_[reducer].push_back(SharedBytes::from_string(std::exchange(message, {})));
+    // The null terminator fills the allocation.
+    message.reserve(
+        std::max(std::bit_floor(kOpenMessageBytes / messages_.size()), kMinMessageBytes) - 1);
+  }
   message.append(reinterpret_cast<const char*>(&header), sizeof(header));
   message.append(reinterpret_cast<const char*>(&blocks.entries[index * Blocks::kCapacity]),
                  header.get_payload_bytes());

@@ -25,8 +25,8 @@ class TotalsEncoder {
   void add_batch(const AddressBatch& batch);
   void add_totals(AddressHash hash, AddressTotals totals);
 
-  // Returns one message per reducer. Some may be empty.
-  [[nodiscard]] std::vector<SharedBytes> finish_messages() &&;
+  // Returns the messages for each reducer.
+  [[nodiscard]] std::vector<TotalsMessages> finish_messages() &&;
 
  private:
   // The unfinished block of each partition, for one entry format.
@@ -56,7 +56,8 @@ class TotalsEncoder {
   // The capacities are odd numbers of cache lines, so that blocks start in different cache sets.
   OpenBlocks<std::uint32_t, 240> narrow_blocks_;
   OpenBlocks<std::uint64_t, 56> wide_blocks_;
-  std::vector<std::string> messages_;
+  std::vector<std::string> open_messages_;  // One per reducer.
+  std::vector<TotalsMessages> messages_;
   AddressBatch evicted_;
 };
 

@@ -41,8 +41,10 @@ struct TotalsBlockHeader {
 };
 
 // From the most significant bit: the remainder of the hash, the packets, the degree.
-template <typename Word, int kDegreeBits>
+template <typename WordType, int kDegreeBits>
 struct TotalsEntryFormat {
+  using Word = WordType;
+
   static constexpr int kTotalsBits = 8 * sizeof(Word) - kHashRemainderBits;
   static constexpr AddressTotals kMaxTotals = {(Word{1} << (kTotalsBits - kDegreeBits)) - 1,
                                                (Word{1} << kDegreeBits) - 1};

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "evaluate/partition_filter.h"
 #include "matrix/duplicate_finder.h"
 
 namespace trafmat {
@@ -15,28 +16,16 @@ namespace {
 constexpr std::size_t kJobEntryCount = std::size_t{1} << 17;
 // A partition is divided into groups of about this many entries, which fit the cache.
 constexpr std::size_t kGroupEntryCount = 2048;
-
-// The blocks of one partition and entry format, without their headers.
-struct BlockList {
-  std::vector<ByteSpan> payloads;
-  std::size_t entry_count = 0;
-};
-
-struct Partition {
-  [[nodiscard]] std::size_t get_entry_count() const {
-    return narrow.entry_count + wide.entry_count;
-  }
-
-  BlockList narrow;
-  BlockList wide;
-};
+// Smaller partitions do not repay the fixed costs of filter_partition() and count_addresses().
+constexpr std::size_t kMinFilteredEntryCount = 512;
+constexpr std::size_t kMinBitmapEntryCount = 8192;
 
 struct BlockIndex {
-  std::vector<Partition> partitions = std::vector<Partition>(kTotalsPartitionCount);
+  std::vector<TotalsPartition> partitions = std::vector<TotalsPartition>(kTotalsPartitionCount);
   std::vector<std::vector<std::uint32_t>> jobs;  // The non-empty partitions of each job.
 };
 
-Status index_message(ByteSpan message, std::span<Partition> partitions) {
+Status index_message(ByteSpan message, std::span<TotalsPartition> partitions) {
   while (!message.empty()) {
     TotalsBlockHeader header;
     if (message.size() >= sizeof(header)) {
@@ -51,10 +40,14 @@ Status index_message(ByteSpan message, std::span<Partition> partitions) {
                         header.version, header.partition, header.entry_bytes, header.entry_count,
                         message.size());
     }
-    Partition& partition = partitions[header.partition];
-    BlockList& blocks = header.entry_bytes == 4 ? partition.narrow : partition.wide;
-    blocks.payloads.push_back(message.subspan(sizeof(header), header.get_payload_bytes()));
-    blocks.entry_count += header.entry_count;
+    TotalsPartition& partition = partitions[header.partition];
+    partition.first_hash = AddressHash{header.partition} << kHashRemainderBits;
+    const ByteSpan payload = message.subspan(sizeof(header), header.get_payload_bytes());
+    if (header.entry_bytes == sizeof(NarrowEntry::Word)) {
+      partition.narrow.add_payload(payload);
+    } else {
+      partition.wide.add_payload(payload);
+    }
     message = message.subspan(block_bytes);
   }
   return {};
@@ -67,7 +60,7 @@ Result<BlockIndex> index_blocks(const TotalsMessages& messages) {
   }
   std::size_t job_entry_count = kJobEntryCount;
   for (std::uint32_t number = 0; number < kTotalsPartitionCount; ++number) {
-    const Partition& partition = index.partitions[number];
+    const TotalsPartition& partition = index.partitions[number];
     if (partition.get_entry_count() == 0) {
       continue;
     }
@@ -81,19 +74,21 @@ Result<BlockIndex> index_blocks(const TotalsMessages& messages) {
   return index;
 }
 
-// The entries of a BlockList, counting-sorted by the top bits of their remainders.
-template <typename Format, typename Word>
+// Entries, counting-sorted by the top bits of their remainders.
+template <typename Format>
 class GroupedEntries {
  public:
-  void group_entries(const BlockList& blocks, int group_bits) {
+  using Word = Format::Word;
+
+  void group_entries(const EntryBlocks<Format>& blocks, int group_bits) {
     const int shift = 8 * sizeof(Word) - group_bits;
     entries_.resize(std::max(entries_.size(), blocks.entry_count));
     boundaries_.assign((std::size_t{1} << group_bits) + 1, 0);
     Word* const entries = entries_.data();
     std::uint32_t* const offsets = &boundaries_[1];
-    visit_entries(blocks.payloads, [=](Word entry) { ++offsets[entry >> shift]; });
+    blocks.visit_entries([=](Word entry) { ++offsets[entry >> shift]; });
     std::exclusive_scan(boundaries_.begin() + 1, boundaries_.end(), offsets, 0U);
-    visit_entries(blocks.payloads, [=](Word entry) { entries[offsets[entry >> shift]++] = entry; });
+    blocks.visit_entries([=](Word entry) { entries[offsets[entry >> shift]++] = entry; });
   }
 
   [[nodiscard]] std::size_t get_group_size(std::size_t group) const {
@@ -110,20 +105,6 @@ class GroupedEntries {
   }
 
  private:
-  template <typename Visitor>
-  static void visit_entries(std::span<const ByteSpan> payloads, Visitor visit) {
-    for (std::size_t index = 0; index < payloads.size(); ++index) {
-      const ByteSpan payload = payloads[index];
-      const ByteSpan next_payload = payloads[std::min(index + 2, payloads.size() - 1)];
-      for (std::size_t offset = 0; offset < next_payload.size(); offset += 64) {
-        __builtin_prefetch(&next_payload[offset]);
-      }
-      for (std::size_t offset = 0; offset < payload.size(); offset += sizeof(Word)) {
-        visit(load_unaligned<Word>(&payload[offset]));
-      }
-    }
-  }
-
   std::vector<Word> entries_;
   std::vector<std::uint32_t> boundaries_;  // Group i is [boundaries_[i], boundaries_[i + 1]).
 };
@@ -131,21 +112,41 @@ class GroupedEntries {
 // Holds the scratch memory of one job.
 class PartitionReducer {
  public:
-  void reduce_partition(std::uint32_t number, const Partition& partition, AxisRanker& ranker) {
-    const int group_bits = std::bit_width(partition.get_entry_count() / kGroupEntryCount | 1);
-    narrow_.group_entries(partition.narrow, group_bits);
-    wide_.group_entries(partition.wide, group_bits);
-    for (std::size_t group = 0; group < std::size_t{1} << group_bits; ++group) {
-      reduce_group(group, number << kHashRemainderBits, ranker);
+  explicit PartitionReducer(bool counts_addresses) : counts_addresses_(counts_addresses) {}
+
+  void reduce_partition(const TotalsPartition& partition, AxisRanker& ranker) {
+    const bool is_filtered =
+        ranker.by_degree.get_threshold().value > 0 &&
+        partition.get_entry_count() >=
+            (counts_addresses_ ? kMinBitmapEntryCount : kMinFilteredEntryCount);
+    if (is_filtered) {
+      ByteBuffer storage;
+      rank_addresses(filter_partition(partition, ranker, storage), ranker);
+      ranker.address_count += counts_addresses_ ? count_addresses(partition) : 0;
+    } else {
+      const std::size_t address_count = rank_addresses(partition, ranker);
+      ranker.address_count += counts_addresses_ ? address_count : 0;
     }
   }
 
  private:
-  void reduce_group(std::size_t group, AddressHash first_hash, AxisRanker& ranker) {
+  // These two return the number of addresses.
+  std::size_t rank_addresses(const TotalsPartition& partition, AxisRanker& ranker) {
+    const int group_bits = std::bit_width(partition.get_entry_count() / kGroupEntryCount | 1);
+    narrow_.group_entries(partition.narrow, group_bits);
+    wide_.group_entries(partition.wide, group_bits);
+    std::size_t address_count = 0;
+    for (std::size_t group = 0; group < std::size_t{1} << group_bits; ++group) {
+      address_count += rank_group(group, partition.first_hash, ranker);
+    }
+    return address_count;
+  }
+
+  std::size_t rank_group(std::size_t group, AddressHash first_hash, AxisRanker& ranker) {
     const std::size_t narrow_count = narrow_.get_group_size(group);
     const std::size_t entry_count = narrow_count + wide_.get_group_size(group);
     if (entry_count == 0) {
-      return;
+      return 0;
     }
     addresses_.resize(std::max(addresses_.size(), entry_count));
     totals_.resize(addresses_.size());
@@ -153,12 +154,14 @@ class PartitionReducer {
     wide_.decode_group(group, first_hash, addresses_.data() + narrow_count,
                        totals_.data() + narrow_count);
     const std::span addresses(addresses_.data(), entry_count);
-    ranker.address_count += finder_.combine_values(addresses, totals_.data());
+    const std::size_t address_count = finder_.combine_values(addresses, totals_.data());
     ranker.offer_addresses(addresses, totals_);
+    return address_count;
   }
 
-  GroupedEntries<NarrowEntry, std::uint32_t> narrow_;
-  GroupedEntries<WideEntry, std::uint64_t> wide_;
+  bool counts_addresses_;
+  GroupedEntries<NarrowEntry> narrow_;
+  GroupedEntries<WideEntry> wide_;
   std::vector<std::uint64_t> addresses_;
   std::vector<AddressTotals> totals_;
   DuplicateFinder finder_;
@@ -166,30 +169,34 @@ class PartitionReducer {
 
 }  // namespace
 
-Task<Result<Rankers>> reduce_totals(TotalsMessages messages, std::uint32_t top_count,
+Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions& options,
                                     JobContext context) {
   TRAFMAT_CO_ASSIGN(const BlockIndex index, co_await context.workers.run(context.priority, [&] {
     return index_blocks(messages);
   }));
-  Rankers rankers = make_rankers(top_count);
+  Rankers rankers = make_rankers(options.top_count);
   std::mutex mutex;
-  co_await context.workers.run_parallel(context.priority, index.jobs.size(), [&](std::size_t job) {
+  const auto run_job = [&](std::size_t job) {
     std::unique_lock lock(mutex);
     Rankers job_rankers = {rankers[kSourceAxis].fork_ranker(),
                            rankers[kDestinationAxis].fork_ranker()};
     lock.unlock();
-    PartitionReducer reducer;
+    PartitionReducer reducer(options.count_unique_addresses);
     for (const std::uint32_t number : index.jobs[job]) {
       const MemoryReservation scratch = context.memory.force_reserve(
           index.partitions[number].get_entry_count() * sizeof(std::uint64_t));
-      reducer.reduce_partition(number, index.partitions[number],
-                               job_rankers[number / kAxisPartitionCount]);
+      reducer.reduce_partition(index.partitions[number], job_rankers[number / kAxisPartitionCount]);
     }
     lock.lock();
     for (const Axis axis : kAxes) {
       rankers[axis].merge_ranker(job_rankers[axis]);
     }
-  });
+  };
+  // The first of many jobs runs alone, so that the others can filter by its thresholds.
+  const std::size_t serial_count = index.jobs.size() > 2 ? 1 : 0;
+  co_await context.workers.run_parallel(context.priority, serial_count, run_job);
+  co_await context.workers.run_parallel(context.priority, index.jobs.size() - serial_count,
+                                        [&](std::size_t job) { run_job(serial_count + job); });
   co_return rankers;
 }
 

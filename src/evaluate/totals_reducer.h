@@ -1,9 +1,8 @@
 #pragma once
 
-#include <cstdint>
-
 #include "common/async.h"
 #include "common/result.h"
+#include "common/summary.h"
 #include "evaluate/axis_ranker.h"
 #include "evaluate/job_context.h"
 #include "evaluate/totals_format.h"
@@ -12,8 +11,8 @@ namespace trafmat {
 
 // Adds up the entries of `messages` by address and ranks the addresses, in parallel. Takes
 // O(n) expected time for n entries, with scratch memory for one partition per worker. Returns
-// kInvalidArgument if a message is malformed.
-Task<Result<Rankers>> reduce_totals(TotalsMessages messages, std::uint32_t top_count,
+// kInvalidArgument if a message is malformed. Counts the addresses only if `options` asks for it.
+Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions& options,
                                     JobContext context);
 
 }  // namespace trafmat

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "matrix/layer_reader.h"
 #include "matrix/packed_links.h"
 
 namespace trafmat {
@@ -41,16 +42,15 @@ LayerPtr slice_chunks(std::span<const LayerChunk> chunks, KeyRange range) {
   return std::make_shared<const Layer>(std::move(slices));
 }
 
-Result<LayerPtr> unpack_chunks(std::span<const LayerChunk> chunks, KeyRange range) {
-  std::size_t link_count = 0;
+Result<LayerPtr> slice_packed_chunks(std::span<const LayerChunk> chunks, KeyRange range) {
+  std::vector<LayerChunk> slices;
   for (const LayerChunk& chunk : chunks) {
-    link_count += chunk.get_packed_links().estimate_link_count(range.first, range.last);
+    TRAFMAT_ASSIGN(LayerChunk slice, chunk.get_packed_links().slice_links(range.first, range.last));
+    if (slice.links.size > 0) {
+      slices.push_back(std::move(slice));
+    }
   }
-  LayerBuilder builder(link_count);
-  for (const LayerChunk& chunk : chunks) {
-    TRAFMAT_TRY(chunk.get_packed_links().unpack_links(range.first, range.last, builder));
-  }
-  return builder.finish_layer();
+  return std::make_shared<const Layer>(std::move(slices));
 }
 
 }  // namespace
@@ -92,13 +92,13 @@ std::vector<KeyRange> partition_key_space(std::span<const LayerPtr> layers,
   return ranges;
 }
 
-Result<std::vector<LayerPtr>> load_key_range(std::span<const LayerPtr> layers, KeyRange range) {
+Result<std::vector<LayerPtr>> slice_key_range(std::span<const LayerPtr> layers, KeyRange range) {
   std::vector<LayerPtr> slices;
   slices.reserve(layers.size());
   for (const LayerPtr& layer : layers) {
     LayerPtr slice;
     if (layer->is_packed()) {
-      TRAFMAT_ASSIGN(slice, unpack_chunks(find_chunks(*layer, range), range));
+      TRAFMAT_ASSIGN(slice, slice_packed_chunks(find_chunks(*layer, range), range));
     } else {
       slice = range == KeyRange{} ? layer : slice_chunks(find_chunks(*layer, range), range);
     }
@@ -106,6 +106,12 @@ Result<std::vector<LayerPtr>> load_key_range(std::span<const LayerPtr> layers, K
       slices.push_back(std::move(slice));
     }
   }
+  return slices;
+}
+
+Result<std::vector<LayerPtr>> load_key_range(std::span<const LayerPtr> layers, KeyRange range) {
+  TRAFMAT_ASSIGN(std::vector<LayerPtr> slices, slice_key_range(layers, range));
+  std::ranges::transform(slices, slices.begin(), unpack_layer);
   return slices;
 }
 

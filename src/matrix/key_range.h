@@ -29,9 +29,12 @@ struct KeyRange {
 [[nodiscard]] std::vector<KeyRange> partition_key_space(std::span<const LayerPtr> layers,
                                                         std::size_t target_link_count);
 
-// Returns the non-empty restrictions of `layers` to `range`, as unpacked layers. Unpacked chunks
-// are shared, in O(log n) time per layer. Packed ones are decoded, possibly from a spill file, so
-// call this on a worker thread. Fails only if a spill file is unreadable.
+// Returns the non-empty restrictions of `layers` to `range`, which share their storage. Packed
+// layers stay packed, but their blocks are read from a spill file into memory, so call this on a
+// worker thread. Fails only if a spill file is unreadable.
+Result<std::vector<LayerPtr>> slice_key_range(std::span<const LayerPtr> layers, KeyRange range);
+
+// As slice_key_range(), but returns unpacked layers.
 Result<std::vector<LayerPtr>> load_key_range(std::span<const LayerPtr> layers, KeyRange range);
 
 }  // namespace trafmat

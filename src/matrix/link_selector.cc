@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "matrix/layer_reader.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/link_selector.cc"
 #include <hwy/foreach_target.h>
@@ -204,11 +206,11 @@ std::size_t LinkSelector::copy_matches(LinkSpan links, std::size_t begin, std::s
 
 LayerPtr LinkSelector::select_layer_links(const Layer& layer) const {
   LayerBuilder builder(layer.get_link_count());
-  for (const LayerChunk& chunk : layer.get_chunks()) {
-    for (std::size_t begin = 0; begin < chunk.links.size; begin += kStepLinkCount) {
-      const std::size_t end = std::min(begin + kStepLinkCount, chunk.links.size);
-      builder.commit_links(
-          copy_matches(chunk.links, begin, end, builder.reserve_links(end - begin)));
+  LayerReader reader(layer);
+  for (LinkSpan links = reader.read_links(); links.size > 0; links = reader.read_links()) {
+    for (std::size_t begin = 0; begin < links.size; begin += kStepLinkCount) {
+      const std::size_t end = std::min(begin + kStepLinkCount, links.size);
+      builder.commit_links(copy_matches(links, begin, end, builder.reserve_links(end - begin)));
     }
   }
   return builder.finish_layer();

@@ -37,7 +37,7 @@ class LinkSelector {
   LinkSelector(Axis axis, const AddressFilter& filter)
       : LinkSelector({.axis = axis, .multiplier = 1}, AddressRangeSet::from_filter(filter)) {}
 
-  // Returns layers with the selected links of `layers`, which must be unpacked. Takes O(1) time
+  // Returns layers with the selected links of `layers`, which must be in memory. Takes O(1) time
   // per link and copies the selected ones, unless every address or none is accepted.
   [[nodiscard]] std::vector<LayerPtr> select_links(std::span<const LayerPtr> layers) const;
 

@@ -7,6 +7,7 @@
 
 #include "matrix/duplicate_finder.h"
 #include "matrix/key_range.h"
+#include "matrix/layer_reader.h"
 #include "matrix/link_sum_kernels.h"
 #include "matrix/merge_links.h"
 
@@ -21,20 +22,17 @@ constexpr std::size_t kMaxRangeLinkCount = 16384;
 // The unread part of a layer.
 class LayerCursor {
  public:
-  explicit LayerCursor(const Layer& layer) : later_chunks_(layer.get_chunks()) {
-    TRAFMAT_CHECK(!layer.is_packed());
-  }
+  explicit LayerCursor(LayerReader reader) : reader_(std::move(reader)) {}
 
-  // Moves to the next chunk if necessary. Returns whether a key of at most `last_key` is unread.
+  // Reads further links if necessary. Returns whether a key of at most `last_key` is unread.
   bool has_links_through(LinkKey last_key) {
-    if (links_.size == 0 && !later_chunks_.empty()) {
-      links_ = later_chunks_.front().links;
-      later_chunks_ = later_chunks_.subspan(1);
+    if (links_.size == 0) {
+      links_ = reader_.read_links();
     }
     return links_.size > 0 && links_.keys[0] <= last_key;
   }
 
-  // Reads from the current chunk only. Returns the number of links written.
+  // Consumes buffered links only. Returns the number of links written.
   std::size_t read_links_through(LinkKey last_key, WideLinkSpan output) {
     const std::size_t link_count = copy_links_through(links_, last_key, output);
     links_ = links_.subspan(link_count);
@@ -43,7 +41,7 @@ class LayerCursor {
 
  private:
   LinkSpan links_;
-  std::span<const LayerChunk> later_chunks_;
+  LayerReader reader_;
 };
 
 // Growable, padded parallel arrays.
@@ -65,7 +63,7 @@ class RangeSum {
  public:
   explicit RangeSum(std::span<const LayerPtr> layers) {
     for (const LayerPtr& layer : layers) {
-      cursors_.emplace_back(*layer);
+      cursors_.emplace_back(LayerReader(*layer, /*block_count=*/1));
     }
   }
 
@@ -204,7 +202,7 @@ void stream_disjoint_links(std::span<const LayerPtr> layers, const LinkConsumer&
   alignas(64) std::array<std::uint64_t, LinkBatch::kMaxSize + kLinkPadding> counts;
   const LinkKey last_key = KeyRange().last;
   for (const LayerPtr& layer : layers) {
-    for (LayerCursor cursor(*layer); cursor.has_links_through(last_key);) {
+    for (LayerCursor cursor{LayerReader(*layer)}; cursor.has_links_through(last_key);) {
       consume(
           {keys.data(), counts.data(),
            cursor.read_links_through(last_key, {keys.data(), counts.data(), LinkBatch::kMaxSize})});

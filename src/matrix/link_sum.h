@@ -26,8 +26,8 @@ using LinkConsumer = std::function<void(const LinkBatch&)>;
 
 // Passes every link of the sum of `layers` to `consume` exactly once, without storing the sum.
 //
-// The layers must be unpacked. To process large or packed layers in bounded jobs, call this on the
-// result of load_key_range() for each range of partition_key_space().
+// Accepts packed layers that are in memory. To process large or spilled layers in bounded jobs,
+// call this on the result of slice_key_range() for each range of partition_key_space().
 //
 // For n stored links in m layers, takes O(n) expected time for kAny and O(n log m) for kByKey.
 // Scratch memory is about 400 KiB for up to 32 layers and about 3 MiB for hundreds.

@@ -5,6 +5,8 @@
 #include <bit>
 #include <utility>
 
+#include "common/prefetch.h"
+
 namespace trafmat {
 namespace {
 
@@ -85,8 +87,8 @@ constexpr auto kKeyUnpackers = []<unsigned... kBits>(std::integer_sequence<unsig
   return std::array{&unpack_keys<kBits>...};
 }(std::make_integer_sequence<unsigned, 65>());
 
-void unpack_block(const PackedLinks::Block& block, const std::uint8_t* input,
-                  std::size_t link_count, MutableLinkSpan output) {
+void unpack_fields(const PackedLinks::Block& block, const std::uint8_t* input,
+                   std::size_t link_count, MutableLinkSpan output) {
   kKeyUnpackers[block.delta_bits](input, block.first_key, {output.keys, link_count});
   if (block.count_bits == 0) {
     std::fill_n(output.counts, link_count, 1);
@@ -102,7 +104,7 @@ void unpack_block(const PackedLinks::Block& block, const std::uint8_t* input,
 
 LayerChunk PackedLinks::pack_links(LinkSpan links) {
   const auto packed = std::make_shared<PackedLinks>();
-  packed->link_count_ = links.size;
+  packed->link_count_ = packed->end_index_ = links.size;
   packed->blocks_.resize((links.size + kBlockLinkCount - 1) / kBlockLinkCount);
   const auto get_block_links = [&](const Block& block) {
     return links.subspan((&block - packed->blocks_.data()) * kBlockLinkCount,
@@ -128,46 +130,86 @@ LayerChunk PackedLinks::pack_links(LinkSpan links) {
                                               block.delta_bits, make_delta_getter(part));
     write_fields(counts, part.size, block.count_bits, make_count_getter(part));
   }
-  packed->reader_ = [bytes = std::move(buffer).share()](std::size_t offset, std::size_t length) {
-    return Result<SharedBytes>(bytes.slice(offset, length));
-  };
+  packed->bytes_ = std::move(buffer).share();
   return {{.size = links.size}, packed, packed->get_blocks().size_bytes() + packed->byte_count_};
 }
 
 LayerChunk PackedLinks::relocate_bytes(ByteReader reader) const {
   const auto packed = std::make_shared<PackedLinks>(*this);
   packed->reader_ = std::move(reader);
-  return {{.size = link_count_}, packed, get_blocks().size_bytes()};
+  packed->bytes_ = {};
+  return {{.size = end_index_ - begin_index_}, packed, get_blocks().size_bytes()};
 }
 
-Status PackedLinks::unpack_links(LinkKey first_key, LinkKey last_key, LayerBuilder& builder) const {
-  const std::span<const Block> blocks = find_blocks(first_key, last_key);
-  if (blocks.empty()) {
-    return {};
-  }
-  const std::size_t begin_offset = blocks.front().byte_offset;
-  const std::size_t end_offset = get_end_offset(blocks.back(), get_block_size(blocks.back()));
-  TRAFMAT_ASSIGN(const SharedBytes bytes,
-                 reader_(begin_offset, end_offset - begin_offset + kWordBytes));
-  for (const Block& block : blocks) {
-    const std::size_t link_count = get_block_size(block);
-    const MutableLinkSpan output = builder.reserve_links(link_count);
-    unpack_block(block, bytes.data() + (block.byte_offset - begin_offset), link_count, output);
-    LinkSpan links = output.first(link_count);
-    if (&block == &blocks.front() || &block == &blocks.back()) {
-      links = restrict_links(links, first_key, last_key);
-      copy_links(links, output);
-    }
-    builder.commit_links(links.size);
-  }
-  return {};
+template <typename Predicate>
+std::size_t PackedLinks::count_leading_links(const Block& block, Predicate is_before) const {
+  std::array<LinkKey, kBlockLinkCount> keys;
+  std::array<std::uint32_t, kBlockLinkCount> counts;
+  const LinkSpan links = decode_block(block, {keys.data(), counts.data(), kBlockLinkCount});
+  return (&block - blocks_.data()) * kBlockLinkCount +
+         (std::partition_point(links.keys, links.keys + links.size, is_before) - links.keys);
 }
 
-std::span<const PackedLinks::Block> PackedLinks::find_blocks(LinkKey first_key,
-                                                             LinkKey last_key) const {
-  const auto begin = std::ranges::upper_bound(blocks_, first_key, {}, &Block::first_key);
-  const auto end = std::ranges::upper_bound(blocks_, last_key, {}, &Block::first_key);
-  return {begin == blocks_.begin() ? begin : begin - 1, end};
+Result<LayerChunk> PackedLinks::slice_links(LinkKey first_key, LinkKey last_key) const {
+  const auto begin = std::ranges::upper_bound(blocks_.begin() + 1, blocks_.end(), first_key, {},
+                                              &Block::first_key) -
+                     1;
+  const auto end = std::ranges::upper_bound(begin, blocks_.end(), last_key, {}, &Block::first_key);
+  if (begin == end) {
+    return LayerChunk{};
+  }
+  const std::size_t skipped_count = (begin - blocks_.begin()) * kBlockLinkCount;
+  const auto slice = std::make_shared<PackedLinks>();
+  std::vector<Block>& blocks = slice->blocks_;
+  blocks.assign(begin, end);
+  for (Block& block : blocks) {
+    block.byte_offset -= begin->byte_offset;
+  }
+  slice->link_count_ = std::min(blocks.size() * kBlockLinkCount, link_count_ - skipped_count);
+  slice->byte_count_ = get_end_offset(blocks.back(), get_block_size(end[-1])) + kWordBytes;
+  TRAFMAT_ASSIGN(slice->bytes_, read_byte_range(begin->byte_offset, slice->byte_count_));
+
+  slice->begin_index_ = std::max(
+      skipped_count == 0 ? begin_index_ : 0,
+      slice->count_leading_links(blocks.front(), [=](LinkKey key) { return key < first_key; }));
+  slice->end_index_ = std::min(
+      end_index_ - skipped_count,
+      slice->count_leading_links(blocks.back(), [=](LinkKey key) { return key <= last_key; }));
+  if (slice->begin_index_ >= slice->end_index_) {
+    return LayerChunk{};
+  }
+  if (slice->begin_index_ == kBlockLinkCount) {
+    return slice->slice_links(blocks[1].first_key, last_key);
+  }
+  return LayerChunk{{.size = slice->end_index_ - slice->begin_index_},
+                    slice,
+                    slice->get_blocks().size_bytes() + slice->byte_count_};
+}
+
+std::size_t PackedLinks::unpack_block(std::size_t block_index, MutableLinkSpan output) const {
+  // Hardware prefetchers do not follow the many layers of a sum.
+  if (block_index + 2 < blocks_.size()) {
+    prefetch_bytes({bytes_.data() + blocks_[block_index + 1].byte_offset,
+                    bytes_.data() + blocks_[block_index + 2].byte_offset});
+  }
+  LinkSpan links = decode_block(blocks_[block_index], output);
+  links.size = std::min(links.size, end_index_ - block_index * kBlockLinkCount);
+  if (block_index == 0 && begin_index_ > 0) {
+    links = links.subspan(begin_index_);
+    copy_links(links, output);
+  }
+  return links.size;
+}
+
+Result<SharedBytes> PackedLinks::read_byte_range(std::size_t offset, std::size_t length) const {
+  return reader_ ? reader_(offset, length) : Result<SharedBytes>(bytes_.slice(offset, length));
+}
+
+LinkSpan PackedLinks::decode_block(const Block& block, MutableLinkSpan output) const {
+  TRAFMAT_CHECK(!bytes_.empty());
+  const std::size_t link_count = get_block_size(block);
+  unpack_fields(block, bytes_.data() + block.byte_offset, link_count, output);
+  return output.first(link_count);
 }
 
 std::size_t PackedLinks::get_block_size(const Block& block) const {

@@ -36,26 +36,37 @@ class PackedLinks {
   // read_bytes(). Only its index counts as memory.
   [[nodiscard]] LayerChunk relocate_bytes(ByteReader reader) const;
 
-  Result<SharedBytes> read_bytes() const { return reader_(0, byte_count_); }
+  Result<SharedBytes> read_bytes() const { return read_byte_range(0, byte_count_); }
 
   [[nodiscard]] std::span<const Block> get_blocks() const { return blocks_; }
 
-  // Appends the links with keys in [first_key, last_key] to `builder`.
-  Status unpack_links(LinkKey first_key, LinkKey last_key, LayerBuilder& builder) const;
+  // Returns a packed chunk, possibly of size 0, of the links with keys in [first_key, last_key].
+  // Its blocks are in memory: shared with this chunk, or read from its file.
+  Result<LayerChunk> slice_links(LinkKey first_key, LinkKey last_key) const;
 
-  // Returns an upper bound on the space that unpack_links() reserves.
-  [[nodiscard]] std::size_t estimate_link_count(LinkKey first_key, LinkKey last_key) const {
-    return find_blocks(first_key, last_key).size() * kBlockLinkCount;
-  }
+  // Writes the links of a block to `output`, which must have space for kBlockLinkCount links, and
+  // returns their number, at least 1. The blocks must be in memory.
+  [[nodiscard]] std::size_t unpack_block(std::size_t block_index, MutableLinkSpan output) const;
 
  private:
-  [[nodiscard]] std::span<const Block> find_blocks(LinkKey first_key, LinkKey last_key) const;
+  Result<SharedBytes> read_byte_range(std::size_t offset, std::size_t length) const;
+
+  // These three include the encoded links outside [begin_index_, end_index_).
   [[nodiscard]] std::size_t get_block_size(const Block& block) const;
+  [[nodiscard]] LinkSpan decode_block(const Block& block, MutableLinkSpan output) const;
+  // Returns the number of links for whose key `is_before` holds. They must form a prefix that ends
+  // in `block`.
+  template <typename Predicate>
+  [[nodiscard]] std::size_t count_leading_links(const Block& block, Predicate is_before) const;
 
   std::vector<Block> blocks_;
-  std::size_t link_count_ = 0;
+  std::size_t link_count_ = 0;  // Encoded in blocks_.
+  // A slice excludes some links of its first and last blocks.
+  std::size_t begin_index_ = 0;
+  std::size_t end_index_ = 0;
   std::size_t byte_count_ = 0;
-  ByteReader reader_;
+  SharedBytes bytes_;
+  ByteReader reader_;  // Replaces bytes_ if set.
 };
 
 // Returns the packed form of `layer`, which may be packed already. Takes O(links) time.

@@ -43,6 +43,7 @@ void TopSelector::merge_selector(const TopSelector& other) {
   for (const RankedKey entry : other.entries_) {
     offer_entry(entry);
   }
+  discard_excess_entries();  // Later forks start from the exact threshold.
 }
 
 std::vector<RankedKey> TopSelector::get_sorted_entries() const {

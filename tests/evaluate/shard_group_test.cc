@@ -29,7 +29,7 @@ class SimulatedShardGroup final : public ShardGroup {
  public:
   SimulatedShardGroup(const std::vector<LayerPtr>& layers, const QueryOptions& options,
                       ShardLayout layout, JobContext context)
-      : top_count_(options.top_count), layout_(layout), context_(context) {
+      : options_(options), layout_(layout), context_(context) {
     std::vector<TileSet> tile_sets(layout.shard_count);
     for (std::size_t tile = 0; tile < kTileCount; ++tile) {
       tile_sets[tile * tile * layout.shard_count / (kTileCount * kTileCount)].set(tile);
@@ -67,14 +67,14 @@ class SimulatedShardGroup final : public ShardGroup {
     }
     std::vector<Rankers> results;
     for (const TotalsMessages& messages : inputs) {
-      TRAFMAT_CO_ASSIGN(const auto rankers, co_await reduce_totals(messages, top_count_, context_));
-      results.push_back(decode_rankers(encode_rankers(rankers), top_count_).value());
+      TRAFMAT_CO_ASSIGN(const auto rankers, co_await reduce_totals(messages, options_, context_));
+      results.push_back(decode_rankers(encode_rankers(rankers), options_.top_count).value());
     }
     co_return results;
   }
 
  private:
-  std::uint32_t top_count_;
+  QueryOptions options_;
   ShardLayout layout_;
   JobContext context_;
   std::deque<Shard> shards_;
@@ -172,6 +172,20 @@ TEST_F(ShardGroupTest, FlatMatrixIsExchangedInBoundedRounds) {
       check_evaluation(layers, {}, {.shard_count = 3, .max_round_entry_count = 20'000});
   EXPECT_TRUE(evaluation.used_full_exchange);
   EXPECT_GE(evaluation.round_count, 2 * 200'000 / (3 * 20'000U));
+}
+
+TEST_F(ShardGroupTest, PackedFlatMatrixWithRareRepeatsIsExact) {
+  // Layers without common links take another path than those with them.
+  std::vector<LayerPtr> layers;
+  for (int index = 0; index < 3; ++index) {
+    reference::Links links(100'000);
+    std::ranges::generate(links, [&] { return std::pair(random() & 0xFF0FFF0F'FFFFFFFF, 1); });
+    layers.push_back(reference::build_layer(links));
+  }
+  for (const QueryOptions& options : {QueryOptions{100}, QueryOptions{kMaxTopCount, true}}) {
+    check_evaluation(layers, options, {.shard_count = 3, .packs_layers = true});
+    check_evaluation(layers, options, {.max_round_entry_count = 150'000, .packs_layers = true});
+  }
 }
 
 TEST_F(ShardGroupTest, CountsBeyond32BitsAreExact) {

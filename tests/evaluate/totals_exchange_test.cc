@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstddef>
+#include <map>
+#include <random>
 
 #include "common/service_context.h"
 #include "evaluate/totals_encoder.h"
@@ -12,17 +15,18 @@ namespace {
 
 constexpr std::array<std::uint32_t, 2> kOneReducer = {0, kTotalsPartitionCount};
 
-Result<Rankers> reduce_messages(const TotalsMessages& messages) {
+Result<Rankers> reduce_messages(const TotalsMessages& messages,
+                                const QueryOptions& options = {1, true}) {
   ServiceContext context(1, 1, std::size_t{1} << 30);
   return context.runtime.run_blocking(
-      reduce_totals(messages, 1, {context.workers, context.memory, Priority::kQuery}));
+      reduce_totals(messages, options, {context.workers, context.memory, Priority::kQuery}));
 }
 
 TotalsMessages encode_twice(AddressHash hash, AddressTotals totals) {
   TotalsEncoder encoder(kDestinationAxis, kOneReducer);
   encoder.add_totals(hash, totals);
   encoder.add_totals(hash, totals);
-  return std::move(encoder).finish_messages();
+  return std::move(encoder).finish_messages().front();
 }
 
 TEST(TotalsExchangeTest, TotalsAtTheLimitsOfEachEntryFormatAreExact) {
@@ -38,6 +42,57 @@ TEST(TotalsExchangeTest, TotalsAtTheLimitsOfEachEntryFormatAreExact) {
         EXPECT_EQ(ranker.by_degree.get_entries().at(0), (RankedKey{address, 2 * totals.degree}));
       }
     }
+  }
+}
+
+std::vector<RankedKey> rank_by_sorting(const std::map<std::uint32_t, AddressTotals>& addresses,
+                                       std::uint64_t AddressTotals::* metric,
+                                       std::size_t top_count) {
+  std::vector<RankedKey> ranking;
+  ranking.reserve(addresses.size());
+  for (const auto& [address, totals] : addresses) {
+    ranking.push_back({address, totals.*metric});
+  }
+  std::ranges::sort(ranking, {},
+                    [](RankedKey entry) { return std::pair(~entry.value, entry.key); });
+  ranking.resize(std::min(ranking.size(), top_count));
+  return ranking;
+}
+
+// The entries fill only a few partitions, which are therefore large enough to be filtered.
+TEST(TotalsExchangeTest, DensePartitionsMatchReferenceIncludingTies) {
+  for (std::uint64_t seed = 0; seed < 120 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    std::mt19937_64 random(seed);
+    const auto choose = [&](std::initializer_list<std::uint32_t> values) {
+      return values.begin()[random() % values.size()];
+    };
+    const AddressHash hash_mask = choose({0x01FFFFFF, 0xC07FFFFF, 0x01FFFF00, 0x01803FFF});
+    const std::uint32_t min_packets = choose({1, 1, 2, 127, 300});
+    const std::uint32_t packet_spread = choose({1, 1, 3, 1000, 1U << 28});
+    const std::uint32_t max_degree = choose({1, 1, 5});
+    std::map<std::uint32_t, AddressTotals> expected;
+    TotalsEncoder encoder(kSourceAxis, kOneReducer);
+    for (std::uint32_t batch_count = choose({4, 40}); batch_count > 0; --batch_count) {
+      AddressBatch batch;
+      for (; batch.size < LinkBatch::kMaxSize; ++batch.size) {
+        const AddressTotals totals{min_packets + random() % packet_spread,
+                                   1 + random() % max_degree};
+        batch.hashes[batch.size] = random() & hash_mask;
+        batch.totals[batch.size] = pack_totals(totals);
+        batch.link_count += totals.degree;
+        expected[invert_address_hash(batch.hashes[batch.size])] += totals;
+      }
+      encoder.add_batch(batch);
+    }
+    const QueryOptions options{choose({1, 10, 100, 3000}), seed % 2 == 0};
+    const AxisRanker ranker =
+        reduce_messages(std::move(encoder).finish_messages().front(), options).value()[kSourceAxis];
+    EXPECT_EQ(ranker.by_packets.get_sorted_entries(),
+              rank_by_sorting(expected, &AddressTotals::packets, options.top_count));
+    EXPECT_EQ(ranker.by_degree.get_sorted_entries(),
+              rank_by_sorting(expected, &AddressTotals::degree, options.top_count));
+    EXPECT_EQ(ranker.address_count, options.count_unique_addresses ? expected.size() : 0);
   }
 }
 
