@@ -35,11 +35,13 @@ void DeliveryCache::insert_window(const LayerKey& key, SharedBytes encoded_layer
   evict_windows(0);
 }
 
-SharedBytes DeliveryCache::find_window(const LayerKey& key) const {
+CachedWindow DeliveryCache::find_window(FeedId feed, OffsetRange range) const {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find({key.feed, key.range});
-  const bool is_cached = entry != entries_.end() && *entry->second.tiles == key.tiles;
-  return is_cached ? entry->second.encoded_layer : SharedBytes();
+  const auto entry = entries_.find({feed, range});
+  if (entry == entries_.end()) {
+    return {};
+  }
+  return {*entry->second.tiles, entry->second.encoded_layer};
 }
 
 std::size_t DeliveryCache::get_memory_bytes() const {

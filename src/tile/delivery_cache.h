@@ -12,6 +12,11 @@
 
 namespace trafmat {
 
+struct CachedWindow {
+  TileSet tiles;
+  SharedBytes encoded_layer;
+};
+
 // Keeps recent split windows as they arrived, at about a third of their decoded size, for queries
 // below the first cascade level. Evicts in arrival order. Thread-safe.
 class DeliveryCache {
@@ -22,8 +27,8 @@ class DeliveryCache {
   // Does nothing if the window is cached already, with any tiles.
   void insert_window(const LayerKey& key, SharedBytes encoded_layer);
 
-  // Returns empty bytes unless exactly `key` is cached.
-  [[nodiscard]] SharedBytes find_window(const LayerKey& key) const;
+  // Returns no tiles if the window is not cached.
+  [[nodiscard]] CachedWindow find_window(FeedId feed, OffsetRange range) const;
 
   void evict_windows_before(TimePoint arrival_time) { evict_windows(0, arrival_time); }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "common/bytes.h"
 #include "common/cut.h"
@@ -24,6 +25,15 @@ struct KeyedLayer {
   LayerKey key;
   LayerPtr layer;
 };
+
+// Appends `key` to `keys` of the same feed, extending the last one if `key` continues it.
+inline void append_key(std::vector<LayerKey>& keys, const LayerKey& key) {
+  if (!keys.empty() && keys.back().range.end == key.range.begin && keys.back().tiles == key.tiles) {
+    keys.back().range.end = key.range.end;
+  } else {
+    keys.push_back(key);
+  }
+}
 
 [[nodiscard]] inline bool is_subset(const TileSet& tiles, const TileSet& superset) {
   return (tiles & ~superset).none();

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <chrono>
 #include <iterator>
 #include <map>
 #include <utility>
 
 #include "block/layer_codec.h"
+#include "matrix/tile_split.h"
 #include "tile/log_scanner.h"
 #include "tile/parallel_layers.h"
 
@@ -14,6 +16,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxConcurrentSteps = 64;
+constexpr Duration kPrefetchRetryDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -30,6 +33,7 @@ struct LayerLoader::Load {
   };
   std::map<FeedId, FeedSteps> feeds;
   std::uint64_t step_count = 0;
+  std::uint64_t finished_step_count = 0;
   std::uint64_t max_step_packet_count = 1;
 
   void add_step(KeyedLayer step) {
@@ -86,6 +90,9 @@ Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys) {
 }
 
 void LayerLoader::plan_key(const LayerKey& key, Load& load) {
+  if (key.tiles.none()) {
+    return;
+  }
   const OffsetRange windows = get_whole_windows(key.range);
   LayerCover cover = store_.find_cover({key.feed, windows, key.tiles});
   std::ranges::move(cover.layers, std::back_inserter(load.layers));
@@ -100,17 +107,21 @@ void LayerLoader::plan_key(const LayerKey& key, Load& load) {
 }
 
 void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
-  std::uint64_t uncached_begin = gap.range.begin;
+  std::vector<LayerKey> uncached_keys;
   for (std::uint64_t index = gap.range.begin >> kSplitLevel; index < gap.range.end >> kSplitLevel;
        ++index) {
-    const LayerKey window{gap.feed, get_window_range(kSplitLevel, index), gap.tiles};
-    if (!deliveries_.find_window(window).empty()) {
-      plan_scans({gap.feed, {uncached_begin, window.range.begin}, gap.tiles}, load);
-      load.add_step({window, nullptr});
-      uncached_begin = window.range.end;
+    const OffsetRange window = get_window_range(kSplitLevel, index);
+    const TileSet cached_tiles = deliveries_.find_window(gap.feed, window).tiles & gap.tiles;
+    if (cached_tiles.any()) {
+      load.add_step({{gap.feed, window, cached_tiles}, nullptr});
+    }
+    if (cached_tiles != gap.tiles) {
+      append_key(uncached_keys, {gap.feed, window, gap.tiles & ~cached_tiles});
     }
   }
-  plan_scans({gap.feed, {uncached_begin, gap.range.end}, gap.tiles}, load);
+  for (const LayerKey& key : uncached_keys) {
+    plan_scans(key, load);
+  }
 }
 
 void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
@@ -142,9 +153,12 @@ Task<Status> LayerLoader::run_steps(Load& load) {
     // cached.
     const KeyedLayer step = std::move(feed->pending.back());
     feed->pending.pop_back();
+    // A prefetch skips the tiles that have moved away since it was planned.
+    if (!load.keeps_layers && !is_subset(step.key.tiles, store_.get_owned_tiles())) {
+      continue;
+    }
     ++feed->running_count;
-    Result<LayerPtr> layer =
-        co_await running_steps_.run_task(step.key, produce_layer(step, load.priority));
+    Result<LayerPtr> layer = co_await run_step(step, load);
     --feed->running_count;
     if (!layer.ok()) {
       status = layer.error();
@@ -161,6 +175,24 @@ Task<Status> LayerLoader::run_steps(Load& load) {
   co_return status;
 }
 
+// A feed is unreadable during a takeover. A prefetch retries it while its other steps progress, so
+// that the feed does not wait for their end.
+Task<Result<LayerPtr>> LayerLoader::run_step(const KeyedLayer& step, Load& load) {
+  while (true) {
+    const std::uint64_t finished_step_count = load.finished_step_count;
+    Result<LayerPtr> layer =
+        co_await running_steps_.run_task(step.key, produce_layer(step, load.priority));
+    load.finished_step_count += layer.ok() ? 1 : 0;
+    if (layer.ok() || load.keeps_layers || layer.error().code != ErrorCode::kUnavailable) {
+      co_return layer;
+    }
+    co_await sleep_for(kPrefetchRetryDelay);
+    if (load.finished_step_count == finished_step_count) {
+      co_return layer;
+    }
+  }
+}
+
 Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority priority) {
   const LayerKey& key = step.key;
   if (LayerPtr stored = store_.find_layer(key)) {
@@ -174,8 +206,12 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority prio
     const SumOptions options{.tiles = key.tiles, .packs_result = step.layer->is_packed()};
     TRAFMAT_CO_ASSIGN(layer,
                       co_await sum_in_parallel(context_.workers, priority, {step.layer}, options));
-  } else if (const SharedBytes encoded = deliveries_.find_window(key); !encoded.empty()) {
-    const auto decode_window = [&] { return decode_layer(encoded.span()); };
+  } else if (const CachedWindow cached = deliveries_.find_window(key.feed, key.range);
+             is_subset(key.tiles, cached.tiles)) {
+    const auto decode_window = [&]() -> Result<LayerPtr> {
+      TRAFMAT_ASSIGN(const LayerPtr decoded, decode_layer(cached.encoded_layer.span()));
+      return cached.tiles == key.tiles ? decoded : filter_layer(decoded, key.tiles);
+    };
     TRAFMAT_CO_ASSIGN(layer, co_await context_.workers.run(priority, decode_window));
     if (compactor_.can_pin_layer(*layer)) {
       co_return charge_layer(context_.memory, std::move(layer));

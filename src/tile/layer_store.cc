@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <utility>
 
 namespace trafmat {
@@ -12,32 +13,25 @@ constexpr std::size_t kEvictionBatchDivisor = 32;
 
 constexpr Duration kReuseTimeout = std::chrono::seconds(5);
 
-void append_gap(std::vector<LayerKey>& gaps, const LayerKey& gap) {
-  if (!gaps.empty() && gaps.back().range.end == gap.range.begin && gaps.back().tiles == gap.tiles) {
-    gaps.back().range.end = gap.range.end;
-  } else {
-    gaps.push_back(gap);
-  }
-}
-
-// Replaces the parts of cover.gaps that `hierarchy`, whose layers have `held_tiles`, can supply.
+// Replaces the parts of cover.gaps that `hierarchy`, whose layers have `held_tiles`, can supply
+// with layers of at least `min_range_size` packets.
 void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarchy,
-               TimePoint expiry_time) {
+               std::uint64_t min_range_size, TimePoint expiry_time) {
   for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
     const TileSet common_tiles = gap.tiles & held_tiles;
     if (common_tiles.none()) {
-      append_gap(cover.gaps, gap);
+      append_key(cover.gaps, gap);
       continue;
     }
     const bool needs_filter = common_tiles != held_tiles;
     const bool is_partial = common_tiles != gap.tiles;
     for (Hierarchy::Segment& segment : hierarchy.cover_range(gap.range, expiry_time)) {
-      if (!segment.layer) {
-        append_gap(cover.gaps, {gap.feed, segment.range, gap.tiles});
+      if (!segment.layer || segment.range.size() < min_range_size) {
+        append_key(cover.gaps, {gap.feed, segment.range, gap.tiles});
         continue;
       }
       if (is_partial) {
-        append_gap(cover.gaps, {gap.feed, segment.range, gap.tiles & ~common_tiles});
+        append_key(cover.gaps, {gap.feed, segment.range, gap.tiles & ~common_tiles});
       }
       if (needs_filter) {
         cover.supersets.push_back({{gap.feed, segment.range, common_tiles}, segment.layer});
@@ -129,9 +123,19 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
         (partition.tiles == key.tiles ? 0 : 1) + (is_subset(partition.tiles, key.tiles) ? 0 : 1);
     partitions_by_cost.emplace(cost, &partition);
   }
-  for (const auto& [cost, partition] : partitions_by_cost) {
-    fill_gaps(cover, partition->tiles, partition->hierarchy, expiry_time);
+  const auto fill_from_partitions = [&](std::uint64_t min_range_size) {
+    for (const auto& [cost, partition] : partitions_by_cost) {
+      fill_gaps(cover, partition->tiles, partition->hierarchy, min_range_size, expiry_time);
+    }
+  };
+  // Large layers come first: a small layer of one partition would split the range into gaps that
+  // the large layer of another no longer fits.
+  if (partitions_by_cost.size() > 1) {
+    for (const int level : std::views::reverse(config_.cascade_levels)) {
+      fill_from_partitions(get_window_size(level));
+    }
   }
+  fill_from_partitions(0);
   return cover;
 }
 

@@ -56,8 +56,12 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
                          range.end, get_window_size(kMaxScanLevel));
   }
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.message.tiles()));
+  TileSet shared_tiles = get_all_tiles();
+  if (!request.message.shared_tiles().empty()) {
+    TRAFMAT_CO_ASSIGN(shared_tiles, decode_tile_set(request.message.shared_tiles()));
+  }
   TRAFMAT_CO_ASSIGN(const LayerPtr layer,
-                    co_await get_layer({request.message.feed(), range, get_all_tiles()}));
+                    co_await get_layer({request.message.feed(), range, shared_tiles | tiles}));
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
     return encode_layer(*filter_layer(sum_layers(slices), tiles));
   };
@@ -79,8 +83,13 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key) {
 
 Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key) {
   LayerCover cover = cache_.find_cover(key);
+  for (const KeyedLayer& superset : cover.supersets) {
+    TRAFMAT_CO_ASSIGN(cover.layers.emplace_back(),
+                      co_await sum_in_parallel(context_.workers, get_scan_priority(key.range),
+                                               {superset.layer}, {.tiles = superset.key.tiles}));
+  }
   for (const LayerKey& gap : cover.gaps) {
-    TRAFMAT_CO_TRY(co_await decode_range(gap.feed, gap.range, cover.layers));
+    TRAFMAT_CO_TRY(co_await decode_range(gap, cover.layers));
   }
   TRAFMAT_CO_ASSIGN(LayerPtr sum,
                     co_await sum_in_parallel(context_.workers, get_scan_priority(key.range),
@@ -88,14 +97,13 @@ Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key) {
   co_return cache_.insert_layer(key, std::move(sum));
 }
 
-Task<Status> LogScanner::decode_range(FeedId feed, OffsetRange range,
-                                      std::vector<LayerPtr>& layers) {
-  while (!range.empty()) {
-    TRAFMAT_CO_ASSIGN(const std::vector<WindowPart> parts, co_await read_parts(feed, range));
+Task<Status> LogScanner::decode_range(LayerKey key, std::vector<LayerPtr>& layers) {
+  for (OffsetRange range = key.range; !range.empty();) {
+    TRAFMAT_CO_ASSIGN(const std::vector<WindowPart> parts, co_await read_parts(key.feed, range));
     const auto sum_part = [&](std::size_t index) -> Result<LayerPtr> {
-      TRAFMAT_ASSIGN(LayerPtr layer, sum_frames(parts[index].frames, parts[index].range));
+      TRAFMAT_ASSIGN(const LayerPtr layer, sum_frames(parts[index].frames, parts[index].range));
       scanned_packets_.Increment(static_cast<double>(parts[index].range.size()));
-      return charge_layer(context_.memory, std::move(layer));
+      return charge_layer(context_.memory, filter_layer(layer, key.tiles));
     };
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> sums,
                       co_await map_in_parallel<LayerPtr>(context_.workers, get_scan_priority(range),

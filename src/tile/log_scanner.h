@@ -27,12 +27,11 @@ class LogScanner {
  private:
   Task<RpcResult<wire::TileScanResponse>> handle_scan(RpcRequest<wire::TileScanRequest> request);
 
-  // These take keys with all tiles.
   Task<Result<LayerPtr>> get_layer(LayerKey key);
   Task<Result<LayerPtr>> build_layer(LayerKey key);
 
-  // Appends layers whose sum is the matrix of `range` to `layers`.
-  Task<Status> decode_range(FeedId feed, OffsetRange range, std::vector<LayerPtr>& layers);
+  // Appends layers whose sum is the matrix of `key` to `layers`.
+  Task<Status> decode_range(LayerKey key, std::vector<LayerPtr>& layers);
   // Returns the parts of a non-empty prefix of `range`, with a bounded number of frames.
   Task<Result<std::vector<WindowPart>>> read_parts(FeedId feed, OffsetRange range);
 

@@ -12,8 +12,16 @@ namespace trafmat {
 namespace {
 
 constexpr std::chrono::seconds kScanTimeout(10);
+// For this long after a move, a scan of moved tiles is assumed to be part of their rebuild.
+constexpr std::chrono::seconds kRebuildPeriod(60);
 
 }  // namespace
+
+void ScanClient::start(const Executor& executor) {
+  cluster_.subscribe(executor, [this](const PlacementPtr& placement) {
+    moves_.record_owners(placement->tile_owners, Clock::now());
+  });
+}
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
   TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes, co_await find_scanners(key.feed, key.range));
@@ -55,6 +63,11 @@ Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, const LayerKey& key
   request.set_feed(key.feed);
   *request.mutable_range() = to_wire(key.range);
   request.set_tiles(encode_tile_set(key.tiles));
+  // Every owner scans the parts of split windows, but only new owners lack whole ones.
+  if (get_whole_windows(key.range) == key.range) {
+    request.set_shared_tiles(
+        encode_tile_set(moves_.find_moved_superset(key.tiles, Clock::now() - kRebuildPeriod)));
+  }
   const CallOptions options{.timeout = kScanTimeout, .connection_index = kScanConnectionIndex};
   TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call(node, kTileScanMethod, request, options));
   TRAFMAT_CO_ASSIGN(

@@ -5,14 +5,17 @@
 #include "cluster/cluster_view.h"
 #include "log/log_service.h"
 #include "tile/layer_key.h"
+#include "tile/tile_moves.h"
 
 namespace trafmat {
 
-// Gets layers from the LogScanner of a node that has their frames. Thread-safe.
+// Gets layers from the LogScanner of a node that has their frames. Confined to one executor.
 class ScanClient {
  public:
   ScanClient(WorkerPool& workers, ClusterView& cluster, LogService& log)
       : workers_(workers), cluster_(cluster), log_(log) {}
+
+  void start(const Executor& executor);
 
   // key.range must hold at most 2^kMaxScanLevel packets. Every node tries the replicas of a range
   // in the same order, so one scan serves them all.
@@ -25,6 +28,7 @@ class ScanClient {
   WorkerPool& workers_;
   ClusterView& cluster_;
   LogService& log_;
+  TileMoves moves_;
 };
 
 }  // namespace trafmat

@@ -100,6 +100,7 @@ TileService::~TileService() = default;
 
 void TileService::start() {
   components_->distributor.start();
+  components_->scan_client.start(components_->executor);
   components_->owner.start();
   spawn_task(components_->executor, components_->run_maintenance());
 }

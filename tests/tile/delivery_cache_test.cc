@@ -5,23 +5,24 @@
 namespace trafmat {
 namespace {
 
-TEST(DeliveryCacheTest, MatchesTilesAndEvictsTheOldestWindowsFirst) {
+TEST(DeliveryCacheTest, RecordsTilesAndEvictsTheOldestWindowsFirst) {
   constexpr std::size_t kWindowBytes = 10000;
-  const auto make_key = [](std::uint64_t index, const TileSet& tiles = 1) {
-    return LayerKey{0, get_window_range(kSplitLevel, index), tiles};
-  };
   MemoryBudget budget(10 * kWindowBytes);
   DeliveryCache cache(budget, 4 * kWindowBytes);
   for (std::uint8_t index = 0; index < 4; ++index) {
-    cache.insert_window(make_key(index), SharedBytes::copy_from(std::vector(kWindowBytes, index)));
+    cache.insert_window({0, get_window_range(kSplitLevel, index), 0b101},
+                        SharedBytes::copy_from(std::vector(kWindowBytes, index)));
   }
-  EXPECT_TRUE(cache.find_window(make_key(0)).empty());
-  EXPECT_EQ(cache.find_window(make_key(1)).span().front(), 1);
-  EXPECT_TRUE(cache.find_window(make_key(1, 3)).empty());
+  const auto find_window = [&](std::uint64_t index) {
+    return cache.find_window(0, get_window_range(kSplitLevel, index));
+  };
+  EXPECT_TRUE(find_window(0).tiles.none());
+  EXPECT_EQ(find_window(1).encoded_layer.span().front(), 1);
+  EXPECT_EQ(find_window(1).tiles, TileSet(0b101));
 
   EXPECT_TRUE(budget.try_reserve(7 * kWindowBytes));
-  EXPECT_TRUE(cache.find_window(make_key(1)).empty());
-  EXPECT_FALSE(cache.find_window(make_key(2)).empty());
+  EXPECT_TRUE(find_window(1).tiles.none());
+  EXPECT_TRUE(find_window(2).tiles.any());
 
   cache.evict_windows_before(TimePoint::max());
   EXPECT_EQ(budget.get_used_bytes(), 0U);

@@ -46,6 +46,18 @@ TEST_F(LayerStoreTest, CoverCombinesSubsetsSupersetsAndGaps) {
   EXPECT_EQ(cover.gaps, (std::vector{make_key(20, 0, 0b0010), make_key(21, 1)}));
 }
 
+TEST_F(LayerStoreTest, SmallLayerDoesNotHideLargeLayersOfOtherTileSets) {
+  const LayerPtr original = insert_layer(make_key(23, 0, 0b0001));
+  insert_layer(make_key(20, 3));
+  EXPECT_EQ(store_.find_cover(make_key(23, 0)).layers, std::vector{original});
+
+  const LayerPtr gained = insert_layer(make_key(23, 0, 0b0010));
+  const LayerCover cover = store_.find_cover(make_key(23, 0));
+  EXPECT_EQ(cover.layers, (std::vector{original, gained}));
+  EXPECT_TRUE(cover.supersets.empty());
+  EXPECT_TRUE(cover.gaps.empty());
+}
+
 TEST_F(LayerStoreTest, ExpiryKeepsRequiredNewestAndPinnedLayers) {
   const LayerPtr pinned = insert_layer(make_key(27, 0));
   const std::vector<LayerKey> kept = {make_key(27, 2), make_key(23, 47), make_key(23, 48),

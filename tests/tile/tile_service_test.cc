@@ -117,6 +117,28 @@ TEST(TileServiceTest, LostLeadersTilesAreRebuiltWithOneScanAndMoveBack) {
   expect_exact_on_owners(cluster, new_cut);
 }
 
+TEST(TileServiceTest, MergedSplitWindowsStayExactWhileTilesMove) {
+  TileCluster cluster({});
+  const NodeId follower = (cluster.get_placement().get_log_leader(0) + 1) % 3;
+  cluster.commit_packets(0, kMergedWindow);
+  wait_for_merges(cluster, {{0, get_window_range(22, 0)}}, 1);
+
+  // The cached deliveries have a subset of the owned tiles.
+  cluster.stop_node(follower);
+  wait_for_owners(cluster, kMergedWindow);
+  expect_exact_on_owners(cluster, {{0, get_window_range(kSplitLevel, 1)}});
+  cluster.set_log_readable(false);
+  expect_exact_on_owners(cluster, {{0, get_window_range(22, 0)}});
+  cluster.set_log_readable(true);
+
+  // These have a superset.
+  cluster.commit_packets(0, 2 * kMergedWindow);
+  wait_for_merges(cluster, {{0, get_window_range(22, 1)}}, 1);
+  cluster.start_node(follower);
+  expect_exact_on_owners(cluster, {{0, get_window_range(21, 3)}});
+  expect_exact_on_owners(cluster, {{0, get_window_range(23, 0)}});
+}
+
 TEST(TileServiceTest, UnreadableLogGivesAnErrorInsteadOfPartialLayers) {
   TileCluster cluster({});
   cluster.commit_packets(0, 2 * kSplitWindow);
