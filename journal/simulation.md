@@ -77,9 +77,14 @@ both changes, `bench crash` (4 nodes, 4 feeds, 20 million packets/s, 16 `dd` wri
 took over in 0.87, 0.88 and 0.52 s. Acknowledgements resumed after 1.21, 1.25 and 0.97 s, so on such
 a disk the 1 s target is still missed. The old binary rejected that scenario's options.
 
+## A case found by reasoning
+
+If etcd was lost while an epoch's first segment was empty and its second was not, `recover` could
+attach the second to an uncommitted tail of the previous epoch. The simulation checked committed
+records only. The header cannot hold the predecessor's length, because a file is created while its
+predecessor still grows. It now holds the epoch's first sequence number: a segment that begins later
+continues only a segment of its own epoch.
+
 ## Known limits
 
-- Segment files do not record their predecessor's length. If etcd is lost while an epoch's first
-  segment is empty and its second is not, `recover` can attach the second to an uncommitted tail of
-  the previous epoch. This was found by reasoning; the simulation checks committed records only.
 - Nodes are drained in the simulation, but not added or removed, and no takeover is forced.

@@ -13,6 +13,7 @@ struct Run {
   RecordMetadata last_record;
   // Known if its first segment is closed or starts an epoch.
   bool follows_committed_record = false;
+  std::uint64_t epoch_sequence_begin = UINT64_MAX;  // Of its first segment; see SegmentHeader.
 
   [[nodiscard]] OffsetRange get_sequences() const {
     return {segments.front().extent.sequences.begin, last_record.sequences.end};
@@ -26,12 +27,22 @@ Run merge_copies(SegmentId id, const std::map<NodeId, CopyState>& copies) {
   for (const auto& [node, copy] : copies) {
     segment.nodes.push_back(node);
     run.follows_committed_record = run.follows_committed_record || copy.is_closed;
+    run.epoch_sequence_begin = std::min(run.epoch_sequence_begin, copy.header.epoch_sequence_begin);
     if (copy.extent.sequences.end > segment.extent.sequences.end) {
       segment.extent = copy.extent;
       run.last_record = copy.last_record;
     }
   }
   return run;
+}
+
+// An earlier epoch may have left uncommitted records at the positions that precede `addition` in
+// its own epoch. Those are not its predecessors.
+bool can_extend_run(const Run& run, const Run& addition) {
+  const std::uint64_t begin = addition.get_sequences().begin;
+  return begin <= run.get_sequences().end &&
+         (begin <= addition.epoch_sequence_begin ||
+          run.segments.back().id.epoch == addition.segments.front().id.epoch);
 }
 
 // A later epoch replaces whatever follows its first sequence number. Within an epoch, equal
@@ -102,7 +113,7 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
   // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
   std::vector<OffsetRange> uncommitted;
   for (const Run& segment : segments) {
-    if (segment.get_sequences().begin <= selected.get_sequences().end) {
+    if (can_extend_run(selected, segment)) {
       extend_run(selected, segment);
       uncommitted.clear();
     } else if (segment.follows_committed_record) {

@@ -79,7 +79,7 @@ Task<Result<std::vector<StoredSegment>>> LogReader::fetch_segments(LogId log,
   TRAFMAT_CO_ASSIGN(const wire::log::LeaderAnswer answer, std::move(answers.front()));
   std::vector<StoredSegment> segments;
   for (const wire::log::StoredSegment& message : answer.segments()) {
-    remember_segment(segments.emplace_back(from_wire(message)));
+    cache_segment(segments.emplace_back(from_wire(message)));
   }
   if (segments.empty()) {
     co_return make_error(ErrorCode::kInternal, "the leader of log {} listed no segment", log);
@@ -87,7 +87,7 @@ Task<Result<std::vector<StoredSegment>>> LogReader::fetch_segments(LogId log,
   co_return segments;
 }
 
-void LogReader::remember_segment(const StoredSegment& segment) {
+void LogReader::cache_segment(const StoredSegment& segment) {
   std::vector<StoredSegment>& known = locations_[segment.id.log];
   std::erase_if(known, [&](const StoredSegment& entry) { return entry.id == segment.id; });
   if (known.size() == kMaxKnownSegments) {

@@ -26,7 +26,7 @@ class LogReader {
                                                                const SegmentReadRequest& query);
   Task<Result<std::vector<StoredSegment>>> fetch_segments(LogId log, SegmentReadRequest query);
 
-  void remember_segment(const StoredSegment& segment);
+  void cache_segment(const StoredSegment& segment);
   Task<Result<std::vector<LogRecord>>> read_segment(StoredSegment segment,
                                                     SegmentReadRequest query);
 

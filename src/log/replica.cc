@@ -7,7 +7,7 @@ namespace trafmat {
 
 namespace {
 
-bool carries_records(const ReplicaRequest& request) {
+bool is_append_request(const ReplicaRequest& request) {
   return request.operation == ReplicaOperation::kAppend ||
          request.operation == ReplicaOperation::kRestore;
 }
@@ -146,7 +146,7 @@ Result<ReplicaResponse> Replica::fence_copy(const ReplicaRequest& request) {
 }
 
 Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
-  if (carries_records(request) && request.records.empty()) {
+  if (is_append_request(request) && request.records.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "an append must have records");
   }
   if (request.operation == ReplicaOperation::kAppend) {
@@ -192,6 +192,7 @@ Result<Replica::Copy*> Replica::admit_creation(const ReplicaRequest& request) {
   next_index = request.segment.index + 1;
   Copy& copy = find_or_add_copy(request.segment);
   copy.state.is_original = true;
+  copy.state.header = request.header;
   copy.is_fenced = false;
   return &copy;
 }
@@ -242,10 +243,10 @@ void Replica::start_writes(Copy& copy) {
     if (failure_) {
       complete_first_write(copy, *failure_);
     } else if (!copy.has_file) {
-      disk_.create_segment(copy.state.id, begin_disk_write(copy, [&copy](const Status& status) {
-                             copy.has_file = status.ok();
-                           }));
-    } else if (carries_records(request)) {
+      disk_.create_segment(
+          copy.state.id, copy.state.header,
+          begin_disk_write(copy, [&copy](const Status& status) { copy.has_file = status.ok(); }));
+    } else if (is_append_request(request)) {
       start_append(copy);
     } else if (request.operation == ReplicaOperation::kClose) {
       start_close(copy);
@@ -266,7 +267,7 @@ void Replica::start_append(Copy& copy) {
   bool use_reserve = false;
   const bool is_writable = !copy.state.is_closed && !copy.state.is_corrupt;
   for (const QueuedWrite& write : copy.queue) {
-    if (!carries_records(write.request)) {
+    if (!is_append_request(write.request)) {
       break;
     }
     ++write_count;

@@ -25,7 +25,7 @@ class ReplicaDisk {
   [[nodiscard]] virtual bool is_full() const { return false; }
 
   // Success means durable. After kDiskFull the segment is unchanged.
-  virtual void create_segment(SegmentId id, Callback done) = 0;
+  virtual void create_segment(SegmentId id, SegmentHeader header, Callback done) = 0;
   virtual void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                               Callback done) = 0;
   virtual void close_segment(SegmentId id, Callback done) = 0;

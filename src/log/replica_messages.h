@@ -48,6 +48,13 @@ struct RequestStamp {
   auto operator<=>(const RequestStamp&) const = default;
 };
 
+// Stored at the start of a segment's file, for rebuilding etcd.
+struct SegmentHeader {
+  // The first sequence number that the segment's epoch wrote. UINT64_MAX in an epoch's first
+  // segment, which begins there, and in a restored copy, whose predecessor is durable.
+  std::uint64_t epoch_sequence_begin = UINT64_MAX;
+};
+
 struct ReplicaRequest {
   ReplicaOperation operation = ReplicaOperation::kProbe;
   SegmentId segment;
@@ -60,6 +67,7 @@ struct ReplicaRequest {
   bool is_urgent = false;
   SegmentReadRequest query;    // kRead.
   std::size_t copy_limit = 0;  // kList.
+  SegmentHeader header;        // kCreate.
 };
 
 // The durable contents of one node's copy of a segment.
@@ -71,6 +79,7 @@ struct CopyState {
   bool is_original = false;
   bool is_closed = false;
   bool is_corrupt = false;
+  SegmentHeader header;
 
   [[nodiscard]] bool covers(std::uint64_t sequence_end) const {
     return !is_corrupt && extent.sequences.end >= sequence_end;

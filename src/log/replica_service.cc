@@ -57,12 +57,15 @@ Task<Result<ReplicaResponse>> send_replica_request(ClusterView& cluster, NodeId 
 std::vector<CopyState> list_stored_copies(const SegmentStore& store) {
   std::vector<CopyState> copies;
   for (const SegmentInfo& info : store.list_segments()) {
+    wire::log::SegmentHeader header;
+    const bool is_header_valid = header.ParseFromString(info.header);
     copies.push_back({.id = info.id,
                       .extent = {info.sequences, info.valid, info.first_time, info.last_record.time,
                                  info.byte_count},
                       .last_record = info.last_record,
                       .is_closed = info.is_closed,
-                      .is_corrupt = info.is_damaged});
+                      .is_corrupt = info.is_damaged || !is_header_valid,
+                      .header = from_wire(header)});
   }
   return copies;
 }
@@ -92,8 +95,10 @@ Task<Result<ReplicaResponse>> ReplicaService::execute_request(ReplicaRequest req
   co_return std::move(future.get_value());
 }
 
-void ReplicaService::create_segment(SegmentId id, Callback done) {
-  spawn_with_callback(executor_, store_.create_segment(id, {}).wait(), std::move(done));
+void ReplicaService::create_segment(SegmentId id, SegmentHeader header, Callback done) {
+  spawn_with_callback(executor_,
+                      store_.create_segment(id, to_wire(header).SerializeAsString()).wait(),
+                      std::move(done));
 }
 
 void ReplicaService::append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,

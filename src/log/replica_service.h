@@ -25,7 +25,7 @@ class ReplicaService final : private ReplicaDisk {
 
  private:
   [[nodiscard]] bool is_full() const override { return store_.is_full(); }
-  void create_segment(SegmentId id, Callback done) override;
+  void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
   void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                       Callback done) override;
   void close_segment(SegmentId id, Callback done) override;

@@ -46,7 +46,7 @@ class Replicator {
   // None of these may destroy the Replicator.
   struct Callbacks {
     std::function<void(const LogRecord&)> on_commit;
-    std::function<void()> on_progress;  // After each response; it may start or forget segments.
+    std::function<void()> on_progress;  // After each response; it may start or remove segments.
     std::function<void()> on_fenced;
   };
 
@@ -67,7 +67,7 @@ class Replicator {
 
   // Whether the oldest segment is fully committed and no member is still catching up with it.
   [[nodiscard]] bool can_close_oldest_segment() const;
-  void forget_oldest_segment() { segments_.pop_front(); }
+  void remove_oldest_segment() { segments_.pop_front(); }
 
   // Returns the first segment that has uncommitted records and no healthy quorum, or null.
   [[nodiscard]] const SegmentProgress* find_stalled_segment() const;

@@ -10,10 +10,11 @@ constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(50);
 
 }  // namespace
 
-SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentId newest_segment,
-                                 bool is_urgent, Callback done)
+SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentHeader header,
+                                 SegmentId newest_segment, bool is_urgent, Callback done)
     : context_(context),
       environment_(context.environment),
+      header_(header),
       newest_segment_(newest_segment),
       is_urgent_(is_urgent),
       done_(std::move(done)),
@@ -40,7 +41,8 @@ void SegmentCreation::request_copies() {
         {.operation = ReplicaOperation::kCreate,
          .segment = segment_.id,
          .newest_segment = newest_segment_,
-         .is_urgent = !context_.is_preferred(node)},
+         .is_urgent = !context_.is_preferred(node),
+         .header = header_},
         context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
         [this, node](const Result<ReplicaResponse>& response) { handle_response(node, response); });
   }

@@ -16,8 +16,8 @@ class SegmentCreation {
 
   // Once a quorum has copies, waits for the remaining member only briefly if `is_urgent`, and
   // otherwise for LogConfig::slow_member_timeout. `done` may destroy this object.
-  SegmentCreation(LeaderContext& context, SegmentId id, SegmentId newest_segment, bool is_urgent,
-                  Callback done);
+  SegmentCreation(LeaderContext& context, SegmentId id, SegmentHeader header,
+                  SegmentId newest_segment, bool is_urgent, Callback done);
 
  private:
   void request_copies();
@@ -26,6 +26,7 @@ class SegmentCreation {
 
   LeaderContext& context_;
   ScopedEnvironment environment_;
+  SegmentHeader header_;
   SegmentId newest_segment_;
   bool is_urgent_;
   Callback done_;

@@ -18,6 +18,7 @@ void add_open_segment(LogHead& head, const OpenSegment& segment) {
 }  // namespace
 
 void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<void()> done) {
+  header_.epoch_sequence_begin = tail.last_record.sequences.end;
   const auto replace_open_segments = [tail](LogHead& head) {
     head.open_segments.clear();
     head.last_closed_record = tail.last_record;
@@ -83,7 +84,7 @@ bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
 
 void SegmentRoller::start_roll() {
   creation_ = std::make_unique<SegmentCreation>(
-      context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_},
+      context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_}, header_,
       chain_.get_head().newest_segment, replicator_.find_stalled_segment() != nullptr,
       [this](const Result<OpenSegment>& segment) {
         segment.ok() ? open_segment(*segment) : finish_roll(kFailedRollDelay);
@@ -142,7 +143,7 @@ void SegmentRoller::finish_close() {
   if (!segment.committed.empty()) {
     on_closed_(segment);
   }
-  replicator_.forget_oldest_segment();
+  replicator_.remove_oldest_segment();
   is_closing_ = false;
   check_segments();
 }

@@ -45,6 +45,7 @@ class SegmentRoller {
   Replicator& replicator_;
   std::function<void(const SegmentProgress&)> on_closed_;
   std::unique_ptr<SegmentCreation> creation_;  // Set while a roll is in progress.
+  SegmentHeader header_;
   std::uint64_t last_index_ = 0;
   TimePoint next_roll_time_;
   bool is_closing_ = false;

@@ -178,6 +178,18 @@ SegmentReadRequest from_wire(const wire::log::ReadRequest& message) {
           .with_payload = message.with_payload()};
 }
 
+wire::log::SegmentHeader to_wire(SegmentHeader header) {
+  wire::log::SegmentHeader message;
+  if (header.epoch_sequence_begin != UINT64_MAX) {
+    message.set_epoch_sequence_begin(header.epoch_sequence_begin);
+  }
+  return message;
+}
+
+SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
+  return {message.has_epoch_sequence_begin() ? message.epoch_sequence_begin() : UINT64_MAX};
+}
+
 wire::log::CopyState to_wire(const CopyState& copy) {
   wire::log::CopyState message;
   *message.mutable_id() = to_wire(copy.id);
@@ -188,6 +200,7 @@ wire::log::CopyState to_wire(const CopyState& copy) {
   message.set_is_original(copy.is_original);
   message.set_is_closed(copy.is_closed);
   message.set_is_corrupt(copy.is_corrupt);
+  *message.mutable_header() = to_wire(copy.header);
   return message;
 }
 
@@ -197,7 +210,8 @@ CopyState from_wire(const wire::log::CopyState& message) {
           .last_record = from_wire(message.last_record()),
           .is_original = message.is_original(),
           .is_closed = message.is_closed(),
-          .is_corrupt = message.is_corrupt()};
+          .is_corrupt = message.is_corrupt(),
+          .header = from_wire(message.header())};
 }
 
 wire::log::LogTail to_wire(const LogTail& tail) {
@@ -282,6 +296,7 @@ wire::log::ReplicaRequest to_wire(const ReplicaRequest& request, Attachments& at
   message.set_is_urgent(request.is_urgent);
   *message.mutable_query() = to_wire(request.query);
   message.set_copy_limit(request.copy_limit);
+  *message.mutable_header() = to_wire(request.header);
   return message;
 }
 
@@ -302,7 +317,8 @@ Result<ReplicaRequest> from_wire(const wire::log::ReplicaRequest& message,
                         .records = std::move(records),
                         .is_urgent = message.is_urgent(),
                         .query = from_wire(message.query()),
-                        .copy_limit = message.copy_limit()};
+                        .copy_limit = message.copy_limit(),
+                        .header = from_wire(message.header())};
 }
 
 wire::log::ReplicaResponse to_wire(const ReplicaResponse& response, Attachments& attachments) {

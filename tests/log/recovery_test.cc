@@ -78,6 +78,20 @@ TEST(ChainReconstructionTest, RollAfterAStallReplacesAnAbandonedSegment) {
   EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-90", "2/2 90-110"));
 }
 
+TEST(ChainReconstructionTest, InterruptedRollDoesNotContinueADiscardedTail) {
+  CopyState rolled = make_copy(2, 1, {95, 120});
+  rolled.header.epoch_sequence_begin = 90;
+  EXPECT_THAT(format_chain(reconstruct_from({make_copy(1, 0, {0, 100}), rolled})),
+              ElementsAre("1/0 0-100"));
+  EXPECT_THAT(format_chain(
+                  reconstruct_from({make_copy(1, 0, {0, 100}), make_copy(2, 0, {90, 95}), rolled})),
+              ElementsAre("1/0 0-90", "2/0 90-95", "2/1 95-120"));
+
+  rolled.header.epoch_sequence_begin = 95;
+  EXPECT_THAT(format_chain(reconstruct_from({make_copy(1, 0, {0, 100}), rolled})),
+              ElementsAre("1/0 0-95", "2/1 95-120"));
+}
+
 TEST(ChainReconstructionTest, InterruptedRollIsOmittedAndReported) {
   const ReconstructedLog log =
       reconstruct_from({make_copy(1, 0, {0, 97}), make_copy(1, 1, {100, 105})});
@@ -114,8 +128,11 @@ TEST(RecoveryPlanTest, DisksOfDifferentClustersAreRefused) {
 TEST(InventoryFileTest, EveryTruncationIsRefused) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "inventory";
-  ASSERT_OK(
-      write_inventory(path, {2, {5, 6}, {make_copy(1, 0, {0, 9}), make_copy(1, 1, {9, 11})}}));
+  CopyState rolled = make_copy(1, 1, {9, 11});
+  rolled.header.epoch_sequence_begin = 0;
+  ASSERT_OK(write_inventory(path, {2, {5, 6}, {make_copy(1, 0, {0, 9}), rolled}}));
+  EXPECT_EQ(read_inventory(path)->copies.at(0).header.epoch_sequence_begin, UINT64_MAX);
+  EXPECT_EQ(read_inventory(path)->copies.at(1).header.epoch_sequence_begin, 0u);
   EXPECT_EQ(read_inventory(path)->copies.at(1).extent.sequences, (OffsetRange{9, 11}));
 
   for (std::uintmax_t size = std::filesystem::file_size(path); size > 0; --size) {

@@ -19,7 +19,9 @@ constexpr RecordPattern kPattern{.valid_count = 5, .payload_bytes = 16};
 // Completes operations only when the test says so.
 class ManualDisk : public ReplicaDisk {
  public:
-  void create_segment(SegmentId, Callback done) override { pending.push_back(done); }
+  void create_segment(SegmentId, SegmentHeader /*header*/, Callback done) override {
+    pending.push_back(done);
+  }
   void append_records(SegmentId, std::vector<LogRecord> records, bool, Callback done) override {
     append_sizes.push_back(records.size());
     pending.push_back(done);

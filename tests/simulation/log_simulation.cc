@@ -36,7 +36,7 @@ class LogSimulation {
     wait_until_solved(kRepairTimeout, [this] { return storage_.find_obsolete_copy(); });
     wait_for_acknowledgement();
     if (scenario_.node_count >= 3) {
-      lose_one_node();
+      fail_one_node();
     }
     storage_.check_reconstruction();
     return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
@@ -84,7 +84,7 @@ class LogSimulation {
   }
 
   // The log must serve although one node never returns. With full disks it must still serve reads.
-  void lose_one_node() {
+  void fail_one_node() {
     const bool fills_disks = simulator_.draw_boolean(0.3);
     for (NodeId node = 0; fills_disks && node < scenario_.node_count; ++node) {
       cluster_.get_disk(node).fill_for(kRepairTimeout);

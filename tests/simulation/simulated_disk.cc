@@ -40,7 +40,7 @@ std::uint64_t SimulatedFile::get_intact_end() const {
 }
 
 CopyState SimulatedFile::describe_copy(SegmentId id) const {
-  CopyState copy{.id = id, .is_closed = is_closed, .is_corrupt = is_damaged};
+  CopyState copy{.id = id, .is_closed = is_closed, .is_corrupt = is_damaged, .header = header};
   for (std::size_t index = 0; index < synced_count; ++index) {
     copy.extent.add_record(records[index]);
   }
@@ -50,10 +50,10 @@ CopyState SimulatedFile::describe_copy(SegmentId id) const {
   return copy;
 }
 
-void SimulatedDisk::create_segment(SegmentId id, Callback done) {
+void SimulatedDisk::create_segment(SegmentId id, SegmentHeader header, Callback done) {
   simulator_.check_condition(!files_.contains(id), "file {} is created twice",
                              format_segment_id(id));
-  change_atomically([this, id] { files_[id] = {}; }, std::move(done));
+  change_atomically([this, id, header] { files_[id] = {.header = header}; }, std::move(done));
 }
 
 void SimulatedDisk::append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,

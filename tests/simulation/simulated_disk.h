@@ -11,6 +11,7 @@
 namespace trafmat::simulation {
 
 struct SimulatedFile {
+  SegmentHeader header;
   std::vector<LogRecord> records;
   std::size_t synced_count = 0;      // A crash keeps any prefix of the other records.
   std::size_t last_write_index = 0;  // Of the first record of the last write.
@@ -34,7 +35,7 @@ class SimulatedDisk final : public ReplicaDisk {
       : simulator_(simulator), scenario_(scenario), deliver_(std::move(deliver)) {}
 
   [[nodiscard]] bool is_full() const override { return simulator_.get_time() < full_until_; }
-  void create_segment(SegmentId id, Callback done) override;
+  void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
   void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                       Callback done) override;
   void close_segment(SegmentId id, Callback done) override;

@@ -56,8 +56,15 @@ void StorageChecker::check_reconstruction() {
     }
   }
   std::uint64_t sequence = cluster_.etcd.get_head().sequence_floor;
+  Epoch previous_epoch = 0;
   for (const ReconstructedLog log = reconstruct_log(copies);
        const StoredSegment& segment : log.metadata.closed_segments) {
+    cluster_.simulator.check_condition(
+        previous_epoch == 0 || previous_epoch == segment.id.epoch ||
+            segment.extent.sequences.begin <= cluster_.history.get_end(),
+        "storage: rebuilding etcd would attach segment {} to a discarded tail",
+        format_segment_id(segment.id));
+    previous_epoch = segment.id.epoch;
     const LogRecord* record = cluster_.history.find_record(sequence);
     while (record != nullptr && segment.extent.sequences.contains(sequence) &&
            segment.id.epoch == Payload::parse(*record).writer_epoch) {
