@@ -78,13 +78,14 @@ class Node::Services {
         router_(config_.tls.is_enabled(), std::bind_front(&Services::authenticate_token, this)) {}
 
   ~Services() {
+    // Disk threads post to the event loops, so they stop first.
     if (audit_) {
       audit_->stop();
     }
-    context_.stop();
     if (store_) {
       store_->stop();
     }
+    context_.stop();
   }
 
   Status start() {
