@@ -51,7 +51,7 @@ auto compare_load(std::size_t added_count) {
   };
 }
 
-void give_role(NodeId* role, Candidate& receiver) {
+void assign_role(NodeId* role, Candidate& receiver) {
   *role = receiver.id;
   receiver.roles.push_back(role);
 }
@@ -64,7 +64,7 @@ Candidates balance_roles(const Roles& roles, Candidates candidates) {
     (holder != nullptr ? holder->roles : unassigned).push_back(role);
   }
   for (NodeId* role : unassigned) {
-    give_role(role, *std::ranges::min_element(candidates, compare_load(1)));
+    assign_role(role, *std::ranges::min_element(candidates, compare_load(1)));
   }
   while (true) {
     Candidate& donor = *std::ranges::max_element(candidates, compare_load(0));
@@ -72,7 +72,7 @@ Candidates balance_roles(const Roles& roles, Candidates candidates) {
     if ((receiver.roles.size() + 1) * donor.weight >= donor.roles.size() * receiver.weight) {
       return candidates;
     }
-    give_role(donor.roles.back(), receiver);
+    assign_role(donor.roles.back(), receiver);
     donor.roles.pop_back();
   }
 }

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "evaluate/wire_format.h"
 #include "protocol/conversions.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::uint32_t kRecordFormatVersion = 1;
-
-using PrefixMessages = google::protobuf::RepeatedPtrField<wire::QueryAddressFilter::Prefix>;
 
 void encode_ranking(const Ranking& ranking, wire::QueryRanking& message) {
   for (const RankedAddress& entry : ranking) {
@@ -25,30 +24,6 @@ Ranking decode_ranking(const wire::QueryRanking& message) {
     ++index;
   }
   return ranking;
-}
-
-void encode_filter(const AddressFilter& filter, wire::QueryAddressFilter& message) {
-  const auto encode_prefixes = [](const std::vector<AddressPrefix>& prefixes,
-                                  PrefixMessages& messages) {
-    for (const AddressPrefix& prefix : prefixes) {
-      wire::QueryAddressFilter::Prefix& entry = *messages.Add();
-      entry.set_address(prefix.address);
-      entry.set_length(prefix.length);
-    }
-  };
-  encode_prefixes(filter.included, *message.mutable_included());
-  encode_prefixes(filter.excluded, *message.mutable_excluded());
-}
-
-AddressFilter decode_filter(const wire::QueryAddressFilter& message) {
-  const auto decode_prefixes = [](const PrefixMessages& messages) {
-    std::vector<AddressPrefix> prefixes;
-    for (const wire::QueryAddressFilter::Prefix& entry : messages) {
-      prefixes.push_back({entry.address(), entry.length()});
-    }
-    return prefixes;
-  };
-  return {decode_prefixes(message.included()), decode_prefixes(message.excluded())};
 }
 
 std::array<std::uint64_t, kStoredLevelCount> decode_level_values(
@@ -152,11 +127,7 @@ CutSummaryPtr from_wire(const wire::CutSummary& message) {
 wire::CutSummaryRequest to_wire(const CutSummaryRequest& request) {
   wire::CutSummaryRequest message;
   *message.mutable_cut() = to_wire(request.cut);
-  message.set_top_count(request.options.top_count);
-  message.set_count_unique_addresses(request.options.count_unique_addresses);
-  message.set_group_prefix_length(request.options.group_prefix_length);
-  encode_filter(request.options.source_filter, *message.mutable_source_filter());
-  encode_filter(request.options.destination_filter, *message.mutable_destination_filter());
+  *message.mutable_options() = encode_query_options(request.options);
   message.set_analyst(request.analyst);
   message.set_requester(static_cast<std::uint32_t>(request.requester));
   message.set_is_merged_window(request.hint.is_merged_window);
@@ -164,16 +135,13 @@ wire::CutSummaryRequest to_wire(const CutSummaryRequest& request) {
   return message;
 }
 
-CutSummaryRequest from_wire(const wire::CutSummaryRequest& message) {
-  return {.cut = from_wire(message.cut()),
-          .options = {.top_count = message.top_count(),
-                      .count_unique_addresses = message.count_unique_addresses(),
-                      .group_prefix_length = message.group_prefix_length(),
-                      .source_filter = decode_filter(message.source_filter()),
-                      .destination_filter = decode_filter(message.destination_filter())},
-          .analyst = message.analyst(),
-          .requester = static_cast<Requester>(message.requester()),
-          .hint = {message.is_merged_window(), message.summary_version()}};
+Result<CutSummaryRequest> from_wire(const wire::CutSummaryRequest& message) {
+  TRAFMAT_ASSIGN(QueryOptions options, decode_query_options(message.options()));
+  return CutSummaryRequest{.cut = from_wire(message.cut()),
+                           .options = std::move(options),
+                           .analyst = message.analyst(),
+                           .requester = static_cast<Requester>(message.requester()),
+                           .hint = {message.is_merged_window(), message.summary_version()}};
 }
 
 LogRecord encode_publisher_record(const PublisherRecord& record) {

@@ -22,7 +22,7 @@ inline constexpr RpcMethod<wire::CutSummaryRequest, wire::CutSummary> kSummarize
 [[nodiscard]] CutSummaryPtr from_wire(const wire::CutSummary& message);
 
 [[nodiscard]] wire::CutSummaryRequest to_wire(const CutSummaryRequest& request);
-[[nodiscard]] CutSummaryRequest from_wire(const wire::CutSummaryRequest& message);
+Result<CutSummaryRequest> from_wire(const wire::CutSummaryRequest& message);
 
 [[nodiscard]] LogRecord encode_publisher_record(const PublisherRecord& record);
 // Returns kCorrupt for a malformed payload or an unknown format version.

@@ -82,8 +82,8 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
   cluster.get_rpc_server().register_handler(
       kSummarizeCutMethod, executor_,
       [this](RpcRequest<wire::CutSummaryRequest> request) -> Task<RpcResult<wire::CutSummary>> {
-        TRAFMAT_CO_ASSIGN(const CutSummaryPtr summary,
-                          co_await coordinate_request(from_wire(request.message)));
+        TRAFMAT_CO_ASSIGN(const CutSummaryRequest decoded, from_wire(request.message));
+        TRAFMAT_CO_ASSIGN(const CutSummaryPtr summary, co_await coordinate_request(decoded));
         co_return to_wire(*summary);
       });
 }

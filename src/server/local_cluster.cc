@@ -112,16 +112,6 @@ Path LocalCluster::get_config_path(NodeId node) const {
   return options_.directory / "config" / fmt::format("node-{}.toml", node);
 }
 
-Status LocalCluster::restart_node(NodeId node) {
-  TRAFMAT_TRY(start_node(node));
-  return write_cluster_file(get_cluster_file_path(), cluster_file_);
-}
-
-Status LocalCluster::restart_etcd(std::size_t member) {
-  TRAFMAT_TRY(start_etcd(member));
-  return write_cluster_file(get_cluster_file_path(), cluster_file_);
-}
-
 Status LocalCluster::lock_directory() {
   TRAFMAT_TRY(make_directories(options_.directory / "logs"));
   TRAFMAT_ASSIGN(FileDescriptor directory, open_file(options_.directory, O_RDONLY | O_DIRECTORY));
@@ -240,7 +230,6 @@ Status LocalCluster::write_node_configs() const {
 
 Status LocalCluster::start_node(NodeId node) {
   ClusterFileNode& entry = cluster_file_.nodes.at(node);
-  nodes_[node] = {};
   TRAFMAT_ASSIGN(nodes_[node],
                  ChildProcess::start({options_.executable, "node", "--config", entry.config_path},
                                      get_node_log_path(node)));
@@ -267,7 +256,6 @@ Status LocalCluster::start_etcd(std::size_t member) {
   for (const auto& [flag, value] : get_etcd_flags(settings)) {
     arguments.push_back(fmt::format("--{}={}", flag, value));
   }
-  etcd_[member] = {};
   TRAFMAT_ASSIGN(etcd_[member], ChildProcess::start(arguments, get_etcd_log_path(member)));
   entry.pid = etcd_[member].get_pid();
   return {};

@@ -50,11 +50,6 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path get_node_log_path(NodeId node) const;
 
   [[nodiscard]] ChildProcess& get_node_process(NodeId node) { return nodes_.at(node); }
-  [[nodiscard]] ChildProcess& get_etcd_process(std::size_t member) { return etcd_.at(member); }
-
-  // Kill the process if it is running, start it again without waiting and update cluster.json.
-  Status restart_node(NodeId node);
-  Status restart_etcd(std::size_t member);
 
  private:
   [[nodiscard]] std::filesystem::path get_config_path(NodeId node) const;

@@ -11,6 +11,7 @@
 
 #include "block/frame_builder.h"
 #include "matrix/layer.h"
+#include "support/reference_matrix.h"
 #include "support/simd_targets.h"
 #include "support/test_utilities.h"
 
@@ -20,7 +21,7 @@ inline constexpr AnonymizationKey kTestKey = {{1, 2, 3}};
 inline constexpr std::uint64_t kSliceSize = get_window_size(kMinLevel);
 inline constexpr std::uint64_t kBlockSize = get_window_size(kBlockLevel);
 
-using LinkList = std::vector<std::pair<LinkKey, std::uint64_t>>;
+using LinkList = reference::Links;
 
 inline LinkList list_links(const Layer& layer) {
   LinkList links;
@@ -30,19 +31,6 @@ inline LinkList list_links(const Layer& layer) {
     }
   }
   return links;
-}
-
-// The reference aggregation: sorts `links` and adds the counts of equal keys.
-inline LinkList sum_equal_links(LinkList links) {
-  std::ranges::sort(links);
-  LinkList sums;
-  for (const auto& [key, count] : links) {
-    if (sums.empty() || sums.back().first != key) {
-      sums.emplace_back(key, 0);
-    }
-    sums.back().second += count;
-  }
-  return sums;
 }
 
 inline bool satisfies_layer_invariants(const Layer& layer) {

@@ -31,7 +31,7 @@ struct ExpectedFrame {
     for (std::uint64_t offset = range.begin; offset < range.end; ++offset) {
       links.emplace_back(keys[offset - valid.begin], 1);
     }
-    return sum_equal_links(std::move(links));
+    return reference::sum_links(std::move(links));
   }
 
   OffsetRange valid;
@@ -47,7 +47,7 @@ LinkList decode_links(const FrameView& frame, OffsetRange range) {
     EXPECT_TRUE(satisfies_layer_invariants(*layer));
     std::ranges::copy(list_links(*layer), std::back_inserter(links));
   }
-  return sum_equal_links(std::move(links));
+  return reference::sum_links(std::move(links));
 }
 
 class FrameBuilderTest : public SimdTargetTest {

@@ -24,7 +24,7 @@ LinkList make_links(TrafficShape shape, std::size_t header_count, std::mt19937& 
     links.emplace_back(make_link_key(header.source, header.destination),
                        random() % 50 == 0 ? 1 + random() % 100000 : 1);
   }
-  return sum_equal_links(std::move(links));
+  return reference::sum_links(std::move(links));
 }
 
 using LayerCodecTest = SimdTargetTest;
