@@ -26,8 +26,12 @@ constexpr std::size_t kSaturatedQueueLength = 4;
 // Requests share evaluations by rounding the ranking length up to a power of 10. Only an ad hoc cut
 // gets fewer than kStoredTopCount: it is rarely requested twice, and costs less that way.
 std::uint32_t round_top_count(const CutSummaryRequest& request) {
-  std::uint32_t rounded =
-      request.requester == Requester::kAnalyst ? kDefaultTopCount : kStoredTopCount;
+  // The publisher may be evaluating the same cut.
+  const bool may_be_stored = request.cut.size() > kMaxNarrowCutFeedCount &&
+                             request.cut.front().range.size() >= get_window_size(kMinStoredLevel);
+  std::uint32_t rounded = request.requester == Requester::kAnalyst && !may_be_stored
+                              ? kDefaultTopCount
+                              : kStoredTopCount;
   while (rounded < request.options.top_count) {
     rounded *= 10;
   }
