@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "cluster/placement_changes.h"
+#include "support/seeds.h"
 
 namespace trafmat {
 namespace {
@@ -249,7 +250,7 @@ TEST(FailureDetectorStartupTest, NodeThatHasNotRestartedFailsAfterTheStartupTime
 }
 
 TEST(FailureDetectorRandomTest, ExactlyTheStoppedNodesAreMarkedDown) {
-  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+  for (const std::uint64_t seed : list_seeds(50)) {
     std::mt19937_64 random(seed);
     const NodeId node_count = 2 + (random() % 30);
     DetectorSimulation simulation(node_count, seed);
@@ -267,7 +268,7 @@ TEST(FailureDetectorRandomTest, ExactlyTheStoppedNodesAreMarkedDown) {
 }
 
 TEST(FailureDetectorRandomTest, PartitionMarksOnlyTheMinorityDown) {
-  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+  for (const std::uint64_t seed : list_seeds(50)) {
     std::mt19937_64 random(seed);
     const NodeId node_count = 3 + (random() % 60);
     std::set<NodeId> minority;
