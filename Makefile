@@ -17,6 +17,8 @@ build-all: $(BUILD_DIRECTORY)/build.ninja
 demo: build
 	scripts/demo.sh
 
+test: export TSAN_OPTIONS += suppressions='$(CURDIR)/tests/tsan_suppressions.txt'
+test: export UBSAN_OPTIONS += print_stacktrace=1
 test: build-all build/scipy
 	@scripts/install-packages.sh scripts/test-packages.txt
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --parallel $(TEST_JOBS)
