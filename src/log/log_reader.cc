@@ -17,6 +17,18 @@ namespace {
 constexpr Duration kReadTimeout = std::chrono::seconds(5);
 constexpr std::size_t kMaxKnownSegments = 128;  // Per log.
 
+// Adjacent ranges usually share a record. If it is cached, the caller's next read finds it there.
+void exclude_cached_last_record(const RecordCache& cache, LogId log, SegmentReadRequest& query) {
+  SegmentReadRequest last_query = query;
+  last_query.range.begin = query.range.end - 1;
+  for (const LogRecord& record : cache.find_records(log, last_query)) {
+    if (const std::uint64_t begin = select_range(query, record.metadata).begin;
+        begin > query.range.begin) {
+      query.range.end = begin;
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentReadRequest query) {
@@ -28,6 +40,7 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentR
     if (std::vector<LogRecord> cached = cache_.find_records(log, query); !cached.empty()) {
       co_return cached;
     }
+    exclude_cached_last_record(cache_, log, query);
     // Repair or retention may have moved the copies, so a failure here is not final.
     if (const std::vector<StoredSegment> known = find_known_segments(log, query); !known.empty()) {
       if (auto records = co_await read_segment(known.front(), query); records.ok()) {

@@ -16,7 +16,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxConcurrentSteps = 64;
-constexpr Duration kPrefetchRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kPrefetchRetryDelay = std::chrono::milliseconds(100);
+constexpr int kMaxPrefetchAttemptCount = 15;
 
 }  // namespace
 
@@ -33,7 +34,6 @@ struct LayerLoader::Load {
   };
   std::map<FeedId, FeedSteps> feeds;
   std::uint64_t step_count = 0;
-  std::uint64_t finished_step_count = 0;
   std::uint64_t max_step_packet_count = 1;
 
   void add_step(KeyedLayer step) {
@@ -175,21 +175,17 @@ Task<Status> LayerLoader::run_steps(Load& load) {
   co_return status;
 }
 
-// A feed is unreadable during a takeover. A prefetch retries it while its other steps progress, so
-// that the feed does not wait for their end.
-Task<Result<LayerPtr>> LayerLoader::run_step(const KeyedLayer& step, Load& load) {
-  while (true) {
-    const std::uint64_t finished_step_count = load.finished_step_count;
+// A feed is unreadable during a takeover. A prefetch retries, so that the feed's rebuild does not
+// wait until all other feeds are complete.
+Task<Result<LayerPtr>> LayerLoader::run_step(const KeyedLayer& step, const Load& load) {
+  for (int attempt_count = 1;; ++attempt_count) {
     Result<LayerPtr> layer =
         co_await running_steps_.run_task(step.key, produce_layer(step, load.priority));
-    load.finished_step_count += layer.ok() ? 1 : 0;
-    if (layer.ok() || load.keeps_layers || layer.error().code != ErrorCode::kUnavailable) {
+    if (layer.ok() || load.keeps_layers || layer.error().code != ErrorCode::kUnavailable ||
+        attempt_count == kMaxPrefetchAttemptCount) {
       co_return layer;
     }
     co_await sleep_for(kPrefetchRetryDelay);
-    if (load.finished_step_count == finished_step_count) {
-      co_return layer;
-    }
   }
 }
 

@@ -32,7 +32,7 @@ class LayerLoader {
   void plan_scans(const LayerKey& gap, Load& load) const;
   Task<Status> run_load(Load& load);
   Task<Status> run_steps(Load& load);
-  Task<Result<LayerPtr>> run_step(const KeyedLayer& step, Load& load);
+  Task<Result<LayerPtr>> run_step(const KeyedLayer& step, const Load& load);
   Task<Result<LayerPtr>> produce_layer(KeyedLayer step, Priority priority);
 
   ServiceContext& context_;

@@ -21,9 +21,12 @@ constexpr std::size_t kMaxBufferedPartCount = 16;
 
 bool is_small_scan(OffsetRange range) { return range.size() <= get_window_size(kSplitLevel); }
 
-// A rebuild must not delay deliveries.
-Priority get_scan_priority(OffsetRange range) {
-  return is_small_scan(range) ? Priority::kSeal : Priority::kQuery;
+// A rebuild must not delay deliveries, but nearly every query waits for it.
+Priority get_scan_priority(const LayerKey& key) {
+  if (is_small_scan(key.range)) {
+    return Priority::kSeal;
+  }
+  return key.tiles.all() ? Priority::kQuery : Priority::kUrgentQuery;
 }
 
 }  // namespace
@@ -33,10 +36,11 @@ std::uint64_t get_scan_capacity(const TileConfig& config, const MemoryBudget& bu
 }
 
 LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcServer& server,
-                       LogService& log, LayerStore& cache)
+                       LogService& log, LayerStore& cache, LayerStore& rebuild_cache)
     : context_(context),
       log_(log),
       cache_(cache),
+      rebuild_cache_(rebuild_cache),
       small_scan_packets_(get_scan_capacity(config, context.memory) / 4),
       large_scan_packets_(get_scan_capacity(config, context.memory) * 3 / 4),
       scanned_packets_(context.metrics.get_counter(
@@ -60,19 +64,19 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   if (!request.message.shared_tiles().empty()) {
     TRAFMAT_CO_ASSIGN(shared_tiles, decode_tile_set(request.message.shared_tiles()));
   }
-  TRAFMAT_CO_ASSIGN(const LayerPtr layer,
-                    co_await get_layer({request.message.feed(), range, shared_tiles | tiles}));
+  const LayerKey key{request.message.feed(), range, shared_tiles | tiles};
+  TRAFMAT_CO_ASSIGN(const LayerPtr layer, co_await get_layer(key));
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
     return encode_layer(*filter_layer(sum_layers(slices), tiles));
   };
   TRAFMAT_CO_ASSIGN(Attachments parts,
-                    co_await map_key_ranges<SharedBytes>(context_.workers, get_scan_priority(range),
+                    co_await map_key_ranges<SharedBytes>(context_.workers, get_scan_priority(key),
                                                          {layer}, encode_slices));
   co_return RpcResponse<wire::TileScanResponse>({}, std::move(parts));
 }
 
 Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key) {
-  if (LayerPtr cached = cache_.find_layer(key)) {
+  if (LayerPtr cached = get_cache(key).find_layer(key)) {
     co_return cached;
   }
   WeightedSemaphore& scan_packets =
@@ -82,36 +86,53 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key) {
 }
 
 Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key) {
-  LayerCover cover = cache_.find_cover(key);
+  LayerCover cover = get_cache(key).find_cover(key);
   for (const KeyedLayer& superset : cover.supersets) {
     TRAFMAT_CO_ASSIGN(cover.layers.emplace_back(),
-                      co_await sum_in_parallel(context_.workers, get_scan_priority(key.range),
+                      co_await sum_in_parallel(context_.workers, get_scan_priority(key),
                                                {superset.layer}, {.tiles = superset.key.tiles}));
   }
   for (const LayerKey& gap : cover.gaps) {
     TRAFMAT_CO_TRY(co_await decode_range(gap, cover.layers));
   }
-  TRAFMAT_CO_ASSIGN(LayerPtr sum,
-                    co_await sum_in_parallel(context_.workers, get_scan_priority(key.range),
-                                             std::move(cover.layers)));
-  co_return cache_.insert_layer(key, std::move(sum));
+  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, get_scan_priority(key),
+                                                           std::move(cover.layers)));
+  co_return get_cache(key).insert_layer(key, std::move(sum));
 }
 
 Task<Status> LogScanner::decode_range(LayerKey key, std::vector<LayerPtr>& layers) {
   for (OffsetRange range = key.range; !range.empty();) {
-    TRAFMAT_CO_ASSIGN(const std::vector<WindowPart> parts, co_await read_parts(key.feed, range));
+    TRAFMAT_CO_ASSIGN(
+        const std::vector<WindowPart> parts,
+        co_await (is_small_scan(key.range) ? read_parts(key.feed, range)
+                                           : read_parts_exclusively(key.feed, range)));
     const auto sum_part = [&](std::size_t index) -> Result<LayerPtr> {
       TRAFMAT_ASSIGN(const LayerPtr layer, sum_frames(parts[index].frames, parts[index].range));
       scanned_packets_.Increment(static_cast<double>(parts[index].range.size()));
       return charge_layer(context_.memory, filter_layer(layer, key.tiles));
     };
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> sums,
-                      co_await map_in_parallel<LayerPtr>(context_.workers, get_scan_priority(range),
+                      co_await map_in_parallel<LayerPtr>(context_.workers, get_scan_priority(key),
                                                          parts.size(), sum_part));
     std::ranges::move(sums, std::back_inserter(layers));
     range.begin = parts.back().range.end;
   }
   co_return Status{};
+}
+
+Task<Result<std::vector<WindowPart>>> LogScanner::read_parts_exclusively(FeedId feed,
+                                                                         OffsetRange range) {
+  const auto is_adjacent = [&](const FeedRange& read) {
+    return read.feed == feed && read.range.begin <= range.end && range.begin <= read.range.end;
+  };
+  while (std::ranges::any_of(running_reads_, is_adjacent)) {
+    co_await read_finished_.wait_until(TimePoint::max());
+  }
+  const auto read = running_reads_.insert(running_reads_.end(), {feed, range});
+  Result<std::vector<WindowPart>> parts = co_await read_parts(feed, range);
+  running_reads_.erase(read);
+  read_finished_.notify_all();
+  co_return parts;
 }
 
 Task<Result<std::vector<WindowPart>>> LogScanner::read_parts(FeedId feed, OffsetRange range) {

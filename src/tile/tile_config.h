@@ -30,6 +30,8 @@ struct TileConfig {
   // An evictable layer is dropped this long after it was stored, unless it is still in use.
   Duration layer_cache_timeout = std::chrono::seconds(24);
   Duration scan_cache_timeout = std::chrono::seconds(1);
+  // Scans of moved tiles stay longer, because the new owners rebuild at different speeds.
+  Duration rebuild_cache_timeout = std::chrono::seconds(5);
 
   // A feed has no credit while a committed window has waited this long for a responsive owner.
   Duration max_delivery_lag = std::chrono::seconds(1);

@@ -35,6 +35,8 @@ struct TileService::Components {
         executor(context.runtime.get_next_executor()),
         scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
                                     .cache_timeout = config.scan_cache_timeout}),
+        rebuild_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
+                                       .cache_timeout = config.rebuild_cache_timeout}),
         tails(context.memory,
               {.limit_bytes = get_memory_share(context.memory, config.scan_cache_fraction),
                .cache_timeout = config.scan_cache_timeout}),
@@ -44,15 +46,15 @@ struct TileService::Components {
                                .limit_bytes = get_store_limit_bytes(config, context.memory),
                                .cache_timeout = config.layer_cache_timeout}),
         distributor(context, config, cluster, log, scan_cache),
-        scanner(context, config, cluster.get_rpc_server(), log, scan_cache),
+        scanner(context, config, cluster.get_rpc_server(), log, scan_cache, rebuild_cache),
         scan_client(context.workers, cluster, log),
         compactor(context, config, executor, store),
         loader(context, config, store, tails, deliveries, compactor, scan_client),
         owner(context, config, executor, cluster, store, deliveries, compactor, loader) {}
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
-    return scan_cache.get_memory_bytes() + tails.get_memory_bytes() +
-           deliveries.get_memory_bytes() + store.get_memory_bytes();
+    return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
+           tails.get_memory_bytes() + deliveries.get_memory_bytes() + store.get_memory_bytes();
   }
 
   Task<> run_maintenance() {
@@ -66,6 +68,7 @@ struct TileService::Components {
       co_await sleep_for(kMaintenanceInterval);
       co_await context.workers.run(Priority::kSeal, [this] {
         scan_cache.evict_expired_layers(Clock::now());
+        rebuild_cache.evict_expired_layers(Clock::now());
         tails.evict_expired_layers(Clock::now());
         deliveries.evict_windows_before(Clock::now() - config.layer_cache_timeout);
         store.evict_expired_layers(Clock::now());
@@ -79,8 +82,9 @@ struct TileService::Components {
   ServiceContext& context;
   const TileConfig config;
   const Executor executor;  // Of `compactor`, `loader` and `owner`.
-  // These four are reclaimed in this order.
+  // These five are reclaimed in this order.
   LayerStore scan_cache;
+  LayerStore rebuild_cache;
   LayerStore tails;
   DeliveryCache deliveries;
   LayerStore store;
