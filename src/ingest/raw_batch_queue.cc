@@ -14,8 +14,9 @@ constexpr Duration kRetryTimeout = std::chrono::seconds(3);
 // A node that is cut off never learns of a new leader, so its client must soon try another node.
 constexpr Duration kCallTimeout =
     kFrameAdmissionTimeout + kFrameCommitTimeout + std::chrono::milliseconds(500);
-// A group ends with the batch that reaches this many headers.
-constexpr std::uint64_t kTargetGroupHeaderCount = get_window_size(kBlockLevel + 1);
+// A group ends with the batch that reaches this many headers. One frame is in flight, so a large
+// group keeps the rate up while commits are slow.
+constexpr std::uint64_t kTargetGroupHeaderCount = get_window_size(kBlockLevel + 2);
 static_assert(kTargetGroupHeaderCount + kMaxBatchHeaderCount <= kMaxFrameHeaderCount);
 // Frames that wait for tile credit must not fill the connection that carries the tiles.
 constexpr std::uint32_t kConnectionIndex = 0x100;

@@ -28,8 +28,8 @@ struct LogConfig {
   // Per log: the limit on uncommitted bytes, and on committed bytes that are kept for a lagging
   // member. LogService lowers it to 1/16 of the memory limit.
   std::size_t max_pending_bytes = std::size_t{256} << 20;
-  // Per node: the cache of committed records. Also at most 1/16 of the memory limit.
-  std::size_t max_cache_bytes = std::size_t{192} << 20;
+  // Per node: the cache of committed records. Also at most 1/8 of the memory limit.
+  std::size_t max_cache_bytes = std::size_t{1} << 30;
 
   // A member that is this far behind the commit point is replaced.
   Duration slow_member_timeout = std::chrono::seconds(1);

@@ -10,6 +10,13 @@ namespace {
 // The tree node, the queue slot and the payload's control block.
 constexpr std::size_t kEntryOverheadBytes = 160;
 
+bool is_dense(const LogRecord& record) {
+  constexpr std::size_t kMinPayloadBytes = std::size_t{1} << 20;
+  constexpr std::size_t kMinBytesPerPacket = 3;
+  return record.payload.size() >
+         std::max<std::size_t>(kMinPayloadBytes, kMinBytesPerPacket * record.metadata.valid.size());
+}
+
 }  // namespace
 
 RecordCache::RecordCache(MemoryBudget& memory, std::size_t max_bytes)
@@ -33,7 +40,7 @@ void RecordCache::insert_record(LogId log, const LogRecord& record) {
   if (is_new) {
     insertion_order_.push_back(position);
     byte_count_ += size;
-    shrink_to(max_bytes_);
+    shrink_to(is_dense(record) ? max_bytes_ / 8 : max_bytes_);
   }
 }
 

@@ -19,7 +19,8 @@ class RecordCache {
   // Registers a reclaimer with `memory`.
   RecordCache(MemoryBudget& memory, std::size_t max_bytes);
 
-  // `record` must be committed.
+  // `record` must be committed. A large record of several bytes per packet, as in a scan, shrinks
+  // the cache to an eighth of `max_bytes`, because a second copy of a scan would double its memory.
   void insert_record(LogId log, const LogRecord& record);
 
   // Evicts the records that were inserted before `time`, until an eighth of `max_bytes` remains.

@@ -17,11 +17,12 @@ using wire::log::LeaderAnswer;
 using wire::log::LeaderQuery;
 
 constexpr std::size_t kMemoryShareDivisor = 16;
-constexpr Duration kCachedRecordLifetime = std::chrono::seconds(4);
+// Queries below level 20 read records, so these stay as long as the cached layers do.
+constexpr Duration kCachedRecordLifetime = std::chrono::seconds(24);
 
 Task<> expire_records_periodically(RecordCache& cache) {
   while (true) {
-    co_await sleep_for(kCachedRecordLifetime / 4);
+    co_await sleep_for(std::chrono::seconds(1));
     cache.expire_records(Clock::now() - kCachedRecordLifetime);
   }
 }
@@ -181,7 +182,7 @@ std::unique_ptr<LogService> make_log_service(ServiceContext& context, LogConfig 
                                              ClusterView& cluster, SegmentStore& store) {
   const std::size_t memory_share = context.memory.get_limit_bytes() / kMemoryShareDivisor;
   config.max_pending_bytes = std::min(config.max_pending_bytes, memory_share);
-  config.max_cache_bytes = std::min(config.max_cache_bytes, memory_share);
+  config.max_cache_bytes = std::min(config.max_cache_bytes, 2 * memory_share);
   return std::make_unique<ReplicatedLogService>(context, config, cluster, store);
 }
 

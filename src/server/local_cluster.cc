@@ -37,10 +37,11 @@ Status check_running(ChildProcess& process, const Path& log_path) {
 // Returns the resources of one of `node_count` nodes that share the machine.
 NodeConfig compute_resource_share(std::uint32_t node_count) {
   const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
-  // Twice a node's share of workers lets a query use idle cores.
+  // More workers than a node's share would make the kernel, which
+  // knows no job priorities, choose between ingest and queries.
   return {.memory_limit_bytes = get_physical_memory_bytes() / 2 / node_count,
-          .worker_thread_count = std::max(2U, std::min(cpu_count, 2 * cpu_count / node_count)),
-          .io_thread_count = std::clamp(2 * cpu_count / (3 * node_count), 1U, 8U)};
+          .worker_thread_count = std::max(2U, std::min(cpu_count, cpu_count / node_count + 1)),
+          .io_thread_count = std::clamp(cpu_count / (2 * node_count), 1U, 8U)};
 }
 
 // Keeps each value that differs from `old_share`, because the operator has set it.

@@ -26,6 +26,19 @@ TEST(RecordCacheTest, LookupEndsAtFirstMissingRecord) {
   EXPECT_EQ(count_cached(cache, 4, {10, 20}), 0u);
 }
 
+TEST(RecordCacheTest, DenseRecordsFillOnlyAnEighthOfTheLimit) {
+  for (const auto& [valid_count, expected_count] :
+       {std::pair(1U << 21, 4U), std::pair(1U << 18, 2U)}) {
+    MemoryBudget memory(1 << 30);
+    RecordCache cache(memory, 40 << 20);
+    const RecordPattern pattern{.valid_count = valid_count, .payload_bytes = 2 << 20};
+    for (const LogRecord& record : pattern.make_records(0, 4)) {
+      cache.insert_record(0, record);
+    }
+    EXPECT_EQ(cache.get_byte_count() / pattern.payload_bytes, expected_count);
+  }
+}
+
 TEST(RecordCacheTest, OldRecordsExpireDownToAnEighthOfTheLimit) {
   MemoryBudget memory(1 << 20);
   RecordCache cache(memory, 8 * 25'000);

@@ -37,7 +37,9 @@ TEST_F(PublisherStateTest, CostlyFrontiersAreRareButNeverStale) {
   simulation_.conditions = {.poll_delay = 60ms, .commit_delay = 150ms, .evaluation_delay = 800ms};
   simulation_.run_for(10s);
   const auto observations = simulation_.run_for(60s);
-  EXPECT_LE(observations.round_count, 60 / 2.5 + 60 / 6.0);
+  const PublisherConfig config;
+  EXPECT_LE(observations.round_count, 60s / (config.sealed_lag.evaluation - 500ms) +
+                                          60s / (config.open_lag.evaluation - 1500ms));
   EXPECT_EQ(observations.stale_count + observations.blocked_count, 0u);
 }
 
