@@ -83,7 +83,8 @@ If etcd was lost while an epoch's first segment was empty and its second was not
 attach the second to an uncommitted tail of the previous epoch. The simulation checked committed
 records only. The header cannot hold the predecessor's length, because a file is created while its
 predecessor still grows. It now holds the epoch's first sequence number: a segment that begins later
-continues only a segment of its own epoch.
+continues only a segment of its own epoch. The simulation checks this too, but 9,000 seeds without
+the fix did not reach the case, so only a unit test covers it.
 
 ## Known limits
 
