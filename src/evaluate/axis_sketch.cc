@@ -20,10 +20,10 @@ constexpr std::size_t kMaxSampleSize = std::size_t{1} << 17;
 constexpr std::size_t kMinConclusiveSampleSize = 8192;
 constexpr std::size_t kSlotsPerRank = 32;
 // The degree of the last ranked address should be this many times that of an average bucket.
-constexpr std::size_t kBucketMargin = 3;
+constexpr std::size_t kBucketMargin = 6;
 
 // The sizes of tables and reports are proportional to this, which adds slack to small rankings.
-std::size_t pad_top_count(std::uint32_t top_count) { return top_count + 16; }
+std::size_t pad_top_count(std::uint32_t top_count) { return std::max(top_count + 16, 48U); }
 
 // Returns the addresses that occur more than once in `sample`, with their frequencies as degrees.
 std::vector<KeyedTotals> find_repeated_addresses(std::span<const LinkKey> sample,
