@@ -24,7 +24,8 @@ void ScanClient::start(const Executor& executor) {
 }
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
-  TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes, co_await find_scanners(key.feed, key.range));
+  const LayerKey shared_key = get_shared_key(key);
+  TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes, co_await find_scanners(shared_key));
   Result<LayerPtr> layer =
       make_error(ErrorCode::kUnavailable, "no node with frames of feed={} is up", key.feed);
   for (const NodeId node : nodes) {
@@ -32,7 +33,7 @@ Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) 
     if (!cluster_.get_placement()->is_node_up(node)) {
       continue;
     }
-    layer = co_await request_scan(node, key, priority);
+    layer = co_await request_scan(node, key, shared_key.tiles, priority);
     if (layer.ok() || !is_retryable(layer.error().code)) {
       break;
     }
@@ -40,7 +41,17 @@ Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) 
   co_return layer;
 }
 
-Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(FeedId feed, OffsetRange range) {
+LayerKey ScanClient::get_shared_key(const LayerKey& key) const {
+  // Every owner scans the parts of split windows, but only new owners lack whole ones.
+  if (get_whole_windows(key.range) != key.range) {
+    return {key.feed, key.range, get_all_tiles()};
+  }
+  return {key.feed, key.range,
+          moves_.find_moved_superset(key.tiles, Clock::now() - kRebuildPeriod)};
+}
+
+Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& shared_key) {
+  const auto& [feed, range, tiles] = shared_key;
   std::vector<NodeId> nodes;
   // A part of a split window is usually recent, so the leader has its frames in memory.
   if (range.size() >= get_window_size(kSplitLevel)) {
@@ -50,23 +61,26 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(FeedId feed, OffsetR
               return location.valid.size();
             })->nodes;
   }
-  const NodeId leader = cluster_.get_placement()->get_log_leader(feed);
-  // The leader comes last, because it already sends every frame of the feed three times.
-  std::erase(nodes, leader);
-  nodes.push_back(leader);
+  const PlacementPtr placement = cluster_.get_placement();
+  const NodeId leader = placement->get_log_leader(feed);
+  const NodeInfo* const leader_info = placement->find_node(leader);
+  const bool leader_has_frames = std::erase(nodes, leader) > 0;
+  // The leader comes last, because it already sends every frame of the feed three times. A rebuild
+  // is the exception: its responses are small, leaders are spread evenly, and they cache frames.
+  const bool prefers_leader = !tiles.all() && leader_has_frames && leader_info != nullptr &&
+                              leader_info->dedicated_feeds.empty();
+  nodes.insert(prefers_leader ? nodes.begin() : nodes.end(), leader);
   co_return nodes;
 }
 
 Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, const LayerKey& key,
-                                                Priority priority) {
+                                                const TileSet& shared_tiles, Priority priority) {
   wire::TileScanRequest request;
   request.set_feed(key.feed);
   *request.mutable_range() = to_wire(key.range);
   request.set_tiles(encode_tile_set(key.tiles));
-  // Every owner scans the parts of split windows, but only new owners lack whole ones.
-  if (get_whole_windows(key.range) == key.range) {
-    request.set_shared_tiles(
-        encode_tile_set(moves_.find_moved_superset(key.tiles, Clock::now() - kRebuildPeriod)));
+  if (!shared_tiles.all()) {
+    request.set_shared_tiles(encode_tile_set(shared_tiles));
   }
   const CallOptions options{.timeout = kScanTimeout, .connection_index = kScanConnectionIndex};
   TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call(node, kTileScanMethod, request, options));

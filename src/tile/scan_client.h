@@ -22,8 +22,11 @@ class ScanClient {
   Task<Result<LayerPtr>> fetch_layer(LayerKey key, Priority priority);
 
  private:
-  Task<Result<std::vector<NodeId>>> find_scanners(FeedId feed, OffsetRange range);
-  Task<Result<LayerPtr>> request_scan(NodeId node, const LayerKey& key, Priority priority);
+  // Returns `key` with the tiles that all nodes together are expected to request for its range.
+  [[nodiscard]] LayerKey get_shared_key(const LayerKey& key) const;
+  Task<Result<std::vector<NodeId>>> find_scanners(const LayerKey& shared_key);
+  Task<Result<LayerPtr>> request_scan(NodeId node, const LayerKey& key, const TileSet& shared_tiles,
+                                      Priority priority);
 
   WorkerPool& workers_;
   ClusterView& cluster_;
