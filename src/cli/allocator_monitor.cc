@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <chrono>
 #include <thread>
+#include <utility>
+#include <vector>
 
 #include "common/process.h"
 
@@ -16,7 +18,11 @@
 namespace trafmat {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval(200);
+constexpr std::chrono::milliseconds kMaxPollInterval(200);
+constexpr std::chrono::milliseconds kMinPollInterval(10);
+// Code, stacks and thread caches take about 55 MiB. A lower target would refuse most queries.
+constexpr std::int64_t kMinTargetBytes = std::int64_t{128} << 20;
+constexpr std::size_t kChargeUnitBytes = std::size_t{1} << 20;
 constexpr std::uint64_t kLimitBytesPerDecayMillisecond = std::uint64_t{1} << 20;
 constexpr std::uint64_t kMaxDecayMilliseconds = 10'000;
 
@@ -24,7 +30,7 @@ constexpr std::uint64_t kMaxDecayMilliseconds = 10'000;
 void set_decay_time(ssize_t decay_ms) {
   unsigned arena_count = 0;
   std::size_t size = sizeof(arena_count);
-  if (mallctl == nullptr || mallctl("arenas.narenas", &arena_count, &size, nullptr, 0) != 0) {
+  if (mallctl("arenas.narenas", &arena_count, &size, nullptr, 0) != 0) {
     return;
   }
   mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof(decay_ms));
@@ -34,20 +40,55 @@ void set_decay_time(ssize_t decay_ms) {
   }
 }
 
+// Returns the charge that leaves only `target_bytes - resident_bytes` of `budget` available. It is
+// at most half of the budget, so that a node can always make progress.
+std::size_t compute_charge(const MemoryBudget& budget, std::size_t current_charge,
+                           std::int64_t resident_bytes, std::int64_t target_bytes) {
+  const auto limit_bytes = static_cast<std::int64_t>(budget.get_limit_bytes());
+  const auto used_bytes = static_cast<std::int64_t>(budget.get_used_bytes() - current_charge);
+  return std::clamp<std::int64_t>(
+      (limit_bytes - used_bytes) - (std::max(target_bytes, kMinTargetBytes) - resident_bytes), 0,
+      limit_bytes / 2);
+}
+
+std::int64_t read_resident_bytes() {
+  const Result<ProcessUsage> usage = read_process_usage(getpid());
+  return usage ? static_cast<std::int64_t>(usage->resident_bytes) : 0;
+}
+
 }  // namespace
 
-void run_allocator_monitor(std::uint64_t memory_limit_bytes) {
+void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budget) {
+  while (mallctl == nullptr) {
+    pause();
+  }
   const auto decay_ms = static_cast<ssize_t>(
       std::min(memory_limit_bytes / kLimitBytesPerDecayMillisecond, kMaxDecayMilliseconds));
+  // The rest of the limit absorbs running jobs, which cannot wait for memory.
+  const auto target_bytes = static_cast<std::int64_t>(memory_limit_bytes / 5 * 4);
   set_decay_time(decay_ms);
-  for (bool was_near_limit = false;;) {
-    std::this_thread::sleep_for(kPollInterval);
-    const Result<ProcessUsage> usage = read_process_usage(getpid());
-    const bool is_near_limit = usage && usage->resident_bytes > memory_limit_bytes / 8 * 7;
-    if (is_near_limit != was_near_limit) {
+  std::chrono::milliseconds interval = kMaxPollInterval;
+  bool is_near_limit = false;
+  std::int64_t previous_resident_bytes = 0;
+  for (std::vector<MemoryReservation> charges;;) {
+    std::int64_t resident_bytes = read_resident_bytes();
+    if (resident_bytes > target_bytes || is_near_limit || !charges.empty()) {
+      is_near_limit = std::cmp_greater(resident_bytes, memory_limit_bytes / 8 * 7);
       set_decay_time(is_near_limit ? 0 : decay_ms);
-      was_near_limit = is_near_limit;
+      resident_bytes = read_resident_bytes();
+      const std::size_t byte_count =
+          compute_charge(budget, charges.size() * kChargeUnitBytes, resident_bytes, target_bytes);
+      charges.resize(std::min(charges.size(), byte_count / kChargeUnitBytes));
+      while (charges.size() < byte_count / kChargeUnitBytes) {
+        charges.push_back(budget.force_reserve(kChargeUnitBytes));
+      }
     }
+    const bool is_busy = resident_bytes != std::exchange(previous_resident_bytes, resident_bytes);
+    // An idle node backs off, however much memory it holds.
+    interval = is_busy && resident_bytes > target_bytes / 2
+                   ? kMinPollInterval
+                   : std::min(2 * interval, kMaxPollInterval);
+    std::this_thread::sleep_for(interval);
   }
 }
 

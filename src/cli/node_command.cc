@@ -30,7 +30,7 @@ struct NodeCommand {
 
     Node node(std::move(config));
     TRAFMAT_TRY(node.start());
-    run_allocator_monitor(node.get_memory_limit_bytes());
+    run_allocator_monitor(node.get_memory_limit_bytes(), node.get_memory_budget());
   }
 };
 

@@ -174,6 +174,11 @@ AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) co
   return bounds;
 }
 
+void AxisSketch::release_buckets() {
+  counters_.resize(candidates_.size());
+  counters_.shrink_to_fit();
+}
+
 std::vector<KeyedTotals> AxisSketch::find_candidates(const AddressRangeSet& hashes) const {
   std::vector<KeyedTotals> found;
   for (const AddressRange range : hashes.get_ranges()) {

@@ -53,11 +53,14 @@ class AxisSketch {
     return std::span(candidates_).size_bytes() + std::span(counters_).size_bytes();
   }
 
-  // The next two functions require that every Accumulator has been flushed.
+  // The next three functions require that every Accumulator has been flushed.
 
   // `heavy_links` are distinct counted links with their packets. They give lower bounds for
   // addresses with many packets but too few links to be sampled.
   [[nodiscard]] AxisBounds compute_bounds(std::span<const RankedKey> heavy_links) const;
+
+  // Frees the counters that only compute_bounds() needs.
+  void release_buckets();
 
   // Returns the exact totals of the candidates in `hashes`.
   [[nodiscard]] std::vector<KeyedTotals> find_candidates(const AddressRangeSet& hashes) const;

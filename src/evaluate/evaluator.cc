@@ -77,6 +77,9 @@ class ClusterEvaluator final : public Evaluator {
 
   Task<Result<Evaluation>> evaluate_locally(const EvaluationAttempt& attempt,
                                             JobContext job_context) {
+    const std::size_t scan_bytes = estimate_scan_bytes(context_.memory, count_packets(attempt.cut));
+    TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
+                      co_await context_.memory.reserve(scan_bytes, kEvaluationMemoryTimeout));
     TRAFMAT_CO_ASSIGN(
         std::vector<LayerPtr> layers,
         co_await layers_.acquire_layers(attempt.cut, get_all_tiles(), job_context.priority));

@@ -23,7 +23,13 @@ class LocalShardGroup final : public ShardGroup {
 
   Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
                                                      bool /*is_last_round*/) override {
-    TRAFMAT_CO_ASSIGN(auto messages, co_await shard_.collect_totals(round));
+    MemoryReservation reservation;
+    if (const std::size_t byte_count = shard_.estimate_round_bytes(round);
+        byte_count > kMaxImmediateRoundBytes) {
+      TRAFMAT_CO_ASSIGN(reservation,
+                        co_await context_.memory.reserve(byte_count, kEvaluationMemoryTimeout));
+    }
+    TRAFMAT_CO_ASSIGN(auto messages, co_await shard_.collect_totals(round, std::move(reservation)));
     std::vector<Rankers> results = {make_rankers(options_.top_count)};
     TRAFMAT_CO_ASSIGN(results.front(),
                       co_await reduce_totals(std::move(messages.front()), options_, context_));

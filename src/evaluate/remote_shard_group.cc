@@ -29,6 +29,7 @@ Task<Result<std::vector<T>>> decode_responses(std::vector<RpcResponse<Response>>
 Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   wire::EvaluationScanRequest request;
   request.set_evaluation_id(attempt_.evaluation_id);
+  request.set_start_unix_micros(get_unix_micros());
   request.set_coordinator(cluster_.get_node_id());
   *request.mutable_cut() = to_wire(attempt_.cut);
   *request.mutable_options() = encode_query_options(attempt_.options);

@@ -26,7 +26,6 @@ constexpr std::size_t kMemoryLimitDivisor = 10;
 // Each round reads all links again, so within these limits its buffer holds a whole axis.
 constexpr std::size_t kMaxRoundBytes = std::size_t{256} << 20;
 constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
-constexpr Duration kMemoryTimeout = std::chrono::seconds(5);
 
 constexpr std::size_t kHeavyLinksPerRank = 4;
 
@@ -75,15 +74,6 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices,
     accumulator.flush_counters();
   }
   return totals;
-}
-
-// A round that is no larger than a job's scratch memory does not wait: finishing it releases the
-// layers, which is the fastest way to free memory.
-Task<Result<MemoryReservation>> reserve_round_memory(MemoryBudget& memory, std::size_t byte_count) {
-  if (byte_count <= kJobFixedBytes) {
-    co_return memory.force_reserve(byte_count);
-  }
-  co_return co_await memory.reserve(byte_count, kMemoryTimeout);
 }
 
 // Gathers the output of the encoders of one round and moves its memory charge from the round's
@@ -174,6 +164,14 @@ class SliceEncoder {
 
 }  // namespace
 
+std::size_t estimate_scan_bytes(const MemoryBudget& memory, std::uint64_t packet_count) {
+  constexpr std::uint64_t kBytesPerPacket = 4;
+  constexpr std::size_t kMinConcurrentScanCount = 32;
+  constexpr std::size_t kMaxBytes = std::size_t{8} << 20;
+  return std::min({packet_count * kBytesPerPacket,
+                   memory.get_limit_bytes() / kMinConcurrentScanCount, kMaxBytes});
+}
+
 Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobContext context)
     : layers_(std::move(layers)),
       options_(options),
@@ -217,20 +215,28 @@ Task<Result<ShardReport>> Shard::scan_links() {
   link_count_ = report.links.link_count;
   report.max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
   co_await context_.workers.run(context_.priority, [&] {
+    std::size_t sketch_bytes = 0;
     for (const Axis axis : kAxes) {
-      report.bounds[axis] =
-          sketches_[axis] ? sketches_[axis]->compute_bounds(heavy_links.get_entries())
-                          : AxisBounds{.residual_bound = {report.links.packet_count, link_count_}};
+      if (AxisSketch* const sketch = sketches_[axis].get()) {
+        report.bounds[axis] = sketch->compute_bounds(heavy_links.get_entries());
+        sketch->release_buckets();
+        sketch_bytes += sketch->get_memory_bytes();
+      } else {
+        report.bounds[axis].residual_bound = {report.links.packet_count, link_count_};
+      }
     }
+    sketch_reservation_.shrink_to(sketch_bytes);
   });
   co_return report;
 }
 
-Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRound& round) {
-  const double estimated_bytes = round.entries_per_link * link_count_ * kTypicalEntryBytes;
-  TRAFMAT_CO_ASSIGN(MemoryReservation reservation,
-                    co_await reserve_round_memory(
-                        context_.memory, std::min<double>(estimated_bytes, get_max_round_bytes())));
+std::size_t Shard::estimate_round_bytes(const ExchangeRound& round) const {
+  return std::min<double>(round.entries_per_link * link_count_ * kTypicalEntryBytes,
+                          get_max_round_bytes());
+}
+
+Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRound& round,
+                                                                MemoryReservation reservation) {
   RoundOutput output(round.get_reducer_count(), context_.memory, std::move(reservation));
 
   std::vector<std::pair<Axis, LinkSelector>> selectors;

@@ -20,6 +20,18 @@
 
 namespace trafmat {
 
+// How long a scan or a round waits for memory before it fails with kOverloaded.
+inline constexpr Duration kEvaluationMemoryTimeout = std::chrono::seconds(5);
+
+// A round of up to this size does not wait: finishing it releases the layers, which is the fastest
+// way to free memory.
+inline constexpr std::size_t kMaxImmediateRoundBytes = std::size_t{2} << 20;
+
+// Returns the bytes to reserve while a shard of `packet_count` packets is loaded and scanned. Those
+// steps cannot wait for memory once they have started.
+[[nodiscard]] std::size_t estimate_scan_bytes(const MemoryBudget& memory,
+                                              std::uint64_t packet_count);
+
 // One process's part of a matrix under evaluation. No link occurs in two shards of a matrix. Each
 // pass streams the sum of the layers by key range, in parallel, and keeps none of it.
 //
@@ -31,9 +43,14 @@ class Shard {
 
   Task<Result<ShardReport>> scan_links();
 
+  // The size of the messages of collect_totals().
+  [[nodiscard]] std::size_t estimate_round_bytes(const ExchangeRound& round) const;
+
   // Returns the exact totals in this shard of the addresses that `round` selects, indexed by
-  // reducer. The messages stay charged to the memory budget until they are destroyed.
-  Task<Result<std::vector<TotalsMessages>>> collect_totals(const ExchangeRound& round);
+  // reducer. The messages replace `reservation` and stay charged to the memory budget until they
+  // are destroyed.
+  Task<Result<std::vector<TotalsMessages>>> collect_totals(const ExchangeRound& round,
+                                                           MemoryReservation reservation);
 
   // Makes running and later passes fail with kUnavailable. Thread-safe.
   void cancel_passes() { is_cancelled_ = true; }

@@ -29,12 +29,14 @@ Error make_session_error(std::uint64_t evaluation_id) {
 struct ShardServer::Round {
   std::uint32_t index = 0;
   ExchangeRound plan;
+  Future<Result<MemoryReservation>> reducer_memory;  // For what the reducer on this node receives.
   Future<Result<std::vector<TotalsMessages>>> messages;
   std::set<std::uint32_t> served_reducers;
 };
 
 struct ShardServer::Session {
-  std::optional<Shard> shard;  // Set once the layers are acquired.
+  std::pair<std::int64_t, std::uint64_t> start_order;  // The start time and the evaluation id.
+  std::optional<Shard> shard;                          // Set once the layers are acquired.
   bool is_scanned = false;
   std::shared_ptr<Round> round;  // The latest.
 };
@@ -52,7 +54,7 @@ ShardServer::ShardServer(ServiceContext& context, ClusterView& cluster, LayerSou
   server.register_handler(kFetchTotalsMethod, executor_, [this](auto request) {
     return handle_fetch(std::move(request.message));
   });
-  server.register_handler(kReduceTotalsMethod, [this](auto request) {
+  server.register_handler(kReduceTotalsMethod, executor_, [this](auto request) {
     return handle_reduce(std::move(request.message));
   });
 }
@@ -68,15 +70,20 @@ Task<RpcResult<wire::EvaluationScanResponse>> ShardServer::handle_scan(
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
   const auto session = std::make_shared<Session>();
+  session->start_order = {request.start_unix_micros(), evaluation_id};
   if (!sessions_.emplace(evaluation_id, session).second) {
     co_return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} is in use", evaluation_id);
   }
   session_gauge_.Increment();
   spawn_task(executor_, monitor_coordinator(evaluation_id, request.coordinator()));
 
-  TRAFMAT_CO_ASSIGN(
-      std::vector<LayerPtr> layers,
-      co_await layers_.acquire_layers(from_wire(request.cut()), tiles, job_context.priority));
+  const Cut cut = from_wire(request.cut());
+  const std::size_t scan_bytes =
+      estimate_scan_bytes(context_.memory, count_packets(cut) / kTileCount * tiles.count());
+  TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
+                    co_await reserve_memory(*session, scan_bytes));
+  TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
+                    co_await layers_.acquire_layers(cut, tiles, job_context.priority));
   if (!sessions_.contains(evaluation_id)) {
     co_return make_session_error(evaluation_id);
   }
@@ -92,11 +99,7 @@ Task<RpcResult<wire::EvaluationScanResponse>> ShardServer::handle_scan(
 
 Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
     wire::EvaluationFetchRequest request) {
-  const auto entry = sessions_.find(request.evaluation_id());
-  if (entry == sessions_.end() || !entry->second->is_scanned) {
-    co_return make_session_error(request.evaluation_id());
-  }
-  TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(entry->second, request));
+  TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request));
   co_await round->messages.wait_until(TimePoint::max());
   Result<std::vector<TotalsMessages>>& messages = round->messages.get_value();
   if (!messages.ok()) {
@@ -120,6 +123,9 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   TRAFMAT_CO_TRY(validate_query_options(options));
   const JobContext job_context = make_job_context(request.priority());
   const std::vector<NodeId> nodes(request.shard_nodes().begin(), request.shard_nodes().end());
+  TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request.fetch()));
+  co_await round->reducer_memory.wait_until(TimePoint::max());
+  TRAFMAT_CO_ASSIGN(MemoryReservation reservation, std::move(round->reducer_memory.get_value()));
   TRAFMAT_CO_ASSIGN(auto responses,
                     co_await CallGroup::call_nodes(
                         cluster_, nodes, kFetchTotalsMethod,
@@ -133,8 +139,7 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
       messages.push_back(std::move(message));
     }
   }
-  // Only senders wait for memory. If reducers did too, concurrent evaluations could deadlock.
-  const MemoryReservation reservation = context_.memory.force_reserve(received_bytes);
+  reservation = context_.memory.force_reserve(received_bytes);
   TRAFMAT_CO_ASSIGN(const Rankers rankers,
                     co_await reduce_totals(std::move(messages), options, job_context));
   co_return co_await context_.workers.run(job_context.priority,
@@ -142,7 +147,12 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
 }
 
 Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
-    const std::shared_ptr<Session>& session, const wire::EvaluationFetchRequest& request) {
+    const wire::EvaluationFetchRequest& request) {
+  const auto entry = sessions_.find(request.evaluation_id());
+  if (entry == sessions_.end() || !entry->second->is_scanned) {
+    return make_session_error(request.evaluation_id());
+  }
+  const std::shared_ptr<Session> session = entry->second;
   std::shared_ptr<Round> latest = session->round;
   if (latest && latest->index == request.round_index()) {
     return latest;
@@ -155,10 +165,46 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
   round->index = request.round_index();
   TRAFMAT_ASSIGN(round->plan, decode_exchange_round(request.round()));
   session->round = round;
-  spawn_task(executor_, [session, round]() -> Task<> {
-    round->messages.set_value(co_await session->shard->collect_totals(round->plan));
-  });
+  spawn_task(executor_, collect_round(session, round));
   return round;
+}
+
+// A reducer receives about as much as a shard sends. One wait covers both, so that reducers cannot
+// take the memory that their own shards need.
+Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round) {
+  const std::size_t round_bytes = session->shard->estimate_round_bytes(round->plan);
+  Result<MemoryReservation> reservation = MemoryReservation();
+  if (round_bytes > kMaxImmediateRoundBytes) {
+    reservation = co_await reserve_memory(*session, 2 * round_bytes);
+  }
+  if (!reservation.ok()) {
+    round->messages.set_value(reservation.error());
+    round->reducer_memory.set_value(reservation.error());
+    co_return;
+  }
+  reservation->shrink_to(round_bytes);
+  round->reducer_memory.set_value(std::move(reservation));
+  round->messages.set_value(co_await session->shard->collect_totals(
+      round->plan, context_.memory.force_reserve(round_bytes)));
+}
+
+Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& session,
+                                                            std::size_t byte_count) {
+  constexpr Duration kReclaimTimeout = std::chrono::milliseconds(100);
+  const auto is_older = [&](const auto& entry) {
+    return entry.second->start_order < session.start_order;
+  };
+  const TimePoint deadline = Clock::now() + kEvaluationMemoryTimeout;
+  while (true) {
+    Result<MemoryReservation> reservation =
+        co_await context_.memory.reserve(byte_count, kReclaimTimeout);
+    if (reservation.ok() || Clock::now() >= deadline) {
+      co_return reservation;
+    }
+    if (std::ranges::none_of(sessions_, is_older)) {
+      co_return context_.memory.force_reserve(byte_count);
+    }
+  }
 }
 
 Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId coordinator) {

@@ -32,8 +32,11 @@ class ShardServer {
       wire::EvaluationReduceRequest request);
 
   // Returns the round that `request` names. The first request of a round starts its collection.
-  Result<std::shared_ptr<Round>> join_round(const std::shared_ptr<Session>& session,
-                                            const wire::EvaluationFetchRequest& request);
+  Result<std::shared_ptr<Round>> join_round(const wire::EvaluationFetchRequest& request);
+  Task<> collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round);
+  // Sessions hold memory while they wait for other nodes. To prevent a deadlock, this node's oldest
+  // session exceeds the budget after a short wait.
+  Task<Result<MemoryReservation>> reserve_memory(const Session& session, std::size_t byte_count);
   Task<> monitor_coordinator(std::uint64_t evaluation_id, NodeId coordinator);
   void close_session(std::uint64_t evaluation_id);
 

@@ -19,6 +19,8 @@ constexpr std::size_t kGroupEntryCount = 2048;
 // Smaller partitions do not repay the fixed costs of filter_partition() and count_addresses().
 constexpr std::size_t kMinFilteredEntryCount = 512;
 constexpr std::size_t kMinBitmapEntryCount = 8192;
+// A job stops filtering after a partition in which this share of the entries remains.
+constexpr std::size_t kMaxContenderPercent = 25;
 
 struct BlockIndex {
   std::vector<TotalsPartition> partitions = std::vector<TotalsPartition>(kTotalsPartitionCount);
@@ -116,12 +118,15 @@ class PartitionReducer {
 
   void reduce_partition(const TotalsPartition& partition, AxisRanker& ranker) {
     const bool is_filtered =
-        ranker.by_degree.get_threshold().value > 0 &&
+        is_filter_effective_ && ranker.by_degree.get_threshold().value > 0 &&
         partition.get_entry_count() >=
             (counts_addresses_ ? kMinBitmapEntryCount : kMinFilteredEntryCount);
     if (is_filtered) {
       ByteBuffer storage;
-      rank_addresses(filter_partition(partition, ranker, storage), ranker);
+      const TotalsPartition contenders = filter_partition(partition, ranker, storage);
+      is_filter_effective_ =
+          contenders.get_entry_count() < partition.get_entry_count() * kMaxContenderPercent / 100;
+      rank_addresses(contenders, ranker);
       ranker.address_count += counts_addresses_ ? count_addresses(partition) : 0;
     } else {
       const std::size_t address_count = rank_addresses(partition, ranker);
@@ -160,6 +165,7 @@ class PartitionReducer {
   }
 
   bool counts_addresses_;
+  bool is_filter_effective_ = true;
   GroupedEntries<NarrowEntry> narrow_;
   GroupedEntries<WideEntry> wide_;
   std::vector<std::uint64_t> addresses_;

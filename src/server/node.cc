@@ -112,6 +112,7 @@ class Node::Services {
   }
 
   [[nodiscard]] std::uint64_t get_memory_limit_bytes() const { return config_.memory_limit_bytes; }
+  [[nodiscard]] MemoryBudget& get_memory_budget() { return context_.memory; }
 
  private:
   Status connect_to_cluster() {
@@ -222,6 +223,8 @@ Node::Node(NodeConfig config)
 Node::~Node() = default;
 
 std::uint64_t Node::get_memory_limit_bytes() const { return services_->get_memory_limit_bytes(); }
+
+MemoryBudget& Node::get_memory_budget() { return services_->get_memory_budget(); }
 
 Status Node::start() { return services_->start(); }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "common/memory_budget.h"
 #include "server/node_config.h"
 
 namespace trafmat {
@@ -16,6 +17,7 @@ class Node {
   Status start();
 
   [[nodiscard]] std::uint64_t get_memory_limit_bytes() const;
+  [[nodiscard]] MemoryBudget& get_memory_budget();
 
  private:
   class Services;

@@ -125,6 +125,17 @@ class EvaluatorTest : public testing::Test {
        }}};
 };
 
+TEST_F(EvaluatorTest, NodeWithoutFreeMemoryAdmitsOnlyItsOldestEvaluation) {
+  MemoryBudget& memory = cluster_.get_node(1).context.memory;
+  const MemoryReservation reservation = memory.force_reserve(memory.get_limit_bytes());
+  const auto oldest = start_stalled_evaluation(0);
+  EXPECT_EQ(wait_for_result(start_evaluation(2)).error().code, ErrorCode::kOverloaded);
+  EXPECT_LE(matrix_.request_count, 5);
+  matrix_.fault = Fault::kNone;
+  EXPECT_EQ(wait_for_result(oldest).value(), compute_expected());
+  expect_layers_are_released();
+}
+
 TEST_F(EvaluatorTest, ConcurrentEvaluationsFromEveryNodeAreExact) {
   const std::vector<QueryOptions> all_options = {
       {},

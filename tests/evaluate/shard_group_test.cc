@@ -60,7 +60,7 @@ class SimulatedShardGroup final : public ShardGroup {
     const ExchangeRound decoded = decode_exchange_round(encode_exchange_round(round)).value();
     std::vector<TotalsMessages> inputs(round.get_reducer_count());
     for (Shard& shard : shards_) {
-      TRAFMAT_CO_ASSIGN(const auto outputs, co_await shard.collect_totals(decoded));
+      TRAFMAT_CO_ASSIGN(const auto outputs, co_await shard.collect_totals(decoded, {}));
       for (std::size_t reducer = 0; reducer < inputs.size(); ++reducer) {
         std::ranges::copy(outputs[reducer], std::back_inserter(inputs[reducer]));
       }
