@@ -98,6 +98,23 @@ TEST_F(LogServiceTest, LocationsPartitionTheRange) {
   EXPECT_EQ(position, range.end);
 }
 
+TEST_F(LogServiceTest, ReadFromDiskEndsBeforeACachedLastRecord) {
+  start_cluster(1);
+  append_until(3);
+  restart_all_nodes();
+  const auto count_records = [&](OffsetRange valid) {
+    const auto read_records = [&](LogService& logs) {
+      return logs.read_by_valid_offset(0, valid, kDefaultReadBytes);
+    };
+    return call_until_available([&] { return call_logs(0, read_records); }).value().size();
+  };
+  const std::uint64_t boundary = 2 * pattern_.valid_count + 1;
+
+  EXPECT_EQ(count_records({boundary, boundary + 1}), 1u);
+  EXPECT_EQ(count_records({0, boundary}), 2u);
+  EXPECT_EQ(count_records({0, boundary}), 3u);
+}
+
 TEST_F(LogServiceTest, ReadsOutsideTheLogAreRefused) {
   start_cluster(1);
   append_until(1);
