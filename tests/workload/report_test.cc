@@ -47,7 +47,7 @@ class ReportTest : public testing::Test {
                                         {"sequence_begin", 0}, {"sequence_end", 0}};
     boost::json::object body = {
         {"state", "open"}, {"level", kMinLevel}, {"windows", boost::json::array{window}}};
-    append_summary_json(Oracle{{{seed, 0}}}.summarize_cut({{0, {0, 1000}}}, {}), kDefaultTopCount,
+    append_summary_json(Oracle{{{seed, 0}}}.summarize_cut({{0, {0, 1000}}}, {}), QueryOptions{},
                         body);
     return boost::json::serialize(body);
   }
