@@ -20,6 +20,9 @@ namespace {
 // Keeps a fetch response within the RPC limit even if one reducer gets only wide entries.
 constexpr std::uint64_t kMaxResponseEntryCount = kMaxRpcMessageBytes / 10;
 
+constexpr std::size_t kMinLargeRoundBytes = std::size_t{24} << 20;
+constexpr int kMaxLargeExchangeCount = 2;
+
 Error make_session_error(std::uint64_t evaluation_id) {
   return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} has no session", evaluation_id);
 }
@@ -38,6 +41,7 @@ struct ShardServer::Session {
   std::pair<std::int64_t, std::uint64_t> start_order;  // The start time and the evaluation id.
   std::optional<Shard> shard;                          // Set once the layers are acquired.
   bool is_scanned = false;
+  bool has_large_rounds = false;
   std::shared_ptr<Round> round;  // The latest.
 };
 
@@ -173,6 +177,10 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
 // take the memory that their own shards need.
 Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round) {
   const std::size_t round_bytes = session->shard->estimate_round_bytes(round->plan);
+  if (round_bytes >= kMinLargeRoundBytes) {
+    session->has_large_rounds = true;
+    co_await wait_for_older_exchanges(*session);
+  }
   Result<MemoryReservation> reservation = MemoryReservation();
   if (round_bytes > kMaxImmediateRoundBytes) {
     reservation = co_await reserve_memory(*session, 2 * round_bytes);
@@ -186,6 +194,16 @@ Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_
   round->reducer_memory.set_value(std::move(reservation));
   round->messages.set_value(co_await session->shard->collect_totals(
       round->plan, context_.memory.force_reserve(round_bytes)));
+}
+
+Task<> ShardServer::wait_for_older_exchanges(const Session& session) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+  const auto is_older_and_large = [&](const auto& entry) {
+    return entry.second->has_large_rounds && entry.second->start_order < session.start_order;
+  };
+  while (std::ranges::count_if(sessions_, is_older_and_large) >= kMaxLargeExchangeCount) {
+    co_await sleep_for(kPollInterval);
+  }
 }
 
 Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& session,

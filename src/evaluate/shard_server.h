@@ -34,6 +34,8 @@ class ShardServer {
   // Returns the round that `request` names. The first request of a round starts its collection.
   Result<std::shared_ptr<Round>> join_round(const wire::EvaluationFetchRequest& request);
   Task<> collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round);
+  // Waits while several older sessions exchange large rounds, which keep the workers busy anyway.
+  Task<> wait_for_older_exchanges(const Session& session);
   // Sessions hold memory while they wait for other nodes. To prevent a deadlock, this node's oldest
   // session exceeds the budget after a short wait.
   Task<Result<MemoryReservation>> reserve_memory(const Session& session, std::size_t byte_count);
