@@ -219,6 +219,23 @@ TEST_P(FailureDetectorTest, NodeWithOneBrokenLinkMarksItselfDown) {
   expect_failure_within(4200ms);
 }
 
+TEST(FailureDetectorLinkTest, OnlyTheEndThatFirstReachesTheTimeoutMarksItselfDown) {
+  for (const NodeId expected_node : {1, 2}) {
+    DetectorSimulation simulation(5);
+    simulation.finish_startup();
+    simulation.is_blocked = [](NodeId source, NodeId target) {
+      return std::set{source, target} == std::set<NodeId>{1, 2};
+    };
+    if (expected_node == 2) {
+      simulation.get_detector(2).report_unresponsive(1);
+      // A scheduling delay extends the timeout of node 1.
+      simulation.get_detector(1).advance_time(1s);
+    }
+    simulation.run_for(30s);
+    EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(expected_node));
+  }
+}
+
 TEST_P(FailureDetectorTest, FalseReportsHaveNoEffect) {
   for (NodeId id = 0; id < GetParam(); ++id) {
     simulation_.get_detector(id).report_unresponsive(1);

@@ -56,8 +56,12 @@ class PartitionTest : public testing::Test {
   }
 
   void expect_up_nodes_until_healed(const NodeList& expected) {
-    EXPECT_TRUE(wait_until_stable(expected.front(), [&](const Placement& placement) {
-      return placement.get_up_nodes() == expected;
+    expect_up_nodes_until_healed(expected.front(), expected);
+  }
+
+  void expect_up_nodes_until_healed(NodeId observer, const testing::Matcher<NodeList>& expected) {
+    EXPECT_TRUE(wait_until_stable(observer, [&](const Placement& placement) {
+      return expected.Matches(placement.get_up_nodes());
     }));
     heal_network();
     EXPECT_EQ(cluster_.wait_until_converged()->get_tiles_by_owner().size(), kNodeCount);
@@ -119,7 +123,8 @@ TEST_F(PartitionTest, NodeThatCannotConnectMarksItselfDown) {
 
 TEST_F(PartitionTest, BrokenLinkMarksOneOfItsEndsDown) {
   partition_nodes({1}, {2});
-  expect_up_nodes_until_healed({0, 2, 3, 4});
+  // Node 1 always monitors node 2. Node 2 monitors node 1 after any failed call to it.
+  expect_up_nodes_until_healed(0, testing::AnyOf(NodeList{0, 2, 3, 4}, NodeList{0, 1, 3, 4}));
 }
 
 TEST_F(PartitionTest, PendingCallFailsWhenItsNodeIsMarkedDown) {
