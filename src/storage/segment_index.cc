@@ -19,6 +19,18 @@ bool precedes_matches(const SegmentIndexEntry& entry, const SegmentReadRequest& 
   return false;
 }
 
+bool follows_matches(const SegmentIndexEntry& entry, const SegmentReadRequest& request) {
+  switch (request.key) {
+    case SegmentReadRequest::Key::kSequence:
+      return entry.sequence_begin >= request.range.end;
+    case SegmentReadRequest::Key::kValidOffset:
+      return entry.valid_begin >= request.range.end;
+    case SegmentReadRequest::Key::kTime:
+      return false;
+  }
+  return false;
+}
+
 }  // namespace
 
 void SegmentIndex::add_record(const RecordMetadata& metadata, std::uint64_t record_end) {
@@ -44,7 +56,10 @@ OffsetRange SegmentIndex::find_file_range(const SegmentReadRequest& request) con
   const auto next = std::partition_point(
       entries.begin() + 1, entries.end(),
       [&](const SegmentIndexEntry& entry) { return precedes_matches(entry, request); });
-  return {std::prev(next)->file_offset, records_end};
+  const auto end = std::partition_point(next, entries.end(), [&](const SegmentIndexEntry& entry) {
+    return !follows_matches(entry, request);
+  });
+  return {std::prev(next)->file_offset, end == entries.end() ? records_end : end->file_offset};
 }
 
 bool is_continuation(const RecordMetadata& previous, const RecordMetadata& next) {

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "common/file.h"
@@ -13,6 +14,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kPayloadReadAheadBytes = 64 << 10;
+constexpr std::size_t kMaxReadAheadBytes = 8 << 20;
 constexpr std::size_t kMetadataReadAheadBytes = 8 << 10;
 
 // Adds records to `index` up to the first one that is invalid or unreadable.
@@ -27,6 +29,17 @@ void scan_records(DirectReader& input, SegmentIndex& index) {
   }
 }
 
+// A range that the request returns in full takes one read instead of one per record, because each
+// read waits behind the writes of a busy disk.
+std::size_t get_read_ahead_bytes(OffsetRange file_range, const SegmentReadRequest& request) {
+  if (!request.with_payload) {
+    return kMetadataReadAheadBytes;
+  }
+  const bool returns_all = request.key != SegmentReadRequest::Key::kTime &&
+                           file_range.size() <= std::min(request.max_bytes, kMaxReadAheadBytes);
+  return returns_all ? file_range.size() : kPayloadReadAheadBytes;
+}
+
 // Reads the records of one request.
 class RecordScanner {
  public:
@@ -35,8 +48,7 @@ class RecordScanner {
       : id_(id),
         remaining_(file_range),
         request_(request),
-        input_(descriptor, file_range.end,
-               request.with_payload ? kPayloadReadAheadBytes : kMetadataReadAheadBytes) {}
+        input_(descriptor, file_range.end, get_read_ahead_bytes(file_range, request)) {}
 
   Result<std::vector<LogRecord>> read_by_range() {
     while (!is_finished()) {
