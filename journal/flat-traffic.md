@@ -21,7 +21,7 @@ All figures are from a 32-vCPU machine with a load average of 60 to 130 from oth
 | `backbone_16x23/top100` | 11.9, 12.2, 11.3 | 12.6, 13.4, 12.7 |
 | The same, both programs at once on the same cores, six runs | 9.4 to 11.6 | 9.4 to 13.0 |
 
-The changes were not timed one at a time. Their effects below are profile shares of the first case,
+Only the last change was timed by itself. The effects below are profile shares of the first case,
 scaled to 41 ns before and 33 ns after.
 
 | Change | Stage | Before | After |
@@ -32,10 +32,18 @@ scaled to 41 ns before and 33 ns after.
 | Reducers add one-byte scores per bucket and rank only the full buckets | Reducer | 11 | 11 |
 
 The reducer's filter is the disappointment: the guess was 2 ns per entry, and it takes 6. It leaves
-almost nothing to rank, but its two passes wait for the cache. With its table reduced from 512 to
-256 KiB the whole case took 27 to 32 ns; that difference is within the noise, so the filter's gain is
-unproven. On `backbone` with top 10,000 it only added time (47 to 58 against 46 to 53), so a job now
-stops filtering once a quarter of a partition passes.
+almost nothing to rank, but its two passes wait for the cache. Its table then went from 512 to 256 KiB,
+and a job stops filtering once a quarter of a partition passes. The filter by itself, on
+`packed_scan_1x27`, with both programs running at once:
+
+| Query | Without | With |
+|---|---|---|
+| Top 100 | 42, 33, 37 | 28, 29, 32 |
+| Top 10,000 | 41, 37, 33 | 39, 41, 39 |
+| `metrics=all`, counting addresses in a bitmap | 31, 29, 27 | 36, 35, 29 |
+
+The first table still has it in all three cases. It is now used only up to top 1000, and the bitmap
+(commit `077b591`) was removed.
 
 Tried without gain:
 

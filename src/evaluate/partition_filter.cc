@@ -95,18 +95,6 @@ class BucketScores {
   std::vector<std::uint8_t> scores_;
 };
 
-// Returns the number of bits that were not set before.
-template <typename Format>
-std::uint64_t set_address_bits(const EntryBlocks<Format>& blocks, std::uint32_t* bitmap) {
-  std::uint64_t repeat_count = 0;
-  blocks.visit_entries([&](auto entry) {
-    const std::uint32_t bit = Format::get_remainder(entry);
-    repeat_count += bitmap[bit / 32] >> bit % 32 & 1;
-    bitmap[bit / 32] |= 1U << bit % 32;
-  });
-  return blocks.entry_count - repeat_count;
-}
-
 }  // namespace
 
 TotalsPartition filter_partition(const TotalsPartition& partition, const AxisRanker& ranker,
@@ -116,12 +104,6 @@ TotalsPartition filter_partition(const TotalsPartition& partition, const AxisRan
   const BucketScores scores(partition, ranker);
   return {partition.first_hash, scores.copy_contenders(partition.narrow, storage.data()),
           scores.copy_contenders(partition.wide, storage.data() + narrow_bytes)};
-}
-
-std::uint64_t count_addresses(const TotalsPartition& partition) {
-  std::vector<std::uint32_t> bitmap((1U << kHashRemainderBits) / 32);
-  const std::uint64_t narrow_count = set_address_bits(partition.narrow, bitmap.data());
-  return narrow_count + set_address_bits(partition.wide, bitmap.data());
 }
 
 }  // namespace trafmat

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <cstdint>
-
 #include "common/bytes.h"
 #include "evaluate/axis_ranker.h"
 #include "evaluate/totals_partition.h"
 
-// Passes over a partition that are several times cheaper than adding up every address.
 namespace trafmat {
 
 // Returns all entries of a subset of the addresses of `partition`, which includes every address
@@ -14,8 +11,5 @@ namespace trafmat {
 // O(n) time and at most max(2n, 2^18) bytes of scratch memory for n entries.
 [[nodiscard]] TotalsPartition filter_partition(const TotalsPartition& partition,
                                                const AxisRanker& ranker, ByteBuffer& storage);
-
-// Returns the number of distinct addresses in `partition`, from a bitmap of 1 MiB.
-[[nodiscard]] std::uint64_t count_addresses(const TotalsPartition& partition);
 
 }  // namespace trafmat

@@ -16,9 +16,9 @@ namespace {
 constexpr std::size_t kJobEntryCount = std::size_t{1} << 17;
 // A partition is divided into groups of about this many entries, which fit the cache.
 constexpr std::size_t kGroupEntryCount = 2048;
-// Smaller partitions do not repay the fixed costs of filter_partition() and count_addresses().
+// filter_partition() saves no time on smaller partitions or longer rankings.
 constexpr std::size_t kMinFilteredEntryCount = 512;
-constexpr std::size_t kMinBitmapEntryCount = 8192;
+constexpr std::uint32_t kMaxFilteredTopCount = 1000;
 // A job stops filtering after a partition in which this share of the entries remains.
 constexpr std::size_t kMaxContenderPercent = 25;
 
@@ -114,20 +114,18 @@ class GroupedEntries {
 // Holds the scratch memory of one job.
 class PartitionReducer {
  public:
-  explicit PartitionReducer(bool counts_addresses) : counts_addresses_(counts_addresses) {}
+  explicit PartitionReducer(const QueryOptions& options)
+      : counts_addresses_(options.count_unique_addresses),
+        uses_filter_(!counts_addresses_ && options.top_count <= kMaxFilteredTopCount) {}
 
   void reduce_partition(const TotalsPartition& partition, AxisRanker& ranker) {
-    const bool is_filtered =
-        is_filter_effective_ && ranker.by_degree.get_threshold().value > 0 &&
-        partition.get_entry_count() >=
-            (counts_addresses_ ? kMinBitmapEntryCount : kMinFilteredEntryCount);
-    if (is_filtered) {
+    const std::size_t entry_count = partition.get_entry_count();
+    if (uses_filter_ && ranker.by_degree.get_threshold().value > 0 &&
+        entry_count >= kMinFilteredEntryCount) {
       ByteBuffer storage;
       const TotalsPartition contenders = filter_partition(partition, ranker, storage);
-      is_filter_effective_ =
-          contenders.get_entry_count() < partition.get_entry_count() * kMaxContenderPercent / 100;
+      uses_filter_ = contenders.get_entry_count() < entry_count * kMaxContenderPercent / 100;
       rank_addresses(contenders, ranker);
-      ranker.address_count += counts_addresses_ ? count_addresses(partition) : 0;
     } else {
       const std::size_t address_count = rank_addresses(partition, ranker);
       ranker.address_count += counts_addresses_ ? address_count : 0;
@@ -165,7 +163,7 @@ class PartitionReducer {
   }
 
   bool counts_addresses_;
-  bool is_filter_effective_ = true;
+  bool uses_filter_;
   GroupedEntries<NarrowEntry> narrow_;
   GroupedEntries<WideEntry> wide_;
   std::vector<std::uint64_t> addresses_;
@@ -187,7 +185,7 @@ Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions&
     Rankers job_rankers = {rankers[kSourceAxis].fork_ranker(),
                            rankers[kDestinationAxis].fork_ranker()};
     lock.unlock();
-    PartitionReducer reducer(options.count_unique_addresses);
+    PartitionReducer reducer(options);
     for (const std::uint32_t number : index.jobs[job]) {
       const MemoryReservation scratch = context.memory.force_reserve(
           index.partitions[number].get_entry_count() * sizeof(std::uint64_t));

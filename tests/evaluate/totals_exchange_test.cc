@@ -85,7 +85,7 @@ TEST(TotalsExchangeTest, DensePartitionsMatchReferenceIncludingTies) {
       }
       encoder.add_batch(batch);
     }
-    const QueryOptions options{choose({1, 10, 100, 3000}), seed % 2 == 0};
+    const QueryOptions options{choose({1, 10, 100, 1000}), seed % 8 == 0};
     const AxisRanker ranker =
         reduce_messages(std::move(encoder).finish_messages().front(), options).value()[kSourceAxis];
     EXPECT_EQ(ranker.by_packets.get_sorted_entries(),
