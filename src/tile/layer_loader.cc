@@ -19,11 +19,22 @@ constexpr std::uint64_t kMaxConcurrentSteps = 64;
 constexpr Duration kPrefetchRetryDelay = std::chrono::milliseconds(100);
 constexpr int kMaxPrefetchAttemptCount = 15;
 
+// All owners request the same scans at about the same time, so one owner's concurrency is that of
+// the whole cluster's rebuild, and must grow with the cluster.
+std::uint64_t get_prefetch_concurrency(std::size_t feed_count, const TileSet& owned_tiles) {
+  constexpr std::uint64_t kScansPerFeed = 8;
+  constexpr std::uint64_t kScansPerOwner = 16;
+  const std::uint64_t owner_count = kTileCount / std::max<std::size_t>(owned_tiles.count(), 1);
+  return std::max(kMaxConcurrentSteps,
+                  std::min(kScansPerFeed * feed_count, kScansPerOwner * owner_count));
+}
+
 }  // namespace
 
 struct LayerLoader::Load {
   Priority priority = Priority::kQuery;
   bool keeps_layers = false;
+  std::uint64_t max_concurrency = kMaxConcurrentSteps;
   std::vector<LayerPtr> layers;
 
   // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
@@ -80,7 +91,7 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
 }
 
 Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys) {
-  Load load;
+  Load load{.max_concurrency = get_prefetch_concurrency(keys.size(), store_.get_owned_tiles())};
   for (const LayerKey& key : keys) {
     for (const LayerKey& gap : store_.find_cover(key).gaps) {
       plan_scans(gap, load);
@@ -137,7 +148,7 @@ void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
 
 Task<Status> LayerLoader::run_load(Load& load) {
   const std::uint64_t concurrency = std::min(
-      {1 + scan_capacity_ / load.max_step_packet_count, kMaxConcurrentSteps, load.step_count});
+      {1 + scan_capacity_ / load.max_step_packet_count, load.max_concurrency, load.step_count});
   std::vector<Task<Status>> runners;
   std::generate_n(std::back_inserter(runners), concurrency, [&] { return run_steps(load); });
   for (const Status& status : co_await gather_results(std::move(runners))) {
