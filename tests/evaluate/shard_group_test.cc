@@ -156,6 +156,14 @@ TEST_F(ShardGroupTest, SkewedMatricesNeedNoFullExchange) {
   }
 }
 
+TEST_F(ShardGroupTest, PackedLayerBesideSkewedOnesNeedsNoFullExchange) {
+  auto layers = reference::generate_layers(Shape::kUniform, 1, 20'000, random);
+  layers.push_back(reference::generate_layers(Shape::kHeavyTailed, 1, 700'000, random).front());
+  EXPECT_FALSE(
+      check_evaluation(layers, {.top_count = 100}, {.shard_count = 8, .packs_layers = true})
+          .used_full_exchange);
+}
+
 TEST_F(ShardGroupTest, HeavyLinksOfUnsampledAddressesNeedNoFullExchange) {
   auto layers = reference::generate_layers(Shape::kHeavyTailed, 4, 400'000, random);
   reference::Links heavy_links;
