@@ -1,0 +1,74 @@
+# Rebuilding the tiles of a failed node
+
+## Problem
+
+`crash` requires every level to be answerable within 5 s of the kill. At 200 million packets/s on an
+idle machine, merged level 27 took 5.1 s and queries exceeded 1 s for 15 s. The rebuild covers one
+level-27 window per feed in a 25 s run (2,150 million packets, 1.6 GB of frames) and two in the full
+60 s run, so a short run understates it by half.
+
+All runs below shared 32 vCPUs with other work, at load averages of 50 to 120. The full-size runs
+were overloaded before the kill. Their times show little, so scanned packets
+(`tile_scanned_packets_total`) and bytes read (`/proc/PID/io`) were sampled each second, and a
+temporary log line recorded each scan and each shard's wait for layers.
+
+## Causes and changes
+
+| Step | Cause | Change |
+|---|---|---|
+| 1 | A scan summed and cached all tiles (5.6 MB) to supply a sixth of them, and each of five owners filtered all of it. | The request names the tiles that moved, and blocks are filtered before the sum (0.94 MB). |
+| 1 | A cached level-20 delivery matched only an equal tile set, so after a move none matched. | It supplies the tiles that it has. |
+| 1 | The level-20 layer that was then scanned split later covers into gaps that no held level-22 or level-25 layer fitted, so held tiles were scanned again. | Covers take large layers first, across tile sets. |
+| 1 | A rebuild continued after its tiles had moved back. | It skips them. |
+| 2 | An owner that lagged by 1 s found the others' scans expired. | Scans of moved tiles have their own cache, for 5 s. |
+| 2 | A frame ends just after a multiple of 2^21, so each 2^22 scan read three frames instead of two. | Adjacent scans do not read at the same time, and a read omits a cached last record. |
+| 2 | The failed leader's feeds refused their first scan during the takeover, and were retried only after all other feeds. | A step retries for 1.5 s. |
+| 3 | One follower ran half of all scans (115 of 228), from disk, although leaders cache recent frames. | The leader scans, unless it is dedicated to its feeds. |
+| 4 | The failed leader's feeds come from disk and finish last. Each scan made three or four serial reads. | One read per range. |
+| 5 | Owners share scans, so the limit of 64 steps per owner was 64 scans per cluster. On 30 machines, a rebuild took over 6.8 s after step 3. | The limit grows with feeds and owners. This follows from the code; its gain was not measured here. |
+
+The changes within a step were not measured separately.
+
+## Measurements
+
+`crash --rate 200M --duration 25s`, one run each. Counts cover the rebuild and include about 50
+million packets/s of scans for small queries. Other work landed between these runs.
+
+| | Slowest rebuild | Scanned packets | Bytes read | All levels recovered |
+|---|---|---|---|---|
+| Before | 15.9 s | not sampled | about 5 GB (whole machine) | 29 s |
+| Step 1 | 14.8 s | 3,600 million | 4.6 GB | 25 s |
+| Step 2 | 7.2 s, and 6.7 s with logging | 3,400 and 2,700 million | 3.4 and 2.4 GB | 21 and 19 s |
+| Step 3, `--duration 35s`: twice the packets | 7.1 s | 4,600 million | 1.0 GB | 16 s |
+
+A quarter of the scenario (`--rate 50M --feeds 4 --analysts 75 --duration 35s`) mostly fitted beside
+the other load. It rebuilds 1,070 million packets. Old and new alternated, and differ only in steps
+1 to 3. Counts cover the whole run, including queries and the repair of log copies.
+
+| Seed | Slowest rebuild, old / new | All levels recovered | Scanned, millions | Read, MB | Node CPU, s |
+|---|---|---|---|---|---|
+| 1 | 2.6 / 2.2 s | 2.5 / 2.2 s | 1,745 / 1,576 | 2,008 / 962 | 123 / 99 |
+| 2 | 2.4 / 3.4 s | 2.6 / 3.5 s | 1,598 / 1,527 | 1,716 / 750 | 97 / 84 |
+| 3 | 1.1 / 1.3 s | no slow query | 1,695 / 1,563 | 1,835 / 728 | 88 / 112 |
+
+Reads fell by more than half, but at this size time did not improve beyond the noise, and two of the
+three new runs were slower. Their last second or two was one feed, read from a contended disk at 40
+to 80 MB/s, which led to step 4. With it, seed 2 took 1.9 s in one run. A run with checks matched the
+oracle in all 149 answers, through level 27.
+
+## Wrong guesses and failures
+
+- Blocks were not decoded once per survivor. After step 1 the excess was 1.7 times, not 5.
+- Step 1 alone gained no time. The cache's timeout and the disk mattered more than its size.
+- The first retry rule continued only while other steps finished within 200 ms. Under load none did.
+- `nice -n -10` did not isolate a run from the other load.
+- A node that returns from a pause already asked only for its gaps.
+
+## Not built
+
+- Merging gained tiles into the old layers. The level-25 window that spans the move is never merged,
+  so its level-27 window has about 21 layers per feed instead of 4, and 12% more links. The merge
+  would add CPU time and new memory just when both are short.
+- Rebuilding before a planned move. It needs a second owner per tile in the placement.
+- Releasing the admission slot of a query that waits for a rebuild. Such queries still delay others
+  until the rebuild ends, and an overloaded cluster then takes several more seconds to drain them.
