@@ -27,7 +27,10 @@ Duration get_thread_cpu_time() {
 
 struct WorkerPool::JobGroup {
   JobGroup(Priority group_priority, std::size_t count, std::function<void(std::size_t)> body)
-      : priority(group_priority), function(std::move(body)), job_count(count), unfinished_count(count) {}
+      : priority(group_priority),
+        function(std::move(body)),
+        job_count(count),
+        unfinished_count(count) {}
 
   Priority priority;
   std::function<void(std::size_t)> function;
@@ -53,7 +56,8 @@ Duration WorkerPool::get_cpu_time(Priority priority) const {
 }
 
 void WorkerPool::post(Priority priority, std::function<void()> job) {
-  enqueue_group(std::make_shared<JobGroup>(priority, 1, [body = std::move(job)](std::size_t) { body(); }));
+  enqueue_group(
+      std::make_shared<JobGroup>(priority, 1, [body = std::move(job)](std::size_t) { body(); }));
 }
 
 Task<> WorkerPool::run_parallel(Priority priority, std::size_t count,

@@ -95,7 +95,8 @@ Result<AddressRangeSet> decode_ranges(const wire::EvaluationRound::Ranges& messa
 }  // namespace
 
 Priority decode_evaluation_priority(std::uint32_t value) {
-  return static_cast<Priority>(std::min(value, static_cast<std::uint32_t>(Priority::kBackgroundQuery)));
+  return static_cast<Priority>(
+      std::min(value, static_cast<std::uint32_t>(Priority::kBackgroundQuery)));
 }
 
 wire::EvaluationOptions encode_query_options(const QueryOptions& options) {

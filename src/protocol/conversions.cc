@@ -32,7 +32,8 @@ Cut from_wire(const wire::Cut& message) {
 std::string encode_tile_set(const TileSet& tiles) {
   std::string bitmap(kTileCount / 8, '\0');
   for (std::size_t tile = 0; tile < kTileCount; ++tile) {
-    bitmap[tile / 8] = static_cast<char>(bitmap[tile / 8] | (static_cast<int>(tiles[tile]) << (tile % 8)));
+    bitmap[tile / 8] =
+        static_cast<char>(bitmap[tile / 8] | (static_cast<int>(tiles[tile]) << (tile % 8)));
   }
   return bitmap;
 }
