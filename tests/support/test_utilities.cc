@@ -1,9 +1,18 @@
 #include "support/test_utilities.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cstdlib>
 #include <thread>
 
 namespace trafmat {
+namespace {
+
+// Creates the logger before any thread starts, as the binary does. ThreadSanitizer cannot see the
+// guard of its lazy initialization, which is in the uninstrumented libspdlog.
+[[maybe_unused]] const spdlog::logger* const kDefaultLogger = spdlog::default_logger_raw();
+
+}  // namespace
 
 TemporaryDirectory::TemporaryDirectory() {
   std::string path = std::filesystem::temp_directory_path() / "trafmat-test-XXXXXX";
