@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs one host's part of the `exchange` scenario: its etcd member, node, collectors and analysts.
 # Start it on every host with the same arguments except --host. docs/scaling.md has an example.
+# shellcheck disable=SC2317  # start_process calls functions by name.
 set -euo pipefail
 
 print_usage() {
@@ -68,10 +69,10 @@ done < <(grep -lF "ETCD_ADVERTISE_CLIENT_URLS='https://$host:" "$site"/etcd-*/et
 while read -r path; do
   start_process "$(basename "${path%/*}")" run_until_stop_time trafmat node --config "$path"
 done < <(grep -lE "^rpc_address = .$host:" "$site"/node-*/node.toml)
-feeds=$(list_local_feeds)
-if [[ -n $feeds ]]; then
+local_feeds=$(list_local_feeds)
+if [[ -n $local_feeds ]]; then
   start_process collectors trafmat simulate --scenario exchange "${traffic_options[@]}" \
-    --feeds "$feeds" --record "$output_directory/collectors-$host.record"
+    --feeds "$local_feeds" --record "$output_directory/collectors-$host.record"
 fi
 if [[ $host == "${options[analyst-host]}" ]]; then
   start_process analysts trafmat bench exchange "${traffic_options[@]}" --external-collectors \
