@@ -13,7 +13,7 @@ constexpr int kFormatVersion = 1;
 
 // Throws if `key` is present with another type.
 template <typename T>
-T get_optional_field(const json::value& object, std::string_view key, T fallback = {}) {
+T get_optional_field(const json::value& object, std::string_view key, const T& fallback = {}) {
   const json::value* field = object.as_object().if_contains(key);
   return field != nullptr ? json::value_to<T>(*field) : fallback;
 }
