@@ -23,10 +23,7 @@ include(cmake/library.cmake)
 # Each library depends only on earlier ones.
 foreach(directory common matrix anonymize capture block protocol rpc cluster storage log ingest tile
                   evaluate query explore server client workload cli)
-  file(GLOB present CONFIGURE_DEPENDS src/${directory}/CMakeLists.txt)
-  if(present)
-    add_subdirectory(src/${directory})
-  endif()
+  add_subdirectory(src/${directory})
 endforeach()
 
 add_subdirectory(web)

@@ -8,7 +8,7 @@ file(GLOB support_sources CONFIGURE_DEPENDS support/*.cc)
 add_library(test_support STATIC ${support_sources})
 target_include_directories(test_support PUBLIC .)
 target_link_libraries(test_support PUBLIC ${libraries} GTest::gmock ${RAPIDCHECK_LIBRARY}
-                      ${GRAPHBLAS_LIBRARY})
+                      ${GRAPHBLAS_LIBRARY} ZLIB::ZLIB)
 target_compile_definitions(test_support PUBLIC
                            TRAFMAT_BINARY="${PROJECT_BINARY_DIR}/trafmat"
                            TRAFMAT_SHARED_DIRECTORY="${PROJECT_SOURCE_DIR}/../shared"
