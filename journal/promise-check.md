@@ -57,6 +57,36 @@ one-way). Every promise held over 17,088 acknowledgements and 5,626 answers, and
 These include the sender's own timeout of up to 10 s on a node that has stopped, so they are upper
 bounds on the takeover time.
 
+## Repetition after the last fixes
+
+A second model that wrote none of the product ran commit 73cd008. Ten clusters ran at once, at a load
+average of 170 to 190; one sample showed 49% steal time and about one core per cluster.
+
+| Seed | Nodes and options | Faults | Result |
+|---|---|---|---|
+| 101 | 5, each fault singly | 36 | All promises held |
+| 102, 103 | 3; 4 | 144 | All promises held |
+| 106 | 5, `retention_size=16MiB`, `segment_size=2MiB` | 72 | All promises held |
+| 108 | 3, `segment_size=1MiB` | 72 | All promises held |
+| 111 | 5, mostly kills and pauses | 30 | All promises held |
+| 105 | 8 | 58 of 72 | **`recovery` violated**; the other 13 promises held |
+| 104 | 5 | 43 of 72 | The check aborted: `revert_writes` got `ENOSPC` during `full_disk_all`. No violation until then, and no final read. |
+| 107 | 6, `memory_limit=96MiB` | 43 of 72 | Stopped for lack of time. No violation until then, and no final read. |
+| 121 | Five 2-core virtual machines: 3 power losses of one, 5 of all, 9 partitions | 17 | All promises held over 841 million headers. The slowest rebuild took 5.7 s. |
+
+With seed 105, node 0 gave only 503 to `level=27&index=open` for 140 s during `only_reserve_free`.
+Tile rebuilds finished after 133 to 173 s, and `tile.scan` calls, local ones too, kept reaching the
+fixed `kScanTimeout` of 10 s. Seed 111 had rebuilds of 117 s with free disks, so the likely cause is
+CPU starvation plus that timeout. The run was not repeated, and a regression from the earlier 14.5 s
+is not excluded. Proposed and not built: a scan waits for as long as its peer is up.
+
+A separate script (seed 112) added and retired 12 feeds during 24 kills and pauses, then cut all power.
+All 1,760 answers were exact and unchanged, and no batch sent after a retirement was accepted. The
+script's 51 reports were its own error: it expected every feed in its 51 single-feed queries.
+
+The collectors never update `valid_counts`, so the analysts' explicit indexes for feeds 2 and 3 are
+always 0. The other selectors and the final read cover their later windows.
+
 ## Findings in the product
 
 All came from reading the histories, since refusals and delays violate no promise.
