@@ -35,6 +35,9 @@ void Repairer::add_closed_segment(const SegmentProgress& segment) {
     auditor_.set_copy_complete(
         segment.id, progress.member,
         !progress.is_dropped && progress.acknowledged_end >= segment.sequences.end);
+    if (progress.is_dropped || !context_.is_preferred(progress.member.node)) {
+      auditor_.request_audit(progress.member.node);  // Its whole disk may have failed.
+    }
   }
   refresh_health();
 }
@@ -62,22 +65,21 @@ std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) cons
   if (expected_count >= context_.get_group_size() || !has_source) {
     return std::nullopt;
   }
-  // A damaged copy usually lacks only its tail.
-  for (const NodeId node : damaged) {
-    if (context_.is_preferred(node)) {
-      return node;
-    }
-  }
   // The leader is last: it already gets a copy of every new segment.
   std::vector<NodeId> candidates = context_.rank_nodes(segment.id);
   std::erase(candidates, context_.self.node);
   candidates.push_back(context_.self.node);
+  std::erase_if(candidates, [&](NodeId node) { return contains_node(segment.nodes, node); });
+  // A damaged copy usually lacks only its tail.
+  candidates.insert(candidates.begin(), damaged.begin(), damaged.end());
+  std::erase_if(candidates, [this](NodeId node) { return !context_.is_preferred(node); });
+  // A node's exclusion can expire between passes although its disk still fails.
   for (const NodeId node : candidates) {
-    if (context_.is_preferred(node) && !contains_node(segment.nodes, node)) {
+    if (node != failed_target_) {
       return node;
     }
   }
-  return std::nullopt;
+  return candidates.empty() ? std::nullopt : std::optional(candidates.front());
 }
 
 void Repairer::handle_scan() {
@@ -101,6 +103,8 @@ void Repairer::start_pass() {
   }
   if (!queue_.empty()) {
     schedule_pass(kPassInterval);
+  } else {
+    failed_target_ = kNoNode;
   }
   if (!is_repairing_) {
     repair_next_segment();
@@ -139,6 +143,7 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
         transfer_.reset();
         const StoredSegment* current = chain_.find_closed_segment(id);
         if (!status.ok() || current == nullptr) {
+          failed_target_ = member.node;
           auditor_.request_audit(member.node);  // Removes a partial copy once it is unnecessary.
           return repair_next_segment();
         }

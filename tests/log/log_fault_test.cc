@@ -185,6 +185,20 @@ TEST_F(LogFaultTest, LeaderWithFailedSyncKeepsCommittingOnOtherDisks) {
   expect_records(find_follower(), 0, 40);
 }
 
+TEST_F(LogFaultTest, CompleteCopiesMoveOffADiskWithFailedSync) {
+  start_cluster(4);
+  append_until(40);
+  ASSERT_TRUE(wait_until([&] { return get_status().segment_count > 1; }));
+  ASSERT_TRUE(wait_until_repaired());
+  const NodeId leader = cluster_->wait_for_leader(0);
+
+  sync_modes_[leader] = SyncMode::kFailing;
+  append_until(45);
+
+  EXPECT_TRUE(wait_until([&] { return !contains_node(get_status().storing_nodes, leader); }));
+  expect_records(find_follower(), 0, 45);
+}
+
 TEST_F(LogFaultTest, PendingRecordsMoveToNewGroupWhenBothFollowersFail) {
   start_cluster(5);
   append_until(5);
