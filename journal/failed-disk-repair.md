@@ -15,3 +15,7 @@ The second step guessed that transfers to the failed node kept failing. A trace 
 *succeeded*: the copy lacked nothing, so the transfer wrote nothing and marked it complete again.
 Refusing the transfer's fence request also ended the hang, but a failed replica must still answer
 fences. Takeovers still see the copy's true state.
+
+With two failed disks, remembering one failed target made repair alternate between them: 21 of 24 runs
+of `PendingRecordsMoveToNewGroupWhenBothFollowersFail` hung, against 1 of 24 before any of these
+changes. Repair now selects the target whose last failure is oldest.

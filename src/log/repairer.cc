@@ -74,12 +74,11 @@ std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) cons
   candidates.insert(candidates.begin(), damaged.begin(), damaged.end());
   std::erase_if(candidates, [this](NodeId node) { return !context_.is_preferred(node); });
   // A node's exclusion can expire between passes although its disk still fails.
-  for (const NodeId node : candidates) {
-    if (node != failed_target_) {
-      return node;
-    }
-  }
-  return candidates.empty() ? std::nullopt : std::optional(candidates.front());
+  const auto target = std::ranges::min_element(candidates, {}, [this](NodeId node) {
+    const auto failure = transfer_failure_times_.find(node);
+    return failure == transfer_failure_times_.end() ? TimePoint::min() : failure->second;
+  });
+  return target == candidates.end() ? std::nullopt : std::optional(*target);
 }
 
 void Repairer::handle_scan() {
@@ -104,7 +103,7 @@ void Repairer::start_pass() {
   if (!queue_.empty()) {
     schedule_pass(kPassInterval);
   } else {
-    failed_target_ = kNoNode;
+    transfer_failure_times_.clear();
   }
   if (!is_repairing_) {
     repair_next_segment();
@@ -143,7 +142,7 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
         transfer_.reset();
         const StoredSegment* current = chain_.find_closed_segment(id);
         if (!status.ok() || current == nullptr) {
-          failed_target_ = member.node;
+          transfer_failure_times_[member.node] = environment_.get_time();
           auditor_.request_audit(member.node);  // Removes a partial copy once it is unnecessary.
           return repair_next_segment();
         }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -48,7 +49,7 @@ class Repairer {
   std::deque<SegmentId> queue_;
   std::unique_ptr<SegmentTransfer> transfer_;
   std::uint64_t repaired_bytes_ = 0;
-  NodeId failed_target_ = kNoNode;  // Of the last failed transfer.
+  std::map<NodeId, TimePoint> transfer_failure_times_;  // The last one of each target.
   bool is_repairing_ = false;
   bool is_pass_scheduled_ = false;
   bool is_queue_outdated_ = false;
