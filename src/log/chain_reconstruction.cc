@@ -1,6 +1,7 @@
 #include "log/chain_reconstruction.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace trafmat {
@@ -60,17 +61,28 @@ void extend_run(Run& run, const Run& addition) {
   }
 }
 
-// Returns the segments with records that have not expired, in id order, from the one that begins at
-// the floor. Earlier ones were abandoned by a roll.
-std::vector<Run> list_unexpired_segments(const SegmentCopies& copies) {
-  std::vector<Run> segments;
+std::uint64_t find_marked_floor(const SegmentCopies& copies) {
   std::uint64_t sequence_floor = 0;
   for (const auto& [id, segment_copies] : copies) {
+    sequence_floor = is_floor_marker(id) ? id.index : sequence_floor;
+  }
+  return sequence_floor;
+}
+
+// Whether `segment` may be the only result of a roll before the log's first commit.
+bool may_follow_empty_log(const Run& segment) {
+  return segment.get_sequences().begin != 0 && !segment.follows_committed_record &&
+         (segment.epoch_sequence_begin == 0 || segment.epoch_sequence_begin == UINT64_MAX);
+}
+
+// Returns the segments with records that have not expired, in id order, from the one that begins at
+// the floor. Earlier ones were abandoned by a roll.
+std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
+                                         std::uint64_t sequence_floor) {
+  std::vector<Run> segments;
+  for (const auto& [id, segment_copies] : copies) {
     Run segment = merge_copies(id, segment_copies);
-    if (is_floor_marker(id)) {
-      sequence_floor = id.index;
-    } else if (!segment.get_sequences().empty() &&
-               segment.get_sequences().begin >= sequence_floor) {
+    if (!segment.get_sequences().empty() && segment.get_sequences().begin >= sequence_floor) {
       segments.push_back(std::move(segment));
     }
   }
@@ -105,11 +117,17 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
     head.newest_segment = copies.rbegin()->first;
     head.epoch = head.newest_segment.epoch;
   }
-  const std::vector<Run> segments = list_unexpired_segments(copies);
-  if (segments.empty()) {
+  const std::uint64_t marked_floor = find_marked_floor(copies);
+  const std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);
+  if (segments.empty() ||
+      (marked_floor == 0 && std::ranges::all_of(segments, may_follow_empty_log))) {
+    std::ranges::transform(segments, std::back_inserter(result.omitted), &Run::get_sequences);
     return result;
   }
   Run selected = segments.front();
+  if (selected.get_sequences().begin > marked_floor) {
+    result.omitted.push_back({marked_floor, selected.get_sequences().begin});
+  }
   // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
   std::vector<OffsetRange> uncommitted;
   for (const Run& segment : segments) {

@@ -16,7 +16,7 @@ void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment);
 
 struct ReconstructedLog {
   LogMetadata metadata;              // All of its segments are closed.
-  std::vector<OffsetRange> omitted;  // Stored sequence numbers that a gap separates from the log.
+  std::vector<OffsetRange> omitted;  // Unexpired sequence numbers that are cut off from the log.
 };
 
 // Derives a log's metadata from the disks alone. With all disks, or all but one, the result has

@@ -147,7 +147,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     ReconstructedLog reconstructed = reconstruct_log(log_copies);
     for (const OffsetRange range : reconstructed.omitted) {
       plan.risks.push_back(
-          fmt::format("a gap separates the sequence numbers [{}, {}) from the rest of log {}",
+          fmt::format("the sequence numbers [{}, {}) of log {} are missing or separated by a gap",
                       range.begin, range.end, format_log_id(log)));
     }
     plan.logs[log] = std::move(reconstructed.metadata);

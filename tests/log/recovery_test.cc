@@ -110,6 +110,22 @@ TEST(ChainReconstructionTest, FloorFollowsOldestContiguousSegment) {
   EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{0, 50}));
 }
 
+TEST(ChainReconstructionTest, RollBeforeTheFirstCommitSetsNoFloor) {
+  const ReconstructedLog log = reconstruct_from({make_copy(1, 1, {100, 105})});
+
+  EXPECT_THAT(format_chain(log), IsEmpty());
+  EXPECT_EQ(log.metadata.head, (LogHead{.epoch = 1, .newest_segment = {0, 1, 1}}));
+  EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{100, 105}));
+}
+
+TEST(ChainReconstructionTest, MissingFirstSegmentIsReported) {
+  const CopyState closed = make_copy(1, 1, {100, 105}, true);
+
+  EXPECT_THAT(reconstruct_from({closed}).omitted, ElementsAre(OffsetRange{0, 100}));
+  EXPECT_THAT(reconstruct_from({closed, {.id = make_floor_marker(0, 40)}}).omitted,
+              ElementsAre(OffsetRange{40, 100}));
+}
+
 TEST(RecoveryPlanTest, SecondMissingDiskIsReportedAsRisk) {
   const DiskInventory first{0, {5, 6}, {make_copy(1, 0, {0, 9})}};
   const DiskInventory second{1, {5, 6}, first.copies};

@@ -57,8 +57,12 @@ void StorageChecker::check_reconstruction() {
   }
   std::uint64_t sequence = cluster_.etcd.get_head().sequence_floor;
   Epoch previous_epoch = 0;
-  for (const ReconstructedLog log = reconstruct_log(copies);
-       const StoredSegment& segment : log.metadata.closed_segments) {
+  const ReconstructedLog log = reconstruct_log(copies);
+  cluster_.simulator.check_condition(
+      log.metadata.head.sequence_floor <= sequence,
+      "storage: rebuilding etcd would raise the floor to sequence={}",
+      log.metadata.head.sequence_floor);
+  for (const StoredSegment& segment : log.metadata.closed_segments) {
     cluster_.simulator.check_condition(
         previous_epoch == 0 || previous_epoch == segment.id.epoch ||
             segment.extent.sequences.begin <= cluster_.history.get_end(),
