@@ -5,7 +5,9 @@ more than one reasonable fix.
 
 | Problem | Chosen | Rejected |
 |---|---|---|
-| `collect` sent the packets of a corrupt gzip file before it reached the checksum. Sealed windows never change, and the repaired file was then appended in full. | Decompress a file once before sending it. A pipe stays unverified. | Buffering a member: it has no size limit, and real addresses must not reach a disk. |
+| `collect` sent the packets of a corrupt gzip file before it reached the checksum. Sealed windows never change, and the repaired file was then appended in full. | Decompress a file once before sending it. Keep each compressed member of a pipe in memory until its checksum passes, up to a quarter of the machine's memory. | Leaving pipes unverified, which was the first choice and still acknowledged corrupt packets. A temporary file: real addresses must not reach a disk. |
+| A file that shrank below its committed length failed the digest check, so it was appended as a new file. | Store 4-byte digests of the first 16^k headers in the cursor (at most 24 bytes). A shorter file that matches them is refused. | Refusing every shorter file, which breaks rotation under one name. Reporting success, although the headers after the last digest cannot be checked. |
+| Duplicate sFlow datagrams were discarded by the socket listener only, so a capture on `any` counted them twice. | Discard them in the decoder, with an exact set of the last 65,536 hashes. | The listener's direct-mapped table: a collision evicts an entry, so it misses about one duplicate in seven at a distance of 10,000. |
 | `analyze` without a key printed real addresses. | A random key, and `--real-addresses`. Pseudonyms differ between runs. | A fixed default key, which anyone could invert. |
 | The fan-in of a prefix counted links, while a drill-down counted distinct sources. | Name the grouped rankings `top_source_links` and `top_destination_links`. | Exact distinct counts: every (prefix, peer) pair would travel to the prefix's reducer, which restores the hot row. Not built. |
 | A batch of 2^22 headers exceeded the budget of a 64 MiB node, and got 429 forever. | Admit one such body at a time. With uniform addresses, the peak resident size was 123, 156 and 192 MiB at limits of 64, 128 and 192 MiB (one run each). | 413, because the batch size is part of the interface. |

@@ -1,14 +1,23 @@
 #include "capture/gzip_source.h"
 
 #include <isa-l/igzip_lib.h>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
+#include <chrono>
+#include <deque>
+
+#include "common/clock.h"
+#include "common/text.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::string_view kGzipSignature = "\x1f\x8b\x08";  // ID1, ID2 and the deflate method.
 constexpr std::size_t kProbeBytes = 4096;
+constexpr std::size_t kDiscardBufferBytes = std::size_t{256} << 10;
+constexpr Duration kUnverifiedWarningDelay = std::chrono::seconds(5);
 
 class Inflater {
  public:
@@ -101,6 +110,67 @@ class GzipSource final : public ByteSource {
   bool is_truncated_ = false;
 };
 
+// Passes gzip data through unchanged, but withholds each member until its checksum is verified.
+class VerifiedMemberSource final : public ByteSource {
+ public:
+  VerifiedMemberSource(InputBuffer compressed, MemberBuffering buffering)
+      : compressed_(std::move(compressed)), buffering_(buffering) {}
+
+  Result<std::size_t> read_bytes(std::span<std::uint8_t> output) override {
+    if (member_.empty()) {
+      TRAFMAT_ASSIGN(member_, read_member());
+    }
+    const std::size_t count = std::min(output.size(), member_.size());
+    const auto end = member_.begin() + static_cast<std::ptrdiff_t>(count);
+    std::copy(member_.begin(), end, output.data());
+    member_.erase(member_.begin(), end);
+    return count;
+  }
+
+ private:
+  // The result is incomplete only if the input has ended, and empty if it was stopped.
+  Result<std::deque<std::uint8_t>> read_member() {
+    std::deque<std::uint8_t> member;
+    const TimePoint warning_time = Clock::now() + kUnverifiedWarningDelay;
+    while (member.empty() || inflater_.is_within_member()) {
+      ByteSpan input = compressed_.get_bytes();
+      TRAFMAT_ASSIGN(const std::size_t count,
+                     inflater_.decompress_bytes(input, discard_buffer_.span()));
+      member.insert(member.end(), compressed_.get_bytes().data(), input.data());
+      compressed_.consume_bytes(compressed_.get_bytes().size() - input.size());
+      if (member.size() > buffering_.max_bytes) {
+        return make_error(ErrorCode::kTooLarge,
+                          "a gzip member exceeds the {} that can be buffered until its checksum "
+                          "arrives; save the input to a file and collect that",
+                          format_byte_size(buffering_.max_bytes));
+      }
+      if (count != 0 || (!member.empty() && !inflater_.is_within_member())) {
+        continue;
+      }
+      if (!member.empty() && Clock::now() >= warning_time && !std::exchange(has_warned_, true)) {
+        spdlog::warn(
+            "gzip data from a pipe is buffered until its checksum arrives; send a live "
+            "stream uncompressed");
+      }
+      TRAFMAT_ASSIGN(const bool has_more, compressed_.read_more());
+      if (!has_more) {
+        if (buffering_.stop->load()) {
+          member.clear();
+        }
+        break;
+      }
+    }
+    return member;
+  }
+
+  InputBuffer compressed_;
+  MemberBuffering buffering_;
+  Inflater inflater_;
+  ByteBuffer discard_buffer_{kDiscardBufferBytes};
+  std::deque<std::uint8_t> member_;  // Verified and not yet read.
+  bool has_warned_ = false;
+};
+
 }  // namespace
 
 Result<bool> has_gzip_signature(InputBuffer& input) {
@@ -131,7 +201,12 @@ Result<bool> has_gzip_content(InputBuffer& input) {
   return has_output;
 }
 
-std::unique_ptr<ByteSource> make_gzip_source(InputBuffer compressed) {
+std::unique_ptr<ByteSource> make_gzip_source(InputBuffer compressed,
+                                             std::optional<MemberBuffering> buffering) {
+  if (buffering) {
+    compressed =
+        InputBuffer(std::make_unique<VerifiedMemberSource>(std::move(compressed), *buffering));
+  }
   return std::make_unique<GzipSource>(std::move(compressed));
 }
 

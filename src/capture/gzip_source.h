@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "capture/input_buffer.h"
 
@@ -13,7 +15,16 @@ Result<bool> has_gzip_signature(InputBuffer& input);
 // uncompressed data can begin with the signature.
 Result<bool> has_gzip_content(InputBuffer& input);
 
-// Decompresses one or more concatenated gzip members and verifies their checksums.
-[[nodiscard]] std::unique_ptr<ByteSource> make_gzip_source(InputBuffer compressed);
+// Keeps each compressed member in memory until its checksum is verified.
+struct MemberBuffering {
+  std::uint64_t max_bytes = 0;     // A larger member is an error.
+  const StopFlag* stop = nullptr;  // Once it is set, an incomplete member is discarded. Not null.
+};
+
+// Decompresses one or more concatenated gzip members and verifies their checksums. Without
+// `buffering`, a member's bytes are returned before its checksum is verified. A truncated last
+// member has no checksum, and is returned in either case.
+[[nodiscard]] std::unique_ptr<ByteSource> make_gzip_source(
+    InputBuffer compressed, std::optional<MemberBuffering> buffering = {});
 
 }  // namespace trafmat

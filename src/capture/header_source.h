@@ -16,8 +16,8 @@ struct SflowStatistics {
   // Jumps in an agent's datagram sequence, and the datagrams that they skipped.
   std::uint64_t sequence_gap_count = 0;
   std::uint64_t missing_datagram_count = 0;
-  std::uint64_t late_datagram_count = 0;       // Repeated or out of order.
-  std::uint64_t duplicate_datagram_count = 0;  // Identical copies that a listener discarded.
+  std::uint64_t late_datagram_count = 0;       // Out of order.
+  std::uint64_t duplicate_datagram_count = 0;  // Identical copies, which were discarded.
   // One packet in this many was sampled. 0 before the first flow sample.
   std::uint32_t min_sampling_rate = 0;
   std::uint32_t max_sampling_rate = 0;

@@ -8,6 +8,7 @@
 
 #include "capture/interface_source.h"
 #include "capture/sflow_listener.h"
+#include "common/process.h"
 
 namespace trafmat {
 namespace {
@@ -68,32 +69,40 @@ Result<std::unique_ptr<ByteSource>> open_byte_source(const std::string& name,
   return make_descriptor_source(std::move(descriptor), stop);
 }
 
-Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input,
-                                                          const StopFlag& stop) {
+bool is_regular_file(const Input& input) {
+  struct stat status{};
+  return input.kind == InputKind::kFile ||
+         (input.name == "-" && fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode));
+}
+
+// Reads a regular file to its end, and restores the offset of standard input.
+Status verify_file_checksums(const Input& input, const StopFlag& stop) {
+  const bool is_standard_input = input.name == "-";
+  const off_t initial_offset = is_standard_input ? lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
+  TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));
+  TRAFMAT_TRY(verify_stream_checksums(std::move(bytes), input.format, input.name));
+  if (is_standard_input && lseek(STDIN_FILENO, initial_offset, SEEK_SET) < 0) {
+    return make_system_error(errno, "lseek");
+  }
+  return {};
+}
+
+Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, const StopFlag& stop,
+                                                          ChecksumOrder order) {
   if (input.kind == InputKind::kInterface) {
     return open_interface_source(input.name, stop);
   }
   if (input.kind == InputKind::kUdpSocket) {
     return open_sflow_listener(input.name.substr(kUdpScheme.size()), input.sflow_senders, stop);
   }
-  TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));
-  return open_stream_source(std::move(bytes), input.format, input.name);
-}
-
-Status verify_unnamed_checksums(const Input& input, const StopFlag& stop) {
-  struct stat status{};
-  const bool is_redirected_file =
-      input.name == "-" && fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode);
-  if (input.kind != InputKind::kFile && !is_redirected_file) {
-    return {};
+  std::optional<MemberBuffering> buffering;
+  if (order == ChecksumOrder::kBeforeHeaders && is_regular_file(input)) {
+    TRAFMAT_TRY(verify_file_checksums(input, stop));
+  } else if (order == ChecksumOrder::kBeforeHeaders) {
+    buffering = {.max_bytes = get_physical_memory_bytes() / 4, .stop = &stop};
   }
-  const off_t initial_offset = is_redirected_file ? lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
   TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));
-  TRAFMAT_TRY(verify_stream_checksums(std::move(bytes), input.format, input.name));
-  if (is_redirected_file && lseek(STDIN_FILENO, initial_offset, SEEK_SET) < 0) {
-    return make_system_error(errno, "lseek");
-  }
-  return {};
+  return open_stream_source(std::move(bytes), input.format, input.name, buffering);
 }
 
 }  // namespace
@@ -114,17 +123,13 @@ Result<Input> Input::resolve(const std::string& name, std::optional<InputFormat>
   return input;
 }
 
-Result<std::unique_ptr<HeaderSource>> Input::open_source(const StopFlag& stop) const {
-  Result<std::unique_ptr<HeaderSource>> source = open_unnamed_source(*this, stop);
+Result<std::unique_ptr<HeaderSource>> Input::open_source(const StopFlag& stop,
+                                                         ChecksumOrder order) const {
+  Result<std::unique_ptr<HeaderSource>> source = open_unnamed_source(*this, stop, order);
   if (!source.ok()) {
     return prefix_error(get_display_name(), source.error());
   }
   return std::make_unique<NamedSource>(get_display_name(), std::move(*source));
-}
-
-Status Input::verify_checksums(const StopFlag& stop) const {
-  const Status status = verify_unnamed_checksums(*this, stop);
-  return status.ok() ? status : prefix_error(get_display_name(), status.error());
 }
 
 std::vector<std::string> describe_losses(const InputStatistics& statistics) {

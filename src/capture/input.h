@@ -17,6 +17,12 @@ enum class InputKind : std::uint8_t {
   kUdpSocket,
 };
 
+// When the checksum of a gzip member is verified, relative to the headers that it covers.
+enum class ChecksumOrder : std::uint8_t {
+  kAfterHeaders,   // For a caller that discards all headers after an error.
+  kBeforeHeaders,  // Decompresses twice, and buffers each member of a pipe in memory.
+};
+
 // An input as a user names it.
 struct Input {
   // `name` is "-", "udp://[address]:port", a path or, if no such path exists, a network interface.
@@ -25,11 +31,8 @@ struct Input {
   static Result<Input> resolve(const std::string& name, std::optional<InputFormat> format);
 
   // `stop` must outlive the source. Errors, including the source's, begin with the input's name.
-  [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop) const;
-
-  // Decompresses a gzip file, also one that is standard input, and discards the output. A source
-  // reaches a checksum only after the headers that it covers. Does not read a pipe or live input.
-  [[nodiscard]] Status verify_checksums(const StopFlag& stop) const;
+  [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop,
+                                                                  ChecksumOrder order) const;
 
   // Whether the input ends only by a StopFlag.
   [[nodiscard]] bool is_live() const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "capture/packet_decoder.h"
 
@@ -17,6 +18,7 @@ constexpr std::uint32_t kRawPacketHeaderRecord = 1;
 constexpr std::size_t kWordBytes = 4;
 constexpr std::array<std::size_t, 3> kAddressBytes = {0, 4, 16};  // Unknown, IPv4, IPv6.
 constexpr std::size_t kMaxTrackedAgentCount = std::size_t{1} << 16;
+constexpr std::size_t kRecentDatagramCount = std::size_t{1} << 16;
 // A sequence number further behind means that the agent restarted.
 constexpr std::int32_t kMaxReorderDistance = 64;
 
@@ -71,6 +73,10 @@ void SflowDecoder::decode_datagram(ByteSpan datagram, std::vector<PacketHeader>&
     ++statistics_.ignored_packet_count;
     return;
   }
+  if (!record_datagram(datagram)) {
+    ++statistics_.duplicate_datagram_count;
+    return;
+  }
   ++statistics_.datagram_count;
   const ByteSpan agent = reader.read_bytes(kAddressBytes[address_type] + kWordBytes);
   const std::uint32_t sequence = reader.read_u32();
@@ -85,6 +91,21 @@ void SflowDecoder::decode_datagram(ByteSpan datagram, std::vector<PacketHeader>&
   if (!is_well_formed) {
     ++statistics_.malformed_datagram_count;
   }
+}
+
+// UDP can deliver a datagram twice, and a capture on several interfaces records it once on each. An
+// agent never sends equal ones, because each has a sequence number and an uptime.
+bool SflowDecoder::record_datagram(ByteSpan datagram) {
+  const std::size_t hash = std::hash<std::string_view>()(as_string_view(datagram));
+  if (!recent_hashes_.insert(hash).second) {
+    return false;
+  }
+  hash_order_.push(hash);
+  if (hash_order_.size() > kRecentDatagramCount) {
+    recent_hashes_.erase(hash_order_.front());
+    hash_order_.pop();
+  }
+  return true;
 }
 
 bool SflowDecoder::decode_flow_sample(ByteReader sample, bool is_expanded,

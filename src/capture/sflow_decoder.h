@@ -1,7 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cstddef>
 #include <cstdint>
 #include <map>
+#include <queue>
 #include <string>
 #include <vector>
 
@@ -15,12 +18,15 @@ namespace trafmat {
 class SflowDecoder {
  public:
   // Appends one header per raw packet header record. Accepts arbitrary bytes: an unknown or
-  // malformed sample or record is skipped by its length.
+  // malformed sample or record is skipped by its length. A copy of a recent datagram appends
+  // nothing.
   void decode_datagram(ByteSpan datagram, std::vector<PacketHeader>& headers);
 
   [[nodiscard]] const SflowStatistics& get_statistics() const { return statistics_; }
 
  private:
+  // Returns false if `datagram` equals a recent one.
+  bool record_datagram(ByteSpan datagram);
   // Returns whether the sample is well formed.
   bool decode_flow_sample(ByteReader sample, bool is_expanded, std::vector<PacketHeader>& headers);
   void track_sequence(std::string_view agent, std::uint32_t sequence);
@@ -28,6 +34,8 @@ class SflowDecoder {
   SflowStatistics statistics_;
   // By agent address and sub-agent id.
   std::map<std::string, std::uint32_t, std::less<>> last_sequences_;
+  boost::unordered_flat_set<std::size_t> recent_hashes_;
+  std::queue<std::size_t> hash_order_;  // The elements of recent_hashes_, oldest first.
 };
 
 }  // namespace trafmat

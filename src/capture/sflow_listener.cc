@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <functional>
 #include <utility>
 
 #include "capture/sflow_decoder.h"
@@ -20,7 +19,6 @@ constexpr int kReceiveBufferBytes = 64 << 20;  // The kernel caps it at net.core
 constexpr int kMaxDatagramsPerRead = 1024;
 // Exceeds what the receive buffer can hold.
 constexpr int kMaxQueuedDatagramCount = kReceiveBufferBytes / 128;
-constexpr std::size_t kRecentHashCount = 1 << 16;
 
 class SflowListener final : public HeaderSource {
  public:
@@ -40,7 +38,6 @@ class SflowListener final : public HeaderSource {
   InputStatistics get_statistics() override {
     SflowStatistics sflow = decoder_.get_statistics();
     sflow.ignored_packet_count += refused_count_;
-    sflow.duplicate_datagram_count = duplicate_count_;
     InputStatistics statistics{.sflow = sflow};
     std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
     socklen_t size = sizeof(counters);
@@ -63,20 +60,11 @@ class SflowListener final : public HeaderSource {
       const ByteSpan datagram(datagram_.data(), static_cast<std::size_t>(size));
       if (!senders_.empty() && std::ranges::count(senders_, ntohl(sender.sin_addr.s_addr)) == 0) {
         ++refused_count_;
-      } else if (record_datagram(datagram)) {
-        decoder_.decode_datagram(datagram, headers_);
       } else {
-        ++duplicate_count_;
+        decoder_.decode_datagram(datagram, headers_);
       }
     }
     return {};
-  }
-
-  // Returns false for a copy of a recent datagram. UDP can deliver one twice, and an agent never
-  // sends equal ones, because each has a sequence number and an uptime.
-  bool record_datagram(ByteSpan datagram) {
-    const std::size_t hash = std::hash<std::string_view>()(as_string_view(datagram));
-    return std::exchange(recent_hashes_[hash % kRecentHashCount], hash) != hash;
   }
 
   FileDescriptor socket_;
@@ -84,8 +72,6 @@ class SflowListener final : public HeaderSource {
   const StopFlag& stop_;
   bool is_at_end_ = false;
   std::uint64_t refused_count_ = 0;
-  std::uint64_t duplicate_count_ = 0;
-  std::array<std::size_t, kRecentHashCount> recent_hashes_{};
   SflowDecoder decoder_;
   std::array<std::uint8_t, UINT16_MAX> datagram_{};
   std::vector<PacketHeader> headers_;

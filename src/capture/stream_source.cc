@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "capture/capture_reader.h"
-#include "capture/gzip_source.h"
 #include "capture/sflow_decoder.h"
 
 namespace trafmat {
@@ -91,11 +90,12 @@ Result<bool> detect_gzip(InputBuffer& input, InputFormat format, std::string_vie
 
 Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSource> bytes,
                                                          InputFormat format,
-                                                         std::string_view file_name) {
+                                                         std::string_view file_name,
+                                                         std::optional<MemberBuffering> buffering) {
   InputBuffer input(std::move(bytes));
   TRAFMAT_ASSIGN(const bool is_gzip, detect_gzip(input, format, file_name));
   if (is_gzip) {
-    input = InputBuffer(make_gzip_source(std::move(input)));
+    input = InputBuffer(make_gzip_source(std::move(input), buffering));
   }
   if (format == InputFormat::kHdr) {
     return std::make_unique<HdrSource>(std::move(input));

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "capture/byte_source.h"
+#include "capture/gzip_source.h"
 #include "capture/header_source.h"
 
 namespace trafmat {
@@ -17,9 +19,9 @@ enum class InputFormat : std::uint8_t {
 
 // Decodes `bytes`, which may be compressed with gzip. Blocks until the first bytes arrive. A .hdr
 // stream can begin like gzip data, so a `file_name` that ends in ".hdr" or ".gz" decides for it.
-Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSource> bytes,
-                                                         InputFormat format,
-                                                         std::string_view file_name = {});
+Result<std::unique_ptr<HeaderSource>> open_stream_source(
+    std::unique_ptr<ByteSource> bytes, InputFormat format, std::string_view file_name = {},
+    std::optional<MemberBuffering> buffering = {});
 
 // If open_stream_source() would decompress `bytes`, reads them to the end to verify the checksums.
 Status verify_stream_checksums(std::unique_ptr<ByteSource> bytes, InputFormat format,

@@ -46,7 +46,7 @@ class ArchiveWriter {
 
   Status add_input(const Input& input) {
     const StopFlag stop = false;
-    TRAFMAT_ASSIGN(const auto source, input.open_source(stop));
+    TRAFMAT_ASSIGN(const auto source, input.open_source(stop, ChecksumOrder::kBeforeHeaders));
     while (true) {
       TRAFMAT_ASSIGN(const HeaderSpan headers, source->read_headers());
       if (headers.empty()) {

@@ -66,7 +66,7 @@ class FeedWriter {
   // Submits `headers`, 1 to kMaxBatchHeaderCount PacketHeader records, without copying them, and
   // releases them once their frame is built. Counts the valid headers on the calling thread.
   // Returns kOverloaded, retaining nothing, if the buffer is full, or the permanent failure.
-  // `input_cursor` describes the input's position after the batch in at most 32 bytes.
+  // `input_cursor` describes the input's position after the batch in at most 64 bytes.
   virtual Status try_submit_batch(const SharedBytes& headers,
                                   std::string_view input_cursor = {}) = 0;
 

@@ -23,7 +23,6 @@ std::span<const PacketHeader> take_prefix(std::span<const PacketHeader>& headers
 Status InputCollector::collect_input(FeedWriterConfig config, std::string token) {
   // Opening the writer fences the feed's collector, so an unusable input must fail before that.
   // Only a stream cannot be checked without waiting for its data.
-  TRAFMAT_TRY(input_.verify_checksums(stop_));
   if (input_.kind == InputKind::kFile) {
     TRAFMAT_ASSIGN(config.input_aliases, compute_input_aliases(input_));
     TRAFMAT_TRY(fetch_headers());
@@ -52,7 +51,7 @@ CollectionStatus InputCollector::get_status() const {
 
 Status InputCollector::open_source() {
   pending_headers_ = {};
-  TRAFMAT_ASSIGN(source_, input_.open_source(stop_));
+  TRAFMAT_ASSIGN(source_, input_.open_source(stop_, ChecksumOrder::kBeforeHeaders));
   return {};
 }
 
@@ -71,6 +70,15 @@ Status InputCollector::skip_committed_prefix() {
   for (bool has_more = true; has_more && cursor.get_header_count() < committed_count;) {
     TRAFMAT_ASSIGN(has_more, fetch_headers());
     cursor.advance_past(take_prefix(pending_headers_, committed_count - cursor.get_header_count()));
+  }
+  if (stop_) {
+    return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
+  }
+  if (cursor.may_precede(session.input_cursor)) {
+    return make_error(ErrorCode::kConflict,
+                      "{} has shrunk to {} of the {} packets that the feed has from it; if it is "
+                      "a different capture, copy it to another name",
+                      input_.name, cursor.get_header_count(), committed_count);
   }
   if (committed_count != 0 && cursor.serialize() != session.input_cursor) {
     // Another file has taken the path or the inode.

@@ -1,5 +1,6 @@
 #include "client/input_cursor.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -10,17 +11,20 @@
 namespace trafmat {
 namespace {
 
-// A version byte, the header count and the digest.
+// A version byte, the header count, the digest, and the digests of the prefixes.
 constexpr char kCursorVersion = 1;
 constexpr std::size_t kCountOffset = 1;
 constexpr std::size_t kDigestOffset = kCountOffset + sizeof(std::uint64_t);
-constexpr std::size_t kCursorBytes = kDigestOffset + sizeof(AesKey);
+constexpr std::size_t kPrefixDigestsOffset = kDigestOffset + sizeof(AesKey);
+constexpr std::size_t kPrefixDigestBytes = 4;
+constexpr std::uint64_t kPrefixRatio = 16;
+constexpr std::uint64_t kMaxPrefixCount = std::uint64_t{1} << 20;
 
 }  // namespace
 
 Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input) {
-  struct stat status{};
-  if (stat(input.name.c_str(), &status) != 0) {
+  struct statx status{};
+  if (statx(AT_FDCWD, input.name.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
     return make_system_error(errno, input.name);
   }
   // An open file that was deleted has no path, and gets the alias of the empty path.
@@ -28,8 +32,14 @@ Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input) {
   const auto hash_text = [&](const std::string& text) {
     return XXH3_64bits_withSeed(text.data(), text.size(), static_cast<XXH64_hash_t>(input.format));
   };
+  // File systems give a deleted file's inode number to the next new file.
+  const statx_timestamp birth_time =
+      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp{};
+  const std::string inode =
+      fmt::format("{}:{}:{}:{}.{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                  birth_time.tv_sec, birth_time.tv_nsec);
   return std::vector<std::uint64_t>{hash_text(std::filesystem::canonical(input.name, ignored)),
-                                    hash_text(fmt::format("{}:{}", status.st_dev, status.st_ino))};
+                                    hash_text(inode)};
 }
 
 InputCursor::InputCursor(std::string_view key) : hash_state_(XXH3_createState()) {
@@ -38,22 +48,42 @@ InputCursor::InputCursor(std::string_view key) : hash_state_(XXH3_createState())
 }
 
 void InputCursor::advance_past(std::span<const PacketHeader> headers) {
-  XXH3_128bits_update(hash_state_.get(), headers.data(), headers.size_bytes());
-  header_count_ += headers.size();
+  while (!headers.empty()) {
+    const auto part =
+        headers.first(std::min<std::uint64_t>(headers.size(), next_prefix_count_ - header_count_));
+    XXH3_128bits_update(hash_state_.get(), part.data(), part.size_bytes());
+    header_count_ += part.size();
+    headers = headers.subspan(part.size());
+    if (header_count_ == next_prefix_count_) {
+      const AesKey digest = compute_digest();
+      prefix_digests_.append(digest.begin(), digest.begin() + kPrefixDigestBytes);
+      next_prefix_count_ =
+          header_count_ < kMaxPrefixCount ? header_count_ * kPrefixRatio : UINT64_MAX;
+    }
+  }
 }
 
 std::string InputCursor::serialize() const {
+  std::string serialized(kPrefixDigestsOffset, kCursorVersion);
+  store_unaligned(&serialized[kCountOffset], header_count_);
+  store_unaligned(&serialized[kDigestOffset], compute_digest());
+  return serialized + prefix_digests_;
+}
+
+bool InputCursor::may_precede(std::string_view serialized) const {
+  return header_count_ != 0 && parse_header_count(serialized) > header_count_ &&
+         serialized.substr(kPrefixDigestsOffset).starts_with(prefix_digests_);
+}
+
+AesKey InputCursor::compute_digest() const {
   XXH128_canonical_t hash;
   XXH128_canonicalFromHash(&hash, XXH3_128bits_digest(hash_state_.get()));
-  std::string serialized(kCursorBytes, kCursorVersion);
-  store_unaligned(&serialized[kCountOffset], header_count_);
   // An unkeyed hash would let a reader of the log confirm guesses of real addresses.
-  store_unaligned(&serialized[kDigestOffset], derive_key(key_, as_string_view(hash.digest)));
-  return serialized;
+  return derive_key(key_, as_string_view(hash.digest));
 }
 
 std::uint64_t InputCursor::parse_header_count(std::string_view serialized) {
-  if (serialized.size() != kCursorBytes || serialized[0] != kCursorVersion) {
+  if (serialized.size() < kPrefixDigestsOffset || serialized[0] != kCursorVersion) {
     return 0;
   }
   return load_unaligned<std::uint64_t>(&serialized[kCountOffset]);

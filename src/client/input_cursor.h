@@ -18,7 +18,8 @@ namespace trafmat {
 // shared alias makes two inputs candidates for being the same; their cursors decide.
 Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input);
 
-// A position in an input: the number of headers before it and their keyed digest.
+// A position in an input: the number of headers before it, their keyed digest, and short keyed
+// digests of the first 1, 16, 256, ..., 2^20 of them.
 class InputCursor {
  public:
   // Starts at the first header. `key` is FeedWriterStatus::cursor_key.
@@ -31,6 +32,10 @@ class InputCursor {
   // The result does not depend on how the headers were divided among calls.
   [[nodiscard]] std::string serialize() const;
 
+  // Returns whether at least one header was read and no digest in the later position `serialized`
+  // shows that it belongs to another input.
+  [[nodiscard]] bool may_precede(std::string_view serialized) const;
+
   // Returns 0 unless `serialized` is a result of serialize().
   [[nodiscard]] static std::uint64_t parse_header_count(std::string_view serialized);
 
@@ -39,9 +44,13 @@ class InputCursor {
     void operator()(XXH3_state_s* state) const;
   };
 
+  [[nodiscard]] AesKey compute_digest() const;
+
   AnonymizationKey key_;
   std::unique_ptr<XXH3_state_s, HashStateDeleter> hash_state_;
   std::uint64_t header_count_ = 0;
+  std::string prefix_digests_;
+  std::uint64_t next_prefix_count_ = 1;
 };
 
 }  // namespace trafmat

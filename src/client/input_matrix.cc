@@ -50,7 +50,7 @@ class MatrixBuilder {
 
   Status extend_block(std::vector<PacketHeader>& block) {
     if (!source_) {
-      TRAFMAT_ASSIGN(source_, inputs_.front().open_source(stop_));
+      TRAFMAT_ASSIGN(source_, inputs_.front().open_source(stop_, ChecksumOrder::kAfterHeaders));
     }
     if (pending_headers_.empty()) {
       TRAFMAT_ASSIGN(pending_headers_, source_->read_headers());

@@ -28,6 +28,6 @@ inline constexpr Duration kLeaderCallTimeout = std::chrono::seconds(15);
 
 // Limits of a wire::InputProgress.
 inline constexpr int kMaxInputAliasCount = 4;
-inline constexpr std::size_t kMaxInputCursorBytes = 32;
+inline constexpr std::size_t kMaxInputCursorBytes = 64;
 
 }  // namespace trafmat

@@ -79,6 +79,19 @@ TEST(SflowTest, CountsSequenceGapsPerAgent) {
   EXPECT_EQ(statistics.late_datagram_count, 1U);
 }
 
+TEST(SflowTest, DuplicateDatagramInACaptureCountsOnce) {
+  const auto make_datagram = [](std::uint32_t agent, std::uint32_t sequence) {
+    return make_sflow_datagram(agent, sequence, {make_sflow_flow_sample(1, {make_record(7)})});
+  };
+  std::vector<std::string> datagrams = {make_datagram(2, 0)};
+  for (std::uint32_t index = 0; index < 20'000; ++index) {
+    datagrams.push_back(make_datagram(1, index % 10'000));
+  }
+  const DecodedInput input = decode_datagrams(datagrams);
+  EXPECT_EQ(input.headers.size(), 10'001U);
+  EXPECT_EQ(get_sflow_statistics(input).duplicate_datagram_count, 10'000U);
+}
+
 // Sends `datagram_count` datagrams to a new loopback listener before it reads any.
 DecodedInput receive_datagrams(std::uint32_t datagram_count, std::vector<std::uint32_t> senders) {
   const PortRange ports = reserve_port_range(1).value();

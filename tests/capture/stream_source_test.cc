@@ -143,6 +143,30 @@ TEST(StreamSourceTest, GzipMemberWithoutTrailerIsTruncated) {
   EXPECT_TRUE(input.statistics.is_truncated);
 }
 
+TEST(StreamSourceTest, BufferingReturnsNothingOfAnUnverifiedGzipMember) {
+  const std::string headers = make_random_bytes(900'000);
+  const std::string member = compress_gzip(headers);
+  std::string corrupt_member = member;
+  corrupt_member[1000] ^= 1;
+  StopFlag stop = false;
+  const auto decode_members = [&](const std::string& last_member) {
+    return decode_input(member + compress_gzip("") + std::string(512, 0) + last_member,
+                        InputFormat::kHdr, 4093, "", MemberBuffering{1'000'000, &stop});
+  };
+
+  EXPECT_TRUE(encode_headers(decode_members(member)) == headers + headers);
+  for (const std::string& refused : {corrupt_member, compress_gzip(headers + headers)}) {
+    const DecodedInput input = decode_members(refused);
+    EXPECT_FALSE(input.status.ok());
+    EXPECT_TRUE(encode_headers(input) == headers);
+  }
+  const std::string truncated_member = member.substr(0, member.size() - 1);
+  EXPECT_EQ(decode_members(truncated_member).headers.size(), 200'000U);
+  EXPECT_TRUE(decode_members(truncated_member).statistics.is_truncated);
+  stop = true;
+  EXPECT_EQ(decode_members(truncated_member).headers.size(), 100'000U);
+}
+
 TEST(StreamSourceTest, HdrStreamMayBeginWithGzipSignature) {
   const std::string headers = encode_u32({0x1F8B0800}) + make_random_bytes(8996);
   EXPECT_EQ(encode_headers(decode_input(headers, InputFormat::kHdr)), headers);

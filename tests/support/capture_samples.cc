@@ -133,9 +133,9 @@ DecodedInput read_all_headers(HeaderSource& source) {
 }
 
 DecodedInput decode_input(std::string_view bytes, InputFormat format, std::size_t read_size,
-                          std::string_view file_name) {
+                          std::string_view file_name, std::optional<MemberBuffering> buffering) {
   const auto source = open_stream_source(
-      std::make_unique<MemorySource>(as_byte_span(bytes), read_size), format, file_name);
+      std::make_unique<MemorySource>(as_byte_span(bytes), read_size), format, file_name, buffering);
   return source.ok() ? read_all_headers(**source) : DecodedInput{.status = source.error()};
 }
 

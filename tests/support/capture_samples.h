@@ -48,6 +48,7 @@ struct DecodedInput {
 // Decodes `bytes` as if each read returned at most `read_size` bytes.
 [[nodiscard]] DecodedInput decode_input(std::string_view bytes, InputFormat format,
                                         std::size_t read_size = SIZE_MAX,
-                                        std::string_view file_name = {});
+                                        std::string_view file_name = {},
+                                        std::optional<MemberBuffering> buffering = {});
 
 }  // namespace trafmat

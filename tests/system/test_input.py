@@ -187,6 +187,40 @@ def test_corrupt_gzip_file_sends_nothing(start_cluster, tmp_path):
     check_feed(cluster, np.concatenate([headers, headers]))
 
 
+def test_corrupt_gzip_member_of_a_pipe_is_not_sent(start_cluster, start_collector):
+    cluster = start_cluster(node_count=1)
+    headers = make_headers(1, 300_000)
+    member = bytearray(gzip.compress(headers.tobytes(), compresslevel=0))
+    collector = start_collector(cluster, "--input-format", "hdr", "-")
+    collector.stdin.write(member)
+    collector.stdin.flush()
+    wait_for_seen_packets(cluster, len(headers))
+    member[1000] ^= 1
+    _, errors = collector.communicate(member, TIMEOUT_SECONDS)
+    assert collector.returncode == 1
+    assert b"checksum mismatch; 300000 headers were acknowledged" in errors
+    check_feed(cluster, headers)
+
+
+def test_shrunk_file_is_refused_and_rotated_file_is_appended(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    headers, other_headers = make_headers(1, 300_000), make_headers(2, 1000)
+    path = tmp_path / "a.hdr"
+    path.write_bytes(headers[:200_000].tobytes())
+    run_collect(cluster, path)
+    for count in (199_999, 65_536, 1):
+        os.truncate(path, count * headers.itemsize)
+        result = run_collect(cluster, path, check=False)
+        assert result.returncode == 1
+        assert f"has shrunk to {count} of the 200000 packets" in result.stderr
+
+    other_headers[:100] = headers[:100]
+    for content in (headers[:0], headers, other_headers):
+        path.write_bytes(content.tobytes())
+        run_collect(cluster, path)
+    check_feed(cluster, np.concatenate([headers, other_headers]))
+
+
 def test_killed_collector_resumes_exactly(start_cluster, tmp_path):
     cluster = start_cluster()
     headers = make_headers(1, 3_000_000)
