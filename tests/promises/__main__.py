@@ -13,6 +13,7 @@ from promises.client import ClientContext
 from promises.connection import Site
 from promises.faults import FAULTS
 from promises.history import HistoryWriter, read_history
+from promises.leaks import record_leaks
 from promises.local_cluster import RUNTIME_DIRECTORY, LocalCluster
 from promises.report import print_report
 from promises.schedule import draw_rounds, is_in_fault_model, run_rounds
@@ -27,7 +28,7 @@ def parse_round(text):
     if not set(names) <= set(FAULTS):
         raise argparse.ArgumentTypeError(f"the faults are {', '.join(sorted(FAULTS))}")
     if not is_in_fault_model(names):
-        raise argparse.ArgumentTypeError(f"{text} damages more than one disk")
+        raise argparse.ArgumentTypeError(f"{text} is outside the fault model")
     return names
 
 
@@ -39,6 +40,7 @@ def parse_arguments():
     recording = argparse.ArgumentParser(add_help=False, parents=[common])
     recording.add_argument("--seed", type=int, default=1)
     recording.add_argument("--rate", type=int, default=400_000, help="headers/s of one feed")
+    recording.add_argument("--stdin-rate", type=int, help="headers/s of feed 3; default: --rate")
     recording.add_argument("--recovery-timeout", type=float, default=120, metavar="SECONDS")
     recording.add_argument("--clock-error", type=float, default=1, metavar="SECONDS",
                            help="the tolerance of at=TIME")
@@ -78,9 +80,14 @@ def create_history(arguments, has_retention):
         clock_error=arguments.clock_error, has_retention=has_retention)
 
 
+def read_key(arguments):
+    return (arguments.site / "collector" / "key").read_bytes()
+
+
 def create_workload(arguments, history):
     context = ClientContext(Site(arguments.site), history, Traffic(arguments.seed), arguments.seed)
-    return Workload(context, arguments.rate, arguments.recovery_timeout)
+    return Workload(context, arguments.rate, arguments.stdin_rate or arguments.rate,
+                    arguments.recovery_timeout)
 
 
 def record_local_cluster(arguments):
@@ -93,9 +100,11 @@ def record_local_cluster(arguments):
     rounds = arguments.rounds
     if arguments.random_faults is not None:
         rounds = draw_rounds(arguments.seed, arguments.random_faults)
+    workload = create_workload(arguments, history)
     with contextlib.suppress(RecoveryTimeout):
-        run_rounds(cluster, create_workload(arguments, history), rounds, arguments.seed)
+        run_rounds(cluster, workload, rounds, arguments.seed)
     cluster.kill_servers()
+    record_leaks(history, cluster.list_files(), workload.context.traffic, read_key(arguments))
     history.close()
 
 
@@ -106,6 +115,7 @@ def record_existing_cluster(arguments):
         workload.start_clients()
         print(f"The clients are running. Inject faults for {arguments.duration} s.", flush=True)
         time.sleep(arguments.duration)
+        history.record_event("fault", begin=0, name="external")
         workload.wait_for_recovery()
         workload.stop_clients()
         workload.read_final_state()
@@ -123,8 +133,7 @@ def main():
     elif arguments.command == "record":
         record_existing_cluster(arguments)
     events = read_history(history_path)
-    key = (arguments.site / "collector" / "key").read_bytes()
-    violations = check_history(events, Traffic(events[0]["seed"]), key)
+    violations = check_history(events, Traffic(events[0]["seed"]), read_key(arguments))
     print_report(events, violations)
     return int(any(violation.promise not in arguments.ignore for violation in violations))
 

@@ -2,16 +2,21 @@
 
 import json
 
+from promises.history import select_events
 from promises.model import Violation
 
 
 def check_selection(query):
     """The cut must have the selected feeds and windows."""
     listed = [window["feed"] for window in query.answer["windows"]]
-    if query.selector in ("now", "time"):
+    if query.selector in ("now", "time") and query.endpoint == "export":
+        # An export lacks missing_feeds. check_order verifies that these feeds have no window.
+        listed += [feed for feed in query.feeds if feed not in query.windows]
+    elif query.selector in ("now", "time"):
         listed += query.answer["missing_feeds"]
-    if sorted(listed) != query.feeds:
-        yield Violation("complete_answers", f"feeds={listed}, expected {query.feeds}", query.event)
+    expected = [feed for feed in query.possible_feeds if feed in query.feeds or feed in listed]
+    if sorted(listed) != expected:
+        yield Violation("complete_answers", f"feeds={listed}, expected {expected}", query.event)
     indexes = {feed: window["index"] for feed, window in query.windows.items()}
     if (query.answer["state"] != ("open" if query.selector == "open" else "sealed")
             or query.answer["level"] != query.level
@@ -20,56 +25,95 @@ def check_selection(query):
         yield Violation("window_bounds", "the cut does not match the selector", query.event)
 
 
-def has_correct_bounds(query, window, content):
-    size = 1 << query.level
+def has_correct_bounds(window, level, is_sealed, content):
+    size = 1 << level
     begin, end = window["valid_begin"], window["valid_end"]
     if (begin != window["index"] * size or not begin <= end <= begin + size
             or content.count_valid_before(window["sequence_end"]) != end
             or window["sequence_begin"] != content.find_sequence_end(begin)):
         return False
-    if query.selector == "open":
+    if not is_sealed:
         return end < begin + size
     return end == begin + size and window["sequence_end"] == content.find_sequence_end(end)
 
 
-def check_content(query, oracle):
-    for feed, window in query.windows.items():
-        if window["sequence_end"] > oracle.contents[feed].length:
-            return  # Reported by check_final_positions, or the run is incomplete.
-        if not has_correct_bounds(query, window, oracle.contents[feed]):
-            yield Violation("window_bounds", f"wrong ranges in {window}", query.event)
-            return
+def has_possible_end_time(window, model):
+    """The leader accepted the last packet after it was sent and before it was acknowledged."""
+    time = model.clock.parse_time(window["time_end"])
+    error = model.clock.get_error(time)
+    return (model.count_committed_valid(window["feed"], time - error) < window["valid_end"]
+            <= model.count_sent_valid(window["feed"], time + error))
+
+
+def is_content_known(window, model):
+    """Otherwise check_final_positions reports the window, or the run is incomplete."""
+    return window["sequence_end"] <= model.contents[window["feed"]].length
+
+
+def list_windows(events, queries):
+    """Yields (event, window, is_sealed) for each window that any response states."""
+    for query in queries:
+        for window in query.windows.values():
+            yield query.event, window, query.selector != "open"
+    for event in select_events(events, "query", endpoint="windows", status=200):
+        for entry in json.loads(event["body"])["feeds"]:
+            for window in entry["windows"]:
+                yield event, window, True
+
+
+def check_windows(windows, model):
+    for event, window, is_sealed in windows:
+        if not is_content_known(window, model):
+            continue
+        level, content = event["parameters"]["level"], model.contents[window["feed"]]
+        if not has_correct_bounds(window, level, is_sealed, content):
+            yield Violation("window_bounds", f"wrong ranges in {window}", event)
+        elif is_sealed and not has_possible_end_time(window, model):
+            yield Violation("past_times", f"wrong time_end in {window}", event)
+
+
+def check_content(query, model, oracle):
+    if not all(is_content_known(window, model) for window in query.windows.values()):
+        return
     cut = tuple(
         (feed, window["sequence_begin"], window["sequence_end"])
         for feed, window in query.windows.items())
-    for name, expected in oracle.compute_metrics(cut, query.top).items():
-        is_required = query.has_all_metrics or name not in ("unique_sources", "unique_destinations")
-        if (is_required or name in query.answer) and query.answer.get(name) != expected:
+    options = tuple(
+        item for item in query.parameters.items() if item[0] not in ("at", "index", "feeds"))
+    is_default = query.parameters.get("metrics") != "all"
+    for name, expected in oracle.compute_answer(query.endpoint, cut, options).items():
+        is_optional = is_default and name in ("unique_sources", "unique_destinations")
+        if query.answer.get(name, expected if is_optional else None) != expected:
             yield Violation(
                 "exact_answers", f"{name}={query.answer.get(name)}, expected {expected}",
                 query.event)
             return
 
 
-def list_immutable_values(query):
-    """Yields (key, value) pairs. All answers must agree on the value of a key."""
-    parameters = json.dumps(query.event["parameters"], sort_keys=True)
-    if query.selector == "index" and query.status == 200:
-        yield parameters, query.event["body"]
-    if query.selector == "time" and query.status in (200, 404):
-        yield parameters, query.windows
-    if query.selector != "open":
-        for feed, window in query.windows.items():
-            yield f"feed={feed} level={query.level} index={window['index']}", window
+def list_immutable_values(queries, windows):
+    """Yields (event, key, value). All events must agree on the value of a key."""
+    for query in queries:
+        parameters = query.parameters
+        if query.selector == "index" and query.status == 200:
+            yield query.event, f"{query.endpoint} {sorted(parameters.items())}", query.event["body"]
+        if query.selector == "time" and query.status in (200, 404):
+            key = f"level={query.level} feeds={parameters.get('feeds')} at={parameters['at']}"
+            yield query.event, key, query.windows
+    for event, window, is_sealed in windows:
+        if is_sealed:
+            level = event["parameters"]["level"]
+            yield event, f"feed={window['feed']} level={level} index={window['index']}", window
 
 
-def check_answers(queries, oracle):
-    first_values = {}
+def check_answers(events, queries, model, oracle):
     for query in queries:
         if query.status == 200:
             yield from check_selection(query)
-            yield from check_content(query, oracle)
-        for key, value in list_immutable_values(query):
-            first_value, line = first_values.setdefault(key, (value, query.event["line"]))
-            if value != first_value:
-                yield Violation("immutable_answers", f"{key} differs from line {line}", query.event)
+            yield from check_content(query, model, oracle)
+    windows = list(list_windows(events, queries))
+    yield from check_windows(windows, model)
+    first_values = {}
+    for event, key, value in list_immutable_values(queries, windows):
+        first_value, line = first_values.setdefault(key, (value, event["line"]))
+        if value != first_value:
+            yield Violation("immutable_answers", f"{key} differs from line {line}", event)

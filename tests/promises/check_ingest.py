@@ -15,8 +15,13 @@ def check_appends(batches, model):
         end = batch["first"] + batch["count"]
         if body["next_sequence"] < end or (body["next_sequence"] > end and not body["duplicate"]):
             yield Violation("batch_rules", f"next_sequence contradicts the end {end}", batch)
+        if batch["voided"]:
+            yield Violation("batch_rules", "an earlier batch of the pipeline was refused", batch)
         if body["duplicate"]:
             continue
+        added = model.added_feeds.get(batch["feed"])
+        if added and added.retirement.end < batch["begin"]:
+            yield Violation("batch_rules", "a retired feed accepted a batch", batch)
         key = (batch["feed"], batch["first"])
         committed = model.committed[batch["feed"]].get_before(batch["begin"])
         if key in appended or committed > batch["first"]:

@@ -1,54 +1,22 @@
 """Checks a history against every promise of docs/guarantees.md."""
 
-import json
-
+from promises.check_access import check_access
 from promises.check_answers import check_answers
 from promises.check_ingest import check_ingest
+from promises.check_listings import check_listings
 from promises.check_order import check_order
+from promises.check_refusals import check_refusals
+from promises.check_retention import check_retention
 from promises.history import select_events
 from promises.model import Model, Violation
 from promises.oracle import Oracle
-from promises.query import Query
+from promises.query import parse_queries
 
 PROMISES = [
     "durability", "exactly_once", "batch_rules", "collector_retries", "window_bounds",
     "exact_answers", "complete_answers", "immutable_answers", "monotonic_prefixes", "past_times",
-    "freshness", "explicit_refusals", "no_crashes", "recovery"]
-RETENTION_LEVEL = 27
-
-
-def may_be_expired(query, model):
-    """Retention never passes the start of a feed's newest sealed level-27 window."""
-    if not model.has_retention or query.selector in ("now", "open"):
-        return False
-    for feed in query.feeds:
-        content = model.contents[feed]
-        newest_index = (content.count_valid_before(content.length) >> RETENTION_LEVEL) - 1
-        begin = query.indexes[feed] << query.level if query.selector == "index" else 0
-        if begin < newest_index << RETENTION_LEVEL:
-            return True
-    return False
-
-
-def check_refusal(event, allowed_statuses):
-    status = event["status"]
-    if status in (0, 200):
-        return
-    if status not in [429, 503, *allowed_statuses] or "error" not in json.loads(event["body"]):
-        yield Violation("explicit_refusals", f"unexpected response with status={status}", event)
-    elif status in (429, 503) and not event["retry_after"]:
-        yield Violation("explicit_refusals", f"status={status} lacks Retry-After", event)
-
-
-def check_refusals(events, queries, model, clock_error):
-    for batch in select_events(events, "batch"):
-        yield from check_refusal(batch, [409])
-    for query in queries:
-        may_be_future = query.selector == "time" and query.time + clock_error > query.begin + 2
-        yield from check_refusal(
-            query.event,
-            [404] * (query.selector != "open") + [400] * may_be_future
-            + [410] * may_be_expired(query, model))
+    "freshness", "listings", "retention", "credentials", "audit", "no_leaks", "explicit_refusals",
+    "no_crashes", "recovery"]
 
 
 def is_refusal_to_start(crash, events):
@@ -73,15 +41,15 @@ def check_liveness(events):
 
 def check_history(events, traffic, key):
     """Returns the violations in history order."""
-    run = events[0]
-    clock_error = run["clock_error"] + max(
-        abs(event.get("clock_offset_seconds", 0)) for event in events)
     model = Model(events, traffic)
-    queries = [Query(event, run["unix_origin"]) for event in select_events(events, "query")]
+    queries = list(parse_queries(select_events(events, "query"), model))
     violations = [
         *check_ingest(events, model),
-        *check_answers(queries, Oracle(traffic, key, model.contents)),
-        *check_order(queries, model, clock_error),
-        *check_refusals(events, queries, model, clock_error),
+        *check_answers(events, queries, model, Oracle(traffic, key, model.contents)),
+        *check_order(queries, model),
+        *check_listings(events, model),
+        *check_retention(events, queries, model),
+        *check_access(events, key),
+        *check_refusals(events, queries, model),
         *check_liveness(events)]
     return sorted(violations, key=lambda violation: violation.event["line"])

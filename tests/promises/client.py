@@ -3,13 +3,15 @@
 import random
 import threading
 import time
+import traceback
 from dataclasses import dataclass, field
 
 from promises.connection import Site
 from promises.history import HistoryWriter
 from promises.traffic import FEED_COUNT, Traffic
 
-ANALYST_CREDENTIAL = "operator"
+# Also has the role `analyst`.
+OPERATOR_CREDENTIAL = "operator"
 
 
 @dataclass
@@ -22,8 +24,22 @@ class ClientContext:
     stopping: threading.Event = field(default_factory=threading.Event)
     # Estimates that guide the selection of queries. The checker does not use them.
     valid_counts: list = field(default_factory=lambda: [0] * FEED_COUNT)
-    # Queries whose answers must not change.
+    rankings: dict = field(default_factory=dict)
+    # The (endpoint, parameters) of queries whose answers must not change.
     repeatable_queries: list = field(default_factory=list)
+    threads: list = field(default_factory=list)
+
+    def run_client(self, function, *arguments):
+        try:
+            function(*arguments)
+        except Exception:
+            self.history.record_event("client_error", message=traceback.format_exc())
+
+    def start_client(self, function, *arguments):
+        thread = threading.Thread(target=self.run_client, args=[function, *arguments], daemon=True)
+        self.threads.append(thread)
+        thread.start()
+        return thread
 
     def make_random(self, name):
         return random.Random(f"{self.seed} {name}")

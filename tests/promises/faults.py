@@ -12,12 +12,16 @@ from random import Random
 from typing import Callable
 
 from harness.processes import run_trafmat
+from promises.analysts import Analyst
 from promises.local_cluster import RPC_PORT, LocalCluster
 from promises.machine import NORMAL_SYNC_DELAY_US
 from promises.network import CLIENT_HOST
 from promises.workload import Workload
 
+REPLICA_COUNT = 3
 OVERLOAD_FACTOR = 10
+# More than the 64 evaluations that one analyst may have in a queue.
+BURST_QUERY_COUNT = 500
 LONG_PAUSE_SECONDS = 65
 # Less than a node's disk reserve.
 RESERVE_FREE_BYTES = 40 << 20
@@ -33,15 +37,19 @@ class Fault:
     keeps_queries: bool
     # The fault model allows one such fault until the cluster is healthy again.
     destroys_data: bool
+    # An operator's procedure that assumes no other fault.
+    is_exclusive: bool
 
 
 FAULTS = {}
 
 
-def register_fault(name, keeps_service=True, keeps_queries=False, destroys_data=False, **arguments):
+def register_fault(name, keeps_service=True, keeps_queries=False, destroys_data=False,
+                   is_exclusive=False, **arguments):
     def register(generator):
         inject = functools.partial(contextlib.contextmanager(generator), **arguments)
-        FAULTS[name] = Fault(inject, keeps_service, keeps_service or keeps_queries, destroys_data)
+        FAULTS[name] = Fault(
+            inject, keeps_service, keeps_service or keeps_queries, destroys_data, is_exclusive)
         return generator
     return register
 
@@ -59,6 +67,10 @@ class FaultContext:
         return run_trafmat(
             "admin", "--cluster", site.directory / "client" / "cluster.json", "--timeout", "3s",
             "--token-file", site.get_token_path("operator"), *arguments, check=False).returncode
+
+    def repeat_admin_command(self, *arguments):
+        self.workload.wait_until(
+            f"the success of {arguments}", lambda: self.run_admin_command(*arguments) == 0)
 
     def select_node(self, role=None):
         """Returns a node that had the role in the last status; by default, a random role."""
@@ -107,6 +119,38 @@ def drain_node(context):
     node = context.select_node()
     context.draining_nodes.append(node)
     yield {"node": node, "exit_code": context.run_admin_command("drain-node", node)}
+
+
+@register_fault("replace_node", is_exclusive=True)
+def replace_node(context):
+    """Drains, stops and removes a node, then adds one with an empty disk."""
+    workload, node = context.workload, context.select_node()
+    is_removable = len(context.cluster.nodes) > REPLICA_COUNT
+    if is_removable:
+        context.repeat_admin_command("drain-node", node)
+        workload.wait_until(
+            f"the drain of node={node}", lambda: node in workload.list_nodes(state="drained"))
+        context.cluster.kill_node(node)
+        context.cluster.machines[node].erase_disk()
+        context.repeat_admin_command("remove-node", node)
+    yield {"node": node, "skipped": not is_removable}
+    context.cluster.nodes[node].start_process()
+
+
+@register_fault("kill_safe_node", is_exclusive=True)
+def kill_safe_node(context):
+    """Kills a node, and another one as soon as the status shows safe_to_stop for it."""
+    workload = context.workload
+    details = {"node": context.select_node()}
+    context.cluster.kill_node(details["node"])
+    if len(context.cluster.nodes) > REPLICA_COUNT:
+        details["second_node"] = context.random.choice(workload.wait_until(
+            "a second node that is safe to stop", lambda: [
+                node for node in workload.list_nodes(safe_to_stop=True)
+                if node != details["node"]]))
+        context.cluster.kill_node(details["second_node"])
+    yield details
+    context.cluster.start_servers()
 
 
 @register_fault("power_loss_one", node_count=1)
@@ -202,6 +246,27 @@ def stop_etcd(context, member_count):
                 member.kill_process()
                 stack.callback(member.start_process)
         yield {"members": [member.host for member in members], "paused": paused}
+
+
+@register_fault("etcd_data_loss", keeps_service=False, is_exclusive=True)
+def erase_etcd(context):
+    """Ends with the operator's procedure: `trafmat recover` from all disks but at most one."""
+    cluster, nodes = context.cluster, context.get_all_nodes()
+    cluster.erase_etcd()
+    for member in cluster.etcd_members:
+        member.start_process()
+    details = {"disks": context.random.sample(nodes, len(nodes) - context.random.randint(0, 1))}
+    yield details
+    details["unsynced_operations"] = cluster.cut_power(nodes, context.random)
+    paths = [cluster.directory / "site" / f"node-{node}" / "node.toml" for node in details["disks"]]
+
+    def recover_etcd():
+        result = run_trafmat("recover", "--config", *paths, check=False)
+        details["output"] = result.stdout + result.stderr
+        return result.returncode == 0
+
+    context.workload.wait_until("the success of `trafmat recover`", recover_etcd)
+    cluster.start_servers()
 
 
 @register_fault("empty_disk", destroys_data=True, snapshots=[None])
@@ -305,6 +370,8 @@ def overload_cluster(context):
     for control in controls:
         control.bytes_per_second = bytes_per_second
     context.workload.context.load_factor = OVERLOAD_FACTOR
+    analyst = Analyst(context.workload.context, context.select_node(), context.random.random())
+    context.workload.context.start_client(analyst.send_burst, BURST_QUERY_COUNT)
     time.sleep(5)
     yield {"bytes_per_second": bytes_per_second}
     context.workload.context.load_factor = 1

@@ -4,7 +4,7 @@ import json
 import threading
 import time
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class HistoryWriter:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -13,6 +14,7 @@ from promises.traffic import FEED_COUNT
 
 # Private to the check's mount namespace. `ip netns` keeps its files here too.
 RUNTIME_DIRECTORY = Path("/run")
+DATA_DIRECTORY = RUNTIME_DIRECTORY / "data"
 RPC_PORT = 7501
 # Small segments and fast repair make rolls, scrubbing and repair coincide with the faults.
 SETTINGS = {
@@ -79,15 +81,18 @@ class LocalCluster:
         self.etcd_hosts = [f"etcd-{index}" for index in range(3)]
         mount_tmpfs(RUNTIME_DIRECTORY)
         self.network = Network(self.node_hosts + self.etcd_hosts)
-        run_trafmat(
-            "init", "--output-dir", directory / "site", "--feeds", FEED_COUNT,
-            "--hosts", ",".join(self.network.addresses[host] for host in self.node_hosts),
-            "--etcd-hosts", ",".join(self.network.addresses[host] for host in self.etcd_hosts),
-            "--data-dir", RUNTIME_DIRECTORY / "data",
-            *(f"--set={name}={value}" for name, value in (SETTINGS | settings).items()))
+        self.directory = directory
+        # The last node is added to an existing site, as in the runbook.
+        for hosts in [self.node_hosts[:-1], self.node_hosts]:
+            run_trafmat(
+                "init", "--output-dir", directory / "site", "--feeds", FEED_COUNT,
+                "--hosts", ",".join(self.network.addresses[host] for host in hosts),
+                "--etcd-hosts", ",".join(self.network.addresses[host] for host in self.etcd_hosts),
+                "--data-dir", DATA_DIRECTORY,
+                *(f"--set={name}={value}" for name, value in (SETTINGS | settings).items()))
         library = build_shim(RUNTIME_DIRECTORY)
         self.machines = [
-            Machine(RUNTIME_DIRECTORY / "data" / host, RUNTIME_DIRECTORY / "shim" / host, library)
+            Machine(DATA_DIRECTORY / host, RUNTIME_DIRECTORY / "shim" / host, library)
             for host in self.node_hosts]
         for machine in self.machines:
             mount_tmpfs(machine.disk)
@@ -108,6 +113,16 @@ class LocalCluster:
     def kill_servers(self):
         for server in self.nodes + self.etcd_members:
             server.kill_process()
+
+    def list_files(self):
+        """Returns every file that a server has written."""
+        paths = [*DATA_DIRECTORY.rglob("*"), *self.directory.glob("*.log")]
+        return [path for path in paths if path.is_file()]
+
+    def erase_etcd(self):
+        for member in self.etcd_members:
+            member.kill_process()
+            shutil.rmtree(DATA_DIRECTORY / member.host)
 
     def kill_node(self, node):
         """Returns the undo records of the node's unsynchronized writes, which stay on its disk."""

@@ -71,8 +71,11 @@ class Machine:
             lost_share = random.choice([1, 1, 0.5, 0.05])
             with open(paths[inode], "r+b") as file:
                 for begin in range(0, len(data), SECTOR_SIZE):
-                    if random.random() < lost_share:
-                        os.pwrite(file.fileno(), data[begin:begin + SECTOR_SIZE], offset + begin)
+                    old = data[begin:begin + SECTOR_SIZE]
+                    new = os.pread(file.fileno(), len(old), offset + begin)
+                    # A write that failed or never ran allocated no space for its sectors.
+                    if random.random() < lost_share and not old.startswith(new):
+                        os.pwrite(file.fileno(), old[:len(new)], offset + begin)
 
     def erase_disk(self):
         subprocess.run(["find", self.disk, "-mindepth", "1", "-delete"], check=True)

@@ -3,11 +3,17 @@
 import bisect
 import itertools
 import json
+import math
 from dataclasses import dataclass
 
+from promises.clock import Clock
+from promises.feed_content import FeedContent
+from promises.feed_set import AddedFeed
 from promises.history import select_events
-from promises.oracle import FeedContent
-from promises.traffic import FEED_COUNT
+from promises.traffic import FEED_COUNT, GAP_SEQUENCE
+
+# Retention floors are multiples of 2^FLOOR_LEVEL valid packets.
+FLOOR_LEVEL = 27
 
 
 @dataclass
@@ -38,9 +44,14 @@ def list_committed_positions(event):
     if event["type"] == "status":
         return [(feed["feed"], feed.get("next_sequence", 0)) for feed in event["feeds"]]
     if event["type"] == "query" and event["status"] == 200:
-        windows = json.loads(event["body"])["windows"]
+        windows = json.loads(event["body"]).get("windows", [])
         return [(window["feed"], window["sequence_end"]) for window in windows]
     return []
+
+
+def list_sent_positions(batch):
+    is_gap = batch["first"] == GAP_SEQUENCE
+    return [] if is_gap else [(batch["feed"], batch["first"] + batch["count"])]
 
 
 class Model:
@@ -49,22 +60,62 @@ class Model:
     def __init__(self, events, traffic):
         self.streams = traffic.streams
         self.has_retention = events[0]["has_retention"]
-        self.contents = [FeedContent() for _ in range(FEED_COUNT)]
+        self.clock = Clock(events)
+        self.permanent_feeds = range(FEED_COUNT)
+        self.added_feeds = {
+            feed: AddedFeed(feed, events)
+            for feed in sorted({event["feed"] for event in select_events(events, "add_feed")})}
+        self.feeds = [*self.permanent_feeds, *self.added_feeds]
+        self.contents = [FeedContent() for _ in self.feeds]
         # Maps (feed, first, count) of each acknowledged HTTP batch to its stream.
         self.batch_streams = {}
         self.violations = [
             *self.add_batches(select_events(events, "batch", status=200)),
             *self.add_files(select_events(events, "collector", input="file", exit_code=0)),
             *self.add_stdin_runs(select_events(events, "collector", input="stdin"))]
-        observations = [[] for _ in range(FEED_COUNT)]
+        self.committed = self.find_maxima(events, "end", list_committed_positions)
+        self.sent = self.find_maxima(
+            select_events(events, "batch"), "begin", list_sent_positions)
+        self.add_last_batches(select_events(events, "batch"))
+        self.statuses = select_events(events, "status")
+
+    def find_maxima(self, events, time_field, list_positions):
+        """Returns a RunningMaximum for each feed."""
+        observations = [[] for _ in self.feeds]
         for event in events:
-            for feed, sequence in list_committed_positions(event):
-                observations[feed].append((event["end"], sequence))
-        self.committed = [RunningMaximum(pairs) for pairs in observations]
+            for feed, sequence in list_positions(event):
+                observations[feed].append((event[time_field], sequence))
+        return [RunningMaximum(pairs) for pairs in observations]
 
     def count_committed_valid(self, feed, time):
         """Returns a lower bound of the feed's committed valid packets at that time."""
         return self.contents[feed].count_valid_before(self.committed[feed].get_before(time))
+
+    def count_sent_valid(self, feed, time):
+        """Returns an upper bound of the same. The history does not tell when `collect` sent."""
+        if feed in self.permanent_feeds and not self.sent[feed].times:
+            return math.inf
+        content, sequence = self.contents[feed], self.sent[feed].get_before(time)
+        return content.count_valid_before(sequence) + max(0, sequence - content.length)
+
+    def get_max_floor(self, feed, time):
+        """Returns an upper bound of the feed's retention floor at that time."""
+        if not self.has_retention:
+            return 0
+        return next((
+            entry["retention_floor"] for status in self.statuses if status["begin"] > time
+            for entry in status["feeds"] if entry["feed"] == feed and "retention_floor" in entry
+        ), math.inf)
+
+    def add_last_batches(self, batches):
+        """A batch that was in flight at its feed's retirement can commit without a response."""
+        for batch in sorted(batches, key=lambda batch: batch["first"]):
+            feed, first, count = batch["feed"], batch["first"], batch["count"]
+            if (feed in self.added_feeds and first == self.contents[feed].length
+                    and batch["status"] in (0, 429, 503)
+                    and batch["begin"] < self.added_feeds[feed].retirement.end
+                    and first + count <= self.committed[feed].get_before(math.inf)):
+                self.contents[feed].append_headers(self.streams[batch["stream"]], first, count)
 
     def add_batches(self, batches):
         for batch in sorted(batches, key=lambda batch: (batch["first"], batch["end"])):

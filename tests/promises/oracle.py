@@ -1,113 +1,136 @@
 """Expected answers, computed from what the clients sent."""
 
-import bisect
 import functools
 import ipaddress
-from dataclasses import dataclass
 
 import numpy as np
 from harness.reference import anonymize_addresses
-from promises.traffic import LINK_COUNT, Stream
+from promises.exports import RECORD, compute_digest
+from promises.query import FILTERS
+from promises.traffic import LINK_COUNT
+
+HEAT_MAP_BITS = 4
 
 
-@dataclass(frozen=True)
-class Extent:
-    """Part of a feed in which sequence number S holds header S + shift of the stream."""
-
-    stream: Stream
-    shift: int
-    # A prefix total of the feed is the stream's prefix total plus these.
-    valid_base: int
-    link_base: np.ndarray
-
-
-class FeedContent:
-    """The headers that a feed must contain."""
-
-    def __init__(self):
-        self.extents = []
-        self.sequence_begins = []
-        self.valid_begins = []
-        self.length = 0
-
-    def append_headers(self, stream, offset, count):
-        shift = offset - self.length
-        if not self.extents or (self.extents[-1].stream, self.extents[-1].shift) != (stream, shift):
-            valid_count = self.count_valid_before(self.length)
-            self.extents.append(Extent(
-                stream, shift, valid_count - stream.count_valid_before(offset),
-                self.count_links_before(self.length) - stream.count_links_before(offset)))
-            self.sequence_begins.append(self.length)
-            self.valid_begins.append(valid_count)
-        self.length += count
-
-    def find_extent(self, sequence_end):
-        return self.extents[bisect.bisect_left(self.sequence_begins, sequence_end) - 1]
-
-    def count_valid_before(self, sequence):
-        sequence = min(sequence, self.length)
-        if sequence == 0:
-            return 0
-        extent = self.find_extent(sequence)
-        return extent.valid_base + extent.stream.count_valid_before(sequence + extent.shift)
-
-    def count_links_before(self, sequence):
-        if sequence == 0:
-            return np.zeros(LINK_COUNT, np.int32)
-        extent = self.find_extent(sequence)
-        return extent.link_base + extent.stream.count_links_before(sequence + extent.shift)
-
-    def find_sequence_end(self, valid_count):
-        """Returns the sequence number that follows the first valid_count valid headers."""
-        if valid_count == 0:
-            return 0
-        extent = self.extents[bisect.bisect_left(self.valid_begins, valid_count) - 1]
-        return extent.stream.find_end(valid_count - extent.valid_base) - extent.shift
+@functools.cache
+def format_address(address):
+    return str(ipaddress.IPv4Address(int(address)))
 
 
 class Axis:
-    """The rows or the columns of the matrix, in anonymized address order."""
+    """The rows or the columns of the matrix, in address order. `pseudonyms` has one per link."""
 
-    def __init__(self, key, addresses):
-        self.addresses, self.index_of_link = np.unique(
-            anonymize_addresses(key, addresses), return_inverse=True)
-        self.format_address = functools.cache(
-            lambda index: str(ipaddress.IPv4Address(int(self.addresses[index]))))
+    def __init__(self, pseudonyms):
+        self.pseudonyms = pseudonyms
+        self.addresses, self.index_of_link = np.unique(pseudonyms, return_inverse=True)
+        self.group_addresses = functools.cache(self.group_addresses)
+
+    def group_addresses(self, prefix_length):
+        return Axis(self.pseudonyms >> 32 - prefix_length << 32 - prefix_length)
+
+    def match_links(self, prefixes):
+        """Returns a mask of the links whose address is in any of the comma-separated prefixes."""
+        return np.any([
+            self.pseudonyms & int(prefix.netmask) == int(prefix.network_address)
+            for prefix in map(ipaddress.IPv4Network, prefixes.split(","))], axis=0)
 
     def sum_links(self, links, weights=None):
         return np.bincount(self.index_of_link[links], weights, len(self.addresses))
 
     def rank_totals(self, totals, top):
+        top = min(top, len(totals))
         threshold = max(1, np.partition(totals, -top)[-top])
         candidates = np.flatnonzero(totals >= threshold)
         order = candidates[np.argsort(-totals[candidates], kind="stable")[:top]]
         return [
-            {"address": self.format_address(index), "value": int(totals[index])} for index in order]
+            {"address": format_address(self.addresses[index]), "value": int(totals[index])}
+            for index in order]
 
 
 class Oracle:
+    """A cut is a tuple of (feed, sequence_begin, sequence_end)."""
+
     def __init__(self, traffic, key, contents):
         self.contents = contents
-        self.rows = Axis(key, traffic.sources)
-        self.columns = Axis(key, traffic.destinations)
-        self.compute_metrics = functools.lru_cache(4096)(self.compute_metrics)
+        self.axes = {
+            name: Axis(anonymize_addresses(key, getattr(traffic, name)).astype(np.int64))
+            for name in ["sources", "destinations"]}
+        self.count_range = functools.lru_cache(256)(self.count_range)
+        self.compute_answer = functools.lru_cache(4096)(self.compute_answer)
 
-    def compute_metrics(self, cut, top):
-        """cut is a tuple of (feed, sequence_begin, sequence_end)."""
+    def count_range(self, feed, begin, end):
+        content = self.contents[feed]
+        return content.count_links_before(end) - content.count_links_before(begin)
+
+    def count_links(self, cut, parameters):
+        """Returns the packets of each link that passes the filters."""
         counts = np.zeros(LINK_COUNT, np.int64)
-        for feed, begin, end in cut:
-            content = self.contents[feed]
-            counts += content.count_links_before(end) - content.count_links_before(begin)
+        for window in cut:
+            counts += self.count_range(*window)
+        for name in parameters.keys() & FILTERS:
+            matches = self.axes[name.removeprefix("exclude_")].match_links(parameters[name])
+            counts *= ~matches if name.startswith("exclude_") else matches
+        return counts
+
+    def compute_metrics(self, cut, parameters):
+        counts = self.count_links(cut, parameters)
+        top, group = parameters.get("top", 10), parameters.get("group", 32)
         links = np.flatnonzero(counts > 0)
         metrics = {
             "valid_packets": int(counts.sum()),
             "unique_links": len(links),
             "max_link_packets": int(counts.max()),
         }
-        for axis, name, degree_name in [
-                (self.rows, "sources", "fan_out"), (self.columns, "destinations", "fan_in")]:
+        degree_names = ["fan_out", "fan_in"]
+        if group < 32:
+            degree_names = ["source_links", "destination_links"]
+        for name, degree_name in zip(self.axes, degree_names):
+            axis = self.axes[name].group_addresses(group)
             degrees = axis.sum_links(links)
             metrics[f"unique_{name}"] = np.count_nonzero(degrees)
             metrics[f"top_{name}"] = axis.rank_totals(axis.sum_links(links, counts[links]), top)
             metrics[f"top_{degree_name}"] = axis.rank_totals(degrees, top)
         return metrics
+
+    def compute_drill_down(self, cut, parameters):
+        answer = {"feeds": [{"feed": feed} for feed, _, _ in cut]}
+        for direction, name, peer_name, degree_name in [
+                ("sent", "sources", "destinations", "fan_out"),
+                ("received", "destinations", "sources", "fan_in")]:
+            filtered = parameters | {name: parameters["address"]}
+            for entry, windows in [(answer, cut), *zip(answer["feeds"], zip(cut))]:
+                counts = self.count_links(windows, filtered)
+                entry[f"{direction}_packets"] = int(counts.sum())
+                entry[f"{direction}_links"] = np.count_nonzero(counts)
+            metrics = self.compute_metrics(cut, filtered)
+            answer[degree_name] = metrics[f"unique_{peer_name}"]
+            answer[f"top_{peer_name}"] = metrics[f"top_{peer_name}"]
+        return answer
+
+    def compute_heat_map(self, cut, parameters):
+        prefixes = {name: parameters[name.removesuffix("s")] for name in self.axes}
+        counts = self.count_links(cut, prefixes)
+        size = 1 << HEAT_MAP_BITS
+        rows, columns = (
+            (self.axes[name].pseudonyms
+             >> 32 - HEAT_MAP_BITS - ipaddress.IPv4Network(prefix).prefixlen) % size
+            for name, prefix in prefixes.items())
+        return {
+            name: np.bincount(rows * size + columns, weights, size**2).reshape(size, size).tolist()
+            for name, weights in [("packets", counts), ("links", counts > 0)]}
+
+    def compute_export(self, cut, parameters):
+        counts = self.count_links(cut, parameters)
+        sources, destinations, packets = (
+            values[counts > 0].astype(np.uint64)
+            for values in [*(axis.pseudonyms for axis in self.axes.values()), counts])
+        records = np.rec.fromarrays([sources, destinations, packets], RECORD)
+        records = records[np.argsort(sources << 32 | destinations)]
+        return {"valid_packets": int(counts.sum()), "unique_links": len(records),
+                "record_count": len(records), "record_digest": compute_digest(records.tobytes())}
+
+    def compute_answer(self, endpoint, cut, parameter_items):
+        """Returns the fields that the answer must have besides its cut."""
+        compute = {"query": self.compute_metrics, "drill-down": self.compute_drill_down,
+                   "heat-map": self.compute_heat_map, "export": self.compute_export}[endpoint]
+        return compute(cut, dict(parameter_items))

@@ -25,14 +25,19 @@ def list_acknowledgement_gaps(events):
 
 
 def print_coverage(events):
-    for title, event_type, field in [
-            ("Faults", "fault", "name"), ("Batches by status", "batch", "status"),
-            ("Queries by status", "query", "status"),
-            ("Collectors by exit code", "collector", "exit_code")]:
-        values = [event[field] for event in select_events(events, event_type)]
-        print(f"{title} ({len(values)}): {format_counts(values)}")
-    for field in ["unsynced_operations", "failed_syncs", "flipped_bits"]:
-        print(f"{field}: {sum(fault.get(field, 0) for fault in select_events(events, 'fault'))}")
+    faults = [fault for fault in select_events(events, "fault") if not fault.get("skipped")]
+    successes = [event for event in events if event.get("status") == 200]
+    for title, selected, field in [
+            ("Faults", faults, "name"),
+            ("Batches by status", select_events(events, "batch"), "status"),
+            ("Queries by status", select_events(events, "query"), "status"),
+            ("Answers by endpoint", select_events(successes, "query"), "endpoint"),
+            ("Collectors by exit code", select_events(events, "collector"), "exit_code"),
+            ("Credential uses by status", select_events(events, "use_credential"), "status"),
+            ("Successful requests", successes, "type")]:
+        print(f"{title} ({len(selected)}): {format_counts(event[field] for event in selected)}")
+    for field in ["unsynced_operations", "failed_syncs", "flipped_bits", "searched_bytes"]:
+        print(f"{field}: {sum(event.get(field, 0) for event in events)}")
     for final in select_events(events, "final"):
         print(f"Headers by feed: {final['next_sequences']}")
     gaps = sorted(list_acknowledgement_gaps(events), reverse=True)[:3]

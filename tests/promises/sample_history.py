@@ -1,10 +1,12 @@
 """A correct history for the checker's tests, with answers from the brute-force reference."""
 
+import ipaddress
 import json
 from datetime import datetime, timezone
 
 import numpy as np
-from harness.reference import HEADER, compute_metrics
+from harness.reference import HEADER, anonymize_addresses, compute_links, compute_metrics
+from promises.exports import RECORD, compute_digest
 from promises.traffic import CONFLICT_STREAM, Traffic
 
 KEY = bytes(range(32))
@@ -12,39 +14,61 @@ TRAFFIC = Traffic(1)
 LEVEL = 17
 # The (stream, offset, count) parts of each feed. Feed 0 exceeds the period of its stream, a retry
 # with other content won in feed 1, and feed 3 begins with part of a killed collector's input.
+# Feed 4 is added and retired.
 FEED_PARTS = [
     [(0, 0, 1_200_000)],
     [(1, 0, 100_000), (CONFLICT_STREAM, 100_000, 200_000)],
     [(2, 0, 300_000)],
-    [(3, 500, 70_000), (3, 900_000, 230_000)]]
+    [(3, 500, 70_000), (3, 900_000, 230_000)],
+    [(0, 0, 140_000)]]
 HEADERS = [
     np.frombuffer(b"".join(
         TRAFFIC.streams[stream].read_bytes(offset, count) for stream, offset, count in parts),
         HEADER)
     for parts in FEED_PARTS]
 
+PREFIX = "128.0.0.0/1"
 
-def make_answer(ranges, state="sealed"):
+
+def select_headers(ranges):
     """ranges maps each feed to (valid_begin, valid_end)."""
-    windows, parts = [], []
+    return np.concatenate([
+        HEADERS[feed][HEADERS[feed]["status"] == 0][begin:end]
+        for feed, (begin, end) in ranges.items()])
+
+
+def select_prefix(headers, field):
+    return headers[anonymize_addresses(KEY, headers[field]) >= 1 << 31]
+
+
+def get_acceptance_time(feed, valid_end):
+    return [10.2 if valid_end > 300_000 else 1.2, 3.2, 2.2, 2.2, 1.2][feed]
+
+
+def make_cut(ranges, state="sealed"):
+    windows = []
     for feed, (begin, end) in ranges.items():
         sequences = np.flatnonzero(HEADERS[feed]["status"] == 0)
-        parts.append(HEADERS[feed][sequences[begin:end]])
         windows.append({
             "feed": feed, "index": begin >> LEVEL, "valid_begin": begin, "valid_end": end,
             "sequence_begin": sequences[begin - 1] + 1 if begin else 0,
-            "sequence_end": sequences[end - 1] + 1, "time_end": "2030-01-01T00:00:00Z"})
-    return {"state": state, "level": LEVEL, "windows": windows, "missing_feeds": [],
-            **compute_metrics(KEY, np.concatenate(parts))}
+            "sequence_end": sequences[end - 1] + 1,
+            "time_end": format_time(get_acceptance_time(feed, end))})
+    return {"state": state, "level": LEVEL, "windows": windows, "missing_feeds": []}
+
+
+def make_answer(ranges, state="sealed"):
+    return make_cut(ranges, state) | compute_metrics(KEY, select_headers(ranges))
 
 
 def make_sealed_answer(index, feeds=(0,)):
     return make_answer({feed: (index << LEVEL, index + 1 << LEVEL) for feed in feeds})
 
 
-def make_query(time, body, status=200, **parameters):
+def make_query(time, body, status=200, endpoint="query", **parameters):
     return {"type": "query", "begin": time, "end": time + 0.5, "status": status, "body": body,
-            "retry_after": status == 503, "parameters": {"level": LEVEL, "feeds": "0"} | parameters}
+            "endpoint": endpoint, "retry_after": status == 503,
+            "parameters": {"level": LEVEL, "feeds": "0"} | parameters}
 
 
 def make_batch(time, feed, first, count, stream, status=200, **body):
@@ -67,6 +91,86 @@ def make_collector(time, feed, offset, count, first_sequence=None, resumed_count
 
 def format_time(time):
     return datetime.fromtimestamp(time, timezone.utc).isoformat()
+
+
+def make_request(time, event_type, status=200, body=None, **fields):
+    return {"type": event_type, "begin": time, "end": time + 0.5, "node": 0, "status": status,
+            "body": body or {"error": "refused"}, "retry_after": False, **fields}
+
+
+def make_drill_down(headers):
+    sent, received = (
+        compute_metrics(KEY, select_prefix(headers, field)) for field in ["source", "destination"])
+    totals = {
+        "sent_packets": sent["valid_packets"], "sent_links": sent["unique_links"],
+        "received_packets": received["valid_packets"], "received_links": received["unique_links"]}
+    return totals | {
+        "fan_out": sent["unique_destinations"], "top_destinations": sent["top_destinations"],
+        "fan_in": received["unique_sources"], "top_sources": received["top_sources"],
+        "feeds": [totals | {"feed": 0}]}
+
+
+def make_exploration_events():
+    ranges = {0: (0, 1 << LEVEL)}
+    headers = select_headers(ranges)
+    sources, destinations, packets = links = compute_links(KEY, headers)
+    export = {
+        "valid_packets": 1 << LEVEL, "unique_links": len(packets), "record_count": len(packets),
+        "record_digest": compute_digest(np.rec.fromarrays(links, RECORD).tobytes())}
+    heat_map = {
+        name: np.histogram2d(sources, destinations, 16, [[0, 1 << 32]] * 2, weights=weights)[0]
+        .tolist() for name, weights in [("packets", packets), ("links", None)]}
+    return {
+        name: make_query(16, make_cut(ranges) | body, endpoint=endpoint, index="0", **parameters)
+        for name, endpoint, body, parameters in [
+            ("filtered", "query", compute_metrics(KEY, select_prefix(headers, "source")),
+             {"sources": PREFIX}),
+            ("drill_down", "drill-down", make_drill_down(headers), {"address": PREFIX}),
+            ("heat_map", "heat-map", heat_map, {"source": "0.0.0.0/0", "destination": "0.0.0.0/0"}),
+            ("export", "export", export, {})]}
+
+
+def make_listing_events():
+    points = [make_sealed_answer(index) | {"time": format_time(time)}
+              for index, time in [(1, 2), (8, 12)]]
+    entry = {"feed": 0, "index_begin": 0, "index_end": 9,
+             "windows": make_cut({0: (8 << LEVEL, 9 << LEVEL)})["windows"]}
+    return {"history": make_query(16, {"points": points}, endpoint="history"),
+            "window_list": make_query(16, {"feeds": [entry]}, endpoint="windows", limit=1)}
+
+
+def make_added_feed_events():
+    events = {
+        "all_now": make_query(5, make_answer(
+            dict.fromkeys(range(4), (1 << LEVEL, 2 << LEVEL)) | {4: (0, 1 << LEVEL)}), at="now"),
+        "all_latest": make_query(5, make_sealed_answer(0, range(5)), index="latest"),
+        "all_not_sealed": make_query(5, {"error": "not_sealed"}, 404, index="1"),
+        "all_with_retired": make_query(8, make_sealed_answer(0, range(5)), index="0"),
+        "all_without_retired": make_query(8, make_sealed_answer(1, range(4)), index="latest")}
+    for event in events.values():
+        del event["parameters"]["feeds"]
+    return events | {
+        "add_feed": make_request(0, "add_feed", feed=4),
+        "added_feed_append": make_batch(1, 4, 0, 140_000, 0),
+        "retire_feed": make_request(6, "retire_feed", feed=4),
+        "retired_feed_batch": make_batch(7, 4, 140_000, 1, 0, 404, error="not_found")}
+
+
+def make_credential_events():
+    pseudonym = str(ipaddress.IPv4Address(int(anonymize_addresses(KEY, np.uint32([1]))[0])))
+    mapping = {"address": "0.0.0.1", "pseudonym": pseudonym}
+    record = {"credential": "ana", "operation": "reveal", "node": 0, "pseudonyms": [pseudonym]}
+    return {
+        "add_credential": make_request(1, "add_credential", credential="ana"),
+        "reveal": make_request(2, "use_credential", body={"mappings": [mapping]}, credential="ana",
+                               operation="reveal", address=pseudonym),
+        "forbidden": make_request(
+            3, "use_credential", 403, credential="ana", operation="forbidden"),
+        "remove_credential": make_request(4, "remove_credential", credential="ana"),
+        "revoked": make_request(5, "use_credential", 401, credential="ana", operation="forbidden"),
+        "restart": {"type": "restart", "end": 40},
+        "audit": make_request(41, "audit", body={"records": [record]}),
+        "leak_search": {"type": "leak_search", "leaks": []}}
 
 
 def make_named_events():
@@ -103,6 +207,10 @@ def make_named_events():
                          "node": 1, "transient": False},
         "failed_start": {"type": "crash", "begin": 31, "end": 32, "host": "node-1",
                          "exit_code": 1, "log": "cannot fsync: Input/output error\n"},
+        **make_exploration_events(),
+        **make_listing_events(),
+        **make_added_feed_events(),
+        **make_credential_events(),
         "final": {"type": "final", "next_sequences": [len(headers) for headers in HEADERS]},
     }
 

@@ -24,6 +24,8 @@ def draw_rounds(seed, fault_count):
 
 
 def is_in_fault_model(names):
+    if any(FAULTS[name].is_exclusive for name in names):
+        return len(names) == 1
     return sum(FAULTS[name].destroys_data for name in names) <= 1
 
 
@@ -54,7 +56,7 @@ def wait_for_scrub(workload):
 
 
 def wait_for_failover(workload, fault, details):
-    affected = [details.get("node"), details.get("peer")]
+    affected = [details[name] for name in ["node", "peer", "second_node"] if name in details]
     nodes = [node for node in workload.context.site.nodes if node not in affected]
     if fault.keeps_ingest:
         workload.wait_for_ingest(nodes)
@@ -80,8 +82,7 @@ def run_round(context, names):
     begin = history.get_time()
     context.cluster.start_servers()
     for node in context.draining_nodes:
-        workload.wait_until(
-            "undrain-node", lambda: context.run_admin_command("undrain-node", node) == 0)
+        context.repeat_admin_command("undrain-node", node)
     workload.wait_until("the end of the collector faults", lambda: not any(
         collector.fault_requests.unfinished_tasks for collector in workload.collectors))
     workload.wait_for_recovery()
@@ -92,8 +93,11 @@ def run_round(context, names):
 
 def run_rounds(cluster, workload, rounds, seed):
     """Ends with a power loss on all nodes, so that the final state is read from their disks."""
-    cluster.start_servers()
+    for server in cluster.etcd_members + cluster.nodes[:-1]:
+        server.start_process()
     workload.start_clients()
+    workload.wait_for_ingest(workload.context.site.nodes[:-1])
+    cluster.start_servers()
     workload.wait_for_recovery()
     for server, machine in zip(cluster.nodes, cluster.machines):
         with server.pause_process():
@@ -105,5 +109,6 @@ def run_rounds(cluster, workload, rounds, seed):
         run_round(FaultContext(cluster, workload, Random(f"{seed} {index}")), names)
     workload.stop_clients()
     cluster.cut_power(range(len(cluster.nodes)), Random(seed))
+    workload.history.record_event("restart")
     cluster.start_servers()
     workload.read_final_state()

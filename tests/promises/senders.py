@@ -6,7 +6,7 @@ from dataclasses import asdict, dataclass, replace
 
 from promises.client import RateLimiter
 from promises.connection import Connection
-from promises.traffic import CONFLICT_STREAM
+from promises.traffic import CONFLICT_STREAM, FEED_COUNT, GAP_SEQUENCE
 
 # Shorter batches of two streams could be equal by chance.
 MIN_CONFLICT_COUNT = 64
@@ -30,9 +30,12 @@ class BatchSender:
     content. The sender also repeats old batches and sends batches that must be refused.
     """
 
-    def __init__(self, context, feed, rate, max_batch_size, conflict_share):
+    def __init__(self, context, feed, token, rate, max_batch_size, conflict_share):
         self.context = context
         self.feed = feed
+        self.stream = feed % FEED_COUNT
+        self.token = token
+        self.is_retired = False
         self.max_batch_size = max_batch_size
         self.conflict_share = conflict_share
         self.random = context.make_random(f"sender {feed}")
@@ -43,55 +46,63 @@ class BatchSender:
 
     def make_connection(self):
         site = self.context.site
-        return Connection(site, self.random.choice(site.nodes), f"feed-{self.feed}",
+        return Connection(site, self.random.choice(site.nodes), self.token,
                           self.random.choice(TIMEOUTS_SECONDS))
 
     def send_batches(self, connection, batches):
         """Makes one attempt. Returns the number of leading batches that got status 200."""
         requests = [
-            (f"/v1/feeds/{self.feed}/batches?first_sequence={batch.first}",
+            ("POST", f"/v1/feeds/{self.feed}/batches?first_sequence={batch.first}",
              self.context.traffic.streams[batch.stream].read_bytes(batch.first, batch.count))
             for batch in batches]
         begin = self.context.history.get_time()
         acknowledged_count = 0
+        voided = False
         for index, response in enumerate(connection.exchange_requests(requests)):
-            voided = acknowledged_count < index
             self.context.history.record_event(
                 "batch", begin=begin, feed=self.feed, node=connection.node, voided=voided,
-                **asdict(batches[index]), **asdict(response))
-            acknowledged_count += response.status == 200 and not voided
+                **asdict(batches[index]), **response.get_event_fields())
+            acknowledged_count += response.status == 200 and acknowledged_count == index
+            voided |= response.status in (409, 429, 503)
         return acknowledged_count
 
     def change_content(self, batch):
         if batch.count < MIN_CONFLICT_COUNT:
             return batch
-        return replace(batch, stream=CONFLICT_STREAM if batch.stream == self.feed else self.feed)
+        stream = CONFLICT_STREAM if batch.stream == self.stream else self.stream
+        return replace(batch, stream=stream)
 
     def commit_batches(self, batches):
+        """Returns False after a failed attempt that began when the feed was already retired."""
         while batches:
+            is_last_attempt = self.is_retired
             count = self.send_batches(self.connection, batches)
             self.acknowledged += batches[:count]
             batches = batches[count:]
             if batches or self.random.random() < 0.05:
                 self.connection.close()
                 self.connection = self.make_connection()
+            if batches and is_last_attempt:
+                return False
             if batches:
                 if self.random.random() < self.conflict_share:
                     batches[0] = self.change_content(batches[0])
                 time.sleep(0.05)
+        return True
 
     def make_batch(self):
         count = self.random.randint(1, self.max_batch_size) if self.random.random() < 0.8 else 1
         self.next_sequence += count
-        return Batch(self.next_sequence - count, count, self.feed)
+        return Batch(self.next_sequence - count, count, self.stream)
 
     def run_appends(self):
-        stream = self.context.traffic.streams[self.feed]
+        stream = self.context.traffic.streams[self.stream]
         while not self.context.stopping.is_set():
             depth = self.random.randint(1, int(4 * self.context.load_factor))
             batches = [self.make_batch() for _ in range(depth)]
             self.rate_limiter.acquire_headers(sum(batch.count for batch in batches))
-            self.commit_batches(batches)
+            if not self.commit_batches(batches):
+                return
             self.context.valid_counts[self.feed] = stream.count_valid_before(self.next_sequence)
 
     def run_repeats(self):
@@ -102,6 +113,6 @@ class BatchSender:
             batch = self.random.choice(self.acknowledged[-self.random.choice([1, 20, 10**9]):])
             variant = self.random.choice([
                 batch, batch, self.change_content(batch), replace(batch, count=batch.count + 1),
-                replace(batch, first=1 << 40)])
+                replace(batch, first=GAP_SEQUENCE)])
             with contextlib.closing(self.make_connection()) as connection:
                 self.send_batches(connection, [variant])

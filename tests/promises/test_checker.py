@@ -44,6 +44,7 @@ MODIFICATIONS = {
         "gap_after_acknowledgement": add_event(
             make_batch(20, 0, 1_200_000, 5, 0, 409, error="gap", next_sequence=300_000)),
         "sealed_window_is_not_found": move_event("not_sealed", 11),
+        "retired_feed_blocks_a_window": move_event("all_not_sealed", 8),
     },
     "exactly_once": {
         "log_is_long": add_to_field("final", "next_sequences", 2, amount=1),
@@ -57,6 +58,8 @@ MODIFICATIONS = {
     "batch_rules": {
         "conflict_is_acknowledged": add_event(
             make_batch(20, 1, 100_000, 200_000, 1, duplicate=True)),
+        "retired_feed_accepts": move_event("added_feed_append", 7),
+        "voided_batch_is_appended": set_fields("second_append", voided=True),
         "gap_is_acknowledged": add_event(make_batch(20, 1, 300_001, 5, 1)),
         "overlap_is_acknowledged": add_event(make_batch(20, 1, 5, 299_995, 1, duplicate=True)),
         "duplicate_is_refused": add_event(
@@ -77,11 +80,22 @@ MODIFICATIONS = {
             "open", "body", "top_sources", 9, "value", amount=1),
         "ranking_is_reversed": lambda events: events["latest"]["body"]["top_fan_in"].reverse(),
         "metrics_are_of_another_window": copy_body("lagging_now", "latest", keep=["windows"]),
+        "filter_is_ignored": set_fields("filtered", "parameters", destinations="0.0.0.0/1"),
+        "group_is_ignored": set_fields("latest", "parameters", group=8),
+        "drill_down_lacks_a_link": add_to_field(
+            "drill_down", "body", "feeds", 0, "sent_links", amount=-1),
+        "heat_map_lacks_a_packet": add_to_field("heat_map", "body", "packets", 3, 5, amount=-1),
+        "export_has_other_records": set_fields("export", "body", record_digest=""),
     },
-    "complete_answers": {"feed_is_omitted": set_fields("early_now", "parameters", feeds="0,1")},
+    "complete_answers": {
+        "feed_is_omitted": set_fields("early_now", "parameters", feeds="0,1"),
+        "added_feed_is_omitted": copy_body("all_without_retired", "all_now"),
+        "retirement_removes_a_window": copy_body("merged", "all_with_retired"),
+        "retired_feed_is_live": move_event("all_now", 8),
+    },
     "immutable_answers": {
         "bytes_change": set_fields("repeated", "body", cached=True),
-        "window_time_changes": set_fields("past", "body", "windows", 0, time_end=None),
+        "window_time_changes": set_fields("past", "body", "windows", 0, time_end=format_time(1)),
     },
     "monotonic_prefixes": {
         "now_is_behind_latest": move_event("lagging_now", 13),
@@ -91,15 +105,36 @@ MODIFICATIONS = {
     "past_times": {
         "past_is_ahead_of_later_now": copy_body("latest", "past"),
         "past_is_behind_earlier_now": set_fields("past", "parameters", at=format_time(14)),
+        "history_point_is_early": set_fields("history", "body", "points", 1, time=format_time(3)),
+        "window_ends_before_it_is_sent": set_fields(
+            "lagging_now", "body", "windows", 0, time_end=format_time(5)),
     },
     "freshness": {
         "now_is_stale": move_event("lagging_now", 15.6),
         "open_is_stale": move_event("lagging_open", 20.6),
+        "revocation_is_late": set_fields("revoked", status=403),
     },
+    "listings": {
+        "window_is_not_listed": set_fields("window_list", "parameters", limit=2),
+        "feed_is_not_listed": set_fields("window_list", "parameters", feeds="0,1"),
+        "windows_expire_without_retention": set_fields(
+            "window_list", "body", "feeds", 0, index_begin=1),
+        "history_is_reversed": lambda events: events["history"]["body"]["points"].reverse(),
+    },
+    "retention": {
+        "expired_without_retention": set_fields("not_sealed", status=410),
+        "floor_without_retention": set_fields("status", "feeds", 0, retention_floor=1 << 27),
+    },
+    "credentials": {
+        "role_is_exceeded": set_fields("forbidden", status=200),
+        "restart_loses_a_revocation": move_event("forbidden", 42),
+    },
+    "audit": {"record_is_missing": set_fields("audit", "body", records=[])},
+    "no_leaks": {"key_is_found": set_fields("leak_search", leaks=["node-0.log has the key"])},
     "explicit_refusals": {
         "retry_after_is_missing": set_fields("unavailable", retry_after=False),
         "internal_error": set_fields("refused", status=500),
-        "expired_without_retention": set_fields("not_sealed", status=410),
+        "active_feed_is_not_found": move_event("retired_feed_batch", 3),
     },
     "no_crashes": {
         "node_aborts": set_fields("failed_start", exit_code=-6),

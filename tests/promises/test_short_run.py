@@ -2,6 +2,7 @@ import subprocess
 
 from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS
 from promises.history import read_history, select_events
+from promises.traffic import FEED_COUNT
 
 ROUNDS = [
     "kill_leader", "pause+two_collectors", "partition_from_peers+collector_killed",
@@ -17,4 +18,4 @@ def test_promises_hold_under_faults(tmp_path):
 
     events = read_history(tmp_path / "history.jsonl")
     assert len(select_events(events, "recovery")) == len(ROUNDS)
-    assert all(select_events(events, "final")[0]["next_sequences"])
+    assert all(select_events(events, "final")[0]["next_sequences"][:FEED_COUNT])

@@ -8,9 +8,12 @@ LINK_COUNT = 1 << 17
 PERIOD = 1_000_003
 CHECKPOINT_INTERVAL = 1 << 16
 INVALID_SHARE = 0.01
+# The permanent feeds. Feeds that are added and retired during a run have higher numbers.
 FEED_COUNT = 4
-# Feed N sends stream N. Retries with other content send this one.
+# Feed N sends stream N % FEED_COUNT. Retries with other content send this one.
 CONFLICT_STREAM = FEED_COUNT
+# No feed reaches this sequence number.
+GAP_SEQUENCE = 1 << 40
 
 
 def draw_heavy_tailed(generator, limit, count):

@@ -2,14 +2,13 @@
 
 import contextlib
 import json
-import threading
 import time
-import traceback
 
-from promises.analysts import Analyst, send_query
-from promises.client import ANALYST_CREDENTIAL
+from promises.analysts import Analyst, send_queries
+from promises.client import OPERATOR_CREDENTIAL
 from promises.collectors import FileCollectorDriver, StdinCollectorDriver
 from promises.connection import Connection
+from promises.operators import CredentialOperator, FeedOperator
 from promises.senders import BatchSender
 from promises.traffic import FEED_COUNT
 
@@ -24,24 +23,21 @@ class RecoveryTimeout(Exception):
 
 
 class Workload:
-    def __init__(self, context, rate, recovery_timeout):
+    def __init__(self, context, rate, stdin_rate, recovery_timeout):
         self.context = context
         self.history = context.history
         self.recovery_timeout = recovery_timeout
         self.random = context.make_random("workload")
         self.senders = [
-            BatchSender(context, 0, rate, max_batch_size=rate // 4, conflict_share=0),
-            BatchSender(context, 1, rate // 2, max_batch_size=rate // 25, conflict_share=0.5)]
+            BatchSender(context, 0, context.site.read_token("feed-0"), rate,
+                        max_batch_size=rate // 4, conflict_share=0),
+            BatchSender(context, 1, context.site.read_token("feed-1"), rate // 2,
+                        max_batch_size=rate // 25, conflict_share=0.5)]
         self.collectors = [
-            FileCollectorDriver(context, 2, rate), StdinCollectorDriver(context, 3, rate)]
-        self.threads = []
+            FileCollectorDriver(context, 2, rate), StdinCollectorDriver(context, 3, stdin_rate)]
+        self.feed_operator = FeedOperator(context, rate)
+        self.credential_operator = CredentialOperator(context)
         self.status = None
-
-    def run_client(self, function):
-        try:
-            function()
-        except Exception:
-            self.history.record_event("client_error", message=traceback.format_exc())
 
     def start_clients(self):
         self.wait_until("a healthy cluster", self.is_healthy)
@@ -49,16 +45,17 @@ class Workload:
             raise ValueError("the cluster already has packets; the check needs empty feeds")
         if len(self.status["feeds"]) != FEED_COUNT:
             raise ValueError(f"the cluster must have {FEED_COUNT} feeds")
-        functions = [collector.run_collectors for collector in self.collectors]
+        start_client = self.context.start_client
+        for collector in self.collectors:
+            start_client(collector.run_collectors)
         for sender in self.senders:
-            functions += [sender.run_appends, sender.run_repeats]
-        functions += [
-            Analyst(self.context, node, interval).run_queries
-            for node in self.context.site.nodes for interval in ANALYST_INTERVALS_SECONDS]
-        for function in functions:
-            self.threads.append(
-                threading.Thread(target=self.run_client, args=[function], daemon=True))
-            self.threads[-1].start()
+            start_client(sender.run_appends)
+            start_client(sender.run_repeats)
+        for node in self.context.site.nodes:
+            for interval in ANALYST_INTERVALS_SECONDS:
+                start_client(Analyst(self.context, node, interval).run_queries, interval)
+        start_client(self.feed_operator.run_feeds)
+        start_client(self.credential_operator.run_credentials)
 
     def wait_until(self, description, condition):
         """Returns the first true result of condition(), or records a timeout and raises."""
@@ -72,8 +69,9 @@ class Workload:
         return result
 
     def connect_to(self, nodes=None):
-        node = self.random.choice(nodes or self.context.site.nodes)
-        return contextlib.closing(Connection(self.context.site, node, ANALYST_CREDENTIAL))
+        site = self.context.site
+        node = self.random.choice(nodes or site.nodes)
+        return contextlib.closing(Connection(site, node, site.read_token(OPERATOR_CREDENTIAL)))
 
     def fetch_status(self, nodes=None):
         begin = self.history.get_time()
@@ -85,7 +83,15 @@ class Workload:
         self.history.record_event(
             "status", begin=begin, node=connection.node, healthy=self.status["healthy"],
             feeds=self.status["feeds"], publisher=self.status["publisher"])
+        for collector in self.collectors:
+            if valid_count := self.status["feeds"][collector.feed].get("valid_packets"):
+                self.context.valid_counts[collector.feed] = valid_count
         return self.status
+
+    def list_nodes(self, **fields):
+        """Returns the nodes that have these fields in a new status."""
+        status = self.fetch_status() or {"nodes": []}
+        return [node["id"] for node in status["nodes"] if fields.items() <= node.items()]
 
     def is_healthy(self):
         status = self.fetch_status()
@@ -97,26 +103,30 @@ class Workload:
         if status and all("next_sequence" in feed for feed in status["feeds"]):
             return [feed["next_sequence"] for feed in status["feeds"]]
 
-    def query_until_answered(self, parameters, nodes=None, accept=lambda answer: True):
+    def query_until_answered(self, parameters, nodes=None, accept=None, endpoint="query"):
         def is_answered():
             with self.connect_to(nodes) as connection:
-                response = send_query(self.history, connection, parameters)
-            return response.status not in (0, 429, 503) and accept(json.loads(response.body))
+                [response] = send_queries(self.history, connection, [(endpoint, parameters)])
+            return not response.is_retryable() and (not accept or accept(json.loads(response.body)))
 
-        self.wait_until(f"an answer to {parameters} from nodes={nodes}", is_answered)
+        self.wait_until(f"an answer to {endpoint} {parameters} from nodes={nodes}", is_answered)
 
     def wait_for_ingest(self, nodes):
-        """Waits until every feed advances, according to the status of nodes."""
+        """Waits until every permanent feed advances, according to the status of nodes."""
         batch_counts = [len(sender.acknowledged) for sender in self.senders]
         initial = self.wait_until("the feeds' positions", lambda: self.get_positions(nodes))
         self.wait_until("progress of every feed", lambda: all(
-            new > old for new, old in zip(self.get_positions(nodes) or initial, initial)))
+            new > old
+            for new, old in zip(self.get_positions(nodes) or initial, initial[:FEED_COUNT])))
         self.wait_until("acknowledgements over HTTP", lambda: all(
             len(sender.acknowledged) > count for sender, count in zip(self.senders, batch_counts)))
 
     def wait_for_answers(self, nodes):
         """Waits until any of nodes answers a small and a large query."""
-        self.query_until_answered({"level": 17, "at": "now"}, nodes)
+        endpoint, options = self.random.choice([
+            ("query", {}), ("query", {}), ("drill-down", {"address": "0.0.0.0/1"}),
+            ("export", {"format": "links"})])
+        self.query_until_answered({"level": 17, "at": "now"} | options, nodes, endpoint=endpoint)
         self.query_until_answered({"level": 27, "index": "open"}, nodes)
 
     def wait_for_recovery(self):
@@ -128,8 +138,8 @@ class Workload:
     def stop_clients(self):
         """Returns once every header that was sent to a running client is acknowledged."""
         self.context.stopping.set()
-        self.wait_until(
-            "the end of all clients", lambda: not any(thread.is_alive() for thread in self.threads))
+        self.wait_until("the end of all clients", lambda: not any(
+            thread.is_alive() for thread in self.context.threads))
 
     def read_feed(self, feed, valid_count):
         offset = 0
@@ -149,6 +159,8 @@ class Workload:
         for feed in self.status["feeds"]:
             self.read_feed(feed["feed"], feed["valid_packets"])
         repeatable = self.context.repeatable_queries
-        for parameters in self.random.sample(repeatable, min(100, len(repeatable))):
-            self.query_until_answered(parameters)
+        for endpoint, parameters in self.random.sample(repeatable, min(100, len(repeatable))):
+            self.query_until_answered(parameters, endpoint=endpoint)
+        self.context.start_client(self.credential_operator.read_final_state)
+        self.stop_clients()
         self.history.record_event("final", next_sequences=positions)

@@ -1,0 +1,65 @@
+"""Checks credentials, the mapping of addresses, its audit log, and the search for leaks."""
+
+import ipaddress
+import json
+import math
+
+import numpy as np
+from harness.reference import anonymize_addresses
+from promises.feed_set import find_change
+from promises.history import select_events
+from promises.model import Violation
+
+MAX_CREDENTIAL_LAG_SECONDS = 3
+
+
+def check_credential(name, events, faults):
+    addition = find_change(select_events(events, "add_credential", credential=name))
+    removal = find_change(select_events(events, "remove_credential", credential=name), (200, 404))
+    restart_time = min((event["end"] for event in select_events(events, "restart")),
+                       default=math.inf)
+    revoking_nodes = set()
+    for use in select_events(events, "use_credential", credential=name):
+        if use["operation"] == "forbidden" and use["status"] not in (0, 401, 403, 429, 503):
+            yield Violation("credentials", "the credential lacks the role for this request", use)
+        if use["status"] == 401 and use["end"] > removal.begin:
+            revoking_nodes.add(use["node"])
+        is_stale = (use["status"] == 401 and addition.end < use["end"] < removal.begin
+                    or use["status"] in (200, 403) and use["begin"] > removal.end)
+        if not is_stale:
+            continue
+        if use["node"] in revoking_nodes or use["begin"] > restart_time:
+            yield Violation("credentials", f"a change of credential={name} was lost", use)
+        elif not any(fault["begin"] < use["end"]
+                     and use["begin"] < fault["end"] + MAX_CREDENTIAL_LAG_SECONDS
+                     for fault in faults):
+            yield Violation("freshness", f"a change of credential={name} is not applied", use)
+
+
+def check_mappings(events, key):
+    pages = select_events(events, "audit", status=200)
+    audited = {
+        (record["credential"], record["operation"], record["node"], *record["pseudonyms"])
+        for page in pages for record in json.loads(page["body"])["records"]}
+    for use in select_events(events, "use_credential", status=200):
+        if use["operation"] == "forbidden":
+            continue
+        [mapping] = json.loads(use["body"])["mappings"]
+        address = np.array([int(ipaddress.IPv4Address(mapping["address"]))], np.uint32)
+        pseudonym = str(ipaddress.IPv4Address(int(anonymize_addresses(key, address)[0])))
+        requested = mapping["pseudonym" if use["operation"] == "reveal" else "address"]
+        if mapping["pseudonym"] != pseudonym or requested != use["address"]:
+            yield Violation("exact_answers", f"{mapping} is not the requested mapping", use)
+        elif pages and (use["credential"], use["operation"], use["node"], pseudonym) not in audited:
+            yield Violation("audit", "the audit log lacks this request", use)
+
+
+def check_access(events, key):
+    faults = select_events(events, "fault")
+    relevant = [event for event in events if "credential" in event or event["type"] == "restart"]
+    for addition in select_events(events, "add_credential", status=200):
+        yield from check_credential(addition["credential"], relevant, faults)
+    yield from check_mappings(events, key)
+    for search in select_events(events, "leak_search"):
+        for leak in search["leaks"]:
+            yield Violation("no_leaks", leak, search)

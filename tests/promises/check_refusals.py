@@ -1,0 +1,45 @@
+"""Checks that each status other than 200 is one that the request may get."""
+
+import json
+
+from promises.model import Violation
+
+# Statuses besides 429 and 503. A retry finds the effect of an attempt whose response was lost.
+OPERATOR_STATUSES = {
+    "add_feed": [], "retire_feed": [], "add_credential": [409], "remove_credential": [404],
+    "audit": []}
+
+
+def check_refusal(event, allowed_statuses):
+    status = event["status"]
+    if status in (0, 200):
+        return
+    if status not in [429, 503, *allowed_statuses] or "error" not in json.loads(event["body"]):
+        yield Violation("explicit_refusals", f"unexpected response with status={status}", event)
+    elif status in (429, 503) and not event["retry_after"]:
+        yield Violation("explicit_refusals", f"status={status} lacks Retry-After", event)
+
+
+def list_batch_statuses(batch, model):
+    """A node that is cut off may not know the credential of an added feed yet."""
+    added = model.added_feeds.get(batch["feed"])
+    return [409] + ([401] + [404] * (added.retirement.begin < batch["end"]) if added else [])
+
+
+def check_refusals(events, queries, model):
+    for event in events:
+        if event["type"] == "batch":
+            yield from check_refusal(event, list_batch_statuses(event, model))
+        elif event["type"] == "use_credential":
+            yield from check_refusal(event, [401] + [403] * (event["operation"] == "forbidden"))
+        elif event["type"] in OPERATOR_STATUSES:
+            yield from check_refusal(event, OPERATOR_STATUSES[event["type"]])
+        elif event.get("endpoint") in ("history", "windows"):
+            yield from check_refusal(event, [])
+    for query in queries:
+        may_be_future = query.selector == "time" and (
+            query.time + model.clock.get_error(query.begin) > query.begin + 2
+            or query.time + model.clock.get_error(query.end) > query.begin + 2)
+        # check_retention verifies each 410.
+        yield from check_refusal(
+            query.event, [410] + [404] * (query.selector != "open") + [400] * may_be_future)
