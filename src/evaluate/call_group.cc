@@ -9,10 +9,11 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
-Task<Result<bool>> probe_evaluation(ClusterView& cluster, NodeId node,
+Task<Result<bool>> probe_evaluation(ClusterView& cluster, NodeId node, NodeId coordinator,
                                     std::uint64_t evaluation_id) {
   wire::EvaluationProbeRequest request;
   request.set_evaluation_id(evaluation_id);
+  request.set_coordinator(coordinator);
   TRAFMAT_CO_ASSIGN(
       const auto response,
       co_await cluster.call(node, kProbeEvaluationMethod, request, {.timeout = kProbeTimeout}));
@@ -53,7 +54,7 @@ Task<Status> CallGroup::wait_for_calls() {
   while (!co_await outcome_.wait_for(kEvaluationProbeInterval)) {
     for (const NodeId node : pending_nodes_) {
       spawn_task(executor, [group = shared_from_this(), node]() -> Task<> {
-        const Result<bool> probe = co_await probe_evaluation(group->cluster_, node, 0);
+        const Result<bool> probe = co_await probe_evaluation(group->cluster_, node, node, 0);
         if (!probe.ok() && group->pending_nodes_.contains(node)) {
           group->record_failure(node, {ErrorCode::kUnavailable, probe.error().message});
         }

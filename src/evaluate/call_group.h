@@ -16,8 +16,10 @@ namespace trafmat {
 // How long a node waits for a peer in an evaluation before it probes that peer.
 inline constexpr Duration kEvaluationProbeInterval = std::chrono::seconds(1);
 
-// Returns whether `node` coordinates `evaluation_id`, or an error if it does not respond promptly.
-Task<Result<bool>> probe_evaluation(ClusterView& cluster, NodeId node, std::uint64_t evaluation_id);
+// Asks `node` whether `coordinator` still coordinates `evaluation_id`. Returns an error if either
+// does not respond promptly.
+Task<Result<bool>> probe_evaluation(ClusterView& cluster, NodeId node, NodeId coordinator,
+                                    std::uint64_t evaluation_id);
 
 // Tracks concurrent calls, one per node, that must all succeed. Confined to one executor.
 class CallGroup : public std::enable_shared_from_this<CallGroup> {
@@ -25,18 +27,23 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   // Sends make_request(i) to nodes[i], which must be distinct, and returns the responses in that
   // order. Returns the first error without waiting for the other calls. A call may run until
   // `deadline` while its node answers probes; otherwise the result is kUnavailable.
+  // `attachments` is empty or has one entry per node.
   template <typename Request, typename Response, typename RequestFactory>
   static Task<Result<std::vector<RpcResponse<Response>>>> call_nodes(
       ClusterView& cluster, std::span<const NodeId> nodes,
-      const RpcMethod<Request, Response>& method, RequestFactory make_request, TimePoint deadline) {
+      const RpcMethod<Request, Response>& method, RequestFactory make_request, TimePoint deadline,
+      std::vector<Attachments> attachments = {}) {
+    attachments.resize(nodes.size());
     const Executor executor = co_await asio::this_coro::executor;
     const auto group = std::make_shared<CallGroup>(cluster, nodes);
     const auto responses = std::make_shared<std::vector<RpcResponse<Response>>>(nodes.size());
     TRAFMAT_CO_TRY(group->check_nodes_are_up());
     for (std::size_t index = 0; index < nodes.size(); ++index) {
-      spawn_task(executor, await_response(group, nodes[index], {responses, &(*responses)[index]},
-                                          cluster.call(nodes[index], method, make_request(index),
-                                                       {.timeout = deadline - Clock::now()})));
+      spawn_task(executor,
+                 await_response(group, nodes[index], {responses, &(*responses)[index]},
+                                cluster.call(nodes[index], method, make_request(index),
+                                             {.timeout = deadline - Clock::now(),
+                                              .attachments = std::move(attachments[index])})));
     }
     TRAFMAT_CO_TRY(co_await group->wait_for_calls());
     co_return std::move(*responses);

@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "cluster/cluster_view.h"
+#include "common/single_flight.h"
+#include "evaluate/call_group.h"
 #include "evaluate/local_shard_group.h"
 #include "evaluate/remote_shard_group.h"
 #include "evaluate/shard_assignment.h"
@@ -27,10 +29,11 @@ class ClusterEvaluator final : public Evaluator {
         config_(config),
         cluster_(cluster),
         layers_(layers),
-        shard_server_(context, cluster, layers) {
-    cluster.get_rpc_server().register_handler(kProbeEvaluationMethod, [this](const auto& request) {
-      return handle_probe(request.message.evaluation_id());
-    });
+        shard_server_(context, config, cluster, layers) {
+    cluster.get_rpc_server().register_handler(
+        kProbeEvaluationMethod, context.runtime.get_next_executor(), [this](const auto& request) {
+          return handle_probe(request.message.coordinator(), request.message.evaluation_id());
+        });
   }
 
   Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override {
@@ -57,8 +60,12 @@ class ClusterEvaluator final : public Evaluator {
                                                  JobContext job_context) {
     for (int attempt_count = 1;; ++attempt_count) {
       const PlacementPtr placement = cluster_.get_placement();
-      attempt.assignment = assign_shards(attempt.cut, *placement, cluster_.get_node_id(), config_,
-                                         context_.memory.get_limit_bytes());
+      attempt.assignment =
+          assign_shards(attempt.cut, *placement, cluster_.get_node_id(), config_,
+                        context_.memory.get_limit_bytes(), context_.workers.get_thread_count());
+      attempt.relay_groups = attempt.assignment.nodes.size() > config_.max_direct_shard_count
+                                 ? std::optional(RelayGroups(placement))
+                                 : std::nullopt;
       const bool is_local = attempt.assignment.nodes == std::vector{cluster_.get_node_id()};
       Result<Evaluation> result = co_await (is_local ? evaluate_locally(attempt, job_context)
                                                      : evaluate_remotely(attempt, job_context));
@@ -102,8 +109,17 @@ class ClusterEvaluator final : public Evaluator {
     return next_id_++;
   }
 
-  Task<RpcResult<wire::EvaluationProbeResponse>> handle_probe(std::uint64_t evaluation_id) {
+  Task<RpcResult<wire::EvaluationProbeResponse>> handle_probe(NodeId coordinator,
+                                                              std::uint64_t evaluation_id) {
     wire::EvaluationProbeResponse response;
+    if (coordinator != cluster_.get_node_id()) {
+      TRAFMAT_CO_ASSIGN(
+          const bool is_active,
+          co_await forwarded_probes_.run_task(
+              evaluation_id, probe_evaluation(cluster_, coordinator, coordinator, evaluation_id)));
+      response.set_is_active(is_active);
+      co_return response;
+    }
     const std::lock_guard lock(mutex_);
     response.set_is_active(active_ids_.contains(evaluation_id));
     co_return response;
@@ -119,6 +135,7 @@ class ClusterEvaluator final : public Evaluator {
   ClusterView& cluster_;
   LayerSource& layers_;
   ShardServer shard_server_;
+  SingleFlight<std::uint64_t, Result<bool>> forwarded_probes_;
 
   std::mutex mutex_;  // Guards the next two members.
   std::uint64_t next_id_ = generate_first_id();

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "cluster/relay_groups.h"
 #include "common/async.h"
 #include "common/cut.h"
 #include "common/result.h"
@@ -21,6 +22,12 @@ struct EvaluatorConfig {
   // A cut goes to the tile owners if they hold more than this many of its packets each. Calling
   // them all for a smaller cut costs more than reading it from the log.
   std::uint64_t min_owner_packets = std::uint64_t{1} << 18;
+  // A cut that is read from the log gets one node for this many packets per worker thread.
+  std::uint64_t log_packets_per_worker = std::uint64_t{1} << 22;
+  // With more shards than this, the coordinator and the reducers call only relays.
+  std::size_t max_direct_shard_count = kMaxDirectNodeCount;
+  // A relay takes over the links of its members if they have fewer than this on average.
+  std::size_t min_shard_link_count = std::size_t{1} << 14;
   // How long a failed attempt waits for the cluster to mark a node down and reassign its tiles.
   Duration placement_timeout = std::chrono::seconds(1);
   // Limits one evaluation, including its retries.

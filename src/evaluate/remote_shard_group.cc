@@ -1,30 +1,14 @@
 #include "evaluate/remote_shard_group.h"
 
 #include <algorithm>
-#include <span>
+#include <map>
 
 #include "evaluate/call_group.h"
+#include "evaluate/scan_calls.h"
 #include "evaluate/wire_format.h"
 #include "protocol/conversions.h"
 
 namespace trafmat {
-namespace {
-
-// Applies `decode` to the message of each response, on a worker.
-template <typename T, typename Response, typename Decoder>
-Task<Result<std::vector<T>>> decode_responses(std::vector<RpcResponse<Response>> responses,
-                                              JobContext context, Decoder decode) {
-  co_return co_await context.workers.run(context.priority, [&]() -> Result<std::vector<T>> {
-    std::vector<T> values;
-    for (const RpcResponse<Response>& response : responses) {
-      TRAFMAT_ASSIGN(T value, decode(response.message));
-      values.push_back(std::move(value));
-    }
-    return values;
-  });
-}
-
-}  // namespace
 
 Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   wire::EvaluationScanRequest request;
@@ -34,43 +18,101 @@ Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   *request.mutable_cut() = to_wire(attempt_.cut);
   *request.mutable_options() = encode_query_options(attempt_.options);
   request.set_priority(static_cast<std::uint32_t>(context_.priority));
-  const auto make_request = [&](std::size_t shard) -> const auto& {
-    request.set_tiles(encode_tile_set(attempt_.assignment.tiles[shard]));
-    return request;
+  request.set_parent(cluster_.get_node_id());
+  request.set_timeout_ms(get_timeout_ms());
+
+  const ShardAssignment& assignment = attempt_.assignment;
+  const auto encode_tiles = [&](NodeId node) {
+    return encode_tile_set(
+        assignment.tiles[std::ranges::find(assignment.nodes, node) - assignment.nodes.begin()]);
   };
-  TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
-                                        cluster_, attempt_.assignment.nodes, kScanShardMethod,
-                                        make_request, attempt_.deadline));
-  co_return co_await decode_responses<ShardReport>(std::move(responses), context_,
-                                                   decode_shard_report);
+  std::vector<ScanCall> calls;
+  for (const std::vector<NodeId>& group : group_nodes(assignment.nodes)) {
+    ScanCall call{choose_relay(group, cluster_.get_node_id()), request};
+    call.request.set_tiles(encode_tiles(call.node));
+    for (const NodeId node : group) {
+      if (node != call.node) {
+        wire::EvaluationScanRequest::Member& member = *call.request.add_members();
+        member.set_node(node);
+        member.set_tiles(encode_tiles(node));
+      }
+    }
+    calls.push_back(std::move(call));
+  }
+  TRAFMAT_CO_ASSIGN(ScanResults results, co_await run_scan_calls(cluster_, std::move(calls),
+                                                                 context_, attempt_.deadline));
+  shard_nodes_ = std::move(results.nodes);
+  co_return std::move(results.reports);
 }
 
 Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const ExchangeRound& round,
                                                                      bool is_last_round) {
-  const std::span<const NodeId> nodes = attempt_.assignment.nodes;
+  const auto reducers = std::span(shard_nodes_).first(round.get_reducer_count());
+  std::vector<std::vector<NodeId>> relays_by_reducer(reducers.size());
+  std::map<NodeId, wire::EvaluationRoute> routes;
+  for (const std::vector<NodeId>& group : group_nodes(shard_nodes_)) {
+    for (std::size_t reducer = 0; reducer < reducers.size(); ++reducer) {
+      const NodeId relay = choose_relay(group, reducers[reducer]);
+      relays_by_reducer[reducer].push_back(relay);
+      if (group.size() > 1) {
+        routes[relay].mutable_shard_nodes()->Assign(group.begin(), group.end());
+        routes[relay].add_reducer_indexes(reducer);
+      }
+    }
+  }
+
   const std::uint32_t top_count = attempt_.options.top_count;
-  wire::EvaluationReduceRequest request;
-  request.mutable_shard_nodes()->Add(nodes.begin(), nodes.end());
-  request.set_top_count(top_count);
-  request.set_count_unique_addresses(attempt_.options.count_unique_addresses);
-  request.set_priority(static_cast<std::uint32_t>(context_.priority));
-  request.set_timeout_ms(std::max(attempt_.deadline - Clock::now(), Duration::zero()) /
-                         std::chrono::milliseconds(1));
-  wire::EvaluationFetchRequest& fetch = *request.mutable_fetch();
+  wire::EvaluationReduceRequest common_request;
+  common_request.set_top_count(top_count);
+  common_request.set_count_unique_addresses(attempt_.options.count_unique_addresses);
+  common_request.set_priority(static_cast<std::uint32_t>(context_.priority));
+  wire::EvaluationFetchRequest& fetch = *common_request.mutable_fetch();
   fetch.set_evaluation_id(attempt_.evaluation_id);
   fetch.set_round_index(next_round_index_++);
   fetch.set_is_last_round(is_last_round);
+  fetch.set_timeout_ms(get_timeout_ms());
   *fetch.mutable_round() = encode_exchange_round(round);
-  const auto make_request = [&](std::size_t reducer) -> const auto& {
-    fetch.set_reducer_index(reducer);
+  const auto make_request = [&](std::size_t reducer) {
+    wire::EvaluationReduceRequest request = common_request;
+    request.mutable_fetch()->add_reducer_indexes(reducer);
+    for (const NodeId relay : relays_by_reducer[reducer]) {
+      request.add_shard_nodes(relay);
+      *request.add_routes() = routes[relay];
+    }
     return request;
   };
-  TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
-                                        cluster_, nodes.first(round.get_reducer_count()),
-                                        kReduceTotalsMethod, make_request, attempt_.deadline));
-  co_return co_await decode_responses<Rankers>(
-      std::move(responses), context_,
-      [top_count](const auto& message) { return decode_rankers(message, top_count); });
+  TRAFMAT_CO_ASSIGN(const auto responses,
+                    co_await CallGroup::call_nodes(cluster_, reducers, kReduceTotalsMethod,
+                                                   make_request, attempt_.deadline));
+  co_return co_await context_.workers.run(context_.priority, [&]() -> Result<std::vector<Rankers>> {
+    std::vector<Rankers> results;
+    for (const auto& response : responses) {
+      TRAFMAT_ASSIGN(Rankers rankers, decode_rankers(response.message, top_count));
+      results.push_back(std::move(rankers));
+    }
+    return results;
+  });
+}
+
+std::vector<std::vector<NodeId>> RemoteShardGroup::group_nodes(
+    std::span<const NodeId> nodes) const {
+  if (attempt_.relay_groups) {
+    return attempt_.relay_groups->group_nodes(nodes);
+  }
+  std::vector<std::vector<NodeId>> groups;
+  for (const NodeId node : nodes) {
+    groups.push_back({node});
+  }
+  return groups;
+}
+
+NodeId RemoteShardGroup::choose_relay(std::span<const NodeId> group, NodeId peer) const {
+  return attempt_.relay_groups ? attempt_.relay_groups->choose_relay(group, peer) : group.front();
+}
+
+std::uint32_t RemoteShardGroup::get_timeout_ms() const {
+  return std::max(attempt_.deadline - Clock::now(), Duration::zero()) /
+         std::chrono::milliseconds(1);
 }
 
 }  // namespace trafmat

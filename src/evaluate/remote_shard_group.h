@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "cluster/cluster_view.h"
@@ -15,6 +17,7 @@ struct EvaluationAttempt {
   Cut cut;
   QueryOptions options;
   ShardAssignment assignment;
+  std::optional<RelayGroups> relay_groups;  // If absent, every shard is called directly.
   TimePoint deadline;
 };
 
@@ -29,9 +32,14 @@ class RemoteShardGroup final : public ShardGroup {
                                                      bool is_last_round) override;
 
  private:
+  [[nodiscard]] std::vector<std::vector<NodeId>> group_nodes(std::span<const NodeId> nodes) const;
+  [[nodiscard]] NodeId choose_relay(std::span<const NodeId> group, NodeId peer) const;
+  [[nodiscard]] std::uint32_t get_timeout_ms() const;
+
   ClusterView& cluster_;
   EvaluationAttempt attempt_;
   JobContext context_;
+  std::vector<NodeId> shard_nodes_;  // Those of the assignment that kept a shard.
   std::uint32_t next_round_index_ = 0;
 };
 

@@ -45,7 +45,8 @@ ShardAssignment assign_evenly(std::vector<NodeId> nodes, NodeId coordinator,
 }  // namespace
 
 ShardAssignment assign_shards(const Cut& cut, const Placement& placement, NodeId coordinator,
-                              const EvaluatorConfig& config, std::size_t memory_limit_bytes) {
+                              const EvaluatorConfig& config, std::size_t memory_limit_bytes,
+                              std::uint32_t worker_count) {
   std::uint64_t tiled_packet_count = 0;
   for (const FeedRange& entry : cut) {
     if (entry.range.size() >= config.min_tiled_range_packets) {
@@ -57,7 +58,9 @@ ShardAssignment assign_shards(const Cut& cut, const Placement& placement, NodeId
       tiled_packet_count > std::min(nodes.size(), kMaxCountedOwners) * config.min_owner_packets) {
     return assign_to_owners(placement, coordinator);
   }
-  const std::size_t max_shard_packets = memory_limit_bytes / kMemoryBytesPerPacket + 1;
+  const std::size_t max_shard_packets = std::min(memory_limit_bytes / kMemoryBytesPerPacket,
+                                                 worker_count * config.log_packets_per_worker) +
+                                        1;
   return assign_evenly(std::move(nodes), coordinator, count_packets(cut) / max_shard_packets + 1);
 }
 

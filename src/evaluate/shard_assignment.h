@@ -17,10 +17,12 @@ struct ShardAssignment {
 };
 
 // Assigns a large cut to the tile owners. A cut that is small or that they do not hold is read from
-// the log by as few nodes of `memory_limit_bytes` as can hold it. The nodes are in cyclic id order
-// from `coordinator`, so that different coordinators prefer different reducers.
+// the log by as few nodes with `memory_limit_bytes` and `worker_count` as can hold it and evaluate
+// it promptly. The nodes are in cyclic id order from `coordinator`, so that different coordinators
+// prefer different reducers.
 [[nodiscard]] ShardAssignment assign_shards(const Cut& cut, const Placement& placement,
                                             NodeId coordinator, const EvaluatorConfig& config,
-                                            std::size_t memory_limit_bytes);
+                                            std::size_t memory_limit_bytes,
+                                            std::uint32_t worker_count = UINT32_MAX);
 
 }  // namespace trafmat

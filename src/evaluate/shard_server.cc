@@ -2,17 +2,20 @@
 
 #include <algorithm>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
-#include "common/future.h"
+#include "block/layer_codec.h"
 #include "evaluate/call_group.h"
+#include "evaluate/scan_relay.h"
 #include "evaluate/shard.h"
 #include "evaluate/shard_group.h"
+#include "evaluate/totals_outbox.h"
 #include "evaluate/totals_reducer.h"
 #include "evaluate/wire_format.h"
+#include "matrix/layer_sum.h"
 #include "protocol/conversions.h"
+#include "tile/parallel_layers.h"
 
 namespace trafmat {
 namespace {
@@ -22,6 +25,17 @@ constexpr std::uint64_t kMaxResponseEntryCount = kMaxRpcMessageBytes / 10;
 
 constexpr std::size_t kMinLargeRoundBytes = std::size_t{24} << 20;
 constexpr int kMaxLargeExchangeCount = 2;
+
+using FutureOutbox = Future<Result<TotalsOutbox>>;
+
+bool is_drained(const FutureOutbox& outbox) {
+  return outbox.is_ready() && outbox.get_value().ok() &&
+         outbox.get_value()->messages_by_reducer.empty();
+}
+
+SharedBytes encode_sum(const std::vector<LayerPtr>& layers) {
+  return encode_layer(*sum_layers(layers));
+}
 
 Error make_session_error(std::uint64_t evaluation_id) {
   return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} has no session", evaluation_id);
@@ -33,8 +47,8 @@ struct ShardServer::Round {
   std::uint32_t index = 0;
   ExchangeRound plan;
   Future<Result<MemoryReservation>> reducer_memory;  // For what the reducer on this node receives.
-  Future<Result<std::vector<TotalsMessages>>> messages;
-  std::set<std::uint32_t> served_reducers;
+  FutureOutbox shard_outbox;
+  std::optional<FutureOutbox> relay_outbox;
 };
 
 struct ShardServer::Session {
@@ -43,18 +57,22 @@ struct ShardServer::Session {
   bool is_scanned = false;
   bool has_large_rounds = false;
   std::shared_ptr<Round> round;  // The latest.
+  Future<bool> closure;
 };
 
-ShardServer::ShardServer(ServiceContext& context, ClusterView& cluster, LayerSource& layers)
+ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
+                         ClusterView& cluster, LayerSource& layers)
     : context_(context),
+      config_(config),
       cluster_(cluster),
       layers_(layers),
       executor_(context.runtime.get_next_executor()),
       session_gauge_(context.metrics.get_gauge("evaluation_sessions",
                                                "Shards held for distributed evaluations.")) {
   RpcServer& server = cluster.get_rpc_server();
-  server.register_handler(kScanShardMethod, executor_,
-                          [this](auto request) { return handle_scan(std::move(request.message)); });
+  server.register_handler(kScanShardMethod, executor_, [this](auto request) {
+    return handle_scan(std::move(request.message), std::move(request.attachments));
+  });
   server.register_handler(kFetchTotalsMethod, executor_, [this](auto request) {
     return handle_fetch(std::move(request.message));
   });
@@ -67,8 +85,8 @@ JobContext ShardServer::make_job_context(std::uint32_t wire_priority) const {
   return {context_.workers, context_.memory, decode_evaluation_priority(wire_priority)};
 }
 
-Task<RpcResult<wire::EvaluationScanResponse>> ShardServer::handle_scan(
-    wire::EvaluationScanRequest request) {
+Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
+    wire::EvaluationScanRequest request, Attachments encoded_layers) {
   const std::uint64_t evaluation_id = request.evaluation_id();
   const JobContext job_context = make_job_context(request.priority());
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
@@ -79,17 +97,31 @@ Task<RpcResult<wire::EvaluationScanResponse>> ShardServer::handle_scan(
     co_return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} is in use", evaluation_id);
   }
   session_gauge_.Increment();
-  spawn_task(executor_, monitor_coordinator(evaluation_id, request.coordinator()));
+  spawn_task(executor_, monitor_coordinator(evaluation_id, request.parent(), request.coordinator(),
+                                            session->closure));
 
   const Cut cut = from_wire(request.cut());
   const std::size_t scan_bytes =
       estimate_scan_bytes(context_.memory, count_packets(cut) / kTileCount * tiles.count());
   TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                     co_await reserve_memory(*session, scan_bytes));
+  std::optional<ScanRelay> relay;
+  if (!request.members().empty()) {
+    relay.emplace(cluster_, config_, job_context);
+  }
   TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
-                    co_await layers_.acquire_layers(cut, tiles, job_context.priority));
+                    co_await (relay ? relay->start_scans(layers_, request)
+                                    : layers_.acquire_layers(cut, tiles, job_context.priority)));
+  TRAFMAT_CO_TRY(co_await append_decoded_layers(std::move(encoded_layers), job_context, layers));
   if (!sessions_.contains(evaluation_id)) {
     co_return make_session_error(evaluation_id);
+  }
+  if (count_stored_links(layers) < request.returned_link_limit()) {
+    close_session(evaluation_id);
+    TRAFMAT_CO_ASSIGN(Attachments sums,
+                      co_await map_key_ranges<SharedBytes>(context_.workers, job_context.priority,
+                                                           std::move(layers), encode_sum));
+    co_return RpcResponse<wire::EvaluationScanResults>({}, std::move(sums));
   }
   session->shard.emplace(std::move(layers), options, job_context);
   TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
@@ -98,26 +130,33 @@ Task<RpcResult<wire::EvaluationScanResponse>> ShardServer::handle_scan(
   const std::size_t shard_count = kTileCount / std::max<std::size_t>(tiles.count(), 1);
   report.max_round_entry_count =
       std::min(report.max_round_entry_count, kMaxResponseEntryCount * shard_count);
-  co_return encode_shard_report(report);
+  if (relay) {
+    TRAFMAT_CO_ASSIGN(wire::EvaluationScanResults results,
+                      co_await relay->finish_scans(std::move(report)));
+    co_return results;
+  }
+  co_return encode_scan_results({{cluster_.get_node_id()}, {std::move(report)}});
 }
 
 Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
     wire::EvaluationFetchRequest request) {
   TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request));
-  co_await round->messages.wait_until(TimePoint::max());
-  Result<std::vector<TotalsMessages>>& messages = round->messages.get_value();
-  if (!messages.ok()) {
-    co_return messages.error();
+  const bool is_relayed = !request.route().shard_nodes().empty();
+  if (is_relayed && !round->relay_outbox) {
+    round->relay_outbox =
+        start_task(executor_, fetch_relayed_totals(cluster_, context_.memory, request));
   }
-  const std::uint32_t reducer = request.reducer_index();
-  if (reducer >= messages->size() || !round->served_reducers.insert(reducer).second) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "reducer_index={} is out of range or was already served", reducer);
+  const FutureOutbox outbox = is_relayed ? *round->relay_outbox : round->shard_outbox;
+  co_await outbox.wait_until(TimePoint::max());
+  if (!outbox.get_value().ok()) {
+    co_return outbox.get_value().error();
   }
-  if (request.is_last_round() && round->served_reducers.size() == messages->size()) {
+  RpcResult<wire::EvaluationFetchResponse> response = outbox.get_value()->take_messages(request);
+  if (request.is_last_round() && is_drained(round->shard_outbox) &&
+      (!round->relay_outbox || is_drained(*round->relay_outbox))) {
     close_session(request.evaluation_id());
   }
-  co_return RpcResponse<wire::EvaluationFetchResponse>({}, std::move((*messages)[reducer]));
+  co_return response;
 }
 
 Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
@@ -127,19 +166,28 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   TRAFMAT_CO_TRY(validate_query_options(options));
   const JobContext job_context = make_job_context(request.priority());
   const std::vector<NodeId> nodes(request.shard_nodes().begin(), request.shard_nodes().end());
+  if (request.routes_size() != request.shard_nodes_size()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "route_count={} must equal node_count={}",
+                         request.routes_size(), nodes.size());
+  }
+  const auto make_fetch = [&](std::size_t index) -> const auto& {
+    *request.mutable_fetch()->mutable_route() = request.routes(index);
+    return request.fetch();
+  };
   TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request.fetch()));
   co_await round->reducer_memory.wait_until(TimePoint::max());
   TRAFMAT_CO_ASSIGN(MemoryReservation reservation, std::move(round->reducer_memory.get_value()));
   TRAFMAT_CO_ASSIGN(auto responses,
                     co_await CallGroup::call_nodes(
-                        cluster_, nodes, kFetchTotalsMethod,
-                        [&](std::size_t) -> const auto& { return request.fetch(); },
-                        Clock::now() + std::chrono::milliseconds(request.timeout_ms())));
+                        cluster_, nodes, kFetchTotalsMethod, make_fetch,
+                        Clock::now() + std::chrono::milliseconds(request.fetch().timeout_ms())));
   TotalsMessages messages;
   std::size_t received_bytes = 0;  // The messages of this node's shard are already charged.
   for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const bool is_own_shard =
+        nodes[index] == cluster_.get_node_id() && request.routes(index).shard_nodes().empty();
     for (SharedBytes& message : responses[index].attachments) {
-      received_bytes += nodes[index] == cluster_.get_node_id() ? 0 : message.size();
+      received_bytes += is_own_shard ? 0 : message.size();
       messages.push_back(std::move(message));
     }
   }
@@ -161,7 +209,7 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
   if (latest && latest->index == request.round_index()) {
     return latest;
   }
-  if (latest && (request.round_index() < latest->index || !latest->messages.is_ready())) {
+  if (latest && (request.round_index() < latest->index || !latest->shard_outbox.is_ready())) {
     return make_error(ErrorCode::kInvalidArgument, "round_index={} arrived during round {}",
                       request.round_index(), latest->index);
   }
@@ -186,14 +234,23 @@ Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_
     reservation = co_await reserve_memory(*session, 2 * round_bytes);
   }
   if (!reservation.ok()) {
-    round->messages.set_value(reservation.error());
+    round->shard_outbox.set_value(reservation.error());
     round->reducer_memory.set_value(reservation.error());
     co_return;
   }
   reservation->shrink_to(round_bytes);
   round->reducer_memory.set_value(std::move(reservation));
-  round->messages.set_value(co_await session->shard->collect_totals(
-      round->plan, context_.memory.force_reserve(round_bytes)));
+  Result<std::vector<TotalsMessages>> messages = co_await session->shard->collect_totals(
+      round->plan, context_.memory.force_reserve(round_bytes));
+  if (!messages.ok()) {
+    round->shard_outbox.set_value(messages.error());
+    co_return;
+  }
+  TotalsOutbox outbox;
+  for (std::uint32_t reducer = 0; reducer < messages->size(); ++reducer) {
+    outbox.messages_by_reducer[reducer] = std::move((*messages)[reducer]);
+  }
+  round->shard_outbox.set_value(std::move(outbox));
 }
 
 Task<> ShardServer::wait_for_older_exchanges(const Session& session) {
@@ -225,13 +282,11 @@ Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& sessi
   }
 }
 
-Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId coordinator) {
-  while (true) {
-    co_await sleep_for(kEvaluationProbeInterval);
-    if (!sessions_.contains(evaluation_id)) {
-      co_return;
-    }
-    const Result<bool> is_active = co_await probe_evaluation(cluster_, coordinator, evaluation_id);
+Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId parent,
+                                        NodeId coordinator, Future<bool> closure) {
+  while (!co_await closure.wait_for(kEvaluationProbeInterval)) {
+    const Result<bool> is_active =
+        co_await probe_evaluation(cluster_, parent, coordinator, evaluation_id);
     if (!is_active.ok() || !*is_active) {
       close_session(evaluation_id);
       co_return;
@@ -242,6 +297,7 @@ Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId coor
 void ShardServer::close_session(std::uint64_t evaluation_id) {
   if (const auto entry = sessions_.extract(evaluation_id)) {
     session_gauge_.Decrement();
+    entry.mapped()->closure.set_value(true);
     if (entry.mapped()->shard) {
       entry.mapped()->shard->cancel_passes();
     }

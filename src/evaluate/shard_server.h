@@ -5,20 +5,23 @@
 #include <memory>
 
 #include "cluster/cluster_view.h"
+#include "common/future.h"
 #include "common/service_context.h"
+#include "evaluate/evaluator.h"
 #include "evaluate/job_context.h"
 #include "protocol/evaluate.pb.h"
 #include "tile/layer_source.h"
 
 namespace trafmat {
 
-// Serves this node's shard and reducer roles in evaluations that any node coordinates.
+// Serves this node's shard, relay and reducer roles in evaluations that any node coordinates.
 //
 // A session holds a shard from its scan until its last round has been fetched, or until its
 // coordinator no longer confirms that the evaluation is active.
 class ShardServer {
  public:
-  ShardServer(ServiceContext& context, ClusterView& cluster, LayerSource& layers);
+  ShardServer(ServiceContext& context, const EvaluatorConfig& config, ClusterView& cluster,
+              LayerSource& layers);
 
  private:
   struct Round;
@@ -26,7 +29,8 @@ class ShardServer {
 
   [[nodiscard]] JobContext make_job_context(std::uint32_t wire_priority) const;
 
-  Task<RpcResult<wire::EvaluationScanResponse>> handle_scan(wire::EvaluationScanRequest request);
+  Task<RpcResult<wire::EvaluationScanResults>> handle_scan(wire::EvaluationScanRequest request,
+                                                           Attachments encoded_layers);
   Task<RpcResult<wire::EvaluationFetchResponse>> handle_fetch(wire::EvaluationFetchRequest request);
   Task<RpcResult<wire::EvaluationReduceResponse>> handle_reduce(
       wire::EvaluationReduceRequest request);
@@ -39,10 +43,12 @@ class ShardServer {
   // Sessions hold memory while they wait for other nodes. To prevent a deadlock, this node's oldest
   // session exceeds the budget after a short wait.
   Task<Result<MemoryReservation>> reserve_memory(const Session& session, std::size_t byte_count);
-  Task<> monitor_coordinator(std::uint64_t evaluation_id, NodeId coordinator);
+  Task<> monitor_coordinator(std::uint64_t evaluation_id, NodeId parent, NodeId coordinator,
+                             Future<bool> closure);
   void close_session(std::uint64_t evaluation_id);
 
   ServiceContext& context_;
+  const EvaluatorConfig config_;
   ClusterView& cluster_;
   LayerSource& layers_;
   Executor executor_;

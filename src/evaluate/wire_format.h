@@ -15,7 +15,7 @@
 // return kInvalidArgument for a message that violates the invariants of its struct.
 namespace trafmat {
 
-inline constexpr RpcMethod<wire::EvaluationScanRequest, wire::EvaluationScanResponse>
+inline constexpr RpcMethod<wire::EvaluationScanRequest, wire::EvaluationScanResults>
     kScanShardMethod{"evaluate.scan", TrafficClass::kBulk};
 inline constexpr RpcMethod<wire::EvaluationFetchRequest, wire::EvaluationFetchResponse>
     kFetchTotalsMethod{"evaluate.fetch", TrafficClass::kBulk};

@@ -1,5 +1,8 @@
 #include "protocol/conversions.h"
 
+#include <array>
+#include <bit>
+
 namespace trafmat {
 
 wire::OffsetRange to_wire(OffsetRange range) {
@@ -29,13 +32,12 @@ Cut from_wire(const wire::Cut& message) {
   return cut;
 }
 
+// A bitset is an array of little-endian words, so tile T is bit T % 8 of byte T / 8.
+using TileBitmap = std::array<char, kTileCount / 8>;
+
 std::string encode_tile_set(const TileSet& tiles) {
-  std::string bitmap(kTileCount / 8, '\0');
-  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
-    bitmap[tile / 8] =
-        static_cast<char>(bitmap[tile / 8] | (static_cast<int>(tiles[tile]) << (tile % 8)));
-  }
-  return bitmap;
+  const auto bitmap = std::bit_cast<TileBitmap>(tiles);
+  return {bitmap.begin(), bitmap.end()};
 }
 
 Result<TileSet> decode_tile_set(std::string_view bitmap) {
@@ -43,11 +45,9 @@ Result<TileSet> decode_tile_set(std::string_view bitmap) {
     return make_error(ErrorCode::kInvalidArgument, "tile bitmap has size={}, expected {}",
                       bitmap.size(), kTileCount / 8);
   }
-  TileSet tiles;
-  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
-    tiles[tile] = ((bitmap[tile / 8] >> (tile % 8)) & 1) != 0;
-  }
-  return tiles;
+  TileBitmap bytes;
+  bitmap.copy(bytes.data(), bytes.size());
+  return std::bit_cast<TileSet>(bytes);
 }
 
 }  // namespace trafmat

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "cluster/relay_groups.h"
 #include "query/query_wire.h"
 #include "query/window_lookup.h"
 
@@ -56,6 +57,16 @@ std::size_t count_entry_bytes(const QueryOptions& options, const CutSummary& val
          value.windows.size() * (sizeof(Window) + sizeof(FeedRange));
 }
 
+bool uses_relays(const Placement& placement) {
+  return placement.nodes.size() > kMaxDirectNodeCount;
+}
+
+bool is_open(const Cut& cut) {
+  return std::ranges::any_of(cut, [](const FeedRange& entry) {
+    return entry.range.end != align_to_window(entry.range.end, kMinLevel);
+  });
+}
+
 std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value) {
   const std::array<std::uint64_t, 2> input = {hash, value};
   return XXH3_64bits(input.data(), sizeof(input));
@@ -87,7 +98,11 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
       kSummarizeCutMethod, executor_,
       [this](RpcRequest<wire::CutSummaryRequest> request) -> Task<RpcResult<wire::CutSummary>> {
         TRAFMAT_CO_ASSIGN(const CutSummaryRequest decoded, from_wire(request.message));
-        TRAFMAT_CO_ASSIGN(const CutSummaryPtr summary, co_await coordinate_request(decoded));
+        const NodeId coordinator = request.message.coordinator();
+        TRAFMAT_CO_ASSIGN(
+            const CutSummaryPtr summary,
+            co_await (coordinator == cluster_.get_node_id() ? coordinate_request(decoded)
+                                                            : relay_request(decoded, coordinator)));
         co_return to_wire(*summary);
       });
 }
@@ -158,17 +173,39 @@ Task<Result<CutSummaryPtr>> SummaryProvider::ask_coordinator(CutSummaryRequest r
     if (node == cluster_.get_node_id()) {
       break;
     }
-    const auto response = co_await cluster_.call(node, kSummarizeCutMethod, to_wire(request),
-                                                 {.timeout = config_.large_cut_timeout});
-    if (response) {
-      co_return from_wire(response->message);
-    }
-    if (response.error().code != ErrorCode::kUnavailable) {
-      co_return response.error();
+    const PlacementPtr placement = cluster_.get_placement();
+    const NodeId next_hop = uses_relays(*placement) ? RelayGroups(placement).choose_next_hop(
+                                                          cluster_.get_node_id(), node)
+                                                    : node;
+    Result<CutSummaryPtr> summary = co_await send_request(request, next_hop, node);
+    if (summary || summary.error().code != ErrorCode::kUnavailable) {
+      co_return summary;
     }
     failed_node = node;
   }
   co_return co_await coordinate_request(request);
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::send_request(const CutSummaryRequest& request,
+                                                          NodeId next_hop, NodeId coordinator) {
+  wire::CutSummaryRequest message = to_wire(request);
+  message.set_coordinator(coordinator);
+  TRAFMAT_CO_ASSIGN(const auto response,
+                    co_await cluster_.call(next_hop, kSummarizeCutMethod, message,
+                                           {.timeout = config_.large_cut_timeout}));
+  co_return from_wire(response.message);
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::relay_request(const CutSummaryRequest& request,
+                                                           NodeId coordinator) {
+  const Key key(request.cut, request.options);
+  if (CutSummaryPtr cached = find_cached_summary(key)) {
+    co_return cached;
+  }
+  TRAFMAT_CO_ASSIGN(CutSummaryPtr summary,
+                    co_await send_request(request, coordinator, coordinator));
+  cache_.insert_value(key, summary, count_entry_bytes(request.options, *summary));
+  co_return summary;
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::coordinate_request(const CutSummaryRequest& request) {
@@ -233,18 +270,25 @@ bool SummaryProvider::is_large(const CutSummaryRequest& request) const {
 // Rendezvous hashing: a change of placement moves only the cuts of the nodes that it affects.
 NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
                                            NodeId excluded_node) const {
+  const PlacementPtr placement = cluster_.get_placement();
+  // The large open cuts of a frontier have equal ends. With one coordinator they have the same
+  // relays, which read those ends from the log once.
+  const bool ignores_begins = uses_relays(*placement) && is_large(request) && is_open(request.cut);
   std::uint64_t cut_hash = 0;
   for (const auto& [feed, range] : request.cut) {
-    cut_hash = combine_hash(combine_hash(cut_hash + feed, range.begin), range.end);
+    cut_hash =
+        combine_hash(combine_hash(cut_hash + feed, ignores_begins ? 0 : range.begin), range.end);
   }
   if (is_large(request)) {
     cut_hash %= kLargeCutCoordinatorCount;
   } else if (request.cut.size() > kMaxNarrowCutFeedCount ||
              count_packets(request.cut) > kMaxNarrowCutPackets) {
     cut_hash %= kWideCutCoordinatorCount;
+  } else if (uses_relays(*placement) && !request.cut.empty()) {
+    // The coordinator then has a connection to the feed's leader and replicas.
+    cut_hash = kWideCutCoordinatorCount + request.cut.front().feed;
   }
   std::pair<std::uint64_t, NodeId> best = {0, cluster_.get_node_id()};
-  const PlacementPtr placement = cluster_.get_placement();
   for (const NodeId node : placement->get_eligible_nodes()) {
     if (node != excluded_node && placement->find_node(node)->dedicated_feeds.empty()) {
       best = std::max(best, {combine_hash(cut_hash, node), node});

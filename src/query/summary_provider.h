@@ -37,6 +37,9 @@ class SummaryProvider {
   Outcome share_request(PendingRequests& pending, const CutSummaryRequest& request,
                         Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest));
   Task<Result<CutSummaryPtr>> ask_coordinator(CutSummaryRequest request);
+  Task<Result<CutSummaryPtr>> send_request(const CutSummaryRequest& request, NodeId next_hop,
+                                           NodeId coordinator);
+  Task<Result<CutSummaryPtr>> relay_request(const CutSummaryRequest& request, NodeId coordinator);
   Task<Result<CutSummaryPtr>> coordinate_request(const CutSummaryRequest& request);
   Task<Result<CutSummaryPtr>> load_or_evaluate(CutSummaryRequest request);
   Task<Result<CutSummaryPtr>> admit_and_evaluate(CutSummaryRequest request);

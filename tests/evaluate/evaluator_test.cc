@@ -18,11 +18,21 @@ constexpr NodeId kFaultyNode = 2;
 
 enum class Fault : std::uint8_t { kNone, kStall, kExpired, kMissingLayer };
 
-// The matrix that every node serves, and a record of the requests.
+// The matrix that every node serves, and a record of the requests. The last layer belongs to the
+// last offset of the cut, and the others to the first.
 struct SharedMatrix {
+  [[nodiscard]] std::uint64_t count_packets() const {
+    std::uint64_t packet_count = 0;
+    for (const LayerPtr& layer : layers) {
+      packet_count += layer->count_packets();
+    }
+    return packet_count;
+  }
+
   std::vector<LayerPtr> layers;
   std::atomic<Fault> fault = Fault::kNone;  // Of kFaultyNode.
   std::atomic<int> request_count = 0;
+  std::atomic<int> tail_request_count = 0;
   std::atomic<int> held_layer_count = 0;
 };
 
@@ -30,10 +40,15 @@ class FakeLayerSource final : public LayerSource {
  public:
   FakeLayerSource(SharedMatrix& matrix, NodeId node) : matrix_(matrix), node_(node) {}
 
-  Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut /*cut*/, TileSet tiles,
+  Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles,
                                                      Priority /*priority*/) override {
     std::vector<LayerPtr> parts;
+    const bool has_tail = cut.front().range.contains(matrix_.count_packets() - 1);
+    matrix_.tail_request_count += has_tail ? 1 : 0;
     for (const LayerPtr& layer : matrix_.layers) {
+      if (&layer == &matrix_.layers.back() ? !has_tail : !cut.front().range.contains(0)) {
+        continue;
+      }
       const LayerPtr part = filter_layer(layer, tiles);
       ++matrix_.held_layer_count;
       parts.emplace_back(part.get(),
@@ -70,13 +85,17 @@ struct Services {
   std::unique_ptr<Evaluator> evaluator;
 };
 
+EvaluatorConfig make_config(Duration placement_timeout = std::chrono::seconds(60)) {
+  return {.min_tiled_range_packets = 1,
+          .min_owner_packets = 1000,
+          .placement_timeout = placement_timeout,
+          .timeout = std::chrono::hours(1)};
+}
+
 class EvaluatorTest : public testing::Test {
  protected:
-  explicit EvaluatorTest(Duration placement_timeout = std::chrono::seconds(60))
-      : config_{.min_tiled_range_packets = 1,
-                .min_owner_packets = 1000,
-                .placement_timeout = placement_timeout,
-                .timeout = std::chrono::hours(1)} {}
+  explicit EvaluatorTest(EvaluatorConfig config = make_config(), std::uint32_t node_count = 3)
+      : config_(config), node_count_(node_count) {}
 
   void generate_matrix(reference::Shape shape, std::size_t link_count) {
     matrix_.layers = reference::generate_layers(shape, 5, link_count, random_);
@@ -87,10 +106,7 @@ class EvaluatorTest : public testing::Test {
   }
 
   Future<Result<Summary>> start_evaluation(NodeId coordinator, const QueryOptions& options = {}) {
-    Cut cut(1);
-    for (const LayerPtr& layer : matrix_.layers) {
-      cut.front().range.end += layer->count_packets();
-    }
+    const Cut cut = {{0, {0, matrix_.count_packets()}}};
     TestNode& node = cluster_.get_node(coordinator);
     return start_task(
         node.context.runtime.get_next_executor(),
@@ -116,13 +132,15 @@ class EvaluatorTest : public testing::Test {
   }
 
   EvaluatorConfig config_;
+  std::uint32_t node_count_;
   std::mt19937_64 random_{8};
   SharedMatrix matrix_;
   // The small memory limit divides a full exchange into several rounds.
-  TestCluster cluster_{
-      {.memory_limit_bytes = std::size_t{4} << 20, .create_services = [this](TestNode& node) {
-         return std::make_shared<Services>(node, matrix_, config_);
-       }}};
+  TestCluster cluster_{{.node_count = node_count_,
+                        .memory_limit_bytes = std::size_t{4} << 20,
+                        .create_services = [this](TestNode& node) {
+                          return std::make_shared<Services>(node, matrix_, config_);
+                        }}};
 };
 
 TEST_F(EvaluatorTest, NodeWithoutFreeMemoryAdmitsOnlyItsOldestEvaluation) {
@@ -198,9 +216,102 @@ TEST_F(EvaluatorTest, MissingPacketsAreAnErrorInsteadOfAPartialSummary) {
   EXPECT_EQ(wait_for_result(start_evaluation(0)).error().code, ErrorCode::kInternal);
 }
 
+// The groups are {0, 3, 6}, {1, 4, 7} and {2, 5}.
+class RelayedEvaluatorTest : public EvaluatorTest {
+ protected:
+  RelayedEvaluatorTest() : EvaluatorTest(make_relayed_config(), 8) {}
+
+  static EvaluatorConfig make_relayed_config() {
+    EvaluatorConfig config = make_config();
+    config.min_owner_packets = 1;
+    config.max_direct_shard_count = 1;
+    return config;
+  }
+
+  // Returns the number of fetch requests that the evaluation caused on each node.
+  std::vector<double> count_fetches(NodeId coordinator, const QueryOptions& options = {}) {
+    const auto get_count = [this](NodeId node) {
+      return cluster_.get_node(node)
+          .context.metrics
+          .get_counter("rpc_requests_total", "RPC requests received.",
+                       {{"method", "evaluate.fetch"}})
+          .Value();
+    };
+    std::vector<double> counts(node_count_);
+    for (NodeId node = 0; node < node_count_; ++node) {
+      counts[node] = -get_count(node);
+    }
+    EXPECT_EQ(wait_for_result(start_evaluation(coordinator, options)).value(),
+              compute_expected(options));
+    for (NodeId node = 0; node < node_count_; ++node) {
+      counts[node] += get_count(node);
+    }
+    return counts;
+  }
+};
+
+TEST_F(RelayedEvaluatorTest, EveryShapeAndSizeIsExact) {
+  NodeId coordinator = 0;
+  for (const auto shape : {reference::Shape::kHeavyTailed, reference::Shape::kScan}) {
+    for (const std::size_t link_count : {20, 5'000, 14'000, 200'000}) {
+      generate_matrix(shape, link_count);
+      for (const QueryOptions& options : {QueryOptions{}, {.count_unique_addresses = true}}) {
+        EXPECT_EQ(wait_for_result(start_evaluation(coordinator++ % 7, options)).value(),
+                  compute_expected(options));
+      }
+    }
+  }
+  expect_layers_are_released();
+}
+
+TEST_F(RelayedEvaluatorTest, RelaysTakeOverSmallShards) {
+  generate_matrix(reference::Shape::kHeavyTailed, 2'000);
+  EXPECT_EQ(count_fetches(3), (std::vector<double>{0, 0, 0, 1, 1, 1, 0, 0}));
+}
+
+TEST_F(RelayedEvaluatorTest, MemberWithManyLinksKeepsItsShard) {
+  generate_matrix(reference::Shape::kScan, 400'000);
+  const TileSet tiles = cluster_.wait_until_converged()->get_owned_tiles(7);
+  for (LayerPtr& layer : matrix_.layers) {
+    layer = filter_layer(layer, tiles);
+  }
+  // Node 4 is called as a relay and as a shard.
+  EXPECT_EQ(count_fetches(3), (std::vector<double>{0, 0, 0, 1, 2, 1, 0, 1}));
+}
+
+TEST_F(RelayedEvaluatorTest, EachGroupReadsTheTailOnce) {
+  generate_matrix(reference::Shape::kScan, 50'000);
+  EXPECT_EQ(wait_for_result(start_evaluation(0)).value(), compute_expected());
+  EXPECT_EQ(matrix_.tail_request_count, 3);
+}
+
+TEST_F(RelayedEvaluatorTest, MembersKeepTheirShardsWhileAnotherGroupIsSlow) {
+  const auto result = start_stalled_evaluation(3);
+  EXPECT_FALSE(cluster_.get_node(0).run_blocking(result.wait_for(std::chrono::milliseconds(1500))));
+  matrix_.fault = Fault::kNone;
+  EXPECT_EQ(wait_for_result(result).value(), compute_expected());
+}
+
+TEST_F(RelayedEvaluatorTest, CrashOfARelayOrMemberIsRetried) {
+  const auto result_with_relay = start_stalled_evaluation(0);
+  const auto result_with_member = start_evaluation(3);
+  cluster_.stop_node(kFaultyNode);
+  EXPECT_EQ(wait_for_result(result_with_relay).value(), compute_expected());
+  EXPECT_EQ(wait_for_result(result_with_member).value(), compute_expected());
+  expect_layers_are_released();
+}
+
+TEST_F(RelayedEvaluatorTest, CrashedCoordinatorLeavesNoLayersHeld) {
+  static_cast<void>(start_stalled_evaluation(kFaultyNode));
+  cluster_.stop_node(kFaultyNode);
+  expect_layers_are_released();
+}
+
 class EvaluatorWithoutEtcdTest : public EvaluatorTest {
  protected:
-  EvaluatorWithoutEtcdTest() : EvaluatorTest(Duration::zero()) { cluster_.stop_etcd(); }
+  EvaluatorWithoutEtcdTest() : EvaluatorTest(make_config(Duration::zero())) {
+    cluster_.stop_etcd();
+  }
 };
 
 TEST_F(EvaluatorWithoutEtcdTest, PausedShardIsUnavailableAlthoughItIsNotMarkedDown) {

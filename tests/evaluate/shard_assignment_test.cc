@@ -23,12 +23,14 @@ Placement make_placement() {
 
 // Returns the assignment by coordinator 3, after checking that it partitions the tiles.
 ShardAssignment assign_windows(FeedId feed_count, int level, std::size_t memory_limit_bytes,
-                               const Placement& placement = make_placement()) {
+                               const Placement& placement = make_placement(),
+                               std::uint32_t worker_count = 8) {
   Cut cut;
   for (FeedId feed = 0; feed < feed_count; ++feed) {
     cut.push_back({feed, get_window_range(level, 1)});
   }
-  ShardAssignment assignment = assign_shards(cut, placement, 3, {}, memory_limit_bytes);
+  ShardAssignment assignment =
+      assign_shards(cut, placement, 3, {}, memory_limit_bytes, worker_count);
   EXPECT_EQ(assignment.tiles.size(), assignment.nodes.size());
   TileSet covered;
   for (const TileSet& tiles : assignment.tiles) {
@@ -52,6 +54,11 @@ TEST(ShardAssignmentTest, SmallOrUntiledCutStaysOnTheCoordinator) {
 
 TEST(ShardAssignmentTest, UntiledCutIsSpreadIfOneNodeCannotHoldIt) {
   EXPECT_EQ(assign_windows(20, 19, kSmallMemory).nodes, (std::vector<NodeId>{3, 5, 0}));
+}
+
+TEST(ShardAssignmentTest, UntiledCutIsSpreadIfNodesHaveFewWorkers) {
+  EXPECT_EQ(assign_windows(64, 19, kLargeMemory, make_placement(), 8).nodes.size(), 1);
+  EXPECT_EQ(assign_windows(64, 19, kLargeMemory, make_placement(), 2).nodes.size(), 4);
 }
 
 TEST(ShardAssignmentTest, UnformedClusterUsesTheCoordinator) {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "cluster/placement.h"
+
+namespace trafmat {
+
+// Up to this many nodes call each other directly.
+inline constexpr std::size_t kMaxDirectNodeCount = 48;
+
+// Divides the N configured nodes into about sqrt(N) groups of nearly equal size. Traffic between a
+// node and another group passes through a relay: that group's node at the same position. A node
+// thus has about 2 sqrt(N) peers. Failures change no group or position.
+class RelayGroups {
+ public:
+  explicit RelayGroups(PlacementPtr placement);
+
+  // Returns the non-empty groups of `nodes`. Groups and their nodes keep the order of `nodes`.
+  [[nodiscard]] std::vector<std::vector<NodeId>> group_nodes(std::span<const NodeId> nodes) const;
+
+  // Returns the node of `group`, which must not be empty, at or cyclically after `peer`'s position.
+  [[nodiscard]] NodeId choose_relay(std::span<const NodeId> group, NodeId peer) const;
+
+  // Returns the up relay for `destination` in the group of `source`, or `destination` if that is
+  // `source`.
+  [[nodiscard]] NodeId choose_next_hop(NodeId source, NodeId destination) const;
+
+ private:
+  [[nodiscard]] std::size_t get_index(NodeId node) const;
+
+  PlacementPtr placement_;
+  std::size_t group_count_;
+};
+
+}  // namespace trafmat
