@@ -171,6 +171,23 @@ class VerifiedMemberSource final : public ByteSource {
   bool has_warned_ = false;
 };
 
+// Tells corrupt gzip data from a .hdr stream that begins with the signature: the remaining header
+// fields have values that RFC 1952 defines, and most of the would-be statuses are undefined.
+bool resembles_gzip(ByteSpan bytes) {
+  constexpr std::size_t kHeaderBytes = 10;
+  if (bytes.size() < 2 * kHeaderBytes) {
+    return false;
+  }
+  const std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
+                          bytes.size() / sizeof(PacketHeader));
+  const auto undefined_count = std::ranges::count_if(headers, [](const PacketHeader& header) {
+    return header.status >= kHeaderStatusNames.size();
+  });
+  const bool has_known_flags = bytes[3] < 32 && (bytes[8] == 0 || bytes[8] == 2 || bytes[8] == 4);
+  const bool has_known_system = bytes[9] < 20 || bytes[9] == 255;
+  return has_known_flags && has_known_system && 2 * undefined_count >= std::ssize(headers);
+}
+
 }  // namespace
 
 Result<bool> has_gzip_signature(InputBuffer& input) {
@@ -191,14 +208,14 @@ Result<bool> has_gzip_content(InputBuffer& input) {
   while (!probe.empty()) {
     const Result<std::size_t> count = inflater.decompress_bytes(probe, output);
     if (!count.ok()) {
-      return false;
+      return resembles_gzip(input.get_bytes());
     }
     if (!inflater.is_within_member()) {
       return true;
     }
     has_output |= *count != 0;
   }
-  return has_output;
+  return has_output || resembles_gzip(input.get_bytes());
 }
 
 std::unique_ptr<ByteSource> make_gzip_source(InputBuffer compressed,

@@ -11,8 +11,8 @@ namespace trafmat {
 // Returns whether `input` starts with the gzip signature. Consumes nothing.
 Result<bool> has_gzip_signature(InputBuffer& input);
 
-// As has_gzip_signature(), but the first 4 KiB must also decompress. For formats whose
-// uncompressed data can begin with the signature.
+// As has_gzip_signature(), but the first 4 KiB must also decompress, or be implausible as
+// headers. For .hdr streams, which can begin with the signature.
 Result<bool> has_gzip_content(InputBuffer& input);
 
 // Keeps each compressed member in memory until its checksum is verified.

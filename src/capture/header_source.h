@@ -18,6 +18,7 @@ struct SflowStatistics {
   std::uint64_t missing_datagram_count = 0;
   std::uint64_t late_datagram_count = 0;       // Out of order.
   std::uint64_t duplicate_datagram_count = 0;  // Identical copies, which were discarded.
+  std::uint64_t headerless_sample_count = 0;   // Flow samples without a raw packet header record.
   // One packet in this many was sampled. 0 before the first flow sample.
   std::uint32_t min_sampling_rate = 0;
   std::uint32_t max_sampling_rate = 0;

@@ -110,6 +110,16 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
 Result<Input> Input::resolve(const std::string& name, std::optional<InputFormat> format) {
   Input input{.name = name};
   TRAFMAT_ASSIGN(input.kind, detect_kind(name));
+  // Any bytes are a valid .hdr stream, so only the name reveals this mistake.
+  for (const std::string_view suffix :
+       {".7z", ".bz2", ".lz4", ".tar", ".tar.gz", ".tgz", ".xz", ".zip", ".zst"}) {
+    if (name.ends_with(suffix)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "{}: {} files are not supported; unpack it, or pipe its content to standard input", name,
+          suffix);
+    }
+  }
   if (input.kind == InputKind::kUdpSocket) {
     input.format = InputFormat::kSflow;
   } else if (name.ends_with(".hdr") || name.ends_with(".hdr.gz")) {
@@ -149,6 +159,11 @@ std::vector<std::string> describe_losses(const InputStatistics& statistics) {
   if (sflow.malformed_datagram_count != 0) {
     losses.push_back(fmt::format("{} sFlow datagrams were malformed or truncated",
                                  sflow.malformed_datagram_count));
+  }
+  if (sflow.headerless_sample_count != 0) {
+    losses.push_back(
+        fmt::format("{} sFlow flow samples had no raw packet header and were not counted",
+                    sflow.headerless_sample_count));
   }
   if (sflow.ignored_packet_count != 0) {
     losses.push_back(fmt::format("{} packets were not sFlow version 5 from a permitted sender",

@@ -1,7 +1,10 @@
 #include "capture/interface_source.h"
 
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <pcap/pcap.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <chrono>
@@ -70,6 +73,22 @@ class InterfaceSource final : public HeaderSource {
   std::vector<PacketHeader> headers_;
 };
 
+// With generic or large receive offload, consecutive packets of a flow are captured as one.
+bool merges_received_packets(int socket, const std::string& name) {
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (ioctl(socket, SIOCGIFFLAGS, &request) != 0 || (request.ifr_flags & IFF_LOOPBACK) != 0) {
+    return false;
+  }
+  const auto read_setting = [&](std::uint32_t command) {
+    ethtool_value value{.cmd = command};
+    ifreq setting_request = request;
+    setting_request.ifr_data = reinterpret_cast<char*>(&value);
+    return ioctl(socket, SIOCETHTOOL, &setting_request) == 0 ? value.data : 0;
+  };
+  return read_setting(ETHTOOL_GGRO) != 0 || (read_setting(ETHTOOL_GFLAGS) & ETH_FLAG_LRO) != 0;
+}
+
 }  // namespace
 
 bool is_network_interface(const std::string& name) {
@@ -93,6 +112,12 @@ Result<std::unique_ptr<HeaderSource>> open_interface_source(const std::string& n
     return make_error(ErrorCode::kIoError, "cannot capture: {}: {}{}", pcap_statustostr(code),
                       pcap_geterr(handle.get()),
                       code == PCAP_ERROR_PERM_DENIED ? "; CAP_NET_RAW is required" : "");
+  }
+  if (merges_received_packets(pcap_fileno(handle.get()), name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "receive offload merges packets, so too few would be counted; run `ethtool "
+                      "-K {} gro off lro off`",
+                      name);
   }
   if (pcap_setnonblock(handle.get(), 1, message.data()) != 0) {
     return make_error(ErrorCode::kIoError, "cannot capture: {}", message.data());

@@ -14,20 +14,29 @@ bool is_pcap_magic(std::uint32_t magic) {
   return magic == kMicrosecondMagic || magic == kNanosecondMagic;
 }
 
+bool is_magic_of_either_order(std::uint32_t magic) {
+  return is_pcap_magic(magic) || is_pcap_magic(boost::endian::endian_reverse(magic));
+}
+
+bool is_file_header(ByteSpan bytes) {
+  return is_magic_of_either_order(load_unaligned<std::uint32_t>(bytes.data()));
+}
+
+// Also reads concatenated files, as `zcat *.pcap.gz` writes them.
 class PcapParser final : public CaptureParser {
  public:
-  explicit PcapParser(bool is_big_endian) { set_big_endian(is_big_endian); }
-
   Status parse_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) override {
-    if (!has_file_header_) {
-      if (bytes.size() < kFileHeaderBytes) {
-        return {};
-      }
-      TRAFMAT_TRY(parse_file_header(bytes));
-      bytes = bytes.subspan(kFileHeaderBytes);
-    }
     while (bytes.size() >= kRecordHeaderBytes) {
       const std::size_t captured_bytes = load_field<std::uint32_t>(bytes, 8);
+      // Where a record has its length, a file header has a reserved field that is 0.
+      if (!has_file_header_ || (captured_bytes == 0 && is_file_header(bytes))) [[unlikely]] {
+        if (bytes.size() < kFileHeaderBytes) {
+          break;
+        }
+        TRAFMAT_TRY(parse_file_header(bytes));
+        bytes = bytes.subspan(kFileHeaderBytes);
+        continue;
+      }
       if (captured_bytes > kMaxPacketBytes) {
         // The message omits the length, which is packet data if the previous length was wrong.
         return make_error(ErrorCode::kInvalidArgument,
@@ -44,6 +53,7 @@ class PcapParser final : public CaptureParser {
 
  private:
   Status parse_file_header(ByteSpan header) {
+    set_big_endian(!is_pcap_magic(load_unaligned<std::uint32_t>(header.data())));
     if (const auto version = load_field<std::uint16_t>(header, 4); version != 2) {
       return make_error(ErrorCode::kInvalidArgument, "unsupported pcap major version {}", version);
     }
@@ -60,9 +70,7 @@ class PcapParser final : public CaptureParser {
 }  // namespace
 
 std::unique_ptr<CaptureParser> make_pcap_parser(std::uint32_t magic) {
-  const bool is_big_endian = is_pcap_magic(boost::endian::endian_reverse(magic));
-  return is_big_endian || is_pcap_magic(magic) ? std::make_unique<PcapParser>(is_big_endian)
-                                               : nullptr;
+  return is_magic_of_either_order(magic) ? std::make_unique<PcapParser>() : nullptr;
 }
 
 }  // namespace trafmat

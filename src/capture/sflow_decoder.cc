@@ -120,9 +120,14 @@ bool SflowDecoder::decode_flow_sample(ByteReader sample, bool is_expanded,
         statistics_.min_sampling_rate == 0 ? rate : std::min(statistics_.min_sampling_rate, rate);
     statistics_.max_sampling_rate = std::max(statistics_.max_sampling_rate, rate);
   }
-  return visit_elements(sample, [&](std::uint32_t format, ByteReader record) {
+  const std::size_t initial_count = headers.size();
+  const bool is_well_formed = visit_elements(sample, [&](std::uint32_t format, ByteReader record) {
     return format != kRawPacketHeaderRecord || decode_header_record(record, headers);
   });
+  if (is_well_formed && headers.size() == initial_count) {
+    ++statistics_.headerless_sample_count;
+  }
+  return is_well_formed;
 }
 
 void SflowDecoder::track_sequence(std::string_view agent, std::uint32_t sequence) {

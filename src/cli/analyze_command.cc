@@ -71,8 +71,21 @@ struct AnalyzeCommand {
                                          : print_report(inputs, crypto_pan.get());
   }
 
+  Status check_output_path() const {
+    std::vector<std::string> read_paths = input_names;
+    read_paths.push_back(key_path);
+    for (const std::string& path : read_paths) {
+      if (std::error_code ignored; std::filesystem::equivalent(path, output_path, ignored)) {
+        return make_error(ErrorCode::kInvalidArgument, "--output={} would replace {}", output_path,
+                          path);
+      }
+    }
+    return {};
+  }
+
   Status write_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan) const {
     TRAFMAT_ASSIGN(const ExportOptions options, parse_export_options(parameters));
+    TRAFMAT_TRY(check_output_path());
     return write_export(output_path, [&](ExportOutput& output) {
       return export_inputs(inputs, crypto_pan, options, input_options.thread_count, output);
     });

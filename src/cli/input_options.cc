@@ -48,6 +48,7 @@ boost::json::object convert_input_statistics(const Input& input,
                        {"late_datagrams", sflow->late_datagram_count},
                        {"duplicate_datagrams", sflow->duplicate_datagram_count},
                        {"malformed_datagrams", sflow->malformed_datagram_count},
+                       {"headerless_samples", sflow->headerless_sample_count},
                        {"ignored_packets", sflow->ignored_packet_count}};
   }
   return output;

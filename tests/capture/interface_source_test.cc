@@ -1,5 +1,9 @@
 #include "capture/interface_source.h"
 
+#include <fcntl.h>
+#include <linux/ethtool.h>
+#include <linux/if_tun.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sched.h>
@@ -63,6 +67,27 @@ TEST(InterfaceSourceTest, ReportsKernelDrops) {
     // The kernel counts a loopback packet once in each direction.
     EXPECT_GE(input.statistics.kernel_drop_count, kPacketCount - input.headers.size());
   });
+}
+
+TEST(InterfaceSourceTest, RefusesAnInterfaceThatMergesPackets) {
+  std::jthread([] {
+    const FileDescriptor device(unshare(CLONE_NEWNET) == 0 ? open("/dev/net/tun", O_RDWR) : -1);
+    ifreq request{.ifr_ifrn = {"tap0"}};
+    request.ifr_flags = IFF_TAP;
+    if (ioctl(device.get(), TUNSETIFF, &request) != 0) {
+      GTEST_SKIP() << "requires CAP_SYS_ADMIN and /dev/net/tun";
+    }
+    const FileDescriptor control = open_loopback_socket();
+    request.ifr_flags = IFF_UP;
+    ASSERT_EQ(ioctl(control.get(), SIOCSIFFLAGS, &request), 0);
+    const StopFlag stop = true;
+    for (const std::uint32_t has_offload : {1, 0}) {
+      ethtool_value setting{ETHTOOL_SGRO, has_offload};
+      request.ifr_data = reinterpret_cast<char*>(&setting);
+      ASSERT_EQ(ioctl(control.get(), SIOCETHTOOL, &request), 0);
+      EXPECT_EQ(open_interface_source("tap0", stop, 1 << 20).ok(), has_offload == 0);
+    }
+  }).join();
 }
 
 }  // namespace

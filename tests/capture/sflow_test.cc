@@ -57,6 +57,16 @@ TEST(SflowTest, TruncatedDatagramKeepsEarlierRecords) {
   }
 }
 
+TEST(SflowTest, ReportsSamplesWithOnlyDecodedFields) {
+  const std::string ipv4_record = make_sflow_element(3, encode_u32({40, 6, 1, 9, 0, 0, 0, 0}));
+  const DecodedInput input = decode_datagrams(
+      {make_sflow_datagram(1, 1,
+                           {make_sflow_flow_sample(1, {ipv4_record}),
+                            make_sflow_flow_sample(1, {ipv4_record, make_record(1)})})});
+  EXPECT_EQ(input.headers.size(), 1U);
+  EXPECT_EQ(get_sflow_statistics(input).headerless_sample_count, 1U);
+}
+
 TEST(SflowTest, CountsSequenceGapsPerAgent) {
   std::vector<std::string> datagrams = {"not sFlow"};
   for (const auto& [agent, sequence] :

@@ -84,6 +84,17 @@ TEST(StreamSourceTest, TruncatedFileGivesCompletePackets) {
   }
 }
 
+TEST(StreamSourceTest, ReadsConcatenatedPcapFiles) {
+  const std::string files = make_pcap_file({make_ipv4_frame(1, 2), ""}) + make_pcap_file({}) +
+                            make_pcap_file({make_ipv4_header(3, 4)}, 101);
+  for (const std::size_t read_size : {1, 4096}) {
+    const DecodedInput input = decode_input(files, InputFormat::kPcap, read_size);
+    ASSERT_OK(input.status);
+    EXPECT_THAT(input.headers,
+                ElementsAre(PacketHeader{1, 2, 0}, PacketHeader{0, 0, 3}, PacketHeader{3, 4, 0}));
+  }
+}
+
 TEST(StreamSourceTest, ReadsRecordLargerThanBuffer) {
   const std::string large_packet = make_ipv4_frame(1, 2) + std::string(900'000, 'x');
   const DecodedInput input =
@@ -176,6 +187,14 @@ TEST(StreamSourceTest, HdrStreamMayBeginWithGzipSignature) {
   ambiguous.resize(round_up(ambiguous.size(), sizeof(PacketHeader)));
   EXPECT_EQ(encode_headers(decode_input(ambiguous, InputFormat::kHdr, SIZE_MAX, "a.hdr")),
             ambiguous);
+}
+
+TEST(StreamSourceTest, GzipWithEarlyCorruptionIsNotTakenForHeaders) {
+  std::string file = compress_gzip(make_random_bytes(900));
+  file[100] ^= 1;
+  const DecodedInput input = decode_input(file, InputFormat::kHdr);
+  EXPECT_TRUE(input.headers.empty());
+  EXPECT_FALSE(input.status.ok());
 }
 
 TEST(StreamSourceTest, PartialHdrRecordIsTruncated) {

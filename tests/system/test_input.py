@@ -145,6 +145,17 @@ def test_analyze_shows_real_addresses_only_on_request(tmp_path):
     assert "198.51.100.2" in run_trafmat(*arguments, "--real-addresses").stdout
 
 
+def test_export_does_not_replace_its_input_or_key(tmp_path):
+    contents = {"a.hdr": bytes(9), "key": bytes(32)}
+    for name, content in contents.items():
+        (tmp_path / name).write_bytes(content)
+    for name, content in contents.items():
+        result = run_trafmat("analyze", "--key-file", "key", "--export", "csv", "--output",
+                             tmp_path / name, "a.hdr", cwd=tmp_path, check=False)
+        assert "would replace" in result.stderr
+        assert (tmp_path / name).read_bytes() == content
+
+
 def test_same_file_resumes_and_other_inputs_append(start_cluster, tmp_path):
     cluster = start_cluster()
     headers, other_headers = make_headers(1, 300_000), make_headers(2, 400_000)
@@ -261,7 +272,8 @@ def test_only_a_usable_input_fences_the_collector(start_cluster, start_collector
     (tmp_path / "text").write_text("x" * 100)
     (tmp_path / "usb").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 189))
     causes = {"absent": "No such file", "text": "not a pcap", "usb": "link type 189",
-              ".": "Is a directory"}
+              ".": "Is a directory", "a.hdr.zst": ".zst files are not supported"}
+    (tmp_path / "a.hdr.zst").write_bytes(bytes(90))
     for name, cause in causes.items():
         result = run_collect(cluster, tmp_path / name, check=False)
         assert result.returncode == 1
