@@ -1,28 +1,24 @@
 #include "ingest/leader_channel.h"
 
-#include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "common/future.h"
+#include "common/retry.h"
 
 namespace trafmat {
 namespace {
 
 constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(100);
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(80);
 
 }  // namespace
 
 Task<Result<RpcPayload>> LeaderChannel::send_with_retry(Call call, RetryPredicate should_retry) {
-  Result<RpcPayload> response = co_await send_once(call, /*is_retry=*/false);
-  Duration delay = kMinRetryDelay;
-  while (!response.ok() && is_retryable(response.error().code) && should_retry(response.error())) {
-    co_await sleep_for(delay);
-    delay = std::min(2 * delay, kMaxRetryDelay);
-    response = co_await send_once(call, /*is_retry=*/true);
-  }
-  co_return response;
+  bool is_retry = false;
+  co_return co_await retry_with_backoff(
+      kMaxRetryDelay, [&] { return send_once(call, std::exchange(is_retry, true)); },
+      [&](const Error& error, Duration) { return should_retry(error); });
 }
 
 Task<Result<RpcPayload>> LeaderChannel::send_once(const Call& call, bool is_retry) {

@@ -43,10 +43,7 @@ void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
       std::vector<CopyState> copies = list_copies(request.segment, request.copy_limit);
       std::erase_if(copies,
                     [&](const CopyState& copy) { return copy.id.log != request.segment.log; });
-      // A disk with a failed fdatasync is still read, but repair must not rely on its copies.
-      for (CopyState& copy : copies) {
-        copy.is_corrupt = copy.is_corrupt || failure_.has_value();
-      }
+      mark_corrupt_after_disk_failure(copies);
       return respond(ReplicaResponse{.incarnation = incarnation_, .copies = std::move(copies)});
     }
     case ReplicaOperation::kProbe:
@@ -146,9 +143,18 @@ Result<ReplicaResponse> Replica::fence_copy(const ReplicaRequest& request) {
     return response;
   }
   response.copies.push_back(copy.state);
-  // Otherwise a transfer to a failed disk would succeed by having nothing to write.
-  response.copies.back().is_corrupt |= failure_.has_value() && !expects_open;
+  if (!expects_open) {
+    mark_corrupt_after_disk_failure(response.copies);
+  }
   return response;
+}
+
+// A disk with a failed fdatasync is still read, but repair must neither rely on its copies nor
+// complete a transfer to it by having nothing to write.
+void Replica::mark_corrupt_after_disk_failure(std::vector<CopyState>& copies) const {
+  for (CopyState& copy : copies) {
+    copy.is_corrupt |= failure_.has_value();
+  }
 }
 
 Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {

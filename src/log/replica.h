@@ -75,6 +75,7 @@ class Replica {
   Status check_not_ahead(const ReplicaRequest& request) const;
   Status check_appendable(const ReplicaRequest& request) const;
   Result<ReplicaResponse> fence_copy(const ReplicaRequest& request);
+  void mark_corrupt_after_disk_failure(std::vector<CopyState>& copies) const;
   Result<Copy*> admit_write(const ReplicaRequest& request);
   Result<Copy*> admit_creation(const ReplicaRequest& request);
   Copy& find_or_add_copy(SegmentId id);

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "query/retry.h"
+#include "common/retry.h"
 
 namespace trafmat {
 namespace {

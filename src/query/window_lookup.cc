@@ -1,6 +1,6 @@
 #include "query/window_lookup.h"
 
-#include "query/retry.h"
+#include "common/retry.h"
 
 namespace trafmat {
 namespace {
