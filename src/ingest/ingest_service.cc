@@ -33,6 +33,24 @@ Result<std::vector<BatchEntry>> parse_batch_entries(const wire::CheckBatchesRequ
   return entries;
 }
 
+Status check_not_retired(const Placement& placement, FeedId feed) {
+  if (const FeedInfo* info = placement.find_feed(feed); info != nullptr && info->is_retired) {
+    return make_error(ErrorCode::kNotFound, "feed={} is retired", feed);
+  }
+  return {};
+}
+
+// Returns `refusal` unless `batches` begin with duplicates. A sender whose acknowledgement was lost
+// would otherwise send them to another feed.
+Task<RpcResult<wire::BatchDecision>> acknowledge_only_duplicates(
+    FeedLeader& leader, std::span<const BatchEntry> batches, Error refusal) {
+  TRAFMAT_CO_ASSIGN(auto decision, co_await leader.check_batches(batches));
+  if (decision.duplicate_count() == 0) {
+    co_return refusal;
+  }
+  co_return decision;
+}
+
 // A larger window lets a fast feed overlap more transfers, but its frames wait in this node's
 // memory.
 std::size_t choose_window_bytes(std::size_t budget_bytes) {
@@ -84,6 +102,7 @@ Task<RpcResult<wire::OpenSessionResponse>> IngestService::open_session(
     RpcRequest<wire::OpenSessionRequest> request) {
   const FeedId feed = request.message.feed();
   TRAFMAT_CO_ASSIGN(const auto leader, co_await acquire_leader(feed, *request.caller));
+  TRAFMAT_CO_TRY(check_not_retired(*cluster_.get_placement(), feed));
   if (request.message.has_key_fingerprint()) {
     TRAFMAT_CO_TRY(check_key_fingerprint(request.message.key_fingerprint()));
   }
@@ -104,6 +123,10 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_frame(
   const auto parse = [&] { return parse_valid_frame(bytes); };
   TRAFMAT_CO_ASSIGN(const FrameView frame,
                     co_await run_ingest_job(context_.workers, bytes.size(), parse));
+  if (const Status status = check_not_retired(*cluster_.get_placement(), request.message.feed());
+      !status) {
+    co_return co_await acknowledge_only_duplicates(*leader, frame.batches, status.error());
+  }
   TRAFMAT_CO_ASSIGN(auto decision, co_await leader->append_frame(request.message, frame, bytes));
   co_return decision;
 }
@@ -113,6 +136,10 @@ Task<RpcResult<wire::BatchDecision>> IngestService::check_batches(
   TRAFMAT_CO_ASSIGN(const auto leader,
                     co_await acquire_leader(request.message.feed(), *request.caller));
   TRAFMAT_CO_ASSIGN(const auto entries, parse_batch_entries(request.message));
+  if (const Status status = check_not_retired(*cluster_.get_placement(), request.message.feed());
+      !status) {
+    co_return co_await acknowledge_only_duplicates(*leader, entries, status.error());
+  }
   TRAFMAT_CO_ASSIGN(auto decision, co_await leader->check_batches(entries));
   co_return decision;
 }
@@ -141,9 +168,6 @@ Task<Result<std::shared_ptr<FeedLeader>>> IngestService::acquire_leader(FeedId f
   }
   const PlacementPtr placement = cluster_.get_placement();
   const FeedInfo* info = placement->find_feed(feed);
-  if (info != nullptr && info->is_retired) {
-    co_return make_error(ErrorCode::kNotFound, "feed={} is retired", feed);
-  }
   const bool is_assigned = info != nullptr && info->leader == cluster_.get_node_id();
   const TimePoint deadline = Clock::now() + kTakeoverTimeout;
   while (!leaders_.contains(feed)) {
