@@ -38,6 +38,17 @@ class Sha256 {
                                                                    &EVP_MD_CTX_free};
 };
 
+// Returns the non-empty ones of missing_feeds and silent_feeds.
+json::object convert_feed_lists(const ResponseHeaders& headers) {
+  json::object lists;
+  for (const std::string kind : {"missing", "silent"}) {
+    if (const auto header = headers.find("trafmat-" + kind + "-feeds"); header != headers.end()) {
+      lists[kind + "_feeds"] = json::parse("[" + header->second + "]");
+    }
+  }
+  return lists;
+}
+
 json::object convert_export_headers(const ResponseHeaders& headers) {
   const auto level = json::parse(headers.at("trafmat-level")).to_number<int>();
   json::array windows;
@@ -57,6 +68,8 @@ json::object convert_export_headers(const ResponseHeaders& headers) {
     manifest["valid_packets"] = std::stoull(headers.at("trafmat-packets"));
     manifest["unique_links"] = std::stoull(headers.at("trafmat-links"));
   }
+  const json::object feed_lists = convert_feed_lists(headers);
+  manifest.insert(feed_lists.begin(), feed_lists.end());
   return manifest;
 }
 
@@ -69,6 +82,9 @@ void print_export_summary(const ResponseHeaders& headers, std::uint64_t byte_cou
   fmt::print(stderr, "exported {}{}\nlevel {}, {}; valid offsets by feed: {}\n", totals,
              format_byte_size(byte_count), headers.at("trafmat-level"), headers.at("trafmat-state"),
              headers.at("trafmat-cut"));
+  for (const auto& list : convert_feed_lists(headers)) {
+    fmt::print(stderr, "{}: {}\n", list.key_c_str(), format_cell(list.value()));
+  }
 }
 
 struct ExportCommand {

@@ -85,8 +85,12 @@ struct ExploreService::State {
   Task<Status> export_summed_cut(const ResolvedCut& cut, const ExportOptions& options,
                                  ExportSink& sink) {
     boost::json::object description;
-    append_cut_json({.level = cut.level, .is_open = cut.is_open, .windows = cut.windows},
-                    description);
+    append_cut_json(cut, description);
+    // The bytes of an export do not depend on when, or by which selector, its cut was requested.
+    description.stable_erase("silent_feeds");
+    if (cut.missing_feeds && cut.missing_feeds->empty()) {
+      description.stable_erase("missing_feeds");
+    }
     ClusterLinkReader reader(cluster, cut.get_cut(), options.selection, jobs);
     Status status =
         co_await export_matrix(reader, options.format, std::move(description), jobs, sink);

@@ -33,6 +33,12 @@ Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_finger
       {"Trafmat-Cut", absl::StrJoin(running.cut.windows, ",", append_window_range)},
       {"Trafmat-Key-Fingerprint", fmt::format("{:016x}", key_fingerprint)},
       {"Trafmat-Estimated-Bytes", std::to_string(size.estimated_bytes)}};
+  for (const auto& [name, feeds] : {std::pair("Trafmat-Missing-Feeds", running.cut.missing_feeds),
+                                    {"Trafmat-Silent-Feeds", running.cut.silent_feeds}}) {
+    if (feeds && !feeds->empty()) {
+      response.headers[name] = absl::StrJoin(*feeds, ",");
+    }
+  }
   if (size.totals) {
     response.headers["Trafmat-Packets"] = std::to_string(size.totals->packet_count);
     response.headers["Trafmat-Links"] = std::to_string(size.totals->link_count);
