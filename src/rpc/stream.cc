@@ -98,6 +98,12 @@ Task<Result<Stream>> Stream::connect(std::string address, TlsContext tls, Durati
   TRAFMAT_CO_ASSIGN(const auto endpoints, co_await resolve_address(target));
   Result<Stream> stream;
   for (const tcp::endpoint& endpoint : endpoints) {
+    // No server accepts this, but the token and real addresses would be sent before it refuses.
+    if (!tls && !endpoint.address().is_loopback()) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "address={} is not a loopback address, so it requires TLS; set ca_file",
+                           address);
+    }
     stream = co_await connect_endpoint(endpoint, "connect to " + address, deadline);
     if (stream.ok()) {
       break;

@@ -1,5 +1,6 @@
 """HTTP requests that fail over between the nodes of a cluster."""
 
+import ipaddress
 import json
 import random
 import re
@@ -7,6 +8,7 @@ import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, BinaryIO, TypeVar
+from urllib.parse import urlsplit
 
 import urllib3
 
@@ -27,6 +29,14 @@ def _is_certificate_error(error: Exception) -> bool:
         isinstance(cause, (ssl.SSLCertVerificationError, ValueError)) for cause in error.args)
 
 
+def _is_loopback_url(url: str) -> bool:
+    host = urlsplit(url).hostname or ""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 class Transport:
     """Uses one node until it fails, then the next. Thread-safe. Requests must be idempotent."""
 
@@ -34,6 +44,9 @@ class Transport:
                  response_timeout: float, retry_timeout: float) -> None:
         if not urls or not all(re.fullmatch(r"https?://[^/]+/?", url) for url in urls):
             raise ValueError(f"urls={urls} must be of the form http[s]://HOST:PORT")
+        for url in urls:
+            if url.startswith("http:") and not _is_loopback_url(url):
+                raise ValueError(f"url={url} is not a loopback address, so it requires https")
         if token is not None and not re.fullmatch(r"[!-~]+", token):
             raise ValueError("token must consist of printable ASCII characters")
         self._urls = [url.rstrip("/") for url in urls]
