@@ -171,6 +171,8 @@ paths:
               description: FEED:VALID_BEGIN-VALID_END for each window, separated by commas
               required: true
               schema: {type: string}
+            Trafmat-Missing-Feeds: {description: Comma-separated; absent if empty, schema: {type: string}}
+            Trafmat-Silent-Feeds: {description: Comma-separated; absent if empty, schema: {type: string}}
             Trafmat-Packets: {description: Absent for tar, schema: {$ref: "#/components/schemas/Count"}}
             Trafmat-Links: {description: Absent for tar, schema: {$ref: "#/components/schemas/Count"}}
             Trafmat-Key-Fingerprint: {required: true, schema: {type: string}}
@@ -286,6 +288,29 @@ paths:
       summary: Retire a feed permanently. Needs the role operator.
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The addresses of the nodes that have ever joined. Any credential may read them.
+      responses:
+        "200":
+          description: The nodes, as in cluster.json
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, http_address, rpc_address]
+                      properties:
+                        id: {type: integer}
+                        http_address: {type: string}
+                        rpc_address: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node}/drain:
     parameters:

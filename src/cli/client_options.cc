@@ -1,6 +1,7 @@
 #include "cli/client_options.h"
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
 
 #include "common/file.h"
 #include "common/text.h"
@@ -21,9 +22,17 @@ void ClientOptions::add_options(CLI::App& command) {
       ->capture_default_str();
 }
 
+Result<Duration> ClientOptions::parse_retry_timeout() const {
+  if (retry_timeout == "unlimited") {
+    return Duration::max();
+  }
+  TRAFMAT_ASSIGN(const Duration timeout, parse_duration("--timeout", retry_timeout));
+  return timeout;
+}
+
 Result<std::unique_ptr<ApiClient>> ClientOptions::create_client() const {
   TRAFMAT_ASSIGN(const ClusterFile cluster, read_cluster_file(cluster_path));
-  TRAFMAT_ASSIGN(const Duration timeout, parse_duration("--timeout", retry_timeout));
+  TRAFMAT_ASSIGN(const Duration timeout, parse_retry_timeout());
   std::string token;
   if (!token_path.empty()) {
     TRAFMAT_ASSIGN(token, read_text_file(token_path));
@@ -34,6 +43,17 @@ Result<std::unique_ptr<ApiClient>> ClientOptions::create_client() const {
 Result<std::string> ClientOptions::send_request(const ApiRequest& request) const {
   TRAFMAT_ASSIGN(const auto client, create_client());
   return client->send_request(request);
+}
+
+Status ClientOptions::print_response(const ApiRequest& request, OutputFormat format,
+                                     const ResponsePrinter& print_tables) const {
+  TRAFMAT_ASSIGN(const std::string body, send_request(request));
+  if (format == OutputFormat::kJson) {
+    fmt::print("{}\n", body);
+  } else {
+    print_tables(boost::json::parse(body), format);
+  }
+  return {};
 }
 
 CLI::Option* add_parameter_option(CLI::App& command, Parameters& parameters,

@@ -1,13 +1,17 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "cli/command.h"
+#include "cli/table.h"
 #include "client/api_client.h"
 
 namespace trafmat {
+
+using ResponsePrinter = std::function<void(const boost::json::value&, OutputFormat)>;
 
 // The options of a subcommand that calls the HTTP API.
 struct ClientOptions {
@@ -18,8 +22,13 @@ struct ClientOptions {
   // Adds --cluster, --token-file and --timeout.
   void add_options(CLI::App& command);
 
+  Result<Duration> parse_retry_timeout() const;
   Result<std::unique_ptr<ApiClient>> create_client() const;
   Result<std::string> send_request(const ApiRequest& request) const;
+
+  // Sends `request`, and prints the response unchanged as JSON, or else with `print_tables`.
+  Status print_response(const ApiRequest& request, OutputFormat format,
+                        const ResponsePrinter& print_tables) const;
 };
 
 // Adds the option --NAME, with dashes for underscores, which sets the API parameter `name`.

@@ -1,4 +1,5 @@
-#include <boost/json/value.hpp>
+#include <algorithm>
+#include <boost/json/parse.hpp>
 #include <chrono>
 #include <cstdlib>
 #include <future>
@@ -101,9 +102,7 @@ struct CollectCommand {
         const std::uint64_t buffer_bytes,
         parse_byte_size("--buffer-size", buffer_size.empty() ? default_size : buffer_size));
     config.max_buffered_headers = buffer_bytes / sizeof(PacketHeader);
-    if (client.retry_timeout != "unlimited") {
-      TRAFMAT_ASSIGN(config.retry_timeout, parse_duration("--timeout", client.retry_timeout));
-    }
+    TRAFMAT_ASSIGN(config.retry_timeout, client.parse_retry_timeout());
     return config;
   }
 
@@ -154,8 +153,21 @@ struct CollectCommand {
     return {};
   }
 
+  Result<std::vector<ClusterFileNode>> fetch_rpc_addresses() const {
+    TRAFMAT_ASSIGN(const std::string body, client.send_request({.path = "/v1/nodes"}));
+    const boost::json::value document = boost::json::parse(body);
+    std::vector<ClusterFileNode> nodes;
+    for (const boost::json::value& node : document.at("nodes").as_array()) {
+      nodes.push_back({.rpc_address = std::string(node.at("rpc_address").as_string())});
+    }
+    return nodes;
+  }
+
   Status run() const {
     TRAFMAT_ASSIGN(ClusterFile cluster, read_cluster_file(client.cluster_path));
+    if (std::ranges::all_of(cluster.nodes, &std::string::empty, &ClusterFileNode::rpc_address)) {
+      TRAFMAT_ASSIGN(cluster.nodes, fetch_rpc_addresses());
+    }
     if (!key_path.empty()) {
       cluster.key_file = key_path;
     }

@@ -1,4 +1,4 @@
-#include <boost/json/parse.hpp>
+#include <boost/json/value.hpp>
 
 #include "cli/answer_output.h"
 #include "cli/client_options.h"
@@ -24,7 +24,8 @@ void flatten_point(json::object& point) {
   }
 }
 
-Table make_history_table(json::array points, bool has_all_metrics) {
+void print_history(bool has_all_metrics, const json::value& response, OutputFormat format) {
+  json::array points = response.at("points").as_array();
   bool has_error = false;
   bool is_grouped = false;
   for (json::value& point : points) {
@@ -51,7 +52,7 @@ Table make_history_table(json::array points, bool has_all_metrics) {
   if (has_error) {
     columns.emplace_back("error");
   }
-  return make_table(points, columns);
+  print_table(make_table(points, columns), format);
 }
 
 struct HistoryCommand {
@@ -74,15 +75,8 @@ struct HistoryCommand {
   }
 
   Status run() const {
-    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
-    if (format == OutputFormat::kJson) {
-      fmt::print("{}\n", body);
-    } else {
-      print_table(make_history_table(json::parse(body).at("points").as_array(),
-                                     request.parameters.at("metrics") == "all"),
-                  format);
-    }
-    return {};
+    const bool has_all_metrics = request.parameters.at("metrics") == "all";
+    return client.print_response(request, format, std::bind_front(print_history, has_all_metrics));
   }
 };
 

@@ -1,4 +1,4 @@
-#include <boost/json/parse.hpp>
+#include <boost/json/value.hpp>
 
 #include "cli/client_options.h"
 #include "cli/table.h"
@@ -8,7 +8,8 @@ namespace {
 
 namespace json = boost::json;
 
-void print_windows(const json::value& feeds, OutputFormat format) {
+void print_windows(const json::value& response, OutputFormat format) {
+  const json::value& feeds = response.at("feeds");
   if (format == OutputFormat::kTable) {
     print_table(make_table(feeds, {"feed", "retired", "index_begin", "index_end"}), format);
     fmt::print("\n");
@@ -41,15 +42,7 @@ struct WindowsCommand {
     add_format_option(command, format);
   }
 
-  Status run() const {
-    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
-    if (format == OutputFormat::kJson) {
-      fmt::print("{}\n", body);
-    } else {
-      print_windows(json::parse(body).at("feeds"), format);
-    }
-    return {};
-  }
+  Status run() const { return client.print_response(request, format, print_windows); }
 };
 
 const CommandRegistration kRegistration(

@@ -59,7 +59,7 @@ Result<std::string> ApiClient::send_request(const ApiRequest& request) {
 }
 
 Status ApiClient::stream_response(const ApiRequest& request, const BodyConsumer& consumer) {
-  const TimePoint deadline = Clock::now() + retry_timeout_;
+  const TimePoint start_time = Clock::now();
   bool has_consumed = false;
   const BodyConsumer tracking_consumer = [&](const HttpClientResponse& header,
                                              std::string_view part) {
@@ -69,7 +69,8 @@ Status ApiClient::stream_response(const ApiRequest& request, const BodyConsumer&
   while (true) {
     Status status =
         runtime_.run_blocking(call_node(addresses_.front(), request, tracking_consumer));
-    if (status || has_consumed || !is_retryable(status.error().code) || Clock::now() >= deadline) {
+    if (status || has_consumed || !is_retryable(status.error().code) ||
+        Clock::now() - start_time >= retry_timeout_) {
       return status;
     }
     std::ranges::rotate(addresses_, addresses_.begin() + 1);

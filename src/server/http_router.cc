@@ -53,9 +53,10 @@ Result<RoutedRequest> HttpRouter::route_request(const HttpRequestHead& head) con
     return make_error(ErrorCode::kInvalidArgument, "the request target is not a valid URL path");
   }
   const std::string path = url->path();
+  const std::string_view method = head.method == "HEAD" ? "GET" : head.method;
   for (const HttpRoute& route : routes_) {
     const std::optional<std::string_view> argument = match_path(route.path, path);
-    if (!argument || route.method != head.method) {
+    if (!argument || route.method != method) {
       continue;
     }
     HttpRequest request{.path_argument = std::string(*argument)};

@@ -65,6 +65,7 @@ class HttpSession {
     Future<HttpResult> result;
     std::size_t request_bytes = 0;
     bool keep_alive = false;
+    bool omits_body = false;
     bool is_being_sent = false;
   };
 
@@ -88,9 +89,8 @@ class HttpSession {
       if (!status) {
         response.result.set_value(status.error());
       }
-      // The 404 for a HEAD request has a body, which a persistent client would misread.
-      keep_alive = response.keep_alive && parser.get().method() != http::verb::head;
-      response.keep_alive = keep_alive;
+      response.omits_body = parser.get().method() == http::verb::head;
+      keep_alive = response.keep_alive;
       pending_bytes_ += response.request_bytes;
       pending_.push_back(std::move(response));
       changed_.notify_all();
@@ -179,7 +179,7 @@ class HttpSession {
       HttpResult result = co_await next.result.wait();
       next.is_being_sent = true;
       is_writing_ = co_await write_response(
-          result ? std::move(*result) : make_error_response(result.error()), next.keep_alive);
+          result ? std::move(*result) : make_error_response(result.error()), next);
       pending_bytes_ -= next.request_bytes;
       pending_.pop_front();
       changed_.notify_all();
@@ -190,7 +190,7 @@ class HttpSession {
     co_return is_writing_;
   }
 
-  Task<bool> write_response(HttpResponse response, bool keep_alive) {
+  Task<bool> write_response(HttpResponse response, const PendingResponse& pending) {
     context_.metrics
         .get_counter("http_responses_total", "HTTP responses by status code.",
                      {{"code", std::to_string(response.status)}})
@@ -198,12 +198,12 @@ class HttpSession {
     http::response<http::span_body<const std::uint8_t>> message;
     message.result(response.status);
     if (message.result() != http::status::continue_) {
-      message.keep_alive(keep_alive);
+      message.keep_alive(pending.keep_alive);
       message.set(http::field::content_type, response.content_type);
       message.set(http::field::cache_control, "no-store");
       message.set("X-Content-Type-Options", "nosniff");
       message.content_length(response.body.size());
-      message.body() = {response.body.data(), response.body.size()};
+      message.body() = {response.body.data(), pending.omits_body ? 0 : response.body.size()};
     }
     for (const auto& [name, value] : response.headers) {
       message.set(name, value);
@@ -215,7 +215,7 @@ class HttpSession {
     message.chunked(true);
     http::serializer<false, decltype(message)::body_type> serializer(message);
     co_return co_await finish_write(http::async_write_header(stream_, serializer, kNoThrow)) &&
-        co_await write_chunks(response.body_stream);
+        (pending.omits_body || co_await write_chunks(response.body_stream));
   }
 
   Task<bool> write_chunks(const HttpResponse::BodyStream& read_part) {

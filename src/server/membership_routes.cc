@@ -32,10 +32,25 @@ Task<Status> remove_drained_node(ClusterView* cluster, LogService* logs, NodeId 
   co_return co_await cluster->remove_node(node);
 }
 
+Task<HttpResult> list_nodes(ClusterView* cluster, HttpRequest request) {
+  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
+  boost::json::array nodes;
+  for (const PlacementPtr placement = cluster->get_placement();
+       const NodeInfo& node : placement->nodes) {
+    if (!node.rpc_address.empty()) {
+      nodes.emplace_back(boost::json::object{
+          {"id", node.id}, {"http_address", node.http_address}, {"rpc_address", node.rpc_address}});
+    }
+  }
+  co_return make_json_response({{"nodes", nodes}});
+}
+
 }  // namespace
 
 void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService& logs,
                            QueryService& queries) {
+  router.add_route(
+      {.path = "/v1/nodes", .role = "", .handler = std::bind_front(list_nodes, &cluster)});
   const auto add_operation = [&](const char* method, const char* path, std::uint32_t id_count,
                                  Operation operation) {
     router.add_route({.method = method,

@@ -11,6 +11,7 @@
 #include "common/file.h"
 #include "common/text.h"
 #include "rpc/address.h"
+#include "server/toml_editor.h"
 
 namespace trafmat {
 namespace {
@@ -216,7 +217,8 @@ Status validate_config(const NodeConfig& config) {
   return {};
 }
 
-Result<NodeConfig> parse_config(const std::string& text, const Path& directory) {
+// Leaves paths as they are written.
+Result<NodeConfig> parse_settings(const std::string& text) {
   toml::table table;
   try {
     table = toml::parse(text);
@@ -236,6 +238,11 @@ Result<NodeConfig> parse_config(const std::string& text, const Path& directory) 
   if (!table.contains("node_id")) {
     return make_error(ErrorCode::kInvalidArgument, "configuration key \"node_id\" is required");
   }
+  return config;
+}
+
+Result<NodeConfig> parse_config(const std::string& text, const Path& directory) {
+  TRAFMAT_ASSIGN(NodeConfig config, parse_settings(text));
   for (Path* field : get_path_fields(config)) {
     *field = std::filesystem::weakly_canonical(directory / *field);
   }
@@ -262,13 +269,16 @@ Status write_node_config(const Path& path, NodeConfig config, const Path& root) 
       *field = field->lexically_relative(path.parent_path());
     }
   }
-  NodeConfig defaults;
-  const auto default_fields = get_fields(defaults);
-  std::string text = fmt::format("format_version = {}\n", kFormatVersion);
+  std::string text = fmt::format("format_version = {}\nnode_id = 0\n", kFormatVersion);
+  if (std::filesystem::exists(path)) {
+    TRAFMAT_ASSIGN(text, read_file(path));
+  }
+  TRAFMAT_ASSIGN(NodeConfig stored_config, parse_settings(text));
+  const auto stored_fields = get_fields(stored_config);
   for (const auto& [key, field] : get_fields(config)) {
     const std::string value = std::visit(FieldFormatter(), field);
-    if (key == "node_id" || value != std::visit(FieldFormatter(), default_fields.at(key))) {
-      text += fmt::format("{} = {}\n", key, value);
+    if (value != std::visit(FieldFormatter(), stored_fields.at(key))) {
+      set_toml_value(key, value, text);
     }
   }
   return write_file_atomically(path, text, 0644);

@@ -1,8 +1,11 @@
 import json
+import re
+import socket
 import tomllib
 from pathlib import Path
 
 import pytest
+import trafmat
 from harness.processes import run_trafmat
 
 CONFIG = """node_id = 0
@@ -64,10 +67,44 @@ def test_reopening_keeps_the_settings_of_each_node(start_cluster, tmp_path):
     assert not (cluster.directory / "node-1").exists()
 
 
-def test_analyst_needs_only_http_addresses(start_cluster, tmp_path):
+def test_reopening_keeps_comments_and_unchanged_values_verbatim(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.stop()
+    path = Path(cluster.nodes[0]["config_path"])
+    path.write_text(
+        '\ufeffretention_age = "6h"  # Zürich\n# A comment\nrepair_delay="1m"\n'
+        + re.sub(r"etcd_endpoints = .*", "etcd_endpoints = [\n'zürich:1' ] # Last", path.read_text()))
+
+    cluster.start("--set", "retention_age=2h")
+    text = path.read_text()
+    assert text.startswith(
+        "\ufeffretention_age = '7200s'  # Zürich\n# A comment\nrepair_delay=\"1m\"\n")
+    assert re.search(r"\netcd_endpoints = \[ '127.0.0.1:\d+' \] # Last\n", text)
+
+
+def test_clients_need_only_http_addresses(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     path = tmp_path / "analyst.json"
     path.write_text(json.dumps({"nodes": [{"id": 0, "http_address": cluster.api.addresses[0]}]}),
                     encoding="utf-8-sig")
+    run_trafmat("collect", "--cluster", path, "--feed", 0, "--input-format", "hdr", "-",
+                input="\0" * 18)
     status = json.loads(run_trafmat("status", "--cluster", path, "--format", "json").stdout)
-    assert len(status["feeds"]) == 1
+    assert [feed["seen_packets"] for feed in status["feeds"]] == [2]
+
+
+def test_clients_send_nothing_unencrypted_off_loopback(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        # Not a loopback address, but Linux connects it to `server`.
+        address = f"0.0.0.0:{server.getsockname()[1]}"
+        path = tmp_path / "cluster.json"
+        path.write_text(json.dumps(
+            {"nodes": [{"id": 0, "http_address": address, "rpc_address": address}]}))
+        for command in (["anonymize"], ["collect", "--feed", 0, "-"]):
+            result = run_trafmat(*command, "--cluster", path, input="198.51.100.1", check=False)
+            assert "requires TLS" in result.stderr
+        with pytest.raises(ValueError, match="requires https"):
+            trafmat.Client([f"http://{address}"])
+        server.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            server.accept()

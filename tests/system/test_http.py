@@ -74,6 +74,27 @@ def test_pipelined_batches_are_answered_in_order(api):
     assert list(map(int, sequences)) == list(range(1, 201))
 
 
+def test_head_returns_the_header_of_get_and_keeps_the_connection(api):
+    targets = ["/healthz", "/v1/export?level=17&index=open", "/absent"]
+    api.query(level=17, index="open")
+    requests = [f"HEAD {target}" for target in targets] + ["GET /healthz"]
+    parts = exchange_bytes(
+        api, "".join(f"{line} HTTP/1.1\r\n\r\n" for line in requests).encode()).split(b"\r\n\r\n")
+    assert [part.split()[:2] for part in parts[:4]] == [
+        [b"HTTP/1.1", status] for status in (b"200", b"200", b"404", b"200")]
+    assert parts[3:] == [parts[0], b'{"status":"ok"}\n']
+
+
+def test_retired_feed_still_acknowledges_duplicates(api):
+    headers = make_headers(1, 200)
+    assert api.post_batch(0, 0, headers[:100]).status == 200
+    assert api.request("PUT", "/v1/feeds/1").status == 200
+    assert api.request("DELETE", "/v1/feeds/0").status == 200
+    assert api.post_batch(0, 0, headers[:100]).json == {"next_sequence": 100, "duplicate": True}
+    for first_sequence in (0, 100, 101):
+        assert api.post_batch(0, first_sequence, headers[100:]).status == 404
+
+
 def test_page_from_another_origin_can_neither_write_nor_read(api):
     for headers in [{"Origin": "http://example.test"}, {"Origin": "null"},
                     {"Origin": "http://127.0.0.1:1"}, {"Host": "rebound.example.test"},

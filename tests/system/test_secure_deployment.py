@@ -1,4 +1,5 @@
 import contextlib
+import ipaddress
 import json
 import os
 import shutil
@@ -6,6 +7,7 @@ import socket
 import ssl
 import subprocess
 
+import numpy as np
 import pytest
 from harness.api import Api
 from harness.processes import run_trafmat, start_trafmat, wait_until
@@ -72,6 +74,7 @@ def check_access_rules(deployment):
     for name, method, target, expected_status in [
         (None, "GET", "/healthz", 200),
         (None, "GET", "/v1/status", 401),
+        (None, "GET", "/v1/nodes", 401),
         (None, "POST", BATCH_TARGET, 401),
         ("ana", "GET", "/v1/status", 200),
         ("ana", "POST", BATCH_TARGET, 403),
@@ -112,6 +115,51 @@ def test_cluster_with_tls_grows_and_enforces_credentials(deployment, tmp_path):
     wait_until(lambda: [node["state"] for node in api.get_status()["nodes"]] == ["up"] * 4)
     key = (deployment.site / "authority" / "key").read_bytes()
     check_answer(api.query(level=20, index=0, feeds=2), key, {2: headers})
+
+
+def test_drill_down_export_and_reveal_use_tls_and_credentials(deployment, tmp_path):
+    # A level-23 window is read from the tile owners, over the nodes' mutual TLS.
+    headers = np.tile(make_headers(0, 1 << 16, invalid_share=0), 1 << 7)
+    headers.tofile(tmp_path / "input.hdr")
+    cluster_file = deployment.site / "collector" / "cluster.json"
+    cluster_file.write_text(cluster_file.read_text().replace("rpc_address", "ignored"))
+    deployment.run_as("feed-0", "collect", "--feed", 0, tmp_path / "input.hdr")
+    (tmp_path / "input.hdr").unlink()
+    token = deployment.run_as("operator", "admin", "add-credential", "rex", "--roles", "reveal")
+    (deployment.site / "tokens" / "rex.token").write_text(token.stdout)
+
+    def run_json(name, *arguments):
+        return json.loads(
+            deployment.run_as(name, *arguments, "--timeout", "4m", "--format", "json").stdout)
+
+    address = str(ipaddress.IPv4Address(int(headers["source"][0])))
+    row = headers["destination"][headers["source"] == headers["source"][0]]
+    pseudonym = run_json("rex", "anonymize", address)["mappings"][0]["pseudonym"]
+    assert run_json("rex", "reveal", pseudonym)["mappings"][0]["address"] == address
+    assert {record["operation"] for record in run_json("operator", "audit")["records"]} == {
+        "anonymize", "reveal"}
+
+    analyst = deployment.connect_as("ana")
+    wait_until(lambda: analyst.request("GET", "/v1/query?level=23").status == 200)
+    answer = run_json("ana", "drill-down", "--level", 23, pseudonym)
+    assert (answer["sent_packets"], answer["fan_out"]) == (len(row), len(set(row)))
+    export = run_json("ana", "export", "--level", 23, "--manifest", tmp_path / "manifest.json")
+    assert len(export["links"]) == len(np.unique(headers[:1 << 16]))
+    assert sum(link["packets"] for link in export["links"]) == len(headers)
+    manifest = json.loads((tmp_path / "manifest.json").read_text())
+    assert export["missing_feeds"] == manifest["missing_feeds"] == [1]
+
+    for method, target, unauthorized_name in [
+        ("GET", f"/v1/drill-down?level=23&address={pseudonym}", "feed-0"),
+        ("GET", "/v1/heat-map?level=23", "rex"),
+        ("GET", "/v1/export?level=23", "feed-0"),
+        ("HEAD", "/v1/export?level=23", "rex"),
+        ("POST", "/v1/reveal", "ana"),
+        ("POST", "/v1/anonymize", "operator"),
+        ("GET", "/v1/audit", "rex"),
+    ]:
+        assert deployment.connect_as(None).request(method, target).status == 401
+        assert deployment.connect_as(unauthorized_name).request(method, target).status == 403
 
 
 def test_benchmark_uses_tls_and_credentials(deployment, tmp_path):
