@@ -41,7 +41,9 @@ Table tabulate_section(std::string_view name, const json::value& section) {
 
 void print_tables(const Report& report) {
   json::object sections = report.to_json();
-  sections["timeline"] = nullptr;  // Too long for a terminal.
+  for (const char* name : {"timeline", "query_latency_by_level"}) {
+    sections[name] = nullptr;  // Too long for a terminal.
+  }
   for (const auto& [name, section] : sections) {
     if (section.is_object() || (section.is_array() && !section.get_array().empty())) {
       print_table(tabulate_section(name, section), OutputFormat::kTable);

@@ -1,10 +1,12 @@
-// Three parallel hash aggregations: packets to links within each slice of a feed, links across
-// slices within each link bucket, and totals across link buckets within each address bucket.
+// Four parallel hash aggregations: packets to links within each slice of a feed; links across the
+// slices of a group, and then across groups, within each link bucket; and totals across link
+// buckets within each address bucket.
 #include "workload/oracle.h"
 
 #include <algorithm>
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <numeric>
@@ -16,8 +18,9 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kSlicePacketCount = 1 << 20;
-constexpr std::uint64_t kEntriesPerBucket = 1 << 15;
-constexpr std::uint64_t kMaxBucketCount = 2048;
+constexpr std::size_t kSlicesPerGroup = 128;
+constexpr std::uint64_t kPacketsPerBucket = 1 << 17;
+constexpr std::uint64_t kMaxBucketCount = 4096;
 
 enum Side : std::uint8_t { kSource = 0, kDestination = 1 };
 
@@ -67,7 +70,7 @@ class BucketedEntries {
   std::vector<std::uint32_t> offsets_;
 };
 
-using LinkRuns = std::vector<BucketedEntries<LinkTotal>>;
+using LinkBuckets = std::vector<std::deque<LinkTotal>>;  // One entry per link and group.
 using AddressRuns = std::vector<BucketedEntries<AddressTotal>>;
 using LinkCounts = boost::unordered_flat_map<std::uint64_t, std::uint64_t>;
 
@@ -77,6 +80,16 @@ struct Pass {
   std::size_t index = 0;
   std::size_t count = 1;
 };
+
+LinkTotal make_link_total(std::uint64_t key, std::uint64_t packet_count) {
+  return {key, static_cast<std::uint32_t>(packet_count)};
+}
+
+void add_links(const auto& links, LinkCounts& counts) {
+  for (const LinkTotal& link : links) {
+    counts[std::uint64_t{link.key}] += link.packet_count;
+  }
+}
 
 LinkCounts count_slice_links(const TrafficGenerator& generator, OffsetRange range,
                              const Pass& pass) {
@@ -131,7 +144,9 @@ Ranking rank_addresses(Ranking candidates, std::size_t top_count, const KeyBytes
 class CutSummarizer {
  public:
   CutSummarizer(const Oracle& oracle, const Cut& cut, const QueryOptions& options)
-      : oracle_(oracle), cut_(cut), options_(options) {
+      : oracle_(oracle),
+        options_(options),
+        bucket_count_(std::min(1 + (count_packets(cut) / kPacketsPerBucket), kMaxBucketCount)) {
     for (const auto& [feed, range] : cut) {
       for (std::uint64_t begin = range.begin; begin < range.end; begin += kSlicePacketCount) {
         slices_.push_back({feed, {begin, std::min(begin + kSlicePacketCount, range.end)}});
@@ -140,19 +155,19 @@ class CutSummarizer {
   }
 
   Summary compute_summary() && {
-    const std::uint64_t entry_count = estimate_entry_count();
-    const auto count_passes = [&](std::size_t side_count) {
-      const std::size_t entry_bytes = sizeof(LinkTotal) + (side_count * sizeof(AddressTotal));
-      return 1 + (entry_count * entry_bytes / oracle_.memory_limit_bytes);
-    };
-    bucket_count_ =
-        std::min(1 + (entry_count / count_passes(1) / kEntriesPerBucket), kMaxBucketCount);
-    if (count_passes(2) == 1) {
-      run_pass({});
+    // A LinkTotal is released once it has yielded at most one AddressTotal per side.
+    const std::uint64_t max_total_count = 1 + (oracle_.memory_limit_bytes / sizeof(AddressTotal));
+    LinkBuckets links(bucket_count_);
+    const std::uint64_t entry_count = count_links({}, links, max_total_count / 2);
+    if (entry_count <= max_total_count / 2) {
+      rank_links({}, links);
     } else {
+      const std::size_t pass_count = 1 + (entry_count / max_total_count);
       for (const Side side : {kSource, kDestination}) {
-        for (std::size_t index = 0; index < count_passes(1); ++index) {
-          run_pass({{side}, index, count_passes(1)});
+        for (Pass pass{{side}, 0, pass_count}; pass.index < pass_count; ++pass.index) {
+          links.assign(bucket_count_, {});
+          count_links(pass, links, UINT64_MAX);
+          rank_links(pass, links);
         }
       }
     }
@@ -176,23 +191,46 @@ class CutSummarizer {
     }
   }
 
-  // Extrapolates the number of LinkTotal entries from the first slice of each feed.
-  [[nodiscard]] std::uint64_t estimate_entry_count() const {
-    std::atomic<std::uint64_t> entry_count = 0;
-    run_in_parallel(cut_.size(), [&](std::size_t index) {
-      const auto& [feed, range] = cut_[index];
-      const OffsetRange sample = {range.begin,
-                                  std::min(range.begin + kSlicePacketCount, range.end)};
-      if (!sample.empty()) {
-        entry_count += count_slice_links(oracle_.generators.at(feed), sample, {}).size() *
-                       range.size() / sample.size();
+  // Returns the number of entries added to `links`. Above `max_entry_count`, it stops early and
+  // extrapolates that number to all slices.
+  std::uint64_t count_links(const Pass& pass, LinkBuckets& links,
+                            std::uint64_t max_entry_count) const {
+    std::uint64_t entry_count = 0;
+    for (std::size_t begin = 0; begin < slices_.size(); begin += kSlicesPerGroup) {
+      const std::size_t end = std::min(begin + kSlicesPerGroup, slices_.size());
+      entry_count += count_group_links(std::span(slices_).first(end).subspan(begin), pass, links);
+      if (entry_count > max_entry_count) {
+        return entry_count * slices_.size() / end;
       }
+    }
+    return entry_count;
+  }
+
+  std::uint64_t count_group_links(std::span<const FeedRange> slices, const Pass& pass,
+                                  LinkBuckets& links) const {
+    std::vector<BucketedEntries<LinkTotal>> runs(slices.size());
+    run_in_parallel(slices.size(), [&](std::size_t index) {
+      const auto& [feed, range] = slices[index];
+      runs[index] = {count_slice_links(oracle_.generators.at(feed), range, pass), bucket_count_,
+                     make_link_total};
+    });
+    std::atomic<std::uint64_t> entry_count = 0;
+    run_in_parallel(bucket_count_, [&](std::size_t bucket) {
+      LinkCounts counts(runs.size() * runs.front().get_bucket(bucket).size());
+      for (const auto& run : runs) {
+        add_links(run.get_bucket(bucket), counts);
+      }
+      for (const auto& [key, packet_count] : counts) {
+        links[bucket].push_back(make_link_total(key, packet_count));
+      }
+      entry_count += counts.size();
     });
     return entry_count;
   }
 
-  void run_pass(const Pass& pass) {
-    const std::array<AddressRuns, 2> address_runs = sum_links(count_links(pass), pass);
+  // Empties the buckets of `links`.
+  void rank_links(const Pass& pass, LinkBuckets& links) {
+    const std::array<AddressRuns, 2> address_runs = sum_links(links, pass);
     for (const Side side : pass.sides) {
       run_in_parallel(bucket_count_, [&](std::size_t bucket) {
         rank_address_bucket(address_runs[side], bucket, side);
@@ -200,28 +238,12 @@ class CutSummarizer {
     }
   }
 
-  [[nodiscard]] LinkRuns count_links(const Pass& pass) const {
-    LinkRuns runs(slices_.size());
-    run_in_parallel(slices_.size(), [&](std::size_t index) {
-      const auto& [feed, range] = slices_[index];
-      runs[index] = {count_slice_links(oracle_.generators.at(feed), range, pass), bucket_count_,
-                     [](std::uint64_t key, std::uint64_t packet_count) {
-                       return LinkTotal{key, static_cast<std::uint32_t>(packet_count)};
-                     }};
-    });
-    return runs;
-  }
-
-  std::array<AddressRuns, 2> sum_links(const LinkRuns& link_runs, const Pass& pass) {
+  std::array<AddressRuns, 2> sum_links(LinkBuckets& links, const Pass& pass) {
     std::array<AddressRuns, 2> address_runs = {AddressRuns(bucket_count_),
                                                AddressRuns(bucket_count_)};
     run_in_parallel(bucket_count_, [&](std::size_t bucket) {
-      LinkCounts counts(kEntriesPerBucket);
-      for (const auto& run : link_runs) {
-        for (const LinkTotal& link : run.get_bucket(bucket)) {
-          counts[std::uint64_t{link.key}] += link.packet_count;
-        }
-      }
+      LinkCounts counts(links[bucket].size());
+      add_links(std::exchange(links[bucket], {}), counts);
       for (const Side side : pass.sides) {
         address_runs[side][bucket] = total_addresses(counts, side);
       }
@@ -269,9 +291,11 @@ class CutSummarizer {
                               : std::array{&summary_.top_destinations, &summary_.top_fan_in};
     for (std::size_t metric = 0; metric < rankings.size(); ++metric) {
       Ranking candidates;
-      candidates.reserve(totals.size());
+      const std::uint64_t min_value = get_min_ranked_value(*rankings[metric]);
       for (const auto& [address, total] : totals) {
-        candidates.push_back({address, total[metric]});
+        if (total[metric] >= min_value) {
+          candidates.push_back({address, total[metric]});
+        }
       }
       const Ranking top = rank_addresses(std::move(candidates), options_.top_count, oracle_.key);
       const std::lock_guard lock(mutex_);
@@ -281,11 +305,15 @@ class CutSummarizer {
     address_counts_[side] += totals.size();
   }
 
+  std::uint64_t get_min_ranked_value(const Ranking& ranking) {
+    const std::lock_guard lock(mutex_);
+    return ranking.empty() || ranking.size() < options_.top_count ? 0 : ranking.back().value;
+  }
+
   const Oracle& oracle_;
-  const Cut& cut_;
   QueryOptions options_;
   std::vector<FeedRange> slices_;
-  std::size_t bucket_count_ = 1;
+  std::size_t bucket_count_;
   std::array<std::atomic<std::uint64_t>, 2> address_counts_{};  // Indexed by Side.
   std::mutex mutex_;                                            // Guards summary_.
   Summary summary_;

@@ -20,7 +20,7 @@ struct Oracle {
   std::size_t thread_count = get_cpu_count();
   // An approximate limit. A cut that needs more is generated repeatedly, each time keeping a
   // different share of the addresses. One address's links are never divided between passes.
-  std::uint64_t memory_limit_bytes = get_physical_memory_bytes() / 4;
+  std::uint64_t memory_limit_bytes = get_physical_memory_bytes() / 4 * 3;
 
   // Requires that each feed received its generator's headers from sequence number 0. Blocks for
   // O(packets) time per pass. Thread-safe.

@@ -13,6 +13,10 @@ constexpr double kMaxQueryP99Seconds = 1;
 constexpr double kMaxSealSeconds = 5;
 constexpr double kMaxOpenStalenessSeconds = 10;
 
+double get_latency(const wire::QueryMeasurement& query) {
+  return query.error().empty() ? query.response_time() - query.scheduled_time() : kInfiniteLatency;
+}
+
 void add_latency_section(const wire::DriverMeasurements& driver, Report& report) {
   json::array rows;
   json::array refusals;
@@ -24,8 +28,7 @@ void add_latency_section(const wire::DriverMeasurements& driver, Report& report)
       if (query.query_class() != query_class) {
         continue;
       }
-      sample.add_latency(query.error().empty() ? query.response_time() - query.scheduled_time()
-                                               : kInfiniteLatency);
+      sample.add_latency(get_latency(query));
       if (!query.error().empty() && refused_count++ == 0) {
         refusals.push_back({{"class", name},
                             {"time", round_for_report(query.response_time())},
@@ -41,6 +44,29 @@ void add_latency_section(const wire::DriverMeasurements& driver, Report& report)
   }
   report.sections["query_latency"] = std::move(rows);
   report.sections["first_refusals"] = std::move(refusals);
+}
+
+// Times queries from their actual send, because a slow query also delays its analyst's next ones.
+void add_level_latency_section(const wire::DriverMeasurements& driver, Report& report) {
+  struct Group {
+    LatencySample sample;
+    std::size_t slow_count = 0;
+  };
+  std::map<std::tuple<std::uint32_t, std::uint32_t, int>, Group> groups;
+  for (const wire::QueryMeasurement& query : driver.queries()) {
+    Group& group = groups[{query.query_class(), query.selector(), query.level()}];
+    const double latency = get_latency(query) - (query.send_time() - query.scheduled_time());
+    group.sample.add_latency(latency);
+    group.slow_count += latency > kMaxQueryP99Seconds / 2 ? 1 : 0;
+  }
+  json::array& rows = report.sections["query_latency_by_level"].emplace_array();
+  for (auto& [key, group] : groups) {
+    const auto [query_class, selector, level] = key;
+    rows.emplace_back(group.sample.summarize_quantiles({{"class", kQueryClassNames.at(query_class)},
+                                                        {"selector", kSelectorNames.at(selector)},
+                                                        {"level", level},
+                                                        {"slow", group.slow_count}}));
+  }
 }
 
 void add_slowest_query_section(const wire::DriverMeasurements& driver, Report& report) {
@@ -164,6 +190,7 @@ void add_link_ratio_section(const wire::RunRecord& record, Report& report) {
 void add_query_sections(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
                         Report& report) {
   add_latency_section(record.driver(), report);
+  add_level_latency_section(record.driver(), report);
   add_slowest_query_section(record.driver(), report);
   add_probe_section(record.driver(), feeds, report);
   add_staleness_section(record.driver(), feeds, report);

@@ -1,0 +1,40 @@
+"""Reads a Linux machine's cumulative CPU and network counters."""
+
+import collections
+import contextlib
+import os
+from pathlib import Path
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def read_host_counters() -> dict[str, float]:
+    ticks = Path("/proc/stat").read_text().split()[1:9]
+    user, nice, system, _, _, irq, softirq, steal = (int(n) / TICKS_PER_SECOND for n in ticks)
+    interfaces = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    interfaces = [fields for fields in interfaces if fields[0] != "lo:"]
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
+                     if line.startswith("Tcp:"))
+    return {
+        "user_seconds": user + nice,
+        "system_seconds": system + irq + softirq,
+        "steal_seconds": steal,
+        # A sum would count tunnelled traffic twice.
+        "received_bytes": max((int(fields[1]) for fields in interfaces), default=0),
+        "sent_bytes": max((int(fields[9]) for fields in interfaces), default=0),
+        "retransmissions": int(values[names.index("RetransSegs")]),
+    }
+
+
+def read_program_cpu_seconds() -> dict[str, float]:
+    """Returns the CPU time of the running processes, summed by program name."""
+    seconds: dict[str, float] = collections.defaultdict(float)
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            name, _, fields = path.read_text().partition("(")[2].rpartition(")")
+            seconds[name.split("/")[0]] += sum(map(int, fields.split()[11:13])) / TICKS_PER_SECOND
+    return seconds
+
+
+def subtract_counters(after: dict[str, float], before: dict[str, float]) -> dict[str, float]:
+    return {name: round(value - before.get(name, 0), 3) for name, value in after.items()}
