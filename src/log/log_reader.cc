@@ -124,7 +124,7 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_segment(StoredSegment segme
     }
     if (query.with_payload) {
       for (const LogRecord& record : response->records) {
-        cache_.insert_record(segment.id.log, record);
+        cache_.insert_record(segment.id.log, record, RecordCache::Source::kRead);
       }
     }
     co_return std::move(response->records);

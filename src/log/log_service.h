@@ -28,6 +28,7 @@ class LogService {
  public:
   using WriterListener = std::function<void(std::shared_ptr<LogWriter>)>;
   using CommitListener = std::function<void(LogId, Epoch, const LogRecord&)>;
+  using AppendListener = CommitListener;
 
   virtual ~LogService() = default;
 
@@ -36,6 +37,9 @@ class LogService {
   // each record that the writer commits, in order, before the record's future completes.
   virtual void add_writer_listener(WriterListener listener) = 0;
   virtual void add_commit_listener(CommitListener listener) = 0;
+  // Gets each record that a leader appends to a copy on this node, possibly more than once. The
+  // record may never commit.
+  virtual void add_append_listener(AppendListener /*listener*/) {}
 
   virtual void start() = 0;
 

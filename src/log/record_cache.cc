@@ -23,11 +23,15 @@ RecordCache::RecordCache(MemoryBudget& memory, std::size_t max_bytes)
     : memory_(memory), max_bytes_(max_bytes) {
   memory.add_reclaimer([this](std::size_t byte_count) {
     const std::lock_guard lock(mutex_);
-    shrink_to(byte_count_ - std::min(byte_count_, byte_count));
+    for (Queue* queue : {&small_queue_, &main_queue_}) {
+      const std::size_t released_bytes = std::min(queue->byte_count, byte_count);
+      shrink_queue(*queue, queue->byte_count - released_bytes);
+      byte_count -= released_bytes;
+    }
   });
 }
 
-void RecordCache::insert_record(LogId log, const LogRecord& record) {
+void RecordCache::insert_record(LogId log, const LogRecord& record, Source source) {
   const std::size_t size = SegmentExtent::estimate_record_bytes(record) + kEntryOverheadBytes;
   std::optional<MemoryReservation> reservation =
       size <= max_bytes_ ? memory_.try_reserve(size) : std::nullopt;
@@ -38,15 +42,18 @@ void RecordCache::insert_record(LogId log, const LogRecord& record) {
   const auto [position, is_new] =
       entries_.insert({log, record, std::move(*reservation), Clock::now()});
   if (is_new) {
-    insertion_order_.push_back(position);
-    byte_count_ += size;
-    shrink_to(is_dense(record) ? max_bytes_ / 8 : max_bytes_);
+    const bool uses_small_queue = source == Source::kRead || is_dense(record);
+    Queue& queue = uses_small_queue ? small_queue_ : main_queue_;
+    queue.entries.push_back(position);
+    queue.byte_count += size;
+    shrink_queue(small_queue_, max_bytes_ / 8);
+    shrink_queue(main_queue_, max_bytes_ - small_queue_.byte_count);
   }
 }
 
 void RecordCache::expire_records(TimePoint time) {
   const std::lock_guard lock(mutex_);
-  shrink_to(max_bytes_ / 8, time);
+  shrink_queue(main_queue_, max_bytes_ / 8, time);
 }
 
 std::vector<LogRecord> RecordCache::find_records(LogId log, SegmentReadRequest query) const {
@@ -68,14 +75,14 @@ std::vector<LogRecord> RecordCache::find_records(LogId log, SegmentReadRequest q
 
 std::size_t RecordCache::get_byte_count() const {
   const std::lock_guard lock(mutex_);
-  return byte_count_;
+  return main_queue_.byte_count + small_queue_.byte_count;
 }
 
-void RecordCache::shrink_to(std::size_t byte_count, TimePoint inserted_before) {
-  while (byte_count_ > byte_count && insertion_order_.front()->insertion_time < inserted_before) {
-    byte_count_ -= insertion_order_.front()->reservation.size();
-    entries_.erase(insertion_order_.front());
-    insertion_order_.pop_front();
+void RecordCache::shrink_queue(Queue& queue, std::size_t byte_count, TimePoint inserted_before) {
+  while (queue.byte_count > byte_count && queue.entries.front()->insertion_time < inserted_before) {
+    queue.byte_count -= queue.entries.front()->reservation.size();
+    entries_.erase(queue.entries.front());
+    queue.entries.pop_front();
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <mutex>
 #include <set>
@@ -13,15 +14,18 @@
 namespace trafmat {
 
 // Recently committed or read records, evicted in insertion order. It stands in for the page cache,
-// which direct I/O bypasses. Thread-safe.
+// which direct I/O bypasses. Two kinds of records share a separate queue of an eighth of
+// `max_bytes`: those that were read, and large ones of several bytes per packet, because a second
+// copy of a scan would double its memory. Thread-safe.
 class RecordCache {
  public:
   // Registers a reclaimer with `memory`.
   RecordCache(MemoryBudget& memory, std::size_t max_bytes);
 
-  // `record` must be committed. A large record of several bytes per packet, as in a scan, shrinks
-  // the cache to an eighth of `max_bytes`, because a second copy of a scan would double its memory.
-  void insert_record(LogId log, const LogRecord& record);
+  enum class Source : std::uint8_t { kCommit, kRead };
+
+  // `record` must be committed.
+  void insert_record(LogId log, const LogRecord& record, Source source = Source::kCommit);
 
   // Evicts the records that were inserted before `time`, until an eighth of `max_bytes` remains.
   // That part serves slow feeds, whose open windows are read repeatedly.
@@ -61,15 +65,21 @@ class RecordCache {
 
   using Entries = std::set<Entry, EntryOrder>;
 
+  struct Queue {
+    std::deque<Entries::iterator> entries;  // In insertion order.
+    std::size_t byte_count = 0;
+  };
+
   // Requires mutex_.
-  void shrink_to(std::size_t byte_count, TimePoint inserted_before = TimePoint::max());
+  void shrink_queue(Queue& queue, std::size_t byte_count,
+                    TimePoint inserted_before = TimePoint::max());
 
   MemoryBudget& memory_;
   const std::size_t max_bytes_;
   mutable std::mutex mutex_;
   Entries entries_;
-  std::deque<Entries::iterator> insertion_order_;
-  std::size_t byte_count_ = 0;
+  Queue main_queue_;
+  Queue small_queue_;
 };
 
 }  // namespace trafmat

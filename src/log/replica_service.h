@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "log/log_service.h"
 #include "log/replica.h"
 #include "storage/segment_store.h"
 
@@ -23,7 +24,11 @@ class ReplicaService final : private ReplicaDisk {
 
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
 
+  void add_append_listener(LogService::AppendListener listener);
+
  private:
+  void notify_append_listeners(const ReplicaRequest& request) const;
+
   [[nodiscard]] bool is_full() const override { return store_.is_full(); }
   void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
   void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
@@ -35,6 +40,7 @@ class ReplicaService final : private ReplicaDisk {
   Executor executor_;
   SegmentStore& store_;
   Replica replica_;
+  std::vector<LogService::AppendListener> append_listeners_;
 };
 
 }  // namespace trafmat

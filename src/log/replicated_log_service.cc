@@ -74,6 +74,10 @@ class ReplicatedLogService final : public LogService {
     host_.add_commit_listener(std::move(listener));
   }
 
+  void add_append_listener(AppendListener listener) override {
+    replica_.add_append_listener(std::move(listener));
+  }
+
   void start() override {
     cluster_.subscribe(
         executor_, [this](PlacementPtr placement) { host_.set_placement(std::move(placement)); });

@@ -98,7 +98,7 @@ Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
 Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   wire::TileDeliveryRequest request;
   request.set_tiles(*queue.deliveries.front().tile_bitmap);
-  CallOptions options{.timeout = kRequestTimeout};
+  CallOptions options{.timeout = kRequestTimeout, .connection_index = kDeliveryConnectionIndex};
   std::size_t byte_count = 0;
   for (const Delivery& delivery : queue.deliveries) {
     if (byte_count >= kMaxRequestBytes || queue.in_flight_count == kMaxRequestWindowCount ||

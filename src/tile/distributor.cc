@@ -87,6 +87,8 @@ Distributor::Distributor(ServiceContext& context, const TileConfig& config, Clus
       scan_cache_(scan_cache),
       max_backlog_bytes_(get_memory_share(context.memory, config.delivery_memory_fraction)),
       queues_(context, config, executor_, cluster),
+      delegation_(context, config, executor_, cluster, log,
+                  std::bind_front(&Distributor::distribute_delegated_window, this)),
       routing_(Routing::from_placement({})),
       job_bytes_(max_backlog_bytes_) {
   log.add_writer_listener([this](const std::shared_ptr<LogWriter>& writer) {
@@ -165,19 +167,20 @@ void Distributor::add_part(const std::shared_ptr<Feed>& feed, WindowPart part) {
   Feed::PendingWindow window{valid_end, Clock::now(),
                              context_.memory.force_reserve(part.byte_count)};
   PartSums earlier_parts = std::exchange(feed->open_window_parts, {});
-  if (valid_end >= feed->first_window_end) {
+  if (valid_end < feed->first_window_end) {
+    window.encoded.set_value(make_error(ErrorCode::kNotFound, "it began in an earlier epoch"));
+  } else if (SplitDelegation::should_delegate(part)) {
+    window.encoded =
+        start_task(executor_, delegate_or_encode_window(feed->id, feed->epoch, std::move(part)));
+  } else {
     window.encoded =
         start_task(executor_, encode_window(std::move(earlier_parts), std::move(part)));
-  } else {
-    window.encoded.set_value(make_error(ErrorCode::kNotFound, "it began in an earlier epoch"));
   }
   feed->pending_windows.push_back(std::move(window));
   if (feed->pending_windows.size() == 1) {
     spawn_task(executor_, enqueue_windows(feed));
   }
-  if (!std::exchange(is_monitoring_, true)) {
-    spawn_task(executor_, monitor_backlog());
-  }
+  start_monitoring();
 }
 
 Task<Result<LayerPtr>> Distributor::sum_part(FeedId feed, WindowPart part) {
@@ -208,17 +211,46 @@ Task<Result<Distributor::EncodedWindow>> Distributor::encode_window(PartSums ear
   co_return co_await job_bytes_.run_task(job_bytes, context_.workers.run(Priority::kSeal, run_job));
 }
 
+Task<Result<Distributor::EncodedWindow>> Distributor::delegate_or_encode_window(FeedId feed,
+                                                                                Epoch epoch,
+                                                                                WindowPart window) {
+  const EncodedWindow delegated{routing_};
+  const bool is_delegated = co_await delegation_.delegate_window(feed, epoch, window.range);
+  if (is_delegated) {
+    co_return delegated;
+  }
+  co_return co_await encode_window({}, std::move(window));
+}
+
+Task<Status> Distributor::distribute_delegated_window(FeedId feed, WindowPart window) {
+  if (!has_credit_) {
+    co_return make_error(ErrorCode::kOverloaded, "the deliveries of node={} lag",
+                         cluster_.get_node_id());
+  }
+  const TimePoint request_time = Clock::now();
+  const std::uint64_t valid_end = window.range.end;
+  TRAFMAT_CO_ASSIGN(const EncodedWindow encoded, co_await encode_window({}, std::move(window)));
+  enqueue_parts(feed, valid_end, request_time, encoded);
+  start_monitoring();
+  co_return Status{};
+}
+
+void Distributor::enqueue_parts(FeedId feed, std::uint64_t valid_end, TimePoint commit_time,
+                                const EncodedWindow& window) {
+  for (std::size_t index = 0; index < window.parts.size(); ++index) {
+    const Routing::Owner& owner = window.routing->owners[index];
+    queues_.enqueue_delivery(
+        owner.node, {feed, valid_end, owner.tile_bitmap, window.parts[index], commit_time});
+  }
+}
+
 Task<> Distributor::enqueue_windows(std::shared_ptr<Feed> feed) {
   for (; !feed->pending_windows.empty(); feed->pending_windows.pop_front()) {
     const Feed::PendingWindow& pending = feed->pending_windows.front();
     const Result<EncodedWindow> window = co_await pending.encoded.wait();
     feed->enqueued_end = pending.valid_end;
     if (window.ok()) {
-      for (std::size_t index = 0; index < window->parts.size(); ++index) {
-        const Routing::Owner& owner = window->routing->owners[index];
-        queues_.enqueue_delivery(owner.node, {feed->id, pending.valid_end, owner.tile_bitmap,
-                                              window->parts[index], pending.commit_time});
-      }
+      enqueue_parts(feed->id, pending.valid_end, pending.commit_time, *window);
     } else {
       spdlog::debug("feed={} does not deliver the window at valid_end={}: {}", feed->id,
                     pending.valid_end, window.error().message);
@@ -240,6 +272,12 @@ void Distributor::announce_position(const Feed& feed, std::size_t owner_index) {
 void Distributor::announce_position(const Feed& feed) {
   for (std::size_t index = 0; index < routing_->owners.size(); ++index) {
     announce_position(feed, index);
+  }
+}
+
+void Distributor::start_monitoring() {
+  if (!std::exchange(is_monitoring_, true)) {
+    spawn_task(executor_, monitor_backlog());
   }
 }
 

@@ -11,6 +11,7 @@
 #include "log/log_service.h"
 #include "tile/delivery_queues.h"
 #include "tile/layer_store.h"
+#include "tile/split_delegation.h"
 #include "tile/weighted_semaphore.h"
 #include "tile/window_assembler.h"
 
@@ -43,10 +44,17 @@ class Distributor {
 
   Task<Result<LayerPtr>> sum_part(FeedId feed, WindowPart part);
   Task<Result<EncodedWindow>> encode_window(PartSums earlier_parts, WindowPart last_part);
+  // Returns a window without parts if a follower delivers it.
+  Task<Result<EncodedWindow>> delegate_or_encode_window(FeedId feed, Epoch epoch,
+                                                        WindowPart window);
+  Task<Status> distribute_delegated_window(FeedId feed, WindowPart window);
+  void enqueue_parts(FeedId feed, std::uint64_t valid_end, TimePoint commit_time,
+                     const EncodedWindow& window);
   Task<> enqueue_windows(std::shared_ptr<Feed> feed);
   void announce_position(const Feed& feed, std::size_t owner_index);
   void announce_position(const Feed& feed);
 
+  void start_monitoring();
   Task<> monitor_backlog();
 
   ServiceContext& context_;
@@ -57,6 +65,7 @@ class Distributor {
   const std::size_t max_backlog_bytes_;
 
   DeliveryQueues queues_;
+  SplitDelegation delegation_;
   std::shared_ptr<const Routing> routing_;
   std::map<FeedId, std::shared_ptr<Feed>> feeds_;
   WeightedSemaphore job_bytes_;

@@ -37,7 +37,11 @@ struct TileConfig {
   Duration max_delivery_lag = std::chrono::seconds(1);
   // An owner that takes longer to acknowledge a delivery withholds no credit.
   Duration owner_response_timeout = std::chrono::milliseconds(500);
-  // acquire_layers reads the log if a committed window does not arrive within this time.
+  // A leader splits a delegated window itself unless the follower has done so within this time.
+  Duration split_timeout = std::chrono::milliseconds(500);
+  // A follower keeps a frame this long. A feed with slower windows does not burden its leader.
+  Duration follower_frame_timeout = std::chrono::milliseconds(1500);
+  // An owner reads the log if a committed window does not arrive within this time.
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
   // acquire_layers waits this long for pending merges, whose results are cheaper to evaluate.
   Duration merge_wait_timeout = std::chrono::milliseconds(300);

@@ -99,7 +99,9 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
                  std::move(request.attachments[index]));
       ++index;
     }
-    advance_feed(window.feed(), range);
+    // A rebuild of moved tiles must include this window.
+    tiles == store_.get_owned_tiles() ? record_delivery(window.feed(), range)
+                                      : advance_feed(window.feed(), range);
   }
   delivery_received_.notify_all();
   if (tiles != store_.get_owned_tiles()) {
@@ -122,12 +124,27 @@ void TileOwner::add_window(const LayerKey& key, LayerPtr layer, SharedBytes enco
   compactor_.add_layer(key, std::move(layer));
 }
 
+void TileOwner::record_delivery(FeedId feed, OffsetRange range) {
+  if (range.empty() || range.begin <= delivered_ends_[feed]) {
+    return advance_feed(feed, range);
+  }
+  early_windows_[feed].insert(range.begin);
+  spawn_task(executor_, [this, feed, range]() -> Task<> {
+    co_await sleep_for(config_.delivery_wait_timeout);
+    advance_feed(feed, range);
+  });
+}
+
 void TileOwner::advance_feed(FeedId feed, OffsetRange range) {
   std::uint64_t& delivered_end = delivered_ends_[feed];
   if (range.begin > delivered_end) {
     request_rebuild();
   }
   if (range.end > delivered_end) {
+    std::set<std::uint64_t>& early = early_windows_[feed];
+    for (; !early.empty() && *early.begin() <= range.end; early.erase(early.begin())) {
+      range.end = std::max(range.end, *early.begin() + get_window_size(kSplitLevel));
+    }
     announced_packet_count_ += range.end - std::exchange(delivered_end, range.end);
   }
 }

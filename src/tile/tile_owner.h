@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_view.h"
@@ -34,6 +35,8 @@ class TileOwner {
       RpcRequest<wire::TileDeliveryRequest> request);
   void add_window(const LayerKey& key, LayerPtr layer, SharedBytes encoded_layer);
   // Records that `range`, which is empty for an announcement, was delivered.
+  void record_delivery(FeedId feed, OffsetRange range);
+  // As record_delivery, but rebuilds the missing windows before `range` instead of awaiting them.
   void advance_feed(FeedId feed, OffsetRange range);
   void apply_placement(const Placement& placement);
 
@@ -53,6 +56,8 @@ class TileOwner {
   LayerLoader& loader_;
 
   std::map<FeedId, std::uint64_t> delivered_ends_;
+  // The begins of the windows that arrived before one of their predecessors.
+  std::map<FeedId, std::set<std::uint64_t>> early_windows_;
   std::atomic<std::uint64_t> announced_packet_count_ = 0;  // The sum of delivered_ends_.
   Notifier delivery_received_;
   bool needs_rebuild_ = false;

@@ -8,11 +8,16 @@ namespace trafmat {
 // A scan request covers at most a window of this level.
 inline constexpr int kMaxScanLevel = 22;
 
-// Scans use their own connection, so that deliveries do not queue behind a rebuild.
+// Scans and deliveries have their own connections, so that deliveries do not queue behind a
+// rebuild, nor evaluations behind either.
 inline constexpr std::uint32_t kScanConnectionIndex = 1;
+inline constexpr std::uint32_t kDeliveryConnectionIndex = 2;
 
 inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse>
     kTileDeliveryMethod{"tile.deliver", TrafficClass::kBulk};
+
+inline constexpr RpcMethod<wire::TileSplitRequest, wire::TileSplitResponse> kTileSplitMethod{
+    "tile.split", TrafficClass::kControl};
 
 inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
     "tile.scan", TrafficClass::kBulk};

@@ -18,9 +18,8 @@ std::vector<WindowPart> WindowAssembler::add_frame(const SharedBytes& frame,
   while (get_valid_end() < valid_end) {
     const OffsetRange window = get_window_range(kSplitLevel, get_valid_end() >> kSplitLevel);
     const std::uint64_t end = std::min(valid_end, window.end);
-    part_.frames.push_back(frame);
-    part_.byte_count += frame.size() * (end - get_valid_end()) / frame_range.size();
     part_.range.end = end;
+    part_.add_frame(frame, frame_range);
     if (end == window.end || part_.frames.size() == kMaxPartFrameCount) {
       parts.push_back(take_part());
     }

@@ -14,6 +14,11 @@ struct WindowPart {
   OffsetRange range;
   std::vector<SharedBytes> frames;
   std::size_t byte_count = 0;  // The frames' sizes, in proportion to their overlap with `range`.
+
+  void add_frame(const SharedBytes& frame, OffsetRange frame_range) {
+    frames.push_back(frame);
+    byte_count += frame.size() * intersect_ranges(range, frame_range).size() / frame_range.size();
+  }
 };
 
 // Groups consecutive frames into WindowParts. A part ends with its window, or after

@@ -39,6 +39,20 @@ TEST(RecordCacheTest, DenseRecordsFillOnlyAnEighthOfTheLimit) {
   }
 }
 
+TEST(RecordCacheTest, ReadRecordsEvictOnlyEachOther) {
+  MemoryBudget memory(1 << 20);
+  RecordCache cache(memory, 8 * 25'000);
+  for (const LogRecord& record : kPattern.make_records(0, 10)) {
+    cache.insert_record(0, record);
+  }
+  for (const LogRecord& record : kPattern.make_records(0, 40)) {
+    cache.insert_record(1, record, RecordCache::Source::kRead);
+  }
+  EXPECT_EQ(count_cached(cache, 0, {0, 100}), 10u);
+  EXPECT_EQ(count_cached(cache, 1, {370, 400}), 0u);
+  EXPECT_EQ(count_cached(cache, 1, {380, 400}), 2u);
+}
+
 TEST(RecordCacheTest, OldRecordsExpireDownToAnEighthOfTheLimit) {
   MemoryBudget memory(1 << 20);
   RecordCache cache(memory, 8 * 25'000);

@@ -35,6 +35,11 @@ class FakeLogService final : public LogService {
     commit_listener_(log, epoch, record);
   }
 
+  void receive_append(LogId log, Epoch epoch, const LogRecord& record) const {
+    append_listener_(log, epoch, record);
+  }
+
+  void add_append_listener(AppendListener listener) override { append_listener_ = listener; }
   void add_writer_listener(WriterListener listener) override { writer_listener_ = listener; }
   void add_commit_listener(CommitListener listener) override { commit_listener_ = listener; }
 
@@ -96,6 +101,7 @@ class FakeLogService final : public LogService {
   ClusterView& cluster_;
   WriterListener writer_listener_;
   CommitListener commit_listener_;
+  AppendListener append_listener_;
 };
 
 }  // namespace trafmat

@@ -41,6 +41,8 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
                             .layer_cache_timeout = std::chrono::minutes(10),
                             .scan_cache_timeout = std::chrono::minutes(1),
                             .owner_response_timeout = std::chrono::seconds(8),
+                            .split_timeout = std::chrono::minutes(1),
+                            .follower_frame_timeout = std::chrono::minutes(1),
                             .delivery_wait_timeout = std::chrono::minutes(1)};
     return std::make_shared<Services>(node, logs_, config);
   };
@@ -56,14 +58,25 @@ void TileCluster::commit_packets(FeedId feed, std::uint64_t valid_end, std::uint
   auto& leader = cluster_.get_node(state.leader).get_services<Services>();
   while (state.valid_end < valid_end) {
     const OffsetRange range{state.valid_end, std::min(state.valid_end + frame_size, valid_end)};
-    const std::vector<PacketHeader> headers = generate_range(state.generator, range);
-    const HeaderSpan batch = headers;
-    const SharedBytes frame = builder_.build_frame(
-        {state.generator.find_sequence_end(range.begin), range.begin}, {&batch, 1});
+    const LogRecord record = build_record(feed, range);
     TRAFMAT_CHECK(wait_until([&] { return leader.tiles.has_credit(feed); }));
-    leader.log.commit_record(feed, state.epoch, {{.valid = range}, frame});
+    leader.log.commit_record(feed, state.epoch, record);
     state.valid_end = range.end;
   }
+}
+
+void TileCluster::append_to_follower(NodeId node, FeedId feed, OffsetRange range) {
+  cluster_.get_node(node).get_services<Services>().log.receive_append(feed, feeds_[feed].epoch,
+                                                                      build_record(feed, range));
+}
+
+LogRecord TileCluster::build_record(FeedId feed, OffsetRange range) const {
+  const TrafficGenerator& generator = feeds_[feed].generator;
+  const std::vector<PacketHeader> headers = generate_range(generator, range);
+  const HeaderSpan batch = headers;
+  return {
+      {.valid = range},
+      builder_.build_frame({generator.find_sequence_end(range.begin), range.begin}, {&batch, 1})};
 }
 
 void TileCluster::stop_node(NodeId node) {

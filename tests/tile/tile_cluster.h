@@ -28,6 +28,9 @@ class TileCluster {
   // Commits frames of `frame_size` valid packets up to `valid_end`, each when there is credit.
   void commit_packets(FeedId feed, std::uint64_t valid_end, std::uint64_t frame_size = 1500000);
 
+  // Gives `node` a frame of the current epoch, without committing it.
+  void append_to_follower(NodeId node, FeedId feed, OffsetRange range);
+
   // Both wait for the new placement, and start an epoch on each new leader.
   void stop_node(NodeId node);
   void start_node(NodeId node);
@@ -58,6 +61,7 @@ class TileCluster {
   };
 
   TestClusterOptions make_cluster_options(const Options& options);
+  [[nodiscard]] LogRecord build_record(FeedId feed, OffsetRange range) const;
   void update_leaders();
 
   const FrameBuilder builder_{AnonymizationKey{}};

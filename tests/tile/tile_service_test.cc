@@ -60,6 +60,22 @@ TEST(TileServiceTest, OwnersCascadeDeliveredWindowsWithoutReadingTheLog) {
   expect_exact_on_owners(cluster, {{0, get_window_range(21, 1)}, {1, {0, 0}}});
 }
 
+TEST(TileServiceTest, FollowersSplitTheScanWindowsWhoseFramesTheyHold) {
+  TileCluster cluster({.profiles = {TrafficProfile::kScan}});
+  cluster.set_log_readable(false);
+  const NodeId leader = cluster.get_placement().get_log_leader(0);
+  // No follower has all of windows 2 and 4.
+  cluster.append_to_follower((leader + 1) % 3, 0, {0, 1'500'000});
+  cluster.append_to_follower((leader + 1) % 3, 0, {1'500'000, 3'000'000});
+  cluster.append_to_follower((leader + 2) % 3, 0, {3'000'000, 4'500'000});
+  cluster.commit_packets(0, 5 * kSplitWindow);
+
+  wait_for_owners(cluster, 5 * kSplitWindow);
+  expect_exact_on_owners(cluster, {{0, {0, 5 * kSplitWindow}}});
+  EXPECT_EQ(cluster.get_counter((leader + 1) % 3, "tile_delegated_windows_total"), 2);
+  EXPECT_EQ(cluster.get_counter((leader + 2) % 3, "tile_delegated_windows_total"), 1);
+}
+
 TEST(TileServiceTest, AnyNodeSuppliesAnyTilesOfAnyRange) {
   TileCluster cluster({});
   constexpr std::uint64_t kValidEnd = 3 * kSplitWindow + 200001;

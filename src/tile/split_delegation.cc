@@ -1,0 +1,117 @@
+#include "tile/split_delegation.h"
+
+#include <boost/asio/post.hpp>
+#include <utility>
+#include <vector>
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kMinBytesPerPacket = 2;
+constexpr std::size_t kMinFrameBytes = std::size_t{64} << 10;
+
+bool is_dense(OffsetRange range, std::size_t byte_count) {
+  return !range.empty() && byte_count >= kMinFrameBytes &&
+         byte_count >= kMinBytesPerPacket * range.size();
+}
+
+}  // namespace
+
+SplitDelegation::SplitDelegation(ServiceContext& context, const TileConfig& config,
+                                 Executor executor, ClusterView& cluster, LogService& log,
+                                 WindowHandler distribute_window)
+    : memory_(context.memory),
+      config_(config),
+      executor_(std::move(executor)),
+      cluster_(cluster),
+      log_(log),
+      distribute_window_(std::move(distribute_window)),
+      split_windows_(context.metrics.get_counter(
+          "tile_delegated_windows_total", "Windows that this node split for a feed's leader.")) {
+  log.add_append_listener([this](LogId feed, Epoch epoch, const LogRecord& record) {
+    if (feed != kPublisherLog && is_dense(record.metadata.valid, record.payload.size()) &&
+        cluster_.get_placement()->get_log_leader(feed) != cluster_.get_node_id()) {
+      asio::post(executor_, [=, this, range = record.metadata.valid, bytes = record.payload] {
+        store_frame(feed, epoch, range, bytes);
+      });
+    }
+  });
+  cluster.get_rpc_server().register_handler(kTileSplitMethod, executor_,
+                                            [this](RpcRequest<wire::TileSplitRequest> request) {
+                                              return handle_split(std::move(request.message));
+                                            });
+}
+
+bool SplitDelegation::should_delegate(const WindowPart& part) {
+  return part.range.size() == get_window_size(kSplitLevel) && is_dense(part.range, part.byte_count);
+}
+
+Task<bool> SplitDelegation::delegate_window(FeedId feed, Epoch epoch, OffsetRange window) {
+  const Result<std::vector<RangeLocation>> locations = co_await log_.locate_range(feed, window);
+  if (!locations.ok() || locations->size() != 1) {
+    co_return false;
+  }
+  std::vector<NodeId> followers = locations->front().nodes;
+  std::erase_if(followers, [this, placement = cluster_.get_placement()](NodeId node) {
+    return node == cluster_.get_node_id() || !placement->is_node_up(node);
+  });
+  wire::TileSplitRequest request;
+  request.set_feed(feed);
+  request.set_epoch(epoch);
+  request.set_index(window.begin >> kSplitLevel);
+  for (std::size_t attempt = 0; attempt < followers.size(); ++attempt) {
+    const auto response =
+        co_await cluster_.call(followers[(request.index() + attempt) % followers.size()],
+                               kTileSplitMethod, request, {.timeout = config_.split_timeout});
+    if (response.ok() || response.error().code == ErrorCode::kTimeout) {
+      co_return response.ok();
+    }
+  }
+  co_return false;
+}
+
+void SplitDelegation::store_frame(FeedId feed, Epoch epoch, OffsetRange range,
+                                  const SharedBytes& bytes) {
+  const std::tuple key(feed, epoch, range.end);
+  if (frames_.contains(key) ||
+      frame_bytes_ + bytes.size() > get_memory_share(memory_, config_.delivery_memory_fraction)) {
+    return;
+  }
+  frames_[key] = {range, bytes, memory_.force_reserve(bytes.size()),
+                  Clock::now() + config_.follower_frame_timeout};
+  frame_bytes_ += bytes.size();
+  if (frames_.size() == 1) {
+    spawn_task(executor_, expire_frames());
+  }
+}
+
+Task<> SplitDelegation::expire_frames() {
+  while (!frames_.empty()) {
+    co_await sleep_for(config_.follower_frame_timeout / 8);
+    std::erase_if(frames_, [this, now = Clock::now()](const auto& entry) {
+      const bool is_expired = entry.second.expiry_time <= now;
+      frame_bytes_ -= is_expired ? entry.second.bytes.size() : 0;
+      return is_expired;
+    });
+  }
+}
+
+Task<RpcResult<wire::TileSplitResponse>> SplitDelegation::handle_split(
+    wire::TileSplitRequest request) {
+  WindowPart window{.range = get_window_range(kSplitLevel, request.index())};
+  for (std::uint64_t offset = window.range.begin; offset < window.range.end;) {
+    const auto entry = frames_.upper_bound({request.feed(), request.epoch(), offset});
+    if (entry == frames_.upper_bound({request.feed(), request.epoch(), UINT64_MAX}) ||
+        !entry->second.range.contains(offset)) {
+      co_return make_error(ErrorCode::kNotFound, "no frame of feed={} holds valid_offset={}",
+                           request.feed(), offset);
+    }
+    window.add_frame(entry->second.bytes, entry->second.range);
+    offset = entry->second.range.end;
+  }
+  TRAFMAT_CO_TRY(co_await distribute_window_(request.feed(), std::move(window)));
+  split_windows_.Increment();
+  co_return wire::TileSplitResponse();
+}
+
+}  // namespace trafmat

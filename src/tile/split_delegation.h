@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <tuple>
+
+#include "cluster/cluster_view.h"
+#include "log/log_service.h"
+#include "tile/tile_config.h"
+#include "tile/tile_protocol.h"
+#include "tile/window_assembler.h"
+
+namespace trafmat {
+
+// Lets a feed's followers, which receive its frames anyway, split and deliver the windows that have
+// several bytes per packet, as in a scan. This takes a third of the feed's traffic and most of its
+// CPU time off the leader. Holds both sides of the protocol. Confined to `executor`.
+class SplitDelegation {
+ public:
+  // Splits a whole, committed window and queues its parts for the tile owners.
+  using WindowHandler = std::function<Task<Status>(FeedId, WindowPart)>;
+
+  SplitDelegation(ServiceContext& context, const TileConfig& config, Executor executor,
+                  ClusterView& cluster, LogService& log, WindowHandler distribute_window);
+
+  [[nodiscard]] static bool should_delegate(const WindowPart& part);
+
+  // Returns whether a follower has queued the parts of `window`, which `epoch` has committed. After
+  // false a follower may still deliver it, which is harmless.
+  Task<bool> delegate_window(FeedId feed, Epoch epoch, OffsetRange window);
+
+ private:
+  struct ReceivedFrame {
+    OffsetRange range;
+    SharedBytes bytes;
+    MemoryReservation reservation;
+    TimePoint expiry_time;
+  };
+
+  void store_frame(FeedId feed, Epoch epoch, OffsetRange range, const SharedBytes& bytes);
+  Task<> expire_frames();
+  Task<RpcResult<wire::TileSplitResponse>> handle_split(wire::TileSplitRequest request);
+
+  MemoryBudget& memory_;
+  const TileConfig& config_;
+  const Executor executor_;
+  ClusterView& cluster_;
+  LogService& log_;
+  const WindowHandler distribute_window_;
+
+  // By feed, epoch and valid end. A frame may be uncommitted, but an epoch writes each offset once.
+  std::map<std::tuple<FeedId, Epoch, std::uint64_t>, ReceivedFrame> frames_;
+  std::size_t frame_bytes_ = 0;
+
+  prometheus::Counter& split_windows_;
+};
+
+}  // namespace trafmat
