@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/process.h"
 
 // Null in sanitizer builds, which do not link jemalloc.
@@ -23,10 +24,15 @@ constexpr std::chrono::milliseconds kMinPollInterval(10);
 // Code, stacks and thread caches take about 55 MiB. A lower target would refuse most queries.
 constexpr std::int64_t kMinTargetBytes = std::int64_t{128} << 20;
 constexpr std::size_t kChargeUnitBytes = std::size_t{1} << 20;
+// A smaller node cannot spare memory for freed pages, so it returns them continuously.
+constexpr std::uint64_t kMinRetainingLimitBytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t kLimitBytesPerDecayMillisecond = std::uint64_t{1} << 20;
-constexpr std::uint64_t kMaxDecayMilliseconds = 10'000;
+constexpr ssize_t kNoDecay = -1;
+// Freed pages are returned once they have been the majority of the resident size for this long.
+constexpr Duration kSurplusTimeout = std::chrono::seconds(15);
 
-// Freed pages return to the system over `decay_ms`. Setting it also returns those freed so far.
+// Freed pages return to the system over `decay_ms`. Any value but kNoDecay also returns those freed
+// so far.
 void set_decay_time(ssize_t decay_ms) {
   unsigned arena_count = 0;
   std::size_t size = sizeof(arena_count);
@@ -38,6 +44,17 @@ void set_decay_time(ssize_t decay_ms) {
     mallctl(fmt::format("arena.{}.dirty_decay_ms", arena).c_str(), nullptr, nullptr, &decay_ms,
             sizeof(decay_ms));
   }
+}
+
+// The size of the freed pages that have not been returned.
+std::int64_t read_freed_bytes() {
+  std::uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));  // Refreshes the statistics.
+  std::size_t page_count = 0;
+  std::size_t size = sizeof(page_count);
+  mallctl(fmt::format("stats.arenas.{}.pdirty", MALLCTL_ARENAS_ALL).c_str(), &page_count, &size,
+          nullptr, 0);
+  return static_cast<std::int64_t>(page_count) * getpagesize();
 }
 
 // Returns the charge that leaves only `target_bytes - resident_bytes` of `budget` available. It is
@@ -56,19 +73,50 @@ std::int64_t read_resident_bytes() {
   return usage ? static_cast<std::int64_t>(usage->resident_bytes) : 0;
 }
 
+// Returns the freed pages after the load has dropped.
+class SurplusPurger {
+ public:
+  void check_surplus(std::int64_t resident_bytes) {
+    const TimePoint now = Clock::now();
+    if (now < next_check_time_) {
+      return;
+    }
+    next_check_time_ = now + std::chrono::seconds(1);
+    if (read_freed_bytes() <= resident_bytes / 2) {
+      purge_time_ = now + kSurplusTimeout;
+    } else if (now >= purge_time_) {
+      set_decay_time(0);
+      set_decay_time(kNoDecay);
+    }
+  }
+
+ private:
+  TimePoint next_check_time_;
+  TimePoint purge_time_;
+};
+
 }  // namespace
+
+void retain_freed_memory() {
+  if (mallctl != nullptr) {
+    set_decay_time(kNoDecay);
+  }
+}
 
 void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budget) {
   while (mallctl == nullptr) {
     pause();
   }
-  const auto decay_ms = static_cast<ssize_t>(
-      std::min(memory_limit_bytes / kLimitBytesPerDecayMillisecond, kMaxDecayMilliseconds));
+  const ssize_t decay_ms =
+      memory_limit_bytes >= kMinRetainingLimitBytes
+          ? kNoDecay
+          : static_cast<ssize_t>(memory_limit_bytes / kLimitBytesPerDecayMillisecond);
   // The rest of the limit absorbs running jobs, which cannot wait for memory.
   const auto target_bytes = static_cast<std::int64_t>(memory_limit_bytes / 5 * 4);
   set_decay_time(decay_ms);
   std::chrono::milliseconds interval = kMaxPollInterval;
   bool is_near_limit = false;
+  SurplusPurger surplus_purger;
   std::int64_t previous_resident_bytes = 0;
   for (std::vector<MemoryReservation> charges;;) {
     std::int64_t resident_bytes = read_resident_bytes();
@@ -76,12 +124,17 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
       is_near_limit = std::cmp_greater(resident_bytes, memory_limit_bytes / 8 * 7);
       set_decay_time(is_near_limit ? 0 : decay_ms);
       resident_bytes = read_resident_bytes();
+      const std::int64_t allocated_bytes =
+          resident_bytes - (decay_ms == kNoDecay ? read_freed_bytes() : 0);
       const std::size_t byte_count =
-          compute_charge(budget, charges.size() * kChargeUnitBytes, resident_bytes, target_bytes);
+          compute_charge(budget, charges.size() * kChargeUnitBytes, allocated_bytes, target_bytes);
       charges.resize(std::min(charges.size(), byte_count / kChargeUnitBytes));
       while (charges.size() < byte_count / kChargeUnitBytes) {
         charges.push_back(budget.force_reserve(kChargeUnitBytes));
       }
+    }
+    if (decay_ms == kNoDecay) {
+      surplus_purger.check_surplus(resident_bytes);
     }
     const bool is_busy = resident_bytes != std::exchange(previous_resident_bytes, resident_bytes);
     // An idle node backs off, however much memory it holds.

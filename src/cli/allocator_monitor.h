@@ -6,10 +6,14 @@
 
 namespace trafmat {
 
-// Keeps freed memory for reuse in proportion to `memory_limit_bytes`, and returns it to the system
-// whenever the resident size approaches that limit. It then also charges `budget` for the resident
-// memory that has no reservation, such as receive buffers and fragmentation, so that caches shrink
-// and queries wait.
+// Keeps all freed memory for reuse, for a process whose buffers are bounded. Returning pages splits
+// huge pages, which slows the kernels and halves the throughput of direct I/O.
+void retain_freed_memory();
+
+// Keeps freed memory for reuse, and returns it to the system when the load has dropped or the
+// resident size approaches `memory_limit_bytes`. Near the limit it also charges `budget` for the
+// allocated memory that has no reservation, such as receive buffers and fragmentation, so that
+// caches shrink and queries wait.
 [[noreturn]] void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budget);
 
 }  // namespace trafmat

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <future>
 
+#include "cli/allocator_monitor.h"
 #include "cli/answer_output.h"
 #include "cli/client_options.h"
 #include "cli/collect_progress.h"
@@ -172,6 +173,7 @@ struct CollectCommand {
       cluster.key_file = key_path;
     }
     block_termination_signals();
+    retain_freed_memory();
     ServiceContext context(1, input_options.thread_count, SIZE_MAX);
     TRAFMAT_ASSIGN(const auto collector_client, CollectorClient::create(context, cluster));
     Status status = collect_input(context, *collector_client);

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "cli/allocator_monitor.h"
 #include "cli/scenario_options.h"
 #include "common/text.h"
 #include "workload/run_record.h"
@@ -56,6 +57,7 @@ Result<wire::Scenario> select_scenario(ScenarioOptions options, const std::vecto
 }
 
 Status run_simulation(const SimulateOptions& options) {
+  retain_freed_memory();
   TRAFMAT_ASSIGN(const ClusterAccess access,
                  ClusterAccess::load(options.cluster_path, options.token_directory));
   TRAFMAT_ASSIGN(const std::vector<FeedId> feeds, select_feeds(options, access));
