@@ -30,23 +30,43 @@ Task<> RawBatchQueue::process_batch(RawBatch batch) {
     co_return;
   }
   failed_sequence_end_.reset();
+  delay_.record_arrival(batch.sequences.size(), batch.arrival_time);
   batches_.push_back(std::move(batch));
   if (batches_.size() > 1) {
+    batch_added_.notify_all();
     co_return;
   }
   deadline_ = Clock::now() + kRetryTimeout;
   while (!batches_.empty()) {
+    std::optional<FeedPosition> position;
+    if (log_end_ && log_end_->sequence == batches_.front().sequences.begin) {
+      position = log_end_;
+      co_await wait_for_more_batches(log_end_->valid_offset);
+    }
     const std::vector<SharedBytes> group = get_next_group();
     Task<RpcResult<wire::BatchDecision>> request =
-        log_end_ && log_end_->sequence == batches_.front().sequences.begin
-            ? append_group(*log_end_, group)
-            : check_group(group);
+        position ? append_group(*position, group) : check_group(group);
     const RpcResult<wire::BatchDecision> response = co_await std::move(request);
     if (response.ok()) {
       apply_decision(response->message, group.size());
     } else {
       fail_batches(response.error());
     }
+  }
+}
+
+// Counts invalid headers as valid. A frame that therefore ends early leaves only a small block.
+Task<> RawBatchQueue::wait_for_more_batches(std::uint64_t valid_begin) {
+  while (true) {
+    const RawBatch& first = batches_.front();
+    const std::uint64_t sequence_end = std::max(first.sequences.end, batches_.back().sequences.end);
+    const TimePoint deadline =
+        delay_.choose_deadline({valid_begin, valid_begin + (sequence_end - first.sequences.begin)},
+                               first.arrival_time, Clock::now());
+    if (deadline == TimePoint::min()) {
+      co_return;
+    }
+    co_await batch_added_.wait_until(deadline);
   }
 }
 

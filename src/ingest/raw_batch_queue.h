@@ -8,9 +8,11 @@
 
 #include "block/frame_builder.h"
 #include "common/future.h"
+#include "common/notifier.h"
 #include "common/service_context.h"
 #include "ingest/batch_outcome.h"
 #include "ingest/leader_channel.h"
+#include "ingest/raw_batch_delay.h"
 #include "protocol/ingest.pb.h"
 
 namespace trafmat {
@@ -20,11 +22,13 @@ struct RawBatch {
   SharedBytes body;
   bool is_pipelined = false;
   Future<Result<BatchOutcome>> outcome;
+  TimePoint arrival_time = Clock::now();
 };
 
 // One connection's raw batches for one feed. One frame is in flight, and the batches that arrive
-// meanwhile share the next. Bodies are kept until they are decided, because a frame must be rebuilt
-// if another client commits some of its batches first. Confined to one executor.
+// meanwhile, or during a RawBatchDelay, share the next. Bodies are kept until they are decided,
+// because a frame must be rebuilt if another client commits some of its batches first. Confined to
+// one executor.
 class RawBatchQueue {
  public:
   RawBatchQueue(ServiceContext& context, const FrameBuilder& builder, FeedId feed,
@@ -35,6 +39,7 @@ class RawBatchQueue {
   Task<> process_batch(RawBatch batch);
 
  private:
+  Task<> wait_for_more_batches(std::uint64_t valid_begin);
   // Returns the bodies of the leading batches that fit in one frame.
   [[nodiscard]] std::vector<SharedBytes> get_next_group() const;
   Task<RpcResult<wire::BatchDecision>> append_group(FeedPosition position,
@@ -54,6 +59,8 @@ class RawBatchQueue {
   FeedId feed_;
   std::unique_ptr<LeaderChannel> channel_;
   std::deque<RawBatch> batches_;
+  Notifier batch_added_;
+  RawBatchDelay delay_;
   std::optional<FeedPosition> log_end_;  // As last reported; the leader verifies it.
   TimePoint deadline_;                   // For deciding the first batch.
   // Set while the newest batch has failed: its sequence end, and the outcome for its successor.
