@@ -53,6 +53,8 @@ struct SegmentHeader {
   // The first sequence number that the segment's epoch wrote. UINT64_MAX in an epoch's first
   // segment, which begins there, and in a restored copy, whose predecessor is durable.
   std::uint64_t epoch_sequence_begin = UINT64_MAX;
+  // An estimate of the segment's final size, or 0. It selects the file that a copy overwrites.
+  std::uint64_t expected_bytes = 0;
 };
 
 struct ReplicaRequest {

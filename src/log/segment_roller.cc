@@ -8,6 +8,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxOpenSegments = 16;
+constexpr int kSegmentsPerRetentionLimit = 8;
+constexpr std::uint64_t kMinEarlyRollBytes = std::uint64_t{32} << 20;
 constexpr Duration kFailedRollDelay = std::chrono::milliseconds(500);
 
 void add_open_segment(LogHead& head, const OpenSegment& segment) {
@@ -50,11 +52,22 @@ bool SegmentRoller::should_roll() const {
                                 (stalled == nullptr || is_closing_))) {
     return false;
   }
-  const Duration max_age = context_.get_retention_limits().max_age;
-  const bool is_overage =
-      max_age != Duration::zero() && !newest.committed.empty() && now - newest.start_time > max_age;
-  return newest.committed.byte_count >= context_.config.segment_bytes || is_overage ||
-         (stalled != nullptr && stalled != &newest) || can_improve_group(newest) || should_stripe();
+  return is_segment_full(newest) || (stalled != nullptr && stalled != &newest) ||
+         can_improve_group(newest) || should_stripe();
+}
+
+// Retention deletes whole segments, so a segment of useful size ends at an eighth of a limit.
+bool SegmentRoller::is_segment_full(const SegmentProgress& segment) const {
+  const RetentionLimits limits = context_.get_retention_limits();
+  const std::uint64_t byte_count = segment.committed.byte_count;
+  const Duration age = limits.max_age == Duration::zero() || segment.committed.empty()
+                           ? Duration::zero()
+                           : context_.environment.get_time() - segment.start_time;
+  const bool exceeds_limit_share =
+      age * kSegmentsPerRetentionLimit > limits.max_age ||
+      (limits.max_bytes != 0 && byte_count * kSegmentsPerRetentionLimit > limits.max_bytes);
+  return byte_count >= context_.config.segment_bytes || age > limits.max_age ||
+         (byte_count >= kMinEarlyRollBytes && exceeds_limit_share);
 }
 
 // The next segment has other followers, so its transfers overlap with those of the earlier ones.
@@ -83,6 +96,7 @@ bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
 }
 
 void SegmentRoller::start_roll() {
+  header_.expected_bytes = replicator_.get_segments().back().committed.byte_count;
   creation_ = std::make_unique<SegmentCreation>(
       context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_}, header_,
       chain_.get_head().newest_segment, replicator_.find_stalled_segment() != nullptr,

@@ -32,6 +32,7 @@ class SegmentRoller {
 
  private:
   [[nodiscard]] bool should_roll() const;
+  [[nodiscard]] bool is_segment_full(const SegmentProgress& segment) const;
   [[nodiscard]] bool should_stripe() const;
   [[nodiscard]] bool can_improve_group(const SegmentProgress& segment) const;
   void start_roll();

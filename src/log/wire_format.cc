@@ -183,11 +183,13 @@ wire::log::SegmentHeader to_wire(SegmentHeader header) {
   if (header.epoch_sequence_begin != UINT64_MAX) {
     message.set_epoch_sequence_begin(header.epoch_sequence_begin);
   }
+  message.set_expected_bytes(header.expected_bytes);
   return message;
 }
 
 SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
-  return {message.has_epoch_sequence_begin() ? message.epoch_sequence_begin() : UINT64_MAX};
+  return {message.has_epoch_sequence_begin() ? message.epoch_sequence_begin() : UINT64_MAX,
+          message.expected_bytes()};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {

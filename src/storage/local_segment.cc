@@ -44,9 +44,10 @@ std::optional<SegmentInfo> LocalSegment::get_info() const {
   return index_ ? std::optional(index_->info) : std::nullopt;
 }
 
-std::optional<OffsetRange> LocalSegment::find_file_range(const SegmentReadRequest& request) const {
+std::optional<RecordLocation> LocalSegment::locate_records(
+    const SegmentReadRequest& request) const {
   const std::lock_guard lock(mutex_);
-  return index_ ? std::optional(index_->find_file_range(request)) : std::nullopt;
+  return index_ ? std::optional(index_->locate_records(request)) : std::nullopt;
 }
 
 void LocalSegment::submit_operation(SegmentOperation operation, WorkerPool& threads) {
@@ -134,7 +135,7 @@ Status LocalSegment::write_records(const std::vector<LogRecord>& records, bool u
     return {};
   }
   TRAFMAT_ASSIGN(const std::vector<std::uint64_t> record_ends,
-                 writer_.append_records(index_->records_end, records, use_reserve));
+                 writer_.append_records(*index_, records, use_reserve));
   const std::lock_guard lock(mutex_);
   for (std::size_t index = 0; index < records.size(); ++index) {
     index_->add_record(records[index].metadata, record_ends[index]);
@@ -145,7 +146,7 @@ Status LocalSegment::write_records(const std::vector<LogRecord>& records, bool u
 Status LocalSegment::execute_operation(const SegmentOperation& operation) {
   TRAFMAT_TRY(directory_.check_health());
   if (operation.kind == Kind::kCreate) {
-    return directory_.record_write_result(id_, create_file(operation.header));
+    return directory_.record_write_result(id_, create_file(operation));
   }
   if (operation.kind == Kind::kRemove) {
     return directory_.record_write_result(id_, remove_file());
@@ -157,10 +158,11 @@ Status LocalSegment::execute_operation(const SegmentOperation& operation) {
   return directory_.record_write_result(id_, close_file());
 }
 
-Status LocalSegment::create_file(const std::string& header) {
-  TRAFMAT_ASSIGN(const std::uint64_t records_begin, writer_.create_file(header));
+Status LocalSegment::create_file(const SegmentOperation& operation) {
+  TRAFMAT_ASSIGN(SegmentIndex index,
+                 writer_.create_file(operation.header, operation.expected_bytes));
   const std::lock_guard lock(mutex_);
-  index_ = SegmentIndex{.info = {.id = id_, .header = header}, .records_end = records_begin};
+  index_ = std::move(index);
   return {};
 }
 

@@ -18,7 +18,8 @@ struct SegmentOperation {
   enum class Kind : std::uint8_t { kCreate, kAppend, kClose, kRemove };
 
   Kind kind = Kind::kAppend;
-  std::string header;              // For kCreate.
+  std::string header;  // For kCreate, as is expected_bytes.
+  std::uint64_t expected_bytes = 0;
   std::vector<LogRecord> records;  // For kAppend, as is use_reserve.
   bool use_reserve = false;
   std::function<void(Status)> callback;
@@ -36,7 +37,8 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
 
   // Both return nullopt unless the file exists.
   [[nodiscard]] std::optional<SegmentInfo> get_info() const;
-  [[nodiscard]] std::optional<OffsetRange> find_file_range(const SegmentReadRequest& request) const;
+  [[nodiscard]] std::optional<RecordLocation> locate_records(
+      const SegmentReadRequest& request) const;
 
  private:
   void schedule_next_group(WorkerPool& threads);
@@ -45,7 +47,7 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
   Status check_appendable() const;
   Status write_records(const std::vector<LogRecord>& records, bool use_reserve);
   Status execute_operation(const SegmentOperation& operation);
-  Status create_file(const std::string& header);
+  Status create_file(const SegmentOperation& operation);
   Status close_file();
   Status remove_file();
 

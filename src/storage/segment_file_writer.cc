@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <random>
 
 #include "storage/segment_format.h"
 
@@ -23,36 +24,49 @@ SegmentFileWriter::SegmentFileWriter(StoreDirectory& directory, SegmentId id,
   set_file_size(file_bytes);
 }
 
-Result<std::uint64_t> SegmentFileWriter::create_file(const std::string& log_header) {
+Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_header,
+                                                    std::uint64_t expected_bytes) {
   const std::filesystem::path path = directory_.get_path(id_);
-  TRAFMAT_ASSIGN(file_, open_file(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL));
-  Result<std::uint64_t> records_begin = write_header(log_header);
-  if (records_begin) {
-    set_file_size(*records_begin);
-  } else {
+  const std::optional<SpareFile> spare = directory_.get_spare_files().take_file(expected_bytes);
+  TRAFMAT_ASSIGN(file_, spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
+                              : open_file(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL));
+  file_bytes_ = spare ? spare->byte_count : 0;
+  Result<SegmentIndex> index = initialize_file(log_header, spare);
+  if (!index) {
     ::unlink(path.c_str());
+    set_file_size(0);
   }
-  return records_begin;
+  return index;
 }
 
-Result<std::uint64_t> SegmentFileWriter::write_header(const std::string& log_header) {
+// A spare file gets the segment's name only once its new header is durable.
+Result<SegmentIndex> SegmentFileWriter::initialize_file(const std::string& log_header,
+                                                        const std::optional<SpareFile>& spare) {
+  std::random_device random;
+  SegmentIndex index{.info = {.id = id_, .header = log_header},
+                     .salt = std::uniform_int_distribution<std::uint64_t>()(random)};
   DirectWrite output(0);
-  write_file_header(id_, directory_.get_config().identity, log_header, output);
+  write_file_header(index.get_file_key(), directory_.get_config().identity, log_header, output);
+  index.records_end = output.get_end_offset();
   TRAFMAT_TRY(output.write_to(file_->get()));
-  TRAFMAT_TRY(directory_.sync_file(file_->get(), output.get_end_offset()));
+  set_file_size(std::max(file_bytes_, index.records_end));
+  TRAFMAT_TRY(directory_.sync_file(file_->get(), index.records_end));
+  if (spare && ::rename(spare->path.c_str(), directory_.get_path(id_).c_str()) != 0) {
+    return make_system_error(errno, "rename");
+  }
   TRAFMAT_TRY(sync_directory(directory_.get_config().directory));
-  return output.get_end_offset();
+  return index;
 }
 
 Result<std::vector<std::uint64_t>> SegmentFileWriter::append_records(
-    std::uint64_t records_end, std::span<const LogRecord> records, bool use_reserve) {
-  TRAFMAT_TRY(open_at(records_end));
-  const std::uint64_t write_begin = records_end - partial_page_.size();
+    const SegmentIndex& index, std::span<const LogRecord> records, bool use_reserve) {
+  TRAFMAT_TRY(open_at(index.records_end));
+  const std::uint64_t write_begin = index.records_end - partial_page_.size();
   DirectWrite output(write_begin);
   output.add_bytes(write_begin, partial_page_);
   std::vector<std::uint64_t> record_ends;
   for (const LogRecord& record : records) {
-    write_record(id_, record, record_ends.empty(), output);
+    write_record(index.get_file_key(), record, record_ends.empty(), output);
     record_ends.push_back(output.get_end_offset());
   }
   const std::uint64_t write_end = round_up(output.get_end_offset(), kPageSize);
@@ -80,11 +94,8 @@ Status SegmentFileWriter::close_file(const SegmentIndex& index) {
 
 Status SegmentFileWriter::remove_file() {
   file_.reset();
-  if (::unlink(directory_.get_path(id_).c_str()) != 0 && errno != ENOENT) {
-    return make_system_error(errno, "unlink");
-  }
-  set_file_size(0);
-  return sync_directory(directory_.get_config().directory);
+  return directory_.get_spare_files().release_file(directory_.get_path(id_),
+                                                   std::exchange(file_bytes_, 0));
 }
 
 Status SegmentFileWriter::open_at(std::uint64_t records_end) {

@@ -19,11 +19,11 @@ class SegmentFileWriter {
   // `file_bytes` is the size of the existing file, or 0.
   SegmentFileWriter(StoreDirectory& directory, SegmentId id, std::uint64_t file_bytes);
 
-  // Returns the file offset of the first record. Leaves no file on error.
-  Result<std::uint64_t> create_file(const std::string& log_header);
+  // Returns the index of the empty segment. Leaves no file on error.
+  Result<SegmentIndex> create_file(const std::string& log_header, std::uint64_t expected_bytes);
 
-  // Writes `records` from the file offset `records_end` and returns the end offset of each.
-  Result<std::vector<std::uint64_t>> append_records(std::uint64_t records_end,
+  // Writes `records` after those of `index` and returns the end offset of each.
+  Result<std::vector<std::uint64_t>> append_records(const SegmentIndex& index,
                                                     std::span<const LogRecord> records,
                                                     bool use_reserve);
 
@@ -32,7 +32,8 @@ class SegmentFileWriter {
 
  private:
   Status open_at(std::uint64_t records_end);
-  Result<std::uint64_t> write_header(const std::string& log_header);
+  Result<SegmentIndex> initialize_file(const std::string& log_header,
+                                       const std::optional<SpareFile>& spare);
   Status preallocate_space(std::uint64_t required_bytes, bool use_reserve);
   void set_file_size(std::uint64_t file_bytes);
 

@@ -26,8 +26,9 @@ struct EntryPrefix {
   std::uint32_t message_bytes = 0;
   std::uint32_t payload_bytes = 0;
   std::uint64_t payload_checksum = 0;
+  std::uint64_t salt = 0;  // 0 in the file header.
 };
-static_assert(sizeof(EntryPrefix) == 24 && sizeof(SegmentIndexEntry) == 32 &&
+static_assert(sizeof(EntryPrefix) == 32 && sizeof(SegmentIndexEntry) == 32 &&
               std::endian::native == std::endian::little);
 
 // A kLeadingRecord is the first of a write, so everything before it was already durable.
@@ -47,7 +48,7 @@ std::uint64_t get_payload_offset(std::uint64_t message_end, std::size_t payload_
   return payload_bytes >= kMinAlignedPayloadBytes ? round_up(message_end, kPageSize) : message_end;
 }
 
-void write_entry(SegmentId id, EntryKind kind, const google::protobuf::MessageLite& message,
+void write_entry(SegmentFileKey key, EntryKind kind, const google::protobuf::MessageLite& message,
                  const SharedBytes& payload, DirectWrite& output) {
   std::string entry(sizeof(EntryPrefix), '\0');
   message.AppendToString(&entry);
@@ -56,24 +57,25 @@ void write_entry(SegmentId id, EntryKind kind, const google::protobuf::MessageLi
   store_unaligned(entry.data(),
                   EntryPrefix{.message_bytes = static_cast<std::uint32_t>(message_bytes),
                               .payload_bytes = static_cast<std::uint32_t>(payload.size()),
-                              .payload_checksum = XXH3_64bits(payload.data(), payload.size())});
+                              .payload_checksum = XXH3_64bits(payload.data(), payload.size()),
+                              .salt = key.salt});
   const std::uint64_t offset = output.get_end_offset();
-  store_unaligned(entry.data(), compute_entry_checksum(id, kind, offset, as_byte_span(entry)));
+  store_unaligned(entry.data(), compute_entry_checksum(key.id, kind, offset, as_byte_span(entry)));
   output.add_bytes(offset, SharedBytes::from_string(std::move(entry)));
   output.add_bytes(get_payload_offset(output.get_end_offset(), payload.size()), payload);
 }
 
-Result<PayloadLocation> read_entry(SegmentId id, std::initializer_list<EntryKind> kinds,
+Result<PayloadLocation> read_entry(SegmentFileKey key, std::initializer_list<EntryKind> kinds,
                                    std::uint64_t offset, DirectReader& input,
                                    google::protobuf::MessageLite& message) {
   TRAFMAT_ASSIGN(SharedBytes entry, input.read_range(offset, sizeof(EntryPrefix)));
   const auto prefix = load_unaligned<EntryPrefix>(entry.data());
-  if (prefix.message_bytes > kMaxMessageBytes) {
-    return make_error(ErrorCode::kCorrupt, "invalid entry length at offset={}", offset);
+  if (prefix.salt != key.salt || prefix.message_bytes > kMaxMessageBytes) {
+    return make_error(ErrorCode::kCorrupt, "invalid entry salt or length at offset={}", offset);
   }
   TRAFMAT_ASSIGN(entry, input.read_range(offset, sizeof(prefix) + prefix.message_bytes));
   const auto matches_checksum = [&](EntryKind kind) {
-    return compute_entry_checksum(id, kind, offset, entry.span()) == prefix.checksum;
+    return compute_entry_checksum(key.id, kind, offset, entry.span()) == prefix.checksum;
   };
   if (std::ranges::none_of(kinds, matches_checksum) ||
       !message.ParseFromArray(entry.data() + sizeof(prefix),
@@ -124,15 +126,16 @@ std::optional<SegmentId> parse_segment_name(std::string_view name) {
   return std::nullopt;
 }
 
-void write_file_header(SegmentId id, StoreIdentity identity, const std::string& log_header,
+void write_file_header(SegmentFileKey key, StoreIdentity identity, const std::string& log_header,
                        DirectWrite& output) {
   wire::SegmentFileHeader message;
   message.set_format_version(kFormatVersion);
   message.set_cluster_id(identity.cluster_id);
   message.set_key_fingerprint(identity.key_fingerprint);
   message.set_log_header(log_header);
+  message.set_salt(key.salt);
   output.add_bytes(0, SharedBytes::copy_from(as_byte_span(kMagic)));
-  write_entry(id, EntryKind::kHeader, message, {}, output);
+  write_entry({key.id}, EntryKind::kHeader, message, {}, output);
   output.add_bytes(round_up(output.get_end_offset(), kPageSize), {});
 }
 
@@ -143,33 +146,35 @@ Result<DecodedFileHeader> read_file_header(SegmentId id, DirectReader& input) {
   }
   wire::SegmentFileHeader message;
   TRAFMAT_ASSIGN(const PayloadLocation payload,
-                 read_entry(id, {EntryKind::kHeader}, kMagic.size(), input, message));
+                 read_entry({id}, {EntryKind::kHeader}, kMagic.size(), input, message));
   if (message.format_version() != kFormatVersion) {
     return make_error(ErrorCode::kConflict, "format_version={} is not supported; expected {}",
                       message.format_version(), kFormatVersion);
   }
   return DecodedFileHeader{{message.cluster_id(), message.key_fingerprint()},
                            message.log_header(),
-                           round_up(payload.file_range.end, kPageSize)};
+                           round_up(payload.file_range.end, kPageSize),
+                           message.salt()};
 }
 
-void write_record(SegmentId id, const LogRecord& record, bool is_leading, DirectWrite& output) {
-  write_entry(id, is_leading ? EntryKind::kLeadingRecord : EntryKind::kRecord,
+void write_record(SegmentFileKey key, const LogRecord& record, bool is_leading,
+                  DirectWrite& output) {
+  write_entry(key, is_leading ? EntryKind::kLeadingRecord : EntryKind::kRecord,
               encode_metadata(record.metadata), record.payload, output);
 }
 
-Result<DecodedRecordHeader> read_record_header(SegmentId id, std::uint64_t offset,
+Result<DecodedRecordHeader> read_record_header(SegmentFileKey key, std::uint64_t offset,
                                                DirectReader& input) {
   wire::SegmentFileRecord message;
   TRAFMAT_ASSIGN(
       const PayloadLocation payload,
-      read_entry(id, {EntryKind::kLeadingRecord, EntryKind::kRecord}, offset, input, message));
+      read_entry(key, {EntryKind::kLeadingRecord, EntryKind::kRecord}, offset, input, message));
   return DecodedRecordHeader{decode_metadata(message), payload};
 }
 
-bool contains_leading_record(SegmentId id, OffsetRange file_range, DirectReader& input) {
+bool contains_leading_record(SegmentFileKey key, OffsetRange file_range, DirectReader& input) {
   constexpr std::size_t kChunkBytes = 1 << 20;
-  constexpr std::uint32_t kMaxMetadataBytes = 64 << 10;
+  const std::string_view salt(reinterpret_cast<const char*>(&key.salt), sizeof(key.salt));
   wire::SegmentFileRecord message;
   for (std::uint64_t begin = file_range.begin; begin < file_range.end; begin += kChunkBytes) {
     const Result<SharedBytes> chunk = input.read_range(
@@ -177,11 +182,11 @@ bool contains_leading_record(SegmentId id, OffsetRange file_range, DirectReader&
     if (!chunk) {
       return true;
     }
-    const ByteSpan bytes = chunk->span();
-    for (std::size_t index = 0; index + sizeof(EntryPrefix) < bytes.size(); ++index) {
-      const auto prefix = load_unaligned<EntryPrefix>(&bytes[index]);
-      if (prefix.message_bytes != 0 && prefix.message_bytes <= kMaxMetadataBytes &&
-          read_entry(id, {EntryKind::kLeadingRecord}, begin + index, input, message)) {
+    const std::string_view salts =
+        as_string_view(chunk->span().subspan(std::min(offsetof(EntryPrefix, salt), chunk->size())));
+    for (std::size_t index = salts.find(salt); index != std::string_view::npos;
+         index = salts.find(salt, index + 1)) {
+      if (read_entry(key, {EntryKind::kLeadingRecord}, begin + index, input, message)) {
         return true;
       }
     }
@@ -209,7 +214,7 @@ void write_footer(const SegmentIndex& index, DirectWrite& output) {
 
   ByteBuffer trailer(sizeof(std::uint64_t));
   store_unaligned(trailer.data(), output.get_end_offset());
-  write_entry(index.info.id, EntryKind::kFooter, message, {}, output);
+  write_entry(index.get_file_key(), EntryKind::kFooter, message, {}, output);
   const std::uint64_t trailer_offset =
       round_up(output.get_end_offset() + trailer.size(), kPageSize) - trailer.size();
   output.add_bytes(trailer_offset, std::move(trailer).share());
@@ -219,7 +224,7 @@ Status read_footer(std::uint64_t file_size, DirectReader& input, SegmentIndex& i
   TRAFMAT_ASSIGN(const SharedBytes trailer,
                  input.read_range(file_size - sizeof(std::uint64_t), sizeof(std::uint64_t)));
   wire::SegmentFileFooter message;
-  TRAFMAT_TRY(read_entry(index.info.id, {EntryKind::kFooter},
+  TRAFMAT_TRY(read_entry(index.get_file_key(), {EntryKind::kFooter},
                          load_unaligned<std::uint64_t>(trailer.data()), input, message));
 
   index.entries.resize(message.index_entries().size() / sizeof(SegmentIndexEntry));

@@ -20,10 +20,11 @@ struct DecodedFileHeader {
   StoreIdentity identity;
   std::string log_header;
   std::uint64_t records_begin = 0;
+  std::uint64_t salt = 0;
 };
 
 // Leaves `output` at the offset of the first record.
-void write_file_header(SegmentId id, StoreIdentity identity, const std::string& log_header,
+void write_file_header(SegmentFileKey key, StoreIdentity identity, const std::string& log_header,
                        DirectWrite& output);
 // Returns kConflict for an unknown format version.
 Result<DecodedFileHeader> read_file_header(SegmentId id, DirectReader& input);
@@ -39,13 +40,14 @@ struct DecodedRecordHeader {
 };
 
 // `is_leading` states that all earlier records are durable.
-void write_record(SegmentId id, const LogRecord& record, bool is_leading, DirectWrite& output);
-Result<DecodedRecordHeader> read_record_header(SegmentId id, std::uint64_t offset,
+void write_record(SegmentFileKey key, const LogRecord& record, bool is_leading,
+                  DirectWrite& output);
+Result<DecodedRecordHeader> read_record_header(SegmentFileKey key, std::uint64_t offset,
                                                DirectReader& input);
 Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectReader& input);
 
 // Whether a leading record starts anywhere in `file_range`, or a read error leaves that unknown.
-[[nodiscard]] bool contains_leading_record(SegmentId id, OffsetRange file_range,
+[[nodiscard]] bool contains_leading_record(SegmentFileKey key, OffsetRange file_range,
                                            DirectReader& input);
 
 // Leaves `output` at a page boundary, which must become the end of the file.

@@ -49,7 +49,7 @@ void SegmentIndex::add_record(const RecordMetadata& metadata, std::uint64_t reco
   records_end = record_end;
 }
 
-OffsetRange SegmentIndex::find_file_range(const SegmentReadRequest& request) const {
+RecordLocation SegmentIndex::locate_records(const SegmentReadRequest& request) const {
   if (entries.empty()) {
     return {};
   }
@@ -59,7 +59,8 @@ OffsetRange SegmentIndex::find_file_range(const SegmentReadRequest& request) con
   const auto end = std::partition_point(next, entries.end(), [&](const SegmentIndexEntry& entry) {
     return !follows_matches(entry, request);
   });
-  return {std::prev(next)->file_offset, end == entries.end() ? records_end : end->file_offset};
+  return {get_file_key(),
+          {std::prev(next)->file_offset, end == entries.end() ? records_end : end->file_offset}};
 }
 
 bool is_continuation(const RecordMetadata& previous, const RecordMetadata& next) {

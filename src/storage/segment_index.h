@@ -15,17 +15,31 @@ struct SegmentIndexEntry {
   UnixMicros time = 0;
 };
 
+// Identifies the entries of one copy of a segment among the earlier contents of a reused file.
+struct SegmentFileKey {
+  SegmentId id;
+  std::uint64_t salt = 0;  // Drawn at random when the copy is created.
+};
+
+struct RecordLocation {
+  SegmentFileKey key;
+  OffsetRange file_range;  // Starts at a record.
+};
+
 // What is kept in memory about a segment: at most 32 bytes per 32 KiB of records.
 struct SegmentIndex {
   SegmentInfo info;
   std::vector<SegmentIndexEntry> entries;
   std::uint64_t records_end = 0;  // The file offset of the next record.
+  std::uint64_t salt = 0;
+
+  [[nodiscard]] SegmentFileKey get_file_key() const { return {info.id, salt}; }
 
   // Adds the record that occupies the file offsets [records_end, record_end).
   void add_record(const RecordMetadata& metadata, std::uint64_t record_end);
 
-  // Returns file offsets that start at a record and contain every match. Takes O(log n) time.
-  [[nodiscard]] OffsetRange find_file_range(const SegmentReadRequest& request) const;
+  // Returns a file range that contains every match. Takes O(log n) time.
+  [[nodiscard]] RecordLocation locate_records(const SegmentReadRequest& request) const;
 };
 
 // Whether `next` may follow `previous` in a log.

@@ -19,7 +19,7 @@ constexpr std::size_t kMetadataReadAheadBytes = 8 << 10;
 
 // Adds records to `index` up to the first one that is invalid or unreadable.
 void scan_records(DirectReader& input, SegmentIndex& index) {
-  while (const auto header = read_record_header(index.info.id, index.records_end, input)) {
+  while (const auto header = read_record_header(index.get_file_key(), index.records_end, input)) {
     const bool is_next =
         index.entries.empty() || is_continuation(index.info.last_record, header->metadata);
     if (!is_next || !read_record_payload(header->payload, input)) {
@@ -43,12 +43,11 @@ std::size_t get_read_ahead_bytes(OffsetRange file_range, const SegmentReadReques
 // Reads the records of one request.
 class RecordScanner {
  public:
-  RecordScanner(int descriptor, SegmentId id, OffsetRange file_range,
-                const SegmentReadRequest& request)
-      : id_(id),
-        remaining_(file_range),
+  RecordScanner(int descriptor, RecordLocation location, const SegmentReadRequest& request)
+      : key_(location.key),
+        remaining_(location.file_range),
         request_(request),
-        input_(descriptor, file_range.end, get_read_ahead_bytes(file_range, request)) {}
+        input_(descriptor, remaining_.end, get_read_ahead_bytes(remaining_, request)) {}
 
   Result<std::vector<LogRecord>> read_by_range() {
     while (!is_finished()) {
@@ -89,7 +88,7 @@ class RecordScanner {
   [[nodiscard]] bool is_within_limit() const { return sequence_end_ <= request_.sequence_limit; }
 
   Result<DecodedRecordHeader> read_next_header() {
-    TRAFMAT_ASSIGN(DecodedRecordHeader header, read_record_header(id_, remaining_.begin, input_));
+    TRAFMAT_ASSIGN(DecodedRecordHeader header, read_record_header(key_, remaining_.begin, input_));
     remaining_.begin = header.payload.file_range.end;
     sequence_end_ = header.metadata.sequences.end;
     return header;
@@ -105,7 +104,7 @@ class RecordScanner {
     return {};
   }
 
-  SegmentId id_;
+  SegmentFileKey key_;
   OffsetRange remaining_;
   const SegmentReadRequest& request_;
   DirectReader input_;
@@ -136,12 +135,14 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
   segment.identity = header->identity;
   segment.index.info.header = std::move(header->log_header);
   segment.index.records_end = header->records_begin;
+  segment.index.salt = header->salt;
   if (!read_footer(segment.file_bytes, metadata_input, segment.index)) {
     DirectReader record_input(file.get(), segment.file_bytes, kPayloadReadAheadBytes);
     scan_records(record_input, segment.index);
     // Only the last write can be torn, so an invalid record before another write is corruption.
-    segment.index.info.is_damaged = contains_leading_record(
-        id, {segment.index.records_end + 1, segment.file_bytes}, record_input);
+    segment.index.info.is_damaged =
+        contains_leading_record(segment.index.get_file_key(),
+                                {segment.index.records_end + 1, segment.file_bytes}, record_input);
     if (::fdatasync(file.get()) != 0) {
       return make_system_error(errno, "fdatasync");
     }
@@ -149,11 +150,11 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
   return segment;
 }
 
-Result<std::vector<LogRecord>> read_segment_file(const std::filesystem::path& path, SegmentId id,
-                                                 OffsetRange file_range,
+Result<std::vector<LogRecord>> read_segment_file(const std::filesystem::path& path,
+                                                 RecordLocation location,
                                                  const SegmentReadRequest& request) {
   TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path, O_RDONLY | O_DIRECT));
-  RecordScanner scanner(file.get(), id, file_range, request);
+  RecordScanner scanner(file.get(), location, request);
   return request.key == SegmentReadRequest::Key::kTime ? scanner.read_by_time()
                                                        : scanner.read_by_range();
 }

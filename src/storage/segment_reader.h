@@ -21,9 +21,9 @@ struct LoadedSegment {
 // it then syncs: a crashed process may have written them without syncing.
 Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, SegmentId id);
 
-// Returns the records in `file_range` that match `request`.
-Result<std::vector<LogRecord>> read_segment_file(const std::filesystem::path& path, SegmentId id,
-                                                 OffsetRange file_range,
+// Returns the records at `location` that match `request`.
+Result<std::vector<LogRecord>> read_segment_file(const std::filesystem::path& path,
+                                                 RecordLocation location,
                                                  const SegmentReadRequest& request);
 
 }  // namespace trafmat

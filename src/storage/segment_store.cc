@@ -160,7 +160,8 @@ void SegmentStore::stop() {
   state_->read_threads.stop();
 }
 
-Future<Status> SegmentStore::create_segment(SegmentId id, std::string header) {
+Future<Status> SegmentStore::create_segment(SegmentId id, std::string header,
+                                            std::uint64_t expected_bytes) {
   const std::lock_guard lock(state_->mutex);
   std::shared_ptr<LocalSegment>& segment = state_->segments[id];
   if (segment) {
@@ -169,8 +170,9 @@ Future<Status> SegmentStore::create_segment(SegmentId id, std::string header) {
     return result;
   }
   segment = std::make_shared<LocalSegment>(state_->directory, id, std::nullopt, 0);
-  return state_->submit_operation(id, *segment,
-                                  {.kind = Kind::kCreate, .header = std::move(header)});
+  return state_->submit_operation(
+      id, *segment,
+      {.kind = Kind::kCreate, .header = std::move(header), .expected_bytes = expected_bytes});
 }
 
 void SegmentStore::append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
@@ -207,14 +209,17 @@ Future<Status> SegmentStore::remove_segment(SegmentId id) {
 Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
                                                                 SegmentReadRequest request) {
   const auto segment = state_->find_segment(id);
-  const auto file_range = segment ? segment->find_file_range(request) : std::nullopt;
-  if (!file_range) {
+  const auto location = segment ? segment->locate_records(request) : std::nullopt;
+  if (!location) {
     co_return make_unknown_segment_error(id);
   }
   // The job owns copies of its inputs because shutdown can destroy this coroutine first.
   const Future<Result<std::vector<LogRecord>>> result;
   state_->read_threads.post(Priority::kIngest, [=, path = state_->directory.get_path(id)] {
-    auto records = read_segment_file(path, id, *file_range, request);
+    auto records = read_segment_file(path, *location, request);
+    if (!records && !segment->get_info()) {
+      records = make_unknown_segment_error(id);  // Another segment may have overwritten the file.
+    }
     result.set_value(records ? std::move(records) : add_path(path, records.error()));
   });
   co_await result.wait_until(TimePoint::max());

@@ -26,6 +26,8 @@ struct SegmentStoreConfig {
   std::uint64_t reserve_bytes = std::uint64_t{1} << 30;
   // The store is also full while its files occupy this many bytes or more.
   std::uint64_t quota_bytes = UINT64_MAX;
+  // How long the file of a removed segment is kept for a new segment to overwrite.
+  Duration spare_lifetime = std::chrono::seconds(30);
   std::size_t write_thread_count = 10;  // The number of segments that can sync concurrently.
   std::size_t read_thread_count = 4;
   std::function<int(int descriptor)> sync_file = ::fdatasync;  // Tests inject failures here.
@@ -33,7 +35,7 @@ struct SegmentStoreConfig {
 
 struct SegmentStoreStatus {
   std::uint64_t segment_count = 0;
-  std::uint64_t file_bytes = 0;       // Including preallocated space.
+  std::uint64_t file_bytes = 0;       // Including preallocated space and spare files.
   std::uint64_t available_bytes = 0;  // Free on the file system.
   std::uint64_t written_bytes = 0;    // This and sync_count are totals since open().
   std::uint64_t sync_count = 0;
@@ -55,7 +57,7 @@ class SegmentStore {
   // Runs on a storage thread, or inside append_records if the segment does not exist.
   using AppendCallback = std::function<void(Status)>;
 
-  // Loads the existing segments and deletes nothing. One without a valid footer is scanned up to
+  // Loads the existing segments and deletes none. One without a valid footer is scanned up to
   // its last valid record, synced, and accepts appends. Returns kConflict if a file has another
   // identity or an unknown format version, or if another store has the directory open.
   static Result<std::unique_ptr<SegmentStore>> open(SegmentStoreConfig config);
@@ -66,7 +68,8 @@ class SegmentStore {
   void stop();
 
   // May use the disk reserve. Fails with kConflict if `id` exists or its removal is unfinished.
-  Future<Status> create_segment(SegmentId id, std::string header);
+  // `expected_bytes`, an estimate of the final size, selects a removed segment's file to overwrite.
+  Future<Status> create_segment(SegmentId id, std::string header, std::uint64_t expected_bytes = 0);
 
   // The first record of a segment may start anywhere. Fails with kGap unless `records` continue the
   // previous record, kConflict if the segment is closed, kNotFound, or kDiskFull if the file must

@@ -8,6 +8,20 @@
 #include "storage/segment_format.h"
 
 namespace trafmat {
+namespace {
+
+struct FileSystemSpace {
+  std::uint64_t available_bytes = 0;
+  std::uint64_t reserve_bytes = 0;
+};
+
+FileSystemSpace read_file_system_space(const SegmentStoreConfig& config) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(config.directory, error);
+  return {error ? 0 : space.available, std::min(config.reserve_bytes, space.capacity / 8)};
+}
+
+}  // namespace
 
 std::filesystem::path StoreDirectory::get_path(SegmentId id) const {
   return config_.directory / format_segment_name(id);
@@ -16,15 +30,20 @@ std::filesystem::path StoreDirectory::get_path(SegmentId id) const {
 SegmentStoreStatus StoreDirectory::get_status() const {
   SegmentStoreStatus status{
       .file_bytes = file_bytes_, .written_bytes = written_bytes_, .sync_count = sync_count_};
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(config_.directory, error);
-  status.available_bytes = error ? 0 : space.available;
-  status.is_full = status.file_bytes >= config_.quota_bytes ||
-                   status.available_bytes < std::min(config_.reserve_bytes, space.capacity / 8);
+  const FileSystemSpace space = read_file_system_space(config_);
+  status.available_bytes = space.available_bytes;
+  status.is_full =
+      status.file_bytes >= config_.quota_bytes || space.available_bytes < space.reserve_bytes;
   if (const Status health = check_health(); !health) {
     status.failure = health.error().message;
   }
   return status;
+}
+
+bool StoreDirectory::is_nearly_full() const {
+  const FileSystemSpace space = read_file_system_space(config_);
+  return file_bytes_ >= config_.quota_bytes / 8 * 7 ||
+         space.available_bytes / 2 < space.reserve_bytes;
 }
 
 Status StoreDirectory::check_health() const {

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "storage/segment_store.h"
+#include "storage/spare_files.h"
 
 namespace trafmat {
 
@@ -17,9 +18,13 @@ class StoreDirectory {
 
   [[nodiscard]] const SegmentStoreConfig& get_config() const { return config_; }
   [[nodiscard]] std::filesystem::path get_path(SegmentId id) const;
+  [[nodiscard]] SpareFiles& get_spare_files() { return spare_files_; }
 
   // Fills every field but segment_count.
   [[nodiscard]] SegmentStoreStatus get_status() const;
+
+  // Whether the store is within one more reserve, or an eighth of its quota, of being full.
+  [[nodiscard]] bool is_nearly_full() const;
 
   // Returns the error that stopped writes, if any.
   Status check_health() const;
@@ -42,6 +47,7 @@ class StoreDirectory {
   std::atomic<std::uint64_t> sync_count_ = 0;
   mutable std::mutex mutex_;
   Status health_;
+  SpareFiles spare_files_{*this};
 };
 
 }  // namespace trafmat

@@ -63,8 +63,7 @@ void test_input(ByteSpan input) {
   using Key = SegmentReadRequest::Key;
   for (const Key key : {Key::kSequence, Key::kValidOffset, Key::kTime}) {
     const SegmentReadRequest request{.key = key, .range = {1, UINT64_MAX}, .time = 1};
-    const auto records =
-        read_segment_file(kPath, kSegmentId, segment->index.find_file_range(request), request);
+    const auto records = read_segment_file(kPath, segment->index.locate_records(request), request);
     TRAFMAT_CHECK(!records.ok() || records->size() <= input.size());
   }
 }
