@@ -32,13 +32,13 @@ class DetectorSimulation {
   }
 
   void run_for(Duration duration) {
-    const Duration end_time = now_ + duration;
-    while (events_.begin()->first <= end_time) {
+    end_time_ = now_ + duration;
+    while (events_.begin()->first <= end_time_) {
       const auto event = events_.extract(events_.begin());
       now_ = event.key();
       event.mapped()();
     }
-    now_ = end_time;
+    now_ = end_time_;
   }
 
   void finish_startup() { run_for(config_.startup_timeout + 1s); }
@@ -74,11 +74,18 @@ class DetectorSimulation {
     return can_call(source, target) || crashed_nodes.contains(target) ? 1ms : timeout;
   }
 
+  // Faults change only between calls of run_for(), so polls before its end or `deadline` are
+  // skipped.
+  [[nodiscard]] Duration get_poll_delay(Duration interval,
+                                        Duration deadline = Duration::max()) const {
+    return interval * (((std::min(end_time_, deadline - Duration(1)) - now_) / interval) + 1);
+  }
+
   // Runs `action` on node `id` after `delay`, or once the node is no longer stopped.
   void schedule_event(NodeId id, Duration delay, const std::function<void()>& action) {
     events_.emplace(now_ + delay, [this, id, action] {
       if (is_stopped(id)) {
-        schedule_event(id, 10ms, action);
+        schedule_event(id, get_poll_delay(10ms), action);
       } else {
         action();
         execute_actions(id);
@@ -93,8 +100,8 @@ class DetectorSimulation {
     });
   }
 
-  void deliver_heartbeat(NodeId source, NodeId target, Duration deadline) {
-    schedule_event(source, 5ms, [=, this] {
+  void deliver_heartbeat(NodeId source, NodeId target, Duration deadline, Duration delay = 5ms) {
+    schedule_event(source, delay, [=, this] {
       HeartbeatOutcome outcome = HeartbeatOutcome::kTimedOut;
       if (can_call(source, target)) {
         detectors_[target].record_incoming_heartbeat(source);
@@ -103,7 +110,7 @@ class DetectorSimulation {
       } else if (crashed_nodes.contains(target)) {
         outcome = HeartbeatOutcome::kConnectionFailed;
       } else if (now_ < deadline) {
-        deliver_heartbeat(source, target, deadline);
+        deliver_heartbeat(source, target, deadline, get_poll_delay(5ms, deadline));
         return;
       }
       detectors_[source].record_heartbeat_outcome(target, outcome);
@@ -147,6 +154,7 @@ class DetectorSimulation {
   std::vector<FailureDetector> detectors_;
   std::multimap<Duration, std::function<void()>> events_;
   Duration now_{};
+  Duration end_time_{};  // Of the current run_for().
 };
 
 class FailureDetectorTest : public testing::TestWithParam<NodeId> {
