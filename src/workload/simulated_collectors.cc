@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kPollInterval = 100ms;
+// A feed sends this many however late, so that a small run checks the same windows on any machine.
+constexpr std::uint64_t kMinSentHeaderCount = std::uint64_t{1} << 23;
 
 class CollectorGroup {
  public:
@@ -106,7 +108,8 @@ class CollectorGroup {
     const FeedSchedule schedule(scenario_, feed);
     for (std::uint64_t index = 0;; ++index) {
       const OffsetRange batch = schedule.get_batch(index);
-      if (batch.empty() || !wait_for_arrival(schedule.get_arrival_time(batch.end))) {
+      if (batch.empty() || !wait_for_arrival(schedule.get_arrival_time(batch.end)) ||
+          is_overdue(batch.begin - schedule.get_sequences().begin)) {
         return context_.runtime.run_blocking(writer.flush());
       }
       const SharedBytes headers = generate_batch(schedule.get_generator(), batch);
@@ -121,7 +124,12 @@ class CollectorGroup {
     while (!is_cancelled_ && clock_.get_time() < time) {
       std::this_thread::sleep_for(std::min(clock_.get_duration_until(time), kPollInterval));
     }
-    return !is_cancelled_ && clock_.get_time() < scenario_.end_time() + kCollectorBufferSeconds;
+    return !is_cancelled_;
+  }
+
+  [[nodiscard]] bool is_overdue(std::uint64_t sent_header_count) const {
+    return sent_header_count >= kMinSentHeaderCount &&
+           clock_.get_time() >= scenario_.end_time() + kCollectorBufferSeconds;
   }
 
   SharedBytes generate_batch(const TrafficGenerator& generator, OffsetRange batch) {
