@@ -8,6 +8,7 @@
 #include <chrono>
 #include <deque>
 
+#include "capture/hdr_plausibility.h"
 #include "common/clock.h"
 #include "common/text.h"
 
@@ -172,20 +173,14 @@ class VerifiedMemberSource final : public ByteSource {
 };
 
 // Tells corrupt gzip data from a .hdr stream that begins with the signature: the remaining header
-// fields have values that RFC 1952 defines, and most of the would-be statuses are undefined.
+// fields have values that RFC 1952 defines, and many of the would-be statuses are undefined.
 bool resembles_gzip(ByteSpan bytes) {
-  constexpr std::size_t kHeaderBytes = 10;
-  if (bytes.size() < 2 * kHeaderBytes) {
+  if (!has_many_undefined_statuses(bytes)) {
     return false;
   }
-  const std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
-                          bytes.size() / sizeof(PacketHeader));
-  const auto undefined_count = std::ranges::count_if(headers, [](const PacketHeader& header) {
-    return header.status >= kHeaderStatusNames.size();
-  });
   const bool has_known_flags = bytes[3] < 32 && (bytes[8] == 0 || bytes[8] == 2 || bytes[8] == 4);
   const bool has_known_system = bytes[9] < 20 || bytes[9] == 255;
-  return has_known_flags && has_known_system && 2 * undefined_count >= std::ssize(headers);
+  return has_known_flags && has_known_system;
 }
 
 }  // namespace

@@ -110,7 +110,6 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
 Result<Input> Input::resolve(const std::string& name, std::optional<InputFormat> format) {
   Input input{.name = name};
   TRAFMAT_ASSIGN(input.kind, detect_kind(name));
-  // Any bytes are a valid .hdr stream, so only the name reveals this mistake.
   for (const std::string_view suffix :
        {".7z", ".bz2", ".lz4", ".tar", ".tar.gz", ".tgz", ".xz", ".zip", ".zst"}) {
     if (name.ends_with(suffix)) {

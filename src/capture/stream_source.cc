@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "capture/capture_reader.h"
+#include "capture/hdr_plausibility.h"
 #include "capture/sflow_decoder.h"
 
 namespace trafmat {
@@ -86,6 +87,22 @@ Result<bool> detect_gzip(InputBuffer& input, InputFormat format, std::string_vie
   return has_gzip_content(input);
 }
 
+Status check_hdr_content(InputBuffer& input) {
+  constexpr std::size_t kMinCheckedBytes = 16 * sizeof(PacketHeader);
+  TRAFMAT_TRY(input.read_at_least(1));
+  if (input.get_bytes().size() < kMinCheckedBytes ||
+      !has_many_undefined_statuses(input.get_bytes())) {
+    return {};
+  }
+  TRAFMAT_ASSIGN(const bool is_gzip, has_gzip_content(input));
+  if (is_gzip || has_foreign_signature(input.get_bytes())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not a .hdr stream but a capture or compressed data; check the file name and "
+                      "--input-format");
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSource> bytes,
@@ -98,6 +115,7 @@ Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSou
     input = InputBuffer(make_gzip_source(std::move(input), buffering));
   }
   if (format == InputFormat::kHdr) {
+    TRAFMAT_TRY(check_hdr_content(input));
     return std::make_unique<HdrSource>(std::move(input));
   }
   if (format == InputFormat::kSflow) {

@@ -33,6 +33,22 @@ void configure_process() {
   setrlimit(RLIMIT_NOFILE, &open_files);
 }
 
+// CLI11 reads an integer with a leading zero as octal, so `--feed 010` would select feed 8.
+void force_decimal_integers(CLI::App& command) {
+  const auto remove_leading_zeros = [](std::string text) {
+    while (text.size() > 1 && text.front() == '0') {
+      text.erase(0, 1);
+    }
+    return text;
+  };
+  for (CLI::Option* option : command.get_options()) {
+    if (const std::string type = option->get_type_name();
+        type.starts_with("UINT") || type.starts_with("INT")) {
+      option->transform(remove_leading_zeros);
+    }
+  }
+}
+
 int run_command_line(int argc, char** argv) {
   CLI::App app("Exact, anonymized traffic matrices from packet headers.", "trafmat");
   app.set_version_flag("--version", "trafmat " TRAFMAT_VERSION);
@@ -42,6 +58,7 @@ int run_command_line(int argc, char** argv) {
     CLI::App* subcommand = app.add_subcommand(name, command.description);
     subcommand->footer("Examples:\n" + command.examples);
     actions[subcommand] = command.configure(*subcommand);
+    force_decimal_integers(*subcommand);
   }
   CLI11_PARSE(app, argc, argv);
 

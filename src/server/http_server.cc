@@ -111,6 +111,12 @@ class HttpSession {
     routed.request.is_pipelined = !pending_.empty() && !pending_.back().is_being_sent;
     MemoryReservation reservation;
     if (!parser.is_done()) {
+      // A compressed batch would be taken for headers.
+      if (const auto encoding = header[http::field::content_encoding];
+          !encoding.empty() && !boost::beast::iequals(encoding, "identity")) {
+        co_return make_error(ErrorCode::kInvalidArgument,
+                             "a request body must have no Content-Encoding");
+      }
       const std::size_t max_body_bytes = routed.route->max_body_bytes;
       const std::uint64_t body_bytes = parser.content_length().value_or(max_body_bytes);
       if (body_bytes > max_body_bytes) {

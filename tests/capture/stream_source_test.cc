@@ -197,6 +197,18 @@ TEST(StreamSourceTest, GzipWithEarlyCorruptionIsNotTakenForHeaders) {
   EXPECT_FALSE(input.status.ok());
 }
 
+TEST(StreamSourceTest, OtherFormatsAreNotTakenForHeaders) {
+  const std::string content = make_random_bytes(900);
+  for (const std::string& file : {make_pcap_file({content}), compress_gzip(content)}) {
+    const DecodedInput input = decode_input(file, InputFormat::kHdr, SIZE_MAX, "a.hdr");
+    ASSERT_FALSE(input.status.ok());
+    EXPECT_THAT(input.status.error().message, HasSubstr("not a .hdr stream"));
+    EXPECT_EQ(
+        decode_input(file.substr(0, 8) + std::string(892, 0), InputFormat::kHdr).headers.size(),
+        100U);
+  }
+}
+
 TEST(StreamSourceTest, PartialHdrRecordIsTruncated) {
   const DecodedInput input = decode_input(make_random_bytes(26), InputFormat::kHdr, 5);
   EXPECT_EQ(input.headers.size(), 2U);

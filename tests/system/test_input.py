@@ -278,6 +278,8 @@ def test_only_a_usable_input_fences_the_collector(start_cluster, start_collector
         result = run_collect(cluster, tmp_path / name, check=False)
         assert result.returncode == 1
         assert cause in result.stderr
+    result = run_collect(cluster, "--input-format", "hdr", "-", feed="010", input="", check=False)
+    assert "feed=10 does not exist" in result.stderr
     write_headers(collector, headers[:10])
     wait_for_seen_packets(cluster, 10)
 
