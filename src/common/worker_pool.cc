@@ -1,9 +1,11 @@
 #include "common/worker_pool.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <tuple>
 
 #include "common/future.h"
 
@@ -12,6 +14,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kQueryJobsPerTurn = 4;
+// Event loops then preempt jobs, so that messages do not wait for a core (journal/scale-out.md).
+constexpr int kNiceIncrement = 7;
 
 std::size_t get_queue_index(Priority priority) {
   return static_cast<std::size_t>(std::min(priority, Priority::kUrgentQuery));
@@ -118,6 +122,7 @@ std::pair<std::shared_ptr<WorkerPool::JobGroup>, std::size_t> WorkerPool::take_j
 }
 
 void WorkerPool::run_worker() {
+  std::ignore = nice(kNiceIncrement);  // On Linux this affects only the calling thread.
   Duration accounted_time{};
   std::unique_lock lock(mutex_);
   while (!stopped_) {

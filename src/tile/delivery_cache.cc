@@ -15,20 +15,26 @@ DeliveryCache::DeliveryCache(MemoryBudget& budget, std::size_t limit_bytes)
   budget_.add_reclaimer([this](std::size_t byte_count) { evict_windows(byte_count); });
 }
 
-void DeliveryCache::insert_window(const LayerKey& key, SharedBytes encoded_layer) {
+void DeliveryCache::insert_window(const LayerKey& key, SharedBytes encoded_layer,
+                                  bool is_high_cardinality) {
   // The allocator rounds a size up by an eighth on average.
   MemoryReservation reservation =
       budget_.force_reserve(encoded_layer.size() * 9 / 8 + kEntryOverheadBytes);
+  const std::size_t high_cardinality_bytes = is_high_cardinality ? reservation.size() : 0;
   {
     const std::lock_guard lock(mutex_);
+    if (is_high_cardinality && 3 * high_cardinality_bytes_ >= memory_bytes_) {
+      return;
+    }
     if (!newest_tiles_ || *newest_tiles_ != key.tiles) {
       newest_tiles_ = std::make_shared<const TileSet>(key.tiles);
     }
     const auto [entry, is_new] = entries_.try_emplace(
-        {key.feed, key.range},
-        Entry{newest_tiles_, std::move(encoded_layer), Clock::now(), std::move(reservation)});
+        {key.feed, key.range}, Entry{newest_tiles_, std::move(encoded_layer), Clock::now(),
+                                     std::move(reservation), high_cardinality_bytes});
     if (is_new) {
       memory_bytes_ += entry->second.reservation.size();
+      high_cardinality_bytes_ += high_cardinality_bytes;
       arrival_order_.push_back(entry);
     }
   }
@@ -56,6 +62,7 @@ void DeliveryCache::evict_windows(std::size_t byte_count, TimePoint arrival_time
   while (!arrival_order_.empty() && (memory_bytes_ > target_bytes ||
                                      arrival_order_.front()->second.arrival_time < arrival_time)) {
     memory_bytes_ -= arrival_order_.front()->second.reservation.size();
+    high_cardinality_bytes_ -= arrival_order_.front()->second.high_cardinality_bytes;
     entries_.erase(arrival_order_.front());
     arrival_order_.pop_front();
   }

@@ -24,8 +24,10 @@ class DeliveryCache {
   // Registers a reclaimer with `budget`.
   DeliveryCache(MemoryBudget& budget, std::size_t limit_bytes);
 
-  // Does nothing if the window is cached already, with any tiles.
-  void insert_window(const LayerKey& key, SharedBytes encoded_layer);
+  // Does nothing if the window is cached already, with any tiles. High-cardinality windows get at
+  // most a third of the cached bytes, because a second copy of many would double a node's memory.
+  void insert_window(const LayerKey& key, SharedBytes encoded_layer,
+                     bool is_high_cardinality = false);
 
   // Returns no tiles if the window is not cached.
   [[nodiscard]] CachedWindow find_window(FeedId feed, OffsetRange range) const;
@@ -40,6 +42,7 @@ class DeliveryCache {
     SharedBytes encoded_layer;
     TimePoint arrival_time;
     MemoryReservation reservation;
+    std::size_t high_cardinality_bytes = 0;
   };
   using EntryMap = std::map<FeedRange, Entry>;
 
@@ -54,6 +57,7 @@ class DeliveryCache {
   std::deque<EntryMap::iterator> arrival_order_;
   std::shared_ptr<const TileSet> newest_tiles_;
   std::size_t memory_bytes_ = 0;
+  std::size_t high_cardinality_bytes_ = 0;  // Part of memory_bytes_.
 };
 
 }  // namespace trafmat

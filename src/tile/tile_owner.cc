@@ -117,10 +117,7 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
 
 void TileOwner::add_window(const LayerKey& key, LayerPtr layer, SharedBytes encoded_layer) {
   received_links_.Increment(static_cast<double>(layer->get_link_count()));
-  // A second copy of high-cardinality windows would double their memory.
-  if (!has_high_cardinality(key, *layer)) {
-    deliveries_.insert_window(key, std::move(encoded_layer));
-  }
+  deliveries_.insert_window(key, std::move(encoded_layer), has_high_cardinality(key, *layer));
   compactor_.add_layer(key, std::move(layer));
 }
 

@@ -28,5 +28,22 @@ TEST(DeliveryCacheTest, RecordsTilesAndEvictsTheOldestWindowsFirst) {
   EXPECT_EQ(budget.get_used_bytes(), 0U);
 }
 
+TEST(DeliveryCacheTest, HighCardinalityWindowsGetAThirdOfTheCachedBytes) {
+  MemoryBudget budget(1 << 20);
+  DeliveryCache cache(budget, 1 << 20);
+  const auto count_cached_windows = [&](FeedId feed, bool is_high_cardinality) {
+    int window_count = 0;
+    for (std::uint64_t index = 0; index < 6; ++index) {
+      const OffsetRange range = get_window_range(kSplitLevel, index);
+      cache.insert_window({feed, range, 1}, SharedBytes::from_string("layer"), is_high_cardinality);
+      window_count += cache.find_window(feed, range).tiles.any() ? 1 : 0;
+    }
+    return window_count;
+  };
+  EXPECT_EQ(count_cached_windows(0, true), 0);
+  EXPECT_EQ(count_cached_windows(1, false), 6);
+  EXPECT_EQ(count_cached_windows(2, true), 3);
+}
+
 }  // namespace
 }  // namespace trafmat
