@@ -29,14 +29,20 @@ NodeId RelayGroups::choose_relay(std::span<const NodeId> group, NodeId peer) con
                           [&](NodeId node) { return get_index(node) / group_count_ - position; });
 }
 
-NodeId RelayGroups::choose_next_hop(NodeId source, NodeId destination) const {
-  std::vector<NodeId> group = {source};
-  for (std::size_t index = get_index(source) % group_count_; index < placement_->nodes.size();
+std::vector<NodeId> RelayGroups::list_eligible_members(NodeId node) const {
+  std::vector<NodeId> group;
+  for (std::size_t index = get_index(node) % group_count_; index < placement_->nodes.size();
        index += group_count_) {
     if (placement_->nodes[index].is_eligible()) {
       group.push_back(placement_->nodes[index].id);
     }
   }
+  return group;
+}
+
+NodeId RelayGroups::choose_next_hop(NodeId source, NodeId destination) const {
+  std::vector<NodeId> group = list_eligible_members(source);
+  group.push_back(source);
   const NodeId relay = choose_relay(group, destination);
   return relay == source ? destination : relay;
 }

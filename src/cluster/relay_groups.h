@@ -21,6 +21,9 @@ class RelayGroups {
   // Returns the non-empty groups of `nodes`. Groups and their nodes keep the order of `nodes`.
   [[nodiscard]] std::vector<std::vector<NodeId>> group_nodes(std::span<const NodeId> nodes) const;
 
+  // Returns the eligible nodes in the group of `node`, in id order.
+  [[nodiscard]] std::vector<NodeId> list_eligible_members(NodeId node) const;
+
   // Returns the node of `group`, which must not be empty, at or cyclically after `peer`'s position.
   [[nodiscard]] NodeId choose_relay(std::span<const NodeId> group, NodeId peer) const;
 

@@ -48,7 +48,6 @@ Task<Result<MemoryReservation>> MemoryBudget::reserve(std::size_t byte_count, Du
   constexpr std::chrono::milliseconds kRetryInterval(20);
   const TimePoint deadline = Clock::now() + timeout;
   while (true) {
-    const std::uint64_t version = released_.get_version();
     if (auto reservation = try_reserve(byte_count)) {
       co_return std::move(*reservation);
     }
@@ -57,7 +56,15 @@ Task<Result<MemoryReservation>> MemoryBudget::reserve(std::size_t byte_count, Du
                            "cannot reserve byte_count={}: used_bytes={} of limit_bytes={}",
                            byte_count, get_used_bytes(), limit_bytes_);
     }
-    co_await released_.wait_for_change(version, std::min(deadline, Clock::now() + kRetryInterval));
+    // Reclaimers search their caches, so they do not run again for each small release.
+    for (const TimePoint retry_time = std::min(deadline, Clock::now() + kRetryInterval);
+         Clock::now() < retry_time;) {
+      const std::uint64_t version = released_.get_version();
+      if (get_used_bytes() + byte_count <= limit_bytes_) {
+        break;
+      }
+      co_await released_.wait_for_change(version, retry_time);
+    }
   }
 }
 

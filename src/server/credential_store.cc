@@ -11,6 +11,8 @@ namespace {
 
 constexpr const char* kEtcdKey = "/trafmat/credentials";
 constexpr Duration kPollInterval = std::chrono::seconds(3);
+// Limits the polls of a large cluster to 40 per second.
+constexpr Duration kPollIntervalPerNode = std::chrono::milliseconds(25);
 constexpr RpcMethod<wire::AdoptCredentialsRequest, wire::AdoptCredentialsResponse>
     kAdoptCredentialsMethod{"credentials.adopt"};
 
@@ -62,7 +64,8 @@ Task<Status> CredentialStore::synchronize_table() {
 
 Task<> CredentialStore::poll_for_changes() {
   while (true) {
-    co_await sleep_for(kPollInterval);
+    co_await sleep_for(std::max(
+        kPollInterval, kPollIntervalPerNode * std::ssize(cluster_.get_placement()->nodes)));
     // A transaction without operations tests the revision without transferring the table.
     const auto unchanged =
         co_await etcd_.commit_transaction({.conditions = {{kEtcdKey, known_revision_}}});

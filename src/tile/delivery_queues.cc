@@ -18,7 +18,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 // and sends at most about kMaxSmallRequestRate small requests per second.
 constexpr std::size_t kSmallRequestBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxSmallRequestRate = 500;
-constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(300);
+constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(200);
 
 Duration get_coalescing_delay(const Placement& placement) {
   return std::min<Duration>(
@@ -40,6 +40,7 @@ DeliveryQueues::DeliveryQueues(ServiceContext& context, const TileConfig& config
       config_(config),
       executor_(std::move(executor)),
       cluster_(cluster),
+      relay_(config, executor_, cluster),
       sent_bytes_(context.metrics.get_counter("tile_sent_bytes_total",
                                               "Bytes of layers delivered to tile owners.")),
       dropped_windows_(context.metrics.get_counter(
@@ -117,8 +118,7 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   }
 
   queue.request_time = Clock::now();
-  const auto response =
-      co_await cluster_.call(owner, kTileDeliveryMethod, request, std::move(options));
+  const auto response = co_await relay_.call_owner(owner, std::move(request), std::move(options));
   const std::size_t sent_count = std::exchange(queue.in_flight_count, 0);
   queue.is_healthy = response.ok() && !response->message.is_rebuilding();
   if (!response.ok()) {

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "cluster/cluster_view.h"
+#include "tile/delivery_relay.h"
 #include "tile/tile_config.h"
 
 namespace trafmat {
@@ -71,6 +72,7 @@ class DeliveryQueues {
   const Executor executor_;
   ClusterView& cluster_;
 
+  DeliveryRelay relay_;
   std::map<NodeId, Queue> queues_;
 
   prometheus::Counter& sent_bytes_;

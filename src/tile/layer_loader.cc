@@ -219,7 +219,11 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority prio
       TRAFMAT_ASSIGN(const LayerPtr decoded, decode_layer(cached.encoded_layer.span()));
       return cached.tiles == key.tiles ? decoded : filter_layer(decoded, key.tiles);
     };
-    TRAFMAT_CO_ASSIGN(layer, co_await context_.workers.run(priority, decode_window));
+    if (cached.encoded_layer.size() < kMinWorkerEncodedBytes) {
+      TRAFMAT_CO_ASSIGN(layer, decode_window());
+    } else {
+      TRAFMAT_CO_ASSIGN(layer, co_await context_.workers.run(priority, decode_window));
+    }
     if (compactor_.can_pin_layer(*layer)) {
       co_return charge_layer(context_.memory, std::move(layer));
     }

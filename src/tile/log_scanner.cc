@@ -21,12 +21,9 @@ constexpr std::size_t kMaxBufferedPartCount = 16;
 
 bool is_small_scan(OffsetRange range) { return range.size() <= get_window_size(kSplitLevel); }
 
-// A rebuild must not delay deliveries, but nearly every query waits for it.
+// No scan may delay deliveries. Nearly every query waits for a rebuild or a small scan.
 Priority get_scan_priority(const LayerKey& key) {
-  if (is_small_scan(key.range)) {
-    return Priority::kSeal;
-  }
-  return key.tiles.all() ? Priority::kQuery : Priority::kUrgentQuery;
+  return key.tiles.all() && !is_small_scan(key.range) ? Priority::kQuery : Priority::kUrgentQuery;
 }
 
 }  // namespace

@@ -21,6 +21,17 @@ Task<Result<LayerPtr>> sum_in_parallel(WorkerPool& workers, Priority priority,
 
 Task<Result<std::vector<LayerPtr>>> decode_in_parallel(WorkerPool& workers, Priority priority,
                                                        std::vector<SharedBytes> encoded_layers) {
+  std::size_t byte_count = 0;
+  for (const SharedBytes& bytes : encoded_layers) {
+    byte_count += bytes.size();
+  }
+  if (byte_count < kMinWorkerEncodedBytes) {
+    std::vector<LayerPtr> layers;
+    for (const SharedBytes& bytes : encoded_layers) {
+      TRAFMAT_CO_ASSIGN(layers.emplace_back(), decode_layer(bytes.span()));
+    }
+    co_return layers;
+  }
   co_return co_await map_in_parallel<LayerPtr>(
       workers, priority, encoded_layers.size(),
       [&](std::size_t index) { return decode_layer(encoded_layers[index].span()); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <utility>
 #include <vector>
@@ -12,6 +13,10 @@
 
 // Layer operations that run as short jobs on a WorkerPool. They accept packed layers.
 namespace trafmat {
+
+// Smaller jobs run on the caller's thread: waking a worker would cost more than the job.
+inline constexpr std::size_t kMinWorkerLinkCount = 4096;
+inline constexpr std::size_t kMinWorkerEncodedBytes = 4 * kMinWorkerLinkCount;
 
 // Returns `function(index)` for each index in [0, count), or the first error.
 template <typename T, typename Function>
@@ -32,6 +37,10 @@ template <typename T, typename Function>
 Task<Result<std::vector<T>>> map_key_ranges(WorkerPool& workers, Priority priority,
                                             std::vector<LayerPtr> layers, Function function) {
   constexpr std::size_t kJobLinkCount = std::size_t{1} << 19;  // About 2 ms of work.
+  if (count_stored_links(layers) < kMinWorkerLinkCount &&
+      std::ranges::none_of(layers, &Layer::is_packed)) {
+    co_return std::vector<T>(1, function(layers));
+  }
   const std::vector<KeyRange> ranges = partition_key_space(layers, kJobLinkCount);
   co_return co_await map_in_parallel<T>(
       workers, priority, ranges.size(), [&](std::size_t index) -> Result<T> {

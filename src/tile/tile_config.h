@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "cluster/relay_groups.h"
 #include "common/clock.h"
 #include "common/memory_budget.h"
 
@@ -32,6 +33,11 @@ struct TileConfig {
   Duration scan_cache_timeout = std::chrono::seconds(1);
   // Scans of moved tiles stay longer, because the new owners rebuild at different speeds.
   Duration rebuild_cache_timeout = std::chrono::seconds(5);
+
+  // In a larger cluster, deliveries of up to max_relayed_bytes pass through a relay. Sending more
+  // bytes twice would cost more than the writes that it saves.
+  std::size_t max_direct_node_count = kMaxDirectNodeCount;
+  std::size_t max_relayed_bytes = std::size_t{8} << 10;
 
   // A feed has no credit while a committed window has waited this long for a responsive owner.
   Duration max_delivery_lag = std::chrono::seconds(1);

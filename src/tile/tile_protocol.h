@@ -22,4 +22,7 @@ inline constexpr RpcMethod<wire::TileSplitRequest, wire::TileSplitResponse> kTil
 inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
     "tile.scan", TrafficClass::kBulk};
 
+inline constexpr RpcMethod<wire::TileRelayRequest, wire::TileDeliveryResponse> kTileRelayMethod{
+    "tile.relay", TrafficClass::kBulk};
+
 }  // namespace trafmat

@@ -35,15 +35,18 @@ TileCluster::TileCluster(const Options& options) : cluster_(make_cluster_options
 }
 
 TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
-  const auto create_services = [this, can_spill = options.can_spill](TestNode& node) {
+  const auto create_services = [this, options](TestNode& node) {
     // Long timeouts keep the use of the log independent of the machine's load.
-    const TileConfig config{.spill_directory = can_spill ? node.data_directory / "spill" : "",
-                            .layer_cache_timeout = std::chrono::minutes(10),
-                            .scan_cache_timeout = std::chrono::minutes(1),
-                            .owner_response_timeout = std::chrono::seconds(8),
-                            .split_timeout = std::chrono::minutes(1),
-                            .follower_frame_timeout = std::chrono::minutes(1),
-                            .delivery_wait_timeout = std::chrono::minutes(1)};
+    const TileConfig config{
+        .spill_directory = options.can_spill ? node.data_directory / "spill" : "",
+        .layer_cache_timeout = std::chrono::minutes(10),
+        .scan_cache_timeout = std::chrono::minutes(1),
+        .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
+        .max_relayed_bytes = SIZE_MAX,
+        .owner_response_timeout = std::chrono::seconds(8),
+        .split_timeout = std::chrono::minutes(1),
+        .follower_frame_timeout = std::chrono::minutes(1),
+        .delivery_wait_timeout = std::chrono::minutes(1)};
     return std::make_shared<Services>(node, logs_, config);
   };
   return {.node_count = options.node_count,

@@ -21,6 +21,7 @@ class TileCluster {
     std::vector<TrafficProfile> profiles = {TrafficProfile::kBackbone};  // One per feed.
     std::size_t memory_limit_bytes = std::size_t{2} << 30;
     bool can_spill = true;
+    bool relays_deliveries = false;
   };
 
   explicit TileCluster(const Options& options);

@@ -76,6 +76,21 @@ TEST(TileServiceTest, FollowersSplitTheScanWindowsWhoseFramesTheyHold) {
   EXPECT_EQ(cluster.get_counter((leader + 2) % 3, "tile_delegated_windows_total"), 1);
 }
 
+TEST(TileServiceTest, RelayedDeliveriesReachTheOwnersAlsoAfterARelayFails) {
+  TileCluster cluster({.node_count = 4, .relays_deliveries = true});
+  cluster.set_log_readable(false);
+  cluster.commit_packets(0, kSplitWindow);
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
+  // The groups are {0, 2} and {1, 3}.
+  EXPECT_EQ(cluster.get_counter(3, R"(rpc_requests_total{method="tile.relay"})"), 2);
+
+  cluster.stop_node(3);
+  cluster.set_log_readable(true);
+  cluster.commit_packets(0, 2 * kSplitWindow);
+  wait_for_owners(cluster, 2 * kSplitWindow);
+  expect_exact_on_owners(cluster, {{0, {0, 2 * kSplitWindow}}});
+}
+
 TEST(TileServiceTest, AnyNodeSuppliesAnyTilesOfAnyRange) {
   TileCluster cluster({});
   constexpr std::uint64_t kValidEnd = 3 * kSplitWindow + 200001;
