@@ -8,6 +8,7 @@ time and the end through the cluster's etcd. docs/scaling.md has an example.
 import argparse
 import base64
 import contextlib
+import copy
 import datetime
 import http.client
 import json
@@ -26,6 +27,7 @@ from host_usage import read_host_counters, read_program_cpu_seconds, subtract_co
 STARTUP_TIMEOUT_SECONDS = 90
 START_DELAY_SECONDS = 4
 PLAN_KEY = b"trafmat-bench/plan"
+WARM_UP_PLAN_KEY = b"trafmat-bench/warm-up-plan"
 FINISHED_KEY = b"trafmat-bench/finished"
 
 
@@ -42,6 +44,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="when the traffic starts (default: once the cluster is ready)")
     parser.add_argument("--join-time", type=float, metavar="SECONDS",
                         help="start this host's node only that long after the traffic")
+    parser.add_argument("--warm-up", metavar="DURATION",
+                        help="first send traffic for this long, recorded in OUTPUT_DIR/warm-up")
     parser.add_argument("traffic_options", nargs="*", help="after --, such as --rate 1G")
     return parser.parse_args()
 
@@ -183,6 +187,25 @@ class HostRun:
             "metrics": "".join(node.fetch_body("/metrics") for node in self.local_nodes.values()),
         }))
 
+    def agree_on_plan(self, key: bytes) -> Any:
+        if self.options.host == self.options.analyst_host:
+            self.publish_value(key, wait_for_value(self.make_plan, "a healthy cluster"))
+        return wait_for_value(lambda: self.read_value(key), "the analyst host's plan")
+
+    def run_warm_up(self) -> int:
+        """Opens the cluster's connections. Returns the seed, which later traffic must continue."""
+        plan = self.agree_on_plan(WARM_UP_PLAN_KEY)
+        options = copy.copy(self.options)
+        options.output_dir = self.output_directory / "warm-up"
+        options.output_dir.mkdir(exist_ok=True)
+        parser = argparse.ArgumentParser()
+        parser.add_argument("--duration")
+        options.traffic_options = [*parser.parse_known_args(options.traffic_options)[1],
+                                   "--duration", options.warm_up]
+        for process in HostRun(options, self.cleanup).start_load(plan):
+            process.wait()
+        return int(plan["seed"])
+
     def run_scenario(self) -> int:
         """Returns 0 if this host's collectors and analysts succeeded."""
         self.output_directory.mkdir(parents=True, exist_ok=True)
@@ -190,9 +213,8 @@ class HostRun:
         if self.options.join_time is None:
             self.start_nodes()
         is_analyst_host = self.options.host == self.options.analyst_host
-        if is_analyst_host:
-            self.publish_value(PLAN_KEY, wait_for_value(self.make_plan, "a healthy cluster"))
-        plan = wait_for_value(lambda: self.read_value(PLAN_KEY), "the analyst host's plan")
+        continuation = {"seed": self.run_warm_up()} if self.options.warm_up else {}
+        plan = self.agree_on_plan(PLAN_KEY) | continuation
         if self.read_value(FINISHED_KEY):
             sys.exit("the data directories hold an earlier run; remove them on every host")
         processes = self.start_load(plan)
@@ -210,7 +232,8 @@ class HostRun:
         self.measure_usage(plan["start_time"], is_finished)
         if is_analyst_host:
             self.publish_value(FINISHED_KEY, True)
-        time.sleep(1.5)  # Until the other hosts have read FINISHED_KEY and their metrics.
+        # Until the other hosts have read FINISHED_KEY and their metrics.
+        time.sleep(1.5 + len(self.node_addresses) / 100)
         return int(any(process.returncode for process in processes))
 
 

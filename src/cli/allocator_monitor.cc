@@ -24,9 +24,8 @@ constexpr std::chrono::milliseconds kMinPollInterval(10);
 // Code, stacks and thread caches take about 55 MiB. A lower target would refuse most queries.
 constexpr std::int64_t kMinTargetBytes = std::int64_t{128} << 20;
 constexpr std::size_t kChargeUnitBytes = std::size_t{1} << 20;
-// A smaller node cannot spare memory for freed pages, so it returns them continuously.
-constexpr std::uint64_t kMinRetainingLimitBytes = std::uint64_t{1} << 30;
-constexpr std::uint64_t kLimitBytesPerDecayMillisecond = std::uint64_t{1} << 20;
+// Freed pages are returned at once when less than this, or 1/8 of the limit, remains.
+constexpr std::uint64_t kMinHeadroomBytes = std::uint64_t{48} << 20;
 constexpr ssize_t kNoDecay = -1;
 // Freed pages are returned once they have been the majority of the resident size for this long.
 constexpr Duration kSurplusTimeout = std::chrono::seconds(15);
@@ -107,25 +106,22 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
   while (mallctl == nullptr) {
     pause();
   }
-  const ssize_t decay_ms =
-      memory_limit_bytes >= kMinRetainingLimitBytes
-          ? kNoDecay
-          : static_cast<ssize_t>(memory_limit_bytes / kLimitBytesPerDecayMillisecond);
   // The rest of the limit absorbs running jobs, which cannot wait for memory.
   const auto target_bytes = static_cast<std::int64_t>(memory_limit_bytes / 5 * 4);
-  set_decay_time(decay_ms);
+  const auto purge_bytes = static_cast<std::int64_t>(
+      memory_limit_bytes - std::max(memory_limit_bytes / 8, kMinHeadroomBytes));
+  set_decay_time(kNoDecay);
   std::chrono::milliseconds interval = kMaxPollInterval;
   bool is_near_limit = false;
   SurplusPurger surplus_purger;
   std::int64_t previous_resident_bytes = 0;
   for (std::vector<MemoryReservation> charges;;) {
     std::int64_t resident_bytes = read_resident_bytes();
-    if (resident_bytes > target_bytes || is_near_limit || !charges.empty()) {
-      is_near_limit = std::cmp_greater(resident_bytes, memory_limit_bytes / 8 * 7);
-      set_decay_time(is_near_limit ? 0 : decay_ms);
+    if (resident_bytes > std::min(target_bytes, purge_bytes) || is_near_limit || !charges.empty()) {
+      is_near_limit = resident_bytes > purge_bytes;
+      set_decay_time(is_near_limit ? 0 : kNoDecay);
       resident_bytes = read_resident_bytes();
-      const std::int64_t allocated_bytes =
-          resident_bytes - (decay_ms == kNoDecay ? read_freed_bytes() : 0);
+      const std::int64_t allocated_bytes = resident_bytes - read_freed_bytes();
       const std::size_t byte_count =
           compute_charge(budget, charges.size() * kChargeUnitBytes, allocated_bytes, target_bytes);
       charges.resize(std::min(charges.size(), byte_count / kChargeUnitBytes));
@@ -133,9 +129,7 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
         charges.push_back(budget.force_reserve(kChargeUnitBytes));
       }
     }
-    if (decay_ms == kNoDecay) {
-      surplus_purger.check_surplus(resident_bytes);
-    }
+    surplus_purger.check_surplus(resident_bytes);
     const bool is_busy = resident_bytes != std::exchange(previous_resident_bytes, resident_bytes);
     // An idle node backs off, however much memory it holds.
     interval = is_busy && resident_bytes > target_bytes / 2

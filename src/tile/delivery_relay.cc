@@ -60,7 +60,8 @@ Task<RpcResult<wire::TileDeliveryResponse>> DeliveryRelay::forward_request(
   }
   const wire::TileRelayRequest& message = request.message;
   CallOptions options{.timeout = std::chrono::milliseconds(message.timeout_ms()),
-                      .attachments = std::move(request.attachments)};
+                      .attachments = std::move(request.attachments),
+                      .connection_index = kDeliveryConnectionIndex};
   co_return co_await cluster_.call(message.owner(), kTileDeliveryMethod, message.request(),
                                    std::move(options));
 }
