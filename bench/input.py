@@ -15,41 +15,62 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+import numpy.typing as npt
+
+Records = npt.NDArray[np.uint8]
 
 REPEAT_COUNT = 3
 PCAP_HEADER = struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)
 PCAPNG_HEADER = struct.pack("<4IqI5I", 0x0A0D0D0A, 28, 0x1A2B3C4D, 1, -1, 28, 1, 20, 1, 0, 20)
 
 
-def make_records(count: int, template: bytes, address_offset: int) -> bytes:
+def make_records(count: int, template: bytes, address_offset: int) -> Records:
     """Returns copies of `template` that hold heavy-tailed links at `address_offset`."""
     links = np.random.default_rng().zipf(1.15, count).astype(np.uint64)
     addresses = np.stack([links // 3 * 2654435761, links * 2246822519], axis=1).astype(np.uint32)
     records = np.tile(np.frombuffer(template, np.uint8), (count, 1))
     records[:, address_offset:address_offset + 8] = addresses.view(np.uint8)
-    return records.tobytes()
+    return records
 
 
-def make_frame(size: int) -> bytes:
-    return (bytes(12) + b"\x08\x00\x45").ljust(size, b"\0")
+def make_packets(count: int, size: int, prefix: bytes, suffix: bytes = b"") -> Records:
+    """Each frame has 16 random bytes, as its ports, sequence numbers and checksums would."""
+    frame = (bytes(12) + b"\x08\x00\x45").ljust(size, b"\0")
+    records = make_records(count, prefix + frame + suffix, len(prefix) + 26)
+    random_bytes = np.random.default_rng().integers(0, 256, (count, 16), np.uint8)
+    records[:, len(prefix) + 34:len(prefix) + 50] = random_bytes
+    return records
 
 
 def make_pcap(count: int, size: int) -> bytes:
-    record = struct.pack("<4I", 0, 0, size, size) + make_frame(size)
-    return PCAP_HEADER + make_records(count, record, 16 + 26)
+    return PCAP_HEADER + make_packets(count, size, struct.pack("<4I", 0, 0, size, size)).tobytes()
 
 
 def make_pcapng(count: int) -> bytes:
-    block = struct.pack("<7I64sI", 6, 96, 0, 0, 0, 64, 64, make_frame(64), 96)
-    return PCAPNG_HEADER + make_records(count, block, 28 + 26)
+    prefix = struct.pack("<7I", 6, 96, 0, 0, 0, 64, 64)
+    return PCAPNG_HEADER + make_packets(count, 64, prefix, struct.pack("<I", 96)).tobytes()
+
+
+def make_sflow(count: int) -> bytes:
+    """Returns a capture of datagrams that hold eight samples of 128 bytes each."""
+    sample_prefix = struct.pack(">16I", 1, 184, 0, 0, 1000, 0, 0, 0, 0, 1, 1, 144, 1, 700, 0, 128)
+    samples = make_packets(count, 128, sample_prefix).reshape(count // 8, -1)
+    udp_size = 36 + samples.shape[1]
+    prefix = struct.pack("<4I", 0, 0, 34 + udp_size, 34 + udp_size) + struct.pack(
+        ">12xHB8xB10x4H7I", 0x0800, 0x45, 17, 6343, 6343, udp_size, 0, 5, 1, 1, 0, 0, 0, 8)
+    prefixes = np.tile(np.frombuffer(prefix, np.uint8), (len(samples), 1))
+    prefixes[:, -12:-8] = np.arange(len(samples), dtype=">u4").view(np.uint8).reshape(-1, 4)
+    return PCAP_HEADER + np.hstack([prefixes, samples]).tobytes()
 
 
 INPUTS: list[tuple[str, int, Callable[[int], bytes]]] = [
-    ("headers.hdr", 1 << 25, lambda count: make_records(count, bytes(9), 0)),
+    ("headers.hdr", 1 << 25, lambda count: make_records(count, bytes(9), 0).tobytes()),
     ("64-byte.pcap", 1 << 24, lambda count: make_pcap(count, 64)),
     ("64-byte.pcapng", 1 << 24, make_pcapng),
-    ("64-byte.pcap.gz", 1 << 22, lambda count: gzip.compress(make_pcap(count, 64), 1)),
-    ("700-byte.pcap", 1 << 21, lambda count: make_pcap(count, 700)),
+    ("64-byte.pcap.gz", 1 << 23, lambda count: gzip.compress(make_pcap(count, 64), 1)),
+    ("128-byte.sflow", 1 << 23, make_sflow),
+    ("700-byte.pcap", 1 << 22, lambda count: make_pcap(count, 700)),
+    ("1000000-packet.pcap", 10**6, lambda count: make_pcap(count, 64)),
     ("10-packet.pcap", 10, lambda count: make_pcap(count, 64)),
 ]
 
@@ -61,7 +82,7 @@ def get_child_cpu_seconds() -> float:
 
 def time_command(command: list[str], path: Path, count: int) -> None:
     """Passes the file as standard input, which `collect` appends again on every run."""
-    input_format = "hdr" if path.suffix == ".hdr" else "pcap"
+    input_format = path.suffix[1:] if path.suffix in (".hdr", ".sflow") else "pcap"
     seconds, cpu_seconds = [], []
     for _ in range(REPEAT_COUNT):
         with path.open("rb") as stream:

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "block/block_codec.h"
-#include "block/entry_sort.h"
 #include "block/frame_builder.h"
 #include "block/layer_codec.h"
+#include "block/link_extraction.h"
 #include "block/link_table.h"
 #include "workload/traffic_generator.h"
 
@@ -20,9 +20,9 @@ namespace {
 constexpr std::size_t kBlockSize = get_window_size(kBlockLevel);
 
 // The generator's profiles, followed by shapes that it does not produce.
-constexpr std::array<std::string_view, 8> kShapeNames = {
-    "backbone", "churn",           "scan",        "flood",
-    "bursts",   "sequential_scan", "single_link", "half_invalid"};
+constexpr std::array<std::string_view, 9> kShapeNames = {
+    "backbone",        "churn",       "scan",         "flood",     "bursts",
+    "sequential_scan", "single_link", "half_invalid", "one_prefix"};
 
 // Returns the headers of one whole block.
 std::vector<PacketHeader> make_headers(benchmark::State& state) {
@@ -46,6 +46,8 @@ std::vector<PacketHeader> make_headers(benchmark::State& state) {
       header = {1, 2, 0};
     } else if (shape == "half_invalid") {
       header.status = random() % 2;
+    } else if (shape == "one_prefix") {
+      header.source >>= 8;
     }
     valid_count += header.status == 0 ? 1 : 0;
   }
@@ -61,7 +63,7 @@ SharedBytes build_single_batch_frame(HeaderSpan headers) {
   return get_builder().build_frame({}, {&headers, 1});
 }
 
-TableEntries run_link_table(HeaderSpan headers) {
+EntryBuckets run_link_table(HeaderSpan headers) {
   LinkTable table(kBlockSize);
   StatusCounts status_counts{};
   for (std::size_t slice = 0; slice < kMaxSliceCount; ++slice) {
@@ -122,15 +124,10 @@ void time_builder_stages(benchmark::State& state) {
     timer.finish_stage("count_valid");
     benchmark::DoNotOptimize(get_builder().compute_batch_digest(headers));
     timer.finish_stage("digest");
-    TableEntries entries = run_link_table(headers);
-    report_ratio(state, "entries_per_packet", entries.size, kBlockSize);
+    const EntryBuckets buckets = run_link_table(headers);
     timer.finish_stage("table");
-    get_builder().get_crypto_pan().anonymize_links({entries.keys.get(), entries.size});
-    timer.finish_stage("anonymize");
-    sort_entries(entries);
-    timer.finish_stage("sort");
-    const BlockLinks links = combine_entries(std::move(entries));
-    timer.finish_stage("combine");
+    const BlockLinks links = extract_links(buckets, &get_builder().get_crypto_pan());
+    timer.finish_stage("anonymize_and_sort");
     ByteWriter writer;
     encode_block(links, {0, kBlockSize}, writer);
     timer.finish_stage("encode");

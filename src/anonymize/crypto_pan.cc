@@ -25,9 +25,6 @@ class CryptoPan::Implementation {
       const std::size_t address_count =
           round_up(byte_count / sizeof(std::uint32_t), FlipKernel::kAddressMultiple);
       std::memcpy(group.data(), bytes.data(), byte_count);
-      for (std::size_t offset = 0; offset < byte_count; offset += 64) {
-        __builtin_prefetch(bytes.data() + 2 * sizeof(Group) + offset);
-      }
       anonymize_group(table, {group.data(), address_count});
       std::memcpy(bytes.data(), group.data(), byte_count);
       bytes = bytes.subspan(byte_count);
@@ -35,7 +32,7 @@ class CryptoPan::Implementation {
   }
 
  private:
-  using Group = std::array<std::uint32_t, 128>;
+  using Group = std::array<std::uint32_t, FlipKernel::kMaxAddressCount>;
 
   // Returns null until the table is ready. Only the call that reaches kPrefixTableThreshold builds
   // it, so no other thread waits.
@@ -56,6 +53,7 @@ class CryptoPan::Implementation {
   void anonymize_group(const PrefixTable* table, std::span<std::uint32_t> addresses) const {
     if (table != nullptr) {
       // The cache misses overlap the AES calls.
+#pragma GCC unroll 8
       for (const std::uint32_t address : addresses) {
         table->prefetch_entry(address);
       }

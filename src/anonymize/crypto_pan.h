@@ -10,7 +10,7 @@
 
 namespace trafmat {
 
-enum class AesTarget : std::uint8_t { kVaes, kAesNi, kOpenSsl };
+enum class AesTarget : std::uint8_t { kVaes512, kVaes256, kAesNi, kOpenSsl };
 
 // Returns the targets that this processor supports, fastest first.
 [[nodiscard]] std::vector<AesTarget> get_supported_aes_targets();

@@ -50,132 +50,103 @@ class OpenSslKernel final : public FlipKernel {
 
 #ifdef __x86_64__
 
-constexpr int kRoundCount = 10;
-// Independent AES chains that hide a latency of 4 cycles at 2 instructions per cycle.
-constexpr int kChainCount = 8;
+constexpr std::size_t kColumnCount = 4;
+constexpr int kSeparateRoundCount = 8;
 
+using Columns = std::array<std::uint32_t, kColumnCount>;
+
+// A block in each 128-bit part of the widest vector.
+struct alignas(64) RepeatedBlock : std::array<std::uint32_t, 16> {};
+
+// Element c is a block whose column 0 has been rotated to column c.
+using RotatedBlocks = std::array<RepeatedBlock, kColumnCount>;
+
+RotatedBlocks rotate_columns(const Columns& columns) {
+  RotatedBlocks blocks;
+  for (std::size_t rotation = 0; rotation < kColumnCount; ++rotation) {
+    for (std::size_t i = 0; i < blocks[rotation].size(); ++i) {
+      blocks[rotation][i] = columns[(i - rotation) % kColumnCount];
+    }
+  }
+  return blocks;
+}
+
+// A step of the AES-128 key expansion, which OpenSSL 3 exposes only through a deprecated API.
+[[gnu::target("aes,ssse3")]] __m128i compute_round_key(__m128i previous_key, int round) {
+  constexpr std::array kRoundConstants = {1, 2, 4, 8, 16, 32, 64, 128, 27, 54};
+  // With four equal columns ShiftRows has no effect, so the last round computes SubWord.
+  const __m128i rotated = _mm_shuffle_epi8(previous_key, _mm_set1_epi32(0x0C0F0E0D));
+  const __m128i words = previous_key ^ _mm_slli_si128(previous_key, 4);
+  return words ^ _mm_slli_si128(words, 8) ^
+         _mm_aesenclast_si128(rotated, _mm_set1_epi32(kRoundConstants[round - 1]));
+}
+
+// The constants of flip_rounds-inl.h.
 struct KeySchedule {
-  // The AES-128 key expansion of FIPS 197, which OpenSSL 3 exposes only through a deprecated API.
-  [[gnu::target("aes,ssse3")]] KeySchedule(const AesKey& key, const AesBlock& pad_block)
-      : pad(load_unaligned<__m128i>(pad_block.data())) {
-    constexpr std::array<int, kRoundCount> kRoundConstants = {1, 2, 4, 8, 16, 32, 64, 128, 27, 54};
-    round_keys[0] = load_unaligned<__m128i>(key.data());
-    for (int round = 0; round < kRoundCount; ++round) {
-      __m128i words = round_keys[round];
-      // With four equal columns ShiftRows has no effect, so the last round computes SubWord.
-      const __m128i rotated = _mm_shuffle_epi8(words, _mm_set1_epi32(0x0C0F0E0D));
-      const __m128i substituted =
-          _mm_aesenclast_si128(rotated, _mm_set1_epi32(kRoundConstants[round]));
-      words ^= _mm_slli_si128(words, 4);
-      words ^= _mm_slli_si128(words, 8);
-      round_keys[round + 1] = words ^ substituted;
+  KeySchedule(const AesKey& key, const AesBlock& pad)
+      : pad_word(load_unaligned<std::uint32_t>(pad.data())) {
+    auto round_key = load_unaligned<__m128i>(key.data());
+    round_keys[0] =
+        rotate_columns(std::bit_cast<Columns>(round_key ^ load_unaligned<__m128i>(pad.data())));
+    int round = 1;
+    for (; round <= kSeparateRoundCount; ++round) {
+      round_key = compute_round_key(round_key, round);
+      round_keys[round] = rotate_columns(std::bit_cast<Columns>(round_key));
+    }
+    for (RepeatedBlock& merged_key : merged_keys) {
+      round_key = compute_round_key(round_key, round++);
+      merged_key.fill(_mm_cvtsi128_si32(round_key));
     }
   }
 
-  __m128i pad;
-  __m128i round_keys[kRoundCount + 1];
+  std::array<RotatedBlocks, 1 + kSeparateRoundCount>
+      round_keys;                            // The first is XORed with the pad.
+  std::array<RepeatedBlock, 2> merged_keys;  // Column 0 of the last two round keys.
+  RotatedBlocks column_masks = rotate_columns({UINT32_MAX, 0, 0, 0});
+  RotatedBlocks diagonal_masks = rotate_columns({0xFF, 0xFF00, 0xFF0000, 0xFF000000});
+  std::uint32_t pad_word;
 };
 
-class AesNiKernel final : public FlipKernel {
+// NOLINTBEGIN(readability-duplicate-include)
+#pragma clang attribute push(__attribute__((target("aes,ssse3"))), apply_to = function)
+namespace aes_ni {
+using Words [[gnu::vector_size(16)]] = std::uint32_t;
+Words run_round(Words state, Words key) { return _mm_aesenc_si128(state, key); }
+Words run_last_round(Words state, Words key) { return _mm_aesenclast_si128(state, key); }
+#include "anonymize/flip_rounds-inl.h"
+}  // namespace aes_ni
+#pragma clang attribute pop
+
+#pragma clang attribute push(__attribute__((target("vaes,avx2"))), apply_to = function)
+namespace vaes_256 {
+using Words [[gnu::vector_size(32)]] = std::uint32_t;
+Words run_round(Words state, Words key) { return _mm256_aesenc_epi128(state, key); }
+Words run_last_round(Words state, Words key) { return _mm256_aesenclast_epi128(state, key); }
+#include "anonymize/flip_rounds-inl.h"
+}  // namespace vaes_256
+#pragma clang attribute pop
+
+#pragma clang attribute push(__attribute__((target("vaes,avx512bw"))), apply_to = function)
+namespace vaes_512 {
+using Words [[gnu::vector_size(64)]] = std::uint32_t;
+Words run_round(Words state, Words key) { return _mm512_aesenc_epi128(state, key); }
+Words run_last_round(Words state, Words key) { return _mm512_aesenclast_epi128(state, key); }
+#include "anonymize/flip_rounds-inl.h"
+}  // namespace vaes_512
+#pragma clang attribute pop
+// NOLINTEND(readability-duplicate-include)
+
+template <auto kComputeFlips>
+class X86Kernel final : public FlipKernel {
  public:
-  AesNiKernel(const AesKey& key, const AesBlock& pad) : schedule_(key, pad) {}
+  X86Kernel(const AesKey& key, const AesBlock& pad) : schedule_(key, pad) {}
 
   void compute_flips(std::span<const std::uint32_t> addresses, int first_bit, int end_bit,
                      std::uint32_t* flips) const override {
-    for (std::size_t i = 0; i < addresses.size(); i += kChainCount) {
-      compute_group(&addresses[i], first_bit, end_bit, flips + i);
-    }
+    kComputeFlips(schedule_, addresses, first_bit, end_bit, flips);
   }
 
  private:
-  [[gnu::target("aes")]] void compute_group(const std::uint32_t* addresses, int first_bit,
-                                            int end_bit, std::uint32_t* __restrict flips) const {
-    __m128i differences[kChainCount];  // Address XOR pad.
-    for (int chain = 0; chain < kChainCount; ++chain) {
-      differences[chain] = _mm_cvtsi32_si128(__builtin_bswap32(addresses[chain])) ^ schedule_.pad;
-      flips[chain] = 0;
-    }
-    const __m128i whitened_pad = schedule_.pad ^ schedule_.round_keys[0];
-    for (int bit = first_bit; bit < end_bit; ++bit) {
-      const __m128i mask = _mm_cvtsi32_si128(get_prefix_mask(bit));
-      __m128i states[kChainCount];
-      for (int chain = 0; chain < kChainCount; ++chain) {
-        states[chain] = (differences[chain] & mask) ^ whitened_pad;
-      }
-#pragma GCC unroll 1  // Once unrolled, the compiler emits the chains one after another.
-      for (int round = 1; round < kRoundCount; ++round) {
-        for (__m128i& state : states) {
-          state = _mm_aesenc_si128(state, schedule_.round_keys[round]);
-        }
-      }
-      for (int chain = 0; chain < kChainCount; ++chain) {
-        const __m128i output =
-            _mm_aesenclast_si128(states[chain], schedule_.round_keys[kRoundCount]);
-        flips[chain] = flips[chain] << 1 | (_mm_movemask_epi8(output) & 1);
-      }
-    }
-  }
-
-  KeySchedule schedule_;
-};
-
-class VaesKernel final : public FlipKernel {
- public:
-  VaesKernel(const AesKey& key, const AesBlock& pad) : schedule_(key, pad) {}
-
-  void compute_flips(std::span<const std::uint32_t> addresses, int first_bit, int end_bit,
-                     std::uint32_t* flips) const override {
-    static_assert(kAddressMultiple == 4 * kChainCount);
-    for (std::size_t i = 0; i < addresses.size(); i += kAddressMultiple) {
-      compute_group(&addresses[i], first_bit, end_bit, flips + i);
-    }
-  }
-
- private:
-  // Each chain holds four addresses, one in the first word of each 128-bit block.
-  [[gnu::target("vaes,avx512f,avx512bw")]] void compute_group(const std::uint32_t* addresses,
-                                                              int first_bit, int end_bit,
-                                                              std::uint32_t* flips) const {
-    constexpr __mmask16 kFirstWords = 0x1111;
-    const __m512i pad = _mm512_broadcast_i32x4(schedule_.pad);
-    const __m512i whitened_pad = pad ^ _mm512_broadcast_i32x4(schedule_.round_keys[0]);
-    const __m512i last_key = _mm512_broadcast_i32x4(schedule_.round_keys[kRoundCount]);
-    __m512i differences[kChainCount];  // Address XOR pad.
-    __m512i results[kChainCount];      // Flip bits, shifted left by 7.
-#pragma GCC unroll 8
-    for (int chain = 0; chain < kChainCount; ++chain) {
-      const __m512i byte_indexes = _mm512_set1_epi32(0x00010203 + chain % 4 * 0x04040404);
-      differences[chain] =
-          _mm512_shuffle_epi8(_mm512_loadu_si512(addresses + chain / 4 * 16), byte_indexes) ^ pad;
-      results[chain] = _mm512_setzero_si512();
-    }
-    for (int bit = first_bit; bit < end_bit; ++bit) {
-      const __m512i mask = _mm512_maskz_set1_epi32(kFirstWords, get_prefix_mask(bit));
-      __m512i states[kChainCount];
-      for (int chain = 0; chain < kChainCount; ++chain) {
-        states[chain] = (differences[chain] & mask) ^ whitened_pad;
-      }
-#pragma GCC unroll 1  // Once unrolled, the compiler emits the chains one after another.
-      for (int round = 1; round < kRoundCount; ++round) {
-        const __m512i round_key = _mm512_broadcast_i32x4(schedule_.round_keys[round]);
-        for (__m512i& state : states) {
-          state = _mm512_aesenc_epi128(state, round_key);
-        }
-      }
-      for (int chain = 0; chain < kChainCount; ++chain) {
-        const __m512i output = _mm512_aesenclast_epi128(states[chain], last_key);
-        results[chain] = _mm512_slli_epi64(results[chain], 1) | (output & _mm512_set1_epi64(0x80));
-      }
-    }
-    for (int chain = 0; chain < kChainCount; chain += 4) {
-      const __m512i low =
-          _mm512_srli_epi64(results[chain], 7) | _mm512_slli_epi64(results[chain + 1], 25);
-      const __m512i high =
-          _mm512_srli_epi64(results[chain + 2], 7) | _mm512_slli_epi64(results[chain + 3], 25);
-      _mm512_storeu_si512(flips + 4 * chain, _mm512_unpacklo_epi64(low, high));
-    }
-  }
-
   KeySchedule schedule_;
 };
 
@@ -197,7 +168,10 @@ std::vector<AesTarget> get_supported_aes_targets() {
 #ifdef __x86_64__
   if (__builtin_cpu_supports("aes") && __builtin_cpu_supports("ssse3")) {
     if (__builtin_cpu_supports("avx512bw") && has_vaes()) {
-      targets.push_back(AesTarget::kVaes);
+      targets.push_back(AesTarget::kVaes512);
+    }
+    if (__builtin_cpu_supports("avx2") && has_vaes()) {
+      targets.push_back(AesTarget::kVaes256);
     }
     targets.push_back(AesTarget::kAesNi);
   }
@@ -211,11 +185,14 @@ std::unique_ptr<FlipKernel> make_flip_kernel(const AnonymizationKey& key, AesTar
   const AesBlock pad =
       AesCipher(cipher_key).encrypt_block(load_unaligned<AesBlock>(&key.bytes[16]));
 #ifdef __x86_64__
-  if (target == AesTarget::kVaes) {
-    return std::make_unique<VaesKernel>(cipher_key, pad);
+  if (target == AesTarget::kVaes512) {
+    return std::make_unique<X86Kernel<vaes_512::compute_flips>>(cipher_key, pad);
+  }
+  if (target == AesTarget::kVaes256) {
+    return std::make_unique<X86Kernel<vaes_256::compute_flips>>(cipher_key, pad);
   }
   if (target == AesTarget::kAesNi) {
-    return std::make_unique<AesNiKernel>(cipher_key, pad);
+    return std::make_unique<X86Kernel<aes_ni::compute_flips>>(cipher_key, pad);
   }
 #endif
   TRAFMAT_CHECK(target == AesTarget::kOpenSsl);

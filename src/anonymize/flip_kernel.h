@@ -15,7 +15,7 @@ namespace trafmat {
 class FlipKernel {
  public:
   static constexpr std::size_t kAddressMultiple = 32;
-  static constexpr std::size_t kMaxAddressCount = 256;
+  static constexpr std::size_t kMaxAddressCount = 128;
 
   virtual ~FlipKernel() = default;
 

@@ -78,6 +78,7 @@ PrefixTable::PrefixTable(const FlipKernel& kernel) : entries_(std::size_t{1} << 
 
 void PrefixTable::anonymize_prefixes(std::span<std::uint32_t> addresses) const {
   std::array<std::uint64_t, FlipKernel::kMaxAddressCount> entries;
+#pragma GCC unroll 8
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     entries[i] = entries_[addresses[i] >> (32 - kIndexBits)];
   }

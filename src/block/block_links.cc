@@ -47,8 +47,7 @@ HWY_INLINE std::size_t find_link_ends(const TableEntries& entries, std::size_t b
   visit_vectors<KeyTag>(size, [&](std::size_t i, auto in_range) HWY_ATTR {
     const Keys keys = hn::LoadU(d, input_keys + i);
     const Keys packed = hn::LoadU(d, input_counts + i);
-    prefetch_ahead(input_keys + i);
-    prefetch_ahead(input_counts + i);
+    prefetch_ahead(output_keys + i);
     const Keys totals = sum_lane_bytes(packed) | hn::Set(d, std::uint64_t{1} << 32);
     const auto is_last = hn::And(in_range, hn::Ne(keys, hn::LoadU(d, input_keys + i + 1)));
     hn::StoreU(compress_lanes(keys, is_last), d, output_keys + link_count);
@@ -79,11 +78,10 @@ HWY_NOINLINE void append_wide_counts(const TableEntries& entries,
   }
 }
 
-BlockLinks combine_sorted_entries(TableEntries& entries) {
-  auto counts = std::make_unique_for_overwrite<std::uint32_t[]>(entries.size + kLinkPadding);
-  auto slice_counts =
-      std::make_unique_for_overwrite<PackedSliceCounts[]>(entries.size + kLinkPadding);
-  std::vector<SliceCounts> wide_slice_counts;
+void combine_sorted_entries(TableEntries& entries, BlockLinks& links) {
+  LinkKey* const keys = links.entries.keys.get();
+  std::uint32_t* const counts = links.counts.get();
+  PackedSliceCounts* const slice_counts = links.entries.slice_counts.get();
   if (entries.size > 0) {
     entries.keys[entries.size] = ~entries.keys[entries.size - 1];  // Ends the last link.
   }
@@ -92,10 +90,10 @@ BlockLinks combine_sorted_entries(TableEntries& entries) {
   ends.slice_counts[0] = ends.totals[0] = 0;
   Keys slice_count_sum = hn::Zero(KeyTag());
   Keys total_sum = hn::Zero(KeyTag());
-  std::size_t link_count = 0;
+  std::size_t link_count = links.entries.size;
   for (std::size_t begin = 0; begin < entries.size; begin += kStepSize) {
     const std::size_t size =
-        find_link_ends(entries, begin, slice_count_sum, total_sum, &entries.keys[link_count], ends);
+        find_link_ends(entries, begin, slice_count_sum, total_sum, &keys[link_count], ends);
     for (std::size_t i = 0; i < size; i += hn::Lanes(KeyTag())) {
       const KeyTag d;
       const hn::Rebind<std::uint32_t, KeyTag> count_tag;
@@ -103,19 +101,19 @@ BlockLinks combine_sorted_entries(TableEntries& entries) {
       hn::StoreU(hn::TruncateTo(count_tag, totals), count_tag, &counts[link_count + i]);
       hn::StoreU(hn::LoadU(d, &ends.slice_counts[i + 1]) - hn::LoadU(d, &ends.slice_counts[i]), d,
                  &slice_counts[link_count + i]);
+      prefetch_ahead(&counts[link_count + i]);
+      prefetch_ahead(&slice_counts[link_count + i]);
       const auto is_wide = hn::Ne(totals & hn::Set(d, ~kMaxPackedCount), hn::Zero(d));
       if (!hn::AllFalse(d, is_wide)) [[unlikely]] {
         append_wide_counts(entries, {&ends.totals[i], std::min(size - i, hn::Lanes(d)) + 1},
-                           wide_slice_counts);
+                           links.wide_slice_counts);
       }
     }
     ends.slice_counts[0] = ends.slice_counts[size];
     ends.totals[0] = ends.totals[size];
     link_count += size;
   }
-  entries.slice_counts = std::move(slice_counts);
-  entries.size = link_count;
-  return {std::move(entries), std::move(counts), std::move(wide_slice_counts)};
+  links.entries.size = link_count;
 }
 
 }  // namespace
@@ -127,8 +125,8 @@ namespace trafmat {
 
 HWY_EXPORT(combine_sorted_entries);
 
-BlockLinks combine_entries(TableEntries entries) {
-  return HWY_DYNAMIC_DISPATCH(combine_sorted_entries)(entries);
+void combine_entries(TableEntries& entries, BlockLinks& links) {
+  HWY_DYNAMIC_DISPATCH(combine_sorted_entries)(entries, links);
 }
 
 }  // namespace trafmat

@@ -25,6 +25,10 @@ struct TableEntries {
 
 // The distinct links of a block, in increasing order.
 struct BlockLinks {
+  explicit BlockLinks(std::size_t capacity)
+      : entries(capacity),
+        counts(std::make_unique_for_overwrite<std::uint32_t[]>(capacity + kLinkPadding)) {}
+
   [[nodiscard]] LinkSpan get_links() const {
     return {entries.keys.get(), counts.get(), entries.size};
   }
@@ -34,7 +38,8 @@ struct BlockLinks {
   std::vector<SliceCounts> wide_slice_counts;  // One per link above kMaxPackedCount packets.
 };
 
-// Sums the entries that have equal keys. `entries` must be sorted. Takes O(entries.size) time.
-[[nodiscard]] BlockLinks combine_entries(TableEntries entries);
+// Sums the sorted `entries` that have equal keys, and appends the sums to `links`, whose keys must
+// be smaller. Overwrites the padding of `entries`. Takes O(entries.size) time.
+void combine_entries(TableEntries& entries, BlockLinks& links);
 
 }  // namespace trafmat

@@ -71,14 +71,12 @@ std::uint8_t* write_digits(std::span<const std::uint32_t> values, int width, std
 std::span<std::uint32_t> split_tier(std::span<std::uint32_t> values, int width,
                                     std::uint8_t* HWY_RESTRICT bitmap) {
   const WordTag d;
-  std::uint32_t* output = values.data();
-  visit_vectors(values.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
+  return select_words(values.size(), values.data(), [=](std::size_t i, WordMask in_range) HWY_ATTR {
     const Words upper = hn::ShiftRightSame(hn::LoadU(d, &values[i]), width);
     const WordMask continues = hn::AndNot(hn::Eq(upper, hn::Zero(d)), in_range);
     store_bitmap_mask(continues, bitmap, i);
-    append_selected(hn::Sub(upper, hn::Set(d, 1)), continues, output);
+    return MaskedWords{hn::Sub(upper, hn::Set(d, 1)), continues};
   });
-  return {values.data(), output};
 }
 
 int find_max_width(std::span<const std::uint32_t> values) {

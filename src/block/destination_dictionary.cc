@@ -5,10 +5,61 @@
 #include <bit>
 #include <numeric>
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "block/destination_dictionary.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "block/vector_ops-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
+namespace {
+
+void look_up_references(std::span<const LinkKey> keys,
+                        std::span<const DestinationDictionary::Slot> slots,
+                        std::uint32_t* references) {
+  constexpr std::size_t kStepSize = 256;
+  const WordTag d;
+  for (std::size_t begin = 0; begin < keys.size(); begin += kStepSize) {
+    const std::size_t size = std::min(kStepSize, keys.size() - begin);
+    alignas(64) std::array<std::uint32_t, kStepSize> destinations;
+    alignas(64) std::array<std::uint32_t, kStepSize> indexes;
+    alignas(64) std::array<std::uint64_t, kStepSize> found;
+    for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
+      Words source;
+      Words destination;
+      prefetch_halves(&keys[begin + i]);
+      load_halves(&keys[begin + i], destination, source);
+      const Words hash = hn::ShiftRight<32 - DestinationDictionary::kMaxSlotBits>(
+          destination * hn::Set(d, DestinationDictionary::kHashMultiplier));
+      hn::Store(destination, d, &destinations[i]);
+      hn::Store(hash & hn::Set(d, slots.size() - 1), d, &indexes[i]);
+    }
+#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
+    for (std::size_t i = 0; i < size; ++i) {
+      found[i] = std::bit_cast<std::uint64_t>(slots[indexes[i]]);
+    }
+    for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
+      Words destination;
+      Words reference;
+      load_halves(&found[i], destination, reference);
+      const WordMask is_equal = hn::Eq(destination, hn::Load(d, &destinations[i]));
+      hn::StoreU(hn::IfThenElseZero(is_equal, reference), d, references + begin + i);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace trafmat {
 namespace {
 
-constexpr int kMaxSlotBits = 14;
+HWY_EXPORT(look_up_references);
+
 constexpr std::size_t kLinksPerSample = 4;
 constexpr std::size_t kMinSampleSize = 1024;
 constexpr std::size_t kMaxSampleSize = 65536;
@@ -17,7 +68,9 @@ constexpr std::uint32_t kMinVoteCount = 2;
 constexpr std::size_t kMaxLinksPerHit = 32;
 
 std::uint32_t hash_destination(std::uint32_t destination, std::uint32_t index_mask) {
-  return destination * 0x9E3779B1 >> (32 - kMaxSlotBits) & index_mask;
+  return destination * DestinationDictionary::kHashMultiplier >>
+             (32 - DestinationDictionary::kMaxSlotBits) &
+         index_mask;
 }
 
 }  // namespace
@@ -85,14 +138,8 @@ void DestinationDictionary::find_references(std::span<const LinkKey> keys,
     std::fill_n(references, keys.size(), 0);
     return;
   }
-  const std::uint32_t index_mask = slots_.size() - 1;
-  const Slot* const slots = slots_.data();
-#pragma GCC unroll 4
-  for (const LinkKey key : keys) {
-    const Slot slot = slots[hash_destination(get_destination(key), index_mask)];
-    *references++ =
-        __builtin_unpredictable(slot.destination == get_destination(key)) ? slot.value : 0;
-  }
+  HWY_DYNAMIC_DISPATCH(look_up_references)(keys, slots_, references);
 }
 
 }  // namespace trafmat
+#endif

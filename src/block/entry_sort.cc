@@ -1,12 +1,15 @@
-// Sorts parallel key and value arrays: large ranges by a radix pass, medium ones by a vectorized
-// quicksort, and small ones by a sorting network. Each pass copies its range between the caller's
-// arrays and scratch arrays. The keys of a small range share their high bits, which leaves space
-// for an index, so the network sorts plain 64-bit words.
+// Sorts parallel key and value arrays by a vectorized quicksort, and small ranges by a sorting
+// network. Each partition copies its range between the input and the scratch arrays. The keys of a
+// small range share their high bits, which leaves space for an index, so the network sorts plain
+// 64-bit words.
 #include "block/entry_sort.h"
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cfloat>
+#include <numeric>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/entry_sort.cc"
@@ -20,9 +23,19 @@ namespace trafmat::HWY_NAMESPACE {
 namespace {
 
 constexpr std::size_t kLaneCount = hn::MaxLanes(KeyTag());
-constexpr std::size_t kRowCount = 16;
-constexpr std::size_t kNetworkSize = kRowCount * kLaneCount;
+constexpr std::size_t kMaxRowCount = 16;
+constexpr std::size_t kNetworkSize = kMaxRowCount * kLaneCount;
 constexpr int kIndexBits = std::countr_zero(kNetworkSize);
+
+// AVX2 has no minimum of 64-bit integers. Words in this range are positive normal doubles, which
+// have the same order.
+constexpr std::uint64_t kMinWord = std::bit_cast<std::uint64_t>(DBL_MIN);
+constexpr std::uint64_t kMaxWord =
+    std::bit_cast<std::uint64_t>(DBL_MAX) & -kNetworkSize;  // Index 0.
+constexpr std::uint64_t kMaxNetworkKeySpan = ((kMaxWord - kMinWord) >> kIndexBits) - 1;
+
+using RowTag = hn::RebindToFloat<KeyTag>;
+using Row = hn::Vec<RowTag>;
 
 struct EntryPointer {
   EntryPointer operator+(std::size_t offset) const { return {keys + offset, values + offset}; }
@@ -31,7 +44,8 @@ struct EntryPointer {
   PackedSliceCounts* values;
 };
 
-// The entries at `current` must be sorted into `output`, which equals either `current` or `spare`.
+// The entries at `current` must be sorted into `output`. Ranges finish in key order, so each may
+// overwrite a vector after its output.
 struct SortRange {
   EntryPointer current;
   EntryPointer spare;
@@ -43,22 +57,23 @@ struct SortRange {
 
 // Orders each pair of ranks that differ by XOR with kPartner. Rank r is in row r % kRowCount and
 // lane r / kRowCount, so that most stages need no shuffle.
-template <std::size_t kPartner>
-HWY_INLINE void run_network_stage(Keys (&rows)[kRowCount]) {
+template <std::size_t kPartner, std::size_t kRowCount>
+HWY_INLINE void run_network_stage(Row (&rows)[kRowCount]) {
   const KeyTag d;
   constexpr std::size_t kRowPartner = kPartner % kRowCount;
   constexpr std::size_t kLanePartner = kPartner / kRowCount;
   const auto partner_lanes =
-      hn::IndicesFromVec(d, hn::Xor(hn::Iota(d, 0), hn::Set(d, kLanePartner)));
-  const auto is_upper_lane =
-      hn::Ne(hn::And(hn::Iota(d, 0), hn::Set(d, std::bit_floor(kLanePartner))), hn::Zero(d));
+      hn::IndicesFromVec(RowTag(), hn::Xor(hn::Iota(d, 0), hn::Set(d, kLanePartner)));
+  const auto is_upper_lane = hn::RebindMask(
+      RowTag(),
+      hn::Ne(hn::And(hn::Iota(d, 0), hn::Set(d, std::bit_floor(kLanePartner))), hn::Zero(d)));
   HWY_UNROLL(16)
   for (std::size_t row = 0; row < kRowCount; ++row) {
     const std::size_t partner_row = row ^ kRowPartner;
     if (partner_row >= row) {
-      const Keys partners = hn::TableLookupLanes(rows[partner_row], partner_lanes);
-      const Keys minimums = hn::Min(rows[row], partners);
-      const Keys maximums = hn::Max(rows[row], partners);
+      const Row partners = hn::TableLookupLanes(rows[partner_row], partner_lanes);
+      const Row minimums = hn::Min(rows[row], partners);
+      const Row maximums = hn::Max(rows[row], partners);
       rows[partner_row] =
           hn::TableLookupLanes(hn::IfThenElse(is_upper_lane, minimums, maximums), partner_lanes);
       rows[row] = hn::IfThenElse(is_upper_lane, maximums, minimums);
@@ -66,8 +81,8 @@ HWY_INLINE void run_network_stage(Keys (&rows)[kRowCount]) {
   }
 }
 
-template <std::size_t kDistance>
-HWY_INLINE void run_merge_stages(Keys (&rows)[kRowCount]) {
+template <std::size_t kDistance, std::size_t kRowCount>
+HWY_INLINE void run_merge_stages(Row (&rows)[kRowCount]) {
   if constexpr (kDistance > 0) {
     run_network_stage<kDistance>(rows);
     run_merge_stages<kDistance / 2>(rows);
@@ -75,8 +90,8 @@ HWY_INLINE void run_merge_stages(Keys (&rows)[kRowCount]) {
 }
 
 // A bitonic sort of each run of kRunSize ranks.
-template <std::size_t kRunSize>
-HWY_INLINE void run_network(Keys (&rows)[kRowCount]) {
+template <std::size_t kRunSize, std::size_t kRowCount>
+HWY_INLINE void run_network(Row (&rows)[kRowCount]) {
   if constexpr (kRunSize > 1) {
     run_network<kRunSize / 2>(rows);
     run_network_stage<kRunSize - 1>(rows);
@@ -84,36 +99,54 @@ HWY_INLINE void run_network(Keys (&rows)[kRowCount]) {
   }
 }
 
-// Requires size <= kNetworkSize and max_key - min_key < 2^(64 - kIndexBits).
+// Moves rank r to row r / kLaneCount and lane r % kLaneCount.
+template <std::size_t kRowCount>
+HWY_INLINE void transpose_rows([[maybe_unused]] Row (&rows)[kRowCount]) {
+#if HWY_TARGET != HWY_SCALAR
+  HWY_UNROLL(3)
+  for (int round = 0; round < std::countr_zero(kLaneCount); ++round) {
+    Row unzipped[kRowCount];
+    HWY_UNROLL(8)
+    for (std::size_t row = 0; row < kRowCount / 2; ++row) {
+      unzipped[row] = hn::ConcatEven(RowTag(), rows[2 * row + 1], rows[2 * row]);
+      unzipped[row + kRowCount / 2] = hn::ConcatOdd(RowTag(), rows[2 * row + 1], rows[2 * row]);
+    }
+    hwy::CopyBytes<sizeof(rows)>(unzipped, rows);
+  }
+#endif
+}
+
+// Requires size <= kRowCount * kLaneCount and max_key - min_key <= kMaxNetworkKeySpan.
+template <std::size_t kRowCount>
 HWY_NOINLINE void sort_small_range(const SortRange& range) {
   const KeyTag d;
   const auto [input, spare, output, size, min_key, max_key] = range;
-  Keys rows[kRowCount];
-  alignas(64) std::array<PackedSliceCounts, kNetworkSize> values;
+  const Keys base_key = hn::Set(d, min_key - (kMinWord >> kIndexBits));
+  Row rows[kRowCount];
   HWY_UNROLL(16)
   for (std::size_t row = 0; row < kRowCount; ++row) {
     const std::size_t offset = std::min(row * kLaneCount, size);
     const Keys indexes = hn::Iota(d, row * kLaneCount);
-    const Keys distances = hn::Sub(hn::LoadU(d, input.keys + offset), hn::Set(d, min_key));
-    rows[row] = hn::IfThenElse(hn::Lt(indexes, hn::Set(d, size)),
-                               hn::Or(hn::ShiftLeft<kIndexBits>(distances), indexes),
-                               hn::Set(d, UINT64_MAX));
-    for (const std::uint64_t* array : {input.keys, input.values, spare.keys, spare.values}) {
-      prefetch_ahead(array + row * kLaneCount);
-    }
-    hn::Store(hn::LoadU(d, input.values + offset), d, &values[row * kLaneCount]);
+    const Keys distances = hn::Sub(hn::LoadU(d, input.keys + offset), base_key);
+    const Keys words = hn::Or(hn::ShiftLeft<kIndexBits>(distances), indexes);
+    const auto in_range = hn::Lt(indexes, hn::Set(d, static_cast<std::uint32_t>(size)));
+    rows[row] = hn::BitCast(RowTag(), hn::IfThenElse(in_range, words, hn::Set(d, kMaxWord)));
   }
-  run_network<kNetworkSize>(rows);
-  alignas(64) std::array<std::uint64_t, kNetworkSize> words;
+  run_network<kRowCount * kLaneCount>(rows);
+  transpose_rows(rows);
+  alignas(64) std::array<std::uint64_t, kRowCount * kLaneCount> words;
   HWY_UNROLL(16)
   for (std::size_t row = 0; row < kRowCount; ++row) {
-    hn::Store(rows[row], d, &words[row * kLaneCount]);
+    hn::Store(hn::BitCast(d, rows[row]), d, &words[row * kLaneCount]);
   }
-#pragma clang loop vectorize(disable)
-  for (std::size_t rank = 0; rank < size; ++rank) {
-    const std::uint64_t word = words[rank % kRowCount * kLaneCount + rank / kRowCount];
-    output.keys[rank] = min_key + (word >> kIndexBits);
-    output.values[rank] = values[word % kNetworkSize];
+  for (std::size_t rank = 0; rank < size; rank += kLaneCount) {
+    const Keys distances = hn::ShiftRight<kIndexBits>(hn::Load(d, &words[rank]));
+    hn::StoreU(hn::Add(distances, base_key), d, output.keys + rank);
+    HWY_UNROLL(8)
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+      const std::size_t index = words[rank + lane] % kNetworkSize;
+      output.values[rank + lane] = input.values[index];
+    }
   }
 }
 
@@ -152,14 +185,20 @@ HWY_INLINE std::size_t partition_entries(EntryPointer input, EntryPointer output
                       size - kLaneCount);
     lower_end = hn::CountTrue(d, is_lower);
   }
-  for (std::size_t i = partial_size; i < size; i += kLaneCount) {
-    const Keys keys = hn::LoadU(d, input.keys + i);
-    const Keys values = hn::LoadU(d, input.values + i);
-    const auto is_upper = hn::Gt(keys, pivots);
-    store_partitioned(keys, values, is_upper, lower_end);
-    store_partitioned(keys, values, is_upper, lower_end + size - i - kLaneCount);
-    lower_end += kLaneCount - hn::CountTrue(d, is_upper);
-  }
+  std::size_t remaining_count = size - partial_size;
+  transform_vectors<KeyTag>(
+      remaining_count,
+      [&](std::size_t i, auto) HWY_ATTR {
+        const Keys keys = hn::LoadU(d, input.keys + partial_size + i);
+        return EntryLanes{keys, hn::LoadU(d, input.values + partial_size + i),
+                          hn::Gt(keys, pivots)};
+      },
+      [&](const EntryLanes& lanes) HWY_ATTR {
+        remaining_count -= kLaneCount;
+        store_partitioned(lanes.keys, lanes.values, lanes.mask, lower_end);
+        store_partitioned(lanes.keys, lanes.values, lanes.mask, lower_end + remaining_count);
+        lower_end += kLaneCount - hn::CountTrue(d, lanes.mask);
+      });
   return lower_end;
 }
 
@@ -177,133 +216,42 @@ HWY_INLINE LinkKey sample_median(const SortRange& range, std::uint32_t& random_s
   }
 }
 
-void sort_range(SortRange range, std::uint32_t random_state);
-
-constexpr std::size_t kMinRadixSize = 4096;
-constexpr std::size_t kTargetBucketCount = 2048;
-constexpr int kMaxCellBits = 14;
-
-// Divides [low_key, high_key] into cells of equal width. Other keys belong to the nearest cell.
-struct CellGrid {
-  [[nodiscard]] HWY_INLINE std::size_t find_cell(LinkKey key) const {
-    return (std::min(std::max(key, low_key), high_key) - low_key) >> shift;
-  }
-
-  LinkKey low_key;
-  LinkKey high_key;
-  int shift;
-};
-
-// Spans a sample rather than the range, so that a few distant keys do not compress a long row into
-// one cell.
-CellGrid choose_grid(const SortRange& range, std::uint32_t& random_state) {
-  std::array<LinkKey, 64> sample;
-  for (LinkKey& key : sample) {
-    key = sample_median<0>(range, random_state);
-  }
-  const auto [low_key, high_key] = std::ranges::minmax(sample);
-  const int cell_bits = std::min<int>(kMaxCellBits, std::bit_width(range.size) - 4);
-  const int key_bits = std::bit_width(high_key - low_key);
-  return {low_key, high_key, std::max(key_bits - cell_bits, 0)};
-}
-
-// A bucket is one cell, or a run of cells of bounded total size.
-struct Buckets {
-  std::vector<std::uint16_t> cell_buckets;  // The bucket index of each cell.
-  std::vector<std::uint32_t> offsets;
-  std::vector<LinkKey> min_keys;  // Followed by the range's max_key + 1.
-};
-
-Buckets assign_buckets(const SortRange& range, CellGrid grid, const std::uint16_t* cells) {
-  std::vector<std::uint32_t> cell_sizes(grid.find_cell(range.max_key) + 1);
-  HWY_UNROLL(4)
-  for (std::size_t i = 0; i < range.size; ++i) {
-    ++cell_sizes[cells[i]];
-  }
-
-  const std::size_t capacity = std::max(kNetworkSize, range.size / kTargetBucketCount);
-  Buckets buckets{std::vector<std::uint16_t>(cell_sizes.size()), {0}, {range.min_key}};
-  std::uint32_t offset = cell_sizes[0];
-  for (std::size_t cell = 1; cell < cell_sizes.size(); offset += cell_sizes[cell++]) {
-    if (offset + cell_sizes[cell] - buckets.offsets.back() > capacity) {
-      buckets.offsets.push_back(offset);
-      buckets.min_keys.push_back(grid.low_key + (cell << grid.shift));
-    }
-    buckets.cell_buckets[cell] = buckets.offsets.size() - 1;
-  }
-  buckets.min_keys.push_back(range.max_key + 1);
-  return buckets;
-}
-
-HWY_NOINLINE void sort_by_buckets(const SortRange& range, CellGrid grid,
-                                  std::uint32_t random_state) {
-  const auto [input, spare, output, size, min_key, max_key] = range;
-  const auto cells = std::make_unique_for_overwrite<std::uint16_t[]>(size);
-  for (std::size_t i = 0; i < size; ++i) {
-    cells[i] = grid.find_cell(input.keys[i]);
-  }
-  auto [cell_buckets, offsets, min_keys] = assign_buckets(range, grid, cells.get());
-
-  HWY_UNROLL(4)
-  for (std::size_t i = 0; i < size; ++i) {
-    const EntryPointer target = spare + offsets[cell_buckets[cells[i]]]++;
-    prefetch_to_l2(target.keys + 8);  // The bucket's next cache line.
-    prefetch_to_l2(target.values + 8);
-    *target.keys = input.keys[i];
-    *target.values = input.values[i];
-  }
-
-  for (std::size_t bucket = 0, begin = 0; bucket < offsets.size(); begin = offsets[bucket++]) {
-    sort_range({spare + begin, input + begin, output + begin, offsets[bucket] - begin,
-                min_keys[bucket], min_keys[bucket + 1] - 1},
-               random_state);
-  }
-}
-
-void sort_range(SortRange range, std::uint32_t random_state) {
-  while (range.size > 1 && range.min_key < range.max_key) {
-    if (range.size <= kNetworkSize && range.max_key - range.min_key <= UINT64_MAX >> kIndexBits) {
-      sort_small_range(range);
+void sort_range(SortRange range, std::uint32_t random_state, int depth) {
+  constexpr int kMaxSampledDepth = 32;
+  for (; range.size > 1 && range.min_key < range.max_key; ++depth) {
+    if (range.size <= kNetworkSize && range.max_key - range.min_key <= kMaxNetworkKeySpan) {
+      (range.size <= kNetworkSize / 2 ? sort_small_range<kMaxRowCount / 2>
+                                      : sort_small_range<kMaxRowCount>)(range);
       return;
     }
-    if (range.size >= kMinRadixSize) {
-      const CellGrid grid = choose_grid(range, random_state);
-      if (grid.low_key < grid.high_key) {
-        sort_by_buckets(range, grid, random_state);
-        return;
-      }
-    }
-    // Both parts get narrower bounds, so equal keys terminate after two more partitions.
-    const LinkKey pivot = std::min(sample_median<2>(range, random_state), range.max_key - 1);
+    // Both parts get narrower bounds, so equal keys terminate after two more partitions. Halving
+    // the bounds limits the recursion depth.
+    const LinkKey pivot = depth < kMaxSampledDepth
+                              ? std::min(sample_median<2>(range, random_state), range.max_key - 1)
+                              : std::midpoint(range.min_key, range.max_key);
     const std::size_t lower_size = partition_entries(range.current, range.spare, range.size, pivot);
-    const SortRange lower{range.spare, range.current, range.output,
-                          lower_size,  range.min_key, pivot};
-    const SortRange upper{range.spare + lower_size,
-                          range.current + lower_size,
-                          range.output + lower_size,
-                          range.size - lower_size,
-                          pivot + 1,
-                          range.max_key};
-    // Recursing into the smaller part bounds the stack depth.
-    sort_range(lower.size < upper.size ? lower : upper, random_state);
-    range = lower.size < upper.size ? upper : lower;
+    sort_range({range.spare, range.current, range.output, lower_size, range.min_key, pivot},
+               random_state, depth + 1);
+    range = {range.spare + lower_size,
+             range.current + lower_size,
+             range.output + lower_size,
+             range.size - lower_size,
+             pivot + 1,
+             range.max_key};
   }
-  if (range.current.keys != range.output.keys) {
-    std::copy_n(range.current.keys, range.size, range.output.keys);
-    std::copy_n(range.current.values, range.size, range.output.values);
-  }
+  std::copy_n(range.current.keys, range.size, range.output.keys);
+  std::copy_n(range.current.values, range.size, range.output.values);
 }
 
-void sort_arrays(TableEntries& entries) {
-  const TableEntries scratch(entries.size);
-  const EntryPointer arrays{entries.keys.get(), entries.slice_counts.get()};
-  sort_range({arrays,
-              {scratch.keys.get(), scratch.slice_counts.get()},
-              arrays,
-              entries.size,
-              0,
-              UINT64_MAX},
-             0);
+void sort_arrays(TableEntries& entries, LinkKey min_key, LinkKey max_key, TableEntries& scratch,
+                 TableEntries& output) {
+  const auto get_pointer = [](TableEntries& arrays) {
+    return EntryPointer{arrays.keys.get(), arrays.slice_counts.get()};
+  };
+  output.size = std::exchange(entries.size, 0);
+  sort_range({get_pointer(entries), get_pointer(scratch), get_pointer(output), output.size, min_key,
+              max_key},
+             0, 0);
 }
 
 }  // namespace
@@ -315,7 +263,10 @@ namespace trafmat {
 
 HWY_EXPORT(sort_arrays);
 
-void sort_entries(TableEntries& entries) { HWY_DYNAMIC_DISPATCH(sort_arrays)(entries); }
+void sort_entries(TableEntries& entries, LinkKey min_key, LinkKey max_key, TableEntries& scratch,
+                  TableEntries& output) {
+  HWY_DYNAMIC_DISPATCH(sort_arrays)(entries, min_key, max_key, scratch, output);
+}
 
 }  // namespace trafmat
 #endif

@@ -5,8 +5,8 @@
 
 #include "block/batch_digest.h"
 #include "block/block_codec.h"
-#include "block/entry_sort.h"
 #include "block/frame_tables.h"
+#include "block/link_extraction.h"
 #include "block/link_table.h"
 
 namespace trafmat {
@@ -14,15 +14,6 @@ namespace {
 
 // Headers that are digested and then counted while they are still in the cache.
 constexpr std::size_t kMaxStepSize = LinkTable::kHeaderPrefetchDistance;
-
-BlockLinks extract_links(LinkTable table, const CryptoPan* crypto_pan) {
-  TableEntries entries = std::move(table).take_entries();
-  if (crypto_pan != nullptr) {
-    crypto_pan->anonymize_links({entries.keys.get(), entries.size});
-  }
-  sort_entries(entries);
-  return combine_entries(std::move(entries));
-}
 
 // The state of one build_frame call.
 class FrameAssembler {
@@ -80,7 +71,8 @@ class FrameAssembler {
   }
 
   void finish_block() {
-    const BlockLinks links = extract_links(*std::exchange(table_, std::nullopt), &crypto_pan_);
+    const BlockLinks links =
+        extract_links(std::exchange(table_, std::nullopt).value().take_entries(), &crypto_pan_);
     blocks_.write_section([&] { encode_block(links, {block_begin_, frame_.valid.end}, blocks_); });
     block_begin_ = frame_.valid.end;
   }
@@ -130,7 +122,7 @@ LayerPtr aggregate_headers(HeaderSpan headers, const CryptoPan* crypto_pan) {
   LinkTable table(headers.size());
   StatusCounts status_counts{};
   table.add_headers(headers, 0, status_counts);
-  return make_layer(extract_links(std::move(table), crypto_pan).get_links());
+  return make_layer(extract_links(std::move(table).take_entries(), crypto_pan).get_links());
 }
 
 }  // namespace trafmat

@@ -44,6 +44,7 @@ void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
   visit_vectors(keys.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
     Words source;
     Words destination;
+    prefetch_halves(&keys[i]);
     load_halves(&keys[i], destination, source);
     const Words source_delta = compute_deltas(source, previous_sources);
     const Words gap = hn::Sub(compute_deltas(destination, previous_destinations), hn::Set(d, 1));

@@ -1,7 +1,5 @@
 #include "block/header_scan.h"
 
-#include <array>
-
 #include "common/check.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -15,37 +13,38 @@ HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-// Calls visit(keys, statuses) for vectors of headers, and returns the headers that remain for a
-// scalar loop. That is all of them on targets with fewer than four lanes.
-template <typename Visitor>
-HWY_INLINE HeaderSpan visit_header_vectors(HeaderSpan headers, [[maybe_unused]] Visitor visit) {
-#if HWY_CAP_GE256
-  // Eight headers fill nine 64-bit words, and header i starts at byte i of word i.
-  constexpr std::size_t kGroupSize = 8;
+// Eight headers fill nine 64-bit words, and header i starts at byte i of word i.
+constexpr std::size_t kGroupSize = 8;
+
+// Returns the number of leading headers that are read as vectors.
+constexpr std::size_t count_vector_headers(HeaderSpan headers) {
+  return HWY_CAP_GE256 != 0 ? headers.size() / kGroupSize * kGroupSize : 0;
+}
+
+// Returns the keys and statuses of the headers from `index`, and selects the valid ones.
+HWY_INLINE EntryLanes load_headers(HeaderSpan headers, std::size_t index) {
   const KeyTag d;
-  const hn::Repartition<std::uint8_t, KeyTag> byte_tag;
-  for (; headers.size() >= kGroupSize; headers = headers.subspan(kGroupSize)) {
-    const auto* const bytes = reinterpret_cast<const std::uint8_t*>(headers.data());
-    prefetch_ahead(bytes);
-    for (std::size_t i = 0; i < kGroupSize; i += hn::Lanes(d)) {
-      const Keys low = hn::BitCast(d, hn::LoadU(byte_tag, bytes + 8 * i));
-      const Keys high = hn::BitCast(d, hn::LoadU(byte_tag, bytes + 8 * i + 8));
-      const Keys shifts = hn::ShiftLeft<3>(hn::Iota(d, i));
-      const Keys addresses =
-          (low >> shifts) | (hn::ShiftLeft<8>(high) << (hn::Set(d, 56) - shifts));
-      visit(hn::RotateRight<32>(addresses), (high >> shifts) & hn::Set(d, 0xFF));
-    }
-  }
-#endif
-  return headers;
+  const std::size_t first_lane = index % kGroupSize / hn::Lanes(d) * hn::Lanes(d);
+  const auto* const bytes = reinterpret_cast<const std::uint8_t*>(&headers[index]) - first_lane;
+  Keys low;
+  Keys high;
+  hwy::CopyBytes<sizeof(Keys)>(bytes, &low);
+  hwy::CopyBytes<sizeof(Keys)>(bytes + 8, &high);
+  const Keys shifts = hn::ShiftLeft<3>(hn::Iota(d, 0) + hn::Set(d, first_lane));
+  const Keys addresses = (low >> shifts) | (hn::ShiftLeft<8>(high) << (hn::Set(d, 56) - shifts));
+  const Keys statuses = (high >> shifts) & hn::Set(d, 0xFF);
+  return {hn::RotateRight<32>(addresses), statuses, hn::Eq(statuses, hn::Zero(d))};
 }
 
 std::uint64_t count_valid(HeaderSpan headers) {
   std::uint64_t valid_count = 0;
-  const auto count_vector = [&](Keys, Keys statuses) HWY_ATTR {
-    valid_count += hn::CountTrue(KeyTag(), hn::Eq(statuses, hn::Zero(KeyTag())));
-  };
-  for (const PacketHeader& header : visit_header_vectors(headers, count_vector)) {
+  for (std::size_t begin = 0; begin < count_vector_headers(headers); begin += kGroupSize) {
+    prefetch_ahead(&headers[begin]);
+    for (std::size_t i = 0; i < kGroupSize; i += hn::Lanes(KeyTag())) {
+      valid_count += hn::CountTrue(KeyTag(), load_headers(headers.subspan(begin), i).mask);
+    }
+  }
+  for (const PacketHeader& header : headers.subspan(count_vector_headers(headers))) {
     valid_count += header.status == 0 ? 1 : 0;
   }
   return valid_count;
@@ -53,31 +52,30 @@ std::uint64_t count_valid(HeaderSpan headers) {
 
 std::size_t extract_keys(HeaderSpan headers, LinkKey* output, StatusCounts& status_counts) {
   const KeyTag d;
-  std::array<std::uint64_t, kMaxExtractedHeaderCount> invalid_statuses;
+  // Each lane of packed_counts has one field of this width per status.
+  constexpr int kFieldBits = 9;
+  static_assert(kMaxExtractedHeaderCount < 1 << kFieldBits);
+  Keys packed_counts = hn::Zero(d);
   std::size_t valid_count = 0;
-  std::size_t invalid_count = 0;
-  const auto extract_vector = [&](Keys keys, Keys statuses) HWY_ATTR {
-    // One partition moves the valid keys to the first lanes and the invalid statuses to the last.
-    static_assert(hn::CompressIsPartition<std::uint64_t>::value);
-    const auto is_invalid = hn::Ne(statuses, hn::Zero(d));
-    const Keys lanes = hn::CompressNot(hn::IfThenElse(is_invalid, statuses, keys), is_invalid);
-    hn::StoreU(lanes, d, output + valid_count);
-    hn::StoreU(lanes, d,
-               &invalid_statuses[kMaxExtractedHeaderCount - invalid_count - hn::Lanes(d)]);
-    invalid_count += hn::CountTrue(d, is_invalid);
-    valid_count += hn::Lanes(d) - hn::CountTrue(d, is_invalid);
-  };
-  for (const PacketHeader& header : visit_header_vectors(headers, extract_vector)) {
-    if (header.status == 0) {
-      output[valid_count++] = make_link_key(header.source, header.destination);
-    } else {
-      ++status_counts[get_status_index(header.status)];
-    }
+  transform_vectors<KeyTag>(
+      count_vector_headers(headers),
+      [=](std::size_t i, auto) HWY_ATTR { return load_headers(headers, i); },
+      [&](const EntryLanes& lanes) HWY_ATTR {
+        const Keys indexes = hn::Min(lanes.values, hn::Set(d, get_status_index(UINT8_MAX)));
+        packed_counts += hn::Set(d, 1) << (hn::ShiftLeft<3>(indexes) + indexes);
+        hn::StoreU(compress_lanes(lanes.keys, lanes.mask), d, output + valid_count);
+        valid_count += hn::CountTrue(d, lanes.mask);
+      });
+  for (const PacketHeader& header : headers.subspan(count_vector_headers(headers))) {
+    ++status_counts[get_status_index(header.status)];
+    output[valid_count] = make_link_key(header.source, header.destination);
+    valid_count += header.status == 0 ? 1 : 0;
   }
-  for (const std::uint64_t status : std::span(invalid_statuses).last(invalid_count)) {
-    ++status_counts[get_status_index(status)];
+  std::uint64_t fields = hn::GetLane(hn::SumOfLanes(d, packed_counts));
+  for (std::uint64_t& count : status_counts) {
+    count += fields % (1 << kFieldBits);
+    fields >>= kFieldBits;
   }
-  status_counts[0] += valid_count;
   return valid_count;
 }
 

@@ -18,7 +18,7 @@ HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-using Slot = LinkTable::Slot;
+using Slot = TableEntry;  // Empty if its counts are 0.
 
 constexpr std::size_t kStepSize = kMaxExtractedHeaderCount;
 
@@ -48,18 +48,6 @@ struct Step {
   alignas(64) std::array<std::uint32_t, kStepSize + kLinkPadding> slot_offsets{};  // In bytes.
   std::size_t size = 0;
 };
-
-void hash_keys(Step& step, std::size_t slot_count) {
-  const KeyTag d;
-  const hn::Rebind<std::uint32_t, KeyTag> offset_tag;
-  const Keys hash_shift = hn::Set(d, 64 - std::countr_zero(slot_count));
-  for (std::size_t i = 0, size = step.size; i < size; i += hn::Lanes(d)) {
-    const Keys indexes =
-        hn::Mul(hn::Load(d, &step.keys[i]), hn::Set(d, 0x9E3779B97F4A7C15)) >> hash_shift;
-    hn::Store(hn::TruncateTo(offset_tag, hn::ShiftLeft<std::countr_zero(sizeof(Slot))>(indexes)),
-              offset_tag, &step.slot_offsets[i]);
-  }
-}
 
 // Counts the packets of `step`, and stores the previous contents of their slots in
 // `previous_slots`. Prefetches the slots of `next_step`, and one header per packet from
@@ -92,30 +80,28 @@ HWY_NOINLINE void update_slots(const Step& step, const Step& next_step, PackedSl
 }
 
 // Appends each slot's key with get_counts(index, keys, slice_counts), unless that is 0. Reads whole
-// vectors.
+// vectors of at most kStepSize `slots`.
 template <typename Function>
-HWY_INLINE void append_entries(std::span<const Slot> slots, TableEntries& entries,
+HWY_INLINE void append_entries(std::span<const Slot> slots, EntryBuckets& entries,
                                Function get_counts) {
   const KeyTag d;
-  LinkKey* const output_keys = entries.keys.get();
-  PackedSliceCounts* const output_counts = entries.slice_counts.get();
-  std::size_t size = entries.size;
-  for (std::size_t i = 0; i < slots.size(); i += hn::Lanes(d)) {
+  std::array<LinkKey, kStepSize + kLinkPadding> used_keys;
+  std::array<PackedSliceCounts, kStepSize + kLinkPadding> used_counts;
+  const auto load_entries = [&](std::size_t i, auto) HWY_ATTR {
     Keys counts;
     Keys keys;
     hn::LoadInterleaved2(d, &slots[i].slice_counts, counts, keys);
     counts = get_counts(i, keys, counts & hn::Set(d, kCountMask));
-    const auto is_used = hn::Ne(counts, hn::Zero(d));
-    hn::StoreU(compress_lanes(keys, is_used), d, output_keys + size);
-    hn::StoreU(compress_lanes(counts, is_used), d, output_counts + size);
-    size += hn::CountTrue(d, is_used);
-  }
-  entries.size = size;
+    return EntryLanes{keys, counts, hn::Ne(counts, hn::Zero(d))};
+  };
+  const std::size_t size =
+      select_entries(slots.size(), used_keys.data(), used_counts.data(), load_entries);
+  entries.append_by_prefix({used_keys.data(), size}, used_counts.data());
 }
 
 // Appends the packets that update_slots removed from the table by eviction or wraparound.
 HWY_NOINLINE void append_removed_packets(const LinkKey* keys, std::span<const Slot> previous_slots,
-                                         PackedSliceCounts increment, TableEntries& entries) {
+                                         PackedSliceCounts increment, EntryBuckets& entries) {
   const KeyTag d;
   append_entries(
       previous_slots, entries, [&](std::size_t i, Keys previous_keys, Keys counts) HWY_ATTR {
@@ -125,7 +111,7 @@ HWY_NOINLINE void append_removed_packets(const LinkKey* keys, std::span<const Sl
 }
 
 void insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot> slots,
-                    TableEntries& evicted, StatusCounts& status_counts) {
+                    EntryBuckets& evicted, StatusCounts& status_counts) {
   const PackedSliceCounts increment = PackedSliceCounts{1} << 8 * slice_index;
   std::array<Step, 2> steps;
   alignas(64) std::array<Slot, kStepSize + kLinkPadding> previous_slots;
@@ -135,10 +121,8 @@ void insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot>
     const std::size_t header_count = std::min(headers.size(), kStepSize);
     next_step.size =
         extract_valid_keys(headers.first(header_count), next_step.keys.data(), status_counts);
-    hash_keys(next_step, slots.size());
-    for (std::size_t i = step.size; i < next_step.size; ++i) {
-      prefetch_to_l2(&slots[next_step.slot_offsets[i] / sizeof(Slot)]);
-    }
+    hash_keys<Slot>({next_step.keys.data(), next_step.size}, slots.size(),
+                    next_step.slot_offsets.data());
 
     std::fill_n(&previous_slots[step.size], hn::Lanes(KeyTag()), Slot{});
     update_slots(step, next_step, increment, slots.data(), previous_slots.data(),
@@ -149,12 +133,11 @@ void insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot>
   }
 }
 
-void append_all_slots(std::span<const Slot> slots, TableEntries& entries) {
-  append_entries(slots, entries, [=](std::size_t i, Keys, Keys counts) HWY_ATTR {
-    prefetch_ahead(&slots[i]);
-    prefetch_ahead(&slots[i] + hn::Lanes(KeyTag()) / 2);
-    return counts;
-  });
+void append_all_slots(std::span<const Slot> slots, EntryBuckets& entries) {
+  for (std::size_t begin = 0; begin < slots.size(); begin += kStepSize) {
+    append_entries(slots.subspan(begin, std::min(kStepSize, slots.size())), entries,
+                   [](std::size_t, Keys, Keys counts) HWY_ATTR { return counts; });
+  }
 }
 
 }  // namespace
@@ -169,7 +152,7 @@ HWY_EXPORT(insert_headers);
 HWY_EXPORT(append_all_slots);
 
 constexpr std::size_t kPacketsPerSlot = 2;
-constexpr std::size_t kMaxSlotCount = std::size_t{1} << 17;
+constexpr std::size_t kMaxSlotCount = std::size_t{1} << 15;
 
 }  // namespace
 
@@ -183,7 +166,7 @@ void LinkTable::add_headers(std::span<const PacketHeader> headers, std::size_t s
   HWY_DYNAMIC_DISPATCH(insert_headers)(headers, slice_index, slots_, evicted_, status_counts);
 }
 
-TableEntries LinkTable::take_entries() && {
+EntryBuckets LinkTable::take_entries() && {
   HWY_DYNAMIC_DISPATCH(append_all_slots)(std::exchange(slots_, {}), evicted_);
   return std::move(evicted_);
 }

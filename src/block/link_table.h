@@ -4,25 +4,20 @@
 #include <span>
 #include <vector>
 
-#include "block/block_links.h"
+#include "block/entry_buckets.h"
 #include "block/slice.h"
 #include "common/packet_header.h"
 #include "matrix/layer.h"
 
 namespace trafmat {
 
-// Layer 0: counts the packets of one block by link and slice. The table is direct-mapped. A
-// collision evicts the resident entry to a list, and sorting later brings the duplicates together,
-// so every packet takes O(1) time and no branch depends on its key.
+// Layer 0: counts the packets of one block by link and slice. The table is direct-mapped and fits
+// the L2 cache. A collision evicts the resident entry to a bucket, where its duplicates are added
+// later, so every packet takes O(1) time and no branch depends on its key.
 class LinkTable {
  public:
   // add_headers prefetches the memory this many headers ahead, even past the end of its argument.
-  static constexpr std::size_t kHeaderPrefetchDistance = 4096;
-
-  struct alignas(16) Slot {
-    PackedSliceCounts slice_counts;  // 0 in an empty slot.
-    LinkKey key;
-  };
+  static constexpr std::size_t kHeaderPrefetchDistance = 1024;
 
   // The table accepts at most `max_packet_count` valid headers.
   explicit LinkTable(std::size_t max_packet_count);
@@ -31,11 +26,12 @@ class LinkTable {
   void add_headers(std::span<const PacketHeader> headers, std::size_t slice_index,
                    StatusCounts& status_counts);
 
-  [[nodiscard]] TableEntries take_entries() &&;
+  // The buckets are by source prefix.
+  [[nodiscard]] EntryBuckets take_entries() &&;
 
  private:
-  std::vector<Slot> slots_;
-  TableEntries evicted_;
+  std::vector<TableEntry> slots_;
+  EntryBuckets evicted_;
 };
 
 }  // namespace trafmat

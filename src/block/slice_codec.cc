@@ -43,12 +43,10 @@ HWY_INLINE WordMask match_class(Words counts, CountClass count_class) {
 template <typename Function>
 HWY_INLINE std::span<std::uint32_t> select_class(CountSpan counts, CountClass count_class,
                                                  GroupColumn& output, Function get_values) {
-  std::uint32_t* output_end = output.data();
-  visit_vectors(counts.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
+  return select_words(counts.size(), output.data(), [=](std::size_t i, WordMask in_range) HWY_ATTR {
     const WordMask is_member = match_class(hn::LoadU(WordTag(), &counts[i]), count_class);
-    append_selected(get_values(i), hn::And(in_range, is_member), output_end);
+    return MaskedWords{get_values(i), hn::And(in_range, is_member)};
   });
-  return {output.data(), output_end};
 }
 
 std::span<std::uint32_t> select_indexes(CountSpan counts, CountClass count_class,
@@ -69,6 +67,7 @@ HWY_INLINE Words find_slice_indexes(const PackedSliceCounts* packed) {
   const WordTag d;
   Words low;
   Words high;
+  prefetch_halves(packed);
   load_halves(packed, low, high);
   // Multiplying by 2^(8 * i) moves byte 3 - i of a constant to the top.
   return hn::ShiftRight<24>(low * hn::Set(d, 0x00010203) + high * hn::Set(d, 0x04050607));

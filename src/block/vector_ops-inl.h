@@ -8,8 +8,11 @@
 
 #include <hwy/highway.h>
 
+#include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
@@ -29,11 +32,16 @@ HWY_API void prefetch_ahead(const void* address) {
   prefetch_to_l2(static_cast<const std::byte*>(address) + 4096);
 }
 
-// Loads the halves of as many u64 values as Words has lanes, and prefetches ahead.
+// Prefetches ahead of as many u64 values as Words has lanes.
+HWY_API void prefetch_halves(const std::uint64_t* values) {
+  for (std::size_t i = 0; i < hn::Lanes(WordTag()); i += 8) {
+    prefetch_ahead(values + i);
+  }
+}
+
+// Loads the halves of as many u64 values as Words has lanes.
 HWY_API void load_halves(const std::uint64_t* values, Words& low, Words& high) {
   const WordTag d;
-  prefetch_ahead(values);
-  prefetch_ahead(values + hn::Lanes(d) / 2);
   std::uint32_t words[2 * hn::MaxLanes(d)];
   hwy::CopyBytes<sizeof(words)>(values, words);
   hn::LoadInterleaved2(d, words, low, high);
@@ -42,8 +50,7 @@ HWY_API void load_halves(const std::uint64_t* values, Words& low, Words& high) {
 // The inverse of load_halves.
 HWY_API void store_halves(Words low, Words high, std::uint64_t* values) {
   const WordTag d;
-  prefetch_ahead(values);
-  prefetch_ahead(values + hn::Lanes(d) / 2);
+  prefetch_halves(values);
   std::uint32_t words[2 * hn::MaxLanes(d)];
   hn::StoreInterleaved2(low, high, d, words);
   hwy::CopyBytes<sizeof(words)>(words, values);
@@ -136,11 +143,40 @@ HWY_API Words expand_selected(WordMask mask, const std::uint32_t*& input) {
   input += hn::CountTrue(d, mask);
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
   return Words{_mm512_mask_expand_epi32(packed.raw, mask.raw, packed.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  // Byte i of an element is the number of set bits below bit i of its index.
+  static constexpr auto kIndexTable = [] {
+    std::array<std::uint64_t, 256> table{};
+    for (std::size_t bits = 1; bits < table.size(); ++bits) {
+      table[bits] = (table[bits / 2] + bits % 2 * 0x0101010101010101) << 8;
+    }
+    return table;
+  }();
+  const std::uint64_t indexes = kIndexTable[_mm256_movemask_ps(_mm256_castsi256_ps(mask.raw))];
+  return Words{
+      _mm256_permutevar8x32_epi32(packed.raw, _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(indexes)))};
 #else
   const Words ones = hn::IfThenElseZero(mask, hn::Set(d, 1));
   const Words indexes = hn::Sub(compute_prefix_sums(ones), ones);
   return hn::TableLookupLanes(packed, hn::IndicesFromVec(d, indexes));
 #endif
+}
+
+// Stores each key's byte offset in a table of `slot_count` slots, a power of two above 1. Accesses
+// whole vectors.
+template <typename Slot>
+HWY_API void hash_keys(std::span<const std::uint64_t> keys, std::size_t slot_count,
+                       std::uint32_t* offsets) {
+  const WordTag d;
+  const int shift = 32 - std::countr_zero(slot_count);
+  for (std::size_t i = 0; i < keys.size(); i += hn::Lanes(d)) {
+    Words low;
+    Words high;
+    load_halves(&keys[i], low, high);
+    const Words mixed = hn::Add(hn::RotateRight<15>(high * hn::Set(d, 0x85EBCA6B)), low);
+    const Words indexes = hn::ShiftRightSame(mixed * hn::Set(d, 0x9E3779B1), shift);
+    hn::StoreU(hn::ShiftLeft<std::countr_zero(sizeof(Slot))>(indexes), d, offsets + i);
+  }
 }
 
 // Calls visit(index, in_range) for each vector of an array of `size` lanes. `in_range` selects the
@@ -155,6 +191,66 @@ HWY_API void visit_vectors(std::size_t size, Visitor visit) {
   if (index < size) {
     visit(index, hn::FirstN(d, size - index));
   }
+}
+
+// Like visit_vectors, with store(load(index, in_range)) as the visitor. Four loads precede their
+// stores, which makes loops that compress lanes up to a third faster.
+template <typename Tag = WordTag, typename Loader, typename Storer>
+HWY_API void transform_vectors(std::size_t size, Loader load, Storer store) {
+  const Tag d;
+  const auto all_lanes = hn::FirstN(d, hn::Lanes(d));
+  std::size_t index = 0;
+  for (; index + 4 * hn::Lanes(d) <= size; index += 4 * hn::Lanes(d)) {
+    [[clang::always_inline]] {
+      const auto first = load(index, all_lanes);
+      const auto second = load(index + hn::Lanes(d), all_lanes);
+      const auto third = load(index + 2 * hn::Lanes(d), all_lanes);
+      const auto fourth = load(index + 3 * hn::Lanes(d), all_lanes);
+      store(first);
+      store(second);
+      store(third);
+      store(fourth);
+    }
+  }
+  for (; index < size; index += hn::Lanes(d)) {
+    [[clang::always_inline]] store(load(index, hn::FirstN(d, size - index)));
+  }
+}
+
+// Entries in the lanes of two vectors, of which `mask` selects some.
+struct EntryLanes {
+  Keys keys;
+  Keys values;
+  hn::Mask<KeyTag> mask;
+};
+
+// Stores the entries that load(index, in_range) selects, and returns their number.
+template <typename Loader>
+HWY_API std::size_t select_entries(std::size_t size, std::uint64_t* keys, std::uint64_t* values,
+                                   Loader load) {
+  std::size_t count = 0;
+  transform_vectors<KeyTag>(size, load, [&](const EntryLanes& lanes) HWY_ATTR {
+    hn::StoreU(compress_lanes(lanes.keys, lanes.mask), KeyTag(), keys + count);
+    hn::StoreU(compress_lanes(lanes.values, lanes.mask), KeyTag(), values + count);
+    count += hn::CountTrue(KeyTag(), lanes.mask);
+  });
+  return count;
+}
+
+struct MaskedWords {
+  Words values;
+  WordMask mask;
+};
+
+// Like select_entries, for a loader of MaskedWords.
+template <typename Loader>
+HWY_API std::span<std::uint32_t> select_words(std::size_t size, std::uint32_t* output,
+                                              Loader load) {
+  std::uint32_t* end = output;
+  transform_vectors(size, load, [&](const MaskedWords& words) HWY_ATTR {
+    append_selected(words.values, words.mask, end);
+  });
+  return {output, end};
 }
 
 }  // namespace trafmat::HWY_NAMESPACE

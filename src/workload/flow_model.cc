@@ -7,6 +7,10 @@
 // all targets agree.
 #include "workload/flow_model.h"
 
+#include <algorithm>
+#include <array>
+
+#include "common/bytes.h"
 #include "workload/random_hash.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -111,14 +115,33 @@ HWY_INLINE Vector map_host_to_address(Vector host, const ChunkKeys& keys) {
   return address ^ hn::ShiftRight<16>(hn::ShiftRight<16>(address) * multiplier);
 }
 
-// Sets each element of `output` to function(inputs...). One short loop per step keeps more
-// independent instructions in flight than one loop over the whole dependency chain.
-template <typename Function, typename... Inputs>
-HWY_INLINE void transform_columns(Column& output, Function function, const Inputs&... inputs) {
-  for (std::size_t offset = 0; offset < kTrafficChunkSize; offset += hn::Lanes(Tag())) {
-    hn::Store(function(hn::Load(Tag(), &inputs[offset])...), Tag(), &output[offset]);
+// Runs the steps of one chunk, and meanwhile prefetches the chunk's output.
+class ColumnTransformer {
+ public:
+  explicit ColumnTransformer(ChunkHeaders headers) : output_bytes_(std::as_bytes(headers)) {}
+
+  // Sets each element of `output` to function(inputs...). One short loop per step keeps more
+  // independent instructions in flight than one loop over the whole dependency chain.
+  template <typename Function, typename... Inputs>
+  HWY_INLINE void operator()(Column& output, Function function, const Inputs&... inputs) {
+    constexpr std::size_t kElementsPerPrefetch = 64;
+    constexpr std::size_t kCacheLineBytes = 64;
+    for (std::size_t begin = 0; begin < kTrafficChunkSize; begin += kElementsPerPrefetch) {
+      if (!output_bytes_.empty()) {
+        __builtin_prefetch(output_bytes_.data(), 1, 2);
+        __builtin_prefetch(output_bytes_.data() + kCacheLineBytes, 1, 2);
+        output_bytes_ = output_bytes_.subspan(2 * kCacheLineBytes);
+      }
+      HWY_UNROLL(2)
+      for (std::size_t i = 0; i < kElementsPerPrefetch; i += hn::Lanes(Tag())) {
+        hn::Store(function(hn::Load(Tag(), &inputs[begin + i])...), Tag(), &output[begin + i]);
+      }
+    }
   }
-}
+
+ private:
+  std::span<const std::byte> output_bytes_;  // Not yet prefetched.
+};
 
 HWY_INLINE Vector draw_slot_hash(Vector random, const ChunkKeys& keys) {
   const Vector flow_class = hn::ShiftRight<28>(random);
@@ -142,8 +165,8 @@ HWY_INLINE Vector get_current_flow(Vector random, Vector slot_hash, const ChunkK
                   (generation * broadcast_low_bits(0x9E3779B1)));
 }
 
-HWY_INLINE void draw_backbone_pairs(const Column& randoms, const ChunkKeys& keys, Column& sources,
-                                    Column& destinations) {
+HWY_INLINE void draw_backbone_pairs(ColumnTransformer& transform_columns, const Column& randoms,
+                                    const ChunkKeys& keys, Column& sources, Column& destinations) {
   Column slot_hashes;
   Column flows;
   transform_columns(
@@ -162,7 +185,8 @@ HWY_INLINE void draw_backbone_pairs(const Column& randoms, const ChunkKeys& keys
   transform_columns(destinations, draw_destination, flows, slot_hashes);
 }
 
-HWY_INLINE void replace_with_churn_pairs(const Column& randoms, const ChunkKeys& keys,
+HWY_INLINE void replace_with_churn_pairs(ColumnTransformer& transform_columns,
+                                         const Column& randoms, const ChunkKeys& keys,
                                          Column& sources, Column& destinations) {
   const auto replace_source = [&](Vector random, Vector source) HWY_ATTR {
     const Vector choice = mix_bits(random);
@@ -180,8 +204,9 @@ HWY_INLINE void replace_with_churn_pairs(const Column& randoms, const ChunkKeys&
 }
 
 // The scanner repeats no destination within an aligned range of 2^32 sequence numbers.
-HWY_INLINE void draw_scan_pairs(const Column& randoms, const Column& sequences,
-                                const ChunkKeys& keys, Column& sources, Column& destinations) {
+HWY_INLINE void draw_scan_pairs(ColumnTransformer& transform_columns, const Column& randoms,
+                                const Column& sequences, const ChunkKeys& keys, Column& sources,
+                                Column& destinations) {
   const auto draw_destination = [&](Vector random, Vector sequence) HWY_ATTR {
     const Vector key = hn::IfThenElse(random < broadcast_low_bits(kScannerThreshold),
                                       broadcast_low_bits(keys.scan_order), random);
@@ -195,7 +220,42 @@ HWY_INLINE void draw_scan_pairs(const Column& randoms, const Column& sequences,
   transform_columns(sources, draw_source, randoms, destinations);
 }
 
-void fill_chunk(const TrafficChunk& chunk, ChunkAddresses& addresses) {
+HWY_INLINE void pack_headers(const Column& sources, const Column& destinations,
+                             ChunkHeaders headers) {
+#if HWY_CAP_GE256
+  // Eight headers fill nine 64-bit words, and header i starts at byte i of word i.
+  constexpr std::size_t kGroupSize = 8;
+  const hn::CappedTag<std::uint64_t, kGroupSize> d;
+  const hn::Repartition<std::uint32_t, decltype(d)> half_tag;
+  const hn::Repartition<std::uint8_t, decltype(d)> byte_tag;
+  alignas(64) std::array<std::uint32_t, 2 * (kGroupSize + kTrafficChunkSize)> storage;
+  std::uint32_t* const pairs = std::fill_n(storage.data(), 2 * kGroupSize, 0);
+  for (std::size_t offset = 0; offset < kTrafficChunkSize; offset += hn::Lanes(Tag())) {
+    hn::StoreInterleaved2(hn::Load(Tag(), &sources[offset]), hn::Load(Tag(), &destinations[offset]),
+                          Tag(), pairs + 2 * offset);
+  }
+  for (std::size_t offset = 0; offset < kTrafficChunkSize; offset += kGroupSize) {
+    auto* const bytes = reinterpret_cast<std::uint8_t*>(&headers[offset]);
+    for (std::size_t i = 0; i < kGroupSize; i += hn::Lanes(d)) {
+      const auto current = hn::BitCast(d, hn::Load(half_tag, pairs + 2 * (offset + i)));
+      const auto previous = hn::BitCast(d, hn::LoadU(half_tag, pairs + 2 * (offset + i) - 2));
+      const auto shifts = hn::ShiftLeft<3>(hn::Iota(d, i));
+      const auto words =
+          (current << shifts) | (hn::ShiftRight<16>(previous) >> (hn::Set(d, 56) - shifts));
+      hn::StoreU(hn::BitCast(byte_tag, words), byte_tag, bytes + 8 * i);
+    }
+    const auto last_pair = load_unaligned<std::uint64_t>(pairs + 2 * (offset + kGroupSize - 1));
+    store_unaligned(bytes + 8 * kGroupSize, last_pair >> 8);
+  }
+#else
+  for (std::size_t i = 0; i < kTrafficChunkSize; ++i) {
+    headers[i] = {sources[i], destinations[i], 0};
+  }
+#endif
+}
+
+void fill_chunk(const TrafficChunk& chunk, ChunkHeaders headers) {
+  ColumnTransformer transform_columns(headers);
   const ChunkKeys keys(chunk);
   Column sequences;
   Column randoms;
@@ -212,22 +272,20 @@ void fill_chunk(const TrafficChunk& chunk, ChunkAddresses& addresses) {
   transform_columns(randoms, draw_random, sequences);
 
   if (chunk.profile == TrafficProfile::kScan) {
-    draw_scan_pairs(randoms, sequences, keys, sources, destinations);
+    draw_scan_pairs(transform_columns, randoms, sequences, keys, sources, destinations);
   } else if (chunk.profile == TrafficProfile::kFlood) {
-    draw_scan_pairs(randoms, sequences, keys, /*sources=*/destinations, /*destinations=*/sources);
+    draw_scan_pairs(transform_columns, randoms, sequences, keys, /*sources=*/destinations,
+                    /*destinations=*/sources);
   } else {
-    draw_backbone_pairs(randoms, keys, sources, destinations);
+    draw_backbone_pairs(transform_columns, randoms, keys, sources, destinations);
     if (chunk.profile == TrafficProfile::kChurn) {
-      replace_with_churn_pairs(randoms, keys, sources, destinations);
+      replace_with_churn_pairs(transform_columns, randoms, keys, sources, destinations);
     }
     const auto map_host = [&](Vector host) HWY_ATTR { return map_host_to_address(host, keys); };
     transform_columns(sources, map_host, sources);
     transform_columns(destinations, map_host, destinations);
   }
-  for (std::size_t offset = 0; offset < kTrafficChunkSize; offset += hn::Lanes(Tag())) {
-    hn::StoreInterleaved2(hn::Load(Tag(), &sources[offset]), hn::Load(Tag(), &destinations[offset]),
-                          Tag(), &addresses[2 * offset]);
-  }
+  pack_headers(sources, destinations, headers);
 }
 
 }  // namespace
@@ -239,8 +297,8 @@ namespace trafmat {
 
 HWY_EXPORT(fill_chunk);
 
-void generate_chunk_addresses(const TrafficChunk& chunk, ChunkAddresses& addresses) {
-  HWY_DYNAMIC_DISPATCH(fill_chunk)(chunk, addresses);
+void generate_chunk_headers(const TrafficChunk& chunk, ChunkHeaders headers) {
+  HWY_DYNAMIC_DISPATCH(fill_chunk)(chunk, headers);
 }
 
 }  // namespace trafmat

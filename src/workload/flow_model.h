@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "workload/traffic_generator.h"
 
@@ -11,9 +11,6 @@ namespace trafmat {
 // Traffic is generated in chunks of consecutive headers. Flows start and end between chunks.
 inline constexpr std::size_t kTrafficChunkSize = 1024;
 
-// Source and destination of each header, interleaved.
-using ChunkAddresses = std::array<std::uint32_t, 2 * kTrafficChunkSize>;
-
 struct TrafficChunk {
   std::uint64_t shared_key = 0;  // Equal in all feeds.
   std::uint64_t feed_key = 0;
@@ -21,7 +18,9 @@ struct TrafficChunk {
   TrafficProfile profile = TrafficProfile::kBackbone;
 };
 
-// The result is the same for every SIMD target.
-void generate_chunk_addresses(const TrafficChunk& chunk, ChunkAddresses& addresses);
+using ChunkHeaders = std::span<PacketHeader, kTrafficChunkSize>;
+
+// Fills `headers` with valid headers. The result is the same for every SIMD target.
+void generate_chunk_headers(const TrafficChunk& chunk, ChunkHeaders headers);
 
 }  // namespace trafmat

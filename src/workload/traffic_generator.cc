@@ -1,7 +1,7 @@
 #include "workload/traffic_generator.h"
 
 #include <algorithm>
-#include <cstring>
+#include <array>
 
 #include "workload/flow_model.h"
 #include "workload/random_hash.h"
@@ -60,16 +60,18 @@ TrafficGenerator::TrafficGenerator(std::uint64_t seed, FeedId feed, TrafficProfi
 void TrafficGenerator::generate_headers(std::uint64_t first_sequence,
                                         std::span<PacketHeader> headers) const {
   const std::uint64_t sequence_end = first_sequence + headers.size();
-  alignas(64) ChunkAddresses addresses;
   for (std::uint64_t sequence = first_sequence; sequence < sequence_end;) {
     const std::uint64_t chunk_index = sequence / kTrafficChunkSize;
     const std::size_t offset = sequence % kTrafficChunkSize;
     const std::size_t count = std::min(kTrafficChunkSize - offset, sequence_end - sequence);
-    generate_chunk_addresses({shared_key_, feed_key_, chunk_index, profile_}, addresses);
-    PacketHeader* const output = &headers[sequence - first_sequence];
-    for (std::size_t index = 0; index < count; ++index) {
-      std::memcpy(&output[index], &addresses[2 * (offset + index)], 2 * sizeof(std::uint32_t));
-      output[index].status = 0;
+    const TrafficChunk chunk{shared_key_, feed_key_, chunk_index, profile_};
+    const std::span<PacketHeader> output = headers.subspan(sequence - first_sequence);
+    if (count == kTrafficChunkSize) {
+      generate_chunk_headers(chunk, output.first<kTrafficChunkSize>());
+    } else {
+      std::array<PacketHeader, kTrafficChunkSize> chunk_headers;
+      generate_chunk_headers(chunk, chunk_headers);
+      std::copy_n(&chunk_headers[offset], count, output.begin());
     }
     visit_invalid_headers(feed_key_, chunk_index, [&](std::uint64_t invalid, std::uint8_t status) {
       if (invalid >= first_sequence && invalid < sequence_end) {

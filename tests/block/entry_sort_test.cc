@@ -9,13 +9,16 @@ namespace {
 
 void check_sort(std::size_t size, const std::function<LinkKey(std::size_t)>& make_key) {
   std::vector<LinkKey> keys;
-  TableEntries entries(size);
-  for (; entries.size < size; ++entries.size) {
-    entries.keys[entries.size] = keys.emplace_back(make_key(entries.size));
-    entries.slice_counts[entries.size] = entries.size;
+  TableEntries input(size);
+  for (; input.size < size; ++input.size) {
+    input.keys[input.size] = keys.emplace_back(make_key(input.size));
+    input.slice_counts[input.size] = input.size;
   }
-  sort_entries(entries);
+  TableEntries scratch(size);
+  TableEntries entries(size);
+  sort_entries(input, 0, UINT64_MAX, scratch, entries);
 
+  ASSERT_EQ(entries.size, size);
   ASSERT_TRUE(std::is_sorted(entries.keys.get(), entries.keys.get() + size)) << "size=" << size;
   std::vector<bool> is_present(size);
   for (std::size_t i = 0; i < size; ++i) {
@@ -34,6 +37,7 @@ TEST_P(EntrySortTest, SortsEveryDistributionAndKeepsValuesWithTheirKeys) {
       [&](std::size_t index) { return random() >> index % 64; },
       [&](std::size_t) { return random() % 4 - 2; },
       [&](std::size_t index) { return (LinkKey{index % 3} << 57) - random() % 2; },
+      [&](std::size_t index) { return (LinkKey{index % 3} << 56) - random() % 2; },
       [](std::size_t index) { return index; },
       [](std::size_t index) { return ~index; },
       [](std::size_t) { return 42; }};

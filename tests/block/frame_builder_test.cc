@@ -1,5 +1,6 @@
 #include "block/frame_builder.h"
 
+#include <functional>
 #include <set>
 
 #include "block/block_test_support.h"
@@ -143,6 +144,28 @@ TEST_P(FrameBuilderTest, AggregateHeadersMatchesTheReferenceWithAndWithoutAKey) 
             << "shape=" << shape << " header_count=" << header_count;
       }
     }
+  }
+}
+
+TEST_P(FrameBuilderTest, SourcePrefixWithTooManyLinksForOneBucketMatchesTheReference) {
+  const auto draw_bits = [&](int bit_count) {
+    return static_cast<std::uint32_t>(random_() >> (32 - bit_count));
+  };
+  const std::vector<std::function<PacketHeader(std::uint32_t)>> distributions = {
+      [&](std::uint32_t) { return PacketHeader{draw_bits(17), draw_bits(1), 0}; },
+      [&](std::uint32_t index) {
+        return PacketHeader{index % 50 == 0 ? draw_bits(32 - index % 9) : 77, draw_bits(32), 0};
+      },
+      [](std::uint32_t index) { return PacketHeader{0, index, 0}; },
+      [](std::uint32_t index) { return PacketHeader{UINT32_MAX, ~(index % 70000), 0}; }};
+  for (const auto& make_distribution_header : distributions) {
+    std::vector<PacketHeader> headers;
+    while (headers.size() < 90000) {
+      headers.push_back(make_distribution_header(headers.size()));
+    }
+    check_round_trip(kSliceSize - 1000, headers);
+    ASSERT_EQ(list_links(*aggregate_headers(headers, nullptr)),
+              ExpectedFrame({}, headers, nullptr).get_links({0, UINT64_MAX}));
   }
 }
 

@@ -82,8 +82,8 @@ TEST_P(FrameTest, ValidationRefusesWrongSliceCounts) {
   FrameView frame = *FrameView::parse(bytes.span());
   const auto validate_counts = [&](int single_packet_slice, std::uint32_t wide_count,
                                    SliceCounts wide_slice_counts) {
-    BlockLinks links{
-        TableEntries(2), std::make_unique<std::uint32_t[]>(2 + kLinkPadding), {wide_slice_counts}};
+    BlockLinks links(2);
+    links.wide_slice_counts = {wide_slice_counts};
     links.entries.size = 2;
     links.entries.keys[0] = 1;
     links.entries.keys[1] = 2;

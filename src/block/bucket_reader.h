@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "block/block_links.h"
+#include "block/entry_buckets.h"
+
+namespace trafmat {
+
+// Copies the entries of buckets into parallel arrays. Must not outlive the buckets.
+class BucketReader {
+ public:
+  // Reads the buckets in the order of `bucket_indexes`.
+  BucketReader(const EntryBuckets& buckets, std::span<const std::uint32_t> bucket_indexes);
+
+  // In reading order.
+  [[nodiscard]] std::span<const std::size_t> get_bucket_sizes() const { return bucket_sizes_; }
+
+  // Returns the key of an unread entry of the current bucket.
+  [[nodiscard]] LinkKey get_key(std::size_t entry_index) const {
+    return chunks_[read_count_ + entry_index / EntryBuckets::kChunkCapacity]
+                  [entry_index % EntryBuckets::kChunkCapacity]
+                      .key;
+  }
+
+  // Replaces `entries` with the next ones of the current bucket. `entry_count` must be the rest of
+  // that bucket or a multiple of EntryBuckets::kChunkCapacity.
+  void read_entries(std::size_t entry_count, TableEntries& entries);
+
+  // Prefetches up to `chunk_count` more chunks into the L2 cache.
+  void prefetch_chunks(std::size_t chunk_count);
+
+ private:
+  std::vector<EntryBuckets::Chunk> chunks_;
+  std::vector<std::size_t> bucket_sizes_;
+  std::size_t read_count_ = 0;  // Of chunks_.
+  std::size_t prefetched_count_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,52 @@
+#include "block/entry_buckets.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+constexpr int kMaxIndexBits = 8;
+constexpr std::size_t kMinEntriesPerBucket = 4096;
+constexpr std::size_t kMaxSlabBytes = std::size_t{256} << 10;
+
+}  // namespace
+
+EntryBuckets::EntryBuckets(std::size_t max_entry_count)
+    : index_bits_(std::min<int>(std::bit_width(max_entry_count / (2 * kMinEntriesPerBucket)),
+                                kMaxIndexBits)),
+      slab_bytes_(std::clamp(round_up(max_entry_count * sizeof(TableEntry), kChunkBytes),
+                             ByteBuffer::kMinPageAlignedSize, kMaxSlabBytes)),
+      full_chunks_(std::size_t{1} << index_bits_),
+      ends_(full_chunks_.size()) {
+  std::ranges::generate(ends_, [&] { return allocate_chunk(); });
+}
+
+TableEntry* EntryBuckets::allocate_chunk() {
+  static_assert(kPageSize % kChunkBytes == 0);
+  if (free_bytes_.empty()) {
+    free_bytes_ = slabs_.emplace_back(slab_bytes_).span();
+  }
+  return reinterpret_cast<TableEntry*>(
+      std::exchange(free_bytes_, free_bytes_.subspan(kChunkBytes)).data());
+}
+
+void EntryBuckets::finish_chunk(std::size_t bucket_index) {
+  const TableEntry* const end = std::exchange(ends_[bucket_index], allocate_chunk());
+  full_chunks_[bucket_index].emplace_back(end - kChunkCapacity, end);
+}
+
+std::size_t EntryBuckets::list_chunks(std::size_t bucket_index, std::vector<Chunk>& chunks) const {
+  const std::vector<Chunk>& full_chunks = full_chunks_[bucket_index];
+  const TableEntry* const end = ends_[bucket_index];
+  const std::size_t open_count =
+      reinterpret_cast<std::uintptr_t>(end) % kChunkBytes / sizeof(TableEntry);
+  chunks.insert(chunks.end(), full_chunks.begin(), full_chunks.end());
+  if (open_count > 0) {
+    chunks.emplace_back(end - open_count, end);
+  }
+  return full_chunks.size() * kChunkCapacity + open_count;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "anonymize/crypto_pan.h"
+#include "block/block_links.h"
+#include "block/entry_buckets.h"
+
+namespace trafmat {
+
+// Anonymizes, sorts and sums the entries of `buckets`, which are by source prefix. Crypto-PAn maps
+// a prefix to a prefix, so each bucket is processed by itself. Addresses stay unchanged if
+// `crypto_pan` is null.
+[[nodiscard]] BlockLinks extract_links(const EntryBuckets& buckets, const CryptoPan* crypto_pan);
+
+}  // namespace trafmat
