@@ -40,6 +40,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--collector-hosts", type=lambda text: text.split(","), metavar="LIST",
         help="hosts that may run collectors; a feed prefers its leader's (default: all)")
+    parser.add_argument("--collector-memory", default="256MiB", metavar="SIZE",
+                        help="memory that this host's collectors touch before the traffic starts")
     parser.add_argument("--start-time", type=float, metavar="UNIX_SECONDS",
                         help="when the traffic starts (default: once the cluster is ready)")
     parser.add_argument("--join-time", type=float, metavar="SECONDS",
@@ -161,7 +163,7 @@ class HostRun:
         if feeds:
             processes.append(self.start_process(
                 "collectors", "trafmat", "simulate", "--scenario", "exchange", *common_options,
-                "--feeds", ",".join(feeds),
+                "--feeds", ",".join(feeds), "--preallocated-memory", self.options.collector_memory,
                 "--record", self.output_directory / f"collectors-{host}.record"))
         if host == self.options.analyst_host:
             processes.append(self.start_process(

@@ -5,11 +5,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
+#include <latch>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "common/bytes.h"
 #include "common/clock.h"
 #include "common/process.h"
 
@@ -29,6 +32,8 @@ constexpr std::uint64_t kMinHeadroomBytes = std::uint64_t{48} << 20;
 constexpr ssize_t kNoDecay = -1;
 // Freed pages are returned once they have been the majority of the resident size for this long.
 constexpr Duration kSurplusTimeout = std::chrono::seconds(15);
+
+std::atomic<std::int64_t> preallocated_bytes = 0;
 
 // Freed pages return to the system over `decay_ms`. Any value but kNoDecay also returns those freed
 // so far.
@@ -81,7 +86,7 @@ class SurplusPurger {
       return;
     }
     next_check_time_ = now + std::chrono::seconds(1);
-    if (read_freed_bytes() <= resident_bytes / 2) {
+    if (read_freed_bytes() <= std::max<std::int64_t>(resident_bytes / 2, 2 * preallocated_bytes)) {
       purge_time_ = now + kSurplusTimeout;
     } else if (now >= purge_time_) {
       set_decay_time(0);
@@ -99,6 +104,28 @@ class SurplusPurger {
 void retain_freed_memory() {
   if (mallctl != nullptr) {
     set_decay_time(kNoDecay);
+  }
+}
+
+void preallocate_memory(std::uint64_t byte_count) {
+  constexpr std::size_t kChunkBytes = std::size_t{32} << 20;
+  if (byte_count == 0) {
+    return;
+  }
+  retain_freed_memory();
+  std::latch unfinished_threads(static_cast<std::ptrdiff_t>(get_cpu_count()));
+  std::vector<std::jthread> threads(get_cpu_count());
+  for (std::jthread& thread : threads) {
+    // Threads alternate between the arenas, which therefore get equal shares.
+    thread = std::jthread([&] {
+      std::vector<ByteBuffer> chunks(byte_count / kChunkBytes / threads.size());
+      for (ByteBuffer& chunk : chunks) {
+        chunk = ByteBuffer(kChunkBytes);
+        std::ranges::fill(chunk.span(), 1);
+        preallocated_bytes += kChunkBytes;
+      }
+      unfinished_threads.arrive_and_wait();
+    });
   }
 }
 

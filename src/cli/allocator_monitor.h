@@ -10,6 +10,10 @@ namespace trafmat {
 // huge pages, which slows the kernels and halves the throughput of direct I/O.
 void retain_freed_memory();
 
+// Touches `byte_count` bytes on all processors and leaves them with the allocator, which keeps them
+// when the load drops.
+void preallocate_memory(std::uint64_t byte_count);
+
 // Keeps freed memory for reuse, and returns it to the system when the load has dropped or the
 // resident size approaches `memory_limit_bytes`. Near the limit it also charges `budget` for the
 // allocated memory that has no reservation, such as receive buffers and fragmentation, so that

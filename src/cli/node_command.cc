@@ -28,6 +28,7 @@ struct NodeCommand {
       std::_Exit(0);
     }).detach();
 
+    preallocate_memory(config.preallocated_bytes);
     Node node(std::move(config));
     TRAFMAT_TRY(node.start());
     run_allocator_monitor(node.get_memory_limit_bytes(), node.get_memory_budget());

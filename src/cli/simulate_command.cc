@@ -17,6 +17,7 @@ struct SimulateOptions {
   std::string token_directory;
   std::string feed_list;
   std::string record_path;
+  std::string preallocated_memory;
   ScenarioOptions scenario;
 };
 
@@ -58,6 +59,11 @@ Result<wire::Scenario> select_scenario(ScenarioOptions options, const std::vecto
 
 Status run_simulation(const SimulateOptions& options) {
   retain_freed_memory();
+  if (!options.preallocated_memory.empty()) {
+    TRAFMAT_ASSIGN(const std::uint64_t byte_count,
+                   parse_byte_size("--preallocated-memory", options.preallocated_memory));
+    preallocate_memory(byte_count);
+  }
   TRAFMAT_ASSIGN(const ClusterAccess access,
                  ClusterAccess::load(options.cluster_path, options.token_directory));
   TRAFMAT_ASSIGN(const std::vector<FeedId> feeds, select_feeds(options, access));
@@ -110,6 +116,10 @@ CommandAction configure_command(CLI::App& command) {
       .add_option("--record", options->record_path,
                   "Write the measurements for `trafmat bench-report`")
       ->type_name("FILE");
+  command
+      .add_option("--preallocated-memory", options->preallocated_memory,
+                  "Memory to touch before the traffic starts")
+      ->type_name("SIZE");
   return [options] { return run_simulation(*options); };
 }
 

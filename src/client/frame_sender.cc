@@ -6,7 +6,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint64_t kMaxInFlightFrameCount = 16;
+constexpr std::uint64_t kMaxInFlightFrameCount = 48;
 // One TCP connection between virtual machines can be slower than a feed of scan traffic.
 constexpr std::uint32_t kConnectionsPerFeed = 4;
 

@@ -73,7 +73,7 @@ bool SegmentRoller::is_segment_full(const SegmentProgress& segment) const {
 // The next segment has other followers, so its transfers overlap with those of the earlier ones.
 bool SegmentRoller::should_stripe() const {
   return context_.get_placement().nodes.size() > 2 * context_.get_group_size() &&
-         replicator_.get_segments().size() < kMaxOpenSegments / 2 &&
+         replicator_.get_segments().size() < kMaxOpenSegments * 3 / 4 &&
          replicator_.count_backlog_bytes() >= context_.config.stripe_backlog_bytes;
 }
 

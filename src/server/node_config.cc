@@ -57,6 +57,7 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"etcd_private_key_file", &cluster.etcd_tls.private_key_file},
       {"failure_timeout", &cluster.failure_timeout},
       {"memory_limit", &config.memory_limit_bytes},
+      {"preallocated_memory", &config.preallocated_bytes},
       {"worker_threads", IntegerField{&config.worker_thread_count, 0, 1024}},
       {"io_threads", IntegerField{&config.io_thread_count, 0, 64}},
       {"disk_reserve", &config.store.reserve_bytes},
@@ -205,6 +206,11 @@ Status validate_config(const NodeConfig& config) {
   TRAFMAT_TRY(validate_addresses("rpc_address", {cluster.rpc_address}, config.tls, ""));
   TRAFMAT_TRY(
       validate_addresses("etcd_endpoints", cluster.etcd_endpoints, cluster.etcd_tls, "etcd_"));
+  if (config.preallocated_bytes > config.memory_limit_bytes / 4 * 3) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "preallocated_memory={} requires a memory_limit of at least 4/3 of that",
+                      format_byte_size(config.preallocated_bytes));
+  }
   if (config.memory_limit_bytes != 0 && config.memory_limit_bytes < kMinMemoryLimitBytes) {
     return make_error(ErrorCode::kInvalidArgument, "memory_limit={} must be at least {}",
                       config.memory_limit_bytes, format_byte_size(kMinMemoryLimitBytes));

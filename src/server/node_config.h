@@ -24,6 +24,9 @@ struct NodeConfig {
   TlsFiles tls;
   // 0 derives each of these from the machine.
   std::uint64_t memory_limit_bytes = 0;
+  // Saves up to a core while the load rises in a virtual machine (journal/scale-out.md). Off by
+  // default, because it delays startup by about 0.5 s per GiB and an idle node keeps the memory.
+  std::uint64_t preallocated_bytes = 0;
   std::uint32_t worker_thread_count = 0;
   std::uint32_t io_thread_count = 0;
   ClusterConfig cluster;
