@@ -6,6 +6,7 @@ removes the fault. Meanwhile one node need not answer: details["node"], or detai
 
 import contextlib
 import functools
+import threading
 import time
 from dataclasses import dataclass, field
 from random import Random
@@ -377,3 +378,17 @@ def overload_cluster(context):
     context.workload.context.load_factor = 1
     for control in controls:
         control.bytes_per_second = 0
+
+
+@register_fault("batch_burst", keeps_service=False)
+def send_batch_burst(context):
+    """Sends 144 MiB of batches while every disk stalls. A small memory_limit makes some get 429."""
+    started = threading.Event()
+    context.workload.senders[0].burst_requests.put(started)
+    started.wait(3)
+    for machine in context.cluster.machines:
+        machine.control.sync_delay_us = 8_000_000
+    time.sleep(7)
+    for machine in context.cluster.machines:
+        machine.control.sync_delay_us = NORMAL_SYNC_DELAY_US
+    yield {}

@@ -1,6 +1,7 @@
 """HTTP batch senders."""
 
 import contextlib
+import queue
 import time
 from dataclasses import asdict, dataclass, replace
 
@@ -12,6 +13,8 @@ from promises.traffic import CONFLICT_STREAM, FEED_COUNT, GAP_SEQUENCE
 MIN_CONFLICT_COUNT = 64
 # The short timeouts make retries overlap attempts that are still in flight.
 TIMEOUTS_SECONDS = [0.3, 1, 3, 10]
+BURST_BATCH_COUNT = 16
+BURST_BATCH_SIZE = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -36,6 +39,8 @@ class BatchSender:
         self.stream = feed % FEED_COUNT
         self.token = token
         self.is_retired = False
+        # Holds one threading.Event per requested burst, which is set when that burst starts.
+        self.burst_requests = queue.Queue()
         self.max_batch_size = max_batch_size
         self.conflict_share = conflict_share
         self.random = context.make_random(f"sender {feed}")
@@ -90,16 +95,34 @@ class BatchSender:
                 time.sleep(0.05)
         return True
 
-    def make_batch(self):
-        count = self.random.randint(1, self.max_batch_size) if self.random.random() < 0.8 else 1
+    def draw_batch_size(self):
+        return self.random.randint(1, self.max_batch_size) if self.random.random() < 0.8 else 1
+
+    def make_batch(self, count):
         self.next_sequence += count
         return Batch(self.next_sequence - count, count, self.stream)
+
+    def send_alone(self, connection, batch):
+        with contextlib.closing(connection):
+            self.send_batches(connection, [batch])
+
+    def send_burst(self):
+        """Sends each batch on its own connection, so that TCP cannot slow the sender down."""
+        batches = [self.make_batch(BURST_BATCH_SIZE) for _ in range(BURST_BATCH_COUNT)]
+        for batch in batches:
+            connection = Connection(self.context.site, self.connection.node, self.token)
+            self.context.start_client(self.send_alone, connection, batch).join(0.2)
+        for batch in batches:
+            self.commit_batches([batch])
 
     def run_appends(self):
         stream = self.context.traffic.streams[self.stream]
         while not self.context.stopping.is_set():
+            if not self.burst_requests.empty():
+                self.burst_requests.get().set()
+                self.send_burst()
             depth = self.random.randint(1, int(4 * self.context.load_factor))
-            batches = [self.make_batch() for _ in range(depth)]
+            batches = [self.make_batch(self.draw_batch_size()) for _ in range(depth)]
             self.rate_limiter.acquire_headers(sum(batch.count for batch in batches))
             if not self.commit_batches(batches):
                 return
@@ -114,5 +137,4 @@ class BatchSender:
             variant = self.random.choice([
                 batch, batch, self.change_content(batch), replace(batch, count=batch.count + 1),
                 replace(batch, first=GAP_SEQUENCE)])
-            with contextlib.closing(self.make_connection()) as connection:
-                self.send_batches(connection, [variant])
+            self.send_alone(self.make_connection(), variant)
