@@ -9,11 +9,8 @@ from promises.model import Violation
 def check_selection(query):
     """The cut must have the selected feeds and windows."""
     listed = [window["feed"] for window in query.answer["windows"]]
-    if query.selector in ("now", "time") and query.endpoint == "export":
-        # An export lacks missing_feeds. check_order verifies that these feeds have no window.
-        listed += [feed for feed in query.feeds if feed not in query.windows]
-    elif query.selector in ("now", "time"):
-        listed += query.answer["missing_feeds"]
+    if query.selector in ("now", "time"):
+        listed += query.answer.get("missing_feeds", [])
     expected = [feed for feed in query.possible_feeds if feed in query.feeds or feed in listed]
     if sorted(listed) != expected:
         yield Violation("complete_answers", f"feeds={listed}, expected {expected}", query.event)

@@ -5,6 +5,10 @@ import json
 from promises.history import select_events
 from promises.model import Violation, list_committed_positions
 
+# This many headers arrive in one TLS record. Part of a longer pipeline can arrive after a refusal
+# was sent, and a node cannot tell that part from a retry.
+MAX_ATOMIC_PIPELINE_SIZE = 4
+
 
 def check_appends(batches, model):
     appended = set()
@@ -15,7 +19,7 @@ def check_appends(batches, model):
         end = batch["first"] + batch["count"]
         if body["next_sequence"] < end or (body["next_sequence"] > end and not body["duplicate"]):
             yield Violation("batch_rules", f"next_sequence contradicts the end {end}", batch)
-        if batch["voided"]:
+        if batch["voided"] and batch["pipeline_size"] <= MAX_ATOMIC_PIPELINE_SIZE:
             yield Violation("batch_rules", "an earlier batch of the pipeline was refused", batch)
         if body["duplicate"]:
             continue
@@ -42,7 +46,7 @@ def is_refusal_correct(batch, body, model):
 
 def check_duplicates_and_refusals(batches, model):
     for batch in batches:
-        if batch["status"] not in (200, 409) or batch["voided"]:
+        if batch["status"] not in ([200] if batch["voided"] else [200, 409]):
             continue
         body = json.loads(batch["body"])
         committed = model.committed[batch["feed"]].get_before(batch["begin"])

@@ -77,12 +77,12 @@ class Connection:
             self.socket.close()
             self.socket = None
 
-    def send_request(self, method, target, body):
-        self.socket.sendall((
+    def encode_request(self, method, target, body):
+        return (
             f"{method} {target} HTTP/1.1\r\n"
             f"Host: {self.site.addresses[self.node]}\r\n"
             f"Authorization: Bearer {self.token}\r\n"
-            f"Content-Length: {len(body)}\r\n\r\n").encode() + body)
+            f"Content-Length: {len(body)}\r\n\r\n").encode() + body
 
     def read_response(self):
         with http.client.HTTPResponse(self.reader) as response:
@@ -97,8 +97,7 @@ class Connection:
         try:
             if not self.socket:
                 self.open_socket()
-            for request in requests:
-                self.send_request(*request)
+            self.socket.sendall(b"".join(self.encode_request(*request) for request in requests))
             for _ in requests:
                 yield self.read_response()
                 response_count += 1

@@ -76,7 +76,6 @@ class Model:
         self.committed = self.find_maxima(events, "end", list_committed_positions)
         self.sent = self.find_maxima(
             select_events(events, "batch"), "begin", list_sent_positions)
-        self.add_last_batches(select_events(events, "batch"))
         self.statuses = select_events(events, "status")
 
     def find_maxima(self, events, time_field, list_positions):
@@ -106,16 +105,6 @@ class Model:
             entry["retention_floor"] for status in self.statuses if status["begin"] > time
             for entry in status["feeds"] if entry["feed"] == feed and "retention_floor" in entry
         ), math.inf)
-
-    def add_last_batches(self, batches):
-        """A batch that was in flight at its feed's retirement can commit without a response."""
-        for batch in sorted(batches, key=lambda batch: batch["first"]):
-            feed, first, count = batch["feed"], batch["first"], batch["count"]
-            if (feed in self.added_feeds and first == self.contents[feed].length
-                    and batch["status"] in (0, 429, 503)
-                    and batch["begin"] < self.added_feeds[feed].retirement.end
-                    and first + count <= self.committed[feed].get_before(math.inf)):
-                self.contents[feed].append_headers(self.streams[batch["stream"]], first, count)
 
     def add_batches(self, batches):
         for batch in sorted(batches, key=lambda batch: (batch["first"], batch["end"])):

@@ -1,6 +1,7 @@
 """HTTP batch senders."""
 
 import contextlib
+import itertools
 import queue
 import time
 from dataclasses import asdict, dataclass, replace
@@ -55,21 +56,20 @@ class BatchSender:
                           self.random.choice(TIMEOUTS_SECONDS))
 
     def send_batches(self, connection, batches):
-        """Makes one attempt. Returns the number of leading batches that got status 200."""
+        """Makes one attempt. Returns the status of each batch."""
         requests = [
             ("POST", f"/v1/feeds/{self.feed}/batches?first_sequence={batch.first}",
              self.context.traffic.streams[batch.stream].read_bytes(batch.first, batch.count))
             for batch in batches]
         begin = self.context.history.get_time()
-        acknowledged_count = 0
-        voided = False
-        for index, response in enumerate(connection.exchange_requests(requests)):
+        statuses = []
+        for response in connection.exchange_requests(requests):
             self.context.history.record_event(
-                "batch", begin=begin, feed=self.feed, node=connection.node, voided=voided,
-                **asdict(batches[index]), **response.get_event_fields())
-            acknowledged_count += response.status == 200 and acknowledged_count == index
-            voided |= response.status in (409, 429, 503)
-        return acknowledged_count
+                "batch", begin=begin, feed=self.feed, node=connection.node,
+                voided=not {409, 429, 503}.isdisjoint(statuses), **asdict(batches[len(statuses)]),
+                pipeline_size=sum(batch.count for batch in batches), **response.get_event_fields())
+            statuses.append(response.status)
+        return statuses
 
     def change_content(self, batch):
         if batch.count < MIN_CONFLICT_COUNT:
@@ -78,16 +78,17 @@ class BatchSender:
         return replace(batch, stream=stream)
 
     def commit_batches(self, batches):
-        """Returns False after a failed attempt that began when the feed was already retired."""
+        """Returns False if the feed was retired before it committed all of them."""
         while batches:
-            is_last_attempt = self.is_retired
-            count = self.send_batches(self.connection, batches)
+            was_retired = self.is_retired
+            statuses = self.send_batches(self.connection, batches)
+            count = len(list(itertools.takewhile(lambda status: status == 200, statuses)))
             self.acknowledged += batches[:count]
             batches = batches[count:]
             if batches or self.random.random() < 0.05:
                 self.connection.close()
                 self.connection = self.make_connection()
-            if batches and is_last_attempt:
+            if batches and was_retired and statuses[count] == 404:
                 return False
             if batches:
                 if self.random.random() < self.conflict_share:
@@ -102,16 +103,16 @@ class BatchSender:
         self.next_sequence += count
         return Batch(self.next_sequence - count, count, self.stream)
 
-    def send_alone(self, connection, batch):
+    def send_once(self, connection, *batches):
         with contextlib.closing(connection):
-            self.send_batches(connection, [batch])
+            self.send_batches(connection, batches)
 
     def send_burst(self):
         """Sends each batch on its own connection, so that TCP cannot slow the sender down."""
         batches = [self.make_batch(BURST_BATCH_SIZE) for _ in range(BURST_BATCH_COUNT)]
         for batch in batches:
             connection = Connection(self.context.site, self.connection.node, self.token)
-            self.context.start_client(self.send_alone, connection, batch).join(0.2)
+            self.context.start_client(self.send_once, connection, batch).join(0.2)
         for batch in batches:
             self.commit_batches([batch])
 
@@ -134,7 +135,8 @@ class BatchSender:
             if not self.acknowledged:
                 continue
             batch = self.random.choice(self.acknowledged[-self.random.choice([1, 20, 10**9]):])
-            variant = self.random.choice([
-                batch, batch, self.change_content(batch), replace(batch, count=batch.count + 1),
-                replace(batch, first=GAP_SEQUENCE)])
-            self.send_alone(self.make_connection(), variant)
+            gap = Batch(GAP_SEQUENCE, 1, self.stream)
+            batches = self.random.choice([
+                [batch], [batch], [self.change_content(batch)],
+                [replace(batch, count=batch.count + 1)], [gap, batch]])
+            self.send_once(self.make_connection(), *batches)

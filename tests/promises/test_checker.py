@@ -59,7 +59,7 @@ MODIFICATIONS = {
         "conflict_is_acknowledged": add_event(
             make_batch(20, 1, 100_000, 200_000, 1, duplicate=True)),
         "retired_feed_accepts": move_event("added_feed_append", 7),
-        "voided_batch_is_appended": set_fields("second_append", voided=True),
+        "voided_batch_is_appended": set_fields("second_append", voided=True, pipeline_size=2),
         "gap_is_acknowledged": add_event(make_batch(20, 1, 300_001, 5, 1)),
         "overlap_is_acknowledged": add_event(make_batch(20, 1, 5, 299_995, 1, duplicate=True)),
         "duplicate_is_refused": add_event(
