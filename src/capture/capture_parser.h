@@ -30,17 +30,23 @@ class CaptureParser {
     return is_big_endian_ ? boost::endian::endian_reverse(value) : value;
   }
 
-  static void append_packet(LinkLayer link_layer, ByteSpan bytes,
-                            std::vector<CapturedPacket>& packets) {
+  [[gnu::always_inline]] static void append_packet(LinkLayer link_layer, ByteSpan bytes,
+                                                   std::vector<CapturedPacket>& packets) {
+    __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes);
+    __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes + 64);
     // push_back would reload a temporary with one wide load, which stalls store forwarding.
     CapturedPacket& packet = packets.emplace_back();
     packet.link_layer = link_layer;
     packet.bytes = bytes;
   }
 
+  [[nodiscard]] bool is_big_endian() const { return is_big_endian_; }
   void set_big_endian(bool is_big_endian) { is_big_endian_ = is_big_endian; }
 
  private:
+  // Each record's address depends on the previous length, so a cache miss delays the whole loop.
+  static constexpr std::size_t kPrefetchDistanceBytes = 512;
+
   bool is_big_endian_ = false;
 };
 

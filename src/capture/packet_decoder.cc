@@ -205,6 +205,36 @@ HeaderStatus check_ipv4_header(ByteSpan header) {
   }
 }
 
+PacketHeader read_addresses(const std::uint8_t* ipv4_header) {
+  return {boost::endian::load_big_u32(ipv4_header + 12),
+          boost::endian::load_big_u32(ipv4_header + 16), 0};
+}
+
+// The fast path: returns an IPv4 header without options that is raw, or follows Ethernet and at
+// most one VLAN tag. Returns null for any other packet.
+[[gnu::always_inline]] inline const std::uint8_t* find_plain_ipv4_header(
+    const CapturedPacket& packet) {
+  const ByteSpan bytes = packet.bytes;
+  std::size_t offset = 0;
+  if (packet.link_layer == LinkLayer::kEthernet && bytes.size() >= 18) [[likely]] {
+    offset = boost::endian::load_big_u16(&bytes[12]) == kVlan ? 18 : 14;
+    if (boost::endian::load_big_u16(&bytes[offset - 2]) != kIpv4) {
+      return nullptr;
+    }
+  } else if (packet.link_layer != LinkLayer::kRawIp) {
+    return nullptr;
+  }
+  return bytes.size() >= offset + kMinIpv4HeaderBytes && bytes[offset] == 0x45 ? &bytes[offset]
+                                                                               : nullptr;
+}
+
+[[gnu::noinline]] void decode_any_packet(const CapturedPacket& packet, PacketHeader& header) {
+  ByteReader reader(packet.bytes);
+  const HeaderStatus status = find_network_header(packet.link_layer, reader);
+  header = status == HeaderStatus::kValid ? read_addresses(reader.get_remaining().data())
+                                          : PacketHeader{0, 0, static_cast<std::uint8_t>(status)};
+}
+
 }  // namespace
 
 Result<LinkLayer> get_link_layer(std::uint32_t link_type) {
@@ -243,13 +273,19 @@ Result<LinkLayer> get_link_layer(std::uint32_t link_type) {
 }
 
 PacketHeader decode_packet(const CapturedPacket& packet) {
-  ByteReader reader(packet.bytes);
-  const HeaderStatus status = find_network_header(packet.link_layer, reader);
-  if (status != HeaderStatus::kValid) {
-    return {0, 0, static_cast<std::uint8_t>(status)};
+  PacketHeader header{};
+  decode_packets({&packet, 1}, &header);
+  return header;
+}
+
+void decode_packets(std::span<const CapturedPacket> packets, PacketHeader* headers) {
+  for (const CapturedPacket& packet : packets) {
+    if (const std::uint8_t* ipv4_header = find_plain_ipv4_header(packet)) [[likely]] {
+      *headers++ = read_addresses(ipv4_header);
+    } else {
+      decode_any_packet(packet, *headers++);
+    }
   }
-  const std::uint8_t* header = reader.get_remaining().data();
-  return {boost::endian::load_big_u32(header + 12), boost::endian::load_big_u32(header + 16), 0};
 }
 
 std::optional<ByteSpan> find_udp_payload(const CapturedPacket& packet) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "common/bytes.h"
 #include "common/packet_header.h"
@@ -35,6 +36,9 @@ struct CapturedPacket {
 // Returns the addresses of the outermost network header after link-layer headers, VLAN tags, MPLS
 // labels and PPPoE. If that is not IPv4, the addresses are 0 and the status gives the reason.
 [[nodiscard]] PacketHeader decode_packet(const CapturedPacket& packet);
+
+// Sets headers[i] to decode_packet(packets[i]).
+void decode_packets(std::span<const CapturedPacket> packets, PacketHeader* headers);
 
 // Returns the captured payload if the outermost network header, IPv4 or IPv6, is directly followed
 // by a UDP header.

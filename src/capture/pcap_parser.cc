@@ -25,7 +25,7 @@ bool is_file_header(ByteSpan bytes) {
 // Also reads concatenated files, as `zcat *.pcap.gz` writes them.
 class PcapParser final : public CaptureParser {
  public:
-  Status parse_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) override {
+  Status parse_records(ByteSpan& __restrict bytes, std::vector<CapturedPacket>& packets) override {
     while (bytes.size() >= kRecordHeaderBytes) {
       const std::size_t captured_bytes = load_field<std::uint32_t>(bytes, 8);
       // Where a record has its length, a file header has a reserved field that is 0.

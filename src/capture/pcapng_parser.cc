@@ -41,7 +41,7 @@ std::size_t get_fixed_field_bytes(std::uint32_t type) {
 class PcapngParser final : public CaptureParser {
  public:
   Status parse_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) override {
-    while (bytes.size() >= kFramingBytes) {
+    for (bytes = parse_plain_blocks(bytes, packets); bytes.size() >= kFramingBytes;) {
       const auto type = load_field<std::uint32_t>(bytes, 0);
       if (type == kSectionHeaderBlock) {
         TRAFMAT_TRY(detect_byte_order(bytes));
@@ -58,7 +58,7 @@ class PcapngParser final : public CaptureParser {
         return make_field_error("trailer");
       }
       TRAFMAT_TRY(parse_block(type, bytes.subspan(8, length - kFramingBytes), packets));
-      bytes = bytes.subspan(length);
+      bytes = parse_plain_blocks(bytes.subspan(length), packets);
     }
     return {};
   }
@@ -68,6 +68,28 @@ class PcapngParser final : public CaptureParser {
     Result<LinkLayer> link_layer;  // An unsupported one is an error only if it has packets.
     std::uint32_t snapshot_bytes = 0;
   };
+
+  // The fast path: parses the leading enhanced packet blocks that are little-endian and valid, and
+  // returns the remaining bytes.
+  ByteSpan parse_plain_blocks(ByteSpan bytes, std::vector<CapturedPacket>& packets) const {
+    constexpr std::size_t kDataOffset = 28;
+    while (!is_big_endian() && bytes.size() >= kDataOffset) {
+      const std::size_t length = load_unaligned<std::uint32_t>(&bytes[4]);
+      const std::size_t interface_index = load_unaligned<std::uint32_t>(&bytes[8]);
+      const std::size_t captured_bytes = load_unaligned<std::uint32_t>(&bytes[20]);
+      if (load_unaligned<std::uint32_t>(bytes.data()) != kEnhancedPacketBlock ||
+          length > std::min(bytes.size(), kMaxBlockBytes) || length % 4 != 0 ||
+          kDataOffset + captured_bytes + 4 > length ||
+          load_unaligned<std::uint32_t>(&bytes[length - 4]) != length ||
+          interface_index >= plain_link_layers_.size()) [[unlikely]] {
+        break;
+      }
+      append_packet(plain_link_layers_[interface_index], bytes.subspan(kDataOffset, captured_bytes),
+                    packets);
+      bytes = bytes.subspan(length);
+    }
+    return bytes;
+  }
 
   Status detect_byte_order(ByteSpan section_header) {
     set_big_endian(load_unaligned<std::uint32_t>(&section_header[8]) != kByteOrderMagic);
@@ -106,6 +128,7 @@ class PcapngParser final : public CaptureParser {
                         version);
     }
     interfaces_.clear();
+    plain_link_layers_.clear();
     return {};
   }
 
@@ -117,6 +140,9 @@ class PcapngParser final : public CaptureParser {
     const auto snapshot_bytes = load_field<std::uint32_t>(body, 4);  // 0 means no limit.
     interfaces_.push_back({get_link_layer(load_field<std::uint16_t>(body, 0)),
                            snapshot_bytes == 0 ? UINT32_MAX : snapshot_bytes});
+    if (plain_link_layers_.size() + 1 == interfaces_.size() && interfaces_.back().link_layer.ok()) {
+      plain_link_layers_.push_back(*interfaces_.back().link_layer);
+    }
     return {};
   }
 
@@ -136,7 +162,8 @@ class PcapngParser final : public CaptureParser {
     return {};
   }
 
-  std::vector<Interface> interfaces_;  // Of the current section.
+  std::vector<Interface> interfaces_;         // Of the current section.
+  std::vector<LinkLayer> plain_link_layers_;  // Of the interfaces before the first unsupported one.
 };
 
 }  // namespace

@@ -1,8 +1,9 @@
 #include "capture/sflow_decoder.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <array>
-#include <functional>
 
 #include "capture/packet_decoder.h"
 
@@ -25,12 +26,12 @@ constexpr std::int32_t kMaxReorderDistance = 64;
 // Calls `visit(format, data)` for each element of a counted list of (format, length, data).
 // Returns whether the list is complete and every call returned true.
 template <typename Visitor>
-bool visit_elements(ByteReader& reader, Visitor visit) {
+[[gnu::always_inline]] inline bool visit_elements(ByteReader& reader, Visitor visit) {
   bool is_well_formed = true;
   for (std::uint32_t count = reader.read_u32(); count > 0 && !reader.is_overrun(); --count) {
     const std::uint32_t format = reader.read_u32();
     const ByteSpan data = reader.read_bytes(round_up(reader.read_u32(), kWordBytes));
-    is_well_formed &= visit(format, ByteReader(data));
+    is_well_formed &= visit(format, data);
   }
   return is_well_formed && !reader.is_overrun();
 }
@@ -53,12 +54,14 @@ PacketHeader decode_sampled_header(std::uint32_t header_protocol, ByteSpan bytes
   }
 }
 
-bool decode_header_record(ByteReader record, std::vector<PacketHeader>& headers) {
+[[gnu::always_inline]] inline bool decode_header_record(ByteReader record,
+                                                        std::vector<PacketHeader>& headers) {
   const std::uint32_t header_protocol = record.read_u32();
   record.skip_bytes(2 * kWordBytes);  // Frame length and stripped bytes.
   const std::uint32_t header_bytes = record.read_u32();
   if (!record.is_overrun()) {
-    headers.push_back(decode_sampled_header(header_protocol, record.read_bytes(header_bytes)));
+    headers.emplace_back() =
+        decode_sampled_header(header_protocol, record.read_bytes(header_bytes));
   }
   return !record.is_overrun();
 }
@@ -84,7 +87,7 @@ void SflowDecoder::decode_datagram(ByteSpan datagram, std::vector<PacketHeader>&
   if (!reader.is_overrun()) {
     track_sequence(as_string_view(agent), sequence);
   }
-  const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteReader sample) {
+  const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
     return (format != kFlowSample && format != kExpandedFlowSample) ||
            decode_flow_sample(sample, format == kExpandedFlowSample, headers);
   });
@@ -96,7 +99,7 @@ void SflowDecoder::decode_datagram(ByteSpan datagram, std::vector<PacketHeader>&
 // UDP can deliver a datagram twice, and a capture on several interfaces records it once on each. An
 // agent never sends equal ones, because each has a sequence number and an uptime.
 bool SflowDecoder::record_datagram(ByteSpan datagram) {
-  const std::size_t hash = std::hash<std::string_view>()(as_string_view(datagram));
+  const std::size_t hash = XXH3_64bits(datagram.data(), datagram.size());
   if (!recent_hashes_.insert(hash).second) {
     return false;
   }
@@ -108,8 +111,9 @@ bool SflowDecoder::record_datagram(ByteSpan datagram) {
   return true;
 }
 
-bool SflowDecoder::decode_flow_sample(ByteReader sample, bool is_expanded,
+bool SflowDecoder::decode_flow_sample(ByteSpan bytes, bool is_expanded,
                                       std::vector<PacketHeader>& headers) {
+  ByteReader sample(bytes);
   // An expanded sample has two words for the source id and for each interface.
   const std::size_t id_bytes = is_expanded ? 2 * kWordBytes : kWordBytes;
   sample.skip_bytes(kWordBytes + id_bytes);  // Sequence number and source id.
@@ -121,8 +125,8 @@ bool SflowDecoder::decode_flow_sample(ByteReader sample, bool is_expanded,
     statistics_.max_sampling_rate = std::max(statistics_.max_sampling_rate, rate);
   }
   const std::size_t initial_count = headers.size();
-  const bool is_well_formed = visit_elements(sample, [&](std::uint32_t format, ByteReader record) {
-    return format != kRawPacketHeaderRecord || decode_header_record(record, headers);
+  const bool is_well_formed = visit_elements(sample, [&](std::uint32_t format, ByteSpan record) {
+    return format != kRawPacketHeaderRecord || decode_header_record(ByteReader(record), headers);
   });
   if (is_well_formed && headers.size() == initial_count) {
     ++statistics_.headerless_sample_count;

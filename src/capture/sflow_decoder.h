@@ -28,7 +28,7 @@ class SflowDecoder {
   // Returns false if `datagram` equals a recent one.
   bool record_datagram(ByteSpan datagram);
   // Returns whether the sample is well formed.
-  bool decode_flow_sample(ByteReader sample, bool is_expanded, std::vector<PacketHeader>& headers);
+  bool decode_flow_sample(ByteSpan bytes, bool is_expanded, std::vector<PacketHeader>& headers);
   void track_sequence(std::string_view agent, std::uint32_t sequence);
 
   SflowStatistics statistics_;

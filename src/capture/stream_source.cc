@@ -1,6 +1,5 @@
 #include "capture/stream_source.h"
 
-#include <algorithm>
 #include <vector>
 
 #include "capture/capture_reader.h"
@@ -36,7 +35,7 @@ class CaptureSource final : public HeaderSource {
   Result<std::span<const PacketHeader>> read_headers() override {
     TRAFMAT_ASSIGN(const std::span<const CapturedPacket> packets, reader_.read_packets());
     headers_.resize(packets.size());
-    std::ranges::transform(packets, headers_.begin(), decode_packet);
+    decode_packets(packets, headers_.data());
     return headers_;
   }
 
