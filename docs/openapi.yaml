@@ -715,12 +715,13 @@ components:
     NodeStatus:
       type: object
       allOf: [{$ref: "#/components/schemas/NodeReport"}]
-      required: [http_address, state, safe_to_stop, weight]
+      required: [http_address, state, safe_to_stop, weight, capacity_percent]
       properties:
         http_address: {type: string}
         state: {type: string, enum: [up, down, draining, drained]}
         safe_to_stop: {type: boolean}
         weight: {type: number}
+        capacity_percent: {type: integer, description: Scales the weight by the observed load.}
     LogStatus:
       type: object
       required: [leader, problem]

@@ -91,7 +91,8 @@ Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& 
   TRAFMAT_CO_TRY(co_await connection.execute_request({.target = "/healthz"}, kConnectTimeout));
   TRAFMAT_CO_TRY(co_await connection.send_request(std::move(message), kConnectTimeout));
   TRAFMAT_CO_ASSIGN(HttpClientResponse response,
-                    co_await connection.receive_header(kResponseTimeout));
+                    co_await connection.wait_while_responsive(
+                        connection.receive_header(kResponseTimeout), kConnectTimeout));
   while (true) {
     TRAFMAT_CO_ASSIGN(const std::string part,
                       co_await connection.receive_body_part(kResponseTimeout));

@@ -18,12 +18,18 @@ constexpr std::uint32_t kMaxTimeoutDoublingCount = 4;
 // Answers from an older placement are ignored for this long. The limit exists because versions
 // restart when etcd is rebuilt.
 constexpr Duration kPlacementLifetime = std::chrono::seconds(5);
+// Callers choose connection indexes below 2^kGenerationShift.
+constexpr int kGenerationShift = 16;
 
 }  // namespace
 
 Task<Result<RpcPayload>> CollectorChannel::send_to_leader(const Call& call) {
+  // A leader that returns from a partition gets new connections, because the old ones may wait
+  // seconds for their next retransmission.
+  CallOptions options = call.options;
+  options.connection_index += static_cast<std::uint32_t>(generation_) << kGenerationShift;
   return client_.send_request(leader_address_, call.method_name, call.traffic_class, call.payload,
-                              call.options);
+                              options);
 }
 
 Task<Status> CollectorChannel::refresh_leader() {

@@ -19,8 +19,12 @@ struct ClusterConfig {
   std::string rpc_address;
   std::string http_address;
   std::map<std::string, std::string> address_overrides;  // As in RpcClientConfig.
-  std::uint32_t weight = kDefaultNodeWeight;             // See measure_node_weight().
-  std::vector<FeedId> dedicated_feeds;                   // As in NodeInfo.
+  std::uint32_t weight = kDefaultNodeWeight;  // As in NodeInfo, like the next two fields.
+  std::vector<FeedId> dedicated_feeds;
+  std::vector<FeedId> preferred_feeds;
+  // While this node is the publisher, it samples the load of all nodes this often, or less often in
+  // a large cluster. Zero means that roles do not follow the load.
+  Duration balance_interval = std::chrono::seconds(1);
 
   std::vector<std::string> etcd_endpoints;  // host:port
   TlsFiles etcd_tls;

@@ -13,5 +13,11 @@ inline constexpr RpcMethod<wire::ClusterJoinRequest, wire::ClusterJoinResponse> 
     "cluster.join", TrafficClass::kMembership};
 inline constexpr RpcMethod<wire::PlacementPushRequest, wire::PlacementPushResponse>
     kPlacementPushMethod{"cluster.push_placement", TrafficClass::kMembership};
+inline constexpr RpcMethod<wire::NodeLoadRequest, wire::NodeLoadResponse> kNodeLoadMethod{
+    "cluster.measure_load", TrafficClass::kControl};
+inline constexpr RpcMethod<wire::PreparedTilesRequest, wire::PreparedTilesResponse>
+    kPreparedTilesMethod{"cluster.get_prepared_tiles", TrafficClass::kControl};
+// Sent in the traffic class of the connection that it checks.
+inline constexpr RpcMethod<wire::PeerPing, wire::PeerPing> kPeerPingMethod{"cluster.ping"};
 
 }  // namespace trafmat

@@ -6,6 +6,7 @@
 
 #include "cluster/membership.h"
 #include "cluster/placement_changes.h"
+#include "cluster/rebalancer.h"
 
 namespace trafmat {
 namespace {
@@ -50,13 +51,15 @@ struct ClusterView::State {
                 client_config),
           context{state.config,   client_config.cluster_id, state.incarnation,
                   state.executor, state.services.metrics,   state.server,
-                  *state.etcd,    state.placements,         peers} {}
+                  *state.etcd,    state.placements,         peers},
+          rebalancer(context, replicator, state.services.workers) {}
 
     PeerTransport peers;
     MemberContext context;
     PlacementReplicator replicator{context};
     PeerMonitor monitor{context, replicator};
     Membership membership{context, replicator, monitor};
+    Rebalancer rebalancer;
   };
 
   Member& get_member() {
@@ -123,6 +126,7 @@ void ClusterView::start() {
   member.monitor.start();
   member.replicator.start(std::bind_front(&PeerMonitor::record_etcd_poll, &member.monitor));
   member.membership.start();
+  member.rebalancer.start();
   subscribe(state_->executor, [this](const PlacementPtr& placement) {
     export_placement_metrics(state_->services.metrics, get_node_id(), *placement);
   });
@@ -165,6 +169,23 @@ Task<Result<RpcPayload>> ClusterView::send_request(NodeId node, std::string_view
                                                    const CallOptions& options) {
   return state_->get_member().peers.send_request(node, method_name, traffic_class,
                                                  std::move(request), options);
+}
+
+Task<Result<RpcPayload>> ClusterView::send_monitored_request(NodeId node,
+                                                             std::string_view method_name,
+                                                             TrafficClass traffic_class,
+                                                             RpcPayload request,
+                                                             const CallOptions& options) {
+  return state_->get_member().peers.send_monitored_request(node, method_name, traffic_class,
+                                                           std::move(request), options);
+}
+
+void ClusterView::record_feed_bytes(FeedId feed, std::size_t byte_count) {
+  state_->get_member().rebalancer.record_feed_bytes(feed, byte_count);
+}
+
+void ClusterView::set_prepared_tiles(const TileSet& tiles) {
+  state_->get_member().rebalancer.set_prepared_tiles(tiles);
 }
 
 Task<Status> ClusterView::add_feed(FeedId feed) {

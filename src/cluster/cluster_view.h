@@ -73,10 +73,26 @@ class ClusterView {
         send_request(node, method.name, method.traffic_class, std::move(payload), options));
   }
 
+  // As call(), for work of unbounded duration that a retry would only repeat. options.timeout
+  // applies not to the call, but to pings that are sent on its connection meanwhile.
+  template <typename Request, typename Response>
+  Task<RpcResult<Response>> call_while_responsive(NodeId node,
+                                                  const RpcMethod<Request, Response>& method,
+                                                  const Request& request, CallOptions options) {
+    RpcPayload payload = serialize_payload(request, std::move(options.attachments));
+    return RpcClient::parse_response<Response>(send_monitored_request(
+        node, method.name, method.traffic_class, std::move(payload), options));
+  }
+
   // As call(), for a serialized request. See RpcClient::send_request.
   Task<Result<RpcPayload>> send_request(NodeId node, std::string_view method_name,
                                         TrafficClass traffic_class, RpcPayload request,
                                         const CallOptions& options);
+
+  // Counts bytes that this node committed as the leader of `feed`.
+  void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  // Planned tiles move to this node once they are among `tiles`. Initially all tiles are.
+  void set_prepared_tiles(const TileSet& tiles);
 
   // Operator commands. Each is idempotent and returns once get_placement() reflects it.
   // Starting a node with a new id adds that node.
@@ -89,6 +105,10 @@ class ClusterView {
 
  private:
   struct State;
+
+  Task<Result<RpcPayload>> send_monitored_request(NodeId node, std::string_view method_name,
+                                                  TrafficClass traffic_class, RpcPayload request,
+                                                  const CallOptions& options);
 
   std::unique_ptr<State> state_;
 };

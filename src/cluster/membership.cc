@@ -72,7 +72,8 @@ Task<Status> Membership::try_join() {
                       .http_address = config.http_address,
                       .incarnation = context_.incarnation,
                       .weight = config.weight,
-                      .dedicated_feeds = config.dedicated_feeds};
+                      .dedicated_feeds = config.dedicated_feeds,
+                      .preferred_feeds = config.preferred_feeds};
   // Joining through the latest writer lets it commit many joins at once.
   const PlacementPtr placement = context_.placements.get_placement();
   const NodeId writer = placement->writer;

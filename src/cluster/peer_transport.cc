@@ -1,9 +1,14 @@
 #include "cluster/peer_transport.h"
 
+#include "cluster/cluster_methods.h"
 #include "common/future.h"
 
 namespace trafmat {
 namespace {
+
+constexpr Duration kMaxMonitoredCallDuration = std::chrono::minutes(30);
+
+Task<RpcResult<wire::PeerPing>> answer_ping() { co_return wire::PeerPing(); }
 
 Task<Result<RpcPayload>> wait_for_response(Future<Result<RpcPayload>> response,
                                            std::string method_name, TimePoint deadline) {
@@ -21,6 +26,7 @@ PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& p
       placements_(placements),
       server_(server),
       client_(runtime, std::move(client_config)) {
+  server_.register_handler(kPeerPingMethod, [](const auto&) { return answer_ping(); });
   placements_.subscribe(
       runtime.get_control_executor(),
       [this, previous = placements_.get_placement()](PlacementPtr current) mutable {
@@ -47,6 +53,28 @@ Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_vi
     response.set_value(make_error(ErrorCode::kUnavailable, "node={} has not joined", node));
   }
   return wait_for_response(response, std::string(method_name), Clock::now() + options.timeout);
+}
+
+Task<Result<RpcPayload>> PeerTransport::send_monitored_request(NodeId node,
+                                                               std::string_view method_name,
+                                                               TrafficClass traffic_class,
+                                                               RpcPayload request,
+                                                               CallOptions options) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const Future<Result<RpcPayload>> response =
+      start_task(executor, send_request(node, method_name, traffic_class, std::move(request),
+                                        {.timeout = kMaxMonitoredCallDuration,
+                                         .connection_index = options.connection_index}));
+  while (!co_await response.wait_for(options.timeout / 2)) {
+    spawn_task(executor, [=, this]() -> Task<> {
+      const Result<RpcPayload> ping =
+          co_await send_request(node, kPeerPingMethod.name, traffic_class, {}, options);
+      if (!ping.ok()) {
+        response.set_value(ping.error());
+      }
+    });
+  }
+  co_return std::move(response.get_value());
 }
 
 void PeerTransport::close_obsolete_connections(const Placement& previous,

@@ -25,6 +25,11 @@ class PeerTransport {
                                         TrafficClass traffic_class, RpcPayload request,
                                         const CallOptions& options);
 
+  // See ClusterView::call_while_responsive.
+  Task<Result<RpcPayload>> send_monitored_request(NodeId node, std::string_view method_name,
+                                                  TrafficClass traffic_class, RpcPayload request,
+                                                  CallOptions options);
+
   [[nodiscard]] std::size_t get_connection_count() const { return client_.get_connection_count(); }
 
  private:

@@ -61,6 +61,14 @@ std::size_t Placement::get_replica_count() const {
   return std::min(kMaxReplicaCount, nodes.size());
 }
 
+TileSet Placement::get_planned_tiles(NodeId id) const {
+  TileSet tiles;
+  for (const auto& [tile, receiver] : planned_tiles) {
+    tiles[tile] = receiver == id;
+  }
+  return tiles;
+}
+
 TileSet Placement::get_owned_tiles(NodeId id) const {
   TileSet tiles;
   for (std::size_t tile = 0; tile < tile_owners.size(); ++tile) {

@@ -19,6 +19,7 @@ inline constexpr NodeId kNoNode = 0xFFFFFFFF;
 using Incarnation = std::uint64_t;
 
 inline constexpr std::uint32_t kDefaultNodeWeight = 100;
+inline constexpr std::uint32_t kDefaultFeedWeight = 100;
 
 struct NodeInfo {
   NodeId id = 0;
@@ -31,9 +32,20 @@ struct NodeInfo {
   bool is_draining = false;
   // False while the node's peers reach etcd and it does not. It then leads no log.
   bool reaches_etcd = true;
-  std::uint32_t weight = kDefaultNodeWeight;  // Relative capacity, at least 1.
+  std::uint32_t weight = kDefaultNodeWeight;  // The configured capacity, at least 1.
   // If not empty, the node leads these feeds, and has other roles only as a last resort.
   std::vector<FeedId> dedicated_feeds;
+  // The node leads these feeds beside its other roles, because their collectors are near it.
+  std::vector<FeedId> preferred_feeds;
+  std::uint32_t capacity_percent = 100;  // Scales `weight` by the observed load. At least 1.
+  bool has_heavy_feed = false;           // It leads or prefers one. Set by assign_roles().
+
+  [[nodiscard]] std::uint64_t get_capacity() const {
+    return std::uint64_t{weight} * capacity_percent;
+  }
+
+  // Whether the node gets work other than its own feeds only as a last resort.
+  [[nodiscard]] bool is_dedicated() const { return has_heavy_feed || !dedicated_feeds.empty(); }
 
   // Whether the node may be given tiles and new replicas.
   [[nodiscard]] bool is_eligible() const { return is_up && !is_draining; }
@@ -46,6 +58,8 @@ struct FeedInfo {
   NodeId leader = kNoNode;
   bool is_retired = false;  // Accepts no more batches, permanently. Its log keeps a leader.
   bool is_initial = true;   // False if the feed was added to a running cluster.
+  std::uint32_t weight = kDefaultFeedWeight;  // Its byte rate in percent of the mean, at least 1.
+  bool is_heavy = false;                      // It needs most of its leader's network.
 
   bool operator==(const FeedInfo&) const = default;
 };
@@ -63,6 +77,8 @@ struct Placement {
   std::vector<NodeId> tile_owners;  // Indexed by tile; empty until the cluster is formed.
   // Tile -> the node that owned it before going down. The tile returns when that node does.
   std::map<std::uint32_t, NodeId> displaced_tiles;
+  // Tile -> the node that is copying its layers from the owner, and will then own it.
+  std::map<std::uint32_t, NodeId> planned_tiles;
   NodeId writer = kNoNode;  // The node that committed this version.
 
   [[nodiscard]] bool is_formed() const { return !tile_owners.empty(); }
@@ -84,7 +100,8 @@ struct Placement {
   // The size of a replica group: min(3, configured nodes).
   [[nodiscard]] std::size_t get_replica_count() const;
 
-  // Both take O(kTileCount) time.
+  // These take O(kTileCount) time.
+  [[nodiscard]] TileSet get_planned_tiles(NodeId id) const;
   [[nodiscard]] TileSet get_owned_tiles(NodeId id) const;
   [[nodiscard]] std::map<NodeId, TileSet> get_tiles_by_owner() const;
 

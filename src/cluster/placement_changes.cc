@@ -1,6 +1,7 @@
 #include "cluster/placement_changes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace trafmat {
 
@@ -20,6 +21,7 @@ void apply_node_join(Placement& placement, NodeInfo node) {
   const auto position = std::ranges::lower_bound(placement.nodes, node.id, {}, &NodeInfo::id);
   if (position != placement.nodes.end() && position->id == node.id) {
     node.is_draining = position->is_draining;
+    node.capacity_percent = position->capacity_percent;
     *position = std::move(node);
   } else {
     placement.nodes.insert(position, std::move(node));
@@ -32,6 +34,12 @@ void apply_node_join(Placement& placement, NodeInfo node) {
 void apply_startup_timeout(Placement& placement) {
   if (2 * placement.get_up_nodes().size() > placement.nodes.size()) {
     placement.tile_owners.resize(kTileCount, kNoNode);
+  }
+}
+
+void apply_planned_moves(Placement& placement) {
+  for (const auto& [tile, receiver] : std::exchange(placement.planned_tiles, {})) {
+    placement.tile_owners[tile] = receiver;
   }
 }
 

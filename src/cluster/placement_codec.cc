@@ -24,13 +24,17 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.set_reaches_etcd(node.reaches_etcd);
   message.set_weight(node.weight);
   message.mutable_dedicated_feeds()->Add(node.dedicated_feeds.begin(), node.dedicated_feeds.end());
+  message.mutable_preferred_feeds()->Add(node.preferred_feeds.begin(), node.preferred_feeds.end());
+  message.set_capacity_percent(node.capacity_percent);
+  message.set_has_heavy_feed(node.has_heavy_feed);
   return message;
 }
 
 Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
-  if (message.id() >= kMaxNodeCount || message.weight() == 0) {
-    return make_error(ErrorCode::kCorrupt, "invalid placement entry: node={}, weight={}",
-                      message.id(), message.weight());
+  if (message.id() >= kMaxNodeCount || message.weight() == 0 || message.capacity_percent() == 0) {
+    return make_error(ErrorCode::kCorrupt,
+                      "invalid placement entry: node={}, weight={}, capacity_percent={}",
+                      message.id(), message.weight(), message.capacity_percent());
   }
   return NodeInfo{
       .id = message.id(),
@@ -41,7 +45,10 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
       .is_draining = message.is_draining(),
       .reaches_etcd = message.reaches_etcd(),
       .weight = message.weight(),
-      .dedicated_feeds = {message.dedicated_feeds().begin(), message.dedicated_feeds().end()}};
+      .dedicated_feeds = {message.dedicated_feeds().begin(), message.dedicated_feeds().end()},
+      .preferred_feeds = {message.preferred_feeds().begin(), message.preferred_feeds().end()},
+      .capacity_percent = message.capacity_percent(),
+      .has_heavy_feed = message.has_heavy_feed()};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {
@@ -56,12 +63,15 @@ wire::ClusterPlacement encode_placement(const Placement& placement) {
     entry.set_leader(feed.leader);
     entry.set_is_retired(feed.is_retired);
     entry.set_is_initial(feed.is_initial);
+    entry.set_weight(feed.weight);
+    entry.set_is_heavy(feed.is_heavy);
   }
   message.set_publisher(placement.publisher);
   message.mutable_tile_owners()->Add(placement.tile_owners.begin(), placement.tile_owners.end());
-  for (const auto& [tile, owner] : placement.displaced_tiles) {
-    (*message.mutable_displaced_tiles())[tile] = owner;
-  }
+  message.mutable_displaced_tiles()->insert(placement.displaced_tiles.begin(),
+                                            placement.displaced_tiles.end());
+  message.mutable_planned_tiles()->insert(placement.planned_tiles.begin(),
+                                          placement.planned_tiles.end());
   message.set_writer(placement.writer);
   return message;
 }
@@ -72,16 +82,20 @@ Result<Placement> decode_placement(const wire::ClusterPlacement& message) {
       .publisher = message.publisher(),
       .tile_owners = {message.tile_owners().begin(), message.tile_owners().end()},
       .displaced_tiles = {message.displaced_tiles().begin(), message.displaced_tiles().end()},
+      .planned_tiles = {message.planned_tiles().begin(), message.planned_tiles().end()},
       .writer = message.writer()};
   for (const wire::PlacementNode& node : message.nodes()) {
     TRAFMAT_ASSIGN(placement.nodes.emplace_back(), decode_node_info(node));
   }
   for (const wire::PlacementFeed& feed : message.feeds()) {
-    placement.feeds.push_back({feed.id(), feed.leader(), feed.is_retired(), feed.is_initial()});
+    placement.feeds.push_back({feed.id(), feed.leader(), feed.is_retired(), feed.is_initial(),
+                               feed.weight(), feed.is_heavy()});
   }
   if (!has_increasing_ids(placement.nodes) || !has_increasing_ids(placement.feeds) ||
       (placement.is_formed() && placement.tile_owners.size() != kTileCount) ||
-      placement.displaced_tiles.lower_bound(kTileCount) != placement.displaced_tiles.end()) {
+      placement.displaced_tiles.lower_bound(kTileCount) != placement.displaced_tiles.end() ||
+      placement.planned_tiles.lower_bound(placement.tile_owners.size()) !=
+          placement.planned_tiles.end()) {
     return make_error(ErrorCode::kCorrupt, "placement version={} has unsorted ids or invalid tiles",
                       placement.version);
   }

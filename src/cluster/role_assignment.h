@@ -4,12 +4,11 @@
 
 namespace trafmat {
 
-// Gives every tile, feed and the publisher role to an eligible node, in proportion to weight, or to
-// a draining node if no other is up. Does nothing unless the cluster is formed and a node is up.
+// Gives every tile, feed and the publisher role to an eligible node, in proportion to capacity, or
+// to a draining node if no other is up. Does nothing unless the cluster is formed and a node is up.
 //
-// A role moves only if its holder is ineligible, if the move lowers the highest load per weight,
-// or if it is a displaced tile whose owner has returned. Deterministic and idempotent. Takes
-// O(moved roles * nodes) time.
+// A tile whose owner is up is only planned to move; see apply_planned_moves(). While any is, no
+// feed leaves a suitable leader. Deterministic and idempotent.
 void assign_roles(Placement& placement);
 
 }  // namespace trafmat

@@ -59,6 +59,20 @@ Duration WorkerPool::get_cpu_time(Priority priority) const {
   return cpu_times_[get_queue_index(priority)];
 }
 
+Duration WorkerPool::get_busy_time() {
+  const std::lock_guard lock(mutex_);
+  count_jobs(0);
+  return busy_time_;
+}
+
+void WorkerPool::count_jobs(std::ptrdiff_t change) {
+  const TimePoint now = Clock::now();
+  const std::ptrdiff_t thread_count = std::ssize(threads_);
+  busy_time_ += (now - std::exchange(count_time_, now)) *
+                std::min(unfinished_job_count_, thread_count) / thread_count;
+  unfinished_job_count_ += change;
+}
+
 void WorkerPool::post(Priority priority, std::function<void()> job) {
   enqueue_group(
       std::make_shared<JobGroup>(priority, 1, [body = std::move(job)](std::size_t) { body(); }));
@@ -98,6 +112,7 @@ void WorkerPool::enqueue_group(std::shared_ptr<JobGroup> group) {
     if (stopped_) {
       return;
     }
+    count_jobs(static_cast<std::ptrdiff_t>(group->job_count));
     queues_[get_queue_index(group->priority)].push_back(std::move(group));
   }
   for (std::size_t index = 0; index < wake_count; ++index) {
@@ -140,6 +155,7 @@ void WorkerPool::run_worker() {
     group.reset();
     const Duration cpu_time = get_thread_cpu_time();
     lock.lock();
+    count_jobs(-1);
     cpu_times_[queue - queues_.begin()] += cpu_time - std::exchange(accounted_time, cpu_time);
   }
 }

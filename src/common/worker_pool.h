@@ -43,6 +43,10 @@ class WorkerPool {
   // The CPU time that finished jobs in the queue of `priority` have used.
   [[nodiscard]] Duration get_cpu_time(Priority priority) const;
 
+  // The wall-clock time for which threads have had a job to run, averaged over the threads. Unlike
+  // CPU time, it includes waiting for a processor.
+  [[nodiscard]] Duration get_busy_time();
+
   void post(Priority priority, std::function<void()> job);
 
   // Calls `function` on a worker, then resumes the caller on its own executor.
@@ -72,6 +76,8 @@ class WorkerPool {
   void enqueue_group(std::shared_ptr<JobGroup> group);
   // Returns the group and index of the next job of a non-empty queue. Requires mutex_.
   std::pair<std::shared_ptr<JobGroup>, std::size_t> take_job(GroupQueue& queue);
+  // Advances busy_time_, then adds `change` to unfinished_job_count_. Requires mutex_.
+  void count_jobs(std::ptrdiff_t change);
   void run_worker();
 
   mutable std::mutex mutex_;
@@ -79,6 +85,9 @@ class WorkerPool {
   std::array<GroupQueue, 3> queues_;
   std::size_t query_job_count_ = 0;
   std::array<Duration, 3> cpu_times_{};
+  std::ptrdiff_t unfinished_job_count_ = 0;
+  Duration busy_time_{};  // Up to count_time_.
+  TimePoint count_time_;
   bool stopped_ = false;
   std::vector<std::thread> threads_;
 };

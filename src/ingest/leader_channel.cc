@@ -9,7 +9,9 @@
 namespace trafmat {
 namespace {
 
-constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(100);
+// No silent leader is replaced sooner than kLeaderPollDelay.
+constexpr Duration kLeaderPollDelay = std::chrono::milliseconds(200);
+constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(30);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(80);
 
 }  // namespace
@@ -31,7 +33,8 @@ Task<Result<RpcPayload>> LeaderChannel::send_once(const Call& call, bool is_retr
   const std::uint64_t generation = get_leader_generation();
   const Executor executor = co_await asio::this_coro::executor;
   const Future<Result<RpcPayload>> response = start_task(executor, send_to_leader(call));
-  while (!co_await response.wait_for(kLeaderPollInterval)) {
+  for (Duration delay = kLeaderPollDelay; !co_await response.wait_for(delay);
+       delay = kLeaderPollInterval) {
     const Status lookup = co_await refresh_leader();
     if (lookup.ok() && get_leader_generation() != generation && !response.is_ready()) {
       co_return make_error(ErrorCode::kNotLeader, "the feed's leader changed during the call");

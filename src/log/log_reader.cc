@@ -1,20 +1,16 @@
 #include "log/log_reader.h"
 
 #include <algorithm>
-#include <chrono>
-#include <string>
 #include <utility>
 
 #include "log/leader_client.h"
 #include "log/node_selector.h"
-#include "log/replica_service.h"
 #include "log/wire_format.h"
 
 namespace trafmat {
 
 namespace {
 
-constexpr Duration kReadTimeout = std::chrono::seconds(5);
 constexpr std::size_t kMaxKnownSegments = 128;  // Per log.
 
 // Adjacent ranges usually share a record. If it is cached, the caller's next read finds it there.
@@ -111,26 +107,13 @@ void LogReader::cache_segment(const StoredSegment& segment) {
 
 Task<Result<std::vector<LogRecord>>> LogReader::read_segment(StoredSegment segment,
                                                              SegmentReadRequest query) {
-  query.sequence_limit = segment.extent.sequences.end;
-  const ReplicaRequest request{
-      .operation = ReplicaOperation::kRead, .segment = segment.id, .query = query};
-  sort_by_proximity(segment.nodes, cluster_.get_node_id(), *cluster_.get_placement());
-  std::string failures;
-  for (const NodeId node : segment.nodes) {
-    auto response = co_await send_replica_request(cluster_, node, request, kReadTimeout);
-    if (!response.ok()) {
-      failures += fmt::format("; node {}: {}", node, response.error().message);
-      continue;
+  TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records, co_await copies_.read_records(segment, query));
+  if (query.with_payload) {
+    for (const LogRecord& record : records) {
+      cache_.insert_record(segment.id.log, record, RecordCache::Source::kRead);
     }
-    if (query.with_payload) {
-      for (const LogRecord& record : response->records) {
-        cache_.insert_record(segment.id.log, record, RecordCache::Source::kRead);
-      }
-    }
-    co_return std::move(response->records);
   }
-  co_return make_error(ErrorCode::kUnavailable, "no copy of segment {} is readable{}",
-                       format_segment_id(segment.id), failures);
+  co_return records;
 }
 
 }  // namespace trafmat

@@ -4,13 +4,14 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "log/copy_reader.h"
 #include "log/log_types.h"
 #include "log/record_cache.h"
 
 namespace trafmat {
 
 // Reads committed records of any log: asks the leader where they are, remembers the answer, and
-// tries the copies in turn. LogService states the contracts. Confined to one executor.
+// reads one of the copies. LogService states the contracts. Confined to one executor.
 class LogReader {
  public:
   LogReader(ClusterView& cluster, RecordCache& cache) : cluster_(cluster), cache_(cache) {}
@@ -32,6 +33,7 @@ class LogReader {
 
   ClusterView& cluster_;
   RecordCache& cache_;
+  CopyReader copies_{cluster_};
   std::map<LogId, std::vector<StoredSegment>> locations_;  // In id order, with gaps.
 };
 

@@ -12,14 +12,14 @@ namespace trafmat {
 
 namespace {
 
-// Weighted rendezvous hashing: an exponential variate whose rate is the node's weight.
+// Weighted rendezvous hashing: an exponential variate whose rate is the node's capacity.
 double compute_rendezvous_cost(SegmentId segment, const NodeInfo& node) {
-  if (!node.dedicated_feeds.empty()) {
+  if (node.is_dedicated()) {
     return HUGE_VAL;
   }
   const std::array<std::uint64_t, 4> key = {segment.log, segment.epoch, segment.index, node.id};
   const auto hash = static_cast<double>(XXH3_64bits(key.data(), sizeof(key)) | 1);
-  return -std::log(std::ldexp(hash, -64)) / node.weight;
+  return -std::log(std::ldexp(hash, -64)) / static_cast<double>(node.get_capacity());
 }
 
 }  // namespace

@@ -290,7 +290,7 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
   }
   std::pair<std::uint64_t, NodeId> best = {0, cluster_.get_node_id()};
   for (const NodeId node : placement->get_eligible_nodes()) {
-    if (node != excluded_node && placement->find_node(node)->dedicated_feeds.empty()) {
+    if (node != excluded_node && !placement->find_node(node)->is_dedicated()) {
       best = std::max(best, {combine_hash(cut_hash, node), node});
     }
   }

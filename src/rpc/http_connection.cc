@@ -12,6 +12,7 @@
 #include <cctype>
 #include <optional>
 
+#include "common/future.h"
 #include "common/notifier.h"
 #include "rpc/stream.h"
 
@@ -63,15 +64,22 @@ struct HttpConnection::Session {
     return ::poll(&descriptor, 1, 0) == 0;
   }
 
-  Task<Status> connect(TlsContext tls, Duration timeout) {
+  Task<> connect(TlsContext tls, Duration timeout) {
     Result<Stream> connected = co_await Stream::connect(address, std::move(tls), timeout);
-    if (failure || !connected.ok()) {
-      co_return failure ? *failure : fail(connected.error());
+    if (!connected.ok()) {
+      fail(connected.error());
+    } else if (!failure) {
+      stream.emplace(std::move(*connected));
+      input.reserve(kBodyPartBytes);
+      state_changed.notify_all();
     }
-    stream.emplace(std::move(*connected));
-    input.reserve(kBodyPartBytes);
-    state_changed.notify_all();
-    co_return Status{};
+  }
+
+  Task<Status> wait_until_connected() {
+    while (!stream && !failure) {
+      co_await state_changed.wait();
+    }
+    co_return failure ? *failure : Status{};
   }
 
   // Appends at least one byte to `body`, or ends the response, which resets `parser`.
@@ -132,7 +140,10 @@ Task<Status> HttpConnection::send_request(HttpClientRequest request, Duration ti
   const std::shared_ptr<Session> session = session_;
   ++session->outstanding_count;
   if (!session->stream) {
-    TRAFMAT_CO_TRY(co_await session->connect(tls_, timeout));
+    // A separate task, so that close() ends the wait.
+    spawn_task(co_await asio::this_coro::executor,
+               [session, tls = tls_, timeout] { return session->connect(tls, timeout); });
+    TRAFMAT_CO_TRY(co_await session->wait_until_connected());
   }
 
   http::request<http::span_body<const std::uint8_t>> message;
@@ -156,12 +167,7 @@ Task<Result<HttpClientResponse>> HttpConnection::receive_header(Duration timeout
   const TimePoint deadline = Clock::now() + timeout;
   const std::shared_ptr<Session> session = session_;
   TRAFMAT_CHECK(session != nullptr, "no request was sent to {}", address_);
-  while (!session->stream && !session->failure) {
-    co_await session->state_changed.wait();
-  }
-  if (session->failure) {
-    co_return *session->failure;
-  }
+  TRAFMAT_CO_TRY(co_await session->wait_until_connected());
   session->parser.emplace().body_limit(UINT64_MAX);
   session->parser->header_limit(kMaxHeaderBytes);
   const StreamTimeout stream_timeout(*session->stream, deadline - Clock::now());
@@ -199,6 +205,25 @@ Task<Result<HttpClientResponse>> HttpConnection::receive_response(Duration timeo
                                          session->address, kMaxBufferedBodyBytes));
     }
   }
+  co_return response;
+}
+
+Task<Result<HttpClientResponse>> HttpConnection::wait_while_responsive(
+    Task<Result<HttpClientResponse>> operation, Duration timeout) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const Future<bool> completion;
+  spawn_task(executor, [this, completion, timeout, address = address_, tls = tls_]() -> Task<> {
+    HttpConnection probe(address, tls);
+    while (!co_await completion.wait_for(timeout)) {
+      const auto health = co_await probe.execute_request({.target = "/healthz"}, timeout);
+      // After the completion, `this` may be destroyed.
+      if (!health.ok() && !completion.is_ready()) {
+        close();
+      }
+    }
+  });
+  Result<HttpClientResponse> response = co_await std::move(operation);
+  completion.set_value(true);
   co_return response;
 }
 

@@ -55,6 +55,12 @@ class HttpConnection {
   Task<Result<HttpClientResponse>> receive_header(Duration timeout);
   Task<Result<std::string>> receive_body_part(Duration timeout);
 
+  // Awaits `operation` of this connection. Whenever it has taken another `timeout`, requests
+  // /healthz on a second connection, and fails the operation if that takes `timeout` too. A paused
+  // or disconnected server sends no reset, so it looks like a slow request otherwise.
+  Task<Result<HttpClientResponse>> wait_while_responsive(Task<Result<HttpClientResponse>> operation,
+                                                         Duration timeout);
+
   // Fails the operations in progress.
   void close();
 

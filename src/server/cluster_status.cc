@@ -22,8 +22,10 @@ bool may_list_node(const std::vector<LogStatus>& logs, std::vector<NodeId> LogSt
   });
 }
 
-std::string_view get_node_state(const NodeInfo& node, const std::vector<LogStatus>& logs) {
-  if (node.is_draining && !may_store_segments(logs, node.id)) {
+std::string_view get_node_state(const NodeInfo& node, const Placement& placement,
+                                const std::vector<LogStatus>& logs) {
+  if (node.is_draining && !may_store_segments(logs, node.id) &&
+      placement.get_owned_tiles(node.id).none()) {
     return "drained";
   }
   if (!node.is_up) {
@@ -60,13 +62,14 @@ void append_packet_counts(const LogTail& tail, json::object& output) {
   }
 }
 
-json::object describe_node(const NodeInfo& node, const std::vector<LogStatus>& logs,
-                           const NodeReports& reports) {
+json::object describe_node(const NodeInfo& node, const Placement& placement,
+                           const std::vector<LogStatus>& logs, const NodeReports& reports) {
   json::object output{{"id", node.id},
                       {"http_address", node.http_address},
-                      {"state", get_node_state(node, logs)},
+                      {"state", get_node_state(node, placement, logs)},
                       {"safe_to_stop", !may_list_node(logs, &LogStatus::critical_nodes, node.id)},
-                      {"weight", node.weight}};
+                      {"weight", node.weight},
+                      {"capacity_percent", node.capacity_percent}};
   if (const auto report = reports.find(node.id); report != reports.end()) {
     for (const auto& [key, value] : report->second) {
       output[key] = value;
@@ -131,7 +134,7 @@ json::object describe_cluster(std::uint64_t cluster_id, const Placement& placeme
   bool is_healthy = true;
   json::array nodes;
   for (const NodeInfo& node : placement.nodes) {
-    json::object status = describe_node(node, logs, reports);
+    json::object status = describe_node(node, placement, logs, reports);
     is_healthy &= status["state"] == "drained" || (node.is_up && status["problem"].is_null());
     nodes.emplace_back(std::move(status));
   }

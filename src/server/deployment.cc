@@ -105,7 +105,7 @@ class DeploymentWriter {
 
     node_template_.cluster.initial_node_count = options_.hosts.size();
     node_template_.cluster.initial_feed_count = options_.feed_count;
-    node_template_.cluster.weight = 0;  // Machines differ, so each node measures its own.
+    node_template_.cluster.weight = 0;  // Machines differ, so each node counts its processors.
     HostList etcd_hosts = options_.etcd_hosts;
     if (etcd_hosts.empty()) {
       etcd_hosts = options_.hosts;

@@ -7,7 +7,6 @@
 
 #include "anonymize/key.h"
 #include "cluster/cluster_view.h"
-#include "cluster/node_weight.h"
 #include "common/process.h"
 #include "evaluate/evaluator.h"
 #include "explore/audit_log.h"
@@ -44,7 +43,7 @@ NodeConfig resolve_defaults(NodeConfig config) {
     config.io_thread_count = std::clamp(cpu_count / 2, 1U, 8U);
   }
   if (config.cluster.weight == 0) {
-    config.cluster.weight = measure_node_weight(config.worker_thread_count);
+    config.cluster.weight = kDefaultNodeWeight * std::min(config.worker_thread_count, cpu_count);
   }
   return config;
 }

@@ -42,6 +42,8 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"initial_feed_count", IntegerField{&cluster.initial_feed_count, 1, kMaxFeedCount}},
       {"weight", IntegerField{&cluster.weight, 0, 100'000}},
       {"dedicated_feeds", &cluster.dedicated_feeds},
+      {"preferred_feeds", &cluster.preferred_feeds},
+      {"balance_interval", &cluster.balance_interval},
       {"http_address", &cluster.http_address},
       {"rpc_address", &cluster.rpc_address},
       {"listen_host", &config.listen_host},

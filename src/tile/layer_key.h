@@ -39,6 +39,10 @@ inline void append_key(std::vector<LayerKey>& keys, const LayerKey& key) {
   return (tiles & ~superset).none();
 }
 
+[[nodiscard]] inline std::uint64_t estimate_packet_count(const LayerKey& key) {
+  return key.range.size() * key.tiles.count() / kTileCount;
+}
+
 // Returns the windows of kSplitLevel that lie inside `range`.
 [[nodiscard]] constexpr OffsetRange get_whole_windows(OffsetRange range) {
   const std::uint64_t begin = round_up(range.begin, get_window_size(kSplitLevel));

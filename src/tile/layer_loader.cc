@@ -35,7 +35,9 @@ struct LayerLoader::Load {
   Priority priority = Priority::kQuery;
   bool keeps_layers = false;
   std::uint64_t max_concurrency = kMaxConcurrentSteps;
+  KeyPredicate is_needed = [](const LayerKey&) { return true; };
   std::vector<LayerPtr> layers;
+  std::vector<LayerKey> missing_windows;  // The split windows among the scans.
 
   // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
   // scans the log.
@@ -49,8 +51,7 @@ struct LayerLoader::Load {
 
   void add_step(KeyedLayer step) {
     ++step_count;
-    max_step_packet_count = std::max(max_step_packet_count,
-                                     step.key.range.size() * step.key.tiles.count() / kTileCount);
+    max_step_packet_count = std::max(max_step_packet_count, estimate_packet_count(step.key));
     feeds[step.key.feed].pending.push_back(std::move(step));
   }
 
@@ -70,34 +71,43 @@ struct LayerLoader::Load {
 
 LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
                          LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
-                         ScanClient& scans)
+                         HandoffClient& handoffs, ScanClient& scans)
     : context_(context),
       store_(store),
       tails_(tails),
       deliveries_(deliveries),
       compactor_(compactor),
+      handoffs_(handoffs),
       scans_(scans),
       scan_capacity_(get_scan_capacity(config, context.memory)) {}
 
 Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKey> keys,
                                                              Priority priority) {
-  Load load{.priority = priority, .keeps_layers = true};
-  for (const LayerKey& key : keys) {
-    plan_key(key, load);
+  Load load = plan_load(keys, priority);
+  if (co_await handoffs_.copy_layers(std::move(load.missing_windows), priority)) {
+    load = plan_load(keys, priority);
   }
   TRAFMAT_CO_TRY(co_await run_load(load));
   std::erase_if(load.layers, [](const LayerPtr& layer) { return layer->empty(); });
   co_return std::move(load.layers);
 }
 
-Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys) {
-  Load load{.max_concurrency = get_prefetch_concurrency(keys.size(), store_.get_owned_tiles())};
-  for (const LayerKey& key : keys) {
-    for (const LayerKey& gap : store_.find_cover(key).gaps) {
-      plan_scans(gap, load);
-    }
+Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed) {
+  Load load{.max_concurrency = get_prefetch_concurrency(keys.size(), store_.get_owned_tiles()),
+            .is_needed = std::move(is_needed)};
+  co_await handoffs_.copy_layers(store_.find_gaps(keys), load.priority);
+  for (const LayerKey& gap : store_.find_gaps(keys)) {
+    plan_scans(gap, load);
   }
   co_return co_await run_load(load);
+}
+
+LayerLoader::Load LayerLoader::plan_load(const std::vector<LayerKey>& keys, Priority priority) {
+  Load load{.priority = priority, .keeps_layers = true};
+  for (const LayerKey& key : keys) {
+    plan_key(key, load);
+  }
+  return load;
 }
 
 void LayerLoader::plan_key(const LayerKey& key, Load& load) {
@@ -131,6 +141,7 @@ void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
     }
   }
   for (const LayerKey& key : uncached_keys) {
+    load.missing_windows.push_back(key);
     plan_scans(key, load);
   }
 }
@@ -164,8 +175,7 @@ Task<Status> LayerLoader::run_steps(Load& load) {
     // cached.
     const KeyedLayer step = std::move(feed->pending.back());
     feed->pending.pop_back();
-    // A prefetch skips the tiles that have moved away since it was planned.
-    if (!load.keeps_layers && !is_subset(step.key.tiles, store_.get_owned_tiles())) {
+    if (!load.is_needed(step.key)) {
       continue;
     }
     ++feed->running_count;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "tile/compactor.h"
 #include "tile/delivery_cache.h"
+#include "tile/handoff_client.h"
 #include "tile/layer_single_flight.h"
 #include "tile/layer_store.h"
 #include "tile/scan_client.h"
@@ -11,22 +13,27 @@
 namespace trafmat {
 
 // Produces the layers of any keys: from the store or the delivery cache where possible, otherwise
-// from the log, and then stores them. Confined to the executor of `compactor`.
+// from their previous owner or the log, and then stores them. Confined to the executor of
+// `compactor`.
 class LayerLoader {
  public:
+  using KeyPredicate = std::function<bool(const LayerKey&)>;
+
   LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
               LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
-              ScanClient& scans);
+              HandoffClient& handoffs, ScanClient& scans);
 
   // Returns non-empty layers whose sum is that of the matrices of `keys`.
   Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority);
 
   // Stores the missing parts of `keys`, which consist of split windows, without pinning them.
-  Task<Status> prefetch_layers(std::vector<LayerKey> keys);
+  // Skips a scan unless `is_needed` still holds when its turn comes.
+  Task<Status> prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
 
  private:
   struct Load;
 
+  [[nodiscard]] Load plan_load(const std::vector<LayerKey>& keys, Priority priority);
   void plan_key(const LayerKey& key, Load& load);
   void plan_gap(const LayerKey& gap, Load& load) const;
   void plan_scans(const LayerKey& gap, Load& load) const;
@@ -40,6 +47,7 @@ class LayerLoader {
   LayerStore& tails_;  // Caches the ranges after the last whole window of kSplitLevel.
   DeliveryCache& deliveries_;
   Compactor& compactor_;
+  HandoffClient& handoffs_;
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;
 

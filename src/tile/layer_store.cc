@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -139,6 +140,14 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
   return cover;
 }
 
+std::vector<LayerKey> LayerStore::find_gaps(const std::vector<LayerKey>& keys) {
+  std::vector<LayerKey> gaps;
+  for (const LayerKey& key : keys) {
+    std::ranges::copy(find_cover(key).gaps, std::back_inserter(gaps));
+  }
+  return gaps;
+}
+
 LayerPtr LayerStore::find_layer(const LayerKey& key) {
   const std::lock_guard lock(mutex_);
   Hierarchy* const hierarchy = find_hierarchy(key);
@@ -155,6 +164,24 @@ std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
     return std::nullopt;
   }
   return hierarchy->plan_merge(key.range, get_reuse_expiry_time());
+}
+
+std::vector<LayerKey> LayerStore::list_foreign_keys() {
+  std::vector<LayerKey> keys;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, feed] : feeds_) {
+    for (const Partition& partition : feed.partitions) {
+      if (partition.tiles == owned_tiles_) {
+        continue;
+      }
+      for (const auto& [range, entry] : partition.hierarchy.get_entries()) {
+        if (is_required(feed, partition, range)) {
+          keys.push_back({id, range, partition.tiles});
+        }
+      }
+    }
+  }
+  return keys;
 }
 
 void LayerStore::evict_expired_layers(TimePoint now) {
@@ -224,6 +251,17 @@ LayerPtr LayerStore::remove_layer(Hierarchy& hierarchy, OffsetRange range) {
   return layer;
 }
 
+bool LayerStore::is_required(const Feed& feed, const Partition& partition,
+                             OffsetRange range) const {
+  if (range.begin < get_newest_window_begin(feed.valid_end, kMaxLevel) ||
+      partition.hierarchy.is_superseded(range) || (partition.tiles & owned_tiles_).none()) {
+    return false;
+  }
+  const auto owned = std::ranges::find(feed.partitions, owned_tiles_, &Partition::tiles);
+  return owned == feed.partitions.end() || &*owned == &partition ||
+         !owned->hierarchy.is_superseded(range);
+}
+
 TimePoint LayerStore::get_reuse_expiry_time() const {
   return Clock::now() + std::min(kReuseTimeout, config_.cache_timeout);
 }
@@ -233,7 +271,8 @@ std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers(
   std::vector<EvictionCandidate> candidates;
   for (auto& [id, feed] : feeds_) {
     const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
-    for (auto& [tiles, hierarchy] : feed.partitions) {
+    for (Partition& partition : feed.partitions) {
+      auto& [tiles, hierarchy] = partition;
       const bool has_owned_tiles = (tiles & owned_tiles_).any();
       for (const auto& [range, entry] : hierarchy.get_entries()) {
         if (entry.expiry_time > max_expiry_time || entry.layer.use_count() > 1) {
@@ -241,7 +280,7 @@ std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers(
         }
         EvictionCandidate candidate{&hierarchy, range, entry.expiry_time};
         if (has_owned_tiles && range.begin >= required_begin) {
-          if (!hierarchy.is_superseded(range)) {
+          if (is_required(feed, partition, range)) {
             continue;
           }
           const OffsetRange parent = *hierarchy.find_parent_window(range);

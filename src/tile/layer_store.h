@@ -48,11 +48,16 @@ class LayerStore {
   void erase_layer(const LayerKey& key);
 
   [[nodiscard]] LayerCover find_cover(const LayerKey& key);
+  // Returns the gaps in the covers of `keys`.
+  [[nodiscard]] std::vector<LayerKey> find_gaps(const std::vector<LayerKey>& keys);
   // Returns the layer of exactly `key`, or null.
   [[nodiscard]] LayerPtr find_layer(const LayerKey& key);
 
   // As Hierarchy::plan_merge. Only layers whose tiles are all owned are merged.
   [[nodiscard]] std::optional<Hierarchy::Merge> plan_merge(const LayerKey& key);
+
+  // Returns the keys of the required layers whose tiles are not exactly the owned ones.
+  [[nodiscard]] std::vector<LayerKey> list_foreign_keys();
 
   void evict_expired_layers(TimePoint now);
   // Evicts about `byte_count` bytes, or everything evictable.
@@ -79,6 +84,8 @@ class LayerStore {
   // These require mutex_. A removed layer is returned, to be freed after mutex_ is released.
   [[nodiscard]] Hierarchy* find_hierarchy(const LayerKey& key);
   [[nodiscard]] LayerPtr remove_layer(Hierarchy& hierarchy, OffsetRange range);
+  [[nodiscard]] bool is_required(const Feed& feed, const Partition& partition,
+                                 OffsetRange range) const;
 
   [[nodiscard]] std::vector<EvictionCandidate> list_evictable_layers(TimePoint max_expiry_time);
 

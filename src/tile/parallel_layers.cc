@@ -19,6 +19,21 @@ Task<Result<LayerPtr>> sum_in_parallel(WorkerPool& workers, Priority priority,
   co_return concatenate_layers(parts);
 }
 
+Task<Result<std::vector<LayerPtr>>> restrict_cover(WorkerPool& workers, Priority priority,
+                                                   LayerCover cover) {
+  if (!cover.gaps.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "valid_offset={} of feed={} is not held",
+                         cover.gaps.front().range.begin, cover.gaps.front().feed);
+  }
+  for (const auto& [key, layer] : cover.supersets) {
+    const SumOptions options{.tiles = key.tiles, .packs_result = layer->is_packed()};
+    TRAFMAT_CO_ASSIGN(LayerPtr restricted,
+                      co_await sum_in_parallel(workers, priority, {layer}, options));
+    cover.layers.push_back(std::move(restricted));
+  }
+  co_return std::move(cover.layers);
+}
+
 Task<Result<std::vector<LayerPtr>>> decode_in_parallel(WorkerPool& workers, Priority priority,
                                                        std::vector<SharedBytes> encoded_layers) {
   std::size_t byte_count = 0;

@@ -10,6 +10,7 @@
 #include "common/tile_set.h"
 #include "common/worker_pool.h"
 #include "matrix/key_range.h"
+#include "tile/layer_store.h"
 
 // Layer operations that run as short jobs on a WorkerPool. They accept packed layers.
 namespace trafmat {
@@ -57,6 +58,10 @@ struct SumOptions {
 // Fails only if a spill file is unreadable.
 Task<Result<LayerPtr>> sum_in_parallel(WorkerPool& workers, Priority priority,
                                        std::vector<LayerPtr> layers, SumOptions options = {});
+
+// Returns cover.layers and the restrictions of cover.supersets, or kNotFound if `cover` has a gap.
+Task<Result<std::vector<LayerPtr>>> restrict_cover(WorkerPool& workers, Priority priority,
+                                                   LayerCover cover);
 
 // Calls decode_layer for each of `encoded_layers`.
 Task<Result<std::vector<LayerPtr>>> decode_in_parallel(WorkerPool& workers, Priority priority,

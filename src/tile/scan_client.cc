@@ -1,7 +1,6 @@
 #include "tile/scan_client.h"
 
 #include <algorithm>
-#include <chrono>
 
 #include "protocol/conversions.h"
 #include "tile/parallel_layers.h"
@@ -9,19 +8,6 @@
 #include "tile/tile_protocol.h"
 
 namespace trafmat {
-namespace {
-
-constexpr std::chrono::seconds kScanTimeout(10);
-// For this long after a move, a scan of moved tiles is assumed to be part of their rebuild.
-constexpr std::chrono::seconds kRebuildPeriod(60);
-
-}  // namespace
-
-void ScanClient::start(const Executor& executor) {
-  cluster_.subscribe(executor, [this](const PlacementPtr& placement) {
-    moves_.record_owners(placement->tile_owners, Clock::now());
-  });
-}
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
   const LayerKey shared_key = get_shared_key(key);
@@ -46,8 +32,7 @@ LayerKey ScanClient::get_shared_key(const LayerKey& key) const {
   if (get_whole_windows(key.range) != key.range) {
     return {key.feed, key.range, get_all_tiles()};
   }
-  return {key.feed, key.range,
-          moves_.find_moved_superset(key.tiles, Clock::now() - kRebuildPeriod)};
+  return {key.feed, key.range, moves_.find_moved_superset(key.tiles, Clock::now())};
 }
 
 Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& shared_key) {
@@ -67,8 +52,8 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& shar
   const bool leader_has_frames = std::erase(nodes, leader) > 0;
   // The leader comes last, because it already sends every frame of the feed three times. A rebuild
   // is the exception: its responses are small, leaders are spread evenly, and they cache frames.
-  const bool prefers_leader = !tiles.all() && leader_has_frames && leader_info != nullptr &&
-                              leader_info->dedicated_feeds.empty();
+  const bool prefers_leader =
+      !tiles.all() && leader_has_frames && leader_info != nullptr && !leader_info->is_dedicated();
   nodes.insert(prefers_leader ? nodes.begin() : nodes.end(), leader);
   co_return nodes;
 }
@@ -82,8 +67,10 @@ Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, const LayerKey& key
   if (!shared_tiles.all()) {
     request.set_shared_tiles(encode_tile_set(shared_tiles));
   }
-  const CallOptions options{.timeout = kScanTimeout, .connection_index = kScanConnectionIndex};
-  TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call(node, kTileScanMethod, request, options));
+  const CallOptions options{.timeout = config_.scanner_silence_timeout,
+                            .connection_index = kScanConnectionIndex};
+  TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call_while_responsive(node, kTileScanMethod,
+                                                                           request, options));
   TRAFMAT_CO_ASSIGN(
       const std::vector<LayerPtr> parts,
       co_await decode_in_parallel(workers_, priority, std::move(response.attachments)));

@@ -12,10 +12,9 @@ namespace trafmat {
 // Gets layers from the LogScanner of a node that has their frames. Confined to one executor.
 class ScanClient {
  public:
-  ScanClient(WorkerPool& workers, ClusterView& cluster, LogService& log)
-      : workers_(workers), cluster_(cluster), log_(log) {}
-
-  void start(const Executor& executor);
+  ScanClient(WorkerPool& workers, const TileConfig& config, ClusterView& cluster, LogService& log,
+             const TileMoves& moves)
+      : workers_(workers), config_(config), cluster_(cluster), log_(log), moves_(moves) {}
 
   // key.range must hold at most 2^kMaxScanLevel packets. Every node tries the replicas of a range
   // in the same order, so one scan serves them all.
@@ -29,9 +28,10 @@ class ScanClient {
                                       Priority priority);
 
   WorkerPool& workers_;
+  const TileConfig& config_;
   ClusterView& cluster_;
   LogService& log_;
-  TileMoves moves_;
+  const TileMoves& moves_;
 };
 
 }  // namespace trafmat

@@ -33,6 +33,9 @@ struct TileConfig {
   Duration scan_cache_timeout = std::chrono::seconds(1);
   // Scans of moved tiles stay longer, because the new owners rebuild at different speeds.
   Duration rebuild_cache_timeout = std::chrono::seconds(5);
+  // After a move, layers keep their tile sets for this long, so that new owners can copy the last
+  // ones.
+  Duration repartition_delay = std::chrono::seconds(2);
 
   // In a larger cluster, deliveries of up to max_relayed_bytes pass through a relay. Sending more
   // bytes twice would cost more than the writes that it saves.
@@ -49,6 +52,8 @@ struct TileConfig {
   Duration follower_frame_timeout = std::chrono::milliseconds(1500);
   // An owner reads the log if a committed window does not arrive within this time.
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
+  // A scan may take any time, but its node must answer pings within this time.
+  Duration scanner_silence_timeout = std::chrono::seconds(8);
   // acquire_layers waits this long for pending merges, whose results are cheaper to evaluate.
   Duration merge_wait_timeout = std::chrono::milliseconds(300);
 };

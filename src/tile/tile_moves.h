@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "cluster/placement.h"
@@ -8,19 +9,31 @@
 
 namespace trafmat {
 
-// Records when each tile last changed its owner. Not thread-safe.
+// Records the tiles that moved within kPeriod or are planned to move. Not thread-safe.
 class TileMoves {
  public:
-  // `tile_owners` is empty or has kTileCount entries. The first assignment is not a move.
-  void record_owners(const std::vector<NodeId>& tile_owners, TimePoint now);
+  static constexpr Duration kPeriod = std::chrono::seconds(60);
+
+  // The first assignment of the tiles is not a move.
+  void record_placement(const PlacementPtr& placement, TimePoint now);
 
   // Returns `tiles` and all tiles that moved with or after one of them. Returns every tile unless
-  // each of `tiles` moved after `min_time`.
-  [[nodiscard]] TileSet find_moved_superset(const TileSet& tiles, TimePoint min_time) const;
+  // each of `tiles` moved.
+  [[nodiscard]] TileSet find_moved_superset(const TileSet& tiles, TimePoint now) const;
+
+  // Divides `tiles` among the nodes that they come from. Returns nothing unless each of them moved
+  // from a node that was up then and is up now.
+  [[nodiscard]] std::map<NodeId, TileSet> find_donors(const TileSet& tiles, TimePoint now) const;
 
  private:
-  std::vector<NodeId> tile_owners_;
-  std::vector<TimePoint> move_times_ = std::vector(kTileCount, TimePoint::min());
+  struct Move {
+    TimePoint time;
+    NodeId donor = kNoNode;  // Unless it was down.
+    TileSet tiles;           // Those that have not moved again.
+  };
+
+  PlacementPtr placement_ = std::make_shared<const Placement>();
+  std::vector<Move> moves_;  // Oldest first.
 };
 
 }  // namespace trafmat

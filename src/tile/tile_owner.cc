@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <utility>
 
 #include "block/layer_codec.h"
@@ -54,11 +55,8 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
                                             [this](RpcRequest<wire::TileDeliveryRequest> request) {
                                               return handle_delivery(std::move(request));
                                             });
-}
-
-void TileOwner::start() {
-  cluster_.subscribe(executor_,
-                     [this](const PlacementPtr& placement) { apply_placement(*placement); });
+  cluster.get_rpc_server().register_handler(kRequiredRangesMethod, executor_,
+                                            [this](const auto&) { return list_required_ranges(); });
 }
 
 Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet tiles,
@@ -161,6 +159,23 @@ bool TileOwner::is_delivery_pending(const LayerKey& key) {
          !store_.find_cover({key.feed, windows, key.tiles}).gaps.empty();
 }
 
+Cut TileOwner::get_required_ranges() const {
+  Cut ranges;
+  for (const auto& [feed, end] : delivered_ends_) {
+    ranges.push_back({feed, {get_newest_window_begin(end, kMaxLevel), end}});
+  }
+  return ranges;
+}
+
+Task<RpcResult<wire::Cut>> TileOwner::list_required_ranges() const {
+  co_return to_wire(get_required_ranges());
+}
+
+bool TileOwner::is_required(const LayerKey& key) const {
+  return is_subset(key.tiles, store_.get_owned_tiles()) &&
+         key.range.begin >= get_newest_window_begin(delivered_ends_.at(key.feed), kMaxLevel);
+}
+
 void TileOwner::request_rebuild() {
   needs_rebuild_ = true;
   if (!is_rebuilding_.exchange(true)) {
@@ -175,11 +190,11 @@ Task<> TileOwner::rebuild_required_windows() {
     needs_rebuild_ = false;
     std::vector<LayerKey> keys;
     keys.reserve(delivered_ends_.size());
-    for (const auto& [feed, end] : delivered_ends_) {
-      keys.push_back(
-          {feed, {get_newest_window_begin(end, kMaxLevel), end}, store_.get_owned_tiles()});
+    for (const auto& [feed, range] : get_required_ranges()) {
+      keys.push_back({feed, range, store_.get_owned_tiles()});
     }
-    const Status status = co_await loader_.prefetch_layers(std::move(keys));
+    const Status status = co_await loader_.prefetch_layers(
+        std::move(keys), std::bind_front(&TileOwner::is_required, this));
     if (!status.ok()) {
       // The delay grows with each failure, so a lasting failure is reported only a few times.
       spdlog::log(delay < kMaxRebuildDelay ? spdlog::level::info : spdlog::level::debug,
@@ -187,6 +202,7 @@ Task<> TileOwner::rebuild_required_windows() {
       // Without memory or spill space, another pass would only drop the layers again.
       needs_rebuild_ = needs_rebuild_ || status.error().code != ErrorCode::kDiskFull;
     }
+    repartitioner_.request_pass();
     delay = status.ok() ? kMinRebuildDelay : std::min(2 * delay, kMaxRebuildDelay);
   }
   is_rebuilding_ = false;

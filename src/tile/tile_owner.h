@@ -10,6 +10,7 @@
 #include "common/notifier.h"
 #include "tile/compactor.h"
 #include "tile/layer_loader.h"
+#include "tile/repartitioner.h"
 #include "tile/tile_protocol.h"
 
 namespace trafmat {
@@ -22,7 +23,7 @@ class TileOwner {
             ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
             Compactor& compactor, LayerLoader& loader);
 
-  void start();
+  void apply_placement(const Placement& placement);
 
   // As LayerSource::acquire_layers.
   Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles, Priority priority);
@@ -38,10 +39,14 @@ class TileOwner {
   void record_delivery(FeedId feed, OffsetRange range);
   // As record_delivery, but rebuilds the missing windows before `range` instead of awaiting them.
   void advance_feed(FeedId feed, OffsetRange range);
-  void apply_placement(const Placement& placement);
 
   // Whether the last whole window of `key` is still on its way from the leader.
   [[nodiscard]] bool is_delivery_pending(const LayerKey& key);
+
+  // Returns the open and the newest sealed window of kMaxLevel, as far as they were delivered.
+  [[nodiscard]] Cut get_required_ranges() const;
+  Task<RpcResult<wire::Cut>> list_required_ranges() const;
+  [[nodiscard]] bool is_required(const LayerKey& key) const;
 
   void request_rebuild();
   Task<> rebuild_required_windows();
@@ -54,6 +59,7 @@ class TileOwner {
   DeliveryCache& deliveries_;
   Compactor& compactor_;
   LayerLoader& loader_;
+  Repartitioner repartitioner_{context_, config_, executor_, store_, compactor_};
 
   std::map<FeedId, std::uint64_t> delivered_ends_;
   // The begins of the windows that arrived before one of their predecessors.

@@ -25,4 +25,10 @@ inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileS
 inline constexpr RpcMethod<wire::TileRelayRequest, wire::TileDeliveryResponse> kTileRelayMethod{
     "tile.relay", TrafficClass::kBulk};
 
+inline constexpr RpcMethod<wire::TileHandoffRequest, wire::TileHandoffResponse> kTileHandoffMethod{
+    "tile.hand_off", TrafficClass::kBulk};
+
+inline constexpr RpcMethod<wire::RequiredRangesRequest, wire::Cut> kRequiredRangesMethod{
+    "tile.list_required_ranges", TrafficClass::kControl};
+
 }  // namespace trafmat

@@ -1,10 +1,13 @@
 #include "tile/tile_service.h"
 
 #include <chrono>
+#include <functional>
 #include <utility>
 
 #include "tile/distributor.h"
+#include "tile/handoff_server.h"
 #include "tile/log_scanner.h"
+#include "tile/move_preparer.h"
 #include "tile/tile_owner.h"
 
 namespace trafmat {
@@ -28,9 +31,10 @@ std::size_t get_store_limit_bytes(const TileConfig& config, const MemoryBudget& 
 }  // namespace
 
 struct TileService::Components {
-  Components(ServiceContext& service_context, TileConfig tile_config, ClusterView& cluster,
+  Components(ServiceContext& service_context, TileConfig tile_config, ClusterView& cluster_view,
              LogService& log)
       : context(service_context),
+        cluster(cluster_view),
         config(std::move(tile_config)),
         executor(context.runtime.get_next_executor()),
         scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
@@ -47,14 +51,23 @@ struct TileService::Components {
                                .cache_timeout = config.layer_cache_timeout}),
         distributor(context, config, cluster, log, scan_cache),
         scanner(context, config, cluster.get_rpc_server(), log, scan_cache, rebuild_cache),
-        scan_client(context.workers, cluster, log),
+        handoff_server(context, config, cluster.get_rpc_server(), store, deliveries),
+        scan_client(context.workers, config, cluster, log, moves),
         compactor(context, config, executor, store),
-        loader(context, config, store, tails, deliveries, compactor, scan_client),
+        handoff_client(context, config, cluster, moves, compactor),
+        preparer(executor, cluster, store, handoff_client),
+        loader(context, config, store, tails, deliveries, compactor, handoff_client, scan_client),
         owner(context, config, executor, cluster, store, deliveries, compactor, loader) {}
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
            tails.get_memory_bytes() + deliveries.get_memory_bytes() + store.get_memory_bytes();
+  }
+
+  void apply_placement(const PlacementPtr& placement) {
+    moves.record_placement(placement, Clock::now());
+    owner.apply_placement(*placement);
+    preparer.apply_placement(*placement);
   }
 
   Task<> run_maintenance() {
@@ -80,8 +93,9 @@ struct TileService::Components {
   }
 
   ServiceContext& context;
+  ClusterView& cluster;
   const TileConfig config;
-  const Executor executor;  // Of `compactor`, `loader` and `owner`.
+  const Executor executor;  // Of `moves` and the members after it.
   // These five are reclaimed in this order.
   LayerStore scan_cache;
   LayerStore rebuild_cache;
@@ -90,8 +104,12 @@ struct TileService::Components {
   LayerStore store;
   Distributor distributor;
   LogScanner scanner;
+  HandoffServer handoff_server;
+  TileMoves moves;
   ScanClient scan_client;
   Compactor compactor;
+  HandoffClient handoff_client;
+  MovePreparer preparer;
   LayerLoader loader;
   TileOwner owner;
 };
@@ -104,8 +122,8 @@ TileService::~TileService() = default;
 
 void TileService::start() {
   components_->distributor.start();
-  components_->scan_client.start(components_->executor);
-  components_->owner.start();
+  components_->cluster.subscribe(components_->executor,
+                                 std::bind_front(&Components::apply_placement, components_.get()));
   spawn_task(components_->executor, components_->run_maintenance());
 }
 

@@ -6,6 +6,8 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(30);
+// Grows with each attempt, so that a cluster that is slow everywhere still answers.
+constexpr Duration kSilenceTimeout = std::chrono::milliseconds(750);
 constexpr int kMaxConnectionAttempts = 3;
 constexpr int kMaxRecordedIncorrectAnswers = 10;
 
@@ -21,8 +23,8 @@ Task<Result<std::string>> QuerySession::fetch_body(std::string target) {
   const HttpClientRequest request{.target = std::move(target),
                                   .headers = make_authorization_headers(token_)};
   for (int attempt = 1;; ++attempt) {
-    Result<HttpClientResponse> response =
-        co_await connection_.execute_request(request, kRequestTimeout);
+    Result<HttpClientResponse> response = co_await connection_.wait_while_responsive(
+        connection_.execute_request(request, kRequestTimeout), attempt * attempt * kSilenceTimeout);
     if (response && response->status == 200) {
       co_return std::move(response->body);
     }

@@ -31,7 +31,7 @@ struct ReceivedAnswer {
 };
 
 // One analyst connection, with one request at a time. Successive sessions use successive nodes and
-// tokens. A request whose connection fails is repeated on the next node; a refusal is not repeated.
+// tokens. A request whose node fails or goes silent is repeated on the next node; a refusal is not.
 class QuerySession {
  public:
   explicit QuerySession(DriverState& state);

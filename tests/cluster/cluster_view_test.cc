@@ -4,6 +4,8 @@
 #include <google/protobuf/wrappers.pb.h>
 
 #include <atomic>
+#include <boost/asio/post.hpp>
+#include <future>
 
 #include "common/future.h"
 #include "support/test_cluster.h"
@@ -70,6 +72,36 @@ TEST(ClusterViewTest, CallsReachLocalAndRemoteNodes) {
             ErrorCode::kUnavailable);
   EXPECT_EQ(node.run_blocking(node.view.call(0, kHangMethod, {}, {.timeout = 10ms})).error().code,
             ErrorCode::kTimeout);
+}
+
+TEST(ClusterViewTest, MonitoredCallFailsWhenItsConnectionGoesSilent) {
+  TestCluster cluster({.node_count = 2, .create_services = register_test_methods});
+  // Heartbeats use the control loop, so the node stays up.
+  std::promise<void> resume;
+  const std::shared_future<void> resumed = resume.get_future();
+  for (int index = 0; index < 16; ++index) {
+    asio::post(cluster.get_node(1).context.runtime.get_next_executor(),
+               [resumed] { resumed.wait(); });
+  }
+  TestNode& node = cluster.get_node(0);
+  EXPECT_FALSE(
+      node.run_blocking(node.view.call_while_responsive(1, kHangMethod, {}, {.timeout = 100ms}))
+          .ok());
+}
+
+TEST(ClusterViewTest, TilesLeaveANodeWhoseWorkersAreBusy) {
+  TestCluster cluster(
+      {.adjust_config = [](auto&, auto& config) { config.balance_interval = 20ms; }});
+  std::promise<void> resume;
+  const std::shared_future<void> resumed = resume.get_future();
+  WorkerPool& workers = cluster.get_node(1).context.workers;
+  for (std::size_t index = 0; index < workers.get_thread_count(); ++index) {
+    workers.post(Priority::kQuery, [resumed] { resumed.wait(); });
+  }
+  EXPECT_TRUE(wait_until([&] {
+    const PlacementPtr placement = cluster.get_node(0).view.get_placement();
+    return placement->is_node_up(1) && placement->get_owned_tiles(1).count() < kTileCount / 10;
+  }));
 }
 
 TEST(ClusterViewTest, CrashedNodeLosesItsRolesAndRegainsItsTiles) {
@@ -139,7 +171,7 @@ TEST(ClusterViewTest, NodeIsReplacedByAddingDrainingAndRemoving) {
   cluster.start_node(7);
   EXPECT_EQ(cluster.wait_until_converged()->get_owned_tiles(7).count(), kTileCount / 4);
   ASSERT_OK(node.run_blocking(node.view.set_node_draining(1, true)));
-  EXPECT_TRUE(node.view.get_placement()->get_owned_tiles(1).none());
+  EXPECT_TRUE(cluster.wait_until_converged()->get_owned_tiles(1).none());
   EXPECT_EQ(node.run_blocking(node.view.remove_node(1)).error().code, ErrorCode::kConflict);
 
   cluster.stop_node(1);

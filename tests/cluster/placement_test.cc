@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "cluster/formed_placement.h"
 #include "cluster/placement_changes.h"
 #include "cluster/placement_codec.h"
 #include "cluster/role_assignment.h"
@@ -11,16 +12,6 @@
 
 namespace trafmat {
 namespace {
-
-Placement create_formed_placement(const std::vector<std::uint32_t>& weights,
-                                  std::uint32_t feed_count) {
-  Placement placement = create_initial_placement(weights.size(), feed_count);
-  for (NodeId id = 0; id < weights.size(); ++id) {
-    apply_node_join(placement, {.id = id, .incarnation = 1, .weight = weights[id]});
-  }
-  assign_roles(placement);
-  return placement;
-}
 
 std::size_t count_moved_tiles(const Placement& before, const Placement& after) {
   std::size_t moved_count = 0;
@@ -59,11 +50,13 @@ void expect_balanced_roles(const Placement& placement) {
   const std::vector<NodeId> eligible = placement.get_eligible_nodes();
   const auto tiles_by_owner = placement.get_tiles_by_owner();
   ASSERT_EQ(tiles_by_owner.size(), eligible.size());
-  for (const NodeId donor : eligible) {
-    for (const NodeId receiver : eligible) {
-      ASSERT_LE(tiles_by_owner.at(donor).count() * placement.find_node(receiver)->weight,
-                (tiles_by_owner.at(receiver).count() + 1) * placement.find_node(donor)->weight);
-    }
+  double total_capacity = 0;
+  for (const NodeId node : eligible) {
+    total_capacity += placement.find_node(node)->get_capacity();
+  }
+  for (const NodeId node : eligible) {
+    const double share = kTileCount * placement.find_node(node)->get_capacity() / total_capacity;
+    ASSERT_NEAR(tiles_by_owner.at(node).count(), share, 0.1 * share + 1);
   }
   for (const FeedInfo& feed : placement.feeds) {
     ASSERT_THAT(eligible, testing::Contains(feed.leader));
@@ -75,7 +68,7 @@ TEST(PlacementTest, DedicatedNodeLeadsOnlyItsFeedsWhileOtherNodesAreUp) {
   Placement placement = create_formed_placement({100, 100}, 4);
   const NodeInfo dedicated_node{.id = 2, .incarnation = 1, .dedicated_feeds = {3}};
   apply_node_join(placement, dedicated_node);
-  assign_roles(placement);
+  complete_assignment(placement);
   EXPECT_EQ(placement.get_log_leader(3), 2U);
   EXPECT_EQ(std::ranges::count(placement.feeds, 2U, &FeedInfo::leader), 1);
   EXPECT_TRUE(placement.get_owned_tiles(2).none());
@@ -83,13 +76,13 @@ TEST(PlacementTest, DedicatedNodeLeadsOnlyItsFeedsWhileOtherNodesAreUp) {
             dedicated_node.dedicated_feeds);
 
   placement.nodes[2].is_up = false;
-  assign_roles(placement);
+  complete_assignment(placement);
   EXPECT_LT(placement.get_log_leader(3), 2U);
 
   for (NodeInfo& node : placement.nodes) {
     node.is_up = node.id == 2;
   }
-  assign_roles(placement);
+  complete_assignment(placement);
   EXPECT_EQ(std::ranges::count(placement.feeds, 2U, &FeedInfo::leader), 4);
   EXPECT_TRUE(placement.get_owned_tiles(2).all());
 }
@@ -101,8 +94,15 @@ TEST(PlacementTest, RandomChangesKeepRolesBalancedStableAndEncodable) {
     SCOPED_TRACE(step);
     apply_random_change(placement, random);
     assign_roles(placement);
+    Placement completed = placement;
+    complete_assignment(completed);
     if (!placement.get_eligible_nodes().empty()) {
-      expect_balanced_roles(placement);
+      expect_balanced_roles(completed);
+      ASSERT_THAT(placement.tile_owners,
+                  testing::Each(testing::AnyOfArray(placement.get_up_nodes())));
+    }
+    if (random() % 2 == 0) {
+      placement = completed;
     }
     Placement copy = decode_placement(encode_placement(placement)).value();
     assign_roles(copy);
@@ -115,7 +115,7 @@ TEST(PlacementTest, NoRoleIsAssignedBeforeFormation) {
   apply_node_join(placement, {.id = 0});
   apply_node_join(placement, {.id = 1});
   apply_startup_timeout(placement);
-  assign_roles(placement);
+  complete_assignment(placement);
   EXPECT_FALSE(placement.is_formed());
   EXPECT_EQ(placement.get_log_leader(0), kNoNode);
 
@@ -135,7 +135,7 @@ TEST(PlacementTest, OnlyTheTilesOfAFailedOrAddedNodeMove) {
   const Placement initial = create_formed_placement(std::vector<std::uint32_t>(400, 100), 64);
   Placement degraded = initial;
   degraded.find_node(17)->is_up = false;
-  assign_roles(degraded);
+  complete_assignment(degraded);
   EXPECT_EQ(count_moved_tiles(initial, degraded), initial.get_owned_tiles(17).count());
   for (const FeedInfo& feed : initial.feeds) {
     EXPECT_EQ(degraded.get_log_leader(feed.id) == feed.leader, feed.leader != 17);
@@ -143,10 +143,53 @@ TEST(PlacementTest, OnlyTheTilesOfAFailedOrAddedNodeMove) {
 
   Placement grown = initial;
   apply_node_join(grown, {.id = 400});
-  assign_roles(grown);
+  complete_assignment(grown);
   EXPECT_EQ(count_moved_tiles(initial, grown), 10U);
   EXPECT_EQ(grown.get_owned_tiles(400).count(), 10U);
   EXPECT_EQ(grown.feeds, initial.feeds);
+}
+
+TEST(PlacementTest, FailureAffectsTenNodesAndPlansNoFurtherMove) {
+  Placement placement = create_formed_placement(std::vector<std::uint32_t>(30, 100), 64);
+  const auto initial_tiles = placement.get_tiles_by_owner();
+  placement.find_node(7)->is_up = false;
+  assign_roles(placement);
+  EXPECT_TRUE(placement.planned_tiles.empty());
+  EXPECT_EQ(std::ranges::count_if(
+                placement.get_tiles_by_owner(),
+                [&](const auto& entry) { return entry.second != initial_tiles.at(entry.first); }),
+            10);
+}
+
+TEST(PlacementTest, ReturningNodeGetsItsTilesAndPreferredFeedsOnlyOncePrepared) {
+  Placement placement = create_formed_placement({100, 100, 100, 100}, 8);
+  placement.find_node(1)->preferred_feeds = {2, 3, 4};
+  complete_assignment(placement);
+  const TileSet tiles = placement.get_owned_tiles(1);
+  for (const bool is_up : {false, true}) {
+    placement.find_node(1)->is_up = is_up;
+    assign_roles(placement);
+    EXPECT_TRUE(placement.get_owned_tiles(1).none());
+    EXPECT_EQ(std::ranges::count(placement.feeds, 1, &FeedInfo::leader), 0);
+  }
+  EXPECT_EQ(placement.get_planned_tiles(1), tiles);
+  complete_assignment(placement);
+  EXPECT_EQ(placement.get_owned_tiles(1), tiles);
+  for (const FeedId feed : {2, 3, 4}) {
+    EXPECT_EQ(placement.get_log_leader(feed), 1U);
+  }
+}
+
+TEST(PlacementTest, FailureOfAReceiverCancelsItsMoves) {
+  const Placement initial = create_formed_placement({100, 100, 100}, 3);
+  Placement placement = initial;
+  apply_node_join(placement, {.id = 3});
+  assign_roles(placement);
+  ASSERT_FALSE(placement.planned_tiles.empty());
+  placement.find_node(3)->is_up = false;
+  assign_roles(placement);
+  EXPECT_TRUE(placement.planned_tiles.empty());
+  EXPECT_EQ(placement.tile_owners, initial.tile_owners);
 }
 
 TEST(PlacementTest, TilesReturnAfterOverlappingFailures) {
@@ -154,7 +197,7 @@ TEST(PlacementTest, TilesReturnAfterOverlappingFailures) {
   Placement placement = initial;
   for (const NodeId toggled : {1, 4, 2, 1, 2, 4}) {
     placement.find_node(toggled)->is_up = !placement.is_node_up(toggled);
-    assign_roles(placement);
+    complete_assignment(placement);
   }
   EXPECT_EQ(placement.tile_owners, initial.tile_owners);
   EXPECT_TRUE(placement.displaced_tiles.empty());
@@ -166,7 +209,7 @@ TEST(PlacementTest, DrainingNodeHoldsRolesIfNoOtherNodeIsUp) {
   for (const NodeId id : {0, 1, 2}) {
     placement.find_node(id)->is_up = false;
   }
-  assign_roles(placement);
+  complete_assignment(placement);
   EXPECT_TRUE(placement.get_owned_tiles(3).all());
   EXPECT_EQ(placement.get_log_leader(0), 3U);
 }
@@ -183,12 +226,14 @@ TEST(PlacementTest, InvalidFeedAndNodeChangesAreRefused) {
 
 TEST(PlacementTest, DecodingRefusesViolatedInvariants) {
   const wire::ClusterPlacement valid = encode_placement(create_formed_placement({100, 100}, 2));
-  std::vector<wire::ClusterPlacement> messages(5, valid);
+  std::vector<wire::ClusterPlacement> messages(7, valid);
   messages[0].mutable_tile_owners()->RemoveLast();
   messages[1].mutable_nodes(1)->set_id(0);
   messages[2].mutable_nodes(1)->set_weight(0);
   messages[3].mutable_feeds()->SwapElements(0, 1);
   (*messages[4].mutable_displaced_tiles())[kTileCount] = 0;
+  (*messages[5].mutable_planned_tiles())[kTileCount] = 0;
+  messages[6].mutable_nodes(1)->set_capacity_percent(0);
   for (const wire::ClusterPlacement& message : messages) {
     EXPECT_EQ(decode_placement(message).error().code, ErrorCode::kCorrupt);
   }

@@ -55,7 +55,11 @@ class HttpConnectionTest : public testing::TestWithParam<bool> {
         response.chunked(true);
       }
       response.keep_alive(request.target() != "/close-announced");
-      if (!error && request.target() != "/unanswered") {
+      health_check_count_ += request.target() == "/healthz" ? 1 : 0;
+      while (request.target() == "/slow" && health_check_count_ < 2) {
+        co_await sleep_for(10ms);
+      }
+      if (!error && !is_silent_ && request.target() != "/unanswered") {
         co_await http::async_write(stream, response, token);
       }
     }
@@ -81,10 +85,22 @@ class HttpConnectionTest : public testing::TestWithParam<bool> {
   HttpConnection connection_{""};
   std::atomic<int> opened_count_ = 0;
   std::atomic<int> closed_count_ = 0;
+  std::atomic<int> health_check_count_ = 0;
+  std::atomic<bool> is_silent_ = false;
 };
 
 INSTANTIATE_TEST_SUITE_P(Transports, HttpConnectionTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Tls" : "Tcp"; });
+
+TEST_P(HttpConnectionTest, WaitsForASlowRequestButNotForASilentServer) {
+  const auto execute_monitored = [&](Duration timeout) {
+    return runtime_.run_blocking(connection_.wait_while_responsive(
+        connection_.execute_request(make_request("/slow", "body"), kTimeout), timeout));
+  };
+  EXPECT_OK(execute_monitored(1s));
+  is_silent_ = true;
+  EXPECT_EQ(execute_monitored(20ms).error().code, ErrorCode::kUnavailable);
+}
 
 TEST_P(HttpConnectionTest, AcceptsAHeaderThatListsEveryFeed) {
   const auto response = execute_request("/large-header", "body");

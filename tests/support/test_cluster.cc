@@ -65,6 +65,7 @@ TestNode& TestCluster::start_node(NodeId id) {
   RpcServerConfig server_config{.listen_address =
                                     fmt::format("127.0.0.1:{}", state_->ports.first_port + id)};
   ClusterConfig config{.node_id = id,
+                       .balance_interval = {},  // Keeps placements independent of timing.
                        .etcd_endpoints = state_->etcd.get_endpoints(),
                        .key_fingerprint = options.key_fingerprint,
                        .initial_node_count = options.node_count,
@@ -102,7 +103,7 @@ PlacementPtr TestCluster::wait_until_converged() {
   const bool has_converged = wait_until([&] {
     placement = state_->nodes.begin()->second->view.get_placement();
     return placement->get_up_nodes().size() == state_->nodes.size() &&
-           std::ranges::all_of(state_->nodes, agrees);
+           placement->planned_tiles.empty() && std::ranges::all_of(state_->nodes, agrees);
   });
   TRAFMAT_CHECK(has_converged);
   return placement;

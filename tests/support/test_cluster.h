@@ -70,7 +70,8 @@ class TestCluster {
   // node_count + 8.
   TestNode& start_node(NodeId id);
 
-  // Waits until all running nodes hold the same formed placement, in which exactly they are up.
+  // Waits until all running nodes hold the same formed placement, in which exactly they are up
+  // and no tile is planned to move.
   PlacementPtr wait_until_converged();
 
   [[nodiscard]] std::string get_etcd_endpoint() const;

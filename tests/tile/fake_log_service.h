@@ -17,6 +17,7 @@ struct FakeLogs {
   std::mutex mutex;
   std::map<LogId, std::vector<LogRecord>> records;
   std::atomic<bool> is_readable = true;
+  std::atomic<Duration> read_delay = Duration::zero();
 };
 
 // Implements only what TileService calls. The test decides which node leads a log.
@@ -50,6 +51,7 @@ class FakeLogService final : public LogService {
   // Returns at most three records, so that callers must continue.
   Task<Result<std::vector<LogRecord>>> read_by_valid_offset(LogId log, OffsetRange valid,
                                                             std::size_t) override {
+    co_await sleep_for(logs_.read_delay);
     const std::lock_guard lock(logs_.mutex);
     std::vector<LogRecord> records;
     for (const LogRecord& record : logs_.records[log]) {

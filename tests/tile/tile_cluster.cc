@@ -46,7 +46,8 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
         .owner_response_timeout = std::chrono::seconds(8),
         .split_timeout = std::chrono::minutes(1),
         .follower_frame_timeout = std::chrono::minutes(1),
-        .delivery_wait_timeout = std::chrono::minutes(1)};
+        .delivery_wait_timeout = std::chrono::minutes(1),
+        .scanner_silence_timeout = options.scanner_silence_timeout};
     return std::make_shared<Services>(node, logs_, config);
   };
   return {.node_count = options.node_count,
@@ -95,6 +96,12 @@ void TileCluster::stop_node(NodeId node) {
 
 void TileCluster::start_node(NodeId node) {
   cluster_.start_node(node);
+  update_leaders();
+}
+
+void TileCluster::drain_node(NodeId node) {
+  TestNode& drained = cluster_.get_node(node);
+  TRAFMAT_CHECK(drained.run_blocking(drained.view.set_node_draining(node, true)).ok());
   update_leaders();
 }
 

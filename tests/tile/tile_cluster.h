@@ -22,6 +22,7 @@ class TileCluster {
     std::size_t memory_limit_bytes = std::size_t{2} << 30;
     bool can_spill = true;
     bool relays_deliveries = false;
+    Duration scanner_silence_timeout = TileConfig().scanner_silence_timeout;
   };
 
   explicit TileCluster(const Options& options);
@@ -32,11 +33,13 @@ class TileCluster {
   // Gives `node` a frame of the current epoch, without committing it.
   void append_to_follower(NodeId node, FeedId feed, OffsetRange range);
 
-  // Both wait for the new placement, and start an epoch on each new leader.
+  // These wait for the new placement, and start an epoch on each new leader.
   void stop_node(NodeId node);
   void start_node(NodeId node);
+  void drain_node(NodeId node);
 
   void set_log_readable(bool is_readable) { logs_.is_readable = is_readable; }
+  void set_log_read_delay(Duration delay) { logs_.read_delay = delay; }
 
   Result<std::vector<LayerPtr>> acquire_layers(NodeId node, const Cut& cut, const TileSet& tiles);
   // Returns the fingerprint of the layers that all owners acquire for their own tiles.

@@ -170,6 +170,53 @@ TEST(TileServiceTest, MergedSplitWindowsStayExactWhileTilesMove) {
   expect_exact_on_owners(cluster, {{0, get_window_range(23, 0)}});
 }
 
+TEST(TileServiceTest, PlannedMovesNeverReadTheLog) {
+  TileCluster cluster({.profiles = {TrafficProfile::kBackbone, TrafficProfile::kScan}});
+  cluster.set_log_readable(false);
+  const Cut cut = {{0, {0, kMergedWindow + kSplitWindow}}, {1, {0, kSplitWindow}}};
+  for (const auto& [feed, range] : cut) {
+    cluster.commit_packets(feed, range.end);
+  }
+  wait_for_owners(cluster, count_packets(cut));
+
+  cluster.start_node(3);
+  ASSERT_TRUE(cluster.get_placement().get_owned_tiles(3).any());
+  const double copied_link_count = cluster.get_counter(3, "tile_copied_links_total");
+  expect_exact_on_owners(cluster, cut);
+  EXPECT_EQ(cluster.get_counter(3, "tile_copied_links_total"), copied_link_count);
+  // A window that was merged before the move is copied on demand.
+  expect_exact_on_owners(cluster, {{0, get_window_range(kSplitLevel, 1)}});
+
+  cluster.drain_node(1);
+  ASSERT_TRUE(cluster.get_placement().get_owned_tiles(1).none());
+  cluster.stop_node(1);
+  expect_exact_on_owners(cluster, cut);
+}
+
+TEST(TileServiceTest, CascadeCompletesTheWindowsThatSpanMoves) {
+  TileCluster cluster({});
+  cluster.commit_packets(0, kSplitWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  cluster.start_node(3);
+  cluster.commit_packets(0, 2 * kSplitWindow);
+  cluster.stop_node(1);
+  cluster.commit_packets(0, kMergedWindow);
+  const Cut cut = {{0, {0, kMergedWindow}}};
+  EXPECT_EQ(compute_fingerprint(wait_for_merges(cluster, cut, 1)), cluster.compute_expected(cut));
+}
+
+TEST(TileServiceTest, RebuildWaitsForSlowScansInsteadOfRepeatingThem) {
+  constexpr Duration kSilenceTimeout = std::chrono::seconds(2);
+  TileCluster cluster({.scanner_silence_timeout = kSilenceTimeout});
+  cluster.commit_packets(0, kSplitWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  cluster.set_log_read_delay(2 * kSilenceTimeout);
+  cluster.stop_node((cluster.get_placement().get_log_leader(0) + 1) % 3);
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
+  wait_for_owners(cluster, kSplitWindow);
+  EXPECT_EQ(cluster.sum_counters(kScannedPackets), kSplitWindow);
+}
+
 TEST(TileServiceTest, UnreadableLogGivesAnErrorInsteadOfPartialLayers) {
   TileCluster cluster({});
   cluster.commit_packets(0, 2 * kSplitWindow);

@@ -1,0 +1,152 @@
+#include "cluster/leader_assignment.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <tuple>
+
+#include "cluster/role_candidates.h"
+
+namespace trafmat {
+namespace {
+
+// A move interrupts a feed's acknowledgements. It must leave the receiver below this share of the
+// donor's load, and a feed below this weight is not worth one.
+constexpr double kMaxLoadRatio = 0.85;
+constexpr std::uint32_t kMinMovedWeight = kDefaultFeedWeight / 4;
+
+bool is_heavier(const FeedInfo* left, const FeedInfo* right) {
+  return std::pair(left->weight, right->id) > std::pair(right->weight, left->id);
+}
+
+struct Leader {
+  NodeId id = 0;
+  std::uint64_t capacity = 1;
+  std::uint64_t feed_weight = 0;
+  // It never moves for balance: the load that it causes would lower the next node's capacity too.
+  const FeedInfo* heaviest_feed = nullptr;
+
+  [[nodiscard]] double get_load(std::uint32_t added_weight) const {
+    return static_cast<double>(feed_weight + added_weight) / static_cast<double>(capacity);
+  }
+
+  void add_feed(FeedInfo& feed) {
+    feed.leader = id;
+    feed_weight += feed.weight;
+    if (heaviest_feed == nullptr || is_heavier(&feed, heaviest_feed)) {
+      heaviest_feed = &feed;
+    }
+  }
+};
+
+using Feeds = std::vector<FeedInfo*>;
+using PreferredLeaders = std::map<FeedId, NodeId>;
+
+std::vector<Leader> select_leaders(const Placement& placement) {
+  return select_candidates<Leader>(placement, [](const NodeInfo& node) {
+    return std::tuple(node.reaches_etcd, !node.is_draining, !node.is_dedicated());
+  });
+}
+
+PreferredLeaders find_preferred_leaders(const Placement& placement) {
+  PreferredLeaders leaders;
+  for (const auto feeds : {&NodeInfo::dedicated_feeds, &NodeInfo::preferred_feeds}) {
+    for (const NodeInfo& node : placement.nodes) {
+      if (node.is_eligible() && node.reaches_etcd) {
+        for (const FeedId feed : node.*feeds) {
+          leaders.try_emplace(feed, node.id);
+        }
+      }
+    }
+  }
+  return leaders;
+}
+
+template <typename Leaders>
+Leader& find_least_loaded(Leaders&& leaders, std::uint32_t added_weight) {
+  return *std::ranges::min_element(
+      leaders, {}, [&](const Leader& leader) { return leader.get_load(added_weight); });
+}
+
+// Moves one of `feeds` from the most loaded leader that a move relieves, if there is one.
+bool try_move_feed(const Feeds& feeds, std::vector<Leader>& leaders) {
+  FeedInfo* chosen = nullptr;
+  double max_load = 0;
+  for (FeedInfo* feed : feeds) {
+    const Leader& donor = *find_candidate(leaders, feed->leader);
+    const double load = donor.get_load(0);
+    if (load > max_load && feed->weight >= kMinMovedWeight && feed != donor.heaviest_feed &&
+        find_least_loaded(leaders, feed->weight).get_load(feed->weight) < kMaxLoadRatio * load) {
+      chosen = feed;
+      max_load = load;
+    }
+  }
+  if (chosen != nullptr) {
+    Leader& donor = *find_candidate(leaders, chosen->leader);
+    find_least_loaded(leaders, chosen->weight).add_feed(*chosen);
+    donor.feed_weight -= chosen->weight;
+  }
+  return chosen != nullptr;
+}
+
+// Returns `leaders` with the weight of the `feeds` that they now lead.
+std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders,
+                                 const PreferredLeaders& preferred_leaders, LeaderMoves moves) {
+  Feeds unassigned;
+  Feeds movable;
+  for (FeedInfo* feed : feeds) {
+    const auto preferred = preferred_leaders.find(feed->id);
+    if (preferred == preferred_leaders.end()) {
+      movable.push_back(feed);
+    } else if (moves == LeaderMoves::kBalancing ||
+               find_candidate(leaders, feed->leader) == nullptr) {
+      feed->leader = preferred->second;
+    }
+    if (Leader* leader = find_candidate(leaders, feed->leader)) {
+      leader->add_feed(*feed);
+    } else if (preferred == preferred_leaders.end()) {
+      unassigned.push_back(feed);
+    }
+  }
+  std::ranges::sort(unassigned, is_heavier);
+  for (FeedInfo* feed : unassigned) {
+    find_least_loaded(leaders, feed->weight).add_feed(*feed);
+  }
+  while (moves == LeaderMoves::kBalancing && try_move_feed(movable, leaders)) {
+  }
+  return leaders;
+}
+
+}  // namespace
+
+void assign_leaders(Placement& placement, LeaderMoves moves) {
+  Feeds heavy_feeds;
+  Feeds ordinary_feeds;
+  Feeds retired_feeds;
+  for (FeedInfo& feed : placement.feeds) {
+    Feeds& active_feeds = feed.is_heavy ? heavy_feeds : ordinary_feeds;
+    (feed.is_retired ? retired_feeds : active_feeds).push_back(&feed);
+  }
+  const PreferredLeaders preferred_leaders = find_preferred_leaders(placement);
+
+  for (NodeInfo& node : placement.nodes) {
+    node.has_heavy_feed = false;
+  }
+  assign_feeds(heavy_feeds, select_leaders(placement), preferred_leaders, moves);
+  for (const FeedInfo* feed : heavy_feeds) {
+    placement.find_node(feed->leader)->has_heavy_feed = true;
+    if (preferred_leaders.contains(feed->id)) {
+      placement.find_node(preferred_leaders.at(feed->id))->has_heavy_feed = true;
+    }
+  }
+
+  assign_feeds(retired_feeds, select_leaders(placement), preferred_leaders, moves);
+  std::vector<Leader> leaders =
+      assign_feeds(ordinary_feeds, select_leaders(placement), preferred_leaders, moves);
+  if (find_candidate(leaders, placement.publisher) == nullptr) {
+    // Ties go to the highest id, because the next feed goes to the lowest.
+    placement.publisher = find_least_loaded(std::views::reverse(leaders), kDefaultFeedWeight).id;
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,198 @@
+#include "cluster/load_controller.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <span>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+// The first samples of a placement include the work of moving to it.
+constexpr std::size_t kSkippedSampleCount = 2;
+// A node is relieved after a short window and loaded after a long one, which limits the moves that
+// an intermittent disturbance causes.
+constexpr std::size_t kShortWindowSize = 4;
+constexpr std::size_t kLongWindowSize = 16;
+
+// A node within this factor of the mean utilization keeps its capacity.
+constexpr double kUtilizationTolerance = 1.25;
+// A less busy node delays nothing, however it compares with the others.
+constexpr double kBusyUtilization = 0.2;
+// Below this mean, utilization says nothing about capacity.
+constexpr double kIdleUtilization = 0.02;
+constexpr double kMaxCapacityDecrease = 3;
+constexpr double kMaxCapacityIncrease = 1.5;
+constexpr double kMinCapacityPercent = 15;
+// Tiles also take memory, which a faster node need not have.
+constexpr double kMaxCapacityPercent = 150;
+
+// A feed within this factor of its weight, or within this difference, keeps the weight.
+constexpr double kWeightTolerance = 1.5;
+constexpr double kMinWeightChange = kDefaultFeedWeight / 4.0;
+// While all feeds together are slower, it does not matter who leads them.
+constexpr double kMinTotalByteRate = 16 << 20;
+
+// A leader sends each byte three times, so at this rate it fills a gigabit.
+constexpr double kHeavyByteRate = 40 << 20;
+constexpr double kHeavyWeight = 3 * kDefaultFeedWeight;
+constexpr std::size_t kMinNodesPerHeavyFeed = 12;
+
+// The mean of a value in each half of a window. A change needs the support of both halves.
+struct Estimate {
+  std::array<double, 2> halves{};
+
+  [[nodiscard]] double get_low() const { return std::ranges::min(halves); }
+  [[nodiscard]] double get_high() const { return std::ranges::max(halves); }
+  [[nodiscard]] double get_mean() const { return (halves[0] + halves[1]) / 2; }
+};
+
+// One field of the latest `size` samples, for the nodes or feeds in `ids`.
+class Window {
+ public:
+  using Values = std::map<std::uint32_t, double>;
+
+  // All estimates are 0 if there are too few samples.
+  Window(std::span<const LoadSample> samples, std::size_t size, Values LoadSample::* field,
+         const std::vector<std::uint32_t>& ids)
+      : is_full_(samples.size() >= size) {
+    for (const std::uint32_t id : ids) {
+      Estimate& estimate = estimates_[id];
+      for (std::size_t index = 0; is_full_ && index < size; ++index) {
+        const Values& values = samples.last(size)[index].*field;
+        const double term = values.contains(id) ? 2 * values.at(id) / static_cast<double>(size) : 0;
+        estimate.halves[2 * index / size] += term;
+        mean_.halves[2 * index / size] += term / static_cast<double>(ids.size());
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_full() const { return is_full_; }
+  [[nodiscard]] Estimate get_value(std::uint32_t id) const { return estimates_.at(id); }
+  [[nodiscard]] Estimate get_mean_value() const { return mean_; }
+
+  // Requires get_mean_value().get_low() > 0.
+  [[nodiscard]] Estimate get_ratio_to_mean(std::uint32_t id) const {
+    const Estimate value = get_value(id);
+    return {{value.halves[0] / mean_.halves[0], value.halves[1] / mean_.halves[1]}};
+  }
+
+ private:
+  bool is_full_;
+  std::map<std::uint32_t, Estimate> estimates_;
+  Estimate mean_;
+};
+
+// Returns the capacity that `node` should have. `held_percent` is the one that its tiles amount to.
+double choose_capacity(const NodeInfo& node, double held_percent, const Window& short_window,
+                       const Window& long_window) {
+  const double percent = node.capacity_percent;
+  if (short_window.get_value(node.id).get_low() > kBusyUtilization) {
+    const Estimate ratio = short_window.get_ratio_to_mean(node.id);
+    if (ratio.get_low() > kUtilizationTolerance) {
+      return std::max(kMinCapacityPercent, std::min(percent, held_percent) /
+                                               std::min(ratio.get_mean(), kMaxCapacityDecrease));
+    }
+  }
+  const double mean_utilization = long_window.get_mean_value().get_low();
+  const double max_percent = mean_utilization > kBusyUtilization ? kMaxCapacityPercent : 100;
+  if (mean_utilization > kIdleUtilization && percent < max_percent) {
+    const double ratio = long_window.get_ratio_to_mean(node.id).get_high();
+    if (ratio < 1 / kUtilizationTolerance) {
+      return std::min(max_percent, percent / std::max(ratio, 1 / kMaxCapacityIncrease));
+    }
+  }
+  return percent;
+}
+
+void adjust_capacities(std::span<const LoadSample> samples, Placement& placement) {
+  std::vector<NodeId> owners = placement.get_eligible_nodes();
+  std::erase_if(owners, [&](NodeId id) { return placement.find_node(id)->is_dedicated(); });
+  const Window short_window(samples, kShortWindowSize, &LoadSample::utilizations, owners);
+  const Window long_window(samples, kLongWindowSize, &LoadSample::utilizations, owners);
+  std::map<NodeId, TileSet> tiles = placement.get_tiles_by_owner();
+  double total_capacity = 0;
+  for (const NodeId id : owners) {
+    total_capacity += static_cast<double>(placement.find_node(id)->get_capacity());
+  }
+  std::vector<double> percents;
+  for (const NodeId id : owners) {
+    const NodeInfo& node = *placement.find_node(id);
+    const double held_percent =
+        total_capacity * static_cast<double>(tiles[id].count()) / kTileCount / node.weight;
+    percents.push_back(choose_capacity(node, held_percent, short_window, long_window));
+  }
+  // Only ratios matter, and disturbances that visit every node must not lower all to the minimum.
+  const double scale = percents.empty() ? 1 : std::max(1.0, 100 / std::ranges::max(percents));
+  for (std::size_t index = 0; index < owners.size(); ++index) {
+    placement.find_node(owners[index])->capacity_percent = std::lround(scale * percents[index]);
+  }
+}
+
+void adjust_weight(const Window& window, FeedInfo& feed) {
+  const Estimate ratio = window.get_ratio_to_mean(feed.id);
+  const double weight = feed.weight;
+  if (kDefaultFeedWeight * ratio.get_low() >
+          std::max(weight * kWeightTolerance, weight + kMinWeightChange) ||
+      kDefaultFeedWeight * ratio.get_high() <
+          std::min(weight / kWeightTolerance, weight - kMinWeightChange)) {
+    feed.weight = std::max(1L, std::lround(kDefaultFeedWeight * ratio.get_mean()));
+  }
+}
+
+void adjust_feeds(std::span<const LoadSample> samples, Placement& placement) {
+  std::vector<FeedId> feeds;
+  std::size_t heavy_count = 0;
+  for (const FeedInfo& feed : placement.feeds) {
+    if (!feed.is_retired) {
+      feeds.push_back(feed.id);
+      heavy_count += feed.is_heavy ? 1 : 0;
+    }
+  }
+  const Window short_window(samples, kShortWindowSize, &LoadSample::feed_byte_rates, feeds);
+  const Window long_window(samples, kLongWindowSize, &LoadSample::feed_byte_rates, feeds);
+  const double total_rate =
+      short_window.get_mean_value().get_low() * static_cast<double>(feeds.size());
+  const double heavy_rate =
+      std::max(kHeavyByteRate, total_rate / static_cast<double>(placement.nodes.size()));
+  const std::size_t max_heavy_count = placement.nodes.size() / kMinNodesPerHeavyFeed;
+  for (const FeedId id : feeds) {
+    FeedInfo& feed = *placement.find_feed(id);
+    if (total_rate >= kMinTotalByteRate) {
+      adjust_weight(short_window, feed);
+    }
+    const bool has_slowed =
+        long_window.is_full() &&
+        (long_window.get_value(id).get_high() < heavy_rate / 2 || feed.weight < kHeavyWeight / 2);
+    if (feed.is_heavy && (has_slowed || heavy_count > max_heavy_count)) {
+      feed.is_heavy = false;
+      --heavy_count;
+    } else if (!feed.is_heavy && heavy_count < max_heavy_count && feed.weight >= kHeavyWeight &&
+               short_window.get_value(id).get_low() >= heavy_rate) {
+      feed.is_heavy = true;
+      ++heavy_count;
+    }
+  }
+}
+
+}  // namespace
+
+void LoadController::adjust_placement(LoadSample sample, Placement& placement) {
+  if (std::exchange(placement_version_, placement.version) != placement.version) {
+    samples_.clear();
+    skipped_count_ = 0;
+  }
+  if (skipped_count_ < kSkippedSampleCount) {
+    ++skipped_count_;
+    return;
+  }
+  if (samples_.size() == kLongWindowSize) {
+    samples_.erase(samples_.begin());
+  }
+  samples_.push_back(std::move(sample));
+  adjust_capacities(samples_, placement);
+  adjust_feeds(samples_, placement);
+}
+
+}  // namespace trafmat

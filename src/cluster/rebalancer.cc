@@ -1,0 +1,190 @@
+#include "cluster/rebalancer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "cluster/placement_changes.h"
+#include "common/future.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The interval grows with the cluster, so the publisher sends at most 200 requests per second.
+constexpr Duration kSampleIntervalPerNode = 5ms;
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kPollInterval = 50ms;
+// Tiles then move although their receivers are unprepared. Copied layers stay cached for longer.
+constexpr Duration kPreparationTimeout = 20s;
+
+void log_adjustments(const Placement& before, const Placement& after) {
+  for (const NodeInfo& node : after.nodes) {
+    if (const std::uint32_t percent = before.find_node(node.id)->capacity_percent;
+        percent != node.capacity_percent) {
+      spdlog::info("node={} goes from capacity_percent={} to {}", node.id, percent,
+                   node.capacity_percent);
+    }
+  }
+  for (const FeedInfo& feed : after.feeds) {
+    if (feed != *before.find_feed(feed.id)) {
+      spdlog::info("feed={} gets weight={} and is_heavy={}", feed.id, feed.weight, feed.is_heavy);
+    }
+  }
+}
+
+}  // namespace
+
+Rebalancer::Rebalancer(const MemberContext& context, PlacementReplicator& replicator,
+                       WorkerPool& workers)
+    : context_(context),
+      replicator_(replicator),
+      workers_(workers),
+      utilization_(context.metrics.get_gauge(
+          "worker_utilization",
+          "The share of the last load sample for which the workers had jobs.")) {
+  context_.server.register_handler(kNodeLoadMethod, context_.executor,
+                                   [this](const auto&) { return measure_load(); });
+  context_.server.register_handler(kPreparedTilesMethod,
+                                   [this](const auto&) { return get_prepared_tiles(); });
+}
+
+void Rebalancer::start() { spawn_task(context_.executor, run_coordinator()); }
+
+void Rebalancer::record_feed_bytes(FeedId feed, std::size_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  feed_bytes_[feed] += byte_count;
+}
+
+void Rebalancer::set_prepared_tiles(const TileSet& tiles) {
+  const std::lock_guard lock(mutex_);
+  prepared_tiles_ = tiles;
+}
+
+Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
+  const TimePoint now = Clock::now();
+  const Duration busy_time = workers_.get_busy_time();
+  const double seconds =
+      to_seconds(std::max<Duration>(now - std::exchange(measurement_time_, now), 1ms));
+  wire::NodeLoadResponse response;
+  response.set_utilization(to_seconds(busy_time - std::exchange(busy_time_, busy_time)) / seconds);
+  utilization_.Set(response.utilization());
+  const std::lock_guard lock(mutex_);
+  for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {
+    (*response.mutable_feed_byte_rates())[feed] = static_cast<double>(byte_count) / seconds;
+  }
+  co_return response;
+}
+
+Task<RpcResult<wire::PreparedTilesResponse>> Rebalancer::get_prepared_tiles() {
+  wire::PreparedTilesResponse response;
+  const std::lock_guard lock(mutex_);
+  response.set_tiles(encode_tile_set(prepared_tiles_));
+  co_return response;
+}
+
+Task<> Rebalancer::run_coordinator() {
+  TimePoint preparation_deadline = TimePoint::max();
+  while (true) {
+    const PlacementPtr placement = context_.placements.get_placement();
+    const bool is_coordinator =
+        placement->publisher == context_.config.node_id && context_.is_listed_up(*placement);
+    const bool has_moves = is_coordinator && !placement->planned_tiles.empty();
+    preparation_deadline = has_moves
+                               ? std::min(preparation_deadline, Clock::now() + kPreparationTimeout)
+                               : TimePoint::max();
+    Status status;
+    if (has_moves) {
+      status = co_await complete_planned_moves(placement, preparation_deadline);
+    } else if (is_coordinator && context_.config.balance_interval > Duration::zero()) {
+      status = co_await follow_load(placement);
+    } else {
+      co_await context_.placements.wait_for_placement(placement->version, TimePoint::max());
+    }
+    if (!status.ok()) {
+      spdlog::debug("cannot rebalance: {}", status.error().message);
+      co_await sleep_for(context_.config.failure_timeout);
+    }
+  }
+}
+
+Task<Status> Rebalancer::complete_planned_moves(PlacementPtr placement, TimePoint deadline) {
+  std::set<NodeId> receivers;
+  for (const auto& [tile, receiver] : placement->planned_tiles) {
+    receivers.insert(receiver);
+  }
+  for (const NodeId receiver : receivers) {
+    while (Clock::now() < deadline &&
+           !co_await check_prepared(receiver, placement->get_planned_tiles(receiver))) {
+      if (co_await context_.placements.wait_for_placement(
+              placement->version, Clock::now() + kPollInterval) != placement) {
+        co_return Status{};
+      }
+    }
+  }
+  spdlog::info("moving tile_count={} to node_count={}", placement->planned_tiles.size(),
+               receivers.size());
+  Placement edited = *placement;
+  apply_planned_moves(edited);
+  co_return co_await commit_placement(std::move(edited));
+}
+
+Task<bool> Rebalancer::check_prepared(NodeId receiver, TileSet tiles) {
+  const auto response = co_await context_.peers.call(receiver, kPreparedTilesMethod,
+                                                     wire::PreparedTilesRequest(), kCallTimeout);
+  if (!response.ok()) {
+    co_return false;
+  }
+  const Result<TileSet> prepared_tiles = decode_tile_set(response->message.tiles());
+  co_return prepared_tiles.ok() && (tiles & ~*prepared_tiles).none();
+}
+
+Task<Status> Rebalancer::follow_load(PlacementPtr placement) {
+  const Duration interval = std::max(context_.config.balance_interval,
+                                     kSampleIntervalPerNode * std::ssize(placement->nodes));
+  if (co_await context_.placements.wait_for_placement(placement->version,
+                                                      Clock::now() + interval) != placement) {
+    co_return Status{};
+  }
+  TRAFMAT_CO_ASSIGN(LoadSample sample, co_await collect_sample(placement->get_up_nodes()));
+  Placement edited = *placement;
+  controller_.adjust_placement(std::move(sample), edited);
+  if (edited == *placement) {
+    co_return Status{};
+  }
+  log_adjustments(*placement, edited);
+  co_return co_await commit_placement(std::move(edited));
+}
+
+Task<Result<LoadSample>> Rebalancer::collect_sample(std::vector<NodeId> nodes) {
+  std::vector<Task<RpcResult<wire::NodeLoadResponse>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    calls.push_back(
+        context_.peers.call(node, kNodeLoadMethod, wire::NodeLoadRequest(), kCallTimeout));
+  }
+  LoadSample sample;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    TRAFMAT_CO_ASSIGN(const auto response, co_await std::move(calls[index]));
+    sample.utilizations[nodes[index]] = response.message.utilization();
+    for (const auto& [feed, byte_rate] : response.message.feed_byte_rates()) {
+      sample.feed_byte_rates[feed] += byte_rate;
+    }
+  }
+  co_return sample;
+}
+
+Task<Status> Rebalancer::commit_placement(Placement edited) {
+  co_return co_await replicator_.commit_change([&edited](Placement& next) {
+    if (next.version == edited.version) {
+      next = edited;
+    }
+    return Status{};
+  });
+}
+
+}  // namespace trafmat

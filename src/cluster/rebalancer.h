@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <mutex>
+
+#include "cluster/load_controller.h"
+#include "cluster/member_context.h"
+#include "cluster/placement_replicator.h"
+#include "common/worker_pool.h"
+
+namespace trafmat {
+
+// Reports this node's load and prepared tiles. On the publisher's node, it also drives a
+// LoadController, and completes planned moves once their receivers are prepared. Thread-safe.
+class Rebalancer {
+ public:
+  Rebalancer(const MemberContext& context, PlacementReplicator& replicator, WorkerPool& workers);
+
+  void start();
+
+  // As in ClusterView.
+  void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  void set_prepared_tiles(const TileSet& tiles);
+
+ private:
+  Task<RpcResult<wire::NodeLoadResponse>> measure_load();
+  Task<RpcResult<wire::PreparedTilesResponse>> get_prepared_tiles();
+
+  Task<> run_coordinator();
+  // Both return early if `placement` is replaced.
+  Task<Status> complete_planned_moves(PlacementPtr placement, TimePoint deadline);
+  Task<Status> follow_load(PlacementPtr placement);
+  Task<bool> check_prepared(NodeId receiver, TileSet tiles);
+  Task<Result<LoadSample>> collect_sample(std::vector<NodeId> nodes);
+  // Does nothing if the version from which `edited` was copied has been replaced.
+  Task<Status> commit_placement(Placement edited);
+
+  const MemberContext& context_;
+  PlacementReplicator& replicator_;
+  WorkerPool& workers_;
+  prometheus::Gauge& utilization_;
+  LoadController controller_;
+  TimePoint measurement_time_ = Clock::now();
+  Duration busy_time_{};  // At measurement_time_.
+
+  std::mutex mutex_;                          // Guards the next two members.
+  std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.
+  TileSet prepared_tiles_ = get_all_tiles();
+};
+
+}  // namespace trafmat

@@ -1,0 +1,203 @@
+#include "tile/handoff_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <ranges>
+#include <unordered_map>
+#include <utility>
+
+#include "protocol/conversions.h"
+#include "tile/log_scanner.h"
+#include "tile/parallel_layers.h"
+#include "tile/tile_protocol.h"
+
+namespace trafmat {
+namespace {
+
+// After this long the log supplies the layers, so an overloaded donor cannot prevent its relief.
+constexpr Duration kHandoffTimeout = std::chrono::seconds(3);
+constexpr std::uint64_t kMaxBatchPacketCount = std::uint64_t{1} << 23;
+constexpr std::size_t kMaxBatchRangeCount = 64;
+constexpr std::size_t kMaxConcurrentBatches = 2;
+
+}  // namespace
+
+HandoffClient::HandoffClient(ServiceContext& context, const TileConfig& config,
+                             ClusterView& cluster, const TileMoves& moves, Compactor& compactor)
+    : context_(context),
+      config_(config),
+      cluster_(cluster),
+      moves_(moves),
+      compactor_(compactor),
+      max_batch_packet_count_(
+          std::min(kMaxBatchPacketCount,
+                   get_scan_capacity(config, context.memory) / (2 * kMaxConcurrentBatches))),
+      copied_links_(context.metrics.get_counter(
+          "tile_copied_links_total",
+          "Links that this node copied from the previous owners of its tiles.")) {}
+
+Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, Priority priority) {
+  std::vector<Batch> batches = plan_batches(keys);
+  std::size_t layer_count = 0;
+  const auto copy_batches = [&]() -> Task<Status> {
+    while (!batches.empty()) {
+      Batch batch = std::move(batches.back());
+      batches.pop_back();
+      const Result<std::size_t> stored_count = co_await copy_batch(std::move(batch), priority);
+      if (!stored_count.ok()) {
+        batches.clear();
+        co_return stored_count.error();
+      }
+      layer_count += *stored_count;
+    }
+    co_return Status{};
+  };
+  std::vector<Task<Status>> runners;
+  std::generate_n(std::back_inserter(runners), std::min(kMaxConcurrentBatches, batches.size()),
+                  std::cref(copy_batches));
+  for (const Status& status : co_await gather_results(std::move(runners))) {
+    if (!status.ok()) {
+      spdlog::debug("cannot copy the layers of moved tiles: {}", status.error().message);
+    }
+  }
+  co_return layer_count > 0;
+}
+
+Task<Result<std::vector<LayerKey>>> HandoffClient::list_required_keys(TileSet tiles) {
+  std::vector<Task<RpcResult<wire::Cut>>> calls;
+  for (const auto& [donor, donor_tiles] : moves_.find_donors(tiles, Clock::now())) {
+    calls.push_back(cluster_.call(donor, kRequiredRangesMethod, wire::RequiredRangesRequest(),
+                                  {.timeout = kHandoffTimeout}));
+  }
+  std::map<FeedId, OffsetRange> ranges;
+  for (Task<RpcResult<wire::Cut>>& call : calls) {
+    TRAFMAT_CO_ASSIGN(const auto response, co_await std::move(call));
+    for (const auto& [feed, range] : from_wire(response.message)) {
+      OffsetRange& common_range = ranges.try_emplace(feed, range).first->second;
+      common_range = intersect_ranges(common_range, range);
+    }
+  }
+  std::vector<LayerKey> keys;
+  keys.reserve(ranges.size());
+  for (const auto& [feed, range] : ranges) {
+    keys.push_back({feed, range, tiles});
+  }
+  co_return keys;
+}
+
+std::vector<HandoffClient::Batch> HandoffClient::plan_batches(
+    const std::vector<LayerKey>& keys) const {
+  std::vector<Batch> batches;
+  std::unordered_map<TileSet, Batch> open_batches;
+  const TimePoint now = Clock::now();
+  for (LayerKey key : keys) {
+    if (!open_batches.contains(key.tiles)) {
+      const std::map<NodeId, TileSet> donors = moves_.find_donors(key.tiles, now);
+      if (key.range.empty() || donors.empty() || donors.contains(cluster_.get_node_id())) {
+        continue;
+      }
+    }
+    Batch& batch = open_batches.try_emplace(key.tiles, Batch{key.tiles}).first->second;
+    while (!key.range.empty()) {
+      const LayerKey window = get_first_window(key);
+      const bool is_full =
+          batch.ranges.size() == kMaxBatchRangeCount ||
+          batch.packet_count + estimate_packet_count(window) > max_batch_packet_count_;
+      if (is_full && !batch.ranges.empty()) {
+        batches.push_back(std::exchange(batch, {key.tiles}));
+      }
+      batch.ranges.push_back({key.feed, window.range});
+      batch.packet_count += estimate_packet_count(window);
+      key.range.begin = window.range.end;
+    }
+  }
+  for (auto& [tiles, batch] : open_batches) {
+    batches.push_back(std::move(batch));
+  }
+  return batches;
+}
+
+LayerKey HandoffClient::get_first_window(const LayerKey& key) const {
+  const auto get_window = [&](int level) {
+    return LayerKey{key.feed, get_window_range(level, key.range.begin >> level), key.tiles};
+  };
+  for (const int level : std::views::reverse(config_.cascade_levels)) {
+    if (const LayerKey window = get_window(level);
+        key.range.contains(window.range) &&
+        estimate_packet_count(window) <= max_batch_packet_count_) {
+      return window;
+    }
+  }
+  return get_window(kSplitLevel);
+}
+
+Task<Result<std::size_t>> HandoffClient::copy_batch(Batch batch, Priority priority) {
+  std::vector<Task<Result<std::vector<LayerPtr>>>> fetches;
+  for (const auto& [donor, tiles] : moves_.find_donors(batch.tiles, Clock::now())) {
+    fetches.push_back(fetch_layers(donor, tiles, batch.ranges, priority));
+  }
+  if (fetches.empty()) {
+    co_return Error{ErrorCode::kUnavailable, "the tiles no longer have donors"};
+  }
+  std::vector<std::vector<LayerPtr>> parts(batch.ranges.size());
+  for (Result<std::vector<LayerPtr>>& result : co_await gather_results(std::move(fetches))) {
+    TRAFMAT_CO_ASSIGN(const std::vector<LayerPtr> layers, std::move(result));
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      parts[index].push_back(layers[index]);
+    }
+  }
+  const auto store_sum = [&](std::size_t index) -> Task<Status> {
+    TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, priority,
+                                                             std::move(parts[index])));
+    copied_links_.Increment(static_cast<double>(sum->get_link_count()));
+    const LayerKey key{batch.ranges[index].feed, batch.ranges[index].range, batch.tiles};
+    TRAFMAT_CO_TRY(co_await compactor_.add_pinned_layer(key, std::move(sum), priority));
+    co_return Status{};
+  };
+  std::vector<Task<Status>> sums;
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    if (std::ranges::count(parts[index], LayerPtr()) == 0) {
+      sums.push_back(store_sum(index));
+    }
+  }
+  const std::vector<Status> statuses = co_await gather_results(std::move(sums));
+  for (const Status& status : statuses) {
+    TRAFMAT_CO_TRY(status);
+  }
+  co_return statuses.size();
+}
+
+Task<Result<std::vector<LayerPtr>>> HandoffClient::fetch_layers(NodeId donor, TileSet tiles,
+                                                                Cut ranges, Priority priority) {
+  wire::TileHandoffRequest request;
+  request.set_tiles(encode_tile_set(tiles));
+  *request.mutable_ranges() = to_wire(ranges);
+  const CallOptions options{.timeout = kHandoffTimeout, .connection_index = kScanConnectionIndex};
+  TRAFMAT_CO_ASSIGN(auto response,
+                    co_await cluster_.call(donor, kTileHandoffMethod, request, options));
+  TRAFMAT_CO_ASSIGN(
+      const std::vector<LayerPtr> parts,
+      co_await decode_in_parallel(context_.workers, priority, std::move(response.attachments)));
+  std::vector<LayerPtr> layers;
+  std::span<const LayerPtr> remaining_parts = parts;
+  for (const std::size_t part_count : response.message.part_counts()) {
+    if (part_count > remaining_parts.size()) {
+      break;
+    }
+    layers.push_back(
+        part_count == 0
+            ? nullptr
+            : charge_layer(context_.memory, concatenate_layers(remaining_parts.first(part_count))));
+    remaining_parts = remaining_parts.subspan(part_count);
+  }
+  if (layers.size() != ranges.size()) {
+    co_return make_error(ErrorCode::kCorrupt, "node={} sent layer_count={}, expected {}", donor,
+                         layers.size(), ranges.size());
+  }
+  co_return layers;
+}
+
+}  // namespace trafmat

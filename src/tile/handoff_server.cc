@@ -1,0 +1,83 @@
+#include "tile/handoff_server.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "block/layer_codec.h"
+#include "matrix/layer_sum.h"
+#include "matrix/tile_split.h"
+#include "protocol/conversions.h"
+#include "tile/log_scanner.h"
+#include "tile/parallel_layers.h"
+
+namespace trafmat {
+
+HandoffServer::HandoffServer(ServiceContext& context, const TileConfig& config, RpcServer& server,
+                             LayerStore& store, DeliveryCache& deliveries)
+    : context_(context),
+      store_(store),
+      deliveries_(deliveries),
+      running_packets_(get_scan_capacity(config, context.memory) / 2) {
+  server.register_handler(
+      kTileHandoffMethod, context.runtime.get_next_executor(),
+      [this](auto request) { return handle_handoff(std::move(request.message)); });
+}
+
+Task<RpcResult<wire::TileHandoffResponse>> HandoffServer::handle_handoff(
+    wire::TileHandoffRequest request) {
+  TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
+  std::vector<Task<Result<Attachments>>> tasks;
+  for (const auto& [feed, range] : from_wire(request.ranges())) {
+    const LayerKey key{feed, range, tiles};
+    if (feed >= kMaxFeedCount || range.begin >= range.end || get_whole_windows(range) != range) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "range [{}, {}) of feed={} does not consist of windows of level {}",
+                           range.begin, range.end, feed, kSplitLevel);
+    }
+    tasks.push_back(running_packets_.run_task(estimate_packet_count(key), encode_held_layer(key)));
+  }
+  RpcResponse<wire::TileHandoffResponse> response;
+  for (Result<Attachments>& parts : co_await gather_results(std::move(tasks))) {
+    response.message.add_part_counts(parts.ok() ? parts->size() : 0);
+    if (parts.ok()) {
+      std::ranges::move(*parts, std::back_inserter(response.attachments));
+    }
+  }
+  co_return response;
+}
+
+Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key) {
+  LayerCover cover = store_.find_cover(key);
+  for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
+    const auto decode_gap = [&] { return decode_cached_windows(gap); };
+    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> windows,
+                      co_await context_.workers.run(Priority::kQuery, decode_gap));
+    std::ranges::move(windows, std::back_inserter(cover.layers));
+  }
+  TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
+                    co_await restrict_cover(context_.workers, Priority::kQuery, std::move(cover)));
+  const auto encode_slices = [](const std::vector<LayerPtr>& slices) {
+    return encode_layer(*sum_layers(slices));
+  };
+  co_return co_await map_key_ranges<SharedBytes>(context_.workers, Priority::kQuery,
+                                                 std::move(layers), encode_slices);
+}
+
+Result<std::vector<LayerPtr>> HandoffServer::decode_cached_windows(const LayerKey& key) const {
+  std::vector<LayerPtr> layers;
+  for (std::uint64_t index = key.range.begin >> kSplitLevel; index < key.range.end >> kSplitLevel;
+       ++index) {
+    const CachedWindow cached =
+        deliveries_.find_window(key.feed, get_window_range(kSplitLevel, index));
+    if (!is_subset(key.tiles, cached.tiles)) {
+      return make_error(ErrorCode::kNotFound, "window index={} of feed={} is not held", index,
+                        key.feed);
+    }
+    TRAFMAT_ASSIGN(const LayerPtr layer, decode_layer(cached.encoded_layer.span()));
+    layers.push_back(filter_layer(layer, key.tiles));
+  }
+  return layers;
+}
+
+}  // namespace trafmat

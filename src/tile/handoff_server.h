@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "common/service_context.h"
+#include "rpc/server.h"
+#include "tile/delivery_cache.h"
+#include "tile/layer_store.h"
+#include "tile/tile_protocol.h"
+#include "tile/weighted_semaphore.h"
+
+namespace trafmat {
+
+// Serves kTileHandoffMethod: sends the layers that this node holds to the next owner of their
+// tiles. It never reads the log.
+class HandoffServer {
+ public:
+  HandoffServer(ServiceContext& context, const TileConfig& config, RpcServer& server,
+                LayerStore& store, DeliveryCache& deliveries);
+
+ private:
+  Task<RpcResult<wire::TileHandoffResponse>> handle_handoff(wire::TileHandoffRequest request);
+  // Returns consecutive key ranges of the layer of `key`, or kNotFound.
+  Task<Result<Attachments>> encode_held_layer(LayerKey key);
+  Result<std::vector<LayerPtr>> decode_cached_windows(const LayerKey& key) const;
+
+  ServiceContext& context_;
+  LayerStore& store_;
+  DeliveryCache& deliveries_;
+  WeightedSemaphore running_packets_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,197 @@
+#include "cluster/load_controller.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "cluster/formed_placement.h"
+#include "support/seeds.h"
+
+namespace trafmat {
+namespace {
+
+constexpr double kFeedByteRate = 20e6;
+constexpr double kScanByteRate = 130e6;
+
+// Drives a LoadController and assign_roles() with one sample per step. A node's utilization is its
+// share of the work divided by its speed.
+class LoadSimulation {
+ public:
+  LoadSimulation(NodeId node_count, FeedId feed_count, std::uint64_t seed = 0)
+      : placement(create_formed_placement(std::vector<std::uint32_t>(node_count, 100), feed_count)),
+        speeds(node_count, 1),
+        byte_rates(feed_count, kFeedByteRate),
+        random(seed) {}
+
+  void run_steps(int step_count) {
+    for (int step = 0; step < step_count; ++step) {
+      Placement next = placement;
+      if (placement.planned_tiles.empty()) {
+        controller_.adjust_placement(take_sample(), next);
+      } else if (random() % 2 == 0) {
+        apply_planned_moves(next);
+      }
+      commit_placement(next);
+    }
+  }
+
+  void set_node_up(NodeId node, bool is_up) {
+    Placement next = placement;
+    next.find_node(node)->is_up = is_up;
+    commit_placement(next);
+  }
+
+  // Without noise, and not limited to 1.
+  [[nodiscard]] std::vector<double> get_utilizations() const {
+    constexpr double kLeaderShare = 0.15;
+    const double total_rate = std::accumulate(byte_rates.begin(), byte_rates.end(), 0.0);
+    std::vector<double> utilizations(speeds.size());
+    for (const NodeId owner : placement.tile_owners) {
+      utilizations[owner] += (1 - kLeaderShare) / kTileCount;
+    }
+    for (const FeedInfo& feed : placement.feeds) {
+      utilizations[feed.leader] += kLeaderShare * byte_rates[feed.id] / total_rate;
+    }
+    for (NodeId node = 0; node < speeds.size(); ++node) {
+      utilizations[node] *= mean_utilization * static_cast<double>(speeds.size()) / speeds[node];
+    }
+    return utilizations;
+  }
+
+  Placement placement;
+  std::vector<double> speeds;
+  std::vector<double> byte_rates;
+  double mean_utilization = 0.35;
+  std::mt19937_64 random;
+
+ private:
+  LoadSample take_sample() {
+    std::uniform_real_distribution<> noise(0.85, 1.15);
+    const std::vector<double> utilizations = get_utilizations();
+    LoadSample sample;
+    for (const NodeId node : placement.get_up_nodes()) {
+      sample.utilizations[node] = std::min(1.0, utilizations[node] * noise(random));
+    }
+    for (FeedId feed = 0; feed < byte_rates.size(); ++feed) {
+      sample.feed_byte_rates[feed] = byte_rates[feed] * noise(random);
+    }
+    return sample;
+  }
+
+  void commit_placement(Placement next) {
+    if (next == placement) {
+      return;
+    }
+    assign_roles(next);
+    for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
+      const NodeId owner = next.tile_owners[tile];
+      ASSERT_TRUE(next.is_node_up(owner));
+      if (owner != placement.tile_owners[tile] && next.is_node_up(placement.tile_owners[tile])) {
+        ASSERT_EQ(placement.planned_tiles.at(tile), owner);
+      }
+    }
+    for (const FeedInfo& feed : next.feeds) {
+      ASSERT_TRUE(next.is_node_up(feed.leader));
+    }
+    ++next.version;
+    placement = next;
+    assign_roles(next);
+    ASSERT_EQ(next, placement);
+  }
+
+  LoadController controller_;
+};
+
+TEST(LoadControllerTest, NoiseMovesNothingBetweenEqualNodes) {
+  for (const NodeId node_count : {3, 6, 30}) {
+    LoadSimulation simulation(node_count, 64);
+    const std::uint64_t version = simulation.placement.version;
+    simulation.run_steps(1000);
+    EXPECT_EQ(simulation.placement.version, version);
+  }
+}
+
+TEST(LoadControllerTest, SlowNodeKeepsItsRolesInALightlyLoadedCluster) {
+  LoadSimulation simulation(6, 16);
+  simulation.mean_utilization = 0.05;
+  simulation.speeds[2] = 0.5;
+  const std::uint64_t version = simulation.placement.version;
+  simulation.run_steps(100);
+  EXPECT_EQ(simulation.placement.version, version);
+}
+
+TEST(LoadControllerTest, SlowNodeIsRelievedAndRegainsItsShare) {
+  LoadSimulation simulation(30, 64);
+  simulation.speeds[2] = 0.35;
+  simulation.run_steps(30);
+  EXPECT_LT(std::ranges::max(simulation.get_utilizations()), 1.3 * simulation.mean_utilization);
+  EXPECT_EQ(std::ranges::count(simulation.placement.feeds, 2, &FeedInfo::leader), 1);
+
+  simulation.speeds[2] = 1;
+  simulation.run_steps(100);
+  EXPECT_GT(simulation.get_utilizations()[2], 0.75 * simulation.mean_utilization);
+}
+
+TEST(LoadControllerTest, ScanLeaderOfALargeClusterIsDedicatedWhileTheScanLasts) {
+  LoadSimulation simulation(30, 64);
+  const NodeId leader = simulation.placement.get_log_leader(0);
+  simulation.byte_rates[0] = kScanByteRate;
+  simulation.run_steps(30);
+  EXPECT_EQ(simulation.placement.get_log_leader(0), leader);
+  EXPECT_EQ(std::ranges::count(simulation.placement.feeds, leader, &FeedInfo::leader), 1);
+  EXPECT_TRUE(simulation.placement.get_owned_tiles(leader).none());
+
+  simulation.byte_rates[0] = kFeedByteRate;
+  simulation.run_steps(50);
+  EXPECT_TRUE(simulation.placement.get_owned_tiles(leader).any());
+}
+
+TEST(LoadControllerTest, ScanLeaderOfASmallClusterLosesOnlyItsOtherFeeds) {
+  LoadSimulation simulation(6, 16);
+  const NodeId leader = simulation.placement.get_log_leader(0);
+  simulation.byte_rates[0] = kScanByteRate;
+  simulation.run_steps(100);
+  EXPECT_EQ(simulation.placement.get_log_leader(0), leader);
+  EXPECT_EQ(std::ranges::count(simulation.placement.feeds, leader, &FeedInfo::leader), 1);
+  EXPECT_TRUE(simulation.placement.get_owned_tiles(leader).any());
+}
+
+TEST(LoadControllerRandomTest, PlacementSettlesNearBalanceAfterRandomDisturbances) {
+  for (const std::uint64_t seed : list_seeds(20)) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    const NodeId node_count = seed % 20 == 0 ? 400 : 3 + (seed * 7 % 40);
+    LoadSimulation simulation(node_count, 64, seed);
+    std::mt19937_64& random = simulation.random;
+    for (int event = 0; event < 30; ++event) {
+      const NodeId node = 1 + (random() % (node_count - 1));
+      simulation.speeds[random() % node_count] = std::uniform_real_distribution<>(0.5, 1)(random);
+      simulation.byte_rates[random() % 64] =
+          kFeedByteRate * std::uniform_real_distribution<>(0, 1.5)(random);
+      simulation.byte_rates[0] = random() % 2 == 0 ? kScanByteRate : kFeedByteRate;
+      simulation.set_node_up(node, random() % 4 != 0);
+      simulation.run_steps(static_cast<int>(random() % 15));
+    }
+    for (NodeId node = 0; node < node_count; ++node) {
+      simulation.set_node_up(node, true);
+    }
+    simulation.byte_rates[0] = kFeedByteRate;
+    simulation.run_steps(400);
+
+    const std::vector<double> utilizations = simulation.get_utilizations();
+    const double mean = std::accumulate(utilizations.begin(), utilizations.end(), 0.0) / node_count;
+    for (const NodeInfo& node : simulation.placement.nodes) {
+      // With more nodes than feeds, leading one can exceed the mean by itself.
+      EXPECT_TRUE(utilizations[node.id] < 1.3 * mean ||
+                  (node_count > 64 && node.capacity_percent == 15))
+          << "node=" << node.id;
+    }
+    const Placement settled = simulation.placement;
+    simulation.run_steps(200);
+    EXPECT_LE(simulation.placement.version, settled.version + 6);
+  }
+}
+
+}  // namespace
+}  // namespace trafmat
