@@ -32,7 +32,7 @@ struct TileConfig {
   Duration layer_cache_timeout = std::chrono::seconds(24);
   Duration scan_cache_timeout = std::chrono::seconds(1);
   // Scans of moved tiles stay longer, because the new owners rebuild at different speeds.
-  Duration rebuild_cache_timeout = std::chrono::seconds(5);
+  Duration rebuild_cache_timeout = std::chrono::seconds(20);
   // After a move, layers keep their tile sets for this long, so that new owners can copy the last
   // ones.
   Duration repartition_delay = std::chrono::seconds(2);

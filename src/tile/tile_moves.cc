@@ -22,15 +22,21 @@ void TileMoves::record_placement(const PlacementPtr& placement, TimePoint now) {
     move.tiles &= ~moved_tiles;
   }
   std::erase_if(moves_,
-                [&](const Move& move) { return move.tiles.none() || move.time + kPeriod <= now; });
+                [&](const Move& move) { return move.tiles.none() || move.expiry_time <= now; });
   for (const auto& [donor, tiles] : tiles_by_donor) {
-    moves_.push_back({now, donor, tiles});
+    moves_.push_back({now, now + kPeriod, donor, tiles});
+  }
+}
+
+void TileMoves::extend_period(TimePoint now) {
+  for (Move& move : moves_) {
+    move.expiry_time = now < move.expiry_time ? now + kPeriod : move.expiry_time;
   }
 }
 
 TileSet TileMoves::find_moved_superset(const TileSet& tiles, TimePoint now) const {
   const auto first = std::ranges::find_if(moves_, [&](const Move& move) {
-    return now < move.time + kPeriod && (move.tiles & tiles).any();
+    return now < move.expiry_time && (move.tiles & tiles).any();
   });
   TileSet superset;
   for (const Move& move : moves_) {
@@ -45,7 +51,7 @@ std::map<NodeId, TileSet> TileMoves::find_donors(const TileSet& tiles, TimePoint
   std::map<NodeId, TileSet> donors;
   TileSet remaining_tiles = tiles;
   for (const Move& move : moves_) {
-    if (now < move.time + kPeriod && (move.tiles & tiles).any() &&
+    if (now < move.expiry_time && (move.tiles & tiles).any() &&
         placement_->is_node_up(move.donor)) {
       donors[move.donor] |= move.tiles & tiles;
       remaining_tiles &= ~move.tiles;

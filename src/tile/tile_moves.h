@@ -17,6 +17,9 @@ class TileMoves {
   // The first assignment of the tiles is not a move.
   void record_placement(const PlacementPtr& placement, TimePoint now);
 
+  // Restarts kPeriod for the recorded moves, because a rebuild that is still running needs them.
+  void extend_period(TimePoint now);
+
   // Returns `tiles` and all tiles that moved with or after one of them. Returns every tile unless
   // each of `tiles` moved.
   [[nodiscard]] TileSet find_moved_superset(const TileSet& tiles, TimePoint now) const;
@@ -28,6 +31,7 @@ class TileMoves {
  private:
   struct Move {
     TimePoint time;
+    TimePoint expiry_time;
     NodeId donor = kNoNode;  // Unless it was down.
     TileSet tiles;           // Those that have not moved again.
   };

@@ -79,6 +79,9 @@ struct TileService::Components {
         "tile_delivery_lag_seconds", "Age of the oldest window not yet at a responsive owner.");
     while (true) {
       co_await sleep_for(kMaintenanceInterval);
+      if (owner.is_rebuilding()) {
+        moves.extend_period(Clock::now());
+      }
       co_await context.workers.run(Priority::kSeal, [this] {
         scan_cache.evict_expired_layers(Clock::now());
         rebuild_cache.evict_expired_layers(Clock::now());

@@ -38,6 +38,8 @@ TEST_F(TileMovesTest, SupersetHasTheTilesOfTheSameAndLaterMoves) {
   EXPECT_EQ(moves_.find_moved_superset(0b0001, make_time(5)), TileSet(0b1111));
   EXPECT_TRUE(moves_.find_moved_superset(0b10100, make_time(5)).all());
   EXPECT_TRUE(moves_.find_moved_superset(0b0101, make_time(3) + TileMoves::kPeriod).all());
+  moves_.extend_period(make_time(10));
+  EXPECT_EQ(moves_.find_moved_superset(0b0101, make_time(3) + TileMoves::kPeriod), TileSet(0b1111));
 }
 
 TEST_F(TileMovesTest, DonorIsKnownBeforeAndAfterAPlannedMoveButNotAfterItsFailure) {
