@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
-#include <latch>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -108,25 +107,22 @@ void retain_freed_memory() {
 }
 
 void preallocate_memory(std::uint64_t byte_count) {
-  constexpr std::size_t kChunkBytes = std::size_t{32} << 20;
   if (byte_count == 0) {
     return;
   }
   retain_freed_memory();
-  std::latch unfinished_threads(static_cast<std::ptrdiff_t>(get_cpu_count()));
-  std::vector<std::jthread> threads(get_cpu_count());
-  for (std::jthread& thread : threads) {
+  // Freed after the threads end, because jemalloc purges an arena that loses its last thread.
+  std::vector<ByteBuffer> buffers(get_cpu_count());
+  std::vector<std::jthread> threads;
+  threads.reserve(buffers.size());
+  for (ByteBuffer& buffer : buffers) {
     // Threads alternate between the arenas, which therefore get equal shares.
-    thread = std::jthread([&] {
-      std::vector<ByteBuffer> chunks(byte_count / kChunkBytes / threads.size());
-      for (ByteBuffer& chunk : chunks) {
-        chunk = ByteBuffer(kChunkBytes);
-        std::ranges::fill(chunk.span(), 1);
-        preallocated_bytes += kChunkBytes;
-      }
-      unfinished_threads.arrive_and_wait();
+    threads.emplace_back([&buffer, size = byte_count / buffers.size()] {
+      buffer = ByteBuffer(size);
+      std::fill_n(buffer.data(), size, std::uint8_t{1});
     });
   }
+  preallocated_bytes = static_cast<std::int64_t>(byte_count);
 }
 
 void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budget) {
