@@ -26,7 +26,7 @@ struct Input {
   std::vector<TrafficProfile> feeds;
   int layer_level = 23;
   std::size_t layers_per_feed = 1;
-  bool is_packed = false;
+  bool packs_scans = false;
 
   auto operator<=>(const Input&) const = default;
 };
@@ -55,7 +55,8 @@ const std::vector<LayerPtr>& get_layers(const Input& input) {
       const LayerPtr layer =
           generate_layer(TrafficGenerator(1, feed, input.feeds[feed]),
                          get_window_range(input.layer_level, index % input.layers_per_feed));
-      layers[index] = input.is_packed ? pack_layer(layer) : layer;
+      const bool is_scan = input.feeds[feed] == TrafficProfile::kScan || input.feeds[feed] == TrafficProfile::kFlood;
+      layers[index] = input.packs_scans && is_scan ? pack_layer(layer) : layer;
     }));
   }
   return layers;
@@ -140,6 +141,7 @@ bool register_benchmarks() {
       {"backbone_16x20", {backbone, 20}},
       {"backbone_16x23", {backbone, 23}},
       {"backbone_16x22", {backbone, 20, 4}},
+      {"backbone_16x24", {backbone, 22, 4}},
       {"backbone_16x26", {backbone, 23, 8}},
       {"backbone_16x25", {backbone, 23, 4}},
       {"backbone_16x25_held", {backbone, 25}},
@@ -148,6 +150,7 @@ bool register_benchmarks() {
       {"scan_1x26", {{kScan}, 23, 8}},
       {"scan_1x27", {{kScan}, 27}},
       {"flood_1x26", {{kFlood}, 23, 8}},
+      {"packed_mixed_16x24", {mixed, 22, 4, true}},
       {"packed_scan_1x23", {{kScan}, 22, 2, true}},
       {"packed_scan_1x27", {{kScan}, 22, 32, true}},
       {"packed_flood_1x27", {{kFlood}, 22, 32, true}},

@@ -14,7 +14,7 @@ struct AxisRanker {
   explicit AxisRanker(std::uint32_t top_count) : by_packets(top_count), by_degree(top_count) {}
 
   // Ignores the addresses whose totals are zero. The others must not have been offered before.
-  void offer_addresses(std::span<const std::uint64_t> addresses,
+  void offer_addresses(std::span<const std::uint32_t> addresses,
                        std::span<const AddressTotals> totals) {
     const std::uint64_t min_packets = by_packets.get_threshold().value;
     const std::uint64_t min_degree = by_degree.get_threshold().value;

@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cmath>
 #include <utility>
 
 #include "matrix/address_histogram.h"
@@ -12,56 +14,98 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kMaxSketchTopCount = 1024;
-constexpr std::size_t kLinksPerSample = 64;
+constexpr std::size_t kLinksPerSample = 256;
 constexpr std::size_t kMinSamplesPerRank = 128;
 constexpr std::size_t kMaxSampleSize = std::size_t{1} << 17;
 // A smaller sample can lack repeats even if the distribution is skewed.
 constexpr std::size_t kMinConclusiveSampleSize = 8192;
 constexpr std::size_t kSlotsPerRank = 32;
-// The degree of the last ranked address should be this many times that of an average bucket.
-constexpr std::size_t kBucketMargin = 6;
+
+// Returns how many times the degree of the last ranked address should exceed that of an average
+// bucket. Small buckets vary more.
+double get_bucket_margin(double last_degree) { return 4 + 16 / std::sqrt(last_degree); }
 
 // The sizes of tables and reports are proportional to this, which adds slack to small rankings.
 std::size_t pad_top_count(std::uint32_t top_count) { return std::max(top_count + 16, 48U); }
 
-// Returns the addresses that occur more than once in `sample`, with their frequencies as degrees.
-std::vector<KeyedTotals> find_repeated_addresses(std::span<const LinkKey> sample,
-                                                 AddressProjection projection) {
-  std::vector<std::uint64_t> hashes(sample.size());
-  std::ranges::transform(sample, hashes.begin(),
-                         [projection](LinkKey key) { return projection.project_key(key); });
-  std::vector<std::uint32_t> frequencies(sample.size(), 1);
-  DuplicateFinder().combine_values(hashes, frequencies.data());
+struct SampleSummary {
+  // The addresses that were sampled more than once. A degree is a low estimate of the stored links.
+  std::vector<KeyedTotals> repeated;
+  std::size_t singleton_count = 0;
+  std::uint64_t link_count = 0;  // That the samples represent.
+};
+
+SampleSummary summarize_samples(std::span<const LinkSample> samples, AddressProjection projection) {
+  SampleSummary summary;
+  std::vector<AddressHash> hashes;
+  std::vector<PackedTotals> weights;  // The represented links as packets, the samples as degree.
+  for (const auto& [keys, stride] : samples) {
+    weights.insert(weights.end(), keys.size(), pack_totals({stride, 1}));
+    hashes.resize(weights.size() + kLinkPadding);
+    std::ranges::transform(keys, &hashes[weights.size() - keys.size()],
+                           [projection](LinkKey key) { return projection.project_key(key); });
+    summary.link_count += keys.size() * stride;
+  }
+  const std::size_t distinct_count = DuplicateFinder().combine_values(
+      {hashes.data(), hashes.data(), weights.size()}, weights.data());
   std::size_t repeated_count = 0;
-  for (std::size_t index = 0; index < hashes.size(); ++index) {
-    const std::uint32_t frequency = frequencies[index];
+  for (std::size_t index = 0; index < weights.size(); ++index) {
+    const PackedTotals weight = weights[index];
     hashes[repeated_count] = hashes[index];
-    frequencies[repeated_count] = frequency;
-    repeated_count += frequency > 1 ? 1 : 0;
+    weights[repeated_count] = weight;
+    repeated_count += unpack_totals(weight).degree > 1 ? 1 : 0;
   }
-  std::vector<KeyedTotals> addresses(repeated_count);
+  summary.singleton_count = distinct_count - repeated_count;
+  summary.repeated.resize(repeated_count);
   for (std::size_t index = 0; index < repeated_count; ++index) {
-    addresses[index] = {static_cast<AddressHash>(hashes[index]), {.degree = frequencies[index]}};
+    // Omits one sample, because a ranking favors the addresses that were sampled too often.
+    const auto [link_count, sample_count] = unpack_totals(weights[index]);
+    summary.repeated[index] = {hashes[index], {.degree = link_count - link_count / sample_count}};
   }
-  return addresses;
+  return summary;
 }
 
-// Returns the `count` largest entries by packets and by degree, and zeroes them in `entries`.
-std::vector<KeyedTotals> extract_largest_entries(std::span<KeyedTotals> entries,
-                                                 std::size_t count) {
-  TopSelector by_packets(count);
-  TopSelector by_degree(count);
+// Divides each power of two into 2^kMagnitudeBits classes. Does not decrease as `value` grows.
+constexpr int kMagnitudeBits = 3;
+std::uint32_t get_magnitude(std::uint64_t value) {
+  const auto rounded = static_cast<float>(static_cast<std::int64_t>(value + 1));
+  return (std::bit_cast<std::uint32_t>(rounded) - std::bit_cast<std::uint32_t>(1.0F)) >>
+         (23 - kMagnitudeBits);
+}
+
+// Appends to `indexes` those of up to `count` entries with the largest magnitudes of `metric`.
+// Omits entries of value 0.
+void select_large_entries(std::span<const AddressTotals> entries,
+                          std::uint64_t AddressTotals::* metric, std::size_t count,
+                          std::vector<std::uint32_t>& indexes) {
+  std::vector<std::uint16_t> magnitudes(entries.size());
+  std::array<std::uint32_t, 64 << kMagnitudeBits> class_sizes = {};
   for (std::size_t index = 0; index < entries.size(); ++index) {
-    by_packets.offer_entry({index, entries[index].totals.packets});
-    by_degree.offer_entry({index, entries[index].totals.degree});
+    ++class_sizes[magnitudes[index] = get_magnitude(entries[index].*metric)];
   }
+  std::uint32_t last_class = class_sizes.size() - 1;
+  for (; last_class > 1 && class_sizes[last_class] < count; --last_class) {
+    count -= class_sizes[last_class];
+  }
+  for (std::uint32_t index = 0, min_class = last_class; index < entries.size(); ++index) {
+    if (magnitudes[index] >= min_class) [[unlikely]] {
+      indexes.push_back(index);
+      min_class += magnitudes[index] == last_class && --count == 0 ? 1 : 0;
+    }
+  }
+}
+
+// Returns about the `count` largest entries by packets and by degree, keyed by their indexes, and
+// zeroes them in `entries`. The selection affects only how tight the bounds are.
+std::vector<KeyedTotals> extract_large_entries(std::span<AddressTotals> entries,
+                                               std::size_t count) {
+  std::vector<std::uint32_t> indexes;
+  select_large_entries(entries, &AddressTotals::packets, count, indexes);
+  select_large_entries(entries, &AddressTotals::degree, count, indexes);
   std::vector<KeyedTotals> largest;
-  for (const TopSelector* selector : {&by_packets, &by_degree}) {
-    for (const RankedKey ranked : selector->get_entries()) {
-      if (KeyedTotals& entry = entries[ranked.key]; entry.totals.degree > 0) {
-        largest.push_back({entry.key, std::exchange(entry.totals, {})});
-      }
+  for (const std::uint32_t index : indexes) {
+    if (entries[index].degree > 0) {
+      largest.push_back({index, std::exchange(entries[index], {})});
     }
   }
   return largest;
@@ -88,42 +132,34 @@ void AxisSketch::Accumulator::flush_counters() {
   link_count_ = 0;
 }
 
-std::size_t AxisSketch::choose_sample_size(std::size_t link_count, std::uint32_t top_count) {
-  if (top_count > kMaxSketchTopCount) {
-    return 0;
-  }
+std::size_t AxisSketch::choose_sample_stride(std::size_t link_count, std::uint32_t top_count) {
   const std::size_t min_size = kMinSamplesPerRank * pad_top_count(top_count);
-  return std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize);
+  return link_count / std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize) + 1;
 }
 
-std::unique_ptr<AxisSketch> AxisSketch::from_sample(std::span<const LinkKey> sample,
-                                                    std::size_t missing_count,
-                                                    AddressProjection projection,
-                                                    std::uint32_t top_count) {
-  const std::vector<KeyedTotals> repeated = find_repeated_addresses(sample, projection);
-
-  TopSelector most_frequent(top_count);
-  std::size_t singleton_count = sample.size();
-  for (const KeyedTotals& address : repeated) {
-    most_frequent.offer_entry({address.key, address.totals.degree});
-    singleton_count -= address.totals.degree;
-  }
-  const bool is_ranking_sampled = repeated.size() >= top_count;
-  if (!is_ranking_sampled && singleton_count >= kMinConclusiveSampleSize) {
+std::unique_ptr<AxisSketch> AxisSketch::from_samples(std::span<const LinkSample> samples,
+                                                     AddressProjection projection,
+                                                     std::uint32_t top_count) {
+  const SampleSummary summary = summarize_samples(samples, projection);
+  const bool is_ranking_sampled = summary.repeated.size() >= top_count;
+  if (!is_ranking_sampled && summary.singleton_count >= kMinConclusiveSampleSize) {
     return nullptr;
   }
-  std::size_t unranked_count = sample.size() + missing_count;
-  std::size_t last_frequency = is_ranking_sampled ? sample.size() : 2;
+  TopSelector most_frequent(top_count);
+  for (const KeyedTotals& address : summary.repeated) {
+    most_frequent.offer_entry({address.key, address.totals.degree});
+  }
+  std::uint64_t unranked_count = summary.link_count;
+  std::uint64_t last_degree = is_ranking_sampled ? summary.link_count : 1;
   for (const RankedKey address : most_frequent.get_entries()) {
     unranked_count -= address.value;
-    last_frequency = std::min(last_frequency, address.value);
+    last_degree = std::min(last_degree, address.value);
   }
-  // Subtracts 1 because the ranking favors addresses that were sampled more often than expected.
-  const std::size_t bucket_count = kBucketMargin * unranked_count / (last_frequency - 1);
+  const std::size_t bucket_count = get_bucket_margin(last_degree) * unranked_count / last_degree;
   const std::uint32_t bucket_bits = std::clamp<std::uint32_t>(
       std::bit_width(std::max(bucket_count, kSlotsPerRank * pad_top_count(top_count))),
       kMinBucketBits, kMaxBucketBits);
-  return std::make_unique<AxisSketch>(projection, top_count, bucket_bits, repeated);
+  return std::make_unique<AxisSketch>(projection, top_count, bucket_bits, summary.repeated);
 }
 
 AxisSketch::AxisSketch(AddressProjection projection, std::uint32_t top_count,
@@ -134,7 +170,7 @@ AxisSketch::AxisSketch(AddressProjection projection, std::uint32_t top_count,
       bucket_bits_(bucket_bits),
       candidates_(std::size_t{1} << slot_bits_),
       counters_(candidates_.size() + (std::size_t{1} << bucket_bits)) {
-  std::vector<std::uint32_t> frequencies(candidates_.size());
+  std::vector<std::uint64_t> frequencies(candidates_.size());
   for (const auto& [hash, totals] : sampled_addresses) {
     if (const std::uint32_t slot = get_slot(hash); totals.degree > frequencies[slot]) {
       frequencies[slot] = totals.degree;
@@ -143,12 +179,11 @@ AxisSketch::AxisSketch(AddressProjection projection, std::uint32_t top_count,
   }
 }
 
-AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) const {
-  std::vector<KeyedTotals> addresses = find_candidates(AddressRangeSet({AddressRange{}}));
-  std::vector<KeyedTotals> buckets(std::size_t{1} << bucket_bits_);
-  for (std::uint32_t bucket = 0; bucket < buckets.size(); ++bucket) {
-    buckets[bucket] = {bucket, counters_[candidates_.size() + bucket]};
-  }
+AxisBounds AxisSketch::extract_bounds(std::span<const RankedKey> heavy_links) {
+  std::vector<AddressHash> hashes = candidates_;
+  const auto first_bucket = counters_.begin() + static_cast<std::ptrdiff_t>(candidates_.size());
+  std::vector<AddressTotals> addresses(counters_.begin(), first_bucket);
+  const std::span buckets(first_bucket, counters_.end());
   absl::flat_hash_map<AddressHash, AddressTotals> heavy_link_totals;
   for (const auto [key, packets] : heavy_links) {
     if (const AddressHash hash = projection_.project_key(key);
@@ -157,26 +192,27 @@ AxisBounds AxisSketch::compute_bounds(std::span<const RankedKey> heavy_links) co
     }
   }
   for (const auto& [hash, totals] : heavy_link_totals) {
-    addresses.push_back({hash, totals});
-    buckets[get_bucket(hash)].totals -= totals;
+    hashes.push_back(hash);
+    addresses.push_back(totals);
+    buckets[get_bucket(hash)] -= totals;
   }
 
   AxisBounds bounds{.bucket_bits = bucket_bits_};
-  bounds.known_addresses = extract_largest_entries(addresses, 3 * pad_top_count(top_count_));
-  for (const auto& [hash, unreported_totals] : addresses) {
-    buckets[get_bucket(hash)].totals += unreported_totals;
+  bounds.known_addresses = extract_large_entries(addresses, 3 * pad_top_count(top_count_));
+  for (KeyedTotals& address : bounds.known_addresses) {
+    address.key = hashes[address.key];
   }
-  bounds.heavy_buckets = extract_largest_entries(buckets, pad_top_count(top_count_));
-  for (const KeyedTotals& bucket : buckets) {
-    bounds.residual_bound = {std::max(bounds.residual_bound.packets, bucket.totals.packets),
-                             std::max(bounds.residual_bound.degree, bucket.totals.degree)};
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    buckets[get_bucket(hashes[index])] += addresses[index];
   }
-  return bounds;
-}
-
-void AxisSketch::release_buckets() {
+  bounds.heavy_buckets = extract_large_entries(buckets, pad_top_count(top_count_));
+  for (const AddressTotals bucket : buckets) {
+    bounds.residual_bound = {std::max(bounds.residual_bound.packets, bucket.packets),
+                             std::max(bounds.residual_bound.degree, bucket.degree)};
+  }
   counters_.resize(candidates_.size());
   counters_.shrink_to_fit();
+  return bounds;
 }
 
 std::vector<KeyedTotals> AxisSketch::find_candidates(const AddressRangeSet& hashes) const {

@@ -14,6 +14,12 @@
 
 namespace trafmat {
 
+// Every `stride`th link of some layers.
+struct LinkSample {
+  std::vector<LinkKey> keys;
+  std::size_t stride = 1;
+};
+
 // A fixed-size summary of the rows or the columns of one shard. Candidates, the addresses that are
 // frequent in a sample, are counted exactly. All other addresses are summed into hash buckets,
 // which bound their totals. The sample affects only how tight the bounds are.
@@ -34,17 +40,15 @@ class AxisSketch {
     std::size_t link_count_ = 0;  // Since the last flush.
   };
 
-  // Returns the number of links to sample from `link_count`, or 0 if `top_count` is too large for
-  // a sketch.
-  [[nodiscard]] static std::size_t choose_sample_size(std::size_t link_count,
-                                                      std::uint32_t top_count);
+  static constexpr std::uint32_t kMaxTopCount = 1024;
 
-  // Returns null if `sample` shows a distribution too flat to bound its top `top_count` addresses.
-  // A uniform sample would have `missing_count` more keys, which are assumed to be distinct.
-  [[nodiscard]] static std::unique_ptr<AxisSketch> from_sample(std::span<const LinkKey> sample,
-                                                               std::size_t missing_count,
-                                                               AddressProjection projection,
-                                                               std::uint32_t top_count);
+  [[nodiscard]] static std::size_t choose_sample_stride(std::size_t link_count,
+                                                        std::uint32_t top_count);
+
+  // Returns null if `samples` show a distribution too flat to bound its top `top_count` addresses.
+  [[nodiscard]] static std::unique_ptr<AxisSketch> from_samples(std::span<const LinkSample> samples,
+                                                                AddressProjection projection,
+                                                                std::uint32_t top_count);
 
   AxisSketch(AddressProjection projection, std::uint32_t top_count, std::uint32_t bucket_bits,
              std::span<const KeyedTotals> sampled_addresses);
@@ -53,14 +57,12 @@ class AxisSketch {
     return std::span(candidates_).size_bytes() + std::span(counters_).size_bytes();
   }
 
-  // The next three functions require that every Accumulator has been flushed.
+  // The next two functions require that every Accumulator has been flushed.
 
   // `heavy_links` are distinct counted links with their packets. They give lower bounds for
   // addresses with many packets but too few links to be sampled.
-  [[nodiscard]] AxisBounds compute_bounds(std::span<const RankedKey> heavy_links) const;
-
-  // Frees the counters that only compute_bounds() needs.
-  void release_buckets();
+  // Frees the buckets, so it can be called only once.
+  [[nodiscard]] AxisBounds extract_bounds(std::span<const RankedKey> heavy_links);
 
   // Returns the exact totals of the candidates in `hashes`.
   [[nodiscard]] std::vector<KeyedTotals> find_candidates(const AddressRangeSet& hashes) const;

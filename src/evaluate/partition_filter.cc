@@ -5,18 +5,51 @@
 #include <bit>
 #include <vector>
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "evaluate/partition_filter.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "block/vector_ops-inl.h"
+
 // An entry's score is its share, rounded up, of the totals that an address needs to be ranked. The
 // first pass adds the scores in one-byte hash buckets. The second keeps the entries of the buckets
 // that reach kFullScore.
-namespace trafmat {
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
 namespace {
 
+constexpr WordTag kTag;
 constexpr std::uint32_t kFullScore = UINT8_MAX;
 constexpr int kScoreFractionBits = 16;
 constexpr int kBucketsPerEntryBits = 2;
 constexpr int kCacheSizeBits = 18;
 // If only addresses below this one can win a tie, keeping them is cheaper than keeping all ties.
 constexpr std::uint32_t kMaxTieAddress = 1U << 28;
+
+constexpr std::size_t kBatchSize = 1024;
+using BatchArray = std::array<std::uint32_t, kBatchSize + kLinkPadding>;
+
+// Calls visit(entries, size) for aligned copies of up to kBatchSize entries.
+template <typename Visitor>
+HWY_INLINE void visit_batches(const EntryBlocks<NarrowEntry>& blocks, Visitor visit) {
+  HWY_ALIGN BatchArray entries = {};
+  for (std::size_t index = 0; index < blocks.payloads.size(); ++index) {
+    blocks.prefetch_after(index);
+    for (ByteSpan rest = blocks.payloads[index]; !rest.empty();) {
+      const ByteSpan part = rest.first(std::min(rest.size(), kBatchSize * sizeof(entries[0])));
+      std::ranges::copy(part, reinterpret_cast<std::uint8_t*>(entries.data()));
+      visit(entries, part.size() / sizeof(entries[0]));
+      rest = rest.subspan(part.size());
+    }
+  }
+}
+
+HWY_INLINE void add_score(std::uint8_t& sum, std::uint8_t score) {
+  if (__builtin_add_overflow(sum, score, &sum)) [[unlikely]] {
+    sum = kFullScore;
+  }
+}
 
 class BucketScores {
  public:
@@ -25,35 +58,35 @@ class BucketScores {
         packet_score_(apply_threshold(ranker.by_packets.get_threshold())),
         link_score_(apply_threshold(ranker.by_degree.get_threshold())),
         shift_(kHashRemainderBits - choose_bucket_bits(partition.get_entry_count())),
-        scores_(std::size_t{1} << (kHashRemainderBits - shift_)) {
-    std::array<std::uint8_t, 1U << NarrowEntry::kTotalsBits> narrow_scores;
-    for (std::uint32_t entry = 0; entry < narrow_scores.size(); ++entry) {
-      narrow_scores[entry] = compute_score(NarrowEntry::get_totals(entry));
-    }
-    add_scores(partition.narrow,
-               [&](std::uint32_t entry) { return narrow_scores[entry % narrow_scores.size()]; });
-    add_scores(partition.wide,
-               [this](std::uint64_t entry) { return compute_score(WideEntry::get_totals(entry)); });
+        scores_((std::size_t{1} << (kHashRemainderBits - shift_)) + sizeof(std::uint32_t)) {
+    visit_batches(partition.narrow, [this](const BatchArray& entries, std::size_t size)
+                                        HWY_ATTR { add_scores(entries, size); });
+    partition.wide.visit_entries([this](std::uint64_t entry) HWY_ATTR {
+      add_score(scores_[WideEntry::get_remainder(entry) >> shift_],
+                compute_score(WideEntry::get_totals(entry)));
+    });
   }
 
-  // `output` must have space for all of `blocks`.
-  template <typename Format>
-  EntryBlocks<Format> copy_contenders(const EntryBlocks<Format>& blocks,
-                                      std::uint8_t* output) const {
-    std::size_t size = 0;
-    // The captures are copies because a store through `output` could alias the members.
-    blocks.visit_entries([&size, output, scores = scores_.data(), shift = shift_,
-                          first_hash = first_hash_, tie_end = tie_address_end_](auto entry) {
-      const std::uint32_t remainder = Format::get_remainder(entry);
-      if (scores[remainder >> shift] == kFullScore ||
-          invert_address_hash(first_hash | remainder) < tie_end) [[unlikely]] {
-        store_unaligned(output + size, entry);
-        size += sizeof(entry);
+  // These two return the end of the copies. `output` must have padded space for all of `blocks`.
+
+  std::uint32_t* copy_contenders(const EntryBlocks<NarrowEntry>& blocks,
+                                 std::uint32_t* output) const {
+    visit_batches(blocks, [&](const BatchArray& entries, std::size_t size)
+                              HWY_ATTR { output = copy_contenders(entries, size, output); });
+    return output;
+  }
+
+  std::uint32_t* copy_contenders(const EntryBlocks<WideEntry>& blocks,
+                                 std::uint32_t* output) const {
+    blocks.visit_entries([&](std::uint64_t entry) {
+      const std::uint32_t remainder = WideEntry::get_remainder(entry);
+      if (scores_[remainder >> shift_] == kFullScore ||
+          invert_address_hash(first_hash_ | remainder) < tie_address_end_) [[unlikely]] {
+        store_unaligned(output, entry);
+        output += 2;
       }
     });
-    EntryBlocks<Format> contenders;
-    contenders.add_payload({output, size});
-    return contenders;
+    return output;
   }
 
  private:
@@ -79,12 +112,45 @@ class BucketScores {
     return std::min<std::uint64_t>((score >> kScoreFractionBits) + 1, kFullScore);
   }
 
-  template <typename Format, typename ScoreFunction>
-  void add_scores(const EntryBlocks<Format>& blocks, ScoreFunction get_score) {
-    blocks.visit_entries([get_score, scores = scores_.data(), shift = shift_](auto entry) {
-      std::uint8_t& score = scores[Format::get_remainder(entry) >> shift];
-      score = std::min<std::uint32_t>(score + get_score(entry), kFullScore);
+  void add_scores(const BatchArray& entries, std::size_t size) {
+    constexpr AddressTotals kMasks = NarrowEntry::kMaxTotals;
+    HWY_ALIGN BatchArray buckets;
+    HWY_ALIGN BatchArray scores;
+    for (std::size_t index = 0; index < size; index += hn::Lanes(kTag)) {
+      const Words entry = hn::Load(kTag, &entries[index]);
+      const Words packets = hn::And(hn::ShiftRight<std::bit_width(kMasks.degree)>(entry),
+                                    hn::Set(kTag, kMasks.packets));
+      const Words degree = hn::And(entry, hn::Set(kTag, kMasks.degree));
+      const Words score = hn::Max(hn::Mul(packets, hn::Set(kTag, packet_score_)),
+                                  hn::Mul(degree, hn::Set(kTag, link_score_)));
+      const Words rounded = hn::Add(hn::ShiftRight<kScoreFractionBits>(score), hn::Set(kTag, 1));
+      hn::Store(hn::Min(rounded, hn::Set(kTag, kFullScore)), kTag, &scores[index]);
+      hn::Store(hn::ShiftRightSame(entry, NarrowEntry::kTotalsBits + shift_), kTag,
+                &buckets[index]);
+    }
+    std::uint8_t* const sums = scores_.data();
+#pragma clang loop unroll_count(4)
+    for (std::size_t index = 0; index < size; ++index) {
+      add_score(sums[buckets[index]], scores[index]);
+    }
+  }
+
+  std::uint32_t* copy_contenders(const BatchArray& entries, std::size_t size,
+                                 std::uint32_t* output) const {
+    const auto* const sums = reinterpret_cast<const std::uint32_t*>(scores_.data());
+    visit_vectors(size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
+      const Words entry = hn::Load(kTag, &entries[index]);
+      const Words remainder = hn::ShiftRight<NarrowEntry::kTotalsBits>(entry);
+      const auto bucket =
+          hn::BitCast(hn::RebindToSigned<WordTag>(), hn::ShiftRightSame(remainder, shift_));
+      const Words sum = hn::And(hn::GatherOffset(kTag, sums, bucket), hn::Set(kTag, UINT8_MAX));
+      const Words address = hn::Mul(hn::Or(remainder, hn::Set(kTag, first_hash_)),
+                                    hn::Set(kTag, invert_address_hash(1)));
+      const WordMask is_contender = hn::Or(hn::Eq(sum, hn::Set(kTag, kFullScore)),
+                                           hn::Lt(address, hn::Set(kTag, tie_address_end_)));
+      append_selected(entry, hn::And(in_range, is_contender), output);
     });
+    return output;
   }
 
   AddressHash first_hash_;
@@ -95,15 +161,39 @@ class BucketScores {
   std::vector<std::uint8_t> scores_;
 };
 
+TotalsPartition filter_partition_kernel(const TotalsPartition& partition, const AxisRanker& ranker,
+                                        std::uint32_t* output) {
+  const BucketScores scores(partition, ranker);
+  TotalsPartition contenders{partition.first_hash};
+  const auto filter_blocks = [&](const auto& input, auto& blocks) HWY_ATTR {
+    const auto* const begin = reinterpret_cast<const std::uint8_t*>(output);
+    output = scores.copy_contenders(input, output);
+    blocks.add_payload({begin, reinterpret_cast<const std::uint8_t*>(output)});
+  };
+  filter_blocks(partition.narrow, contenders.narrow);
+  filter_blocks(partition.wide, contenders.wide);
+  return contenders;
+}
+
+}  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace trafmat {
+namespace {
+
+HWY_EXPORT(filter_partition_kernel);
+
 }  // namespace
 
 TotalsPartition filter_partition(const TotalsPartition& partition, const AxisRanker& ranker,
                                  ByteBuffer& storage) {
-  const std::size_t narrow_bytes = partition.narrow.entry_count * sizeof(NarrowEntry::Word);
-  storage = ByteBuffer(narrow_bytes + partition.wide.entry_count * sizeof(WideEntry::Word));
-  const BucketScores scores(partition, ranker);
-  return {partition.first_hash, scores.copy_contenders(partition.narrow, storage.data()),
-          scores.copy_contenders(partition.wide, storage.data() + narrow_bytes)};
+  storage = ByteBuffer((partition.narrow.entry_count + kLinkPadding) * sizeof(NarrowEntry::Word) +
+                       partition.wide.entry_count * sizeof(WideEntry::Word));
+  return HWY_DYNAMIC_DISPATCH(filter_partition_kernel)(
+      partition, ranker, reinterpret_cast<std::uint32_t*>(storage.data()));
 }
 
 }  // namespace trafmat
+#endif

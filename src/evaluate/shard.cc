@@ -1,21 +1,19 @@
 #include "evaluate/shard.h"
 
 #include <algorithm>
-#include <iterator>
 #include <mutex>
 #include <optional>
 #include <utility>
 
 #include "evaluate/totals_encoder.h"
-#include "matrix/layer_reader.h"
-#include "matrix/link_sum.h"
+#include "matrix/column_sum.h"
 #include "matrix/packed_links.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kMinJobLinkCount = std::size_t{1} << 16;
-constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 19;
+constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 20;
 // A job holds up to two copies of its links (filtered and selected), besides tables and buffers.
 constexpr std::size_t kJobBytesPerLink = 24;
 constexpr std::size_t kJobFixedBytes = std::size_t{2} << 20;
@@ -31,18 +29,18 @@ constexpr std::size_t kHeavyLinksPerRank = 4;
 
 std::uint64_t sum_packets(const std::vector<LayerPtr>& layers) {
   std::uint64_t packet_count = 0;
-  stream_disjoint_links(layers, [&](const LinkBatch& links) {
+  stream_each_layer(layers, [&](const LinkColumns& links) {
     packet_count += compute_link_totals(links).packet_count;
   });
   return packet_count;
 }
 
 // Ignores ties with the threshold: the selection only has to be heavy, not exact.
-void offer_heavy_links(const LinkBatch& links, TopSelector& heavy_links) {
+void offer_heavy_links(const LinkColumns& links, TopSelector& heavy_links) {
   const std::uint64_t threshold = std::max<std::uint64_t>(heavy_links.get_threshold().value, 1);
   for (std::size_t index = 0; (index = find_heavy_link(links, index, threshold)) < links.size;
        ++index) {
-    heavy_links.offer_entry({links.keys[index], links.counts[index]});
+    heavy_links.offer_entry({links.get_key(index), links.get_count(index)});
   }
 }
 
@@ -58,7 +56,7 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices,
   }
   LinkTotals totals;
   AddressBatch addresses;
-  stream_link_sum(slices, LinkOrder::kAny, [&](const LinkBatch& links) {
+  stream_column_sum(slices, [&](const LinkColumns& links) {
     const LinkTotals batch_totals = compute_link_totals(links);
     totals += batch_totals;
     if (!accumulators.empty() &&
@@ -66,8 +64,7 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices,
       offer_heavy_links(links, heavy_links);
     }
     for (auto& [axis, accumulator] : accumulators) {
-      reduce_links(links, {axis, prefix_mask}, addresses);
-      accumulator.add_batch(addresses);
+      add_reduced_links(links, {axis, prefix_mask}, addresses, accumulator);
     }
   });
   for (auto& [axis, accumulator] : accumulators) {
@@ -122,45 +119,68 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
   return selected.get_difference(AddressRangeSet(std::move(encoded)));
 }
 
-// Encodes the totals of one axis for one job.
+// Encodes the selected totals of one axis for one job.
 class SliceEncoder {
  public:
-  SliceEncoder(AddressProjection projection, const ExchangeRound& round, bool has_duplicates)
-      : projection_(projection), round_(round), has_duplicates_(has_duplicates) {}
+  SliceEncoder(const LinkSelector& selector, AddressProjection projection,
+               const ExchangeRound& round)
+      : selector_(selector), projection_(projection), round_(round) {}
 
-  // Slices without duplicates are encoded at once, while they are in the cache.
-  void add_slices(std::vector<LayerPtr> slices) {
-    if (has_duplicates_) {
-      std::ranges::move(slices, std::back_inserter(pending_slices_));
-    } else {
-      stream_disjoint_links(slices, [this](const LinkBatch& links) { encode_links(links); });
+  // Adds links that occur in no other call.
+  void add_distinct_links(const LinkColumns& links) {
+    if (selector_.get_accepted().is_full()) {
+      encode_links(links);
+      return;
     }
+    selector_.append_selected_links(links, selected_);
+    LinkColumns selected = selected_.get_links();
+    selected.extra_packet_count = links.extra_packet_count;
+    encode_links(selected);
+    selected_.set_size(0);
+  }
+
+  // Adds links that other calls may repeat. The selected ones are kept until finish_messages().
+  void add_repeated_links(const LinkColumns& links) {
+    selector_.append_selected_links(links, selected_);
   }
 
   void finish_messages(RoundOutput& output) {
-    stream_link_sum(pending_slices_, LinkOrder::kAny,
-                    [this](const LinkBatch& links) { encode_links(links); });
+    DuplicateFinder finder;
+    stream_distinct_links(selected_, finder,
+                          [this](const LinkColumns& links) { encode_links(links); });
     if (encoder_) {
       output.add_messages(std::move(*encoder_).finish_messages());
     }
   }
 
  private:
-  void encode_links(const LinkBatch& links) {
+  void encode_links(const LinkColumns& links) {
+    if (links.size == 0) {
+      return;
+    }
     if (!encoder_) {
       encoder_.emplace(projection_.axis, round_.partition_boundaries);
     }
-    reduce_links(links, projection_, addresses_);
-    encoder_->add_batch(addresses_);
+    add_reduced_links(links, projection_, addresses_, *encoder_);
   }
 
   AddressBatch addresses_;
   std::optional<TotalsEncoder> encoder_;
+  const LinkSelector& selector_;
   AddressProjection projection_;
   const ExchangeRound& round_;
-  bool has_duplicates_;
-  std::vector<LayerPtr> pending_slices_;
+  ColumnBuffer selected_;
 };
+
+// Whether `selector` accepts so many hashes that summing the layers before selecting is faster.
+bool is_dense(const LinkSelector& selector) {
+  constexpr std::uint64_t kMinDenseHashCount = std::uint64_t{1} << 28;
+  std::uint64_t hash_count = 0;
+  for (const AddressRange range : selector.get_accepted().get_ranges()) {
+    hash_count += range.last - range.first;
+  }
+  return hash_count >= kMinDenseHashCount;
+}
 
 }  // namespace
 
@@ -180,20 +200,21 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
       stored_link_count_(count_stored_links(layers_)),
       filters_{LinkSelector(kSourceAxis, options.source_filter),
                LinkSelector(kDestinationAxis, options.destination_filter)} {
-  std::ranges::partition(layers_, std::not_fn(&Layer::is_packed));
+  std::ranges::partition(std::ranges::partition(layers_, std::not_fn(&Layer::is_packed)),
+ std::not_fn(is_spilled));
 }
 
 Task<Result<ShardReport>> Shard::scan_links() {
-  co_await context_.workers.run(context_.priority, [this] {
+  const auto prepare_scan = [this] {
     create_pieces();
     create_sketches();
-  });
-
+    return true;
+  };
   const bool has_filter = !options_.source_filter.empty() || !options_.destination_filter.empty();
   ShardReport report;
   TopSelector heavy_links(kHeavyLinksPerRank * options_.top_count);
   std::mutex mutex;
-  TRAFMAT_CO_TRY(co_await visit_pieces([&](Piece& piece, const std::vector<LayerPtr>& slices) {
+  const auto scan_piece = [&](Piece& piece, const std::vector<LayerPtr>& slices) {
     std::unique_lock lock(mutex);
     TopSelector job_heavy_links = heavy_links.fork_selector();
     lock.unlock();
@@ -205,28 +226,27 @@ Task<Result<ShardReport>> Shard::scan_links() {
     heavy_links.merge_selector(job_heavy_links);
     report.links += totals;
     report.unfiltered_packet_count += packet_count;
-  }));
-  if (report.links.packet_count > kMaxPackedTotals.packets) {
-    co_return make_error(ErrorCode::kTooLarge,
-                         "packet_count={} on one node exceeds the limit of {}",
-                         report.links.packet_count, kMaxPackedTotals.packets);
-  }
-
-  link_count_ = report.links.link_count;
-  report.max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
-  co_await context_.workers.run(context_.priority, [&] {
+  };
+  const auto finish_scan = [&] {
+    link_count_ = report.links.link_count;
     std::size_t sketch_bytes = 0;
     for (const Axis axis : kAxes) {
       if (AxisSketch* const sketch = sketches_[axis].get()) {
-        report.bounds[axis] = sketch->compute_bounds(heavy_links.get_entries());
-        sketch->release_buckets();
+        report.bounds[axis] = sketch->extract_bounds(heavy_links.get_entries());
         sketch_bytes += sketch->get_memory_bytes();
       } else {
         report.bounds[axis].residual_bound = {report.links.packet_count, link_count_};
       }
     }
     sketch_reservation_.shrink_to(sketch_bytes);
-  });
+  };
+  TRAFMAT_CO_TRY(co_await run_pass({prepare_scan, scan_piece, finish_scan}));
+  if (report.links.packet_count > kMaxPackedTotals.packets) {
+    co_return make_error(ErrorCode::kTooLarge,
+                         "packet_count={} on one node exceeds the limit of {}",
+                         report.links.packet_count, kMaxPackedTotals.packets);
+  }
+  report.max_round_entry_count = get_max_round_bytes() / kTypicalEntryBytes + 1;
   co_return report;
 }
 
@@ -239,35 +259,40 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
                                                                 MemoryReservation reservation) {
   RoundOutput output(round.get_reducer_count(), context_.memory, std::move(reservation));
 
-  std::vector<std::pair<Axis, LinkSelector>> selectors;
-  co_await context_.workers.run(context_.priority, [&] {
+  std::vector<LinkSelector> selectors;
+  const auto create_selectors = [&] {
     for (const Axis axis : kAxes) {
-      AddressRangeSet remaining = encode_candidates(sketches_[axis].get(), axis, round, output);
-      if (!remaining.empty()) {
-        selectors.emplace_back(axis, LinkSelector(get_projection(axis), std::move(remaining)));
-      }
+      selectors.emplace_back(get_projection(axis),
+                             encode_candidates(sketches_[axis].get(), axis, round, output));
     }
-  });
-  if (!selectors.empty()) {
-    TRAFMAT_CO_TRY(
-        co_await visit_pieces([&](const Piece& piece, const std::vector<LayerPtr>& slices) {
-          PerAxis<SliceEncoder> encoders = {
-              SliceEncoder(get_projection(kSourceAxis), round, piece.has_duplicates),
-              SliceEncoder(get_projection(kDestinationAxis), round, piece.has_duplicates)};
-          for (LayerPtr slice : apply_filters(slices)) {
-            // The second selector finds each slice unpacked and in the cache.
-            if (selectors.size() > 1) {
-              slice = unpack_layer(slice);
-            }
-            for (const auto& [axis, selector] : selectors) {
-              encoders[axis].add_slices(selector.select_links({&slice, 1}));
-            }
-          }
-          for (SliceEncoder& encoder : encoders) {
-            encoder.finish_messages(output);
-          }
-        }));
-  }
+    return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
+  };
+  const auto encode_piece = [&](const Piece& piece, const std::vector<LayerPtr>& slices) {
+    PerAxis<SliceEncoder> encoders = {
+        SliceEncoder(selectors[kSourceAxis], get_projection(kSourceAxis), round),
+        SliceEncoder(selectors[kDestinationAxis], get_projection(kDestinationAxis), round)};
+    const auto make_consumer = [&](auto add_links) {
+      return [&encoders, add_links](const LinkColumns& links) {
+        for (SliceEncoder& encoder : encoders) {
+          (encoder.*add_links)(links);
+        }
+      };
+    };
+    const std::vector<LayerPtr> filtered = apply_filters(slices);
+    if (std::ranges::none_of(selectors, is_dense)) {
+      stream_matching_links(filtered,
+          {selectors[kSourceAxis].get_bloom_filter(), selectors[kDestinationAxis].get_bloom_filter()},
+          make_consumer(&SliceEncoder::add_repeated_links));
+    } else if (piece.has_duplicates) {
+      stream_column_sum(filtered, make_consumer(&SliceEncoder::add_distinct_links));
+    } else {
+      stream_each_layer(filtered, make_consumer(&SliceEncoder::add_distinct_links));
+    }
+    for (SliceEncoder& encoder : encoders) {
+      encoder.finish_messages(output);
+    }
+  };
+  TRAFMAT_CO_TRY(co_await run_pass({create_selectors, encode_piece, [] {}}));
   co_return output.take_messages();
 }
 
@@ -292,29 +317,29 @@ void Shard::create_pieces() {
 }
 
 void Shard::create_sketches() {
-  const std::size_t sample_size =
-      AxisSketch::choose_sample_size(stored_link_count_, options_.top_count);
-  if (sample_size == 0 || options_.count_unique_addresses) {
+  if (options_.top_count > AxisSketch::kMaxTopCount || options_.count_unique_addresses) {
     return;
   }
-  const MemoryReservation scratch =
-      context_.memory.force_reserve(std::min(sample_size, stored_link_count_) * kBytesPerSample);
-  const std::size_t stride = stored_link_count_ / sample_size + 1;
+  // Packed layers usually hold a scan. A common sample would have too few of the other links.
   const auto packed_begin = std::ranges::find_if(layers_, &Layer::is_packed);
-  std::vector<LinkKey> sample = sample_keys({layers_.begin(), packed_begin}, stride);
-  // A packed layer has one key per block available; a smaller stride would repeat it.
-  std::ranges::copy(
-      sample_keys({packed_begin, layers_.end()}, std::max(stride, PackedLinks::kBlockLinkCount)),
-      std::back_inserter(sample));
-  const std::size_t missing_count =
-      std::max(stored_link_count_ / stride, sample.size()) - sample.size();
-  for (const LinkSelector& filter : filters_) {
-    filter.erase_rejected_keys(sample);
+  std::vector<LinkSample> samples;
+  std::size_t sample_size = 0;
+  for (const std::span<const LayerPtr> layers :
+       {std::span(layers_.begin(), packed_begin), std::span(packed_begin, layers_.end())}) {
+    const std::size_t stride =
+        std::max(AxisSketch::choose_sample_stride(count_stored_links(layers), options_.top_count),
+                 std::ranges::any_of(layers, is_spilled) ? PackedLinks::kBlockLinkCount : 1);
+    samples.push_back({sample_keys(layers, stride), stride});
+    for (const LinkSelector& filter : filters_) {
+      filter.erase_rejected_keys(samples.back().keys);
+    }
+    sample_size += samples.back().keys.size();
   }
+  const MemoryReservation scratch = context_.memory.force_reserve(sample_size * kBytesPerSample);
   std::size_t sketch_bytes = 0;
   for (const Axis axis : kAxes) {
     sketches_[axis] =
-        AxisSketch::from_sample(sample, missing_count, get_projection(axis), options_.top_count);
+        AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
     sketch_bytes += sketches_[axis] ? sketches_[axis]->get_memory_bytes() : 0;
   }
   sketch_reservation_ = context_.memory.force_reserve(sketch_bytes);
@@ -322,17 +347,18 @@ void Shard::create_sketches() {
 
 Result<std::vector<LayerPtr>> Shard::load_slices(Piece& piece) const {
   const KeyRange range = piece.key_range;
-  const auto packed_begin = std::ranges::find_if(layers_, &Layer::is_packed);
+  const auto spilled_begin = std::ranges::find_if(layers_, is_spilled);
   std::vector<LayerPtr>& shared = piece.shared_slices;
   if (shared.empty()) {
-    TRAFMAT_ASSIGN(shared, slice_key_range({layers_.begin(), packed_begin}, range));
+    TRAFMAT_ASSIGN(shared, slice_key_range({layers_.begin(), spilled_begin}, range));
   }
-  TRAFMAT_ASSIGN(auto slices, slice_key_range({packed_begin, layers_.end()}, range));
+  TRAFMAT_ASSIGN(auto slices, slice_key_range({spilled_begin, layers_.end()}, range));
   slices.insert(slices.end(), shared.begin(), shared.end());
   return slices;
 }
 
-Task<Status> Shard::visit_pieces(PieceVisitor visit) {
+Task<Status> Shard::run_pass(Pass pass) {
+  std::atomic<std::size_t> visited_count = 0;
   Status status;
   std::mutex mutex;
   const auto run_job = [&](std::size_t index) {
@@ -343,14 +369,25 @@ Task<Status> Shard::visit_pieces(PieceVisitor visit) {
         kJobFixedBytes + stored_link_count_ / pieces_.size() * kJobBytesPerLink);
     const Result<std::vector<LayerPtr>> slices = load_slices(pieces_[index]);
     if (slices.ok()) {
-      visit(pieces_[index], *slices);
+      pass.visit_piece(pieces_[index], *slices);
+      if (++visited_count == pieces_.size()) {
+        pass.finish_pass();
+      }
     } else {
       const std::lock_guard lock(mutex);
       status = slices.error();
       cancel_passes();
     }
   };
-  co_await context_.workers.run_parallel(context_.priority, pieces_.size(), run_job);
+  // Each job waits in the workers' queue, so the pass over a small shard is a single job.
+  const std::size_t job_count = co_await context_.workers.run(context_.priority, [&] {
+    std::size_t piece_count = pass.prepare_pass() ? pieces_.size() : 0;
+    if (piece_count == 1) {
+      run_job(--piece_count);
+    }
+    return piece_count;
+  });
+  co_await context_.workers.run_parallel(context_.priority, job_count, run_job);
   if (status.ok() && is_cancelled_) {
     co_return make_error(ErrorCode::kUnavailable, "the evaluation was cancelled");
   }

@@ -59,11 +59,16 @@ class Shard {
   // The input of one job in every pass.
   struct Piece {
     KeyRange key_range;
-    // The slices of the unpacked layers. They share the layers' storage and spare later searches.
+    // The slices of the layers in memory. They share the layers' storage and spare later searches.
     std::vector<LayerPtr> shared_slices;
     bool has_duplicates = true;  // Whether a link that passes the filters is in several layers.
   };
-  using PieceVisitor = std::function<void(Piece& piece, const std::vector<LayerPtr>& slices)>;
+  // Steps that run on workers.
+  struct Pass {
+    std::function<bool()> prepare_pass;  // Returns whether the other steps are necessary.
+    std::function<void(Piece& piece, const std::vector<LayerPtr>& unfiltered_slices)> visit_piece;
+    std::function<void()> finish_pass;
+  };
 
   [[nodiscard]] AddressProjection get_projection(Axis axis) const { return {axis, prefix_mask_}; }
   [[nodiscard]] std::vector<LayerPtr> apply_filters(const std::vector<LayerPtr>& slices) const;
@@ -71,11 +76,9 @@ class Shard {
   void create_pieces();
   void create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
+  Task<Status> run_pass(Pass pass);
 
-  // Calls `visit` on workers with the unfiltered slices of each piece.
-  Task<Status> visit_pieces(PieceVisitor visit);
-
-  std::vector<LayerPtr> layers_;  // The packed ones come last.
+  std::vector<LayerPtr> layers_;  // Plain, then packed, then spilled.
   QueryOptions options_;
   JobContext context_;
   std::uint32_t prefix_mask_;

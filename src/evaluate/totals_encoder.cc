@@ -6,8 +6,34 @@
 
 #include "common/check.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "evaluate/totals_encoder.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
+namespace {
+
+// Writes 0 for totals that are zero or too large. The compiler vectorizes the loop for each target.
+void encode_narrow_entries(const AddressHash* hashes, const PackedTotals* totals, std::size_t size,
+                           std::uint32_t* HWY_RESTRICT entries) {
+  for (std::size_t index = 0; index < size; ++index) {
+    const PackedTotals packed = totals[index];
+    const std::uint32_t entry = NarrowEntry::encode_entry(hashes[index], unpack_totals(packed));
+    entries[index] = packed != 0 && NarrowEntry::can_encode(packed) ? entry : 0;
+  }
+}
+
+}  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace trafmat {
 namespace {
+
+HWY_EXPORT(encode_narrow_entries);
 
 constexpr int kCacheBits = 12;
 // After a batch in which the cache absorbs less than this share, some batches skip the cache.
@@ -40,15 +66,12 @@ void TotalsEncoder::add_batch(const AddressBatch& batch) {
 }
 
 void TotalsEncoder::add_totals(AddressHash hash, AddressTotals totals) {
-  constexpr std::size_t kCapacity = decltype(wide_blocks_)::kCapacity;
   const std::uint32_t block = hash >> kHashRemainderBits;
-  std::uint16_t& size = wide_blocks_.sizes[block];
   while (totals != AddressTotals{}) {
     const AddressTotals part = {std::min(totals.packets, WideEntry::kMaxTotals.packets),
                                 std::min(totals.degree, WideEntry::kMaxTotals.degree)};
     totals -= part;
-    wide_blocks_.entries[block * kCapacity + size] = WideEntry::encode_entry(hash, part);
-    if (++size == kCapacity) {
+    if (wide_blocks_.append_entry(block, WideEntry::encode_entry(hash, part))) {
       finish_block(wide_blocks_, block);
     }
   }
@@ -78,6 +101,7 @@ std::size_t TotalsEncoder::add_through_cache(const AddressBatch& batch) {
   PackedTotals* const cached_totals = cached_totals_.data();
   const std::size_t size = batch.size;
   std::size_t absorbed_count = 0;
+  std::size_t evicted_count = 0;
   for (std::size_t index = 0; index < size; ++index) {
     const AddressHash hash = batch.hashes[index];
     const std::size_t slot = get_cache_slot(hash);
@@ -86,11 +110,12 @@ std::size_t TotalsEncoder::add_through_cache(const AddressBatch& batch) {
     const std::uint64_t is_hit = old_hash == hash ? 1 : 0;
     const PackedTotals evicted_totals = old_totals & (is_hit - 1);
     cached_totals[slot] = old_totals - evicted_totals + batch.totals[index];
-    evicted_.hashes[index] = old_hash;
-    evicted_.totals[index] = evicted_totals;
+    evicted_.hashes[evicted_count] = old_hash;
+    evicted_.totals[evicted_count] = evicted_totals;
+    evicted_count += evicted_totals != 0 ? 1 : 0;
     absorbed_count += is_hit;
   }
-  append_entries({evicted_.hashes.data(), size}, evicted_.totals);
+  append_entries({evicted_.hashes.data(), evicted_count}, evicted_.totals);
   return absorbed_count;
 }
 
@@ -103,31 +128,31 @@ void TotalsEncoder::flush_cache() {
 
 void TotalsEncoder::append_entries(std::span<const AddressHash> hashes,
                                    std::span<const PackedTotals> totals) {
-  constexpr std::size_t kCapacity = decltype(narrow_blocks_)::kCapacity;
-  std::uint32_t* const entries = narrow_blocks_.entries.get();
-  for (std::size_t index = 0; index < hashes.size(); ++index) {
-    const AddressHash hash = hashes[index];
-    const PackedTotals packed = totals[index];
-    if (!NarrowEntry::can_encode(packed)) [[unlikely]] {
-      add_totals(hash, unpack_totals(packed));
-      continue;
-    }
-    const std::uint32_t block = hash >> kHashRemainderBits;
-    std::uint16_t& size = narrow_blocks_.sizes[block];
-    entries[block * kCapacity + size] = NarrowEntry::encode_entry(hash, unpack_totals(packed));
-    size += packed != 0 ? 1 : 0;
-    if (size == kCapacity) [[unlikely]] {
-      finish_block(narrow_blocks_, block);
+  std::array<std::uint32_t, AddressBatch::kMaxSize> words;
+  for (std::size_t begin = 0; begin < hashes.size(); begin += words.size()) {
+    const std::size_t size = std::min(words.size(), hashes.size() - begin);
+    HWY_DYNAMIC_DISPATCH(encode_narrow_entries)(&hashes[begin], &totals[begin], size, words.data());
+#pragma clang loop unroll_count(4)
+    for (std::size_t index = 0; index < size; ++index) {
+      const std::uint32_t block = hashes[begin + index] >> kHashRemainderBits;
+      if (words[index] == 0) [[unlikely]] {
+        if (totals[begin + index] != 0) {
+          add_totals(hashes[begin + index], unpack_totals(totals[begin + index]));
+        }
+      } else if (narrow_blocks_.append_entry(block, words[index])) [[unlikely]] {
+        finish_block(narrow_blocks_, block);
+      }
     }
   }
 }
 
 template <typename Blocks>
 void TotalsEncoder::finish_block(Blocks& blocks, std::uint32_t index) {
+  const auto entries = blocks.take_entries(index);
   const TotalsBlockHeader header{
-      .entry_bytes = sizeof(blocks.entries[0]),
+      .entry_bytes = sizeof(entries[0]),
       .partition = static_cast<std::uint16_t>(get_totals_partition(axis_, 0) + index),
-      .entry_count = std::exchange(blocks.sizes[index], 0)};
+      .entry_count = static_cast<std::uint32_t>(entries.size())};
   if (header.entry_count == 0) {
     return;
   }
@@ -145,8 +170,9 @@ void TotalsEncoder::finish_block(Blocks& blocks, std::uint32_t index) {
         std::max(std::bit_floor(kOpenMessageBytes / messages_.size()), kMinMessageBytes) - 1);
   }
   message.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  message.append(reinterpret_cast<const char*>(&blocks.entries[index * Blocks::kCapacity]),
+  message.append(reinterpret_cast<const char*>(entries.data()),
                  header.get_payload_bytes());
 }
 
 }  // namespace trafmat
+#endif

@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/bytes.h"
@@ -30,13 +31,29 @@ class TotalsEncoder {
 
  private:
   // The unfinished block of each partition, for one entry format.
-  template <typename Word, std::size_t kEntryCapacity>
-  struct OpenBlocks {
-    static constexpr std::size_t kCapacity = kEntryCapacity;
+  template <typename Word, std::size_t kCapacity>
+  class OpenBlocks {
+   public:
+    // Returns whether the block is full.
+    bool append_entry(std::uint32_t block, Word entry) {
+      const std::size_t size = sizes_[block]++;
+      Word* const slot = &entries_[block * kCapacity + size];
+      *slot = entry;
+      __builtin_prefetch(slot + kPrefetchDistance, 1);
+      return size == kCapacity - 1;
+    }
 
-    std::unique_ptr<Word[]> entries =
-        std::make_unique_for_overwrite<Word[]>(kAxisPartitionCount * kCapacity);
-    std::array<std::uint16_t, kAxisPartitionCount> sizes = {};
+    // The result is valid until the next call of append_entry().
+    std::span<const Word> take_entries(std::uint32_t block) {
+      return {&entries_[block * kCapacity], std::exchange(sizes_[block], 0)};
+    }
+
+   private:
+    static constexpr std::size_t kPrefetchDistance = 2;
+
+    std::unique_ptr<Word[]> entries_ =
+        std::make_unique_for_overwrite<Word[]>(kAxisPartitionCount * kCapacity + kPrefetchDistance);
+    std::array<std::uint16_t, kAxisPartitionCount> sizes_ = {};
   };
 
   // Returns the number of entries that the cache absorbed.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -21,11 +20,17 @@ struct EntryBlocks {
     entry_count += payload.size() / sizeof(Word);
   }
 
+  void prefetch_after(std::size_t index) const {
+    if (index + 2 < payloads.size()) {
+      prefetch_bytes(payloads[index + 2]);
+    }
+  }
+
   template <typename Visitor>
   void visit_entries(Visitor visit) const {
     for (std::size_t index = 0; index < payloads.size(); ++index) {
       const ByteSpan payload = payloads[index];
-      prefetch_bytes(payloads[std::min(index + 2, payloads.size() - 1)]);
+      prefetch_after(index);
       for (std::size_t offset = 0; offset < payload.size(); offset += sizeof(Word)) {
         visit(load_unaligned<Word>(payload.data() + offset));
       }

@@ -97,7 +97,7 @@ class GroupedEntries {
     return boundaries_[group + 1] - boundaries_[group];
   }
 
-  void decode_group(std::size_t group, AddressHash first_hash, std::uint64_t* addresses,
+  void decode_group(std::size_t group, AddressHash first_hash, std::uint32_t* addresses,
                     AddressTotals* totals) const {
     for (const Word entry :
          std::span(entries_).subspan(boundaries_[group], get_group_size(group))) {
@@ -151,13 +151,13 @@ class PartitionReducer {
     if (entry_count == 0) {
       return 0;
     }
-    addresses_.resize(std::max(addresses_.size(), entry_count));
+    addresses_.resize(std::max(addresses_.size(), entry_count + kLinkPadding));
     totals_.resize(addresses_.size());
     narrow_.decode_group(group, first_hash, addresses_.data(), totals_.data());
     wide_.decode_group(group, first_hash, addresses_.data() + narrow_count,
                        totals_.data() + narrow_count);
     const std::span addresses(addresses_.data(), entry_count);
-    const std::size_t address_count = finder_.combine_values(addresses, totals_.data());
+    const std::size_t address_count = finder_.combine_values({addresses.data(), addresses.data(), entry_count}, totals_.data());
     ranker.offer_addresses(addresses, totals_);
     return address_count;
   }
@@ -166,7 +166,7 @@ class PartitionReducer {
   bool uses_filter_;
   GroupedEntries<NarrowEntry> narrow_;
   GroupedEntries<WideEntry> wide_;
-  std::vector<std::uint64_t> addresses_;
+  std::vector<std::uint32_t> addresses_;
   std::vector<AddressTotals> totals_;
   DuplicateFinder finder_;
 };
@@ -175,9 +175,7 @@ class PartitionReducer {
 
 Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions& options,
                                     JobContext context) {
-  TRAFMAT_CO_ASSIGN(const BlockIndex index, co_await context.workers.run(context.priority, [&] {
-    return index_blocks(messages);
-  }));
+  BlockIndex index;
   Rankers rankers = make_rankers(options.top_count);
   std::mutex mutex;
   const auto run_job = [&](std::size_t job) {
@@ -196,9 +194,15 @@ Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions&
       rankers[axis].merge_ranker(job_rankers[axis]);
     }
   };
-  // The first of many jobs runs alone, so that the others can filter by its thresholds.
-  const std::size_t serial_count = index.jobs.size() > 2 ? 1 : 0;
-  co_await context.workers.run_parallel(context.priority, serial_count, run_job);
+  // The first job runs alone, so that the others can filter by its thresholds.
+  std::size_t serial_count = 0;
+  TRAFMAT_CO_TRY(co_await context.workers.run(context.priority, [&]() -> Status {
+    TRAFMAT_ASSIGN(index, index_blocks(messages));
+    if (!index.jobs.empty()) {
+      run_job(serial_count++);
+    }
+    return {};
+  }));
   co_await context.workers.run_parallel(context.priority, index.jobs.size() - serial_count,
                                         [&](std::size_t job) { run_job(serial_count + job); });
   co_return rankers;

@@ -1,108 +1,83 @@
 #include "matrix/address_totals.h"
 
-#include <algorithm>
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/address_totals.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-// The compiler vectorizes the plain loops for each target.
+#include "block/vector_ops-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
+constexpr WordTag kTag;
+constexpr std::size_t kLaneCount = hn::MaxLanes(kTag);
 
-constexpr hn::CappedTag<std::uint64_t, 8> kWideTag;
-constexpr std::size_t kLaneCount = hn::MaxLanes(kWideTag);
-using WideVector = hn::Vec<decltype(kWideTag)>;
-
-void project_keys(const LinkKey* HWY_RESTRICT keys, std::size_t size, AddressProjection projection,
-                  AddressHash* HWY_RESTRICT hashes) {
-  for (std::size_t index = 0; index < size; ++index) {
-    hashes[index] = projection.project_key(keys[index]);
-  }
+HWY_INLINE void store_entries(Words prefixes, Words packets, Words degrees,
+                              AddressProjection projection, AddressBatch& output,
+                              std::size_t index) {
+  hn::Store(hn::Mul(prefixes, hn::Set(kTag, projection.multiplier)), kTag, &output.hashes[index]);
+  std::uint32_t words[2 * kLaneCount];
+  hn::StoreInterleaved2(hn::Or(hn::ShiftLeft<kPackedDegreeBits>(packets), degrees),
+                        hn::ShiftRight<32 - kPackedDegreeBits>(packets), kTag, words);
+  hwy::CopyBytes<sizeof(words)>(words, &output.totals[index]);
 }
 
 // Writes one entry per link.
-void reduce_columns_kernel(LinkBatch links, AddressProjection projection, AddressBatch& output) {
-  project_keys(links.keys, links.size, projection, output.hashes.data());
-  for (std::size_t index = 0; index < links.size; ++index) {
-    output.totals[index] = pack_totals({links.counts[index], 1});
+void reduce_columns_kernel(LinkColumns links, AddressProjection projection,
+                           AddressBatch& HWY_RESTRICT output) {
+  const Words prefix_mask = hn::Set(kTag, projection.prefix_mask);
+  for (std::size_t index = 0; index < links.size; index += kLaneCount) {
+    store_entries(hn::And(hn::LoadU(kTag, links.destinations + index), prefix_mask),
+                  hn::LoadU(kTag, links.counts + index), hn::Set(kTag, 1), projection, output,
+                  index);
   }
   output.size = links.size;
 }
 
-// Returns the inclusive prefix sums of the lanes.
-HWY_INLINE WideVector sum_lane_prefixes(WideVector values) {
-#pragma clang loop unroll(full)
-  for (std::size_t distance = 1; distance < kLaneCount; distance *= 2) {
-    const auto sources =
-        hn::And(hn::Iota(kWideTag, kLaneCount - distance), hn::Set(kWideTag, kLaneCount - 1));
-    const auto shifted = hn::TableLookupLanes(values, hn::IndicesFromVec(kWideTag, sources));
-    values = hn::Add(values, hn::IfThenZeroElse(hn::FirstN(kWideTag, distance), shifted));
-  }
-  return values;
-}
-
 // Writes one entry per run of equal sources: the difference of the prefix sums at the run ends.
-void reduce_rows_kernel(LinkBatch links, AddressProjection projection, AddressBatch& output) {
-  HWY_ALIGN std::array<PackedTotals, AddressBatch::kCapacity> sums;
-  HWY_ALIGN std::array<LinkKey, AddressBatch::kCapacity> run_keys;
-  const auto source_mask = hn::Set(kWideTag, make_link_key(projection.prefix_mask, 0));
-  const auto last_lane = hn::IndicesFromVec(kWideTag, hn::Set(kWideTag, kLaneCount - 1));
-  WideVector carry = hn::Zero(kWideTag);
+void reduce_rows_kernel(LinkColumns links, AddressProjection projection,
+                        AddressBatch& HWY_RESTRICT output) {
+  // The sums before the first run are 0, at index kLaneCount - 1.
+  using RunArray = std::array<std::uint32_t, kLaneCount + AddressBatch::kCapacity>;
+  HWY_ALIGN RunArray prefixes;
+  HWY_ALIGN RunArray packet_sums;
+  HWY_ALIGN RunArray link_sums;
+  packet_sums[kLaneCount - 1] = link_sums[kLaneCount - 1] = 0;
+
+  const Words prefix_mask = hn::Set(kTag, projection.prefix_mask);
+  Words packet_total = hn::Zero(kTag);
+  Words link_counts = hn::Iota(kTag, 1);
   std::size_t run_count = 0;
-  const auto find_run_ends = [&](std::size_t index) HWY_ATTR {
-    return hn::Ne(hn::And(hn::LoadU(kWideTag, links.keys + index), source_mask),
-                  hn::And(hn::LoadU(kWideTag, links.keys + index + 1), source_mask));
-  };
-  const auto append_runs = [&](std::size_t index, auto ends_run) HWY_ATTR {
-    const auto counts = hn::LoadU(kWideTag, links.counts + index);
-    const auto prefixes =
-        sum_lane_prefixes(hn::Or(hn::ShiftLeft<kPackedDegreeBits>(counts), hn::Set(kWideTag, 1)));
-    hn::StoreU(hn::Compress(hn::LoadU(kWideTag, links.keys + index), ends_run), kWideTag,
-               &run_keys[run_count]);
-    hn::StoreU(hn::Compress(hn::Add(carry, prefixes), ends_run), kWideTag, &sums[run_count]);
-    run_count += hn::CountTrue(kWideTag, ends_run);
-    carry = hn::Add(carry, hn::TableLookupLanes(prefixes, last_lane));
+  const auto append_runs = [&](std::size_t index, auto adjust_run_ends) HWY_ATTR {
+    const Words prefix = hn::And(hn::LoadU(kTag, links.sources + index), prefix_mask);
+    const WordMask ends_run = adjust_run_ends(
+        hn::Ne(prefix, hn::And(hn::LoadU(kTag, links.sources + index + 1), prefix_mask)));
+    const Words sums = continue_prefix_sums(hn::LoadU(kTag, links.counts + index), packet_total);
+    hn::StoreU(compress_lanes(prefix, ends_run), kTag, &prefixes[run_count]);
+    hn::StoreU(compress_lanes(sums, ends_run), kTag, &packet_sums[kLaneCount + run_count]);
+    hn::StoreU(compress_lanes(link_counts, ends_run), kTag, &link_sums[kLaneCount + run_count]);
+    run_count += hn::CountTrue(kTag, ends_run);
+    link_counts = hn::Add(link_counts, hn::Set(kTag, kLaneCount));
   };
   std::size_t offset = 0;
   for (; offset + kLaneCount < links.size; offset += kLaneCount) {
-    append_runs(offset, find_run_ends(offset));
+    append_runs(offset, [](WordMask ends_run) HWY_ATTR { return ends_run; });
   }
-  const auto is_last_or_padding = hn::Not(hn::FirstN(kWideTag, links.size - offset - 1));
-  append_runs(offset, hn::And(hn::Or(find_run_ends(offset), is_last_or_padding),
-                              hn::FirstN(kWideTag, links.size - offset)));
+  append_runs(offset, [size = links.size - offset](WordMask ends_run) HWY_ATTR {
+    return hn::And(hn::Or(ends_run, hn::Not(hn::FirstN(kTag, size - 1))), hn::FirstN(kTag, size));
+  });
 
-  project_keys(run_keys.data(), run_count, projection, output.hashes.data());
-  output.totals[0] = sums[0];
-  for (std::size_t index = 1; index < run_count; ++index) {
-    output.totals[index] = sums[index] - sums[index - 1];
+  for (std::size_t index = 0; index < run_count; index += kLaneCount) {
+    const auto load_differences = [&](const RunArray& sums) HWY_ATTR {
+      return hn::Sub(hn::Load(kTag, &sums[kLaneCount + index]),
+                     hn::LoadU(kTag, &sums[kLaneCount + index - 1]));
+    };
+    store_entries(hn::Load(kTag, &prefixes[index]), load_differences(packet_sums),
+                  load_differences(link_sums), projection, output, index);
   }
   output.size = run_count;
-}
-
-LinkTotals compute_link_totals_kernel(LinkBatch links) {
-  std::uint64_t packet_count = 0;
-  std::uint64_t max_link_packets = 0;
-  for (std::size_t index = 0; index < links.size; ++index) {
-    packet_count += links.counts[index];
-    max_link_packets = std::max(max_link_packets, links.counts[index]);
-  }
-  return {packet_count, links.size, max_link_packets};
-}
-
-std::size_t find_heavy_link_kernel(LinkBatch links, std::size_t begin, std::uint64_t threshold) {
-  for (std::size_t index = begin; index < links.size; index += kLaneCount) {
-    const auto counts = hn::LoadU(kWideTag, links.counts + index);
-    const auto lane = hn::FindFirstTrue(kWideTag, hn::Gt(counts, hn::Set(kWideTag, threshold)));
-    if (lane >= 0) {
-      return std::min(links.size, index + lane);
-    }
-  }
-  return links.size;
 }
 
 }  // namespace
@@ -115,33 +90,17 @@ namespace {
 
 HWY_EXPORT(reduce_columns_kernel);
 HWY_EXPORT(reduce_rows_kernel);
-HWY_EXPORT(compute_link_totals_kernel);
-HWY_EXPORT(find_heavy_link_kernel);
 
 }  // namespace
 
-void reduce_links(const LinkBatch& links, AddressProjection projection, AddressBatch& output) {
+void reduce_links(const LinkColumns& links, AddressProjection projection, AddressBatch& output) {
   if (projection.axis == kSourceAxis) {
     HWY_DYNAMIC_DISPATCH(reduce_rows_kernel)(links, projection, output);
   } else {
     HWY_DYNAMIC_DISPATCH(reduce_columns_kernel)(links, projection, output);
   }
+  output.totals[0] += pack_totals({.packets = links.extra_packet_count});
   output.link_count = links.size;
-}
-
-LinkTotals& LinkTotals::operator+=(const LinkTotals& other) {
-  packet_count += other.packet_count;
-  link_count += other.link_count;
-  max_link_packets = std::max(max_link_packets, other.max_link_packets);
-  return *this;
-}
-
-LinkTotals compute_link_totals(const LinkBatch& links) {
-  return HWY_DYNAMIC_DISPATCH(compute_link_totals_kernel)(links);
-}
-
-std::size_t find_heavy_link(const LinkBatch& links, std::size_t begin, std::uint64_t threshold) {
-  return HWY_DYNAMIC_DISPATCH(find_heavy_link_kernel)(links, begin, threshold);
 }
 
 }  // namespace trafmat

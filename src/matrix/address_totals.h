@@ -1,11 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
 
-#include "matrix/layer.h"
-#include "matrix/link_sum.h"
+#include "matrix/link_columns.h"
+#include "matrix/link_totals.h"
 
 // Row and column reduction: the packets and the degree of each address.
 namespace trafmat {
@@ -35,9 +36,14 @@ struct AddressProjection {
   std::uint32_t prefix_mask = 0xFFFFFFFF;
   std::uint32_t multiplier = kAddressMultiplier;  // 1 yields the address instead of its hash.
 
-  [[nodiscard]] constexpr int get_key_shift() const { return axis == kSourceAxis ? 32 : 0; }
+  [[nodiscard]] const std::uint32_t* get_addresses(const LinkColumns& links) const {
+    return axis == kSourceAxis ? links.sources : links.destinations;
+  }
+  [[nodiscard]] constexpr AddressHash project_address(std::uint32_t address) const {
+    return (address & prefix_mask) * multiplier;
+  }
   [[nodiscard]] constexpr AddressHash project_key(LinkKey key) const {
-    return (static_cast<std::uint32_t>(key >> get_key_shift()) & prefix_mask) * multiplier;
+    return project_address(axis == kSourceAxis ? get_source(key) : get_destination(key));
   }
 };
 
@@ -56,6 +62,7 @@ struct AddressTotals {
     degree -= other.degree;
     return *this;
   }
+  AddressTotals operator*(std::uint64_t factor) const { return {packets * factor, degree * factor}; }
   bool operator==(const AddressTotals&) const = default;
 };
 
@@ -75,7 +82,8 @@ inline constexpr AddressTotals kMaxPackedTotals = {UINT64_MAX >> kPackedDegreeBi
 
 // Partial totals as parallel arrays. An address can occur more than once.
 struct AddressBatch {
-  static constexpr std::size_t kCapacity = LinkBatch::kMaxSize + kLinkPadding;
+  static constexpr std::size_t kMaxSize = 1024;
+  static constexpr std::size_t kCapacity = kMaxSize + kLinkPadding;
 
   alignas(64) std::array<AddressHash, kCapacity> hashes = {};
   alignas(64) std::array<PackedTotals, kCapacity> totals = {};
@@ -83,25 +91,19 @@ struct AddressBatch {
   std::size_t link_count = 0;  // The sum of the degrees.
 };
 
-// Replaces `output` with the contributions of `links` to their rows or columns. Takes
-// O(links.size) time.
-void reduce_links(const LinkBatch& links, AddressProjection projection, AddressBatch& output);
+// Replaces `output` with the contributions of 1 to AddressBatch::kMaxSize `links` to their rows or
+// columns. The counts must sum to less than 2^32. Takes O(links.size) time.
+void reduce_links(const LinkColumns& links, AddressProjection projection, AddressBatch& output);
 
-// The scalar metrics of a set of distinct links.
-struct LinkTotals {
-  std::uint64_t packet_count = 0;
-  std::uint64_t link_count = 0;
-  std::uint64_t max_link_packets = 0;
-
-  // `other` must describe a disjoint set of links.
-  LinkTotals& operator+=(const LinkTotals& other);
-  bool operator==(const LinkTotals&) const = default;
-};
-
-[[nodiscard]] LinkTotals compute_link_totals(const LinkBatch& links);
-
-// Returns the first index from `begin` on whose count exceeds `threshold`, or links.size.
-[[nodiscard]] std::size_t find_heavy_link(const LinkBatch& links, std::size_t begin,
-                                          std::uint64_t threshold);
+// As reduce_links(), for any number of links. Passes `batch` to sink.add_batch() for each part.
+template <typename Sink>
+void add_reduced_links(const LinkColumns& links, AddressProjection projection, AddressBatch& batch,
+                       Sink& sink) {
+  for (std::size_t offset = 0; offset < links.size; offset += AddressBatch::kMaxSize) {
+    reduce_links(links.subspan(offset, std::min(AddressBatch::kMaxSize, links.size - offset)),
+                 projection, batch);
+    sink.add_batch(batch);
+  }
+}
 
 }  // namespace trafmat

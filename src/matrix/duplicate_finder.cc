@@ -1,6 +1,8 @@
 #include "matrix/duplicate_finder.h"
 
+#include <algorithm>
 #include <bit>
+#include <cstring>
 #include <utility>
 
 #include "matrix/layer.h"
@@ -10,65 +12,33 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-// Each key exchanges its position with a slot of a direct-mapped table. That links it to its
-// predecessor, the previous key with the same hash, without probing or branching. Only the keys
-// that have a predecessor are compared.
-//
-// Positions continue across calls, so the table is never cleared: an old entry yields an index that
-// is out of range. After 2^32 keys it can be in range, but then names a key that compares unequal.
+#include "block/vector_ops-inl.h"
+
+// Each key exchanges its index with a slot of a direct-mapped table. That links it to its
+// predecessor without probing or branching. Only the keys that have a predecessor are compared.
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-constexpr hn::CappedTag<std::uint32_t, kLinkPadding> kTag;
-
-// Differs from the multiplier of get_tile(), whose top bits are skewed on any one node.
-constexpr std::uint64_t kKeyMultiplier = 0xD1342543DE82EF95;
-
-// Sets `predecessors`, in which index i has a predecessor if predecessors[i] < i. Writes those
-// indexes to `chained_indexes` and returns their number.
-std::size_t chain_keys(std::span<const std::uint64_t> keys, std::span<std::uint32_t> table,
-                       std::uint32_t position, std::uint32_t* HWY_RESTRICT predecessors,
-                       std::uint32_t* HWY_RESTRICT chained_indexes) {
-  const int shift = std::countl_zero(std::uint64_t{table.size() - 1});
-#pragma clang loop unroll_count(4)
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    predecessors[index] =
-        std::exchange(table[keys[index] * kKeyMultiplier >> shift], position + index);
+void compute_slots(const std::uint32_t* high, const std::uint32_t* low, std::size_t size, int shift, std::uint32_t* HWY_RESTRICT slots) {
+  const WordTag d;
+  for (std::size_t index = 0; index < size; index += hn::Lanes(d)) {
+    const Words hashes = hn::Add(hn::Mul(hn::LoadU(d, high + index), hn::Set(d, 0x2C9277B6)),
+                                 hn::Mul(hn::LoadU(d, low + index), hn::Set(d, 0x915F77F5)));
+    hn::StoreU(hn::ShiftRightSame(hashes, shift), d, slots + index);
   }
-  hn::StoreU(hn::Set(kTag, position - 1), kTag, predecessors + keys.size());
-
-  std::size_t chained_count = 0;
-  auto indexes = hn::Iota(kTag, 0);
-  for (std::size_t index = 0; index < keys.size(); index += hn::Lanes(kTag)) {
-    const auto relative = hn::Sub(hn::LoadU(kTag, predecessors + index), hn::Set(kTag, position));
-    hn::StoreU(relative, kTag, predecessors + index);
-    const auto is_chained = hn::Lt(relative, indexes);
-    hn::StoreU(hn::Compress(indexes, is_chained), kTag, chained_indexes + chained_count);
-    chained_count += hn::CountTrue(kTag, is_chained);
-    indexes = hn::Add(indexes, hn::Set(kTag, hn::Lanes(kTag)));
-  }
-  return chained_count;
 }
 
-std::size_t follow_chains(const std::uint64_t* keys, const std::uint32_t* predecessors,
-                          std::span<const std::uint32_t> chained_indexes,
-                          Duplicate* HWY_RESTRICT duplicates) {
-  std::size_t duplicate_count = 0;
-  for (const std::uint32_t later : chained_indexes) {
-    std::uint32_t earlier = predecessors[later];
-    std::uint32_t match_mask = 0;  // All ones if the keys are equal.
-    // One predictable branch tests both ends of the search.
-    while ((predecessors[earlier] | (match_mask = -std::uint32_t{keys[earlier] == keys[later]})) <
-           earlier) [[unlikely]] {
-      earlier = predecessors[earlier];
-    }
-    duplicates[duplicate_count] = {earlier, later};
-    duplicate_count += match_mask & 1;
-  }
-  return duplicate_count;
+std::uint32_t* list_chained_indexes(const std::uint32_t* predecessors, std::size_t size,
+                                    std::uint32_t* output) {
+  const WordTag d;
+  Words indexes = hn::Iota(d, 0);
+  visit_vectors(size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
+    append_selected(indexes, hn::And(in_range, hn::Lt(hn::LoadU(d, predecessors + index), indexes)),
+                    output);
+    indexes = hn::Add(indexes, hn::Set(d, hn::Lanes(d)));
+  });
+  return output;
 }
 
 }  // namespace
@@ -79,27 +49,68 @@ HWY_AFTER_NAMESPACE();
 namespace trafmat {
 namespace {
 
-HWY_EXPORT(chain_keys);
-HWY_EXPORT(follow_chains);
+HWY_EXPORT(compute_slots);
+HWY_EXPORT(list_chained_indexes);
 
-constexpr std::size_t kMinSlotsPerKey = 5;
+constexpr std::size_t kMinSlotsPerKey = 6;
+// A table is replaced if it gets this many times the expected keys.
+constexpr std::size_t kMaxOverloadFactor = 3;
+
+// Clearing the table also moves it to the first-level cache.
+template <typename Index>
+void clear_table(std::vector<Index>& table, std::size_t slot_count) {
+  table.resize(std::max(table.size(), slot_count));
+  std::memset(table.data(), 0xFF, slot_count * sizeof(Index));
+}
+
+// Replaces each of `slots` from `begin` on by the previous index with the same slot, or by the
+// maximum of Index.
+template <typename Index>
+void exchange_slots(std::span<std::uint32_t> slots, std::size_t begin, Index* table) {
+#pragma clang loop unroll_count(8)
+  for (std::size_t index = begin; index < slots.size(); ++index) {
+    slots[index] = std::exchange(table[slots[index]], index);
+  }
+}
 
 }  // namespace
 
-std::span<const Duplicate> DuplicateFinder::find_duplicates(std::span<const std::uint64_t> keys) {
-  const std::size_t slot_count = std::bit_ceil(kMinSlotsPerKey * keys.size() + 2);
-  if (predecessors_.size() < keys.size() + kLinkPadding) {
-    table_.resize(slot_count);
-    predecessors_.resize(keys.size() + kLinkPadding);
-    chained_indexes_.resize(predecessors_.size());
-    duplicates_.resize(keys.size());
+void DuplicateFinder::start_keys(std::size_t expected_key_count) {
+  const auto slot_count =
+      static_cast<std::uint32_t>(std::bit_ceil(kMinSlotsPerKey * expected_key_count + 2));
+  hash_shift_ = std::countl_zero(slot_count - 1);
+  added_key_count_ = 0;
+  if (expected_key_count <= UINT16_MAX) {
+    max_key_count_ = std::min<std::size_t>(kMaxOverloadFactor * expected_key_count, UINT16_MAX);
+    clear_table(narrow_table_, slot_count);
+  } else {
+    max_key_count_ = expected_key_count;
+    clear_table(wide_table_, slot_count);
   }
-  const std::size_t chained_count = HWY_DYNAMIC_DISPATCH(chain_keys)(
-      keys, {table_.data(), slot_count}, position_, predecessors_.data(), chained_indexes_.data());
-  position_ += keys.size();
-  return {duplicates_.data(), HWY_DYNAMIC_DISPATCH(follow_chains)(
-                                  keys.data(), predecessors_.data(),
-                                  {chained_indexes_.data(), chained_count}, duplicates_.data())};
+  predecessors_.resize(std::max(predecessors_.size(), max_key_count_ + kLinkPadding));
+  chained_indexes_.resize(predecessors_.size());
+}
+
+void DuplicateFinder::add_keys(KeyPairs keys) {
+  const std::span slots(predecessors_.data(), std::min(keys.size, max_key_count_));
+  const std::size_t begin = std::exchange(added_key_count_, slots.size());
+  HWY_DYNAMIC_DISPATCH(compute_slots)(keys.high + begin, keys.low + begin, slots.size() - begin,
+                                      hash_shift_, slots.data() + begin);
+  if (max_key_count_ <= UINT16_MAX) {
+    exchange_slots(slots, begin, narrow_table_.data());
+  } else {
+    exchange_slots(slots, begin, wide_table_.data());
+  }
+}
+
+std::span<const std::uint32_t> DuplicateFinder::chain_keys(KeyPairs keys) {
+  if (keys.size > max_key_count_) {
+    start_keys(keys.size);
+  }
+  add_keys(keys);
+  max_key_count_ = added_key_count_ = 0;
+  return {chained_indexes_.data(), HWY_DYNAMIC_DISPATCH(list_chained_indexes)(
+                                       predecessors_.data(), keys.size, chained_indexes_.data())};
 }
 
 }  // namespace trafmat

@@ -1,7 +1,5 @@
 #include "matrix/key_range.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -13,17 +11,9 @@ namespace {
 
 constexpr std::size_t kSamplesPerRange = 32;
 
-// Returns the key at `index` or, in a packed chunk, the first key of its block.
-LinkKey sample_key(const LayerChunk& chunk, std::size_t index) {
-  if (chunk.is_packed()) {
-    return chunk.get_packed_links().get_blocks()[index / PackedLinks::kBlockLinkCount].first_key;
-  }
-  return chunk.links.keys[index];
-}
-
 std::span<const LayerChunk> find_chunks(const Layer& layer, KeyRange range) {
   const std::span<const LayerChunk> chunks = layer.get_chunks();
-  const auto get_first_key = [](const LayerChunk& chunk) { return sample_key(chunk, 0); };
+  const auto get_first_key = [](const LayerChunk& chunk) { return chunk.is_packed() ? chunk.get_packed_links().get_lower_bound() : chunk.links.keys[0]; };
   const auto begin = std::ranges::upper_bound(chunks, range.first, {}, get_first_key);
   const auto end = std::ranges::upper_bound(chunks, range.last, {}, get_first_key);
   return {begin == chunks.begin() ? begin : begin - 1, end};
@@ -65,7 +55,7 @@ std::vector<LinkKey> sample_keys(std::span<const LayerPtr> layers, std::size_t s
     auto index = static_cast<std::size_t>(phase * 0x1p-32 * static_cast<double>(stride));
     for (const LayerChunk& chunk : layer->get_chunks()) {
       for (; index < chunk.links.size; index += stride) {
-        samples.push_back(sample_key(chunk, index));
+        samples.push_back(chunk.is_packed() ? chunk.get_packed_links().sample_key(index, stride) : chunk.links.keys[index]);
       }
       index -= chunk.links.size;
     }
@@ -82,7 +72,7 @@ std::vector<KeyRange> partition_key_space(std::span<const LayerPtr> layers,
   const std::size_t stride = std::max<std::size_t>(1, target_link_count / kSamplesPerRange);
   const std::size_t step = std::max<std::size_t>(1, target_link_count / stride);
   std::vector<LinkKey> samples = sample_keys(layers, stride);
-  hwy::Sorter()(samples.data(), samples.size(), hwy::SortAscending());
+  std::ranges::sort(samples);
   for (std::size_t index = step; index < samples.size(); index += step) {
     if (samples[index] > ranges.back().first) {
       ranges.back().last = samples[index] - 1;

@@ -1,50 +1,258 @@
 #include "matrix/layer_reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "matrix/packed_links.h"
 
-namespace trafmat {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "matrix/layer_reader.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
-LayerReader::LayerReader(const Layer& layer, std::size_t block_count)
-    : chunks_(layer.get_chunks()) {
-  if (layer.is_packed()) {
-    capacity_ = block_count * PackedLinks::kBlockLinkCount;
-    keys_ = std::make_unique_for_overwrite<LinkKey[]>(capacity_ + kLinkPadding);
-    counts_ = std::make_unique_for_overwrite<std::uint32_t[]>(capacity_ + kLinkPadding);
+#include "matrix/block_bloom_filter-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
+namespace {
+
+constexpr WordTag kTag;
+constexpr std::size_t kLaneCount = hn::MaxLanes(kTag);
+
+HWY_INLINE Words load_bytes(const void* bytes) {
+  constexpr hn::Repartition<std::uint8_t, WordTag> kByteTag;
+  return hn::BitCast(kTag, hn::LoadU(kByteTag, static_cast<const std::uint8_t*>(bytes)));
+}
+
+// Unpacks consecutive vectors of a column.
+class ColumnUnpacker {
+ public:
+  HWY_INLINE ColumnUnpacker(PackedColumn column, std::size_t index)
+      : column_(column), bit_offset_(index * column.bits % 8) {
+    column_.bytes += index * column.bits / 8;
+  }
+
+  HWY_INLINE Words unpack_vector(std::size_t prefetch_bytes) {
+    const Words lane_bits = hn::Add(hn::Mul(hn::Iota(kTag, 0), hn::Set(kTag, column_.bits)),
+                                    hn::Set(kTag, bit_offset_));
+    const auto word_indexes = hn::IndicesFromVec(kTag, hn::ShiftRight<5>(lane_bits));
+    const Words shifts = hn::And(lane_bits, hn::Set(kTag, 31));
+    const Words low = hn::TableLookupLanes(load_bytes(column_.bytes), word_indexes);
+    const Words high = hn::TableLookupLanes(load_bytes(column_.bytes + 4), word_indexes);
+    prefetch_to_l2(column_.bytes + prefetch_bytes);
+    // Eight values fill whole bytes, so wide vectors reuse the indexes and shifts.
+    if constexpr (kLaneCount % 8 == 0) {
+      column_.bytes += kLaneCount / 8 * column_.bits;
+    } else {
+      bit_offset_ += kLaneCount * column_.bits;
+      column_.bytes += bit_offset_ / 8;
+      bit_offset_ %= 8;
+    }
+    const Words fields = hn::Or(
+        hn::Shr(low, shifts), hn::Shl(hn::Add(high, high), hn::Xor(shifts, hn::Set(kTag, 31))));
+    return hn::Add(hn::And(fields, hn::Set(kTag, column_.get_mask())), hn::Set(kTag, column_.base));
+  }
+
+ private:
+  PackedColumn column_;
+  std::uint32_t bit_offset_;
+};
+
+// The next three functions call visit(sources, destinations, load_counts, index, remaining_count)
+// for each vector of `size` links, until it returns false. Lanes from `remaining_count` on hold no
+// links.
+
+template <typename Visitor>
+HWY_INLINE void visit_plain_links(LinkSpan links, std::size_t prefetch_distance, Visitor visit) {
+  for (std::size_t index = 0; index < links.size; index += kLaneCount) {
+    for (std::size_t lane = 0; lane < kLaneCount; lane += 8) {
+      prefetch_to_l2(links.keys + index + lane + prefetch_distance);
+    }
+    const Words first = load_bytes(links.keys + index);
+    const Words second = load_bytes(links.keys + index + kLaneCount / 2);
+    const auto load_counts = [&]() HWY_ATTR { return hn::LoadU(kTag, links.counts + index); };
+    if (!visit(hn::ConcatOdd(kTag, second, first), hn::ConcatEven(kTag, second, first), load_counts,
+               index, links.size - index)) {
+      return;
+    }
   }
 }
 
-LinkSpan LayerReader::read_links() {
-  if (chunks_.empty()) {
-    return {};
-  }
-  if (!chunks_.front().is_packed()) {
-    return std::exchange(chunks_, chunks_.subspan(1)).front().links;
-  }
-  const MutableLinkSpan buffer{keys_.get(), counts_.get(), capacity_};
-  std::size_t size = 0;
-  while (!chunks_.empty() && size + PackedLinks::kBlockLinkCount <= capacity_) {
-    const PackedLinks& packed = chunks_.front().get_packed_links();
-    size += packed.unpack_block(block_index_, buffer.subspan(size));
-    if (++block_index_ == packed.get_blocks().size()) {
-      block_index_ = 0;
-      chunks_ = chunks_.subspan(1);
+template <typename Visitor>
+HWY_INLINE void visit_packed_links(const PackedLinks& packed, std::size_t position,
+                                   std::size_t size, std::size_t prefetch_distance, Visitor visit) {
+  constexpr std::size_t kBlockSize = PackedLinks::kBlockLinkCount;
+  constexpr std::size_t kTypicalLinkBytes = 8;
+  const std::size_t prefetch_bytes = (prefetch_distance + kBlockSize / 2) * kTypicalLinkBytes;
+  for (std::size_t begin = 0; begin < size;) {
+    const std::size_t block_offset = (position + begin) % kBlockSize;
+    const std::size_t end = std::min(size, begin + kBlockSize - block_offset);
+    const PackedLinks::BlockColumns block = packed.get_columns((position + begin) / kBlockSize);
+    ColumnUnpacker sources(block.sources, block_offset);
+    ColumnUnpacker destinations(block.destinations, block_offset);
+    for (std::size_t index = begin; index < end; index += kLaneCount) {
+      const auto load_counts = [&]() HWY_ATTR {
+        return block.counts.bits == 0 ? hn::Set(kTag, 1)
+                                      : ColumnUnpacker(block.counts, block_offset + index - begin)
+                                            .unpack_vector(prefetch_bytes);
+      };
+      if (!visit(sources.unpack_vector(prefetch_bytes), destinations.unpack_vector(prefetch_bytes),
+                 load_counts, index, end - index)) {
+        return;
+      }
     }
+    begin = end;
   }
-  return buffer.first(size);
+}
+
+template <typename Visitor>
+HWY_INLINE void visit_links(const LayerChunk& chunk, std::size_t link_index, std::size_t size,
+                            std::size_t prefetch_distance, Visitor visit) {
+  if (chunk.is_packed()) {
+    const PackedLinks& packed = chunk.get_packed_links();
+    visit_packed_links(packed, packed.get_first_position() + link_index, size, prefetch_distance,
+                       visit);
+  } else {
+    visit_plain_links(chunk.links.subspan(link_index, size), prefetch_distance, visit);
+  }
+}
+
+HWY_INLINE std::pair<LinkKey, std::uint32_t> get_link(const LayerChunk& chunk, std::size_t index) {
+  if (!chunk.is_packed()) {
+    return {chunk.links.keys[index], chunk.links.counts[index]};
+  }
+  const PackedLinks& packed = chunk.get_packed_links();
+  const std::size_t position = packed.get_first_position() + index;
+  return {packed.get_key(position), packed.get_count(position)};
+}
+
+// The two kernels read up to `size` links from `link_index` on, and return the number of copies.
+
+HWY_FLATTEN std::size_t copy_links_through(const LayerChunk& chunk, std::size_t link_index,
+                               std::size_t size, std::size_t prefetch_distance, LinkKey last_key,
+                               const MutableLinkColumns& columns) {
+  const MutableLinkColumns output = columns;
+  const Words last_source = hn::Set(kTag, get_source(last_key));
+  const Words last_destination = hn::Set(kTag, get_destination(last_key));
+  const std::uint32_t* const prefetched_counts =
+      chunk.is_packed() ? output.counts : chunk.links.counts + link_index + prefetch_distance;
+  std::size_t link_count = size;
+  const auto copy_vector = [&](Words sources, Words destinations, auto load_counts,
+                               std::size_t index, std::size_t remaining_count) HWY_ATTR {
+    prefetch_to_l2(prefetched_counts + index);
+    hn::StoreU(sources, kTag, output.sources + index);
+    hn::StoreU(destinations, kTag, output.destinations + index);
+    hn::StoreU(load_counts(), kTag, output.counts + index);
+    const WordMask is_after =
+        hn::Or(hn::Gt(sources, last_source),
+               hn::And(hn::Eq(sources, last_source), hn::Gt(destinations, last_destination)));
+    if (hn::AllFalse(kTag, is_after)) [[likely]] {
+      return true;
+    }
+    const std::size_t lane = hn::FindKnownFirstTrue(kTag, is_after);
+    link_count = lane < remaining_count ? index + lane : size;
+    return link_count == size;
+  };
+  visit_links(chunk, link_index, size, prefetch_distance, copy_vector);
+  return link_count;
+}
+
+HWY_FLATTEN std::size_t copy_matching_links(const LayerChunk& chunk, std::size_t link_index,
+                                std::size_t size, std::size_t prefetch_distance,
+                                const PerAxis<BlockBloomFilter>& filters,
+                                const MutableLinkColumns& columns) {
+  const MutableLinkColumns output = columns;
+  const BloomProbe source_probe(filters[kSourceAxis]);
+  const BloomProbe destination_probe(filters[kDestinationAxis]);
+  // The indexes of the matches take the place of their counts at first.
+  std::uint32_t* indexes_end = output.counts;
+  const auto filter_vector = [&](Words sources, Words destinations, auto /*load_counts*/,
+                                 std::size_t index, std::size_t remaining_count) HWY_ATTR {
+    WordMask is_match = hn::Or(source_probe.match_addresses(sources),
+                               destination_probe.match_addresses(destinations));
+    if (remaining_count < kLaneCount) [[unlikely]] {
+      is_match = hn::And(is_match, hn::FirstN(kTag, remaining_count));
+    }
+    append_selected(hn::Add(hn::Iota(kTag, 0), hn::Set(kTag, index)), is_match, indexes_end);
+    return true;
+  };
+  visit_links(chunk, link_index, size, prefetch_distance, filter_vector);
+
+  const std::size_t match_count = indexes_end - output.counts;
+  for (std::size_t match = 0; match < match_count; ++match) {
+    const auto [key, count] = get_link(chunk, link_index + output.counts[match]);
+    output.sources[match] = get_source(key);
+    output.destinations[match] = get_destination(key);
+    output.counts[match] = count;
+  }
+  return match_count;
+}
+
+}  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace trafmat {
+namespace {
+
+HWY_EXPORT(copy_links_through);
+HWY_EXPORT(copy_matching_links);
+
+}  // namespace
+
+template <typename ChunkReader>
+std::size_t LayerReader::read_chunks(std::size_t max_link_count, ChunkReader read_chunk) {
+  std::size_t total_count = 0;
+  while (!chunks_.empty() && total_count < max_link_count) {
+    const LayerChunk& chunk = chunks_.front();
+    TRAFMAT_CHECK(!chunk.is_packed() || chunk.get_packed_links().is_in_memory());
+    const std::size_t link_count =
+        read_chunk(chunk, std::min(max_link_count - total_count, chunk.links.size - link_index_));
+    total_count += link_count;
+    link_index_ += link_count;
+    if (link_index_ < chunk.links.size) {
+      break;
+    }
+    chunks_ = chunks_.subspan(1);
+    link_index_ = 0;
+  }
+  return total_count;
+}
+
+std::size_t LayerReader::read_links(std::size_t max_link_count, ColumnBuffer& output,
+                                    LinkKey last_key) {
+  return read_chunks(max_link_count, [&](const LayerChunk& chunk, std::size_t size) {
+    const std::size_t link_count = HWY_DYNAMIC_DISPATCH(copy_links_through)(
+        chunk, link_index_, size, prefetch_distance_, last_key, output.reserve_links(size));
+    output.set_size(output.size() + link_count);
+    return link_count;
+  });
+}
+
+std::size_t LayerReader::read_matching_links(std::size_t max_link_count, ColumnBuffer& output,
+                                             const PerAxis<BlockBloomFilter>& filters) {
+  return read_chunks(max_link_count, [&](const LayerChunk& chunk, std::size_t size) {
+    const std::size_t match_count = HWY_DYNAMIC_DISPATCH(copy_matching_links)(
+        chunk, link_index_, size, prefetch_distance_, filters, output.reserve_links(size));
+    output.set_size(output.size() + match_count);
+    return size;
+  });
 }
 
 LayerPtr unpack_layer(const LayerPtr& layer) {
+  constexpr std::size_t kStepLinkCount = 1024;
   if (!layer->is_packed()) {
     return layer;
   }
   LayerBuilder builder(layer->get_link_count());
-  LayerReader reader(*layer);
-  for (LinkSpan links = reader.read_links(); links.size > 0; links = reader.read_links()) {
-    builder.append_links(links);
+  ColumnBuffer links;
+  for (LayerReader reader(*layer); reader.read_links(kStepLinkCount, links) > 0;
+       links.set_size(0)) {
+    append_columns(links.get_links(), builder);
   }
   return builder.finish_layer();
 }
 
 }  // namespace trafmat
+#endif

@@ -4,115 +4,52 @@
 #include <array>
 #include <utility>
 
-#include "matrix/layer_reader.h"
+#include "matrix/column_sum.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/link_selector.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "matrix/block_bloom_filter-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-constexpr hn::CappedTag<std::uint32_t, kLinkPadding> kTag;
-constexpr hn::Repartition<LinkKey, decltype(kTag)> kKeyTag;
+constexpr WordTag kTag;
 constexpr std::size_t kLaneCount = hn::MaxLanes(kTag);
-using Vector = hn::Vec<decltype(kTag)>;
 
-constexpr std::size_t kPrefetchDistance = 512;
-
-// Returns the projected values of one vector of links.
-HWY_INLINE Vector project_links(LinkSpan links, std::size_t index, AddressProjection projection) {
-  const auto load_addresses = [&](std::size_t offset) HWY_ATTR {
-    __builtin_prefetch(links.keys + std::min(offset + kPrefetchDistance, links.size));
-    return hn::BitCast(kTag, hn::ShiftRightSame(hn::LoadU(kKeyTag, links.keys + offset),
-                                                projection.get_key_shift()));
-  };
-  const Vector addresses =
-      hn::ConcatEven(kTag, load_addresses(index + kLaneCount / 2), load_addresses(index));
-  return hn::Mul(hn::And(addresses, hn::Set(kTag, projection.prefix_mask)),
-                 hn::Set(kTag, projection.multiplier));
+// Copies the links whose projected value is in `range`. Returns their number.
+std::size_t copy_links_in_range(const LinkColumns& input, AddressProjection projection,
+                                AddressRange range, const MutableLinkColumns& columns) {
+  const LinkColumns links = input;
+  const std::uint32_t* const addresses = projection.get_addresses(links);
+  MutableLinkColumns output = columns;
+  visit_vectors(links.size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
+    const Words offsets =
+        hn::Sub(project_addresses(hn::LoadU(kTag, addresses + index), projection), hn::Set(kTag, range.first));
+    const WordMask is_match =
+        hn::AndNot(hn::Gt(offsets, hn::Set(kTag, range.last - range.first)), in_range);
+    append_selected(hn::LoadU(kTag, links.sources + index), is_match, output.sources);
+    append_selected(hn::LoadU(kTag, links.destinations + index), is_match, output.destinations);
+    append_selected(hn::LoadU(kTag, links.counts + index), is_match, output.counts);
+  });
+  return output.counts - columns.counts;
 }
 
-// Copies the links in [begin, end) whose projected value is in `range`. Returns their number.
-std::size_t copy_links_in_range(LinkSpan links, std::size_t begin, std::size_t end,
-                                AddressProjection projection, AddressRange range,
-                                MutableLinkSpan output) {
-  constexpr hn::Rebind<std::uint32_t, decltype(kKeyTag)> kCountTag;
-  const auto broadcast = [](std::uint32_t value)
-                             HWY_ATTR { return hn::BitCast(kTag, hn::Set(kKeyTag, value)); };
-  std::size_t size = 0;
-  for (std::size_t index = begin; index < end; index += hn::Lanes(kKeyTag)) {
-    const std::size_t prefetch_index = std::min(index + kPrefetchDistance, links.size);
-    __builtin_prefetch(links.keys + prefetch_index);
-    __builtin_prefetch(links.counts + prefetch_index);
-    const auto keys = hn::LoadU(kKeyTag, links.keys + index);
-    const auto counts = hn::PromoteTo(kKeyTag, hn::LoadU(kCountTag, links.counts + index));
-    // The upper half of each 64-bit lane stays zero.
-    const Vector addresses =
-        hn::And(hn::BitCast(kTag, hn::ShiftRightSame(keys, projection.get_key_shift())),
-                broadcast(projection.prefix_mask));
-    const Vector offsets =
-        hn::Sub(hn::Mul(addresses, broadcast(projection.multiplier)), broadcast(range.first));
-    auto is_match = hn::Lt(hn::BitCast(kKeyTag, offsets),
-                           hn::Set(kKeyTag, std::uint64_t{range.last - range.first} + 1));
-    if (end - index < hn::Lanes(kKeyTag)) [[unlikely]] {
-      is_match = hn::And(is_match, hn::FirstN(kKeyTag, end - index));
-    }
-    hn::StoreU(hn::Compress(keys, is_match), kKeyTag, output.keys + size);
-    hn::StoreU(hn::TruncateTo(kCountTag, hn::Compress(counts, is_match)), kCountTag,
-               output.counts + size);
-    size += hn::CountTrue(kKeyTag, is_match);
-  }
-  return size;
-}
-
-// Folds `table` into one vector, which only adds false positives.
-HWY_INLINE Vector load_bloom_table(const BlockBloomFilter::Table& table) {
-  Vector words = hn::Zero(kTag);
-  for (std::size_t index = 0; index < table.size(); index += kLaneCount) {
-    words = hn::Or(words, hn::LoadU(kTag, &table[index]));
-  }
-  return words;
-}
-
-// Returns, in bit 0 of each lane, the bit of table kIndex for that lane's hash.
-template <int kIndex>
-HWY_INLINE Vector probe_bloom_table(Vector table, Vector hashes) {
-  constexpr int kShift = BlockBloomFilter::get_hash_shift(kIndex);
-  const Vector lanes = hn::And(hn::ShiftRight<kShift + 5>(hashes), hn::Set(kTag, kLaneCount - 1));
-  return hn::Shr(hn::TableLookupLanes(table, hn::IndicesFromVec(kTag, lanes)),
-                 hn::And(hn::ShiftRight<kShift>(hashes), hn::Set(kTag, 31)));
-}
-
-// Writes the indexes in [begin, end) of the links that pass `filter`. Returns their number.
-std::size_t find_links_in_filter(LinkSpan links, std::size_t begin, std::size_t end,
-                                 AddressProjection projection, const BlockBloomFilter& filter,
-                                 std::uint32_t* indexes) {
-  const Vector first = load_bloom_table(filter.tables[0]);
-  const Vector second = load_bloom_table(filter.tables[1]);
-  const Vector third = load_bloom_table(filter.tables[2]);
-  std::size_t match_count = 0;
-  Vector lane_indexes = hn::Iota(kTag, begin);
-  for (std::size_t index = begin; index < end; index += kLaneCount) {
-    const Vector blocks =
-        hn::ShiftRight<BlockBloomFilter::kBlockShift>(project_links(links, index, projection));
-    const Vector hashes = hn::Mul(blocks, hn::Set(kTag, kAddressMultiplier));
-    const Vector bits =
-        hn::And(hn::And(probe_bloom_table<0>(first, hashes), probe_bloom_table<1>(second, hashes)),
-                probe_bloom_table<2>(third, hashes));
-    const auto is_match = hn::TestBit(bits, hn::Set(kTag, 1));
-    hn::StoreU(hn::Compress(lane_indexes, is_match), kTag, indexes + match_count);
-    match_count += hn::CountTrue(kTag, is_match);
+// Writes the indexes of the links that pass `filter`. Returns their end.
+std::uint32_t* find_links_in_filter(const LinkColumns& links, const BlockBloomFilter& filter,
+                                    std::uint32_t* indexes) {
+  const std::uint32_t* const addresses = filter.projection.get_addresses(links);
+  const BloomProbe probe(filter);
+  Words lane_indexes = hn::Iota(kTag, 0);
+  visit_vectors(links.size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
+    const WordMask is_match = probe.match_addresses(hn::LoadU(kTag, addresses + index));
+    append_selected(lane_indexes, hn::And(in_range, is_match), indexes);
     lane_indexes = hn::Add(lane_indexes, hn::Set(kTag, kLaneCount));
-  }
-  while (match_count > 0 && indexes[match_count - 1] >= end) {
-    --match_count;
-  }
-  return match_count;
+  });
+  return indexes;
 }
 
 }  // namespace
@@ -131,26 +68,15 @@ constexpr std::size_t kStepLinkCount = 4096;
 
 }  // namespace
 
-void BlockBloomFilter::insert_block(std::uint32_t block) {
-  for (std::size_t index = 0; index < tables.size(); ++index) {
-    const std::uint32_t bit = hash_address(block) >> get_hash_shift(index);
-    tables[index][bit / 32 % tables[index].size()] |= 1U << bit % 32;
-  }
-}
-
 LinkSelector::LinkSelector(AddressProjection projection, AddressRangeSet accepted)
-    : projection_(projection), accepted_(std::move(accepted)) {
+    : projection_(projection), accepted_(std::move(accepted)), accepted_blocks_{projection} {
   const std::span<const AddressRange> ranges = accepted_.get_ranges();
-  if (ranges.size() <= 1) {
-    return;
-  }
-  first_range_by_block_.reserve(std::size_t{1} << (32 - kBlockShift));
+  first_range_by_block_.reserve(ranges.size() > 1 ? std::size_t{1} << (32 - kBlockShift) : 0);
   for (std::uint32_t index = 0; index < ranges.size(); ++index) {
-    const std::uint32_t last_block = ranges[index].last >> kBlockShift;
-    for (std::uint32_t block = ranges[index].first >> kBlockShift; block <= last_block; ++block) {
-      accepted_blocks_.insert_block(block);
+    accepted_blocks_.insert_range(ranges[index]);
+    if (ranges.size() > 1) {
+      first_range_by_block_.resize((ranges[index].last >> kBlockShift) + 1, index);
     }
-    first_range_by_block_.resize(last_block + 1, index);
   }
 }
 
@@ -160,7 +86,7 @@ std::vector<LayerPtr> LinkSelector::select_links(std::span<const LayerPtr> layer
     return selected_layers;
   }
   for (const LayerPtr& layer : layers) {
-    LayerPtr selected = accepted_.is_full() ? layer : select_layer_links(*layer);
+    LayerPtr selected = accepted_.is_full() ? layer : select_layer_links(layer);
     if (!selected->empty()) {
       selected_layers.push_back(std::move(selected));
     }
@@ -175,19 +101,28 @@ void LinkSelector::erase_rejected_keys(std::vector<LinkKey>& keys) const {
   }
 }
 
-std::size_t LinkSelector::copy_matches(LinkSpan links, std::size_t begin, std::size_t end,
-                                       MutableLinkSpan output) const {
+void LinkSelector::append_selected_links(const LinkColumns& links, ColumnBuffer& output) const {
   const std::span<const AddressRange> ranges = accepted_.get_ranges();
-  if (ranges.size() == 1) {
-    return HWY_DYNAMIC_DISPATCH(copy_links_in_range)(links, begin, end, projection_, ranges.front(),
-                                                     output);
+  for (std::size_t offset = 0; offset < links.size && !ranges.empty(); offset += kStepLinkCount) {
+    const LinkColumns part = links.subspan(offset, std::min(kStepLinkCount, links.size - offset));
+    const MutableLinkColumns space = output.reserve_links(part.size);
+    const std::size_t match_count =
+        ranges.size() == 1
+            ? HWY_DYNAMIC_DISPATCH(copy_links_in_range)(part, projection_, ranges.front(), space)
+            : copy_matches(part, space);
+    output.set_size(output.size() + match_count);
   }
+}
+
+std::size_t LinkSelector::copy_matches(const LinkColumns& links, MutableLinkColumns output) const {
+  const std::span<const AddressRange> ranges = accepted_.get_ranges();
+  const std::uint32_t* const addresses = projection_.get_addresses(links);
   std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes;
-  const std::size_t candidate_count = HWY_DYNAMIC_DISPATCH(find_links_in_filter)(
-      links, begin, end, projection_, accepted_blocks_, indexes.data());
+  std::uint32_t* const indexes_end = HWY_DYNAMIC_DISPATCH(find_links_in_filter)(
+      links, accepted_blocks_, indexes.data());
   std::size_t size = 0;
-  for (const std::uint32_t index : std::span(indexes).first(candidate_count)) {
-    const std::uint32_t value = projection_.project_key(links.keys[index]);
+  for (const std::uint32_t index : std::span(indexes.data(), indexes_end)) {
+    const std::uint32_t value = projection_.project_address(addresses[index]);
     if (value <= ranges.back().last) {
       const AddressRange* range = &ranges[first_range_by_block_[value >> kBlockShift]];
       while (range->last < value) {
@@ -198,21 +133,21 @@ std::size_t LinkSelector::copy_matches(LinkSpan links, std::size_t begin, std::s
     }
   }
   for (std::size_t match = 0; match < size; ++match) {
-    output.keys[match] = links.keys[indexes[match]];
+    output.sources[match] = links.sources[indexes[match]];
+    output.destinations[match] = links.destinations[indexes[match]];
     output.counts[match] = links.counts[indexes[match]];
   }
   return size;
 }
 
-LayerPtr LinkSelector::select_layer_links(const Layer& layer) const {
-  LayerBuilder builder(layer.get_link_count());
-  LayerReader reader(layer);
-  for (LinkSpan links = reader.read_links(); links.size > 0; links = reader.read_links()) {
-    for (std::size_t begin = 0; begin < links.size; begin += kStepLinkCount) {
-      const std::size_t end = std::min(begin + kStepLinkCount, links.size);
-      builder.commit_links(copy_matches(links, begin, end, builder.reserve_links(end - begin)));
-    }
-  }
+LayerPtr LinkSelector::select_layer_links(const LayerPtr& layer) const {
+  LayerBuilder builder(layer->get_link_count());
+  ColumnBuffer selected;
+  stream_each_layer({&layer, 1}, [&](const LinkColumns& links) {
+    selected.set_size(0);
+    append_selected_links(links, selected);
+    append_columns(selected.get_links(), builder);
+  });
   return builder.finish_layer();
 }
 

@@ -24,18 +24,9 @@ enum class LinkOrder : std::uint8_t { kAny, kByKey };
 // The batch is valid only during the call.
 using LinkConsumer = std::function<void(const LinkBatch&)>;
 
-// Passes every link of the sum of `layers` to `consume` exactly once, without storing the sum.
-//
-// Accepts packed layers that are in memory. To process large or spilled layers in bounded jobs,
-// call this on the result of slice_key_range() for each range of partition_key_space().
-//
-// For n stored links in m layers, takes O(n) expected time for kAny and O(n log m) for kByKey.
-// Scratch memory is about 400 KiB for up to 32 layers and about 3 MiB for hundreds.
+// As stream_column_sum() in matrix/column_sum.h, with 64-bit keys and counts. For n stored links in
+// m layers, takes O(n) expected time for kAny and O(n log m) for kByKey.
 void stream_link_sum(std::span<const LayerPtr> layers, LinkOrder order,
                      const LinkConsumer& consume);
-
-// As stream_link_sum(), but faster, for layers that have no key in common. Passes one layer after
-// the other, each in key order.
-void stream_disjoint_links(std::span<const LayerPtr> layers, const LinkConsumer& consume);
 
 }  // namespace trafmat

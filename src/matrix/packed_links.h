@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -12,18 +14,41 @@
 
 namespace trafmat {
 
-// The links of one chunk, compressed for random access: blocks of bit-packed key deltas and counts,
-// and an index of the blocks. The index is in memory; the blocks may be in a file. This form never
-// leaves the process that made it. Thread-safe.
+// Value i is `base` plus the `bits` bits at bit offset i * bits of `bytes`.
+struct PackedColumn {
+  // SIMD code may read this far past a value.
+  static constexpr std::size_t kPaddingBytes = 72;
+
+  const std::uint8_t* bytes = nullptr;
+  std::uint32_t bits = 0;
+  std::uint32_t base = 0;
+
+  [[nodiscard]] std::uint32_t get_mask() const { return (std::uint64_t{1} << bits) - 1; }
+  [[nodiscard]] std::uint32_t get_value(std::size_t index) const {
+    const std::size_t bit = index * bits;
+    return base + (load_unaligned<std::uint64_t>(bytes + bit / 8) >> bit % 8 & get_mask());
+  }
+};
+
+// The links of one chunk, compressed for random access: blocks of bit-packed columns, and an index
+// of the blocks. The index is in memory; the blocks may be in a file. This form never leaves the
+// process that made it. Thread-safe.
 class PackedLinks {
  public:
   static constexpr std::size_t kBlockLinkCount = 128;
 
+  // The bytes of a block are its smallest destination and its columns. A column always has space
+  // for kBlockLinkCount values.
   struct Block {
     LinkKey first_key = 0;
     std::uint32_t byte_offset = 0;
-    std::uint8_t delta_bits = 0;
-    std::uint8_t count_bits = 0;
+    std::array<std::uint8_t, 3> column_bits = {};  // Sources, destinations, counts.
+  };
+
+  struct BlockColumns {
+    PackedColumn sources;
+    PackedColumn destinations;
+    PackedColumn counts;
   };
 
   // Returns `length` bytes at `offset` of the blocks. Must be thread-safe.
@@ -38,36 +63,63 @@ class PackedLinks {
 
   Result<SharedBytes> read_bytes() const { return read_byte_range(0, byte_count_); }
 
-  [[nodiscard]] std::span<const Block> get_blocks() const { return blocks_; }
-
   // Returns a packed chunk, possibly of size 0, of the links with keys in [first_key, last_key].
   // Its blocks are in memory: shared with this chunk, or read from its file.
   Result<LayerChunk> slice_links(LinkKey first_key, LinkKey last_key) const;
 
-  // Writes the links of a block to `output`, which must have space for kBlockLinkCount links, and
-  // returns their number, at least 1. The blocks must be in memory.
-  [[nodiscard]] std::size_t unpack_block(std::size_t block_index, MutableLinkSpan output) const;
+  // No link of the chunk has a smaller key, and every link of an earlier chunk has.
+  [[nodiscard]] LinkKey get_lower_bound() const { return blocks_.front().first_key; }
+
+  // Returns the key of link `index`, or the first key of its block if that serves a sample of every
+  // `stride`th link or the blocks are in a file.
+  [[nodiscard]] LinkKey sample_key(std::size_t index, std::size_t stride) const {
+    const std::size_t position = begin_position_ + index;
+    return stride < kBlockLinkCount && is_in_memory() ? get_key(position) : blocks_[position / kBlockLinkCount].first_key;
+  }
+
+  [[nodiscard]] bool is_in_memory() const { return !reader_; }
+
+  // A slice excludes some links of its first and last blocks. Its link i has the position
+  // get_first_position() + i in the blocks.
+  [[nodiscard]] std::size_t get_first_position() const { return begin_position_; }
+
+  // The next three functions require the blocks to be in memory.
+  [[nodiscard]] LinkKey get_key(std::size_t position) const {
+    const BlockColumns columns = get_columns(position / kBlockLinkCount);
+    return make_link_key(columns.sources.get_value(position % kBlockLinkCount),
+                         columns.destinations.get_value(position % kBlockLinkCount));
+  }
+  [[nodiscard]] std::uint32_t get_count(std::size_t position) const {
+    return get_columns(position / kBlockLinkCount).counts.get_value(position % kBlockLinkCount);
+  }
+  [[nodiscard]] BlockColumns get_columns(std::size_t block_index) const {
+    constexpr std::size_t kBytesPerBit = kBlockLinkCount / 8;
+    const Block& block = blocks_[block_index];
+    __builtin_prefetch(&blocks_[std::min(block_index + 4, blocks_.size() - 1)]);
+    const auto [source_bits, destination_bits, count_bits] = block.column_bits;
+    const std::uint8_t* const header = bytes_.data() + block.byte_offset;
+    const std::uint8_t* const sources = header + sizeof(std::uint32_t);
+    const std::uint8_t* const destinations = sources + source_bits * kBytesPerBit;
+    return {{sources, source_bits, get_source(block.first_key)},
+            {destinations, destination_bits, load_unaligned<std::uint32_t>(header)},
+            {destinations + destination_bits * kBytesPerBit, count_bits, 1}};
+  }
 
  private:
   Result<SharedBytes> read_byte_range(std::size_t offset, std::size_t length) const;
 
-  // These three include the encoded links outside [begin_index_, end_index_).
-  [[nodiscard]] std::size_t get_block_size(const Block& block) const;
-  [[nodiscard]] LinkSpan decode_block(const Block& block, MutableLinkSpan output) const;
-  // Returns the number of links for whose key `is_before` holds. They must form a prefix that ends
-  // in `block`.
-  template <typename Predicate>
-  [[nodiscard]] std::size_t count_leading_links(const Block& block, Predicate is_before) const;
-
   std::vector<Block> blocks_;
-  std::size_t link_count_ = 0;  // Encoded in blocks_.
-  // A slice excludes some links of its first and last blocks.
-  std::size_t begin_index_ = 0;
-  std::size_t end_index_ = 0;
+  std::size_t begin_position_ = 0;
+  std::size_t end_position_ = 0;
   std::size_t byte_count_ = 0;
   SharedBytes bytes_;
   ByteReader reader_;  // Replaces bytes_ if set.
 };
+
+// Whether the blocks of `layer` are in a file.
+[[nodiscard]] inline bool is_spilled(const LayerPtr& layer) {
+  return layer->is_packed() && !layer->get_chunks().front().get_packed_links().is_in_memory();
+}
 
 // Returns the packed form of `layer`, which may be packed already. Takes O(links) time.
 [[nodiscard]] LayerPtr pack_layer(const LayerPtr& layer);

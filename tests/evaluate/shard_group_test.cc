@@ -164,6 +164,14 @@ TEST_F(ShardGroupTest, PackedLayerBesideSkewedOnesNeedsNoFullExchange) {
           .used_full_exchange);
 }
 
+TEST_F(ShardGroupTest, ScanBesideTwentyTimesFewerSkewedLinksNeedsNoFullExchange) {
+  auto layers = reference::generate_layers(Shape::kUniform, 1, 3'000'000, random);
+  layers.push_back(reference::generate_layers(Shape::kHeavyTailed, 1, 150'000, random).front());
+  EXPECT_FALSE(
+      check_evaluation(layers, {.top_count = 100}, {.shard_count = 4, .packs_layers = true})
+          .used_full_exchange);
+}
+
 TEST_F(ShardGroupTest, HeavyLinksOfUnsampledAddressesNeedNoFullExchange) {
   auto layers = reference::generate_layers(Shape::kHeavyTailed, 4, 400'000, random);
   reference::Links heavy_links;

@@ -75,7 +75,7 @@ TEST(TotalsExchangeTest, DensePartitionsMatchReferenceIncludingTies) {
     TotalsEncoder encoder(kSourceAxis, kOneReducer);
     for (std::uint32_t batch_count = choose({4, 40}); batch_count > 0; --batch_count) {
       AddressBatch batch;
-      for (; batch.size < LinkBatch::kMaxSize; ++batch.size) {
+      for (; batch.size < AddressBatch::kMaxSize; ++batch.size) {
         const AddressTotals totals{min_packets + random() % packet_spread,
                                    1 + random() % max_degree};
         batch.hashes[batch.size] = random() & hash_mask;

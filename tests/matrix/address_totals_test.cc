@@ -4,6 +4,7 @@
 #include <map>
 
 #include "matrix/address_histogram.h"
+#include "matrix/column_sum.h"
 #include "support/reference_matrix.h"
 #include "support/simd_targets.h"
 
@@ -11,11 +12,11 @@ namespace trafmat {
 namespace {
 
 // Passes batches of every shape and of many sizes to `check`.
-void visit_random_batches(const LinkConsumer& check) {
+void visit_random_batches(const ColumnConsumer& check) {
   std::mt19937_64 random(3);
   for (const reference::Shape shape : reference::kShapes) {
-    for (const std::size_t link_count : {1, 2, 8, 9, 16, 17, 100, 3000}) {
-      stream_link_sum(reference::generate_layers(shape, 3, link_count, random), LinkOrder::kAny,
+    for (const std::size_t link_count : {1, 2, 8, 9, 16, 17, 100, 1000}) {
+      stream_column_sum(reference::generate_layers(shape, 3, link_count, random),
                       check);
     }
   }
@@ -25,15 +26,15 @@ using AddressTotalsTest = SimdTargetTest;
 INSTANTIATE_FOR_SIMD_TARGETS(AddressTotalsTest);
 
 TEST_P(AddressTotalsTest, ReductionPreservesTheTotalsOfEachAddressOrPrefix) {
-  visit_random_batches([](const LinkBatch& links) {
+  visit_random_batches([](const LinkColumns& links) {
     for (const Axis axis : kAxes) {
       for (const std::uint32_t mask : {get_prefix_mask(32), get_prefix_mask(8)}) {
         std::map<std::uint32_t, AddressTotals> expected;
         for (std::size_t index = 0; index < links.size; ++index) {
-          const LinkKey key = links.keys[index];
+          const LinkKey key = links.get_key(index);
           const std::uint32_t address =
               axis == kSourceAxis ? get_source(key) : get_destination(key);
-          expected[address & mask] += {links.counts[index], 1};
+          expected[address & mask] += {links.get_count(index), 1};
         }
         AddressBatch batch;
         reduce_links(links, {axis, mask}, batch);
@@ -49,12 +50,12 @@ TEST_P(AddressTotalsTest, ReductionPreservesTheTotalsOfEachAddressOrPrefix) {
 }
 
 TEST_P(AddressTotalsTest, LinkTotalsAndHeavyLinksMatchALinearScan) {
-  visit_random_batches([](const LinkBatch& links) {
+  visit_random_batches([](const LinkColumns& links) {
     LinkTotals expected;
     std::size_t next_heavy_index = links.size;
     for (std::size_t index = links.size; index-- > 0;) {
-      expected += {links.counts[index], 1, links.counts[index]};
-      next_heavy_index = links.counts[index] > 20 ? index : next_heavy_index;
+      expected += {links.get_count(index), 1, links.get_count(index)};
+      next_heavy_index = links.get_count(index) > 20 ? index : next_heavy_index;
       ASSERT_EQ(find_heavy_link(links, index, 20), next_heavy_index);
     }
     EXPECT_EQ(compute_link_totals(links), expected);
@@ -62,7 +63,7 @@ TEST_P(AddressTotalsTest, LinkTotalsAndHeavyLinksMatchALinearScan) {
 }
 
 TEST_P(AddressTotalsTest, HistogramSeparatesCandidatesFromBuckets) {
-  visit_random_batches([](const LinkBatch& links) {
+  visit_random_batches([](const LinkColumns& links) {
     AddressBatch batch;
     reduce_links(links, {kDestinationAxis}, batch);
     std::vector<AddressHash> candidates(16);

@@ -1,0 +1,127 @@
+#include "matrix/column_sum.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "matrix/key_range.h"
+#include "matrix/layer_reader.h"
+#include "matrix/link_totals.h"
+
+namespace trafmat {
+namespace {
+
+// A key range must fit the cache, and hold enough links per layer to amortize visiting the layer.
+constexpr std::size_t kRangeLinksPerLayer = 128;
+constexpr std::size_t kMinRangeLinkCount = 2048;
+constexpr std::size_t kMaxRangeLinkCount = 10240;
+constexpr std::size_t kStepLinkCount = 512;
+constexpr std::size_t kFilteredStepLinkCount = 8192;
+// Hashing this many links takes about as long as the prefetches that reading them has started.
+constexpr std::size_t kHashedLinkCount = 64;
+
+// Returns the last key of each range. Every sample is a cache miss, and these ranges need not be
+// even, so this takes far fewer samples than partition_key_space().
+std::vector<LinkKey> choose_range_ends(std::span<const LayerPtr> layers,
+                                       std::size_t range_link_count) {
+  constexpr std::size_t kSamplesPerRange = 4;
+  std::vector<LinkKey> samples = sample_keys(layers, range_link_count / kSamplesPerRange);
+  std::ranges::sort(samples);
+  std::vector<LinkKey> range_ends;
+  for (std::size_t index = kSamplesPerRange; index < samples.size(); index += kSamplesPerRange) {
+    range_ends.push_back(samples[index]);
+  }
+  range_ends.push_back(KeyRange().last);
+  return range_ends;
+}
+
+// As stream_distinct_links(), with a batch for each link. Few key ranges can be this heavy.
+void stream_wide_links(const LinkColumns& links, DuplicateFinder& finder,
+                       const ColumnConsumer& consume) {
+  std::vector<std::uint64_t> sums(links.counts, links.counts + links.size);
+  finder.combine_values({links.sources, links.destinations, links.size}, sums.data());
+  for (std::size_t index = 0; index < links.size; ++index) {
+    if (sums[index] > 0) {
+      LinkColumns link = links.subspan(index, 1);
+      link.extra_packet_count = sums[index] - links.counts[index];
+      consume(link);
+    }
+  }
+}
+
+}  // namespace
+
+void stream_distinct_links(ColumnBuffer& links, DuplicateFinder& finder,
+                           const ColumnConsumer& consume) {
+  if (compute_link_totals(links.get_links()).packet_count > UINT32_MAX) {
+    stream_wide_links(links.get_links(), finder, consume);
+  } else if (links.size() > 0) {
+    const auto [sources, destinations, counts] = links.get_mutable_links();
+    if (finder.combine_values({sources, destinations, links.size()}, counts) < links.size()) {
+      remove_empty_links(links);
+    }
+    consume(links.get_links());
+  }
+}
+
+void stream_column_sum(std::span<const LayerPtr> layers, const ColumnConsumer& consume,
+                       const std::function<void()>& finish_range) {
+  if (layers.size() <= 1 && !finish_range) {
+    stream_each_layer(layers, consume);
+    return;
+  }
+  const std::size_t range_link_count =
+      std::clamp(layers.size() * kRangeLinksPerLayer, kMinRangeLinkCount, kMaxRangeLinkCount);
+  const std::vector<LinkKey> range_ends = choose_range_ends(layers, range_link_count);
+  std::vector<LayerReader> readers;
+  readers.reserve(layers.size());
+  for (const LayerPtr& layer : layers) {
+    const std::size_t run_link_count = layer->get_link_count() / range_ends.size();
+    readers.emplace_back(*layer, std::min(2 * run_link_count + 64, kMinRangeLinkCount));
+  }
+  ColumnBuffer buffer;
+  DuplicateFinder finder;
+  for (const LinkKey last_key : range_ends) {
+    buffer.set_size(0);
+    finder.start_keys(range_link_count);
+    std::size_t hashed_count = 0;
+    for (auto reader = readers.begin(); reader != readers.end();) {
+      reader += reader->read_links(kStepLinkCount, buffer, last_key) < kStepLinkCount ? 1 : 0;
+      if (const LinkColumns links = buffer.get_links();
+          links.size >= hashed_count + 2 * kHashedLinkCount) {
+        hashed_count = links.size / kHashedLinkCount * kHashedLinkCount;
+        finder.add_keys({links.sources, links.destinations, hashed_count});
+      }
+    }
+    stream_distinct_links(buffer, finder, consume);
+    if (finish_range) {
+      finish_range();
+    }
+  }
+}
+
+void stream_matching_links(std::span<const LayerPtr> layers,
+                           const PerAxis<BlockBloomFilter>& filters,
+                           const ColumnConsumer& consume) {
+  ColumnBuffer links;
+  for (const LayerPtr& layer : layers) {
+    for (LayerReader reader(*layer);
+         reader.read_matching_links(kFilteredStepLinkCount, links, filters) > 0;
+         links.set_size(0)) {
+      if (links.size() > 0) {
+        consume(links.get_links());
+      }
+    }
+  }
+}
+
+void stream_each_layer(std::span<const LayerPtr> layers, const ColumnConsumer& consume) {
+  ColumnBuffer links;
+  for (const LayerPtr& layer : layers) {
+    for (LayerReader reader(*layer); reader.read_links(kStepLinkCount, links) > 0;
+         links.set_size(0)) {
+      consume(links.get_links());
+    }
+  }
+}
+
+}  // namespace trafmat
