@@ -43,6 +43,7 @@ class FrameBuilder {
 
   [[nodiscard]] KeyFingerprint get_key_fingerprint() const { return key_fingerprint_; }
   [[nodiscard]] const CryptoPan& get_crypto_pan() const { return crypto_pan_; }
+  [[nodiscard]] const BatchDigester& get_digester() const { return *digester_; }
 
  private:
   KeyFingerprint key_fingerprint_;

@@ -152,7 +152,7 @@ HWY_EXPORT(insert_headers);
 HWY_EXPORT(append_all_slots);
 
 constexpr std::size_t kPacketsPerSlot = 2;
-constexpr std::size_t kMaxSlotCount = std::size_t{1} << 15;
+constexpr std::size_t kMaxSlotCount = std::size_t{1} << 14;
 
 }  // namespace
 

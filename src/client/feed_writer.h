@@ -63,12 +63,15 @@ class FeedWriter {
  public:
   virtual ~FeedWriter() = default;
 
-  // Submits `headers`, 1 to kMaxBatchHeaderCount PacketHeader records, without copying them, and
-  // releases them once their frame is built. Counts the valid headers on the calling thread.
+  // Submits `headers`, 1 to kMaxBatchHeaderCount PacketHeader records, without copying them.
+  // A writer that has the key aggregates them on the calling thread.
   // Returns kOverloaded, retaining nothing, if the buffer is full, or the permanent failure.
   // `input_cursor` describes the input's position after the batch in at most 64 bytes.
   virtual Status try_submit_batch(const SharedBytes& headers,
                                   std::string_view input_cursor = {}) = 0;
+
+  // If false, the caller may reuse a batch's memory as soon as try_submit_batch returns.
+  [[nodiscard]] virtual bool retains_batches() const { return true; }
 
   // Waits until a batch of `header_count` headers fits, or returns the permanent failure.
   virtual Task<Status> wait_for_capacity(std::size_t header_count) = 0;

@@ -1,7 +1,6 @@
 #include "client/frame_sender.h"
 
 #include "ingest/methods.h"
-#include "ingest/raw_frame.h"
 
 namespace trafmat {
 namespace {
@@ -25,13 +24,12 @@ Status check_decision(const wire::BatchDecision& decision, std::size_t batch_cou
 
 Task<Result<std::size_t>> FrameSender::send_group(BatchGroup group,
                                                   LeaderChannel::RetryPredicate should_retry) {
-  RpcPayload payload{.attachments = group.batches};
-  // Only the number of batches is needed below.
-  std::ranges::fill(group.batches, SharedBytes());
-  if (builder_ != nullptr) {
-    const Result<SharedBytes> frame =
-        co_await build_raw_frame(context_, *builder_, group.begin, payload.attachments);
-    payload.attachments = {frame.value()};
+  const bool is_raw = group.assembler == nullptr;
+  RpcPayload payload{.attachments = std::move(group.raw_batches)};
+  if (!is_raw) {
+    co_await context_.workers.run(Priority::kIngest, [&] {
+      payload.attachments = {std::move(*std::exchange(group.assembler, nullptr)).finish_frame()};
+    });
   }
   const std::size_t byte_count = payload.get_byte_count();
   while (!can_send(group.index, byte_count)) {
@@ -41,7 +39,8 @@ Task<Result<std::size_t>> FrameSender::send_group(BatchGroup group,
   in_flight_bytes_ += byte_count;
   progressed_.notify_all();
 
-  const Status status = co_await append_group(group, std::move(payload.attachments), should_retry);
+  const Status status =
+      co_await append_group(group, is_raw, std::move(payload.attachments), should_retry);
   while (group.index != completed_count_) {
     co_await progressed_.wait();
   }
@@ -61,13 +60,14 @@ Task<> FrameSender::wait_for_window(std::uint64_t index) {
   }
 }
 
-Task<Status> FrameSender::append_group(const BatchGroup& group, Attachments attachments,
+Task<Status> FrameSender::append_group(const BatchGroup& group, bool is_raw,
+                                       Attachments attachments,
                                        const LeaderChannel::RetryPredicate& should_retry) {
   TRAFMAT_CO_TRY(status_);
   wire::AppendFrameRequest request = prototype_;
   request.set_follows_own_frame(group.index > 0);
   request.mutable_input()->set_cursor(group.input_cursor);
-  if (builder_ == nullptr) {
+  if (is_raw) {
     request.mutable_raw_position()->set_sequence(group.begin.sequence);
     request.mutable_raw_position()->set_valid_offset(group.begin.valid_offset);
   }
@@ -80,7 +80,7 @@ Task<Status> FrameSender::append_group(const BatchGroup& group, Attachments atta
   TRAFMAT_CO_ASSIGN(
       const auto response,
       co_await channel_->call(kAppendFrameMethod, request, std::move(options), should_retry_group));
-  co_return check_decision(response.message, group.batches.size());
+  co_return check_decision(response.message, group.batch_count);
 }
 
 bool FrameSender::can_send(std::uint64_t index, std::size_t byte_count) const {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "block/frame_builder.h"
+#include "block/frame_assembler.h"
 #include "common/notifier.h"
 #include "common/service_context.h"
 #include "ingest/leader_channel.h"
@@ -19,7 +19,10 @@ struct BatchGroup {
   std::uint64_t index = 0;  // Consecutive from 0 within a session.
   FeedPosition begin;
   FeedPosition end;
-  std::vector<SharedBytes> batches;
+  std::size_t batch_count = 0;
+  // One of the next two holds the batches.
+  std::unique_ptr<FrameAssembler> assembler;
+  std::vector<SharedBytes> raw_batches;
   std::string input_cursor;
 };
 
@@ -28,13 +31,10 @@ struct BatchGroup {
 // Confined to one executor.
 class FrameSender {
  public:
-  // `prototype` has the feed, the session and the input aliases. If `builder` is null, the leader
-  // builds the frames.
-  FrameSender(ServiceContext& context, const FrameBuilder* builder,
-              std::unique_ptr<LeaderChannel> channel, wire::AppendFrameRequest prototype,
-              std::size_t window_bytes)
+  // `prototype` has the feed, the session and the input aliases.
+  FrameSender(ServiceContext& context, std::unique_ptr<LeaderChannel> channel,
+              wire::AppendFrameRequest prototype, std::size_t window_bytes)
       : context_(context),
-        builder_(builder),
         channel_(std::move(channel)),
         prototype_(std::move(prototype)),
         window_bytes_(window_bytes) {}
@@ -49,12 +49,11 @@ class FrameSender {
   Task<> wait_for_window(std::uint64_t index);
 
  private:
-  Task<Status> append_group(const BatchGroup& group, Attachments attachments,
+  Task<Status> append_group(const BatchGroup& group, bool is_raw, Attachments attachments,
                             const LeaderChannel::RetryPredicate& should_retry);
   [[nodiscard]] bool can_send(std::uint64_t index, std::size_t byte_count) const;
 
   ServiceContext& context_;
-  const FrameBuilder* builder_;
   std::unique_ptr<LeaderChannel> channel_;
   wire::AppendFrameRequest prototype_;
   std::size_t window_bytes_;

@@ -119,8 +119,9 @@ Status InputCollector::submit_batch(std::span<const PacketHeader> headers) {
     cursor_->advance_past(headers);
     cursor = cursor_->serialize();
   }
-  const SharedBytes batch = SharedBytes::copy_from(
-      {reinterpret_cast<const std::uint8_t*>(headers.data()), headers.size_bytes()});
+  const ByteSpan bytes(reinterpret_cast<const std::uint8_t*>(headers.data()), headers.size_bytes());
+  const SharedBytes batch =
+      writer_->retains_batches() ? SharedBytes::copy_from(bytes) : SharedBytes(nullptr, bytes);
   if (!writer_->try_submit_batch(batch, cursor).ok()) {
     TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_capacity(headers.size())));
     TRAFMAT_TRY(writer_->try_submit_batch(batch, cursor));

@@ -19,10 +19,11 @@ constexpr std::size_t kMaxGroupBatchCount = std::min(kMaxFrameBatchCount, kMaxRp
 // keep it alive.
 class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
  public:
-  BatchBuffer(Executor executor, FeedWriterConfig config, std::unique_ptr<FrameSender> sender,
-              FeedWriterStatus status)
+  BatchBuffer(Executor executor, FeedWriterConfig config, const FrameBuilder* builder,
+              std::unique_ptr<FrameSender> sender, FeedWriterStatus status)
       : executor_(std::move(executor)),
         config_(std::move(config)),
+        builder_(builder),
         sender_(std::move(sender)),
         status_(std::move(status)) {
     open_group_.begin = open_group_.end = {status_.first_sequence, status_.first_valid_offset};
@@ -35,19 +36,24 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
       return make_error(ErrorCode::kOverloaded, "the buffer of feed {} is full ({} headers)",
                         config_.feed, config_.max_buffered_headers);
     }
-    const std::uint64_t valid_count = count_valid_headers(as_header_span(headers));
 
     std::unique_lock lock(mutex_);
+    is_submitting_ = true;
+    lock.unlock();
+    const std::uint64_t valid_count = add_to_open_group(headers);
+    lock.lock();
+    is_submitting_ = false;
     status_.buffered_header_count += header_count;
-    open_group_.batches.push_back(headers);
+    ++open_group_.batch_count;
     open_group_.end.sequence += header_count;
     open_group_.end.valid_offset += valid_count;
     open_group_.input_cursor = input_cursor;
-    const bool is_new = open_group_.batches.size() == 1;
+    const bool is_new = open_group_.batch_count == 1;
     if (is_new) {
       open_time_ = Clock::now();
     }
-    const bool is_full = is_open_group_full(valid_count);
+    const bool is_full =
+        std::exchange(is_close_requested_, false) || is_open_group_full(valid_count);
     const std::uint64_t index = open_group_.index;
     lock.unlock();
 
@@ -89,6 +95,20 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
   }
 
  private:
+  // Returns the number of valid `headers`. Requires is_submitting_.
+  std::uint64_t add_to_open_group(const SharedBytes& headers) {
+    if (builder_ == nullptr) {
+      return count_valid_headers(as_header_span(open_group_.raw_batches.emplace_back(headers)));
+    }
+    std::unique_ptr<FrameAssembler>& assembler = open_group_.assembler;
+    if (!assembler) {
+      assembler =
+          std::make_unique<FrameAssembler>(*builder_, open_group_.begin, FrameAssembler::Options{});
+    }
+    assembler->add_batch(as_header_span(headers));
+    return assembler->get_end().valid_offset - open_group_.end.valid_offset;
+  }
+
   [[nodiscard]] bool fits_beside(std::uint64_t header_count, std::uint64_t buffered_count) const {
     const std::uint64_t limit = config_.max_buffered_headers;
     return buffered_count == 0 || (header_count <= limit && buffered_count <= limit - header_count);
@@ -114,7 +134,7 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
            (reaches_boundary(config_.frame_level - 1) &&
             Clock::now() - open_time_ >= config_.max_batch_delay / 2) ||
            end.sequence - begin.sequence > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
-           open_group_.batches.size() == kMaxGroupBatchCount;
+           open_group_.batch_count == kMaxGroupBatchCount;
   }
 
   // Closes the open group if it alone leaves no room for `header_count` headers.
@@ -138,6 +158,10 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
   void close_group(std::uint64_t index) {
     std::unique_lock lock(mutex_);
     if (open_group_.index != index) {
+      return;
+    }
+    if (is_submitting_) {
+      is_close_requested_ = true;
       return;
     }
     BatchGroup group = std::exchange(open_group_, {index + 1, open_group_.end, open_group_.end});
@@ -199,16 +223,19 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
 
   Executor executor_;
   FeedWriterConfig config_;
-  std::mutex callback_mutex_;  // Guards the callbacks in config_.
+  const FrameBuilder* builder_;  // If null, the leader builds the frames.
+  std::mutex callback_mutex_;    // Guards the callbacks in config_.
 
   // Confined to executor_.
   std::unique_ptr<FrameSender> sender_;
   TimePoint acknowledgement_time_;
 
-  mutable std::mutex mutex_;  // Guards the next three members.
+  mutable std::mutex mutex_;  // Guards the next five members.
   FeedWriterStatus status_;
   BatchGroup open_group_;
-  TimePoint open_time_;  // When open_group_ got its first batch.
+  TimePoint open_time_;         // When open_group_ got its first batch.
+  bool is_submitting_ = false;  // The submitter is adding to open_group_ without the lock.
+  bool is_close_requested_ = false;
   Notifier status_changed_;
 };
 
@@ -266,8 +293,8 @@ Task<Result<std::unique_ptr<FeedWriter>>> open_session_writer(
                           .cursor_key = response.message.cursor_key()};
   const Executor executor = co_await asio::this_coro::executor;
   co_return std::make_unique<SessionWriter>(std::make_shared<BatchBuffer>(
-      executor, std::move(config),
-      std::make_unique<FrameSender>(context, builder, std::move(channel), std::move(prototype),
+      executor, std::move(config), builder,
+      std::make_unique<FrameSender>(context, std::move(channel), std::move(prototype),
                                     response.message.window_bytes()),
       std::move(status)));
 }

@@ -22,6 +22,9 @@ constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kPollInterval = 100ms;
 // A feed sends this many however late, so that a small run checks the same windows on any machine.
 constexpr std::uint64_t kMinSentHeaderCount = std::uint64_t{1} << 23;
+// Like `collect`, a collector that has the key reads the arrived headers into one small buffer, and
+// submits each read as a batch.
+constexpr std::uint64_t kReadHeaderCount = 8192;
 
 class CollectorGroup {
  public:
@@ -106,15 +109,24 @@ class CollectorGroup {
   Status send_feed(FeedId feed, FeedWriter& writer) {
     pthread_setname_np(pthread_self(), "generator");
     const FeedSchedule schedule(scenario_, feed);
+    auto buffer = std::make_shared<ByteBuffer>(kReadHeaderCount * sizeof(PacketHeader));
     for (std::uint64_t index = 0;; ++index) {
       const OffsetRange batch = schedule.get_batch(index);
       if (batch.empty() || !wait_for_arrival(schedule.get_arrival_time(batch.end)) ||
           is_overdue(batch.begin - schedule.get_sequences().begin)) {
         return context_.runtime.run_blocking(writer.flush());
       }
-      const SharedBytes headers = generate_batch(schedule.get_generator(), batch);
-      while (!writer.try_submit_batch(headers)) {
-        TRAFMAT_TRY(context_.runtime.run_blocking(writer.wait_for_capacity(batch.size())));
+      for (OffsetRange part{batch.begin, batch.end}; part.begin < batch.end;
+           part.begin = part.end) {
+        if (writer.retains_batches()) {
+          buffer = std::make_shared<ByteBuffer>(batch.size() * sizeof(PacketHeader));
+        } else {
+          part.end = std::min(batch.end, round_up(part.begin + 1, kReadHeaderCount));
+        }
+        const SharedBytes headers(buffer, generate_batch(schedule.get_generator(), part, *buffer));
+        while (!writer.try_submit_batch(headers)) {
+          TRAFMAT_TRY(context_.runtime.run_blocking(writer.wait_for_capacity(part.size())));
+        }
       }
     }
   }
@@ -132,13 +144,13 @@ class CollectorGroup {
            clock_.get_time() >= scenario_.end_time() + kCollectorBufferSeconds;
   }
 
-  SharedBytes generate_batch(const TrafficGenerator& generator, OffsetRange batch) {
+  ByteSpan generate_batch(const TrafficGenerator& generator, OffsetRange batch,
+                          const ByteBuffer& buffer) {
     const double initial_cpu_seconds = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
-    ByteBuffer buffer(batch.size() * sizeof(PacketHeader));
     generator.generate_headers(batch.begin,
                                {reinterpret_cast<PacketHeader*>(buffer.data()), batch.size()});
     generator_cpu_seconds_ += read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - initial_cpu_seconds;
-    return std::move(buffer).share();
+    return buffer.span().first(batch.size() * sizeof(PacketHeader));
   }
 
   void record_outcome(const Status& outcome, const FeedWriterStatus& status,

@@ -1,0 +1,96 @@
+#include "block/frame_assembler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "block/batch_digest.h"
+#include "block/block_codec.h"
+#include "block/frame_tables.h"
+#include "block/link_extraction.h"
+
+namespace trafmat {
+namespace {
+
+// Headers that are digested and then counted while they are still in the L1 cache.
+constexpr std::size_t kMaxStepSize = LinkTable::kHeaderPrefetchDistance;
+
+}  // namespace
+
+FrameAssembler::FrameAssembler(const FrameBuilder& builder, FeedPosition position, Options options)
+    : builder_(builder),
+      options_(options),
+      block_begin_(position.valid_offset),
+      frame_{.key_fingerprint = builder.get_key_fingerprint(),
+             .sequences = {position.sequence, position.sequence},
+             .valid = {position.valid_offset, position.valid_offset}} {
+  TRAFMAT_CHECK(options.max_header_count <= kMaxFrameHeaderCount, "frame header_count={}",
+                options.max_header_count);
+}
+
+void FrameAssembler::add_batch(HeaderSpan batch) {
+  TRAFMAT_CHECK(!batch.empty() && batch.size() <= kMaxBatchHeaderCount &&
+                    frame_.sequences.size() + batch.size() <= options_.max_header_count &&
+                    frame_.batches.size() < kMaxFrameBatchCount,
+                "batch_index={} has header_count={}", frame_.batches.size(), batch.size());
+  BatchDigester::Stream digest_stream(builder_.get_digester(), batch);
+  const std::uint64_t first_sequence = frame_.sequences.end;
+  while (!batch.empty()) {
+    const std::size_t slice_space =
+        get_next_window_boundary(frame_.valid.end, kMinLevel) - frame_.valid.end;
+    const HeaderSpan headers = batch.first(std::min({batch.size(), slice_space, kMaxStepSize}));
+    digest_stream.consume_headers(headers.size());
+    add_headers(headers);
+    batch = batch.subspan(headers.size());
+  }
+  frame_.batches.push_back({{first_sequence, frame_.sequences.end}, digest_stream.finish_digest()});
+}
+
+SharedBytes FrameAssembler::finish_frame() && {
+  TRAFMAT_CHECK(!frame_.batches.empty());
+  if (block_begin_ < frame_.valid.end) {
+    complete_block();
+  }
+  ByteWriter writer;
+  encode_frame_tables(frame_, writer);
+  writer.write_bytes(output_.get_bytes());
+  output_ = std::move(writer);
+  encode_counted_blocks();
+  return std::move(output_).take_bytes();
+}
+
+// `headers` fit into the open slice even if all are valid, so only the last can complete it.
+void FrameAssembler::add_headers(HeaderSpan headers) {
+  const std::uint64_t slice_end = get_next_window_boundary(frame_.valid.end, kMinLevel);
+  const std::uint64_t block_end = get_next_window_boundary(frame_.valid.end, kBlockLevel);
+  if (!table_) {
+    table_.emplace(
+        std::min(block_end - block_begin_, options_.max_header_count - frame_.sequences.size()));
+  }
+  table_->add_headers(headers, get_slice_index({block_begin_, block_end}, frame_.valid.end),
+                      frame_.status_counts);
+  frame_.sequences.end += headers.size();
+  frame_.valid.end = frame_.valid.begin + frame_.status_counts[0];
+  if (frame_.valid.end == slice_end) {
+    frame_.boundary_sequences.push_back(frame_.sequences.end);
+  }
+  if (frame_.valid.end == block_end) {
+    complete_block();
+  }
+}
+
+void FrameAssembler::complete_block() {
+  counted_blocks_.push_back({{std::exchange(block_begin_, frame_.valid.end), frame_.valid.end},
+                             std::exchange(table_, std::nullopt).value().take_entries()});
+  if (options_.encodes_eagerly) {
+    encode_counted_blocks();
+  }
+}
+
+void FrameAssembler::encode_counted_blocks() {
+  for (const CountedBlock& block : std::exchange(counted_blocks_, {})) {
+    const BlockLinks links = extract_links(block.entries, &builder_.get_crypto_pan());
+    output_.write_section([&] { encode_block(links, block.valid, output_); });
+  }
+}
+
+}  // namespace trafmat
