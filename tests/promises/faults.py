@@ -122,6 +122,22 @@ def drain_node(context):
     yield {"node": node, "exit_code": context.run_admin_command("drain-node", node)}
 
 
+@register_fault("interrupted_move")
+def interrupt_move(context):
+    """Kills or pauses the owner or a receiver of tiles just after a drain starts to move them."""
+    with contextlib.ExitStack() as stack:
+        details = stack.enter_context(FAULTS["drain"].inject(context))
+        time.sleep(context.random.choice([0, 0, 0.05, 0.3, 2]))
+        node = context.random.choice([details["node"], context.select_node("tile_owner")])
+        server = context.cluster.nodes[node]
+        if context.random.random() < 0.5:
+            stack.enter_context(server.pause_process())
+        else:
+            context.cluster.kill_node(node)
+            stack.callback(server.start_process)
+        yield details | {"node": node, "drained_node": details["node"]}
+
+
 @register_fault("replace_node", is_exclusive=True)
 def replace_node(context):
     """Drains, stops and removes a node, then adds one with an empty disk."""
@@ -187,6 +203,17 @@ def pause_node(context, seconds):
     with context.cluster.nodes[node].pause_process():
         yield {"node": node}
         time.sleep(max(0, deadline - time.monotonic()))
+
+
+@register_fault("slow_cpu", keeps_service=False)
+def throttle_node(context):
+    """Lets a node run for a tenth of the time, so that load balancing moves its roles."""
+    node = context.select_node()
+    for _ in range(100):
+        with context.cluster.nodes[node].pause_process():
+            time.sleep(0.09)
+        time.sleep(0.01)
+    yield {"node": node}
 
 
 @register_fault("partition_from_all", groups=["peers", "etcd", "clients"])
