@@ -103,6 +103,15 @@ void filter_window(benchmark::State& state) {
   });
 }
 
+void decode_window_tiles(benchmark::State& state) {
+  const auto& windows = get_windows(state);
+  const TileSet tiles = divide_tiles(state.range(1)).front();
+  time_per_link(state, [&](std::size_t index) {
+    benchmark::DoNotOptimize(sum_frames({&windows[index].frame, 1}, windows[index].range, tiles));
+    return windows[index].layer->get_link_count();
+  });
+}
+
 void encode_part(benchmark::State& state) {
   const auto& windows = get_windows(state);
   time_per_link(state, [&](std::size_t index) {
@@ -151,6 +160,7 @@ const std::vector<std::int64_t> kProfiles = {static_cast<int>(TrafficProfile::kB
 BENCHMARK(decode_window)->ArgsProduct({kProfiles});
 BENCHMARK(split_window)->ArgsProduct({kProfiles, {kOwnerCount, 64, 400}});
 BENCHMARK(filter_window)->ArgsProduct({kProfiles, {kOwnerCount, 400}});
+BENCHMARK(decode_window_tiles)->ArgsProduct({kProfiles, {6, 30}});
 BENCHMARK(encode_part)->ArgsProduct({kProfiles});
 BENCHMARK(decode_part)->ArgsProduct({kProfiles});
 BENCHMARK(sum_parts)->ArgsProduct({kProfiles, {2, 4, 8, 16}});

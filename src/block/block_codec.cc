@@ -1,12 +1,22 @@
 #include "block/block_codec.h"
 
 #include <array>
+#include <functional>
 
 #include "block/link_codec.h"
 #include "block/slice_codec.h"
+#include "matrix/tile_split.h"
 
 namespace trafmat {
 namespace {
+
+// Reserves the same space for each group.
+struct GroupBuffer {
+  MutableLinkSpan operator()(std::size_t size) { return {keys.data(), counts.data(), size}; }
+
+  alignas(64) std::array<LinkKey, kMaxGroupSize + kLinkPadding> keys;
+  GroupColumn counts;
+};
 
 // Calls consume_group(links, slice_section) for each group, after decoding its links to the space
 // that reserve_links(group_size) returns.
@@ -48,13 +58,9 @@ Status check_slice_totals(OffsetRange valid, const SliceCounts& slice_totals) {
 // unless it is null.
 template <typename Consumer>
 Status visit_slices(const BlockView& block, SliceSelection* selection, Consumer consume_links) {
-  alignas(64) std::array<LinkKey, kMaxGroupSize + kLinkPadding> keys;
-  GroupColumn counts;
+  GroupBuffer buffer;
   const std::size_t slice_count = get_slice_count(block.valid);
   SliceCounts slice_totals{};
-  const auto reserve_links = [&](std::size_t size) {
-    return MutableLinkSpan{keys.data(), counts.data(), size};
-  };
   const auto consume_group = [&](LinkSpan links, ByteSpan section) -> Status {
     if (slice_count > 1) {
       TRAFMAT_TRY(decode_slice_section(section, {links.counts, links.size}, slice_count,
@@ -63,7 +69,7 @@ Status visit_slices(const BlockView& block, SliceSelection* selection, Consumer 
     consume_links(links);
     return {};
   };
-  TRAFMAT_TRY(visit_groups(block, reserve_links, consume_group));
+  TRAFMAT_TRY(visit_groups(block, std::ref(buffer), consume_group));
   return slice_count > 1 ? check_slice_totals(block.valid, slice_totals) : Status{};
 }
 
@@ -77,6 +83,20 @@ Result<LayerPtr> decode_all_slices(const BlockView& block) {
     return Status{};
   };
   TRAFMAT_TRY(visit_groups(block, reserve_links, commit_links));
+  return builder.finish_layer();
+}
+
+// Filters each group while it is in the cache.
+Result<LayerPtr> decode_selected_tiles(const BlockView& block, const TileFilter& filter) {
+  TRAFMAT_ASSIGN(const std::uint32_t link_count,
+                 ByteReader(block.bytes).read_value<std::uint32_t>());
+  LayerBuilder builder = filter.make_builder(link_count);
+  GroupBuffer buffer;
+  const auto select_links = [&](LinkSpan links, ByteSpan) {
+    filter.append_selected_links(links, builder);
+    return Status{};
+  };
+  TRAFMAT_TRY(visit_groups(block, std::ref(buffer), select_links));
   return builder.finish_layer();
 }
 
@@ -118,8 +138,12 @@ Status validate_block(const BlockView& block) {
   return visit_slices(block, nullptr, [](LinkSpan) {});
 }
 
-Result<LayerPtr> decode_block(const BlockView& block, OffsetRange range) {
-  return range == block.valid ? decode_all_slices(block) : decode_selected_slices(block, range);
+Result<LayerPtr> decode_block(const BlockView& block, OffsetRange range, const TileSet& tiles) {
+  if (range == block.valid) {
+    return tiles.all() ? decode_all_slices(block) : decode_selected_tiles(block, TileFilter(tiles));
+  }
+  TRAFMAT_ASSIGN(const LayerPtr layer, decode_selected_slices(block, range));
+  return filter_layer(layer, tiles);
 }
 
 }  // namespace trafmat

@@ -15,7 +15,8 @@ void encode_block(const BlockLinks& links, OffsetRange valid, ByteWriter& writer
 
 Status validate_block(const BlockView& block);
 
-// Returns the matrix of `range`, which must be the union of one or more slices of the block.
-Result<LayerPtr> decode_block(const BlockView& block, OffsetRange range);
+// Returns the matrix of `tiles` in `range`, which must be the union of one or more slices of the
+// block.
+Result<LayerPtr> decode_block(const BlockView& block, OffsetRange range, const TileSet& tiles);
 
 }  // namespace trafmat

@@ -11,7 +11,8 @@ Status validate_frame(const FrameView& frame) {
   return {};
 }
 
-Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range) {
+Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range,
+                                           const TileSet& tiles) {
   const auto is_slice_boundary = [&](std::uint64_t offset) {
     return offset == align_to_window(offset, kMinLevel) || offset == frame.valid.begin ||
            offset == frame.valid.end;
@@ -27,7 +28,7 @@ Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange r
                         "range=[{}, {}) may divide the frame at [{}, {}) only at multiples of 2^{}",
                         range.begin, range.end, frame.valid.begin, frame.valid.end, kMinLevel);
     }
-    TRAFMAT_ASSIGN(layers.emplace_back(), decode_block(block, overlap));
+    TRAFMAT_ASSIGN(layers.emplace_back(), decode_block(block, overlap, tiles));
   }
   return layers;
 }

@@ -10,6 +10,7 @@
 #include "common/cut.h"
 #include "common/packet_header.h"
 #include "common/result.h"
+#include "common/tile_set.h"
 #include "matrix/layer.h"
 
 // A frame is the unit of commit: whole batches of one feed, aggregated and anonymized.
@@ -65,7 +66,8 @@ Status validate_frame(const FrameView& frame);
 // intersect_ranges(range, frame.valid). Returns kInvalidArgument unless each end of that
 // intersection is a multiple of 2^kMinLevel or an end of frame.valid. Needs no prior
 // validate_frame: each returned layer is sorted and has the exact packet total of its range.
-// Takes O(links of the overlapping blocks) time.
-Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range);
+// The layers are then restricted to `tiles`. Takes O(links of the overlapping blocks) time.
+Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range,
+                                           const TileSet& tiles = get_all_tiles());
 
 }  // namespace trafmat

@@ -14,6 +14,8 @@ using PartTable = std::array<std::uint16_t, kTileCount>;
 
 // Up to this many parts, a SIMD pass per part is faster than one scalar scatter.
 constexpr std::size_t kMaxCompressedPartCount = 16;
+// Up to this many tiles, copying their links singly is faster than a SIMD pass.
+constexpr std::size_t kMaxSparseTileCount = kTileCount / 5;
 
 // Calls `visit` with consecutive spans of at most `max_size` links.
 template <typename Visit>
@@ -26,9 +28,9 @@ void for_each_batch(const Layer& layer, std::size_t max_size, Visit visit) {
   }
 }
 
-// Slightly overestimates the links of `layer` in `tile_count` tiles.
-std::size_t estimate_link_count(const Layer& layer, std::size_t tile_count) {
-  const std::size_t mean = layer.get_link_count() * tile_count / kTileCount;
+// Slightly overestimates how many of `link_count` links are in `tile_count` tiles.
+std::size_t estimate_link_count(std::size_t link_count, std::size_t tile_count) {
+  const std::size_t mean = link_count * tile_count / kTileCount;
   return mean + mean / 16 + 64;
 }
 
@@ -49,6 +51,18 @@ void compress_parts(const Layer& layer, const PartTable& part_by_tile,
       builder.commit_links(compress_links(links, bitmap.data(), builder.reserve_links(link_count)));
     }
   });
+}
+
+// As compress_links, in time proportional to the set bits.
+void copy_sparse_links(LinkSpan links, std::span<const std::uint64_t> bitmap,
+                       MutableLinkSpan output) {
+  for (std::size_t word = 0; word < bitmap.size(); ++word) {
+    for (std::uint64_t bits = bitmap[word]; bits != 0; bits &= bits - 1) {
+      const std::size_t index = (word * kBitmapWordBits) + std::countr_zero(bits);
+      *output.keys++ = links.keys[index];
+      *output.counts++ = links.counts[index];
+    }
+  }
 }
 
 void gather_links(LinkSpan links, std::span<const std::uint16_t> indices, LayerBuilder& builder) {
@@ -122,7 +136,7 @@ std::vector<LayerPtr> TileSplitter::split_layer(const Layer& layer) const {
   std::vector<LayerBuilder> builders;
   builders.reserve(tile_counts_.size());
   for (const std::size_t tile_count : tile_counts_) {
-    builders.emplace_back(estimate_link_count(layer, tile_count));
+    builders.emplace_back(estimate_link_count(layer.get_link_count(), tile_count));
   }
   if (builders.size() <= kMaxCompressedPartCount) {
     compress_parts(layer, part_by_tile_, builders);
@@ -134,16 +148,47 @@ std::vector<LayerPtr> TileSplitter::split_layer(const Layer& layer) const {
   return parts;
 }
 
+TileFilter::TileFilter(const TileSet& tiles) : tile_count_(tiles.count()) {
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    is_selected_[tile] = tiles[tile] ? 1 : 0;
+  }
+}
+
+LayerBuilder TileFilter::make_builder(std::size_t link_count) const {
+  return LayerBuilder(estimate_link_count(link_count, tile_count_));
+}
+
+void TileFilter::append_selected_links(LinkSpan links, LayerBuilder& builder) const {
+  constexpr std::size_t kBatchSize = 1024;
+  std::array<std::uint8_t, kBatchSize + kBitmapWordBits> labels;
+  std::array<std::uint64_t, kBatchSize / kBitmapWordBits> bitmap;
+  for (std::size_t begin = 0; begin < links.size; begin += kBatchSize) {
+    const LinkSpan batch = links.subspan(begin, std::min(kBatchSize, links.size - begin));
+    for (std::size_t index = 0; index < batch.size; ++index) {
+      labels[index] = is_selected_[get_tile(batch.keys[index])];
+    }
+    std::fill_n(&labels[batch.size], kBitmapWordBits, 0);
+    const std::size_t word_count = round_up(batch.size, kBitmapWordBits) / kBitmapWordBits;
+    const std::size_t link_count = match_labels(labels.data(), word_count, 1, bitmap.data());
+    const MutableLinkSpan output = builder.reserve_links(link_count);
+    if (tile_count_ <= kMaxSparseTileCount) {
+      copy_sparse_links(batch, {bitmap.data(), word_count}, output);
+    } else {
+      compress_links(batch, bitmap.data(), output);
+    }
+    builder.commit_links(link_count);
+  }
+}
+
 LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles) {
   if (tiles.all()) {
     return layer;
   }
-  PartTable part_by_tile;
-  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
-    part_by_tile[tile] = tiles[tile] ? 0 : 1;
+  const TileFilter filter(tiles);
+  LayerBuilder builder = filter.make_builder(layer->get_link_count());
+  for (const LayerChunk& chunk : layer->get_chunks()) {
+    filter.append_selected_links(chunk.links, builder);
   }
-  LayerBuilder builder(estimate_link_count(*layer, tiles.count()));
-  compress_parts(*layer, part_by_tile, {&builder, 1});
   return builder.finish_layer();
 }
 

@@ -31,6 +31,22 @@ class TileSplitter {
   std::array<std::uint16_t, kTileCount> part_by_tile_;  // The part count for a tile in no part.
 };
 
+// Selects the links of one tile set.
+class TileFilter {
+ public:
+  explicit TileFilter(const TileSet& tiles);
+
+  // Returns a builder sized for the selected part of `link_count` links.
+  [[nodiscard]] LayerBuilder make_builder(std::size_t link_count) const;
+
+  // `links` must be followed by kLinkPadding accessible entries. Thread-safe.
+  void append_selected_links(LinkSpan links, LayerBuilder& builder) const;
+
+ private:
+  std::size_t tile_count_;
+  std::array<std::uint8_t, kTileCount> is_selected_;
+};
+
 // Returns the restriction of `layer` to `tiles`. Takes O(links) time.
 [[nodiscard]] LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles);
 

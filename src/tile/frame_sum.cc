@@ -7,7 +7,8 @@
 
 namespace trafmat {
 
-Result<LayerPtr> sum_frames(std::span<const SharedBytes> frames, OffsetRange range) {
+Result<LayerPtr> sum_frames(std::span<const SharedBytes> frames, OffsetRange range,
+                            const TileSet& tiles) {
   std::vector<LayerPtr> layers;
   OffsetRange missing = range;
   for (const SharedBytes& bytes : frames) {
@@ -16,7 +17,7 @@ Result<LayerPtr> sum_frames(std::span<const SharedBytes> frames, OffsetRange ran
     if (overlap.begin != missing.begin) {
       break;
     }
-    TRAFMAT_ASSIGN(const std::vector<LayerPtr> blocks, decode_frame(frame, overlap));
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> blocks, decode_frame(frame, overlap, tiles));
     layers.insert(layers.end(), blocks.begin(), blocks.end());
     missing.begin = overlap.end;
   }

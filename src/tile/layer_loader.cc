@@ -93,7 +93,8 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
 }
 
 Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed) {
-  Load load{.max_concurrency = get_prefetch_concurrency(keys.size(), store_.get_owned_tiles()),
+  Load load{.priority = Priority::kBackgroundQuery,
+            .max_concurrency = get_prefetch_concurrency(keys.size(), store_.get_owned_tiles()),
             .is_needed = std::move(is_needed)};
   co_await handoffs_.copy_layers(store_.find_gaps(keys), load.priority);
   for (const LayerKey& gap : store_.find_gaps(keys)) {

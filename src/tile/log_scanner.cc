@@ -21,9 +21,16 @@ constexpr std::size_t kMaxBufferedPartCount = 16;
 
 bool is_small_scan(OffsetRange range) { return range.size() <= get_window_size(kSplitLevel); }
 
-// No scan may delay deliveries. Nearly every query waits for a rebuild or a small scan.
-Priority get_scan_priority(const LayerKey& key) {
-  return key.tiles.all() && !is_small_scan(key.range) ? Priority::kQuery : Priority::kUrgentQuery;
+// No scan may delay deliveries. Nearly every query waits for a small scan or for moved tiles, so
+// the scans that analysts need overtake the rest of a rebuild.
+Priority get_scan_priority(const LayerKey& key, bool is_background) {
+  if (is_small_scan(key.range)) {
+    return Priority::kUrgentQuery;
+  }
+  if (is_background) {
+    return Priority::kBackgroundQuery;
+  }
+  return key.tiles.all() ? Priority::kQuery : Priority::kUrgentQuery;
 }
 
 }  // namespace
@@ -62,55 +69,57 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
     TRAFMAT_CO_ASSIGN(shared_tiles, decode_tile_set(request.message.shared_tiles()));
   }
   const LayerKey key{request.message.feed(), range, shared_tiles | tiles};
-  TRAFMAT_CO_ASSIGN(const LayerPtr layer, co_await get_layer(key));
+  const Priority priority = get_scan_priority(key, request.message.is_background());
+  TRAFMAT_CO_ASSIGN(const LayerPtr layer, co_await get_layer(key, priority));
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
     return encode_layer(*filter_layer(sum_layers(slices), tiles));
   };
-  TRAFMAT_CO_ASSIGN(Attachments parts,
-                    co_await map_key_ranges<SharedBytes>(context_.workers, get_scan_priority(key),
-                                                         {layer}, encode_slices));
+  TRAFMAT_CO_ASSIGN(Attachments parts, co_await map_key_ranges<SharedBytes>(
+                                           context_.workers, priority, {layer}, encode_slices));
   co_return RpcResponse<wire::TileScanResponse>({}, std::move(parts));
 }
 
-Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key) {
+Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, Priority priority) {
   if (LayerPtr cached = get_cache(key).find_layer(key)) {
     co_return cached;
   }
   WeightedSemaphore& scan_packets =
       is_small_scan(key.range) ? small_scan_packets_ : large_scan_packets_;
   co_return co_await running_scans_.run_task(
-      key, scan_packets.run_task(key.range.size(), build_layer(key)));
+      key, scan_packets.run_task(key.range.size(), build_layer(key, priority), priority));
 }
 
-Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key) {
+Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key, Priority priority) {
   LayerCover cover = get_cache(key).find_cover(key);
   for (const KeyedLayer& superset : cover.supersets) {
     TRAFMAT_CO_ASSIGN(cover.layers.emplace_back(),
-                      co_await sum_in_parallel(context_.workers, get_scan_priority(key),
-                                               {superset.layer}, {.tiles = superset.key.tiles}));
+                      co_await sum_in_parallel(context_.workers, priority, {superset.layer},
+                                               {.tiles = superset.key.tiles}));
   }
   for (const LayerKey& gap : cover.gaps) {
-    TRAFMAT_CO_TRY(co_await decode_range(gap, cover.layers));
+    TRAFMAT_CO_TRY(co_await decode_range(gap, priority, cover.layers));
   }
-  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, get_scan_priority(key),
-                                                           std::move(cover.layers)));
+  TRAFMAT_CO_ASSIGN(LayerPtr sum,
+                    co_await sum_in_parallel(context_.workers, priority, std::move(cover.layers)));
   co_return get_cache(key).insert_layer(key, std::move(sum));
 }
 
-Task<Status> LogScanner::decode_range(LayerKey key, std::vector<LayerPtr>& layers) {
+Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,
+                                      std::vector<LayerPtr>& layers) {
   for (OffsetRange range = key.range; !range.empty();) {
     TRAFMAT_CO_ASSIGN(
         const std::vector<WindowPart> parts,
         co_await (is_small_scan(key.range) ? read_parts(key.feed, range)
                                            : read_parts_exclusively(key.feed, range)));
     const auto sum_part = [&](std::size_t index) -> Result<LayerPtr> {
-      TRAFMAT_ASSIGN(const LayerPtr layer, sum_frames(parts[index].frames, parts[index].range));
+      TRAFMAT_ASSIGN(const LayerPtr layer,
+                     sum_frames(parts[index].frames, parts[index].range, key.tiles));
       scanned_packets_.Increment(static_cast<double>(parts[index].range.size()));
-      return charge_layer(context_.memory, filter_layer(layer, key.tiles));
+      return charge_layer(context_.memory, layer);
     };
-    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> sums,
-                      co_await map_in_parallel<LayerPtr>(context_.workers, get_scan_priority(key),
-                                                         parts.size(), sum_part));
+    TRAFMAT_CO_ASSIGN(
+        std::vector<LayerPtr> sums,
+        co_await map_in_parallel<LayerPtr>(context_.workers, priority, parts.size(), sum_part));
     std::ranges::move(sums, std::back_inserter(layers));
     range.begin = parts.back().range.end;
   }

@@ -32,11 +32,11 @@ class LogScanner {
   [[nodiscard]] LayerStore& get_cache(const LayerKey& key) {
     return key.tiles.all() ? cache_ : rebuild_cache_;
   }
-  Task<Result<LayerPtr>> get_layer(LayerKey key);
-  Task<Result<LayerPtr>> build_layer(LayerKey key);
+  Task<Result<LayerPtr>> get_layer(LayerKey key, Priority priority);
+  Task<Result<LayerPtr>> build_layer(LayerKey key, Priority priority);
 
   // Appends layers whose sum is the matrix of `key` to `layers`.
-  Task<Status> decode_range(LayerKey key, std::vector<LayerPtr>& layers);
+  Task<Status> decode_range(LayerKey key, Priority priority, std::vector<LayerPtr>& layers);
   // Returns the parts of a non-empty prefix of `range`, with a bounded number of frames.
   Task<Result<std::vector<WindowPart>>> read_parts(FeedId feed, OffsetRange range);
   // As read_parts, but not at the same time as an adjacent large range. The frame that spans their

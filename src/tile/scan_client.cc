@@ -64,6 +64,7 @@ Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, const LayerKey& key
   request.set_feed(key.feed);
   *request.mutable_range() = to_wire(key.range);
   request.set_tiles(encode_tile_set(key.tiles));
+  request.set_is_background(priority == Priority::kBackgroundQuery);
   if (!shared_tiles.all()) {
     request.set_shared_tiles(encode_tile_set(shared_tiles));
   }

@@ -1,23 +1,30 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <utility>
 
 #include "common/future.h"
+#include "common/worker_pool.h"
 
 namespace trafmat {
 
 // Limits the total weight of running tasks, which start in arrival order. A task heavier than the
-// capacity runs alone. Confined to one executor.
+// capacity runs alone. A background task is ordered as if it arrived kBackgroundDelay later.
+// Confined to one executor.
 class WeightedSemaphore {
  public:
   explicit WeightedSemaphore(std::uint64_t capacity) : capacity_(capacity) {}
 
   template <typename T>
-  Task<T> run_task(std::uint64_t weight, Task<T> task) {
+  Task<T> run_task(std::uint64_t weight, Task<T> task, Priority priority = Priority::kQuery) {
     const Future<bool> admission;
-    waiters_.push_back({weight, admission});
+    const TimePoint rank =
+        Clock::now() +
+        (priority == Priority::kBackgroundQuery ? kBackgroundDelay : Duration::zero());
+    waiters_.insert(std::ranges::upper_bound(waiters_, rank, {}, &Waiter::rank),
+                    {weight, rank, admission});
     admit_waiters();
     co_await admission.wait();
     T result = co_await std::move(task);
@@ -27,8 +34,11 @@ class WeightedSemaphore {
   }
 
  private:
+  static constexpr Duration kBackgroundDelay = std::chrono::seconds(1);
+
   struct Waiter {
     std::uint64_t weight = 0;
+    TimePoint rank;
     Future<bool> admission;
   };
 
