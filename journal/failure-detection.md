@@ -37,7 +37,11 @@ The simulation cuts off a third of 3 to 62 nodes, with 50 seeds, and expects onl
 |---|---|
 | 3 of 4 random witnesses | Failed on several seeds: a minority node often draws three from its own side. |
 | 7 of 8, else a majority of 64 | Passed, then failed on one seed after an unrelated change. |
-| 8 of 8, else a majority of 64 (kept) | Passes. A wrong verdict is still possible in about 1 of 6,500 accusations by a minority of a third; that node rejoins. |
+| 8 of 8, else a majority of 64 | Passes 50 seeds and 1,000, but 5 of the first 25,622 mark a node of the majority down. |
+| 12 of 12, else a majority of 64 (kept) | Passes those five. With 60 nodes, a sample from the minority alone is 700 times less likely, for half as many probes again. |
+
+The larger runs became possible once the simulation stopped polling blocked heartbeats every 5 ms: a
+seed takes 5 ms instead of about 200.
 
 ## Starting 400 nodes overloaded etcd
 

@@ -11,7 +11,7 @@ constexpr std::size_t kSuccessorCount = 2;
 
 // A small sample of the nodes indicates a majority only if it is unanimous. If it is
 // not, a large sample decides by simple majority.
-constexpr std::size_t kSmallSampleSize = 8;
+constexpr std::size_t kSmallSampleSize = 12;
 constexpr std::size_t kLargeSampleSize = 64;
 
 // The first failure may be of a stale connection; the second is of a new one.
