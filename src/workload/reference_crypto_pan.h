@@ -22,10 +22,11 @@ class ReferenceCryptoPan {
  private:
   using AesBlock = std::array<std::uint8_t, 16>;
 
-  void encrypt_blocks(std::span<AesBlock> blocks);
+  void encrypt_blocks(std::span<const AesBlock> input, AesBlock* output);
 
   std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;
   AesBlock pad_{};
+  std::array<AesBlock, 32> plaintexts_{};  // Each equals pad_ after its first four bytes.
 };
 
 }  // namespace trafmat
