@@ -18,11 +18,18 @@ class SingleFlight {
     if (const auto call = std::ranges::find(calls_, key, &Call::key); call != calls_.end()) {
       co_return co_await call->result.wait();
     }
-    const auto call = calls_.insert(calls_.end(), {std::move(key), {}});
-    Value result = co_await std::move(task);
-    call->result.set_value(result);
-    calls_.erase(call);
-    co_return result;
+    co_return co_await finish_call(calls_.insert(calls_.end(), {std::move(key), {}}),
+                                   std::move(task));
+  }
+
+  // As run_task(), but `task` runs to completion on `executor` even if nothing awaits the result.
+  Future<Value> start_task(const Executor& executor, Key key, Task<Value> task) {
+    auto call = std::ranges::find(calls_, key, &Call::key);
+    if (call != calls_.end()) {
+      return call->result;
+    }
+    call = calls_.insert(calls_.end(), {std::move(key), {}});
+    return trafmat::start_task(executor, finish_call(call, std::move(task)));
   }
 
  private:
@@ -30,6 +37,13 @@ class SingleFlight {
     Key key;
     Future<Value> result;
   };
+
+  Task<Value> finish_call(std::list<Call>::iterator call, Task<Value> task) {
+    Value result = co_await std::move(task);
+    call->result.set_value(result);
+    calls_.erase(call);
+    co_return result;
+  }
 
   std::list<Call> calls_;
 };

@@ -144,25 +144,21 @@ CutSummaryPtr SummaryProvider::find_cached_summary(Key key) {
 SummaryProvider::Outcome SummaryProvider::share_request(
     PendingRequests& pending, const CutSummaryRequest& request,
     Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest)) {
-  Key key(request.cut, request.options);
+  const Key key(request.cut, request.options);
   if (CutSummaryPtr cached = find_cached_summary(key)) {
     cache_hits_.Increment();
     Outcome outcome;
     outcome.set_value(std::move(cached));
     return outcome;
   }
-  const auto [entry, is_new] = pending.try_emplace(std::move(key));
-  Outcome outcome = entry->second;
-  if (is_new) {
-    spawn_task(executor_, [this, &pending, entry, request, produce]() -> Task<> {
-      Result<CutSummaryPtr> result = co_await (this->*produce)(request);
-      if (result) {
-        cache_.insert_value(entry->first, *result, count_entry_bytes(request.options, **result));
-      }
-      pending.extract(entry).mapped().set_value(std::move(result));
-    });
-  }
-  return outcome;
+  return pending.start_task(executor_, key, cache_result(key, (this->*produce)(request)));
+}
+
+Task<Result<CutSummaryPtr>> SummaryProvider::cache_result(Key key,
+                                                          Task<Result<CutSummaryPtr>> task) {
+  TRAFMAT_CO_ASSIGN(CutSummaryPtr summary, co_await std::move(task));
+  cache_.insert_value(key, summary, count_entry_bytes(key.second, *summary));
+  co_return summary;
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::ask_coordinator(CutSummaryRequest request) {
@@ -202,10 +198,7 @@ Task<Result<CutSummaryPtr>> SummaryProvider::relay_request(const CutSummaryReque
   if (CutSummaryPtr cached = find_cached_summary(key)) {
     co_return cached;
   }
-  TRAFMAT_CO_ASSIGN(CutSummaryPtr summary,
-                    co_await send_request(request, coordinator, coordinator));
-  cache_.insert_value(key, summary, count_entry_bytes(request.options, *summary));
-  co_return summary;
+  co_return co_await cache_result(key, send_request(request, coordinator, coordinator));
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::coordinate_request(const CutSummaryRequest& request) {

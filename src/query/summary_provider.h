@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
 #include <utility>
 
 #include "cluster/cluster_view.h"
+#include "common/single_flight.h"
 #include "evaluate/evaluator.h"
 #include "query/admission_queue.h"
 #include "query/cut_summary.h"
@@ -31,9 +31,10 @@ class SummaryProvider {
  private:
   using Key = std::pair<Cut, QueryOptions>;
   using Outcome = Future<Result<CutSummaryPtr>>;
-  using PendingRequests = std::map<Key, Outcome>;
+  using PendingRequests = SingleFlight<Key, Result<CutSummaryPtr>>;
 
   [[nodiscard]] CutSummaryPtr find_cached_summary(Key key);
+  Task<Result<CutSummaryPtr>> cache_result(Key key, Task<Result<CutSummaryPtr>> task);
   Outcome share_request(PendingRequests& pending, const CutSummaryRequest& request,
                         Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest));
   Task<Result<CutSummaryPtr>> ask_coordinator(CutSummaryRequest request);

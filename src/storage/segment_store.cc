@@ -246,8 +246,6 @@ StoreIdentity SegmentStore::get_identity() const { return state_->directory.get_
 
 bool SegmentStore::is_full() const { return state_->directory.get_status().is_full; }
 
-bool SegmentStore::is_failed() const { return !state_->directory.check_health(); }
-
 SegmentStoreStatus SegmentStore::get_status() const {
   SegmentStoreStatus status = state_->directory.get_status();
   const std::lock_guard lock(state_->mutex);

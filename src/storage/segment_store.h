@@ -93,7 +93,6 @@ class SegmentStore {
 
   [[nodiscard]] StoreIdentity get_identity() const;
   [[nodiscard]] bool is_full() const;  // One statvfs call.
-  [[nodiscard]] bool is_failed() const;
   [[nodiscard]] SegmentStoreStatus get_status() const;
 
  private:

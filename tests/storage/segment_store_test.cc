@@ -118,7 +118,7 @@ TEST_F(SegmentStoreTest, InvalidOperationsAreRefusedAndChangeNothing) {
   ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
   EXPECT_EQ(append_record(10).error().code, ErrorCode::kConflict);
   expect_records(read_records(), std::span(records_).first(1));
-  EXPECT_FALSE(store_->is_failed());
+  EXPECT_EQ(store_->get_status().failure, "");
 }
 
 TEST_F(SegmentStoreTest, RemovedSegmentCanBeReplacedByAnEqualCopy) {
@@ -164,7 +164,7 @@ TEST_F(SegmentStoreTest, FailedSyncStopsAllWritesButNotReads) {
   };
   reopen_store();
   EXPECT_EQ(append_record(10).error().code, ErrorCode::kIoError);
-  EXPECT_TRUE(store_->is_failed());
+  EXPECT_NE(store_->get_status().failure, "");
   EXPECT_EQ(wait_for_result(start_append({records_[1]})).error().code, ErrorCode::kIoError);
   EXPECT_EQ(wait_for_result(store_->create_segment({}, "")).error().code, ErrorCode::kIoError);
   expect_records(read_records(), std::span(records_).first(1));
