@@ -71,9 +71,8 @@ def test_reopening_keeps_comments_and_unchanged_values_verbatim(start_cluster):
     cluster = start_cluster(node_count=1)
     cluster.stop()
     path = Path(cluster.nodes[0]["config_path"])
-    path.write_text(
-        '\ufeffretention_age = "6h"  # Zürich\n# A comment\nrepair_delay="1m"\n'
-        + re.sub(r"etcd_endpoints = .*", "etcd_endpoints = [\n'zürich:1' ] # Last", path.read_text()))
+    text = re.sub(r"(etcd_endpoints = ).*", "\\1[\n'zürich:1' ] # Last", path.read_text())
+    path.write_text('\ufeffretention_age = "6h"  # Zürich\n# A comment\nrepair_delay="1m"\n' + text)
 
     cluster.start("--set", "retention_age=2h")
     text = path.read_text()
