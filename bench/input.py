@@ -1,12 +1,9 @@
 #!/usr/bin/python3
-"""Times `analyze` and, with --cluster, `collect` and one-header HTTP batches on feed 0."""
+"""Times `analyze` and, with --cluster, `collect` on feed 0."""
 
 import argparse
 import gzip
-import http.client
-import json
 import resource
-import statistics
 import struct
 import subprocess
 import tempfile
@@ -97,22 +94,6 @@ def time_command(command: list[str], path: Path, count: int) -> None:
           "ns of CPU per packet", flush=True)
 
 
-def time_one_header_batches(cluster_path: Path) -> None:
-    address = json.loads(cluster_path.read_text())["nodes"][0]["http_address"]
-    connection = http.client.HTTPConnection(address)
-    sequence = 1 << 62  # The refusal gives the end of the feed.
-    milliseconds = []
-    for index in range(501):
-        start = time.perf_counter()
-        connection.request("POST", f"/v1/feeds/0/batches?first_sequence={sequence}", bytes(9))
-        response = connection.getresponse()
-        assert response.status == (200 if index else 409), response.read()
-        sequence = json.load(response)["next_sequence"]
-        milliseconds.append((time.perf_counter() - start) * 1e3)
-    percentiles = statistics.quantiles(milliseconds[1:], n=100)
-    print(f"one-header batch: median {percentiles[49]:.2f} ms, p99 {percentiles[98]:.2f} ms")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default=Path(__file__).parent.parent / "build" / "trafmat")
@@ -121,7 +102,6 @@ def main() -> None:
     commands = [[options.binary, "analyze"]]
     if options.cluster:
         commands.append([options.binary, "collect", "--cluster", options.cluster, "--feed", "0"])
-        time_one_header_batches(options.cluster)
     for name, count, make_file in INPUTS:
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory) / name
