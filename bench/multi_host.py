@@ -147,7 +147,9 @@ class HostRun:
         allowed_hosts = self.options.collector_hosts or hosts
         for feed, host in enumerate(hosts):
             if host not in allowed_hosts:
-                hosts[feed] = min(allowed_hosts, key=hosts.count)
+                # Feed 0 is the scan, which occupies its host.
+                hosts[feed] = min(allowed_hosts,
+                                  key=lambda name: (name == hosts[0], hosts.count(name)))
         return {"seed": random.getrandbits(32), "collector_hosts": hosts,
                 "start_time": self.options.start_time or time.time() + START_DELAY_SECONDS}
 

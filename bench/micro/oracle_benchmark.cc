@@ -23,7 +23,8 @@ void measure_merged_window(benchmark::State& state) {
 BENCHMARK(measure_merged_window)
     ->Args({27, 16, 0, 32, 32})
     ->Args({27, 1, 1, 8, 8})
-    ->Args({27, 64, 1, 8, 16})
+    ->Args({27, 4, 0, 2, 8})
+    ->Args({27, 64, 1, 8, 24})
     ->Iterations(1)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kSecond);

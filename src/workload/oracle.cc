@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -19,8 +20,8 @@ namespace {
 
 constexpr std::uint64_t kSlicePacketCount = 1 << 20;
 constexpr std::size_t kSlicesPerGroup = 128;
-constexpr std::uint64_t kPacketsPerBucket = 1 << 17;
-constexpr std::uint64_t kMaxBucketCount = 4096;
+// Each link bucket has a part in each address bucket, and tiny parts would cost a cache miss each.
+constexpr std::uint64_t kPacketsPerBucketPair = 1 << 10;
 
 enum Side : std::uint8_t { kSource = 0, kDestination = 1 };
 
@@ -91,12 +92,15 @@ void add_links(const auto& links, LinkCounts& counts) {
   }
 }
 
-LinkCounts count_slice_links(const TrafficGenerator& generator, OffsetRange range,
-                             const Pass& pass) {
+// Counts in a small direct-mapped table, so a link has one entry for each time that it was evicted.
+std::vector<LinkTotal> count_slice_links(const TrafficGenerator& generator, OffsetRange range,
+                                         const Pass& pass) {
   constexpr std::uint64_t kStepSize = 1 << 14;
   std::vector<PacketHeader> headers;
   std::vector<std::uint64_t> keys(kStepSize);
-  LinkCounts counts(range.size() / 6 / pass.count);
+  std::vector<LinkTotal> table(1 << 15);
+  std::vector<LinkTotal> evicted(kStepSize);
+  std::vector<LinkTotal> counts;
   const std::uint64_t sequence_end = generator.find_sequence_end(range.end);
   for (std::uint64_t sequence = generator.find_sequence_end(range.begin); sequence < sequence_end;
        sequence += headers.size()) {
@@ -110,10 +114,19 @@ LinkCounts count_slice_links(const TrafficGenerator& generator, OffsetRange rang
       keys[key_count] = key;
       key_count += header.status == 0 && is_in_pass ? 1 : 0;
     }
+    auto evicted_end = evicted.begin();
     for (const std::uint64_t key : std::span(keys).first(key_count)) {
-      ++counts[key];
+      LinkTotal& slot = table[hash_to_range(key, 2, table.size())];
+      const LinkTotal previous = slot;
+      const auto hit_count = static_cast<std::uint32_t>(previous.key == key);
+      *evicted_end = previous;
+      evicted_end += std::min(std::uint32_t{previous.packet_count}, 1 - hit_count);
+      slot = {key, 1 + (hit_count * previous.packet_count)};
     }
+    counts.insert(counts.end(), evicted.begin(), evicted_end);
   }
+  std::ranges::copy_if(table, std::back_inserter(counts),
+                       [](const LinkTotal& link) { return link.packet_count > 0; });
   return counts;
 }
 
@@ -146,7 +159,8 @@ class CutSummarizer {
   CutSummarizer(const Oracle& oracle, const Cut& cut, const QueryOptions& options)
       : oracle_(oracle),
         options_(options),
-        bucket_count_(std::min(1 + (count_packets(cut) / kPacketsPerBucket), kMaxBucketCount)) {
+        bucket_count_(
+            1 + static_cast<std::size_t>(std::sqrt(count_packets(cut) / kPacketsPerBucketPair))) {
     for (const auto& [feed, range] : cut) {
       for (std::uint64_t begin = range.begin; begin < range.end; begin += kSlicePacketCount) {
         slices_.push_back({feed, {begin, std::min(begin + kSlicePacketCount, range.end)}});
@@ -216,7 +230,7 @@ class CutSummarizer {
     });
     std::atomic<std::uint64_t> entry_count = 0;
     run_in_parallel(bucket_count_, [&](std::size_t bucket) {
-      LinkCounts counts(runs.size() * runs.front().get_bucket(bucket).size());
+      LinkCounts counts(runs.size() * runs.front().get_bucket(bucket).size() / 4);
       for (const auto& run : runs) {
         add_links(run.get_bucket(bucket), counts);
       }
