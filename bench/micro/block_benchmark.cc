@@ -7,7 +7,7 @@
 #include <random>
 #include <vector>
 
-#include "block/block_codec.h"
+#include "block/block_writer.h"
 #include "block/frame_builder.h"
 #include "block/layer_codec.h"
 #include "block/link_extraction.h"
@@ -126,10 +126,12 @@ void time_builder_stages(benchmark::State& state) {
     timer.finish_stage("digest");
     const EntryBuckets buckets = run_link_table(headers);
     timer.finish_stage("table");
-    const BlockLinks links = extract_links(buckets, &get_builder().get_crypto_pan());
+    BlockLinks links = extract_links(buckets, &get_builder().get_crypto_pan());
     timer.finish_stage("anonymize_and_sort");
     ByteWriter writer;
-    encode_block(links, {0, kBlockSize}, writer);
+    BlockWriter block_writer(BlockLayout::kSingleParts, writer);
+    block_writer.add_part({{0, kBlockSize}, std::move(links)});
+    block_writer.encode_held_part();
     timer.finish_stage("encode");
   }
 }

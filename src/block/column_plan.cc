@@ -24,12 +24,14 @@ int get_bit_length(std::uint32_t value) {
 }
 
 // A tier of width 0 spends one bit on each value, ends the zeros and decrements the others. It is
-// optimal while zeros are frequent, which the bit lengths alone do not show.
+// optimal while zeros are frequent or outnumber the values above 1, which the bit lengths alone do
+// not show.
 void add_unary_tiers(Sample& sample, ColumnPlan& plan) {
   while (plan.width_count < kMaxUnaryTierCount && sample.size > sample.tier_cost) {
-    const std::size_t zero_count =
-        std::count(sample.values.begin(), sample.values.begin() + sample.size, 0);
-    if (5 * zero_count < 2 * sample.size) {
+    const auto values = std::span(sample.values).first(sample.size);
+    const std::size_t zero_count = std::ranges::count(values, 0);
+    if (5 * zero_count < 2 * sample.size &&
+        2 * zero_count + std::ranges::count(values, 1) <= sample.size) {
       return;
     }
     plan.widths[plan.width_count++] = 0;

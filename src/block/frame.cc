@@ -1,6 +1,6 @@
 #include "block/frame.h"
 
-#include "block/block_codec.h"
+#include "block/block_reader.h"
 
 namespace trafmat {
 
@@ -28,7 +28,7 @@ Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange r
                         "range=[{}, {}) may divide the frame at [{}, {}) only at multiples of 2^{}",
                         range.begin, range.end, frame.valid.begin, frame.valid.end, kMinLevel);
     }
-    TRAFMAT_ASSIGN(layers.emplace_back(), decode_block(block, overlap, tiles));
+    TRAFMAT_TRY(decode_block(block, overlap, tiles, layers));
   }
   return layers;
 }

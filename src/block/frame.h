@@ -18,8 +18,8 @@
 // arbitrary bytes and reports malformed ones as kInvalidArgument.
 namespace trafmat {
 
-// A block holds the frame's packets in one window of this level. Frames are smallest per packet
-// when they end at, or shortly after, a multiple of 2^kBlockLevel valid packets.
+// A block holds the frame's packets in one or two windows of this level. Frames are smallest per
+// packet when they end at, or shortly after, a multiple of 2^kBlockLevel valid packets.
 inline constexpr int kBlockLevel = 20;
 
 inline constexpr std::size_t kMaxFrameHeaderCount = std::size_t{1} << 23;
@@ -38,7 +38,7 @@ struct BatchEntry {
 };
 
 struct BlockView {
-  OffsetRange valid;  // Never empty, and never crosses a multiple of 2^kBlockLevel.
+  OffsetRange valid;  // Never empty, and crosses at most one multiple of 2^kBlockLevel.
   ByteSpan bytes;
 };
 
@@ -62,9 +62,9 @@ struct FrameView {
 // for every permitted range. The caller compares key_fingerprint. Takes O(links) time.
 Status validate_frame(const FrameView& frame);
 
-// Returns one layer per block that overlaps `range`, in offset order. Their sum is the matrix of
-// intersect_ranges(range, frame.valid). Returns kInvalidArgument unless each end of that
-// intersection is a multiple of 2^kMinLevel or an end of frame.valid. Needs no prior
+// Returns one layer per window of kBlockLevel that overlaps `range`, in offset order. Their sum is
+// the matrix of intersect_ranges(range, frame.valid). Returns kInvalidArgument unless each end of
+// that intersection is a multiple of 2^kMinLevel or an end of frame.valid. Needs no prior
 // validate_frame: each returned layer is sorted and has the exact packet total of its range.
 // The layers are then restricted to `tiles`. Takes O(links of the overlapping blocks) time.
 Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range,

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "block/batch_digest.h"
-#include "block/block_codec.h"
 #include "block/frame_tables.h"
 #include "block/link_extraction.h"
 
@@ -19,7 +18,7 @@ constexpr std::size_t kMaxStepSize = LinkTable::kHeaderPrefetchDistance;
 FrameAssembler::FrameAssembler(const FrameBuilder& builder, FeedPosition position, Options options)
     : builder_(builder),
       options_(options),
-      block_begin_(position.valid_offset),
+      part_begin_(position.valid_offset),
       frame_{.key_fingerprint = builder.get_key_fingerprint(),
              .sequences = {position.sequence, position.sequence},
              .valid = {position.valid_offset, position.valid_offset}} {
@@ -45,52 +44,53 @@ void FrameAssembler::add_batch(HeaderSpan batch) {
   frame_.batches.push_back({{first_sequence, frame_.sequences.end}, digest_stream.finish_digest()});
 }
 
-SharedBytes FrameAssembler::finish_frame() && {
+SharedBytes FrameAssembler::finish_frame(BlockLayout layout) && {
   TRAFMAT_CHECK(!frame_.batches.empty());
-  if (block_begin_ < frame_.valid.end) {
-    complete_block();
+  if (part_begin_ < frame_.valid.end) {
+    complete_part();
   }
   ByteWriter writer;
   encode_frame_tables(frame_, writer);
   writer.write_bytes(output_.get_bytes());
   output_ = std::move(writer);
-  encode_counted_blocks();
+  encode_counted_parts(layout);
   return std::move(output_).take_bytes();
 }
 
 // `headers` fit into the open slice even if all are valid, so only the last can complete it.
 void FrameAssembler::add_headers(HeaderSpan headers) {
   const std::uint64_t slice_end = get_next_window_boundary(frame_.valid.end, kMinLevel);
-  const std::uint64_t block_end = get_next_window_boundary(frame_.valid.end, kBlockLevel);
+  const std::uint64_t part_end = get_next_window_boundary(frame_.valid.end, kBlockLevel);
   if (!table_) {
     table_.emplace(
-        std::min(block_end - block_begin_, options_.max_header_count - frame_.sequences.size()));
+        std::min(part_end - part_begin_, options_.max_header_count - frame_.sequences.size()));
   }
-  table_->add_headers(headers, get_slice_index({block_begin_, block_end}, frame_.valid.end),
+  table_->add_headers(headers, get_slice_index({part_begin_, part_end}, frame_.valid.end),
                       frame_.status_counts);
   frame_.sequences.end += headers.size();
   frame_.valid.end = frame_.valid.begin + frame_.status_counts[0];
   if (frame_.valid.end == slice_end) {
     frame_.boundary_sequences.push_back(frame_.sequences.end);
   }
-  if (frame_.valid.end == block_end) {
-    complete_block();
+  if (frame_.valid.end == part_end) {
+    complete_part();
   }
 }
 
-void FrameAssembler::complete_block() {
-  counted_blocks_.push_back({{std::exchange(block_begin_, frame_.valid.end), frame_.valid.end},
-                             std::exchange(table_, std::nullopt).value().take_entries()});
+void FrameAssembler::complete_part() {
+  counted_parts_.push_back({{std::exchange(part_begin_, frame_.valid.end), frame_.valid.end},
+                            std::exchange(table_, std::nullopt).value().take_entries()});
   if (options_.encodes_eagerly) {
-    encode_counted_blocks();
+    encode_counted_parts(BlockLayout::kSingleParts);
   }
 }
 
-void FrameAssembler::encode_counted_blocks() {
-  for (const CountedBlock& block : std::exchange(counted_blocks_, {})) {
-    const BlockLinks links = extract_links(block.entries, &builder_.get_crypto_pan());
-    output_.write_section([&] { encode_block(links, block.valid, output_); });
+void FrameAssembler::encode_counted_parts(BlockLayout layout) {
+  BlockWriter writer(layout, output_);
+  for (const CountedPart& part : std::exchange(counted_parts_, {})) {
+    writer.add_part({part.valid, extract_links(part.entries, &builder_.get_crypto_pan())});
   }
+  writer.encode_held_part();
 }
 
 }  // namespace trafmat

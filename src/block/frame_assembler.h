@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "block/block_writer.h"
 #include "block/byte_stream.h"
 #include "block/frame_builder.h"
 #include "block/link_table.h"
@@ -17,7 +18,7 @@ class FrameAssembler {
  public:
   struct Options {
     std::size_t max_header_count = kMaxFrameHeaderCount;
-    // If true, add_batch encodes each block that it completes, which takes less memory.
+    // If true, add_batch encodes each part of a block that it completes, which takes less memory.
     bool encodes_eagerly = false;
   };
 
@@ -30,25 +31,25 @@ class FrameAssembler {
 
   [[nodiscard]] FeedPosition get_end() const { return {frame_.sequences.end, frame_.valid.end}; }
 
-  // Requires at least one batch.
-  [[nodiscard]] SharedBytes finish_frame() &&;
+  // Requires at least one batch. `layout` applies to the parts that are not yet encoded.
+  [[nodiscard]] SharedBytes finish_frame(BlockLayout layout) &&;
 
  private:
-  struct CountedBlock {
+  struct CountedPart {
     OffsetRange valid;
     EntryBuckets entries;
   };
 
   void add_headers(HeaderSpan headers);
-  void complete_block();
-  void encode_counted_blocks();
+  void complete_part();
+  void encode_counted_parts(BlockLayout layout);
 
   const FrameBuilder& builder_;
   Options options_;
-  std::uint64_t block_begin_;
+  std::uint64_t part_begin_;
   FrameView frame_;  // The tables of the headers added so far.
   std::optional<LinkTable> table_;
-  std::vector<CountedBlock> counted_blocks_;
+  std::vector<CountedPart> counted_parts_;
   ByteWriter output_;
 };
 

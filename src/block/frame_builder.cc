@@ -25,7 +25,7 @@ SharedBytes FrameBuilder::build_frame(FeedPosition position,
   for (const HeaderSpan batch : batches) {
     assembler.add_batch(batch);
   }
-  return std::move(assembler).finish_frame();
+  return std::move(assembler).finish_frame(BlockLayout::kSingleParts);
 }
 
 BatchDigest FrameBuilder::compute_batch_digest(HeaderSpan batch) const {

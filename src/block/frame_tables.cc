@@ -8,7 +8,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint8_t kFrameVersion = 1;
+constexpr std::uint8_t kFrameVersion = 2;
 
 // Leaves room for sums of offsets.
 constexpr std::uint64_t kMaxFirstSequence = std::uint64_t{1} << 63;
@@ -69,9 +69,15 @@ Status parse_boundaries(ByteReader& reader, FrameView& frame) {
 
 Status locate_blocks(ByteReader& reader, FrameView& frame) {
   for (std::uint64_t begin = frame.valid.begin; begin < frame.valid.end;) {
-    const std::uint64_t end =
-        std::min(get_next_window_boundary(begin, kBlockLevel), frame.valid.end);
     TRAFMAT_ASSIGN(const ByteSpan bytes, reader.read_section());
+    TRAFMAT_ASSIGN(const std::size_t part_count, ByteReader(bytes).read_value<std::uint8_t>());
+    const OffsetRange remaining{begin, frame.valid.end};
+    const std::size_t max_count = std::min(kMaxPartCount, get_part_count(remaining));
+    if (part_count == 0 || part_count > max_count) {
+      return make_error(ErrorCode::kInvalidArgument, "block part_count={} must be in [1, {}]",
+                        part_count, max_count);
+    }
+    const std::uint64_t end = get_part_range(remaining, part_count - 1).end;
     frame.blocks.push_back({{begin, end}, bytes});
     begin = end;
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "matrix/compress_links.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/group_codec.cc"
 #include <hwy/foreach_target.h>
@@ -157,13 +159,37 @@ void write_counts(std::span<const std::uint32_t> counts, ByteWriter& writer) {
   encode_column(column.first(counts.size()), writer);
 }
 
-Result<std::uint64_t> read_counts(ByteReader& reader, std::span<std::uint32_t> counts) {
+std::size_t write_sparse_counts(std::span<const std::uint32_t> masks, std::uint32_t mask_bit,
+                                const std::uint32_t* counts, ByteWriter& writer) {
+  GroupColumn column;
+  const WordTag d;
+  const std::uint32_t* next_count = counts;
+  visit_vectors(masks.size(), [&](std::size_t i, WordMask in_range) HWY_ATTR {
+    prefetch_ahead(&masks[i]);
+    prefetch_ahead(next_count);
+    const WordMask has_count =
+        hn::And(in_range, hn::TestBit(hn::LoadU(d, &masks[i]), hn::Set(d, mask_bit)));
+    hn::Store(hn::IfThenElseZero(has_count, expand_selected(has_count, next_count)), d, &column[i]);
+  });
+  encode_column(column.first(masks.size()), writer);
+  return next_count - counts;
+}
+
+void mark_nonzero_counts(std::span<const std::uint32_t> counts, std::uint8_t* bitmap) {
+  const WordTag d;
+  for (std::size_t i = 0; i < counts.size(); i += hn::Lanes(d)) {
+    store_bitmap_mask(hn::Ne(hn::LoadU(d, &counts[i]), hn::Zero(d)), bitmap, i);
+  }
+}
+
+Result<std::uint64_t> read_counts(ByteReader& reader, std::uint32_t min_count,
+                                  std::span<std::uint32_t> counts) {
   GroupColumn column;
   TRAFMAT_TRY(decode_column(reader, column.first(counts.size())));
-  std::uint64_t packet_count = counts.size();
+  std::uint64_t packet_count = min_count * counts.size();
   for (std::size_t i = 0; i < counts.size(); ++i) {
     packet_count += column[i];
-    counts[i] = column[i] + 1;
+    counts[i] = column[i] + min_count;
   }
   return packet_count;
 }
@@ -178,6 +204,8 @@ namespace trafmat {
 HWY_EXPORT(write_keys);
 HWY_EXPORT(read_keys);
 HWY_EXPORT(write_counts);
+HWY_EXPORT(write_sparse_counts);
+HWY_EXPORT(mark_nonzero_counts);
 HWY_EXPORT(read_counts);
 
 void encode_group_keys(std::span<const LinkKey> keys, LinkKey previous_key,
@@ -194,8 +222,21 @@ void encode_group_counts(std::span<const std::uint32_t> counts, ByteWriter& writ
   HWY_DYNAMIC_DISPATCH(write_counts)(counts, writer);
 }
 
-Result<std::uint64_t> decode_group_counts(ByteReader& reader, std::span<std::uint32_t> counts) {
-  return HWY_DYNAMIC_DISPATCH(read_counts)(reader, counts);
+std::size_t encode_sparse_counts(std::span<const std::uint32_t> masks, std::uint32_t mask_bit,
+                                 const std::uint32_t* counts, ByteWriter& writer) {
+  return HWY_DYNAMIC_DISPATCH(write_sparse_counts)(masks, mask_bit, counts, writer);
+}
+
+Result<std::uint64_t> decode_group_counts(ByteReader& reader, std::uint32_t min_count,
+                                          std::span<std::uint32_t> counts) {
+  return HWY_DYNAMIC_DISPATCH(read_counts)(reader, min_count, counts);
+}
+
+LinkSpan select_counted_links(LinkSpan links, MutableLinkSpan output) {
+  std::array<std::uint64_t, kMaxGroupSize / kBitmapWordBits + 1> bitmap{};
+  HWY_DYNAMIC_DISPATCH(mark_nonzero_counts)({links.counts, links.size},
+                                            reinterpret_cast<std::uint8_t*>(bitmap.data()));
+  return output.first(compress_links(links, bitmap.data(), output));
 }
 
 }  // namespace trafmat

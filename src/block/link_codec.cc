@@ -18,6 +18,14 @@ constexpr std::size_t kReservedBytesPerLink = 8;
 
 }  // namespace
 
+std::vector<LinkSpan> list_runs(const Layer& layer) {
+  std::vector<LinkSpan> runs;
+  for (const LayerChunk& chunk : layer.get_chunks()) {
+    runs.push_back(chunk.links);
+  }
+  return runs;
+}
+
 void encode_link_stream(std::span<const LinkSpan> runs, ByteWriter& writer,
                         const std::function<void(LinkSpan)>& finish_group) {
   std::vector<LinkSpan> groups;
@@ -41,7 +49,6 @@ void encode_link_stream(std::span<const LinkSpan> runs, ByteWriter& writer,
   for (const LinkSpan& group : groups) {
     writer.write_value<std::uint16_t>(group.size);
     encode_group_keys({group.keys, group.size}, previous_key, dictionary, writer);
-    encode_group_counts({group.counts, group.size}, writer);
     finish_group(group);
     previous_key = group.keys[group.size - 1];
   }
@@ -67,24 +74,16 @@ Result<std::size_t> LinkStreamDecoder::read_group_size(ByteReader& reader) const
   return group_size;
 }
 
-Result<LinkSpan> LinkStreamDecoder::decode_group(ByteReader& reader, std::size_t group_size,
-                                                 MutableLinkSpan output) {
+Status LinkStreamDecoder::decode_keys(ByteReader& reader, std::span<LinkKey> keys) {
   TRAFMAT_ASSIGN(const bool is_increasing,
-                 decode_group_keys(reader, previous_key_, dictionary_, {output.keys, group_size}));
-  if (!is_increasing || (decoded_link_count_ > 0 && output.keys[0] <= previous_key_)) {
+                 decode_group_keys(reader, previous_key_, dictionary_, keys));
+  if (!is_increasing || (decoded_link_count_ > 0 && keys.front() <= previous_key_)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the group at link_index={} is not strictly increasing", decoded_link_count_);
   }
-  TRAFMAT_ASSIGN(const std::uint64_t packet_count,
-                 decode_group_counts(reader, {output.counts, group_size}));
-  packet_count_ += packet_count;
-  if (packet_count_ > UINT32_MAX) {
-    return make_error(ErrorCode::kInvalidArgument, "packet_count={} must be below 2^32",
-                      packet_count_);
-  }
-  previous_key_ = output.keys[group_size - 1];
-  decoded_link_count_ += group_size;
-  return output.first(group_size);
+  previous_key_ = keys.back();
+  decoded_link_count_ += keys.size();
+  return {};
 }
 
 }  // namespace trafmat

@@ -12,15 +12,17 @@
 #include "matrix/layer.h"
 
 // A link stream is the part that blocks and encoded layers share: a link count, a destination
-// dictionary, and the sorted links in groups of columns.
+// dictionary, and the sorted keys in groups of columns. The caller's counts follow each group.
 namespace trafmat {
 
-// Appends the stream of the concatenated `runs`, which must satisfy the Layer invariants. After
-// each group, calls `finish_group` with its links, so that the caller can append data of its own.
+[[nodiscard]] std::vector<LinkSpan> list_runs(const Layer& layer);
+
+// Appends the keys of the concatenated `runs`, which must strictly increase. Calls `finish_group`
+// after each group.
 void encode_link_stream(std::span<const LinkSpan> runs, ByteWriter& writer,
                         const std::function<void(LinkSpan)>& finish_group);
 
-// Decodes a link stream group by group, and checks the Layer invariants.
+// Decodes a link stream group by group, and checks that its keys strictly increase.
 class LinkStreamDecoder {
  public:
   // Reads the link count and the dictionary.
@@ -29,20 +31,16 @@ class LinkStreamDecoder {
   [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
   [[nodiscard]] bool has_more_groups() const { return decoded_link_count_ < link_count_; }
 
-  // Covers the groups decoded so far.
-  [[nodiscard]] std::uint64_t get_packet_count() const { return packet_count_; }
-
   // Returns the next group's link count, in [1, kMaxGroupSize].
   Result<std::size_t> read_group_size(ByteReader& reader) const;
 
-  // Decodes that group to the start of `output`, and overwrites up to kLinkPadding more entries.
-  Result<LinkSpan> decode_group(ByteReader& reader, std::size_t group_size, MutableLinkSpan output);
+  // Decodes that group to `keys`, and overwrites up to kLinkPadding more.
+  Status decode_keys(ByteReader& reader, std::span<LinkKey> keys);
 
  private:
   std::vector<std::uint32_t> dictionary_;
   std::size_t link_count_ = 0;
   std::size_t decoded_link_count_ = 0;
-  std::uint64_t packet_count_ = 0;
   LinkKey previous_key_ = 0;
 };
 

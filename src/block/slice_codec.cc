@@ -202,9 +202,8 @@ Status read_matrix_class(ByteReader& reader, CountSpan counts, CountClass count_
   return {};
 }
 
-Status read_section(ByteSpan section, CountSpan counts, std::size_t slice_count,
+Status read_section(ByteReader& reader, CountSpan counts, std::size_t slice_count,
                     SliceCounts& slice_totals, SliceSelection* selection) {
-  ByteReader reader(section);
   TRAFMAT_TRY(read_single_packet_class(reader, counts, slice_count, slice_totals, selection));
   for (const CountClass count_class : kMatrixClasses) {
     TRAFMAT_TRY(
@@ -228,10 +227,10 @@ void encode_slice_section(std::span<const std::uint32_t> counts, std::size_t sli
   HWY_DYNAMIC_DISPATCH(write_section)(counts, slice_count, cursor, writer);
 }
 
-Status decode_slice_section(ByteSpan section, std::span<const std::uint32_t> counts,
+Status decode_slice_section(ByteReader& reader, std::span<const std::uint32_t> counts,
                             std::size_t slice_count, SliceCounts& slice_totals,
                             SliceSelection* selection) {
-  return HWY_DYNAMIC_DISPATCH(read_section)(section, counts, slice_count, slice_totals, selection);
+  return HWY_DYNAMIC_DISPATCH(read_section)(reader, counts, slice_count, slice_totals, selection);
 }
 
 }  // namespace trafmat

@@ -30,10 +30,10 @@ struct SliceSelection {
   GroupColumn counts;
 };
 
-// Adds each slice's packet count to `slice_totals`, and fills `selection` unless it is null.
-// `counts` must be positive and sum to less than 2^32. kStreamPadding bytes after `section` must be
-// readable.
-Status decode_slice_section(ByteSpan section, std::span<const std::uint32_t> counts,
+// Adds each slice's packet count to `slice_totals`, and unless `selection` is null, sets its
+// elements for the nonzero `counts`. `counts` must sum to less than 2^32. The section is the rest
+// of `reader`, and kStreamPadding more bytes must be readable.
+Status decode_slice_section(ByteReader& reader, std::span<const std::uint32_t> counts,
                             std::size_t slice_count, SliceCounts& slice_totals,
                             SliceSelection* selection);
 

@@ -8,6 +8,9 @@ namespace {
 constexpr std::uint64_t kMaxInFlightFrameCount = 48;
 // One TCP connection between virtual machines can be slower than a feed of scan traffic.
 constexpr std::uint32_t kConnectionsPerFeed = 4;
+// This many unacknowledged frames indicate a slow disk or network, so bytes matter more than CPU
+// time.
+constexpr std::uint64_t kMinBacklogFrameCount = 2;
 
 Status check_decision(const wire::BatchDecision& decision, std::size_t batch_count) {
   if (decision.appended() || decision.duplicate_count() == batch_count) {
@@ -27,8 +30,12 @@ Task<Result<std::size_t>> FrameSender::send_group(BatchGroup group,
   const bool is_raw = group.assembler == nullptr;
   RpcPayload payload{.attachments = std::move(group.raw_batches)};
   if (!is_raw) {
+    const bool is_backlogged = sent_count_ >= completed_count_ + kMinBacklogFrameCount;
+    const BlockLayout layout =
+        is_backlogged ? BlockLayout::kPairedParts : BlockLayout::kSingleParts;
     co_await context_.workers.run(Priority::kIngest, [&] {
-      payload.attachments = {std::move(*std::exchange(group.assembler, nullptr)).finish_frame()};
+      payload.attachments = {
+          std::move(*std::exchange(group.assembler, nullptr)).finish_frame(layout)};
     });
   }
   const std::size_t byte_count = payload.get_byte_count();

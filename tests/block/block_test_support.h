@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "block/frame_builder.h"
+#include "block/frame_assembler.h"
 #include "matrix/layer.h"
 #include "support/reference_matrix.h"
 #include "support/simd_targets.h"
@@ -31,6 +31,15 @@ inline LinkList list_links(const Layer& layer) {
     }
   }
   return links;
+}
+
+inline SharedBytes build_paired_frame(const FrameBuilder& builder, FeedPosition position,
+                                      std::span<const HeaderSpan> batches) {
+  FrameAssembler assembler(builder, position, {});
+  for (const HeaderSpan batch : batches) {
+    assembler.add_batch(batch);
+  }
+  return std::move(assembler).finish_frame(BlockLayout::kPairedParts);
 }
 
 inline bool satisfies_layer_invariants(const Layer& layer) {

@@ -75,10 +75,11 @@ class FrameBuilderTest : public SimdTargetTest {
     EXPECT_EQ(frame.sequences, (OffsetRange{expected.front().sequences.begin, sequence}));
   }
 
-  void check_round_trip(std::uint64_t valid_offset, HeaderSpan headers) {
+  void check_round_trip(std::uint64_t valid_offset, HeaderSpan headers, bool is_paired = false) {
     const FeedPosition position{.sequence = valid_offset + 1000, .valid_offset = valid_offset};
     const std::vector<HeaderSpan> batches = split_into_batches(headers);
-    const SharedBytes bytes = builder_.build_frame(position, batches);
+    const SharedBytes bytes = is_paired ? build_paired_frame(builder_, position, batches)
+                                        : builder_.build_frame(position, batches);
     const FrameView frame = *FrameView::parse(bytes.span());
     ASSERT_OK(validate_frame(frame));
 
@@ -112,7 +113,8 @@ TEST_P(FrameBuilderTest, SmallFramesAroundBoundariesMatchTheReference) {
     const std::size_t header_count = 1 + random_() % (1U << iteration % 15);
     const std::uint64_t boundary = (std::uint64_t{1} << 40) + random_() % 3 * kSliceSize;
     const std::uint64_t valid_offset = boundary - random_() % (header_count + 2);
-    check_round_trip(valid_offset, make_headers(shape, header_count, random_));
+    check_round_trip(valid_offset, make_headers(shape, header_count, random_),
+                     /*is_paired=*/iteration >= 200);
   }
 }
 
@@ -124,6 +126,25 @@ TEST_P(FrameBuilderTest, FrameOfThreeBlocksMatchesTheReference) {
                       std::back_inserter(headers));
   }
   check_round_trip(kBlockSize - kSliceSize - 5, headers);
+  check_round_trip(kBlockSize / 2 - 5, headers, /*is_paired=*/true);
+}
+
+TEST_P(FrameBuilderTest, WindowsShareABlockOnlyIfTheyHaveCommonLinks) {
+  constexpr std::size_t kPartSize = kSliceSize + 20000;
+  constexpr std::uint64_t kOffset = kBlockSize - kPartSize;
+  auto headers = make_headers(TrafficShape::kHeavyTailed, 2 * kPartSize, random_);
+  for (PacketHeader& header : headers) {
+    header.destination %= 5;
+  }
+  for (const std::size_t expected_block_count : {1, 2}) {
+    const SharedBytes bytes =
+        build_paired_frame(builder_, {kOffset, kOffset}, std::array{HeaderSpan(headers)});
+    EXPECT_EQ(FrameView::parse(bytes.span())->blocks.size(), expected_block_count);
+    check_round_trip(kOffset, headers, /*is_paired=*/true);
+    for (PacketHeader& header : std::span(headers).first(kPartSize)) {
+      header.destination += 5;
+    }
+  }
 }
 
 TEST_P(FrameBuilderTest, InvalidHeadersAroundABoundaryBelongToNoWindow) {

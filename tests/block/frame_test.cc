@@ -5,8 +5,8 @@
 
 #include <functional>
 
-#include "block/block_codec.h"
 #include "block/block_test_support.h"
+#include "block/block_writer.h"
 #include "block/frame_tables.h"
 #include "common/text.h"
 
@@ -16,7 +16,7 @@ namespace {
 using testing::HasSubstr;
 
 SharedBytes build_frame(std::uint64_t valid_offset, HeaderSpan headers) {
-  return FrameBuilder(kTestKey).build_frame({valid_offset, valid_offset}, {&headers, 1});
+  return build_paired_frame(FrameBuilder(kTestKey), {valid_offset, valid_offset}, {&headers, 1});
 }
 
 // Encodes `frame` as it is, and returns the error from parsing and validating the result.
@@ -62,8 +62,12 @@ TEST_P(FrameTest, MutatedFramesNeverGiveWrongTotalsOrOrder) {
     std::ranges::copy(make_headers(shape, 260, random_), std::back_inserter(headers));
   }
   std::ranges::shuffle(headers, random_);
-  for (const std::uint64_t valid_offset : {std::uint64_t{0}, kSliceSize - 400, kBlockSize - 400}) {
-    const SharedBytes original = build_frame(valid_offset, headers);
+  std::vector originals = {build_frame(0, headers), build_frame(kSliceSize - 400, headers),
+                           build_frame(kBlockSize - 400, headers)};
+  std::copy_n(headers.begin(), 200, headers.end() - 200);
+  originals.push_back(build_frame(kBlockSize - 400, headers));
+  ASSERT_EQ(FrameView::parse(originals.back().span())->blocks.size(), 1U);  // Of two parts.
+  for (const SharedBytes& original : originals) {
     int parsed_count = 0;
     for (int iteration = 0; iteration < 5000; ++iteration) {
       const std::vector<std::uint8_t> bytes = mutate_bytes(original.span(), random_);
@@ -91,8 +95,10 @@ TEST_P(FrameTest, ValidationRefusesWrongSliceCounts) {
     links.counts[0] = 1;
     links.counts[1] = wide_count;
     ByteWriter writer;
-    encode_block(links, frame.valid, writer);
-    frame.blocks[0].bytes = writer.get_bytes();
+    BlockWriter block_writer(BlockLayout::kSingleParts, writer);
+    block_writer.add_part({frame.valid, std::move(links)});
+    block_writer.encode_held_part();
+    frame.blocks[0].bytes = *ByteReader(writer.get_bytes()).read_section();
     return get_validation_error(frame);
   };
   EXPECT_EQ(validate_counts(0, kSliceSize + 1, {0, kSliceSize, 1}), "");
@@ -111,7 +117,7 @@ TEST_P(FrameTest, EveryTargetProducesTheSameBytes) {
       build_frame(kSliceSize - 9000, make_headers(TrafficShape::kHeavyTailed, 150000, random_));
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> hash{};
   SHA256(bytes.data(), bytes.size(), hash.data());
-  EXPECT_EQ(format_hex(hash), "ce932e3e6413451e8ec0c0c82a1a30351dd4dd4023c834631c473d2836e6f35f");
+  EXPECT_EQ(format_hex(hash), "1907b8c644c08248879191b76a5c1b393bb23817c311778ff905c7206660bcf8");
 }
 
 INSTANTIATE_FOR_SIMD_TARGETS(FrameTest);
@@ -143,7 +149,16 @@ TEST(FrameTablesTest, ParseRefusesEveryTruncationAndOtherVersions) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_FALSE(FrameView::parse(bytes.span().first(size)).ok()) << "size=" << size;
   }
-  EXPECT_THAT(FrameView::parse(as_byte_span("\x02")).error().message, HasSubstr("version=2"));
+  EXPECT_THAT(FrameView::parse(as_byte_span("\x03")).error().message, HasSubstr("version=3"));
+}
+
+TEST(FrameTablesTest, ParseRefusesABlockWithMorePartsThanTheFrameHas) {
+  const SharedBytes bytes = build_frame(0, std::vector<PacketHeader>(10));
+  FrameView frame = *FrameView::parse(bytes.span());
+  for (const std::uint8_t part_count : {0, 2, 255}) {
+    frame.blocks[0].bytes = {&part_count, 1};
+    EXPECT_THAT(get_validation_error(frame), HasSubstr("part_count="));
+  }
 }
 
 TEST(FrameRangeTest, DecodeRefusesARangeThatDividesASlice) {

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <array>
 
-#include "block/frame_builder.h"
+#include "block/frame_assembler.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/layer_samples.h"
 
@@ -28,12 +28,16 @@ std::vector<std::string> make_seed_inputs() {
   const FrameBuilder builder({});
   std::vector<std::string> frames;
   for (const std::size_t header_count : {1, 20, 600}) {
-    const std::vector<PacketHeader> headers = make_sample_headers(header_count);
-    const std::array<HeaderSpan, 2> batches = {headers, headers};
+    std::vector<PacketHeader> headers = make_sample_headers(header_count);
+    // Only parts in which links repeat are paired.
+    std::fill_n(headers.begin(), header_count * 2 / 3, headers.back());
     for (const int level : {10, kMinLevel, kBlockLevel}) {
       const std::uint64_t offset = get_window_size(level) - header_count;
+      FrameAssembler assembler(builder, {offset + 5, offset}, {});
+      assembler.add_batch(headers);
+      assembler.add_batch(headers);
       frames.emplace_back(
-          as_string_view(builder.build_frame({offset + 5, offset}, batches).span()));
+          as_string_view(std::move(assembler).finish_frame(BlockLayout::kPairedParts).span()));
     }
   }
   return frames;
