@@ -18,8 +18,8 @@ EntryBuckets::EntryBuckets(std::size_t max_entry_count)
                                 kMaxIndexBits)),
       slab_bytes_(std::clamp(round_up(max_entry_count * sizeof(TableEntry), kChunkBytes),
                              ByteBuffer::kMinPageAlignedSize, kMaxSlabBytes)),
-      full_chunks_(std::size_t{1} << index_bits_),
-      ends_(full_chunks_.size()) {
+      last_chunk_numbers_(std::size_t{1} << index_bits_),
+      ends_(last_chunk_numbers_.size()) {
   std::ranges::generate(ends_, [&] { return allocate_chunk(); });
 }
 
@@ -34,19 +34,25 @@ TableEntry* EntryBuckets::allocate_chunk() {
 
 void EntryBuckets::finish_chunk(std::size_t bucket_index) {
   const TableEntry* const end = std::exchange(ends_[bucket_index], allocate_chunk());
-  full_chunks_[bucket_index].emplace_back(end - kChunkCapacity, end);
+  __builtin_prefetch(free_bytes_.data());
+  full_chunks_.push_back({end - kChunkCapacity, last_chunk_numbers_[bucket_index]});
+  last_chunk_numbers_[bucket_index] = full_chunks_.size();
 }
 
 std::size_t EntryBuckets::list_chunks(std::size_t bucket_index, std::vector<Chunk>& chunks) const {
-  const std::vector<Chunk>& full_chunks = full_chunks_[bucket_index];
+  std::size_t full_count = 0;
+  for (std::uint32_t number = last_chunk_numbers_[bucket_index]; number != 0;
+       full_count += kChunkCapacity) {
+    chunks.emplace_back(full_chunks_[number - 1].entries, kChunkCapacity);
+    number = full_chunks_[number - 1].previous_number;
+  }
   const TableEntry* const end = ends_[bucket_index];
   const std::size_t open_count =
       reinterpret_cast<std::uintptr_t>(end) % kChunkBytes / sizeof(TableEntry);
-  chunks.insert(chunks.end(), full_chunks.begin(), full_chunks.end());
   if (open_count > 0) {
     chunks.emplace_back(end - open_count, end);
   }
-  return full_chunks.size() * kChunkCapacity + open_count;
+  return full_count + open_count;
 }
 
 }  // namespace trafmat

@@ -63,6 +63,11 @@ class EntryBuckets {
  private:
   static constexpr std::size_t kChunkBytes = kChunkCapacity * sizeof(TableEntry);
 
+  struct FullChunk {
+    const TableEntry* entries;
+    std::uint32_t previous_number;  // Of the same bucket's previous chunk.
+  };
+
   // Returns an array that is aligned to kChunkBytes.
   TableEntry* allocate_chunk();
   void finish_chunk(std::size_t bucket_index);
@@ -70,9 +75,11 @@ class EntryBuckets {
   int index_bits_;
   std::size_t slab_bytes_;
   std::vector<ByteBuffer> slabs_;
-  std::span<std::uint8_t> free_bytes_;           // Of the last slab.
-  std::vector<std::vector<Chunk>> full_chunks_;  // By bucket.
-  std::vector<TableEntry*> ends_;                // Of each bucket's open chunk.
+  std::span<std::uint8_t> free_bytes_;  // Of the last slab.
+  // A chunk's number is its index plus 1, and 0 means none.
+  std::vector<FullChunk> full_chunks_;
+  std::vector<std::uint32_t> last_chunk_numbers_;  // By bucket.
+  std::vector<TableEntry*> ends_;                  // Of each bucket's open chunk.
 };
 
 }  // namespace trafmat

@@ -13,6 +13,13 @@ namespace {
 // Headers that are digested and then counted while they are still in the L1 cache.
 constexpr std::size_t kMaxStepSize = LinkTable::kHeaderPrefetchDistance;
 
+// After this long without a batch, other work has probably evicted the table from the cache.
+constexpr Duration kTableEvictionTime = std::chrono::microseconds(200);
+constexpr std::size_t kMinReloadBatchSize = 1024;
+
+// With this capacity the output of backbone traffic is not copied as it grows.
+constexpr std::size_t kReservedBytesPerPacket = 2;
+
 }  // namespace
 
 FrameAssembler::FrameAssembler(const FrameBuilder& builder, FeedPosition position, Options options)
@@ -31,6 +38,10 @@ void FrameAssembler::add_batch(HeaderSpan batch) {
                     frame_.sequences.size() + batch.size() <= options_.max_header_count &&
                     frame_.batches.size() < kMaxFrameBatchCount,
                 "batch_index={} has header_count={}", frame_.batches.size(), batch.size());
+  if (table_ && batch.size() >= kMinReloadBatchSize &&
+      Clock::now() > last_batch_time_ + kTableEvictionTime) {
+    table_->load_slots();
+  }
   BatchDigester::Stream digest_stream(builder_.get_digester(), batch);
   const std::uint64_t first_sequence = frame_.sequences.end;
   while (!batch.empty()) {
@@ -42,6 +53,7 @@ void FrameAssembler::add_batch(HeaderSpan batch) {
     batch = batch.subspan(headers.size());
   }
   frame_.batches.push_back({{first_sequence, frame_.sequences.end}, digest_stream.finish_digest()});
+  last_batch_time_ = Clock::now();
 }
 
 SharedBytes FrameAssembler::finish_frame(BlockLayout layout) && {
@@ -51,6 +63,9 @@ SharedBytes FrameAssembler::finish_frame(BlockLayout layout) && {
   }
   ByteWriter writer;
   encode_frame_tables(frame_, writer);
+  writer.reserve_bytes(
+      output_.get_bytes().size() +
+      (counted_parts_.empty() ? 0 : kReservedBytesPerPacket * frame_.valid.size()));
   writer.write_bytes(output_.get_bytes());
   output_ = std::move(writer);
   encode_counted_parts(layout);

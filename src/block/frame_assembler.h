@@ -9,6 +9,7 @@
 #include "block/byte_stream.h"
 #include "block/frame_builder.h"
 #include "block/link_table.h"
+#include "common/clock.h"
 
 namespace trafmat {
 
@@ -51,6 +52,7 @@ class FrameAssembler {
   std::optional<LinkTable> table_;
   std::vector<CountedPart> counted_parts_;
   ByteWriter output_;
+  TimePoint last_batch_time_;
 };
 
 }  // namespace trafmat

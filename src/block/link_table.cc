@@ -166,6 +166,12 @@ void LinkTable::add_headers(std::span<const PacketHeader> headers, std::size_t s
   HWY_DYNAMIC_DISPATCH(insert_headers)(headers, slice_index, slots_, evicted_, status_counts);
 }
 
+void LinkTable::load_slots() const {
+  for (std::size_t index = 0; index < slots_.size(); index += 64 / sizeof(TableEntry)) {
+    static_cast<void>(*static_cast<const volatile LinkKey*>(&slots_[index].key));
+  }
+}
+
 EntryBuckets LinkTable::take_entries() && {
   HWY_DYNAMIC_DISPATCH(append_all_slots)(std::exchange(slots_, {}), evicted_);
   return std::move(evicted_);

@@ -26,6 +26,9 @@ class LinkTable {
   void add_headers(std::span<const PacketHeader> headers, std::size_t slice_index,
                    StatusCounts& status_counts);
 
+  // Reads the whole table into the cache, which is faster than missing its lines one by one.
+  void load_slots() const;
+
   // The buckets are by source prefix.
   [[nodiscard]] EntryBuckets take_entries() &&;
 

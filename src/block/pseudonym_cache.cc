@@ -96,7 +96,7 @@ HWY_EXPORT(anonymize_keys);
 constexpr double kMaxMissRatio = 0.8;
 constexpr std::size_t kMaxBypassCount = 32;
 
-constexpr std::size_t kMaxSlotCount = std::size_t{1} << 14;
+constexpr std::size_t kMaxSlotCount = std::size_t{1} << 13;
 
 }  // namespace
 

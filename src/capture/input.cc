@@ -69,12 +69,6 @@ Result<std::unique_ptr<ByteSource>> open_byte_source(const std::string& name,
   return make_descriptor_source(std::move(descriptor), stop);
 }
 
-bool is_regular_file(const Input& input) {
-  struct stat status{};
-  return input.kind == InputKind::kFile ||
-         (input.name == "-" && fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode));
-}
-
 // Reads a regular file to its end, and restores the offset of standard input.
 Status verify_file_checksums(const Input& input, const StopFlag& stop) {
   const bool is_standard_input = input.name == "-";
@@ -96,7 +90,7 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
     return open_sflow_listener(input.name.substr(kUdpScheme.size()), input.sflow_senders, stop);
   }
   std::optional<MemberBuffering> buffering;
-  if (order == ChecksumOrder::kBeforeHeaders && is_regular_file(input)) {
+  if (order == ChecksumOrder::kBeforeHeaders && input.is_regular_file()) {
     TRAFMAT_TRY(verify_file_checksums(input, stop));
   } else if (order == ChecksumOrder::kBeforeHeaders) {
     buffering = {.max_bytes = get_physical_memory_bytes() / 4, .stop = &stop};
@@ -139,6 +133,12 @@ Result<std::unique_ptr<HeaderSource>> Input::open_source(const StopFlag& stop,
     return prefix_error(get_display_name(), source.error());
   }
   return std::make_unique<NamedSource>(get_display_name(), std::move(*source));
+}
+
+bool Input::is_regular_file() const {
+  struct stat status{};
+  return kind == InputKind::kFile ||
+         (name == "-" && fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode));
 }
 
 std::vector<std::string> describe_losses(const InputStatistics& statistics) {

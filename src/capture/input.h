@@ -34,6 +34,8 @@ struct Input {
   [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop,
                                                                   ChecksumOrder order) const;
 
+  // Includes standard input that is redirected from a file.
+  [[nodiscard]] bool is_regular_file() const;
   // Whether the input ends only by a StopFlag.
   [[nodiscard]] bool is_live() const {
     return kind == InputKind::kInterface || kind == InputKind::kUdpSocket;

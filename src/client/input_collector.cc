@@ -11,6 +11,9 @@ namespace {
 // Reading a live source's statistics takes system calls.
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
 
+// Reading a capture evicts layer 0 from the cache, so each batch should pay for reloading it.
+constexpr std::size_t kMinFileBatchHeaderCount = 24576;
+
 std::span<const PacketHeader> take_prefix(std::span<const PacketHeader>& headers,
                                           std::uint64_t max_count) {
   const auto prefix = headers.first(std::min<std::uint64_t>(headers.size(), max_count));
@@ -104,12 +107,19 @@ Result<bool> InputCollector::fetch_headers() {
 }
 
 Status InputCollector::submit_remaining_headers() {
+  const std::size_t min_batch_size = input_.is_regular_file() ? kMinFileBatchHeaderCount : 1;
+  std::vector<PacketHeader> batch;
   while (true) {
-    TRAFMAT_ASSIGN(const bool has_more, fetch_headers());
-    if (!has_more) {
-      return {};
+    const Result<bool> has_more = fetch_headers();
+    const auto headers = take_prefix(pending_headers_, kMaxBatchHeaderCount - batch.size());
+    batch.insert(batch.end(), headers.begin(), headers.end());
+    if (batch.size() >= (headers.empty() ? 1 : min_batch_size)) {
+      TRAFMAT_TRY(submit_batch(batch));
+      batch.clear();
     }
-    TRAFMAT_TRY(submit_batch(take_prefix(pending_headers_, kMaxBatchHeaderCount)));
+    if (headers.empty()) {
+      return has_more.ok() ? Status{} : has_more.error();
+    }
   }
 }
 
