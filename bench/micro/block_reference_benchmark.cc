@@ -11,8 +11,8 @@
 #include "block/frame_builder.h"
 #include "block/group_codec.h"
 #include "block/layer_codec.h"
+#include "common/cpu_time.h"
 #include "matrix/layer_sum.h"
-#include "workload/cpu_time.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {

@@ -40,6 +40,8 @@ class LogService {
   // Gets each record that a leader appends to a copy on this node, possibly more than once. The
   // record may never commit.
   virtual void add_append_listener(AppendListener /*listener*/) {}
+  // While `should_decline` returns true, new segments prefer other nodes as followers.
+  virtual void set_copy_policy(const std::function<bool()>& /*should_decline*/) {}
 
   virtual void start() = 0;
 

@@ -76,6 +76,9 @@ ReplicaService::ReplicaService(Executor executor, ClusterView& cluster, SegmentS
       replica_(cluster.get_incarnation(), *this, list_stored_copies(store)) {
   const auto handle_call = [this](RpcRequest<wire::log::ReplicaRequest> call) -> Task<WireResult> {
     TRAFMAT_CO_ASSIGN(ReplicaRequest request, from_wire(call.message, call.attachments));
+    if (request.is_optional && should_decline_ && should_decline_()) {
+      co_return make_error(ErrorCode::kOverloaded, "this node is busier than its peers");
+    }
     notify_append_listeners(request);
     TRAFMAT_CO_ASSIGN(const ReplicaResponse response, co_await execute_request(std::move(request)));
     RpcResponse<wire::log::ReplicaResponse> result;

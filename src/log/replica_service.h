@@ -25,6 +25,9 @@ class ReplicaService final : private ReplicaDisk {
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
 
   void add_append_listener(LogService::AppendListener listener);
+  void set_copy_policy(const std::function<bool()>& should_decline) {
+    should_decline_ = should_decline;
+  }
 
  private:
   void notify_append_listeners(const ReplicaRequest& request) const;
@@ -41,6 +44,7 @@ class ReplicaService final : private ReplicaDisk {
   SegmentStore& store_;
   Replica replica_;
   std::vector<LogService::AppendListener> append_listeners_;
+  std::function<bool()> should_decline_;
 };
 
 }  // namespace trafmat

@@ -81,6 +81,10 @@ class ReplicatedLogService final : public LogService {
     replica_.add_append_listener(std::move(listener));
   }
 
+  void set_copy_policy(const std::function<bool()>& should_decline) override {
+    replica_.set_copy_policy(should_decline);
+  }
+
   void start() override {
     cluster_.subscribe(
         executor_, [this](PlacementPtr placement) { host_.set_placement(std::move(placement)); });

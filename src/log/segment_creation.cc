@@ -7,6 +7,7 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(50);
+constexpr std::size_t kMaxDeclinedCount = 3;
 
 }  // namespace
 
@@ -42,6 +43,7 @@ void SegmentCreation::request_copies() {
          .segment = segment_.id,
          .newest_segment = newest_segment_,
          .is_urgent = !context_.is_preferred(node),
+         .is_optional = may_decline(node),
          .header = header_},
         context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
         [this, node](const Result<ReplicaResponse>& response) { handle_response(node, response); });
@@ -49,6 +51,19 @@ void SegmentCreation::request_copies() {
   if (pending_nodes_.empty()) {
     finish_creation();
   }
+}
+
+bool SegmentCreation::may_decline(NodeId node) const {
+  return !is_urgent_ && node != context_.self.node && declined_count_ < kMaxDeclinedCount &&
+         candidates_.size() > kMaxDeclinedCount &&
+         context_.is_preferred(candidates_[kMaxDeclinedCount]);
+}
+
+void SegmentCreation::defer_candidate(NodeId node) {
+  candidates_.insert(
+      std::ranges::find_if_not(candidates_,
+                               [this](NodeId other) { return context_.is_preferred(other); }),
+      node);
 }
 
 void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>& response) {
@@ -62,6 +77,10 @@ void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>
           is_urgent_ ? kUrgentGracePeriod : context_.config.slow_member_timeout,
           [this] { finish_creation(); });
     }
+  } else if (response.error().code == ErrorCode::kOverloaded &&
+             declined_count_ < kMaxDeclinedCount + context_.get_group_size()) {
+    ++declined_count_;
+    defer_candidate(node);
   } else {
     last_error_ = make_error(response.error().code, "node {}: {}", node, response.error().message);
     const bool was_preferred = context_.is_preferred(node);
@@ -70,10 +89,7 @@ void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>
       return finish_creation();
     }
     if (last_error_.code == ErrorCode::kDiskFull && was_preferred) {
-      candidates_.insert(
-          std::ranges::find_if_not(candidates_,
-                                   [this](NodeId other) { return context_.is_preferred(other); }),
-          node);
+      defer_candidate(node);
     }
   }
   request_copies();

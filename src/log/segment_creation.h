@@ -21,7 +21,10 @@ class SegmentCreation {
 
  private:
   void request_copies();
+  [[nodiscard]] bool may_decline(NodeId node) const;
   void handle_response(NodeId node, const Result<ReplicaResponse>& response);
+  // Tries `node` again after the remaining preferred candidates.
+  void defer_candidate(NodeId node);
   void finish_creation();
 
   LeaderContext& context_;
@@ -33,6 +36,7 @@ class SegmentCreation {
   OpenSegment segment_;
   std::deque<NodeId> candidates_;
   std::vector<NodeId> pending_nodes_;
+  std::size_t declined_count_ = 0;
   Error last_error_{ErrorCode::kUnavailable, "too few nodes"};
 };
 

@@ -23,6 +23,7 @@ constexpr std::uint64_t kMaxNarrowCutPackets = std::uint64_t{1} << 24;
 constexpr std::uint64_t kFullExchangeCostFactor = 8;
 // A shorter queue of evaluations is a burst that drains by itself.
 constexpr std::size_t kSaturatedQueueLength = 4;
+constexpr Duration kLookupLeadTime = std::chrono::milliseconds(10);
 
 // Requests share evaluations by rounding the ranking length up to a power of 10. Only an ad hoc cut
 // gets fewer than kStoredTopCount: it is rarely requested twice, and costs less that way.
@@ -242,17 +243,25 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
 
 Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions options,
                                                           Priority priority) {
-  // The lookup comes first because it detects an expired range at almost no cost.
-  CutSummary value;
-  TRAFMAT_CO_ASSIGN(value.windows, co_await look_up_windows(logs_, cut));
+  // The lookup starts first because it detects an expired range at almost no cost. A slow one
+  // overlaps with the evaluation.
+  const auto lookup = start_task(executor_, look_up_windows(logs_, cut));
+  co_await lookup.wait_for(kLookupLeadTime);
+  if (lookup.is_ready() && !lookup.get_value()) {
+    co_return lookup.get_value().error();
+  }
+  Result<Summary> summary = Summary();
   std::erase_if(cut, [](const FeedRange& entry) { return entry.range.empty(); });
   if (!cut.empty()) {
     evaluations_.Increment();
     evaluated_packets_.Increment(static_cast<double>(count_packets(cut)));
-    TRAFMAT_CO_ASSIGN(value.summary, co_await evaluator_.evaluate(cut, options, priority));
+    summary = co_await evaluator_.evaluate(cut, options, priority);
   } else if (options.count_unique_addresses) {
-    value.summary = {.unique_sources = 0, .unique_destinations = 0};
+    summary = Summary{.unique_sources = 0, .unique_destinations = 0};
   }
+  CutSummary value;
+  TRAFMAT_CO_ASSIGN(value.windows, co_await lookup.wait());
+  TRAFMAT_CO_ASSIGN(value.summary, std::move(summary));
   co_return std::make_shared<const CutSummary>(std::move(value));
 }
 

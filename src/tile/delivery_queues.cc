@@ -35,11 +35,12 @@ SharedBytes charge_bytes(MemoryBudget& budget, const SharedBytes& bytes) {
 }  // namespace
 
 DeliveryQueues::DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
-                               ClusterView& cluster)
+                               ClusterView& cluster, LoadShedder& shedder)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
       cluster_(cluster),
+      shedder_(shedder),
       relay_(config, executor_, cluster),
       sent_bytes_(context.metrics.get_counter("tile_sent_bytes_total",
                                               "Bytes of layers delivered to tile owners.")),
@@ -124,6 +125,9 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   if (!response.ok()) {
     co_return response.error();
   }
+  shedder_.record_delivery(
+      byte_count, Clock::now() - queue.request_time,
+      {response->message.delivery_seconds(), response->message.cpu_utilization()});
   queue.deliveries.erase(queue.deliveries.begin(), queue.deliveries.begin() + sent_count);
   queue.byte_count -= byte_count;
   sent_bytes_.Increment(static_cast<double>(byte_count));

@@ -11,6 +11,7 @@
 
 #include "cluster/cluster_view.h"
 #include "tile/delivery_relay.h"
+#include "tile/load_shedder.h"
 #include "tile/tile_config.h"
 
 namespace trafmat {
@@ -45,7 +46,7 @@ struct DeliveryBacklog {
 class DeliveryQueues {
  public:
   DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
-                 ClusterView& cluster);
+                 ClusterView& cluster, LoadShedder& shedder);
 
   void enqueue_delivery(NodeId owner, Delivery delivery);
 
@@ -71,6 +72,7 @@ class DeliveryQueues {
   const TileConfig& config_;
   const Executor executor_;
   ClusterView& cluster_;
+  LoadShedder& shedder_;
 
   DeliveryRelay relay_;
   std::map<NodeId, Queue> queues_;

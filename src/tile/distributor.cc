@@ -79,15 +79,15 @@ struct Distributor::Feed {
 };
 
 Distributor::Distributor(ServiceContext& context, const TileConfig& config, ClusterView& cluster,
-                         LogService& log, LayerStore& scan_cache)
+                         LogService& log, LayerStore& scan_cache, LoadShedder& shedder)
     : context_(context),
       config_(config),
       executor_(context.runtime.get_next_executor()),
       cluster_(cluster),
       scan_cache_(scan_cache),
       max_backlog_bytes_(get_memory_share(context.memory, config.delivery_memory_fraction)),
-      queues_(context, config, executor_, cluster),
-      delegation_(context, config, executor_, cluster, log,
+      queues_(context, config, executor_, cluster, shedder),
+      delegation_(context, config, executor_, cluster, log, shedder,
                   std::bind_front(&Distributor::distribute_delegated_window, this)),
       routing_(Routing::from_placement({})),
       job_bytes_(max_backlog_bytes_) {
@@ -169,7 +169,7 @@ void Distributor::add_part(const std::shared_ptr<Feed>& feed, WindowPart part) {
   PartSums earlier_parts = std::exchange(feed->open_window_parts, {});
   if (valid_end < feed->first_window_end) {
     window.encoded.set_value(make_error(ErrorCode::kNotFound, "it began in an earlier epoch"));
-  } else if (SplitDelegation::should_delegate(part)) {
+  } else if (delegation_.should_delegate(part)) {
     window.encoded =
         start_task(executor_, delegate_or_encode_window(feed->id, feed->epoch, std::move(part)));
   } else {
@@ -255,7 +255,8 @@ Task<> Distributor::enqueue_windows(std::shared_ptr<Feed> feed) {
       spdlog::debug("feed={} does not deliver the window at valid_end={}: {}", feed->id,
                     pending.valid_end, window.error().message);
     }
-    if (!window.ok() || window->routing != routing_) {
+    if (!window.ok() ||
+        (window->routing != routing_ && window->routing->owners != routing_->owners)) {
       announce_position(*feed);
     }
   }

@@ -24,7 +24,7 @@ class Distributor {
  public:
   // Sums of many small frames also go to `scan_cache`, so that scans need not read them again.
   Distributor(ServiceContext& context, const TileConfig& config, ClusterView& cluster,
-              LogService& log, LayerStore& scan_cache);
+              LogService& log, LayerStore& scan_cache, LoadShedder& shedder);
 
   void start();
 

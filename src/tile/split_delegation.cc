@@ -11,25 +11,26 @@ constexpr std::size_t kMinBytesPerPacket = 2;
 constexpr std::size_t kMinFrameBytes = std::size_t{64} << 10;
 
 bool is_dense(OffsetRange range, std::size_t byte_count) {
-  return !range.empty() && byte_count >= kMinFrameBytes &&
-         byte_count >= kMinBytesPerPacket * range.size();
+  return byte_count >= kMinBytesPerPacket * range.size();
 }
 
 }  // namespace
 
 SplitDelegation::SplitDelegation(ServiceContext& context, const TileConfig& config,
                                  Executor executor, ClusterView& cluster, LogService& log,
-                                 WindowHandler distribute_window)
+                                 LoadShedder& shedder, WindowHandler distribute_window)
     : memory_(context.memory),
       config_(config),
       executor_(std::move(executor)),
       cluster_(cluster),
       log_(log),
+      shedder_(shedder),
       distribute_window_(std::move(distribute_window)),
       split_windows_(context.metrics.get_counter(
           "tile_delegated_windows_total", "Windows that this node split for a feed's leader.")) {
   log.add_append_listener([this](LogId feed, Epoch epoch, const LogRecord& record) {
-    if (feed != kPublisherLog && is_dense(record.metadata.valid, record.payload.size()) &&
+    if (feed != kPublisherLog && !record.metadata.valid.empty() &&
+        record.payload.size() >= kMinFrameBytes &&
         cluster_.get_placement()->get_log_leader(feed) != cluster_.get_node_id()) {
       asio::post(executor_, [=, this, range = record.metadata.valid, bytes = record.payload] {
         store_frame(feed, epoch, range, bytes);
@@ -43,7 +44,8 @@ SplitDelegation::SplitDelegation(ServiceContext& context, const TileConfig& conf
 }
 
 bool SplitDelegation::should_delegate(const WindowPart& part) {
-  return part.range.size() == get_window_size(kSplitLevel) && is_dense(part.range, part.byte_count);
+  return part.range.size() == get_window_size(kSplitLevel) &&
+         (is_dense(part.range, part.byte_count) || shedder_.should_shed());
 }
 
 Task<bool> SplitDelegation::delegate_window(FeedId feed, Epoch epoch, OffsetRange window) {
@@ -73,7 +75,9 @@ Task<bool> SplitDelegation::delegate_window(FeedId feed, Epoch epoch, OffsetRang
 void SplitDelegation::store_frame(FeedId feed, Epoch epoch, OffsetRange range,
                                   const SharedBytes& bytes) {
   const std::tuple key(feed, epoch, range.end);
-  if (frames_.contains(key) ||
+  const bool may_be_requested =
+      is_dense(range, bytes.size()) || Clock::now() < request_expiry_times_[feed];
+  if (!may_be_requested || frames_.contains(key) ||
       frame_bytes_ + bytes.size() > get_memory_share(memory_, config_.delivery_memory_fraction)) {
     return;
   }
@@ -98,6 +102,10 @@ Task<> SplitDelegation::expire_frames() {
 
 Task<RpcResult<wire::TileSplitResponse>> SplitDelegation::handle_split(
     wire::TileSplitRequest request) {
+  if (shedder_.should_shed()) {
+    co_return make_error(ErrorCode::kOverloaded, "this node is busier than its peers");
+  }
+  request_expiry_times_[request.feed()] = Clock::now() + config_.follower_frame_timeout;
   WindowPart window{.range = get_window_range(kSplitLevel, request.index())};
   for (std::uint64_t offset = window.range.begin; offset < window.range.end;) {
     const auto entry = frames_.upper_bound({request.feed(), request.epoch(), offset});

@@ -40,7 +40,7 @@ Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
 
 TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
                      ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
-                     Compactor& compactor, LayerLoader& loader)
+                     Compactor& compactor, LayerLoader& loader, const LoadShedder& shedder)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
@@ -49,6 +49,7 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
       deliveries_(deliveries),
       compactor_(compactor),
       loader_(loader),
+      shedder_(shedder),
       received_links_(context.metrics.get_counter(
           "tile_received_links_total", "Links that this node received from feed leaders.")) {
   cluster.get_rpc_server().register_handler(kTileDeliveryMethod, executor_,
@@ -109,6 +110,9 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
   // A late response slows the leader while this node is short of memory.
   co_await compactor_.wait_for_spills(response_deadline);
   wire::TileDeliveryResponse response;
+  const NodePressure pressure = shedder_.get_pressure();
+  response.set_delivery_seconds(pressure.delivery_seconds);
+  response.set_cpu_utilization(pressure.cpu_utilization);
   response.set_is_rebuilding(is_rebuilding_);
   co_return response;
 }

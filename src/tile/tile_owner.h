@@ -10,6 +10,7 @@
 #include "common/notifier.h"
 #include "tile/compactor.h"
 #include "tile/layer_loader.h"
+#include "tile/load_shedder.h"
 #include "tile/repartitioner.h"
 #include "tile/tile_protocol.h"
 
@@ -21,7 +22,7 @@ class TileOwner {
  public:
   TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
             ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
-            Compactor& compactor, LayerLoader& loader);
+            Compactor& compactor, LayerLoader& loader, const LoadShedder& shedder);
 
   void apply_placement(const Placement& placement);
 
@@ -59,6 +60,7 @@ class TileOwner {
   DeliveryCache& deliveries_;
   Compactor& compactor_;
   LayerLoader& loader_;
+  const LoadShedder& shedder_;
   Repartitioner repartitioner_{context_, config_, executor_, store_, compactor_};
 
   std::map<FeedId, std::uint64_t> delivered_ends_;

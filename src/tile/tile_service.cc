@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "common/cpu_time.h"
 #include "tile/distributor.h"
 #include "tile/handoff_server.h"
 #include "tile/log_scanner.h"
@@ -49,7 +50,7 @@ struct TileService::Components {
         store(context.memory, {.cascade_levels = config.cascade_levels,
                                .limit_bytes = get_store_limit_bytes(config, context.memory),
                                .cache_timeout = config.layer_cache_timeout}),
-        distributor(context, config, cluster, log, scan_cache),
+        distributor(context, config, cluster, log, scan_cache, shedder),
         scanner(context, config, cluster.get_rpc_server(), log, scan_cache, rebuild_cache),
         handoff_server(context, config, cluster.get_rpc_server(), store, deliveries),
         scan_client(context.workers, config, cluster, log, moves),
@@ -57,7 +58,9 @@ struct TileService::Components {
         handoff_client(context, config, cluster, moves, compactor),
         preparer(executor, cluster, store, handoff_client),
         loader(context, config, store, tails, deliveries, compactor, handoff_client, scan_client),
-        owner(context, config, executor, cluster, store, deliveries, compactor, loader) {}
+        owner(context, config, executor, cluster, store, deliveries, compactor, loader, shedder) {
+    log.set_copy_policy([this] { return shedder.should_shed(); });
+  }
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
@@ -77,8 +80,13 @@ struct TileService::Components {
         context.metrics.get_gauge("tile_spilled_bytes", "Size of this node's spill files.");
     prometheus::Gauge& delivery_lag = context.metrics.get_gauge(
         "tile_delivery_lag_seconds", "Age of the oldest window not yet at a responsive owner.");
-    while (true) {
+    prometheus::Gauge& shed_share = context.metrics.get_gauge(
+        "tile_shed_share", "Share of its copies and splits that this node leaves to others.");
+    for (MachineCpuTime cpu_time;;) {
       co_await sleep_for(kMaintenanceInterval);
+      const MachineCpuTime earlier_time = std::exchange(cpu_time, read_machine_cpu_time());
+      shedder.update_share(cpu_time.compute_utilization(earlier_time));
+      shed_share.Set(shedder.get_share());
       if (owner.is_rebuilding()) {
         moves.extend_period(Clock::now());
       }
@@ -105,6 +113,7 @@ struct TileService::Components {
   LayerStore tails;
   DeliveryCache deliveries;
   LayerStore store;
+  LoadShedder shedder;
   Distributor distributor;
   LogScanner scanner;
   HandoffServer handoff_server;

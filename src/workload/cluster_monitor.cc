@@ -2,7 +2,7 @@
 
 #include <boost/json/parse.hpp>
 
-#include "workload/cpu_time.h"
+#include "common/cpu_time.h"
 
 namespace trafmat {
 
@@ -22,7 +22,7 @@ Task<> ClusterMonitor::sample_status() {
   const json::value status = json::parse(*body);
   wire::ClusterSample& sample = *state_.measurements.add_samples();
   sample.set_time(state_.clock.get_time());
-  sample.set_machine_cpu_seconds(read_machine_cpu_seconds());
+  sample.set_machine_cpu_seconds(read_machine_cpu_time().busy_seconds);
   for (const json::value& node : status.at("nodes").as_array()) {
     for (const auto& [key, value] : node.as_object()) {
       if (value.is_number() && node.as_object().contains("cpu_seconds")) {

@@ -2,9 +2,9 @@
 
 #include <thread>
 
+#include "common/cpu_time.h"
 #include "common/runtime.h"
 #include "workload/cluster_monitor.h"
-#include "workload/cpu_time.h"
 #include "workload/seal_probes.h"
 #include "workload/simulated_analysts.h"
 

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "client/collector_client.h"
+#include "common/cpu_time.h"
 #include "common/process.h"
-#include "workload/cpu_time.h"
 #include "workload/feed_schedule.h"
 #include "workload/http_feed_writer.h"
 #include "workload/run_clock.h"

@@ -7,6 +7,8 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("TRAFMAT_BINARY", str(SOURCE_DIRECTORY / "build" / "trafmat"))
 # Ends a hung test; no test depends on finishing sooner.
 TIMEOUT_SECONDS = 240
+# Below the ports that `trafmat up --base-port 0` and the kernel select; one range per test worker.
+BASE_PORT = 4000 + 120 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 
 
 def run_trafmat(*arguments, check=True, **options):

@@ -1,7 +1,6 @@
 import contextlib
 import ipaddress
 import json
-import os
 import shutil
 import socket
 import ssl
@@ -10,11 +9,9 @@ import subprocess
 import numpy as np
 import pytest
 from harness.api import Api
-from harness.processes import run_trafmat, start_trafmat, wait_until
+from harness.processes import BASE_PORT, run_trafmat, start_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 
-# Below the ports that `trafmat up --base-port 0` and the kernel select; one range per test worker.
-BASE_PORT = 4000 + 120 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 BATCH_TARGET = "/v1/feeds/1/batches?first_sequence=0"
 
 

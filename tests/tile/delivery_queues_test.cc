@@ -19,7 +19,7 @@ struct ScriptedOwner {
 
   explicit ScriptedOwner(TestNode& node)
       : executor(node.context.runtime.get_next_executor()),
-        queues(node.context, config, executor, node.view) {
+        queues(node.context, config, executor, node.view, shedder) {
     node.server.register_handler(kTileDeliveryMethod, executor,
                                  [this](const RpcRequest<wire::TileDeliveryRequest>& request) {
                                    calls.push_back({request.message});
@@ -31,6 +31,7 @@ struct ScriptedOwner {
   const TileConfig config{.delivery_memory_fraction = 1.0 / 1024,
                           .owner_response_timeout = std::chrono::hours(1)};
   const Executor executor;
+  LoadShedder shedder;
   DeliveryQueues queues;
   std::deque<Call> calls;
 };
