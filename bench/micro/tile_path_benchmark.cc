@@ -158,7 +158,7 @@ const std::vector<std::int64_t> kProfiles = {static_cast<int>(TrafficProfile::kB
                                              static_cast<int>(TrafficProfile::kScan)};
 
 BENCHMARK(decode_window)->ArgsProduct({kProfiles});
-BENCHMARK(split_window)->ArgsProduct({kProfiles, {kOwnerCount, 64, 400}});
+BENCHMARK(split_window)->ArgsProduct({kProfiles, {kOwnerCount, 16, 30, 64, 400}});
 BENCHMARK(filter_window)->ArgsProduct({kProfiles, {kOwnerCount, 400}});
 BENCHMARK(decode_window_tiles)->ArgsProduct({kProfiles, {6, 30}});
 BENCHMARK(encode_part)->ArgsProduct({kProfiles});

@@ -17,6 +17,8 @@ constexpr std::size_t kQueryJobsPerTurn = 4;
 // Event loops then preempt jobs, so that messages do not wait for a core (journal/scale-out.md).
 constexpr int kNiceIncrement = 7;
 
+bool is_background(Priority priority) { return priority == Priority::kBackgroundQuery; }
+
 std::size_t get_queue_index(Priority priority) {
   return static_cast<std::size_t>(std::min(priority, Priority::kUrgentQuery));
 }
@@ -44,7 +46,8 @@ struct WorkerPool::JobGroup {
   std::optional<Future<bool>> completion;
 };
 
-WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name) {
+WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name)
+    : max_background_count_(static_cast<std::ptrdiff_t>(thread_count + 1) / 2) {
   TRAFMAT_CHECK(thread_count > 0);
   for (std::size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this] { run_worker(); });
@@ -61,16 +64,17 @@ Duration WorkerPool::get_cpu_time(Priority priority) const {
 
 Duration WorkerPool::get_busy_time() {
   const std::lock_guard lock(mutex_);
-  count_jobs(0);
+  count_jobs(Priority::kIngest, 0);
   return busy_time_;
 }
 
-void WorkerPool::count_jobs(std::ptrdiff_t change) {
+void WorkerPool::count_jobs(Priority priority, std::ptrdiff_t change) {
   const TimePoint now = Clock::now();
   const std::ptrdiff_t thread_count = std::ssize(threads_);
+  const std::ptrdiff_t runnable_count = unfinished_foreground_count_ + std::min(unfinished_background_count_, max_background_count_);
   busy_time_ += (now - std::exchange(count_time_, now)) *
-                std::min(unfinished_job_count_, thread_count) / thread_count;
-  unfinished_job_count_ += change;
+                std::min(runnable_count, thread_count) / thread_count;
+  (is_background(priority) ? unfinished_background_count_ : unfinished_foreground_count_) += change;
 }
 
 void WorkerPool::post(Priority priority, std::function<void()> job) {
@@ -112,7 +116,7 @@ void WorkerPool::enqueue_group(std::shared_ptr<JobGroup> group) {
     if (stopped_) {
       return;
     }
-    count_jobs(static_cast<std::ptrdiff_t>(group->job_count));
+    count_jobs(group->priority, static_cast<std::ptrdiff_t>(group->job_count));
     queues_[get_queue_index(group->priority)].push_back(std::move(group));
   }
   for (std::size_t index = 0; index < wake_count; ++index) {
@@ -120,13 +124,18 @@ void WorkerPool::enqueue_group(std::shared_ptr<JobGroup> group) {
   }
 }
 
+bool WorkerPool::can_start_job(const JobGroup& group) const {
+  return !is_background(group.priority) || running_background_count_ < max_background_count_;
+}
+
 std::pair<std::shared_ptr<WorkerPool::JobGroup>, std::size_t> WorkerPool::take_job(
     GroupQueue& queue) {
   const bool is_turn = &queue != &queues_.back() || ++query_job_count_ % kQueryJobsPerTurn == 0;
-  const auto get_rank = [](const std::shared_ptr<JobGroup>& group) {
-    return std::pair(group->priority, group->job_count - group->next_index);
+  const auto get_rank = [&](const std::shared_ptr<JobGroup>& group) {
+    const std::pair urgency(group->priority, group->job_count - group->next_index);
+    return std::pair(!can_start_job(*group), is_turn ? std::nullopt : std::optional(urgency));
   };
-  const auto chosen = is_turn ? queue.begin() : std::ranges::min_element(queue, {}, get_rank);
+  const auto chosen = std::ranges::min_element(queue, {}, get_rank);
   std::shared_ptr<JobGroup> group = std::move(*chosen);
   queue.erase(chosen);
   const std::size_t index = group->next_index++;
@@ -141,12 +150,15 @@ void WorkerPool::run_worker() {
   Duration accounted_time{};
   std::unique_lock lock(mutex_);
   while (!stopped_) {
-    auto* queue = std::ranges::find_if(queues_, [](const auto& groups) { return !groups.empty(); });
+    auto* queue = std::ranges::find_if(queues_, [this](const GroupQueue& groups) {
+ return std::ranges::any_of(groups, [this](const auto& group) { return can_start_job(*group); }); });
     if (queue == queues_.end()) {
       work_available_.wait(lock);
       continue;
     }
     auto [group, index] = take_job(*queue);
+    const Priority priority = group->priority;
+    running_background_count_ += is_background(priority) ? 1 : 0;
     lock.unlock();
     group->function(index);
     if (--group->unfinished_count == 0 && group->completion) {
@@ -155,7 +167,8 @@ void WorkerPool::run_worker() {
     group.reset();
     const Duration cpu_time = get_thread_cpu_time();
     lock.lock();
-    count_jobs(-1);
+    running_background_count_ -= is_background(priority) ? 1 : 0;
+    count_jobs(priority, -1);
     cpu_times_[queue - queues_.begin()] += cpu_time - std::exchange(accounted_time, cpu_time);
   }
 }

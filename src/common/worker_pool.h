@@ -32,7 +32,8 @@ enum class Priority : std::uint8_t {
 // kIngest, kSeal and the query priorities have one queue each, served in that order. Calls in one
 // queue take turns. Between two turns of the query queue, a few jobs go to the call with the most
 // urgent priority and then the fewest remaining jobs, so short queries finish first and none
-// starves.
+// starves. Background queries occupy at most half of the threads, so that a burst of them leaves
+// processors for messages and for other jobs.
 class WorkerPool {
  public:
   explicit WorkerPool(std::size_t thread_count, const char* thread_name = "worker");
@@ -74,10 +75,12 @@ class WorkerPool {
   using GroupQueue = std::deque<std::shared_ptr<JobGroup>>;
 
   void enqueue_group(std::shared_ptr<JobGroup> group);
-  // Returns the group and index of the next job of a non-empty queue. Requires mutex_.
+  // The next three functions require mutex_.
+  [[nodiscard]] bool can_start_job(const JobGroup& group) const;
+  // Returns the group and index of the next job of a queue in which one can start.
   std::pair<std::shared_ptr<JobGroup>, std::size_t> take_job(GroupQueue& queue);
-  // Advances busy_time_, then adds `change` to unfinished_job_count_. Requires mutex_.
-  void count_jobs(std::ptrdiff_t change);
+  // Advances busy_time_, then adds `change` to the unfinished jobs of `priority`.
+  void count_jobs(Priority priority, std::ptrdiff_t change);
   void run_worker();
 
   mutable std::mutex mutex_;
@@ -85,7 +88,10 @@ class WorkerPool {
   std::array<GroupQueue, 3> queues_;
   std::size_t query_job_count_ = 0;
   std::array<Duration, 3> cpu_times_{};
-  std::ptrdiff_t unfinished_job_count_ = 0;
+  std::ptrdiff_t unfinished_foreground_count_ = 0;
+  std::ptrdiff_t unfinished_background_count_ = 0;
+  std::ptrdiff_t running_background_count_ = 0;
+  std::ptrdiff_t max_background_count_;
   Duration busy_time_{};  // Up to count_time_.
   TimePoint count_time_;
   bool stopped_ = false;

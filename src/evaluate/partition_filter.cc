@@ -27,23 +27,8 @@ constexpr int kCacheSizeBits = 18;
 // If only addresses below this one can win a tie, keeping them is cheaper than keeping all ties.
 constexpr std::uint32_t kMaxTieAddress = 1U << 28;
 
-constexpr std::size_t kBatchSize = 1024;
-using BatchArray = std::array<std::uint32_t, kBatchSize + kLinkPadding>;
-
-// Calls visit(entries, size) for aligned copies of up to kBatchSize entries.
-template <typename Visitor>
-HWY_INLINE void visit_batches(const EntryBlocks<NarrowEntry>& blocks, Visitor visit) {
-  HWY_ALIGN BatchArray entries = {};
-  for (std::size_t index = 0; index < blocks.payloads.size(); ++index) {
-    blocks.prefetch_after(index);
-    for (ByteSpan rest = blocks.payloads[index]; !rest.empty();) {
-      const ByteSpan part = rest.first(std::min(rest.size(), kBatchSize * sizeof(entries[0])));
-      std::ranges::copy(part, reinterpret_cast<std::uint8_t*>(entries.data()));
-      visit(entries, part.size() / sizeof(entries[0]));
-      rest = rest.subspan(part.size());
-    }
-  }
-}
+constexpr int kBatchSize = 128;
+using BatchArray = std::array<std::uint32_t, kBatchSize>;
 
 HWY_INLINE void add_score(std::uint8_t& sum, std::uint8_t score) {
   if (__builtin_add_overflow(sum, score, &sum)) [[unlikely]] {
@@ -53,26 +38,47 @@ HWY_INLINE void add_score(std::uint8_t& sum, std::uint8_t score) {
 
 class BucketScores {
  public:
-  BucketScores(const TotalsPartition& partition, const AxisRanker& ranker)
+  // Copies the narrow entries to `entries`, so that their scattered blocks are read only once.
+  BucketScores(const TotalsPartition& partition, const AxisRanker& ranker, std::uint32_t* entries)
       : first_hash_(partition.first_hash),
         packet_score_(apply_threshold(ranker.by_packets.get_threshold())),
         link_score_(apply_threshold(ranker.by_degree.get_threshold())),
         shift_(kHashRemainderBits - choose_bucket_bits(partition.get_entry_count())),
         scores_((std::size_t{1} << (kHashRemainderBits - shift_)) + sizeof(std::uint32_t)) {
-    visit_batches(partition.narrow, [this](const BatchArray& entries, std::size_t size)
-                                        HWY_ATTR { add_scores(entries, size); });
+    std::uint32_t* entries_end = entries;
+    for (std::size_t index = 0; index < partition.narrow.payloads.size(); ++index) {
+      const ByteSpan payload = partition.narrow.payloads[index];
+      partition.narrow.prefetch_after(index);
+      std::ranges::copy(payload, reinterpret_cast<std::uint8_t*>(entries_end));
+      for (entries_end += payload.size() / sizeof(*entries); entries_end - entries >= kBatchSize;
+           entries += kBatchSize) {
+        add_scores(entries, kBatchSize);
+      }
+    }
+    add_scores(entries, entries_end - entries);
     partition.wide.visit_entries([this](std::uint64_t entry) HWY_ATTR {
       add_score(scores_[WideEntry::get_remainder(entry) >> shift_],
                 compute_score(WideEntry::get_totals(entry)));
     });
   }
 
-  // These two return the end of the copies. `output` must have padded space for all of `blocks`.
+  // These two return the end of the copies.
 
-  std::uint32_t* copy_contenders(const EntryBlocks<NarrowEntry>& blocks,
+  std::uint32_t* copy_contenders(const std::uint32_t* entries, std::size_t size,
                                  std::uint32_t* output) const {
-    visit_batches(blocks, [&](const BatchArray& entries, std::size_t size)
-                              HWY_ATTR { output = copy_contenders(entries, size, output); });
+    const auto* const sums = reinterpret_cast<const std::uint32_t*>(scores_.data());
+    visit_vectors(size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
+      const Words entry = hn::LoadU(kTag, &entries[index]);
+      const Words remainder = hn::ShiftRight<NarrowEntry::kTotalsBits>(entry);
+      const auto bucket =
+          hn::BitCast(hn::RebindToSigned<WordTag>(), hn::ShiftRightSame(remainder, shift_));
+      const Words sum = hn::And(hn::GatherOffset(kTag, sums, bucket), hn::Set(kTag, UINT8_MAX));
+      const Words address = hn::Mul(hn::Or(remainder, hn::Set(kTag, first_hash_)),
+                                    hn::Set(kTag, invert_address_hash(1)));
+      const WordMask is_contender = hn::Or(hn::Eq(sum, hn::Set(kTag, kFullScore)),
+                                           hn::Lt(address, hn::Set(kTag, tie_address_end_)));
+      append_selected(entry, hn::And(in_range, is_contender), output);
+    });
     return output;
   }
 
@@ -112,12 +118,12 @@ class BucketScores {
     return std::min<std::uint64_t>((score >> kScoreFractionBits) + 1, kFullScore);
   }
 
-  void add_scores(const BatchArray& entries, std::size_t size) {
+  void add_scores(const std::uint32_t* entries, std::size_t size) {
     constexpr AddressTotals kMasks = NarrowEntry::kMaxTotals;
     HWY_ALIGN BatchArray buckets;
     HWY_ALIGN BatchArray scores;
     for (std::size_t index = 0; index < size; index += hn::Lanes(kTag)) {
-      const Words entry = hn::Load(kTag, &entries[index]);
+      const Words entry = hn::LoadU(kTag, &entries[index]);
       const Words packets = hn::And(hn::ShiftRight<std::bit_width(kMasks.degree)>(entry),
                                     hn::Set(kTag, kMasks.packets));
       const Words degree = hn::And(entry, hn::Set(kTag, kMasks.degree));
@@ -135,24 +141,6 @@ class BucketScores {
     }
   }
 
-  std::uint32_t* copy_contenders(const BatchArray& entries, std::size_t size,
-                                 std::uint32_t* output) const {
-    const auto* const sums = reinterpret_cast<const std::uint32_t*>(scores_.data());
-    visit_vectors(size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
-      const Words entry = hn::Load(kTag, &entries[index]);
-      const Words remainder = hn::ShiftRight<NarrowEntry::kTotalsBits>(entry);
-      const auto bucket =
-          hn::BitCast(hn::RebindToSigned<WordTag>(), hn::ShiftRightSame(remainder, shift_));
-      const Words sum = hn::And(hn::GatherOffset(kTag, sums, bucket), hn::Set(kTag, UINT8_MAX));
-      const Words address = hn::Mul(hn::Or(remainder, hn::Set(kTag, first_hash_)),
-                                    hn::Set(kTag, invert_address_hash(1)));
-      const WordMask is_contender = hn::Or(hn::Eq(sum, hn::Set(kTag, kFullScore)),
-                                           hn::Lt(address, hn::Set(kTag, tie_address_end_)));
-      append_selected(entry, hn::And(in_range, is_contender), output);
-    });
-    return output;
-  }
-
   AddressHash first_hash_;
   std::uint32_t tie_address_end_ = 0;  // Lower addresses are kept whatever their scores.
   std::uint32_t packet_score_;
@@ -163,15 +151,16 @@ class BucketScores {
 
 TotalsPartition filter_partition_kernel(const TotalsPartition& partition, const AxisRanker& ranker,
                                         std::uint32_t* output) {
-  const BucketScores scores(partition, ranker);
-  TotalsPartition contenders{partition.first_hash};
-  const auto filter_blocks = [&](const auto& input, auto& blocks) HWY_ATTR {
-    const auto* const begin = reinterpret_cast<const std::uint8_t*>(output);
-    output = scores.copy_contenders(input, output);
-    blocks.add_payload({begin, reinterpret_cast<const std::uint8_t*>(output)});
+  const BucketScores scores(partition, ranker, output);
+  std::uint32_t* const narrow_end =
+      scores.copy_contenders(output, partition.narrow.entry_count, output);
+  const std::uint32_t* const wide_end = scores.copy_contenders(partition.wide, narrow_end);
+  const auto get_bytes = [](const std::uint32_t* begin, const std::uint32_t* end) {
+    return ByteSpan(reinterpret_cast<const std::uint8_t*>(begin), (end - begin) * sizeof(*begin));
   };
-  filter_blocks(partition.narrow, contenders.narrow);
-  filter_blocks(partition.wide, contenders.wide);
+  TotalsPartition contenders{partition.first_hash};
+  contenders.narrow.add_payload(get_bytes(output, narrow_end));
+  contenders.wide.add_payload(get_bytes(narrow_end, wide_end));
   return contenders;
 }
 

@@ -7,26 +7,38 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "block/vector_ops-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
+// Appends the values that the low bits of `bits` select from one vector.
+template <typename Tag, typename Value>
+HWY_INLINE void append_vector(Tag d, const Value* values, std::uint64_t bits, Value*& output) {
+  bits &= (1U << hn::Lanes(d)) - 1;
+  const auto* const bytes = reinterpret_cast<const std::uint8_t*>(&bits);
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  hn::StoreU(compress_lanes(hn::LoadU(d, values), hn::LoadMaskBits(d, bytes)), d, output);
+#else
+  hn::StoreU(hn::CompressBits(hn::LoadU(d, values), bytes), d, output);
+#endif
+  output += std::popcount(bits);
+}
 
 // Handles the links of one bitmap word. `bits` is 0 from links.size on.
 HWY_INLINE std::size_t compress_word(LinkSpan links, std::uint64_t bits, MutableLinkSpan output) {
-  constexpr hn::CappedTag<LinkKey, 8> kKeyTag;
-  constexpr hn::Rebind<std::uint32_t, decltype(kKeyTag)> kCountTag;
-  constexpr std::size_t kLaneCount = hn::MaxLanes(kKeyTag);
-  std::size_t link_count = 0;
-  for (std::size_t index = 0; index < links.size; index += kLaneCount, bits >>= kLaneCount) {
-    const std::uint8_t lane_bits[8] = {static_cast<std::uint8_t>(bits & ((1U << kLaneCount) - 1))};
-    const auto keys = hn::CompressBits(hn::LoadU(kKeyTag, links.keys + index), lane_bits);
-    const auto counts = hn::CompressBits(
-        hn::PromoteTo(kKeyTag, hn::LoadU(kCountTag, links.counts + index)), lane_bits);
-    hn::StoreU(keys, kKeyTag, output.keys + link_count);
-    hn::StoreU(hn::TruncateTo(kCountTag, counts), kCountTag, output.counts + link_count);
-    link_count += std::popcount(lane_bits[0]);
+  // The output is usually a new layer, which is in no cache.
+  constexpr std::size_t kPrefetchDistance = 512;
+  const std::size_t link_count = std::popcount(bits);
+  for (std::size_t index = 0; index < links.size;
+       index += hn::Lanes(WordTag()), bits >>= hn::Lanes(WordTag())) {
+    __builtin_prefetch(output.counts + kPrefetchDistance, 0, 2);
+    append_vector(WordTag(), links.counts + index, bits, output.counts);
+    for (std::size_t lane = 0; lane < hn::Lanes(WordTag()); lane += hn::Lanes(KeyTag())) {
+      __builtin_prefetch(output.keys + kPrefetchDistance, 0, 2);
+      append_vector(KeyTag(), links.keys + index + lane, bits >> lane, output.keys);
+    }
   }
   return link_count;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <numeric>
 #include <utility>
 
@@ -18,31 +19,42 @@ namespace {
 constexpr std::size_t kBlockSize = PackedLinks::kBlockLinkCount;
 using BlockValues = std::array<std::uint32_t, kBlockSize>;
 
-// Writes `field_bits` bits of each of `fields`, which is at most 56 or is 64. Overwrites up to 8
-// further bytes.
-template <typename Fields>
-void write_fields(const Fields& fields, unsigned field_bits, std::uint8_t* HWY_RESTRICT output) {
+// Writes `bits` bits, at most 56, of each of `fields`. Overwrites up to 8 further bytes.
+template <typename Field, std::size_t kSize>
+void write_fields(const std::array<Field, kSize>& fields, unsigned bits,
+                  std::uint8_t* HWY_RESTRICT output) {
+  // The loop below is serial, so narrow fields are first joined in pairs.
+  if constexpr (kSize > kBlockSize / 8) {
+    if (bits <= 28) {
+      std::array<std::uint64_t, kSize / 2> pairs;
+      for (std::size_t index = 0; index < pairs.size(); ++index) {
+        pairs[index] = fields[2 * index] | std::uint64_t{fields[2 * index + 1]} << bits;
+      }
+      write_fields(pairs, 2 * bits, output);
+      return;
+    }
+  }
   std::uint64_t word = 0;
   unsigned bit = 0;
   for (const std::uint64_t field : fields) {
     word |= field << bit % 8;
     store_unaligned(output + bit / 8, word);
-    word = field_bits == 64 ? 0 : word >> ((bit % 8 + field_bits) & ~7U);
-    bit += field_bits;
+    word >>= (bit % 8 + bits) & ~7U;
+    bit += bits;
   }
 }
 
 // Returns the width of the column, and advances `output` past it.
 std::uint8_t write_column(const BlockValues& values, std::uint8_t*& output) {
-  const unsigned bits = std::bit_width(std::reduce(values.begin(), values.end(), 0U, std::bit_or()));
-  if (bits > 28 && bits < 32) {
-    write_fields(values, bits, output);
+  std::uint32_t used_bits = 0;
+  for (const std::uint32_t value : values) {
+    used_bits |= value;
+  }
+  const unsigned bits = std::bit_width(used_bits);
+  if (bits == 32) {
+    std::memcpy(output, values.data(), sizeof(values));
   } else if (bits > 0) {
-    std::array<std::uint64_t, kBlockSize / 2> pairs;
-    for (std::size_t index = 0; index < pairs.size(); ++index) {
-      pairs[index] = values[2 * index] | std::uint64_t{values[2 * index + 1]} << bits;
-    }
-    write_fields(pairs, 2 * bits, output);
+    write_fields(values, bits, output);
   }
   output += bits * kBlockSize / 8;
   return bits;

@@ -1,7 +1,7 @@
 #include "matrix/tile_split.h"
 
 #include <algorithm>
-#include <numeric>
+#include <utility>
 
 #include "common/bytes.h"
 #include "common/check.h"
@@ -12,45 +12,13 @@ namespace {
 
 using PartTable = std::array<std::uint16_t, kTileCount>;
 
-// Up to this many parts, a SIMD pass per part is faster than one scalar scatter.
-constexpr std::size_t kMaxCompressedPartCount = 16;
 // Up to this many tiles, copying their links singly is faster than a SIMD pass.
 constexpr std::size_t kMaxSparseTileCount = kTileCount / 5;
-
-// Calls `visit` with consecutive spans of at most `max_size` links.
-template <typename Visit>
-void for_each_batch(const Layer& layer, std::size_t max_size, Visit visit) {
-  for (const LayerChunk& chunk : layer.get_chunks()) {
-    const LinkSpan links = chunk.links;
-    for (std::size_t begin = 0; begin < links.size; begin += max_size) {
-      visit(links.subspan(begin, std::min(max_size, links.size - begin)));
-    }
-  }
-}
 
 // Slightly overestimates how many of `link_count` links are in `tile_count` tiles.
 std::size_t estimate_link_count(std::size_t link_count, std::size_t tile_count) {
   const std::size_t mean = link_count * tile_count / kTileCount;
   return mean + mean / 16 + 64;
-}
-
-void compress_parts(const Layer& layer, const PartTable& part_by_tile,
-                    std::span<LayerBuilder> builders) {
-  constexpr std::size_t kBatchSize = 1024;
-  std::array<std::uint8_t, kBatchSize + kBitmapWordBits> labels;
-  std::array<std::uint64_t, kBatchSize / kBitmapWordBits> bitmap;
-  for_each_batch(layer, kBatchSize, [&](LinkSpan links) {
-    for (std::size_t index = 0; index < links.size; ++index) {
-      labels[index] = part_by_tile[get_tile(links.keys[index])];
-    }
-    std::fill_n(&labels[links.size], kBitmapWordBits, builders.size());
-    const std::size_t word_count = round_up(links.size, kBitmapWordBits) / kBitmapWordBits;
-    for (std::size_t part = 0; part < builders.size(); ++part) {
-      const std::size_t link_count = match_labels(labels.data(), word_count, part, bitmap.data());
-      LayerBuilder& builder = builders[part];
-      builder.commit_links(compress_links(links, bitmap.data(), builder.reserve_links(link_count)));
-    }
-  });
 }
 
 // As compress_links, in time proportional to the set bits.
@@ -65,56 +33,58 @@ void copy_sparse_links(LinkSpan links, std::span<const std::uint64_t> bitmap,
   }
 }
 
-void gather_links(LinkSpan links, std::span<const std::uint16_t> indices, LayerBuilder& builder) {
-  MutableLinkSpan output = builder.reserve_links(indices.size());
-  for (const std::size_t index : indices) {
-    *output.keys++ = links.keys[index];
-    *output.counts++ = links.counts[index];
+// Collects the links of each part in the cache, and appends them to its builder in runs.
+class PartBuffers {
+ public:
+  explicit PartBuffers(std::span<LayerBuilder> builders) : builders_(builders) {
+    for (std::uint32_t part = 0; part < cursors_.size(); ++part) {
+      cursors_[part] = {part * capacity_, (part + 1) * capacity_};
+    }
   }
-  builder.commit_links(indices.size());
-}
 
-// Sorts each cache-sized batch by part with a counting sort of its indices. Parts are loaded in
-// groups, so that few store addresses wait for a load.
-void scatter_parts(const Layer& layer, const PartTable& part_by_tile,
-                   std::span<LayerBuilder> builders) {
-  constexpr std::size_t kBatchSize = 16384;
-  constexpr std::size_t kGroupSize = 8;
-  std::vector<std::uint16_t> parts(kBatchSize + kGroupSize);
-  std::vector<std::uint16_t> sorted_indices(parts.size());
-  std::vector<std::uint32_t> offsets(builders.size() + 1);
-  for_each_batch(layer, kBatchSize, [&](LinkSpan links) {
+  void add_links(LinkSpan links, const PartTable& part_by_tile) {
+    const MutableLinkSpan buffer = buffer_;
     for (std::size_t index = 0; index < links.size; ++index) {
-      parts[index] = part_by_tile[get_tile(links.keys[index])];
+      const LinkKey key = links.keys[index];
+      const std::size_t part = part_by_tile[get_tile(key)];
+      Cursor& cursor = cursors_[part];
+      const std::uint32_t position = cursor.position++;
+      buffer.keys[position] = key;
+      buffer.counts[position] = links.counts[index];
+      if (position + 1 == cursor.end) [[unlikely]] {
+        flush_part(part);
+      }
     }
-    std::fill_n(&parts[links.size], kGroupSize, builders.size());
-    std::array<std::uint32_t, kGroupSize> group;
+  }
 
-    std::ranges::fill(offsets, 0);
-    for (std::size_t begin = 0; begin < links.size; begin += kGroupSize) {
-      std::copy_n(&parts[begin], kGroupSize, group.begin());
-      for (const std::uint32_t part : group) {
-        ++offsets[part];
-      }
+  [[gnu::noinline]] void flush_part(std::size_t part) {
+    const std::uint32_t begin = part * capacity_;
+    const std::uint32_t end = std::exchange(cursors_[part].position, begin);
+    if (part < builders_.size()) {
+      builders_[part].append_links(buffer_.first(end).subspan(begin));
     }
-    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
-    for (std::size_t begin = 0; begin < links.size; begin += kGroupSize) {
-      std::copy_n(&parts[begin], kGroupSize, group.begin());
-      for (std::uint32_t& entry : group) {
-        entry = offsets[entry]++;
-      }
-      for (std::size_t lane = 0; lane < kGroupSize; ++lane) {
-        sorted_indices[group[lane]] = begin + lane;
-      }
-    }
+  }
 
-    std::size_t begin = 0;
-    for (std::size_t part = 0; part < builders.size(); begin = offsets[part++]) {
-      gather_links(links, std::span(sorted_indices).subspan(begin, offsets[part] - begin),
-                   builders[part]);
-    }
-  });
-}
+ private:
+  struct Cursor {
+    std::uint32_t position = 0;
+    std::uint32_t end = 0;
+  };
+
+  // An odd number of cache lines, so that the parts start in different cache sets.
+  static std::uint32_t choose_capacity(std::size_t part_count) {
+    constexpr std::size_t kLineLinkCount = 16;
+    constexpr std::size_t kTotalLineCount = 2048;
+    return (std::clamp<std::size_t>(kTotalLineCount / part_count, 1, 64) | 1) * kLineLinkCount;
+  }
+
+  std::span<LayerBuilder> builders_;
+  // The last buffer takes the links that are in no part.
+  std::vector<Cursor> cursors_ = std::vector<Cursor>(builders_.size() + 1);
+  std::uint32_t capacity_ = choose_capacity(cursors_.size());
+  LayerBuilder storage_{cursors_.size() * capacity_};
+  MutableLinkSpan buffer_ = storage_.reserve_links(cursors_.size() * capacity_);
+};
 
 }  // namespace
 
@@ -138,13 +108,15 @@ std::vector<LayerPtr> TileSplitter::split_layer(const Layer& layer) const {
   for (const std::size_t tile_count : tile_counts_) {
     builders.emplace_back(estimate_link_count(layer.get_link_count(), tile_count));
   }
-  if (builders.size() <= kMaxCompressedPartCount) {
-    compress_parts(layer, part_by_tile_, builders);
-  } else {
-    scatter_parts(layer, part_by_tile_, builders);
+  PartBuffers buffers(builders);
+  for (const LayerChunk& chunk : layer.get_chunks()) {
+    buffers.add_links(chunk.links, part_by_tile_);
   }
   std::vector<LayerPtr> parts(builders.size());
-  std::ranges::transform(builders, parts.begin(), &LayerBuilder::finish_layer);
+  for (std::size_t part = 0; part < parts.size(); ++part) {
+    buffers.flush_part(part);
+    parts[part] = builders[part].finish_layer();
+  }
   return parts;
 }
 

@@ -23,7 +23,7 @@ void DeliveryCache::insert_window(const LayerKey& key, SharedBytes encoded_layer
   const std::size_t high_cardinality_bytes = is_high_cardinality ? reservation.size() : 0;
   {
     const std::lock_guard lock(mutex_);
-    if (is_high_cardinality && 3 * high_cardinality_bytes_ >= memory_bytes_) {
+    if (is_high_cardinality && 2 * high_cardinality_bytes_ >= memory_bytes_) {
       return;
     }
     if (!newest_tiles_ || *newest_tiles_ != key.tiles) {

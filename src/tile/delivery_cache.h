@@ -25,7 +25,7 @@ class DeliveryCache {
   DeliveryCache(MemoryBudget& budget, std::size_t limit_bytes);
 
   // Does nothing if the window is cached already, with any tiles. High-cardinality windows get at
-  // most a third of the cached bytes, because a second copy of many would double a node's memory.
+  // most half of the cached bytes, because a second copy of many would double a node's memory.
   void insert_window(const LayerKey& key, SharedBytes encoded_layer,
                      bool is_high_cardinality = false);
 

@@ -90,6 +90,27 @@ TEST(WorkerPoolTest, BackgroundQueryYieldsToQueriesWithoutStarving) {
   EXPECT_EQ(std::ranges::find(order, Priority::kBackgroundQuery) - order.begin(), 3);
 }
 
+TEST(WorkerPoolTest, BackgroundQueriesLeaveHalfOfTheThreadsFree) {
+  constexpr int kBackgroundCount = 8;
+  std::atomic<int> started_count = 0;
+  std::latch query_finished(1);
+  std::latch all_finished(kBackgroundCount);
+  WorkerPool workers(4);
+  for (int index = 0; index < kBackgroundCount; ++index) {
+    workers.post(Priority::kBackgroundQuery, [&] {
+      ++started_count;
+      query_finished.wait();
+      all_finished.count_down();
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return started_count >= 2; }));
+  workers.post(Priority::kQuery, [&] {
+    EXPECT_EQ(started_count, 2);
+    query_finished.count_down();
+  });
+  all_finished.wait();
+}
+
 TEST_F(ConcurrencyTest, StopDestroysCoroutinesSuspendedAcrossLoops) {
   Notifier never_notified;
   std::latch suspended(1);

@@ -28,7 +28,7 @@ TEST(DeliveryCacheTest, RecordsTilesAndEvictsTheOldestWindowsFirst) {
   EXPECT_EQ(budget.get_used_bytes(), 0U);
 }
 
-TEST(DeliveryCacheTest, HighCardinalityWindowsGetAThirdOfTheCachedBytes) {
+TEST(DeliveryCacheTest, HighCardinalityWindowsGetHalfOfTheCachedBytes) {
   MemoryBudget budget(1 << 20);
   DeliveryCache cache(budget, 1 << 20);
   const auto count_cached_windows = [&](FeedId feed, bool is_high_cardinality) {
@@ -42,7 +42,8 @@ TEST(DeliveryCacheTest, HighCardinalityWindowsGetAThirdOfTheCachedBytes) {
   };
   EXPECT_EQ(count_cached_windows(0, true), 0);
   EXPECT_EQ(count_cached_windows(1, false), 6);
-  EXPECT_EQ(count_cached_windows(2, true), 3);
+  EXPECT_EQ(count_cached_windows(2, true), 6);
+  EXPECT_EQ(count_cached_windows(3, true), 0);
 }
 
 }  // namespace
