@@ -11,6 +11,7 @@ import random
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 PEER_DIRECTORY = Path(__file__).resolve().parent
@@ -67,8 +68,10 @@ def measure_peers(
     whole_summary = summarize_with_trafmat(paths)
     expected_summaries = None
     costs = {}
-    for name, command in peers.items():
-        *summaries, cpu_seconds = map(json.loads, run_command(*command, level, *paths).split())
+    with ThreadPoolExecutor() as pool:
+        outputs = pool.map(lambda command: run_command(*command, level, *paths), peers.values())
+    for name, output in zip(peers, outputs):
+        *summaries, cpu_seconds = map(json.loads, output.split())
         expected_summaries = expected_summaries or [*summaries[:-1], whole_summary]
         if summaries != expected_summaries:
             sys.exit(f"the answers of peer={name} differ")

@@ -86,8 +86,12 @@ Matrix sum_feeds(std::span<const std::vector<PacketHeader>> feeds, OffsetRange r
                       sum_feeds(feeds.subspan(feeds.size() / 2), range));
 }
 
-// Prints the highest packet counts, then the highest degrees, of the rows of `marked`.
-void print_top_values(const Matrix& marked) {
+// Prints the highest packet counts, then the highest degrees, of the rows of `matrix`.
+void print_top_values(const Matrix& matrix) {
+  const Matrix marked = make_matrix();
+  check_info(GrB_Matrix_apply_BinaryOp2nd_UINT64(marked.get(), nullptr, nullptr, GrB_PLUS_UINT64,
+                                                 matrix.get(), std::uint64_t{1} << kDegreeShift,
+                                                 nullptr));
   GrB_Vector totals = nullptr;
   check_info(GrB_Vector_new(&totals, GrB_UINT64, kDimension));
   check_info(GrB_Matrix_reduce_Monoid(totals, nullptr, nullptr, GrB_PLUS_MONOID_UINT64,
@@ -109,34 +113,39 @@ void print_top_values(const Matrix& marked) {
   }
 }
 
-void print_summary(const Matrix& matrix) {
+// Cascading the transpose as well is faster than sorting every window by column.
+struct Window {
+  Matrix matrix;
+  Matrix transpose;
+};
+
+void print_summary(const Window& window) {
   GrB_Index link_count = 0;
   std::uint64_t max_link_packets = 0;
-  check_info(GrB_Matrix_nvals(&link_count, matrix.get()));
+  check_info(GrB_Matrix_nvals(&link_count, window.matrix.get()));
   check_info(GrB_Matrix_reduce_UINT64(&max_link_packets, nullptr, GrB_MAX_MONOID_UINT64,
-                                      matrix.get(), nullptr));
-  const Matrix marked = make_matrix();
-  check_info(GrB_Matrix_apply_BinaryOp2nd_UINT64(marked.get(), nullptr, nullptr, GrB_PLUS_UINT64,
-                                                 matrix.get(), std::uint64_t{1} << kDegreeShift,
-                                                 nullptr));
+                                      window.matrix.get(), nullptr));
   std::cout << '[' << link_count << ',' << max_link_packets;
-  print_top_values(marked);
-  check_info(GrB_transpose(marked.get(), nullptr, nullptr, marked.get(), nullptr));
-  print_top_values(marked);
+  print_top_values(window.matrix);
+  print_top_values(window.transpose);
   std::cout << "]\n";
 }
 
-Matrix summarize_windows(std::span<const std::vector<PacketHeader>> feeds, int level,
+Window summarize_windows(std::span<const std::vector<PacketHeader>> feeds, int level,
                          std::uint64_t index) {
-  Matrix matrix;
+  Window window;
   if (level == kMinLevel) {
-    matrix = sum_feeds(feeds, get_window_range(level, index));
+    window = {sum_feeds(feeds, get_window_range(level, index)), make_matrix()};
+    check_info(
+        GrB_transpose(window.transpose.get(), nullptr, nullptr, window.matrix.get(), nullptr));
   } else {
-    const Matrix first_half = summarize_windows(feeds, level - 1, 2 * index);
-    matrix = add_matrices(first_half, summarize_windows(feeds, level - 1, (2 * index) + 1));
+    const Window first = summarize_windows(feeds, level - 1, 2 * index);
+    const Window second = summarize_windows(feeds, level - 1, (2 * index) + 1);
+    window = {add_matrices(first.matrix, second.matrix),
+              add_matrices(first.transpose, second.transpose)};
   }
-  print_summary(matrix);
-  return matrix;
+  print_summary(window);
+  return window;
 }
 
 void run_peer(int max_level, std::span<char*> paths) {
