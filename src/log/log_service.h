@@ -39,7 +39,7 @@ class LogService {
   virtual void add_commit_listener(CommitListener listener) = 0;
   // Gets each record that a leader appends to a copy on this node, possibly more than once. The
   // record may never commit.
-  virtual void add_append_listener(AppendListener /*listener*/) {}
+  virtual void add_append_listener(const AppendListener& /*listener*/) {}
   // While `should_decline` returns true, new segments prefer other nodes as followers.
   virtual void set_copy_policy(const std::function<bool()>& /*should_decline*/) {}
 

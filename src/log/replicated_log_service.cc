@@ -77,8 +77,8 @@ class ReplicatedLogService final : public LogService {
     host_.add_commit_listener(std::move(listener));
   }
 
-  void add_append_listener(AppendListener listener) override {
-    replica_.add_append_listener(std::move(listener));
+  void add_append_listener(const AppendListener& listener) override {
+    replica_.add_append_listener(listener);
   }
 
   void set_copy_policy(const std::function<bool()>& should_decline) override {

@@ -21,12 +21,11 @@ constexpr double kUtilizationTolerance = 0.05;
 constexpr double kShareGain = 0.25;
 constexpr double kUtilizationStep = 0.1;
 constexpr double kMaxShareDecrease = 0.01;
-// The remaining deliveries keep measuring the pressure.
-constexpr double kMaxShare = 0.9;
 
+// Returns infinity, which no pressure exceeds, if `values` is empty.
 double compute_median(std::vector<double> values) {
   if (values.empty()) {
-    return 0;
+    return HUGE_VAL;
   }
   const auto middle = values.begin() + (std::ssize(values) / 2);
   std::ranges::nth_element(values, middle);
@@ -65,7 +64,7 @@ void LoadShedder::update_share(double cpu_utilization) {
         std::max({change, kShareGain * std::log2(pressure_.delivery_seconds / max_seconds),
                   kShareGain * (pressure_.cpu_utilization - max_utilization) / kUtilizationStep});
   }
-  share_ = std::clamp(share_ + change, 0.0, kMaxShare);
+  share_ = std::clamp(share_ + change, 0.0, max_share_);
 }
 
 NodePressure LoadShedder::get_pressure() const {

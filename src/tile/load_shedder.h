@@ -21,6 +21,8 @@ struct NodePressure {
 // slowly. Performs no I/O. Thread-safe.
 class LoadShedder {
  public:
+  explicit LoadShedder(double max_share) : max_share_(max_share) {}
+
   void record_delivery(std::size_t byte_count, Duration round_trip_time, NodePressure owner);
 
   // Ends an interval of about 0.5 s, during which this machine had `cpu_utilization`.
@@ -40,6 +42,7 @@ class LoadShedder {
     std::vector<double> peer_utilizations;
   };
 
+  const double max_share_;
   mutable std::mutex mutex_;
   Interval interval_;
   NodePressure pressure_;

@@ -28,6 +28,9 @@ struct TileConfig {
   double scan_cache_fraction = 0.04;
   double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
 
+  // See LoadShedder. Below 1, so that the remaining deliveries keep measuring the pressure.
+  double max_shed_share = 0.9;
+
   // An evictable layer is dropped this long after it was stored, unless it is still in use.
   Duration layer_cache_timeout = std::chrono::seconds(24);
   Duration scan_cache_timeout = std::chrono::seconds(1);

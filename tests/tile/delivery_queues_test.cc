@@ -31,7 +31,7 @@ struct ScriptedOwner {
   const TileConfig config{.delivery_memory_fraction = 1.0 / 1024,
                           .owner_response_timeout = std::chrono::hours(1)};
   const Executor executor;
-  LoadShedder shedder;
+  LoadShedder shedder{0};
   DeliveryQueues queues;
   std::deque<Call> calls;
 };

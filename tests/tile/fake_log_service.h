@@ -40,7 +40,7 @@ class FakeLogService final : public LogService {
     append_listener_(log, epoch, record);
   }
 
-  void add_append_listener(AppendListener listener) override { append_listener_ = listener; }
+  void add_append_listener(const AppendListener& listener) override { append_listener_ = listener; }
   void add_writer_listener(WriterListener listener) override { writer_listener_ = listener; }
   void add_commit_listener(CommitListener listener) override { commit_listener_ = listener; }
 

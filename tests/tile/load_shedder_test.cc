@@ -19,7 +19,7 @@ double run_intervals(LoadShedder& shedder, int interval_count, Duration round_tr
 }
 
 TEST(LoadShedderTest, NodeAsLoadedAsItsPeersOrNearlyIdleShedsNothing) {
-  LoadShedder shedder;
+  LoadShedder shedder(0.9);
   EXPECT_EQ(run_intervals(shedder, 20, 35ms, 0.72), 0);
   EXPECT_EQ(run_intervals(shedder, 20, 500ms, 1.0, 1000), 0);
   EXPECT_FALSE(shedder.should_shed());
@@ -27,7 +27,7 @@ TEST(LoadShedderTest, NodeAsLoadedAsItsPeersOrNearlyIdleShedsNothing) {
 
 TEST(LoadShedderTest, SlowNetworkOrProcessorShedsQuicklyAndRecoversSlowly) {
   for (const auto& [round_trip_time, cpu_utilization] : {std::pair(200ms, 0.7), {30ms, 0.9}}) {
-    LoadShedder shedder;
+    LoadShedder shedder(0.9);
     EXPECT_DOUBLE_EQ(run_intervals(shedder, 8, round_trip_time, cpu_utilization), 0.9);
     EXPECT_GT(run_intervals(shedder, 20, 30ms, 0.7), 0.5);
     EXPECT_EQ(run_intervals(shedder, 100, 30ms, 0.7), 0);

@@ -39,6 +39,7 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
     // Long timeouts keep the use of the log independent of the machine's load.
     const TileConfig config{
         .spill_directory = options.can_spill ? node.data_directory / "spill" : "",
+        .max_shed_share = 0,
         .layer_cache_timeout = std::chrono::minutes(10),
         .scan_cache_timeout = std::chrono::minutes(1),
         .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
