@@ -113,7 +113,7 @@ struct TileService::Components {
   LayerStore tails;
   DeliveryCache deliveries;
   LayerStore store;
-  LoadShedder shedder;
+  LoadShedder shedder{config.max_shed_share};
   Distributor distributor;
   LogScanner scanner;
   HandoffServer handoff_server;
