@@ -30,14 +30,44 @@ Only the last change is clearly outside the noise. The others were guided by pro
 - With `[[gnu::flatten]]`, Clang left the nested helpers as calls.
 - The decoder's samples then gathered around its `switch` dispatch, hence the hints.
 
-## Not tried
+## Fast paths
 
-- `mmap`. The kernel's copy is 47% of the time for 700-byte packets, but a mapping trades it for page
-  faults and one dependent cache miss per record, raises SIGBUS if the file shrinks, and does not
-  serve pipes.
-- Parsing one file on several threads. Record boundaries are known only sequentially.
+The hints had not removed the jump tables: a plain packet still took one indirect jump in the decoder
+and three in the pcapng parser. Figures are each function's ns per packet in a profile of `analyze` on
+the busy machine.
 
-## Result
+| Change | Before | After |
+|---|---|---|
+| Decode a batch per call, without a fast path | 10.4 | 10.7 |
+| Test first for IPv4 without options after Ethernet and at most one VLAN tag | 10.7 | 3.7 |
+| A loop of its own for valid little-endian enhanced packet blocks | 25 | 5.6 |
+| Prefetch ahead of the pcap parser, and keep its cursor in a register | 5.8 | 4.8 |
+| Pass sFlow samples as spans instead of readers | 47 | 33 |
 
-`bench/input.py` times every format. Header-only pcap meets the goal. pcapng, gzip and captures with
-whole payloads miss it; the last two are bound by decompression and by the copy.
+The sFlow duplicate check used `std::hash`, at 51 ns per sample, and now uses XXH3. Its set still costs
+three cache misses per datagram.
+
+`collect` submitted one batch per 256 KiB read. Once batches were counted on the reading thread, each
+read evicted layer 0 from the cache, and counting took 10 to 17 ns per packet instead of 4. A file's
+batches now have at least 24,576 headers. For 700-byte packets that also removes 0.05 stored bytes per
+packet of batch digests.
+
+## Large packets and gzip
+
+`mmap` does not beat the kernel's copy. In a separate program, on cached packets of 722 bytes on
+average (three runs, ns per packet):
+
+| Method | Mapping and unmapping | Reading |
+|---|---|---|
+| `read` into 256 KiB | | 81 to 84 |
+| `mmap`, following the record lengths | 53 to 54 | 176 to 180 |
+| `mmap`, prefetching every line | 53 to 54 | 43 to 61 |
+| `mmap`, 16 cursors that guess record boundaries to prefetch only headers | 53 to 54 | 35 to 38 |
+
+20 million such packets per second would be 14 GB/s on one core.
+
+A capture with 16 random bytes per packet took about 200 ns per packet in ISA-L and 124 in libdeflate
+(one run each, busy machine). libdeflate cannot stream, and would miss the goal too. `collect`
+decompresses twice, because it sends nothing before the checksum is verified.
+
+Parsing one file on several threads was not tried: it would not reduce the CPU time.

@@ -58,8 +58,18 @@ the sources and once per share of the destinations.
 | 1 `scan` feed, 134 million links | 8 | 8 GiB | 13.9 s | 105 s |
 | 64 feeds with one `scan`, 615 million links, busy machine | 8 | 16 GiB (9.7 GiB used) | 207 s | 1,334 s |
 
-## Open problem
+## Inside the benchmark
 
-On an otherwise idle machine the generator costs 4.7 to 6.9 ns per packet inside `reference`, against
-its limit of 5 ns. In a profile its thread spent about 30% in the vector kernel, 22% packing 9-byte
-records and 18% in page faults. Untried: packing with a byte permutation, and reusing batch buffers.
+The generator cost 4.7 to 6.9 ns per packet inside `reference`, against its limit of 5 ns. Its thread
+spent nearly as long packing 9-byte records as in the vector kernel, waiting for the output's cache
+lines. Neither change below alters a header.
+
+| Change, on Zen 5 | Before | After |
+|---|---|---|
+| Vector packing, with the output prefetched during the kernel's loops: one thread, AVX-512 | 3.2 to 3.4 | 2.1 to 2.2 |
+| The same with AVX2 | 4.9 to 5.2 | 3.2 to 3.5 |
+| The same inside `reference` at 250 million packets/s | 5.1 | 3.8 |
+| One reused buffer of 8,192 headers, inside `reference` | 3.8 | 3.4 |
+
+Cheaper hash functions would remove about 15% of the instructions. They were not tried, because they
+would change the traffic.

@@ -17,18 +17,21 @@ HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-// Sets targets[i] to the index of the last key with the hash of keys[i].
-HWY_NOINLINE void find_targets(std::span<const LinkKey> keys, std::span<std::uint32_t> slots,
+// An entry's index, modulo 2^16. A wrong target only leaves a duplicate unmerged.
+using Slot = std::uint16_t;
+
+// Sets targets[i] to the slot of the last key with the hash of keys[i].
+HWY_NOINLINE void find_targets(std::span<const LinkKey> keys, std::span<std::uint32_t> scratch,
                                std::uint32_t* targets) {
-  hash_keys<std::uint32_t>(keys, slots.size(), targets);
-  auto* const base = reinterpret_cast<std::byte*>(slots.data());
+  hash_keys<Slot>(keys, scratch.size_bytes() / sizeof(Slot), targets);
+  auto* const base = reinterpret_cast<std::byte*>(scratch.data());
 #pragma clang loop vectorize(disable) unroll_count(8)  // Scatter instructions are slower.
   for (std::size_t i = 0; i < keys.size(); ++i) {
-    store_unaligned<std::uint32_t>(base + targets[i], i);
+    store_unaligned<Slot>(base + targets[i], i);
   }
 #pragma clang loop vectorize(disable) unroll_count(8)
   for (std::size_t i = 0; i < keys.size(); ++i) {
-    targets[i] = load_unaligned<std::uint32_t>(base + targets[i]);
+    targets[i] = load_unaligned<Slot>(base + targets[i]);
   }
 }
 
@@ -77,10 +80,11 @@ HWY_NOINLINE void remove_empty_entries(TableEntries& entries) {
       });
 }
 
-void merge_entries(TableEntries& entries, std::span<std::uint32_t> slots, std::uint32_t* targets) {
-  find_targets({entries.keys.get(), entries.size}, slots, targets);
-  move_counts(select_candidates({targets, entries.size}, slots.data()), targets, entries.keys.get(),
-              entries.slice_counts.get());
+void merge_entries(TableEntries& entries, std::span<std::uint32_t> scratch,
+                   std::uint32_t* targets) {
+  find_targets({entries.keys.get(), entries.size}, scratch, targets);
+  move_counts(select_candidates({targets, entries.size}, scratch.data()), targets,
+              entries.keys.get(), entries.slice_counts.get());
   remove_empty_entries(entries);
 }
 
@@ -98,13 +102,6 @@ HWY_EXPORT(merge_entries);
 constexpr std::size_t kSampleSize = 32768;
 constexpr std::size_t kMaxEntriesPerDuplicate = 12;
 
-std::size_t get_slot_count(std::size_t entry_count) {
-  constexpr std::size_t kMinSlotsPerEntry = 3;
-  constexpr std::size_t kMaxSparseSlotCount = std::size_t{1} << 17;
-  return std::bit_ceil(std::max(std::min(kMinSlotsPerEntry * entry_count, kMaxSparseSlotCount),
-                                entry_count + kLinkPadding));
-}
-
 }  // namespace
 
 void DuplicateMerger::merge_duplicates(TableEntries& entries) {
@@ -112,10 +109,10 @@ void DuplicateMerger::merge_duplicates(TableEntries& entries) {
     return;
   }
   const std::size_t entry_count = entries.size;
-  const std::size_t slot_count = get_slot_count(entry_count);
-  scratch_.resize(std::max(scratch_.size(), slot_count + entry_count + kLinkPadding));
-  HWY_DYNAMIC_DISPATCH(merge_entries)(entries, {scratch_.data(), slot_count},
-                                      &scratch_[slot_count]);
+  const std::size_t table_size = std::bit_ceil(entry_count + kLinkPadding);
+  scratch_.resize(std::max(scratch_.size(), table_size + entry_count + kLinkPadding));
+  HWY_DYNAMIC_DISPATCH(merge_entries)(entries, {scratch_.data(), table_size},
+                                      &scratch_[table_size]);
   examined_count_ += entry_count;
   removed_count_ += entry_count - entries.size;
 }

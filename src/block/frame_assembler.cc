@@ -10,7 +10,7 @@
 namespace trafmat {
 namespace {
 
-// Headers that are digested and then counted while they are still in the L1 cache.
+// Headers that are digested and then counted while they are still in the cache.
 constexpr std::size_t kMaxStepSize = LinkTable::kHeaderPrefetchDistance;
 
 // After this long without a batch, other work has probably evicted the table from the cache.

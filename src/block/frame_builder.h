@@ -26,7 +26,7 @@ struct FeedPosition {
 
 // Turns raw batches into encoded frames. Thread-safe, and cheap to construct; share one instance
 // per process. Scratch memory is allocated per call. Besides two copies of the output, a call
-// touches about 8 MiB for 2^20 or more backbone headers, and about 36 MiB if no link repeats.
+// touches about 9 MiB for 2^20 or more backbone headers, and up to 52 MiB if no link repeats.
 class FrameBuilder {
  public:
   explicit FrameBuilder(const AnonymizationKey& key);

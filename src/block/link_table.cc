@@ -79,14 +79,28 @@ HWY_NOINLINE void update_slots(const Step& step, const Step& next_step, PackedSl
   }
 }
 
+// Collects entries for the buckets, so that the table and the buckets take turns in the L1 cache.
+struct EntryBuffer {
+  static constexpr std::size_t kCapacity = 1536;
+
+  explicit EntryBuffer(EntryBuckets& output) : buckets(output) {}
+
+  HWY_NOINLINE void flush_entries() {
+    buckets.append_by_prefix({keys.data(), std::exchange(size, 0)}, slice_counts.data());
+  }
+
+  EntryBuckets& buckets;
+  std::array<LinkKey, kCapacity + kLinkPadding> keys;
+  std::array<PackedSliceCounts, kCapacity + kLinkPadding> slice_counts;
+  std::size_t size = 0;
+};
+
 // Appends each slot's key with get_counts(index, keys, slice_counts), unless that is 0. Reads whole
 // vectors of at most kStepSize `slots`.
 template <typename Function>
-HWY_INLINE void append_entries(std::span<const Slot> slots, EntryBuckets& entries,
+HWY_INLINE void append_entries(std::span<const Slot> slots, EntryBuffer& entries,
                                Function get_counts) {
   const KeyTag d;
-  std::array<LinkKey, kStepSize + kLinkPadding> used_keys;
-  std::array<PackedSliceCounts, kStepSize + kLinkPadding> used_counts;
   const auto load_entries = [&](std::size_t i, auto) HWY_ATTR {
     Keys counts;
     Keys keys;
@@ -94,14 +108,16 @@ HWY_INLINE void append_entries(std::span<const Slot> slots, EntryBuckets& entrie
     counts = get_counts(i, keys, counts & hn::Set(d, kCountMask));
     return EntryLanes{keys, counts, hn::Ne(counts, hn::Zero(d))};
   };
-  const std::size_t size =
-      select_entries(slots.size(), used_keys.data(), used_counts.data(), load_entries);
-  entries.append_by_prefix({used_keys.data(), size}, used_counts.data());
+  entries.size += select_entries(slots.size(), &entries.keys[entries.size],
+                                 &entries.slice_counts[entries.size], load_entries);
+  if (entries.size + kStepSize > EntryBuffer::kCapacity) {
+    entries.flush_entries();
+  }
 }
 
 // Appends the packets that update_slots removed from the table by eviction or wraparound.
 HWY_NOINLINE void append_removed_packets(const LinkKey* keys, std::span<const Slot> previous_slots,
-                                         PackedSliceCounts increment, EntryBuckets& entries) {
+                                         PackedSliceCounts increment, EntryBuffer& entries) {
   const KeyTag d;
   append_entries(
       previous_slots, entries, [&](std::size_t i, Keys previous_keys, Keys counts) HWY_ATTR {
@@ -111,7 +127,8 @@ HWY_NOINLINE void append_removed_packets(const LinkKey* keys, std::span<const Sl
 }
 
 void insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot> slots,
-                    EntryBuckets& evicted, StatusCounts& status_counts) {
+                    EntryBuckets& buckets, StatusCounts& status_counts) {
+  EntryBuffer evicted(buckets);
   const PackedSliceCounts increment = PackedSliceCounts{1} << 8 * slice_index;
   std::array<Step, 2> steps;
   alignas(64) std::array<Slot, kStepSize + kLinkPadding> previous_slots;
@@ -131,13 +148,16 @@ void insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot>
                            evicted);
     headers = headers.subspan(header_count);
   }
+  evicted.flush_entries();
 }
 
-void append_all_slots(std::span<const Slot> slots, EntryBuckets& entries) {
+void append_all_slots(std::span<const Slot> slots, EntryBuckets& buckets) {
+  EntryBuffer entries(buckets);
   for (std::size_t begin = 0; begin < slots.size(); begin += kStepSize) {
     append_entries(slots.subspan(begin, std::min(kStepSize, slots.size())), entries,
                    [](std::size_t, Keys, Keys counts) HWY_ATTR { return counts; });
   }
+  entries.flush_entries();
 }
 
 }  // namespace

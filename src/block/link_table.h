@@ -17,7 +17,7 @@ namespace trafmat {
 class LinkTable {
  public:
   // add_headers prefetches the memory this many headers ahead, even past the end of its argument.
-  static constexpr std::size_t kHeaderPrefetchDistance = 1024;
+  static constexpr std::size_t kHeaderPrefetchDistance = 4096;
 
   // The table accepts at most `max_packet_count` valid headers.
   explicit LinkTable(std::size_t max_packet_count);

@@ -9,8 +9,8 @@ namespace trafmat {
 namespace {
 
 // The scratch memory of FrameBuilder when every link is distinct.
-constexpr std::size_t kScratchBytesPerInputByte = 4;
-constexpr std::size_t kMaxScratchBytes = std::size_t{36} << 20;
+constexpr std::size_t kScratchBytesPerInputByte = 6;
+constexpr std::size_t kMaxScratchBytes = std::size_t{52} << 20;
 
 }  // namespace
 
