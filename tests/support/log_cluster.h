@@ -24,6 +24,7 @@ struct LogClusterOptions {
   std::uint32_t feed_count = 1;
   LogConfig log;
   std::function<void(NodeId, SegmentStoreConfig&)> adjust_store;
+  std::function<bool()> should_decline_copy;
 };
 
 // A TestCluster whose nodes run only the replicated log.
