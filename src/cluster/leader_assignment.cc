@@ -22,6 +22,7 @@ bool is_heavier(const FeedInfo* left, const FeedInfo* right) {
 struct Leader {
   NodeId id = 0;
   std::uint64_t capacity = 1;
+  std::uint32_t load_percent = 100;
   std::uint64_t feed_weight = 0;
   // It never moves for balance: the load that it causes would lower the next node's capacity too.
   const FeedInfo* heaviest_feed = nullptr;
@@ -64,8 +65,9 @@ PreferredLeaders find_preferred_leaders(const Placement& placement) {
 
 template <typename Leaders>
 Leader& find_least_loaded(Leaders&& leaders, std::uint32_t added_weight) {
-  return *std::ranges::min_element(
-      leaders, {}, [&](const Leader& leader) { return leader.get_load(added_weight); });
+  return *std::ranges::min_element(leaders, {}, [&](const Leader& leader) {
+    return std::pair(leader.get_load(added_weight), leader.load_percent);
+  });
 }
 
 // Moves one of `feeds` from the most loaded leader that a move relieves, if there is one.
@@ -91,15 +93,14 @@ bool try_move_feed(const Feeds& feeds, std::vector<Leader>& leaders) {
 
 // Returns `leaders` with the weight of the `feeds` that they now lead.
 std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders,
-                                 const PreferredLeaders& preferred_leaders, LeaderMoves moves) {
+                                 const PreferredLeaders& preferred_leaders) {
   Feeds unassigned;
   Feeds movable;
   for (FeedInfo* feed : feeds) {
     const auto preferred = preferred_leaders.find(feed->id);
     if (preferred == preferred_leaders.end()) {
       movable.push_back(feed);
-    } else if (moves == LeaderMoves::kBalancing ||
-               find_candidate(leaders, feed->leader) == nullptr) {
+    } else {
       feed->leader = preferred->second;
     }
     if (Leader* leader = find_candidate(leaders, feed->leader)) {
@@ -112,14 +113,14 @@ std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders
   for (FeedInfo* feed : unassigned) {
     find_least_loaded(leaders, feed->weight).add_feed(*feed);
   }
-  while (moves == LeaderMoves::kBalancing && try_move_feed(movable, leaders)) {
+  while (try_move_feed(movable, leaders)) {
   }
   return leaders;
 }
 
 }  // namespace
 
-void assign_leaders(Placement& placement, LeaderMoves moves) {
+void assign_leaders(Placement& placement) {
   Feeds heavy_feeds;
   Feeds ordinary_feeds;
   Feeds retired_feeds;
@@ -132,7 +133,7 @@ void assign_leaders(Placement& placement, LeaderMoves moves) {
   for (NodeInfo& node : placement.nodes) {
     node.has_heavy_feed = false;
   }
-  assign_feeds(heavy_feeds, select_leaders(placement), preferred_leaders, moves);
+  assign_feeds(heavy_feeds, select_leaders(placement), preferred_leaders);
   for (const FeedInfo* feed : heavy_feeds) {
     placement.find_node(feed->leader)->has_heavy_feed = true;
     if (preferred_leaders.contains(feed->id)) {
@@ -140,9 +141,9 @@ void assign_leaders(Placement& placement, LeaderMoves moves) {
     }
   }
 
-  assign_feeds(retired_feeds, select_leaders(placement), preferred_leaders, moves);
+  assign_feeds(retired_feeds, select_leaders(placement), preferred_leaders);
   std::vector<Leader> leaders =
-      assign_feeds(ordinary_feeds, select_leaders(placement), preferred_leaders, moves);
+      assign_feeds(ordinary_feeds, select_leaders(placement), preferred_leaders);
   if (find_candidate(leaders, placement.publisher) == nullptr) {
     // Ties go to the highest id, because the next feed goes to the lowest.
     placement.publisher = find_least_loaded(std::views::reverse(leaders), kDefaultFeedWeight).id;

@@ -11,6 +11,8 @@ namespace {
 
 // The first samples of a placement include the work of moving to it.
 constexpr std::size_t kSkippedSampleCount = 2;
+// After tiles have moved, older windows are still evaluated by their previous owners.
+constexpr std::size_t kSkippedSampleCountAfterMoves = 12;
 // A node is relieved after a short window and loaded after a long one, which limits the moves that
 // an intermittent disturbance causes.
 constexpr std::size_t kShortWindowSize = 4;
@@ -22,11 +24,12 @@ constexpr double kUtilizationTolerance = 1.25;
 constexpr double kBusyUtilization = 0.2;
 // Below this mean, utilization says nothing about capacity.
 constexpr double kIdleUtilization = 0.02;
-constexpr double kMaxCapacityDecrease = 3;
+constexpr double kMaxCapacityDecrease = 2;
 constexpr double kMaxCapacityIncrease = 1.5;
 constexpr double kMinCapacityPercent = 15;
 // Tiles also take memory, which a faster node need not have.
 constexpr double kMaxCapacityPercent = 150;
+constexpr double kLoadTolerancePercent = 20;
 
 // A feed within this factor of its weight, or within this difference, keeps the weight.
 constexpr double kWeightTolerance = 1.5;
@@ -130,13 +133,36 @@ void adjust_capacities(std::span<const LoadSample> samples, Placement& placement
   }
 }
 
-void adjust_weight(const Window& window, FeedInfo& feed) {
-  const Estimate ratio = window.get_ratio_to_mean(feed.id);
+// Returns whether any load_percent changed.
+bool update_loads(std::span<const LoadSample> samples, Placement& placement) {
+  const std::vector<NodeId> nodes = placement.get_up_nodes();
+  const Window window(samples, samples.size() == kLongWindowSize ? kLongWindowSize : kShortWindowSize, &LoadSample::utilizations, nodes);
+  const auto is_outdated = [&](NodeId id) {
+    const Estimate ratio = window.get_ratio_to_mean(id);
+    const double percent = placement.find_node(id)->load_percent;
+    return 100 * ratio.get_low() > percent + kLoadTolerancePercent || 100 * ratio.get_high() < percent - kLoadTolerancePercent;
+  };
+  if (window.get_mean_value().get_low() < kBusyUtilization / 2 ||
+      std::ranges::none_of(nodes, is_outdated)) {
+    return false;
+  }
+  for (const NodeId id : nodes) {
+    placement.find_node(id)->load_percent =
+        std::lround(100 * window.get_ratio_to_mean(id).get_mean());
+  }
+  return true;
+}
+
+// A feed that is only held back for some seconds must not lose its weight.
+void adjust_weight(const Window& short_window, const Window& long_window, FeedInfo& feed) {
   const double weight = feed.weight;
-  if (kDefaultFeedWeight * ratio.get_low() >
-          std::max(weight * kWeightTolerance, weight + kMinWeightChange) ||
-      kDefaultFeedWeight * ratio.get_high() <
-          std::min(weight / kWeightTolerance, weight - kMinWeightChange)) {
+  const Estimate ratio = short_window.get_ratio_to_mean(feed.id);
+  const bool has_risen = kDefaultFeedWeight * ratio.get_low() >
+                         std::max(weight * kWeightTolerance, weight + kMinWeightChange);
+  const bool has_fallen = long_window.get_mean_value().get_low() > 0 &&
+                          kDefaultFeedWeight * long_window.get_ratio_to_mean(feed.id).get_high() <
+                              std::min(weight / kWeightTolerance, weight - kMinWeightChange);
+  if (has_risen || has_fallen) {
     feed.weight = std::max(1L, std::lround(kDefaultFeedWeight * ratio.get_mean()));
   }
 }
@@ -160,7 +186,7 @@ void adjust_feeds(std::span<const LoadSample> samples, Placement& placement) {
   for (const FeedId id : feeds) {
     FeedInfo& feed = *placement.find_feed(id);
     if (total_rate >= kMinTotalByteRate) {
-      adjust_weight(short_window, feed);
+      adjust_weight(short_window, long_window, feed);
     }
     const bool has_slowed =
         long_window.is_full() &&
@@ -179,18 +205,28 @@ void adjust_feeds(std::span<const LoadSample> samples, Placement& placement) {
 }  // namespace
 
 void LoadController::adjust_placement(LoadSample sample, Placement& placement) {
-  if (std::exchange(placement_version_, placement.version) != placement.version) {
+  const bool has_moved_tiles =
+      sampled_placement_.is_formed() && placement.tile_owners != sampled_placement_.tile_owners;
+  if (has_moved_tiles || placement.nodes != sampled_placement_.nodes ||
+      placement.feeds != sampled_placement_.feeds) {
+    sampled_placement_ = placement;
     samples_.clear();
-    skipped_count_ = 0;
+    skip_count_ = has_moved_tiles ? kSkippedSampleCountAfterMoves
+                                  : std::max(skip_count_, kSkippedSampleCount);
   }
-  if (skipped_count_ < kSkippedSampleCount) {
-    ++skipped_count_;
+  load_update_delay_ -= load_update_delay_ > 0 ? 1 : 0;
+  if (skip_count_ > 0) {
+    --skip_count_;
     return;
   }
   if (samples_.size() == kLongWindowSize) {
     samples_.erase(samples_.begin());
   }
   samples_.push_back(std::move(sample));
+  if (load_update_delay_ == 0 && update_loads(samples_, placement)) {
+    load_update_delay_ = kLongWindowSize;
+    sampled_placement_ = placement;
+  }
   adjust_capacities(samples_, placement);
   adjust_feeds(samples_, placement);
 }

@@ -21,15 +21,17 @@ struct LoadSample {
 // docs/membership.md. Performs no I/O: identical calls produce identical results. Not thread-safe.
 class LoadController {
  public:
-  // Adds a sample that was taken under `placement`, and changes capacity_percent, FeedInfo::weight
-  // and is_heavy where the samples of its version disagree with them. The caller then applies
-  // assign_roles(). Takes O(tiles + nodes + feeds) map lookups.
+  // Adds a sample that was taken under `placement`, and changes capacity_percent, load_percent,
+  // FeedInfo::weight and is_heavy where the samples of these roles disagree with them. The caller
+  // then applies assign_roles(). Takes O(tiles + nodes + feeds) map lookups.
   void adjust_placement(LoadSample sample, Placement& placement);
 
  private:
-  std::uint64_t placement_version_ = 0;
-  std::size_t skipped_count_ = 0;
-  std::vector<LoadSample> samples_;  // The latest of placement_version_, oldest first.
+  Placement sampled_placement_;
+  std::vector<LoadSample> samples_;  // The latest under its roles, oldest first.
+  // The numbers of samples until one counts, and until load_percent may change.
+  std::size_t skip_count_ = 0;
+  std::size_t load_update_delay_ = 0;
 };
 
 }  // namespace trafmat

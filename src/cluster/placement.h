@@ -39,6 +39,8 @@ struct NodeInfo {
   std::vector<FeedId> preferred_feeds;
   std::uint32_t capacity_percent = 100;  // Scales `weight` by the observed load. At least 1.
   bool has_heavy_feed = false;           // It leads or prefers one. Set by assign_roles().
+  // Its recent utilization in percent of the mean. It selects the nodes that take further roles.
+  std::uint32_t load_percent = 100;
 
   [[nodiscard]] std::uint64_t get_capacity() const {
     return std::uint64_t{weight} * capacity_percent;
@@ -77,7 +79,7 @@ struct Placement {
   std::vector<NodeId> tile_owners;  // Indexed by tile; empty until the cluster is formed.
   // Tile -> the node that owned it before going down. The tile returns when that node does.
   std::map<std::uint32_t, NodeId> displaced_tiles;
-  // Tile -> the node that is copying its layers from the owner, and will then own it.
+  // Tile -> the node that is collecting its layers, and will then own it.
   std::map<std::uint32_t, NodeId> planned_tiles;
   NodeId writer = kNoNode;  // The node that committed this version.
 

@@ -27,6 +27,7 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.mutable_preferred_feeds()->Add(node.preferred_feeds.begin(), node.preferred_feeds.end());
   message.set_capacity_percent(node.capacity_percent);
   message.set_has_heavy_feed(node.has_heavy_feed);
+  message.set_load_percent(node.load_percent);
   return message;
 }
 
@@ -48,7 +49,8 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
       .dedicated_feeds = {message.dedicated_feeds().begin(), message.dedicated_feeds().end()},
       .preferred_feeds = {message.preferred_feeds().begin(), message.preferred_feeds().end()},
       .capacity_percent = message.capacity_percent(),
-      .has_heavy_feed = message.has_heavy_feed()};
+      .has_heavy_feed = message.has_heavy_feed(),
+      .load_percent = message.load_percent()};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {

@@ -19,8 +19,8 @@ using namespace std::chrono_literals;
 constexpr Duration kSampleIntervalPerNode = 5ms;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kPollInterval = 50ms;
-// Tiles then move although their receivers are unprepared. Copied layers stay cached for longer.
-constexpr Duration kPreparationTimeout = 20s;
+// Tiles then move although their receivers are unprepared.
+constexpr Duration kPreparationTimeout = 30s;
 
 void log_adjustments(const Placement& before, const Placement& after) {
   for (const NodeInfo& node : after.nodes) {

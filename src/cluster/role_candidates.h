@@ -7,7 +7,8 @@
 
 namespace trafmat {
 
-// Returns Candidate{id, capacity} for the up nodes with the highest `get_rank(node)`, in id order.
+// Returns Candidate{id, capacity, load_percent} for the up nodes with the highest `get_rank(node)`,
+// in id order.
 template <typename Candidate, typename RankFunction>
 [[nodiscard]] std::vector<Candidate> select_candidates(const Placement& placement,
                                                        RankFunction get_rank) {
@@ -22,7 +23,7 @@ template <typename Candidate, typename RankFunction>
       best = &node;
     }
     if (get_rank(node) == get_rank(*best)) {
-      candidates.push_back({node.id, node.get_capacity()});
+      candidates.push_back({node.id, node.get_capacity(), node.load_percent});
     }
   }
   return candidates;

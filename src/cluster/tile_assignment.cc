@@ -20,6 +20,7 @@ using Tiles = std::vector<std::uint32_t>;
 struct Owner {
   NodeId id = 0;
   std::uint64_t capacity = 1;
+  std::uint32_t load_percent = 100;
   Tiles tiles;
 };
 
@@ -33,36 +34,41 @@ auto compare_load(std::size_t added_count) {
   };
 }
 
-// Returns the owners that are too far from their share, and partners for them and for
-// `unassigned_count` tiles.
+// Returns the owners that are too far from their share, the least busy others as receivers of their
+// excess and of `unassigned_count` tiles, and the busiest others as donors.
 Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_count) {
-  Group sorted;
   double total_capacity = 0;
-  for (Owner& owner : owners) {
-    sorted.push_back(&owner);
+  for (const Owner& owner : owners) {
     total_capacity += static_cast<double>(owner.capacity);
   }
-  std::ranges::sort(sorted, {}, [](const Owner* owner) {
-    return std::pair(
-        static_cast<double>(owner->tiles.size()) / static_cast<double>(owner->capacity), owner->id);
-  });
-  // In units of the tolerance.
-  const auto get_excess = [&](const Owner* owner) {
-    const double share = kTileCount * static_cast<double>(owner->capacity) / total_capacity;
-    return (static_cast<double>(owner->tiles.size()) - share) / (kShareTolerance * share + 1);
-  };
-  std::size_t receiver_count =
-      kPartnerCount * ((unassigned_count * owners.size() + kTileCount - 1) / kTileCount);
-  std::size_t donor_count = 0;
-  for (const Owner* owner : sorted) {
-    receiver_count += get_excess(owner) > 1 ? kPartnerCount : 0;
-    donor_count += get_excess(owner) < -1 ? kPartnerCount : 0;
-  }
   Group group;
-  for (std::size_t index = 0; index < sorted.size(); ++index) {
-    if (index < receiver_count || index + donor_count >= sorted.size() ||
-        std::abs(get_excess(sorted[index])) > 1) {
-      group.push_back(sorted[index]);
+  Group others;
+  auto excess_count = static_cast<double>(unassigned_count);
+  double deficit_count = 0;
+  for (Owner& owner : owners) {
+    const double share = kTileCount * static_cast<double>(owner.capacity) / total_capacity;
+    const double difference = static_cast<double>(owner.tiles.size()) - share;
+    if (std::abs(difference) <= kShareTolerance * share + 1) {
+      others.push_back(&owner);
+    } else {
+      group.push_back(&owner);
+      (difference > 0 ? excess_count : deficit_count) += std::abs(difference);
+    }
+  }
+  std::ranges::sort(others, {}, [](const Owner* owner) {
+    return std::pair(static_cast<double>(owner->tiles.size() * owner->load_percent) /
+                         static_cast<double>(owner->capacity),
+                     owner->id);
+  });
+  const auto count_partners = [&](double tile_count) {
+    return kPartnerCount *
+           static_cast<std::size_t>(std::ceil(tile_count * static_cast<double>(owners.size()) /
+                                              kTileCount / (1 + kShareTolerance)));
+  };
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    if (index < count_partners(excess_count) ||
+        index + count_partners(deficit_count) >= others.size()) {
+      group.push_back(others[index]);
     }
   }
   return group;

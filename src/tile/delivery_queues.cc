@@ -26,9 +26,9 @@ Duration get_coalescing_delay(const Placement& placement) {
       kMaxCoalescingDelay);
 }
 
-SharedBytes charge_bytes(MemoryBudget& budget, const SharedBytes& bytes) {
+SharedBytes charge_bytes(MemoryBudget& budget, const SharedBytes& bytes, std::size_t byte_count) {
   return {std::make_shared<std::pair<MemoryReservation, SharedBytes>>(
-              budget.force_reserve(bytes.size()), bytes),
+              budget.force_reserve(byte_count), bytes),
           bytes.span()};
 }
 
@@ -51,8 +51,9 @@ DeliveryQueues::DeliveryQueues(ServiceContext& context, const TileConfig& config
 void DeliveryQueues::enqueue_delivery(NodeId owner, Delivery delivery) {
   Queue& queue = queues_[owner];
   const bool is_idle = queue.deliveries.empty();
-  delivery.encoded_layer = charge_bytes(context_.memory, delivery.encoded_layer);
-  queue.byte_count += delivery.encoded_layer.size();
+  delivery.encoded_layer =
+      charge_bytes(context_.memory, delivery.encoded_layer, delivery.get_byte_count());
+  queue.byte_count += delivery.get_byte_count();
   queue.deliveries.push_back(std::move(delivery));
   const std::size_t max_queue_bytes =
       get_memory_share(context_.memory, config_.delivery_memory_fraction) / queues_.size();
@@ -68,8 +69,7 @@ DeliveryBacklog DeliveryQueues::get_backlog(TimePoint now) const {
   for (const auto& [owner, queue] : queues_) {
     if (can_withhold_credit(queue, now)) {
       for (const Delivery& delivery : queue.deliveries) {
-        backlog.add_window(delivery.feed, now - delivery.commit_time,
-                           delivery.encoded_layer.size());
+        backlog.add_window(delivery.feed, now - delivery.commit_time, delivery.get_byte_count());
       }
     }
   }
@@ -100,11 +100,15 @@ Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
 Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   wire::TileDeliveryRequest request;
   request.set_tiles(*queue.deliveries.front().tile_bitmap);
+  if (queue.deliveries.front().planned_bitmap) {
+    request.set_planned_tiles(*queue.deliveries.front().planned_bitmap);
+  }
   CallOptions options{.timeout = kRequestTimeout, .connection_index = kDeliveryConnectionIndex};
   std::size_t byte_count = 0;
   for (const Delivery& delivery : queue.deliveries) {
     if (byte_count >= kMaxRequestBytes || queue.in_flight_count == kMaxRequestWindowCount ||
-        delivery.tile_bitmap != queue.deliveries.front().tile_bitmap) {
+        delivery.tile_bitmap != queue.deliveries.front().tile_bitmap ||
+        delivery.planned_bitmap != queue.deliveries.front().planned_bitmap) {
       break;
     }
     wire::TileWindow& window = *request.add_windows();
@@ -113,7 +117,10 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
     if (!delivery.encoded_layer.empty()) {
       window.set_has_layer(true);
       options.attachments.push_back(delivery.encoded_layer);
-      byte_count += delivery.encoded_layer.size();
+      if (delivery.planned_bitmap) {
+        options.attachments.push_back(delivery.planned_layer);
+      }
+      byte_count += delivery.get_byte_count();
     }
     ++queue.in_flight_count;
   }
@@ -139,7 +146,8 @@ void DeliveryQueues::collapse_queue(Queue& queue) {
   for (; queue.deliveries.size() > queue.in_flight_count; queue.deliveries.pop_back()) {
     Delivery& delivery = queue.deliveries.back();
     if (!delivery.encoded_layer.empty()) {
-      queue.byte_count -= std::exchange(delivery.encoded_layer, {}).size();
+      queue.byte_count -= delivery.get_byte_count();
+      delivery.encoded_layer = delivery.planned_layer = {};
       dropped_windows_.Increment();
     }
     announcements.try_emplace(delivery.feed, delivery);

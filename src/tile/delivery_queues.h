@@ -25,6 +25,13 @@ struct Delivery {
   // below `valid_end`.
   SharedBytes encoded_layer;
   TimePoint commit_time;
+  // The tiles that are planned for the owner, if any, and their part of the window.
+  std::shared_ptr<const std::string> planned_bitmap;
+  SharedBytes planned_layer;
+
+  [[nodiscard]] std::size_t get_byte_count() const {
+    return encoded_layer.size() + planned_layer.size();
+  }
 };
 
 // Committed windows that have not reached their owners.

@@ -24,13 +24,15 @@ constexpr std::size_t kJobMemoryFactor = 6;
 
 }  // namespace
 
-// The tile owners of one placement.
+// The current and planned tile owners of one placement.
 struct Distributor::Routing {
   struct Owner {
     NodeId node = 0;
     Incarnation incarnation = 0;
     std::shared_ptr<const std::string> tile_bitmap;
+    std::shared_ptr<const std::string> planned_bitmap;  // Null without planned tiles.
 
+    // Ignores planned tiles, which need no announcement.
     bool operator==(const Owner& other) const {
       return node == other.node && incarnation == other.incarnation &&
              *tile_bitmap == *other.tile_bitmap;
@@ -40,24 +42,59 @@ struct Distributor::Routing {
   static std::shared_ptr<const Routing> from_placement(const Placement& placement) {
     std::vector<Owner> owners;
     std::vector<TileSet> tile_sets;
-    for (const auto& [node, tiles] : placement.get_tiles_by_owner()) {
+    std::vector<TileSet> planned_sets;
+    TileSet all_planned_tiles;
+    std::map<NodeId, TileSet> tiles_by_owner = placement.get_tiles_by_owner();
+    std::map<NodeId, TileSet> tiles_by_receiver;
+    for (const auto& [tile, receiver] : placement.planned_tiles) {
+      tiles_by_owner.try_emplace(receiver);
+      tiles_by_receiver[receiver].set(tile);
+      all_planned_tiles.set(tile);
+    }
+    for (const auto& [node, tiles] : tiles_by_owner) {
       const NodeInfo* const info = placement.find_node(node);
       owners.push_back({node, info == nullptr ? 0 : info->incarnation,
                         std::make_shared<const std::string>(encode_tile_set(tiles))});
       tile_sets.push_back(tiles);
+      if (tiles_by_receiver.contains(node)) {
+        planned_sets.push_back(tiles_by_receiver.at(node));
+        owners.back().planned_bitmap =
+            std::make_shared<const std::string>(encode_tile_set(planned_sets.back()));
+      }
     }
-    return std::make_shared<const Routing>(
-        Routing{placement.version, std::move(owners), TileSplitter(tile_sets)});
+    return std::make_shared<const Routing>(Routing{placement.version, std::move(owners),
+                                                   TileSplitter(tile_sets), all_planned_tiles,
+                                                   TileSplitter(planned_sets)});
+  }
+
+  // Returns one part per owner, which is empty unless the owner has planned tiles.
+  [[nodiscard]] std::vector<SharedBytes> encode_planned_parts(const LayerPtr& window) const {
+    std::vector<SharedBytes> parts(owners.size());
+    if (planned_tiles.none()) {
+      return parts;
+    }
+    const std::vector<LayerPtr> layers =
+        planned_splitter.split_layer(*filter_layer(window, planned_tiles));
+    auto layer = layers.begin();
+    for (std::size_t index = 0; index < owners.size(); ++index) {
+      if (owners[index].planned_bitmap) {
+        parts[index] = encode_layer(**layer++);
+      }
+    }
+    return parts;
   }
 
   std::uint64_t placement_version = 0;
   std::vector<Owner> owners;
   TileSplitter splitter;
+  TileSet planned_tiles;
+  TileSplitter planned_splitter;
 };
 
 struct Distributor::EncodedWindow {
   std::shared_ptr<const Routing> routing;
   std::vector<SharedBytes> parts;  // One per owner of `routing`.
+  std::vector<SharedBytes> planned_parts;
 };
 
 // The state of one feed during one epoch.
@@ -201,8 +238,8 @@ Task<Result<Distributor::EncodedWindow>> Distributor::encode_window(PartSums ear
     const MemoryReservation reservation = context_.memory.force_reserve(job_bytes);
     TRAFMAT_ASSIGN(layers.emplace_back(), sum_frames(last_part.frames, last_part.range));
     LayerPtr sum = sum_layers(std::exchange(layers, {}));
+    EncodedWindow window{.routing = routing, .planned_parts = routing->encode_planned_parts(sum)};
     std::vector<LayerPtr> parts = routing->splitter.split_layer(*std::exchange(sum, nullptr));
-    EncodedWindow window{routing};
     for (LayerPtr& part : parts) {
       window.parts.push_back(encode_layer(*std::exchange(part, nullptr)));
     }
@@ -239,8 +276,9 @@ void Distributor::enqueue_parts(FeedId feed, std::uint64_t valid_end, TimePoint 
                                 const EncodedWindow& window) {
   for (std::size_t index = 0; index < window.parts.size(); ++index) {
     const Routing::Owner& owner = window.routing->owners[index];
-    queues_.enqueue_delivery(
-        owner.node, {feed, valid_end, owner.tile_bitmap, window.parts[index], commit_time});
+    queues_.enqueue_delivery(owner.node,
+                             {feed, valid_end, owner.tile_bitmap, window.parts[index], commit_time,
+                              owner.planned_bitmap, window.planned_parts[index]});
   }
 }
 

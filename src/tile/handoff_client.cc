@@ -66,28 +66,6 @@ Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, Priority prior
   co_return layer_count > 0;
 }
 
-Task<Result<std::vector<LayerKey>>> HandoffClient::list_required_keys(TileSet tiles) {
-  std::vector<Task<RpcResult<wire::Cut>>> calls;
-  for (const auto& [donor, donor_tiles] : moves_.find_donors(tiles, Clock::now())) {
-    calls.push_back(cluster_.call(donor, kRequiredRangesMethod, wire::RequiredRangesRequest(),
-                                  {.timeout = kHandoffTimeout}));
-  }
-  std::map<FeedId, OffsetRange> ranges;
-  for (Task<RpcResult<wire::Cut>>& call : calls) {
-    TRAFMAT_CO_ASSIGN(const auto response, co_await std::move(call));
-    for (const auto& [feed, range] : from_wire(response.message)) {
-      OffsetRange& common_range = ranges.try_emplace(feed, range).first->second;
-      common_range = intersect_ranges(common_range, range);
-    }
-  }
-  std::vector<LayerKey> keys;
-  keys.reserve(ranges.size());
-  for (const auto& [feed, range] : ranges) {
-    keys.push_back({feed, range, tiles});
-  }
-  co_return keys;
-}
-
 std::vector<HandoffClient::Batch> HandoffClient::plan_batches(
     const std::vector<LayerKey>& keys) const {
   std::vector<Batch> batches;
@@ -175,6 +153,7 @@ Task<Result<std::vector<LayerPtr>>> HandoffClient::fetch_layers(NodeId donor, Ti
   wire::TileHandoffRequest request;
   request.set_tiles(encode_tile_set(tiles));
   *request.mutable_ranges() = to_wire(ranges);
+  request.set_is_background(priority == Priority::kBackgroundQuery);
   const CallOptions options{.timeout = kHandoffTimeout, .connection_index = kScanConnectionIndex};
   TRAFMAT_CO_ASSIGN(auto response,
                     co_await cluster_.call(donor, kTileHandoffMethod, request, options));

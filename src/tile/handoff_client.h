@@ -20,9 +20,6 @@ class HandoffClient {
   // the first failure. Returns whether it stored any.
   Task<bool> copy_layers(std::vector<LayerKey> keys, Priority priority);
 
-  // Returns the ranges for which all donors of `tiles` hold required layers.
-  Task<Result<std::vector<LayerKey>>> list_required_keys(TileSet tiles);
-
  private:
   // The subject of one request to each donor of `tiles`.
   struct Batch {

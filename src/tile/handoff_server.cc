@@ -27,6 +27,7 @@ HandoffServer::HandoffServer(ServiceContext& context, const TileConfig& config, 
 Task<RpcResult<wire::TileHandoffResponse>> HandoffServer::handle_handoff(
     wire::TileHandoffRequest request) {
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
+  const Priority priority = request.is_background() ? Priority::kBackgroundQuery : Priority::kQuery;
   std::vector<Task<Result<Attachments>>> tasks;
   for (const auto& [feed, range] : from_wire(request.ranges())) {
     const LayerKey key{feed, range, tiles};
@@ -35,7 +36,8 @@ Task<RpcResult<wire::TileHandoffResponse>> HandoffServer::handle_handoff(
                            "range [{}, {}) of feed={} does not consist of windows of level {}",
                            range.begin, range.end, feed, kSplitLevel);
     }
-    tasks.push_back(running_packets_.run_task(estimate_packet_count(key), encode_held_layer(key)));
+    tasks.push_back(
+        running_packets_.run_task(estimate_packet_count(key), encode_held_layer(key, priority)));
   }
   RpcResponse<wire::TileHandoffResponse> response;
   for (Result<Attachments>& parts : co_await gather_results(std::move(tasks))) {
@@ -47,21 +49,21 @@ Task<RpcResult<wire::TileHandoffResponse>> HandoffServer::handle_handoff(
   co_return response;
 }
 
-Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key) {
+Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key, Priority priority) {
   LayerCover cover = store_.find_cover(key);
   for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
     const auto decode_gap = [&] { return decode_cached_windows(gap); };
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> windows,
-                      co_await context_.workers.run(Priority::kQuery, decode_gap));
+                      co_await context_.workers.run(priority, decode_gap));
     std::ranges::move(windows, std::back_inserter(cover.layers));
   }
   TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
-                    co_await restrict_cover(context_.workers, Priority::kQuery, std::move(cover)));
+                    co_await restrict_cover(context_.workers, priority, std::move(cover)));
   const auto encode_slices = [](const std::vector<LayerPtr>& slices) {
     return encode_layer(*sum_layers(slices));
   };
-  co_return co_await map_key_ranges<SharedBytes>(context_.workers, Priority::kQuery,
-                                                 std::move(layers), encode_slices);
+  co_return co_await map_key_ranges<SharedBytes>(context_.workers, priority, std::move(layers),
+                                                 encode_slices);
 }
 
 Result<std::vector<LayerPtr>> HandoffServer::decode_cached_windows(const LayerKey& key) const {

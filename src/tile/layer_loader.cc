@@ -16,8 +16,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxConcurrentSteps = 64;
-constexpr Duration kPrefetchRetryDelay = std::chrono::milliseconds(100);
-constexpr int kMaxPrefetchAttemptCount = 15;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr int kMaxAttemptCount = 15;
 
 // All owners request the same scans at about the same time, so one owner's concurrency is that of
 // the whole cluster's rebuild, and must grow with the cluster.
@@ -197,17 +197,16 @@ Task<Status> LayerLoader::run_steps(Load& load) {
   co_return status;
 }
 
-// A feed is unreadable during a takeover. A prefetch retries, so that the feed's rebuild does not
-// wait until all other feeds are complete.
+// Retries, because a feed is unreadable during a takeover.
 Task<Result<LayerPtr>> LayerLoader::run_step(const KeyedLayer& step, const Load& load) {
   for (int attempt_count = 1;; ++attempt_count) {
     Result<LayerPtr> layer =
         co_await running_steps_.run_task(step.key, produce_layer(step, load.priority));
-    if (layer.ok() || load.keeps_layers || layer.error().code != ErrorCode::kUnavailable ||
-        attempt_count == kMaxPrefetchAttemptCount) {
+    if (layer.ok() || layer.error().code != ErrorCode::kUnavailable ||
+        attempt_count == kMaxAttemptCount) {
       co_return layer;
     }
-    co_await sleep_for(kPrefetchRetryDelay);
+    co_await sleep_for(kRetryDelay);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/placement.h"
 #include "common/async.h"
 #include "common/cut.h"
 #include "common/result.h"
@@ -25,6 +26,12 @@ class LayerSource {
   // error if memory or log replicas are unavailable. Callable from any thread.
   virtual Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles,
                                                              Priority priority) = 0;
+
+  // Returns an earlier placement whose tile owners hold the layers of `cut`, or null if the current
+  // owners should evaluate it. Callable from any thread.
+  [[nodiscard]] virtual PlacementPtr find_previous_owners(const Cut& /*cut*/) const {
+    return nullptr;
+  }
 };
 
 }  // namespace trafmat

@@ -66,7 +66,21 @@ LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
 
 void LayerStore::set_owned_tiles(const TileSet& tiles) {
   const std::lock_guard lock(mutex_);
+  const TimePoint expiry_time = Clock::now() + config_.cache_timeout;
+  for (auto& [id, feed] : feeds_) {
+    for (Partition& partition : feed.partitions) {
+      if ((partition.tiles & owned_tiles_).any()) {
+        std::ignore = partition.hierarchy.cover_range(
+            {get_newest_window_begin(feed.valid_end, kMaxLevel), feed.valid_end}, expiry_time);
+      }
+    }
+  }
   owned_tiles_ = tiles;
+}
+
+void LayerStore::set_planned_tiles(const TileSet& tiles) {
+  const std::lock_guard lock(mutex_);
+  planned_tiles_ = tiles;
 }
 
 TileSet LayerStore::get_owned_tiles() const {
@@ -160,7 +174,7 @@ LayerPtr LayerStore::find_layer(const LayerKey& key) {
 std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
   const std::lock_guard lock(mutex_);
   Hierarchy* const hierarchy = find_hierarchy(key);
-  if (hierarchy == nullptr || !is_subset(key.tiles, owned_tiles_)) {
+  if (hierarchy == nullptr || !is_subset(key.tiles, owned_tiles_ | planned_tiles_)) {
     return std::nullopt;
   }
   return hierarchy->plan_merge(key.range, get_reuse_expiry_time());
@@ -259,7 +273,7 @@ bool LayerStore::is_required(const Feed& feed, const Partition& partition,
   }
   const auto owned = std::ranges::find(feed.partitions, owned_tiles_, &Partition::tiles);
   return owned == feed.partitions.end() || &*owned == &partition ||
-         !owned->hierarchy.is_superseded(range);
+         !(owned->hierarchy.is_superseded(range) || owned->hierarchy.get_entries().contains(range));
 }
 
 TimePoint LayerStore::get_reuse_expiry_time() const {
@@ -283,8 +297,8 @@ std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers(
           if (is_required(feed, partition, range)) {
             continue;
           }
-          const OffsetRange parent = *hierarchy.find_parent_window(range);
-          candidate.is_newest = parent.end + parent.size() / 2 > feed.valid_end;
+          const std::optional<OffsetRange> parent = hierarchy.find_parent_window(range);
+          candidate.is_newest = parent && parent->end + parent->size() / 2 > feed.valid_end;
         }
         candidates.push_back(candidate);
       }

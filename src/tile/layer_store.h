@@ -40,7 +40,9 @@ class LayerStore {
   // Registers a reclaimer with `budget`.
   LayerStore(MemoryBudget& budget, LayerStoreConfig config);
 
+  // Layers that were required stay cached for config.cache_timeout.
   void set_owned_tiles(const TileSet& tiles);
+  void set_planned_tiles(const TileSet& tiles);
   [[nodiscard]] TileSet get_owned_tiles() const;
 
   // Adds or replaces the layer of `key`, and returns it as charged to the budget.
@@ -53,7 +55,7 @@ class LayerStore {
   // Returns the layer of exactly `key`, or null.
   [[nodiscard]] LayerPtr find_layer(const LayerKey& key);
 
-  // As Hierarchy::plan_merge. Only layers whose tiles are all owned are merged.
+  // As Hierarchy::plan_merge. Only layers whose tiles are all owned or planned are merged.
   [[nodiscard]] std::optional<Hierarchy::Merge> plan_merge(const LayerKey& key);
 
   // Returns the keys of the required layers whose tiles are not exactly the owned ones.
@@ -97,6 +99,7 @@ class LayerStore {
 
   mutable std::mutex mutex_;
   TileSet owned_tiles_;
+  TileSet planned_tiles_;
   std::map<FeedId, Feed> feeds_;
   std::atomic<std::size_t> layer_count_ = 0;
   std::atomic<std::size_t> memory_bytes_ = 0;

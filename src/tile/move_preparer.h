@@ -3,24 +3,30 @@
 #include "cluster/cluster_view.h"
 #include "tile/handoff_client.h"
 #include "tile/layer_store.h"
+#include "tile/tile_owner.h"
 
 namespace trafmat {
 
-// Copies the required layers of the tiles that are planned for this node, while their owners keep
-// serving them, and then lets the tiles move. Confined to `executor`.
+// Lets the tiles that are planned for this node move once it holds their required layers. Leaders
+// deliver their new windows, which soon are all that a fast feed requires. The older windows of
+// other feeds are copied from the owners. Confined to `executor`.
 class MovePreparer {
  public:
-  MovePreparer(Executor executor, ClusterView& cluster, LayerStore& store, HandoffClient& handoffs);
+  MovePreparer(const TileConfig& config, Executor executor, ClusterView& cluster, LayerStore& store,
+               const TileOwner& owner, HandoffClient& handoffs);
 
   void apply_placement(const Placement& placement);
 
  private:
   Task<> prepare_planned_tiles();
-  Task<> copy_required_layers(TileSet tiles);
+  // Runs until `tiles` have moved or the plan has changed.
+  Task<> collect_required_layers(TileSet tiles);
 
+  const TileConfig& config_;
   const Executor executor_;
   ClusterView& cluster_;
   LayerStore& store_;
+  const TileOwner& owner_;
   HandoffClient& handoffs_;
 
   TileSet planned_tiles_;

@@ -1,7 +1,5 @@
 #include "tile/repartitioner.h"
 
-#include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "tile/parallel_layers.h"
@@ -9,6 +7,7 @@
 namespace trafmat {
 namespace {
 
+constexpr Duration kPassInterval = std::chrono::milliseconds(500);
 constexpr Priority kPriority = Priority::kBackgroundQuery;
 // One replacement takes at most this share of the memory budget.
 constexpr std::size_t kMemoryShareDivisor = 8;
@@ -24,58 +23,71 @@ void Repartitioner::request_pass() {
 
 Task<> Repartitioner::run_passes() {
   while (std::exchange(needs_pass_, false)) {
-    const TileSet owned_tiles = store_.get_owned_tiles();
-    co_await sleep_for(config_.repartition_delay);
-    std::vector<LayerKey> keys = store_.list_foreign_keys();
-    // The cascade is waiting for the small layers.
-    std::ranges::sort(keys, {}, [](const LayerKey& key) { return key.range.size(); });
+    co_await sleep_for(kPassInterval);
+    if (std::exchange(owned_tiles_, store_.get_owned_tiles()) != store_.get_owned_tiles()) {
+      move_time_ = Clock::now();
+    }
+    const bool is_recent = Clock::now() < move_time_ + config_.previous_owner_timeout;
+    const std::vector<LayerKey> keys = store_.list_foreign_keys();
     for (const LayerKey& key : keys) {
-      if (store_.get_owned_tiles() != owned_tiles) {
-        needs_pass_ = true;
-        break;
+      if (store_.get_owned_tiles() != owned_tiles_) {
+        break;  // Its rebuild requests the next pass.
       }
-      // A merge of its inputs may have produced another foreign layer meanwhile.
-      if (const Result<bool> is_replaced = co_await replace_layer(key);
-          is_replaced.ok() && *is_replaced) {
-        needs_pass_ = true;
-      }
+      const Status status = co_await (is_recent ? continue_cascade(key) : replace_layer(key));
+      needs_pass_ = needs_pass_ || is_recent || status.ok();
     }
   }
   is_running_ = false;
 }
 
-Task<Result<bool>> Repartitioner::replace_layer(LayerKey foreign_key) {
-  const LayerPtr foreign_layer = store_.find_layer(foreign_key);
-  if (!foreign_layer) {
-    co_return true;
+Task<Status> Repartitioner::continue_cascade(LayerKey foreign_key) {
+  const LayerPtr layer = store_.find_layer(foreign_key);
+  if (!layer || layer->is_packed() ||
+      foreign_key.range.size() >= get_window_size(config_.cascade_levels.back())) {
+    co_return Status{};
   }
-  LayerKey key{foreign_key.feed, foreign_key.range, store_.get_owned_tiles()};
-  if (!store_.find_layer(key)) {
-    // A sum of packed layers saves nothing, so those only lose the tiles that moved away.
-    if (foreign_layer->is_packed() || !store_.find_cover(key).gaps.empty()) {
-      key.tiles &= foreign_key.tiles;
-    }
-    const std::size_t byte_count = foreign_layer->get_link_count() * kBytesPerLink *
-                                   key.tiles.count() / foreign_key.tiles.count();
-    if (key == foreign_key ||
-        byte_count > context_.memory.get_limit_bytes() / kMemoryShareDivisor) {
-      co_return false;
-    }
-    TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
-                      co_await context_.memory.reserve(byte_count, Duration::zero()));
-    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
-                      co_await restrict_cover(context_.workers, kPriority, store_.find_cover(key)));
-    LayerPtr sum = layers.front();
-    if (layers.size() > 1) {
-      TRAFMAT_CO_ASSIGN(sum,
-                        co_await sum_in_parallel(context_.workers, kPriority, std::move(layers)));
-    }
-    if (!store_.find_layer(key)) {
-      TRAFMAT_CO_TRY(co_await compactor_.add_pinned_layer(key, std::move(sum), kPriority));
-    }
+  co_return co_await store_sum({foreign_key.feed, foreign_key.range, owned_tiles_});
+}
+
+Task<Status> Repartitioner::replace_layer(LayerKey foreign_key) {
+  const LayerPtr layer = store_.find_layer(foreign_key);
+  LayerKey key{foreign_key.feed, foreign_key.range, owned_tiles_};
+  // A sum of packed layers saves nothing, so those only lose the tiles that moved away.
+  if ((layer && layer->is_packed()) || !store_.find_cover(key).gaps.empty()) {
+    key.tiles &= foreign_key.tiles;
   }
+  if (key == foreign_key) {
+    co_return Error{ErrorCode::kConflict, "the layer has its final form"};
+  }
+  TRAFMAT_CO_TRY(co_await store_sum(key));
   store_.erase_layer(foreign_key);
-  co_return true;
+  co_return Status{};
+}
+
+Task<Status> Repartitioner::store_sum(LayerKey key) {
+  if (store_.find_layer(key)) {
+    co_return Status{};
+  }
+  LayerCover cover = store_.find_cover(key);
+  std::size_t byte_count = count_stored_links(cover.layers) * kBytesPerLink;
+  for (const KeyedLayer& superset : cover.supersets) {
+    byte_count += superset.layer->get_link_count() * kBytesPerLink;
+  }
+  if (byte_count > context_.memory.get_limit_bytes() / kMemoryShareDivisor) {
+    co_return make_error(ErrorCode::kTooLarge, "byte_count={} is too large for the memory limit",
+                         byte_count);
+  }
+  TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
+                    co_await context_.memory.reserve(byte_count, Duration::zero()));
+  TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
+                    co_await restrict_cover(context_.workers, kPriority, std::move(cover)));
+  LayerPtr sum = layers.front();
+  if (layers.size() > 1) {
+    TRAFMAT_CO_ASSIGN(sum,
+                      co_await sum_in_parallel(context_.workers, kPriority, std::move(layers)));
+  }
+  TRAFMAT_CO_TRY(co_await compactor_.add_pinned_layer(key, std::move(sum), kPriority));
+  co_return Status{};
 }
 
 }  // namespace trafmat

@@ -6,9 +6,10 @@
 
 namespace trafmat {
 
-// After tiles have moved, replaces the required layers of other tile sets with layers of the owned
-// tiles. Otherwise the cascade would never complete the windows that span the move, and each move
-// would leave queries more layers to read and filter. Confined to the executor of `compactor`.
+// After tiles have moved, rewrites the required layers of other tile sets for the owned tiles.
+// Small ones come at once, so that the cascade completes the windows that span the move. Large ones
+// come after config.previous_owner_timeout, when only slow feeds still require them, and would
+// otherwise gain layers with every move. Confined to the executor of `compactor`.
 class Repartitioner {
  public:
   Repartitioner(ServiceContext& context, const TileConfig& config, Executor executor,
@@ -19,13 +20,15 @@ class Repartitioner {
         store_(store),
         compactor_(compactor) {}
 
-  // Starts a pass in the background after config.repartition_delay.
+  // Starts a pass in the background.
   void request_pass();
 
  private:
   Task<> run_passes();
-  // Returns whether the layer of `foreign_key` was replaced.
-  Task<Result<bool>> replace_layer(LayerKey foreign_key);
+  Task<Status> continue_cascade(LayerKey foreign_key);
+  Task<Status> replace_layer(LayerKey foreign_key);
+  // Stores the layer of `key`, made from those that the store holds.
+  Task<Status> store_sum(LayerKey key);
 
   ServiceContext& context_;
   const TileConfig& config_;
@@ -33,6 +36,8 @@ class Repartitioner {
   LayerStore& store_;
   Compactor& compactor_;
 
+  TileSet owned_tiles_;
+  TimePoint move_time_;  // When a pass first saw owned_tiles_.
   bool needs_pass_ = false;
   bool is_running_ = false;
 };

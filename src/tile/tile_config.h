@@ -36,9 +36,12 @@ struct TileConfig {
   Duration scan_cache_timeout = std::chrono::seconds(1);
   // Scans of moved tiles stay longer, because the new owners rebuild at different speeds.
   Duration rebuild_cache_timeout = std::chrono::seconds(20);
-  // After a move, layers keep their tile sets for this long, so that new owners can copy the last
-  // ones.
-  Duration repartition_delay = std::chrono::seconds(2);
+  // The receiver of planned tiles waits this long for a window to stop being required, instead of
+  // copying it.
+  Duration turnover_timeout = std::chrono::seconds(15);
+  // For this long after tiles move, older windows are evaluated by their previous owners. At most
+  // layer_cache_timeout.
+  Duration previous_owner_timeout = std::chrono::seconds(24);
 
   // In a larger cluster, deliveries of up to max_relayed_bytes pass through a relay. Sending more
   // bytes twice would cost more than the writes that it saves.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <utility>
 
 #include "block/layer_codec.h"
@@ -29,6 +30,7 @@ Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
     }
     layer_count += window.has_layer() ? 1 : 0;
   }
+  layer_count *= request.message.planned_tiles().empty() ? 1 : 2;
   if (layer_count != request.attachments.size()) {
     return make_error(ErrorCode::kInvalidArgument, "delivery has attachment_count={}, expected {}",
                       request.attachments.size(), layer_count);
@@ -56,8 +58,6 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
                                             [this](RpcRequest<wire::TileDeliveryRequest> request) {
                                               return handle_delivery(std::move(request));
                                             });
-  cluster.get_rpc_server().register_handler(kRequiredRangesMethod, executor_,
-                                            [this](const auto&) { return list_required_ranges(); });
 }
 
 Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet tiles,
@@ -85,6 +85,10 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
   const TimePoint response_deadline = Clock::now() + config_.owner_response_timeout / 2;
   TRAFMAT_CO_TRY(validate_delivery(request));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.message.tiles()));
+  std::optional<TileSet> planned_tiles;
+  if (!request.message.planned_tiles().empty()) {
+    TRAFMAT_CO_ASSIGN(planned_tiles, decode_tile_set(request.message.planned_tiles()));
+  }
   TRAFMAT_CO_ASSIGN(
       std::vector<LayerPtr> layers,
       co_await decode_in_parallel(context_.workers, Priority::kSeal, request.attachments));
@@ -97,6 +101,9 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
       add_window({window.feed(), range, tiles}, std::move(layers[index]),
                  std::move(request.attachments[index]));
       ++index;
+      if (planned_tiles) {
+        compactor_.add_layer({window.feed(), range, *planned_tiles}, std::move(layers[index++]));
+      }
     }
     // A rebuild of moved tiles must include this window.
     tiles == store_.get_owned_tiles() ? record_delivery(window.feed(), range)
@@ -118,6 +125,9 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
 }
 
 void TileOwner::add_window(const LayerKey& key, LayerPtr layer, SharedBytes encoded_layer) {
+  if (key.tiles.none()) {
+    return;
+  }
   received_links_.Increment(static_cast<double>(layer->get_link_count()));
   deliveries_.insert_window(key, std::move(encoded_layer), has_high_cardinality(key, *layer));
   compactor_.add_layer(key, std::move(layer));
@@ -163,16 +173,12 @@ bool TileOwner::is_delivery_pending(const LayerKey& key) {
          !store_.find_cover({key.feed, windows, key.tiles}).gaps.empty();
 }
 
-Cut TileOwner::get_required_ranges() const {
+Cut TileOwner::list_required_ranges() const {
   Cut ranges;
   for (const auto& [feed, end] : delivered_ends_) {
     ranges.push_back({feed, {get_newest_window_begin(end, kMaxLevel), end}});
   }
   return ranges;
-}
-
-Task<RpcResult<wire::Cut>> TileOwner::list_required_ranges() const {
-  co_return to_wire(get_required_ranges());
 }
 
 bool TileOwner::is_required(const LayerKey& key) const {
@@ -194,7 +200,7 @@ Task<> TileOwner::rebuild_required_windows() {
     needs_rebuild_ = false;
     std::vector<LayerKey> keys;
     keys.reserve(delivered_ends_.size());
-    for (const auto& [feed, range] : get_required_ranges()) {
+    for (const auto& [feed, range] : list_required_ranges()) {
       keys.push_back({feed, range, store_.get_owned_tiles()});
     }
     const Status status = co_await loader_.prefetch_layers(

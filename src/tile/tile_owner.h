@@ -29,6 +29,9 @@ class TileOwner {
   // As LayerSource::acquire_layers.
   Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles, Priority priority);
 
+  // Returns the open and the newest sealed window of kMaxLevel, as far as they were delivered.
+  [[nodiscard]] Cut list_required_ranges() const;
+
   [[nodiscard]] std::uint64_t get_announced_packet_count() const { return announced_packet_count_; }
   [[nodiscard]] bool is_rebuilding() const { return is_rebuilding_; }
 
@@ -44,9 +47,6 @@ class TileOwner {
   // Whether the last whole window of `key` is still on its way from the leader.
   [[nodiscard]] bool is_delivery_pending(const LayerKey& key);
 
-  // Returns the open and the newest sealed window of kMaxLevel, as far as they were delivered.
-  [[nodiscard]] Cut get_required_ranges() const;
-  Task<RpcResult<wire::Cut>> list_required_ranges() const;
   [[nodiscard]] bool is_required(const LayerKey& key) const;
 
   void request_rebuild();

@@ -28,7 +28,4 @@ inline constexpr RpcMethod<wire::TileRelayRequest, wire::TileDeliveryResponse> k
 inline constexpr RpcMethod<wire::TileHandoffRequest, wire::TileHandoffResponse> kTileHandoffMethod{
     "tile.hand_off", TrafficClass::kBulk};
 
-inline constexpr RpcMethod<wire::RequiredRangesRequest, wire::Cut> kRequiredRangesMethod{
-    "tile.list_required_ranges", TrafficClass::kControl};
-
 }  // namespace trafmat

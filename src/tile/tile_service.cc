@@ -9,6 +9,7 @@
 #include "tile/handoff_server.h"
 #include "tile/log_scanner.h"
 #include "tile/move_preparer.h"
+#include "tile/placement_history.h"
 #include "tile/tile_owner.h"
 
 namespace trafmat {
@@ -56,7 +57,6 @@ struct TileService::Components {
         scan_client(context.workers, config, cluster, log, moves),
         compactor(context, config, executor, store),
         handoff_client(context, config, cluster, moves, compactor),
-        preparer(executor, cluster, store, handoff_client),
         loader(context, config, store, tails, deliveries, compactor, handoff_client, scan_client),
         owner(context, config, executor, cluster, store, deliveries, compactor, loader, shedder) {
     log.set_copy_policy([this] { return shedder.should_shed(); });
@@ -69,6 +69,7 @@ struct TileService::Components {
 
   void apply_placement(const PlacementPtr& placement) {
     moves.record_placement(placement, Clock::now());
+    history.record_placement(placement, owner.list_required_ranges(), Clock::now());
     owner.apply_placement(*placement);
     preparer.apply_placement(*placement);
   }
@@ -121,9 +122,10 @@ struct TileService::Components {
   ScanClient scan_client;
   Compactor compactor;
   HandoffClient handoff_client;
-  MovePreparer preparer;
   LayerLoader loader;
   TileOwner owner;
+  MovePreparer preparer{config, executor, cluster, store, owner, handoff_client};
+  PlacementHistory history{config.previous_owner_timeout};
 };
 
 TileService::TileService(ServiceContext& context, TileConfig config, ClusterView& cluster,
@@ -143,6 +145,10 @@ Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers(Cut cut, TileSet
                                                                 Priority priority) {
   return run_on(components_->executor,
                 components_->owner.acquire_layers(std::move(cut), tiles, priority));
+}
+
+PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
+  return components_->history.find_placement(cut, Clock::now());
 }
 
 // The feeds of one leader share its workers and delivery queues, and therefore their credit.

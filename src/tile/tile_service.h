@@ -35,6 +35,7 @@ class TileService final : public LayerSource {
 
   Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles,
                                                      Priority priority) override;
+  [[nodiscard]] PlacementPtr find_previous_owners(const Cut& cut) const override;
 
   // False while the leader of `feed` must admit no frames, because their distribution lags.
   [[nodiscard]] bool has_credit(FeedId feed) const;

@@ -125,12 +125,12 @@ TEST(LoadControllerTest, SlowNodeKeepsItsRolesInALightlyLoadedCluster) {
 TEST(LoadControllerTest, SlowNodeIsRelievedAndRegainsItsShare) {
   LoadSimulation simulation(30, 64);
   simulation.speeds[2] = 0.35;
-  simulation.run_steps(30);
+  simulation.run_steps(50);
   EXPECT_LT(std::ranges::max(simulation.get_utilizations()), 1.3 * simulation.mean_utilization);
   EXPECT_EQ(std::ranges::count(simulation.placement.feeds, 2, &FeedInfo::leader), 1);
 
   simulation.speeds[2] = 1;
-  simulation.run_steps(100);
+  simulation.run_steps(150);
   EXPECT_GT(simulation.get_utilizations()[2], 0.75 * simulation.mean_utilization);
 }
 

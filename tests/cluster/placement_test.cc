@@ -161,7 +161,22 @@ TEST(PlacementTest, FailureAffectsTenNodesAndPlansNoFurtherMove) {
             10);
 }
 
-TEST(PlacementTest, ReturningNodeGetsItsTilesAndPreferredFeedsOnlyOncePrepared) {
+TEST(PlacementTest, RolesOfAFailedNodeGoToTheLeastBusyNodes) {
+  Placement placement = create_formed_placement(std::vector<std::uint32_t>(32, 100), 64);
+  const Placement initial = placement;
+  for (NodeId id = 20; id < 30; ++id) {
+    placement.find_node(id)->load_percent = 80;
+  }
+  placement.find_node(7)->is_up = false;
+  assign_roles(placement);
+  for (NodeId id = 0; id < 32; ++id) {
+    EXPECT_EQ(placement.get_owned_tiles(id).count() > initial.get_owned_tiles(id).count(),
+              id / 10 == 2);
+  }
+  EXPECT_EQ(placement.get_log_leader(7) / 10, 2U);
+}
+
+TEST(PlacementTest, ReturningNodeGetsItsPreferredFeedsAtOnceAndItsTilesOncePrepared) {
   Placement placement = create_formed_placement({100, 100, 100, 100}, 8);
   placement.find_node(1)->preferred_feeds = {2, 3, 4};
   complete_assignment(placement);
@@ -170,14 +185,13 @@ TEST(PlacementTest, ReturningNodeGetsItsTilesAndPreferredFeedsOnlyOncePrepared) 
     placement.find_node(1)->is_up = is_up;
     assign_roles(placement);
     EXPECT_TRUE(placement.get_owned_tiles(1).none());
-    EXPECT_EQ(std::ranges::count(placement.feeds, 1, &FeedInfo::leader), 0);
+    for (const FeedId feed : {2, 3, 4}) {
+      EXPECT_EQ(placement.get_log_leader(feed) == 1, is_up);
+    }
   }
   EXPECT_EQ(placement.get_planned_tiles(1), tiles);
   complete_assignment(placement);
   EXPECT_EQ(placement.get_owned_tiles(1), tiles);
-  for (const FeedId feed : {2, 3, 4}) {
-    EXPECT_EQ(placement.get_log_leader(feed), 1U);
-  }
 }
 
 TEST(PlacementTest, FailureOfAReceiverCancelsItsMoves) {

@@ -100,9 +100,14 @@ void TileCluster::start_node(NodeId node) {
   update_leaders();
 }
 
-void TileCluster::drain_node(NodeId node) {
+void TileCluster::drain_node(NodeId node, const std::function<void()>& while_planned) {
   TestNode& drained = cluster_.get_node(node);
   TRAFMAT_CHECK(drained.run_blocking(drained.view.set_node_draining(node, true)).ok());
+  for (const NodeId id : placement_->get_up_nodes()) {
+    TRAFMAT_CHECK(wait_until(
+        [&] { return cluster_.get_node(id).view.get_placement()->find_node(node)->is_draining; }));
+  }
+  while_planned();
   update_leaders();
 }
 

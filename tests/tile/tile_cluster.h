@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -36,7 +37,8 @@ class TileCluster {
   // These wait for the new placement, and start an epoch on each new leader.
   void stop_node(NodeId node);
   void start_node(NodeId node);
-  void drain_node(NodeId node);
+  // Calls `while_planned` once every node has the placement that plans the moves.
+  void drain_node(NodeId node, const std::function<void()>& while_planned = [] {});
 
   void set_log_readable(bool is_readable) { logs_.is_readable = is_readable; }
   void set_log_read_delay(Duration delay) { logs_.read_delay = delay; }

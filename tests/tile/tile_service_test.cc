@@ -193,6 +193,15 @@ TEST(TileServiceTest, PlannedMovesNeverReadTheLog) {
   expect_exact_on_owners(cluster, cut);
 }
 
+TEST(TileServiceTest, WindowsCommittedDuringAPlannedMoveAreNotCopied) {
+  TileCluster cluster({.node_count = 4});
+  cluster.set_log_readable(false);
+  const NodeId follower = (cluster.get_placement().get_log_leader(0) + 1) % 4;
+  cluster.drain_node(follower, [&] { cluster.commit_packets(0, 2 * kSplitWindow, kSplitWindow); });
+  expect_exact_on_owners(cluster, {{0, {0, 2 * kSplitWindow}}});
+  EXPECT_EQ(cluster.sum_counters("tile_copied_links_total"), 0);
+}
+
 TEST(TileServiceTest, CascadeCompletesTheWindowsThatSpanMoves) {
   TileCluster cluster({});
   cluster.commit_packets(0, kSplitWindow);
