@@ -91,6 +91,8 @@ class ClusterView {
 
   // Counts bytes that this node committed as the leader of `feed`.
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  // No role follows the load while any node is recovering, because that load is temporary.
+  void set_recovering(bool is_recovering);
   // Planned tiles move to this node once they are among `tiles`. Initially all tiles are.
   void set_prepared_tiles(const TileSet& tiles);
 

@@ -103,7 +103,10 @@ double choose_capacity(const NodeInfo& node, double held_percent, const Window& 
   if (mean_utilization > kIdleUtilization && percent < max_percent) {
     const double ratio = long_window.get_ratio_to_mean(node.id).get_high();
     if (ratio < 1 / kUtilizationTolerance) {
-      return std::min(max_percent, percent / std::max(ratio, 1 / kMaxCapacityIncrease));
+      // An earlier increase may not have moved a tile yet, and must not be compounded.
+      const double base =
+          held_percent > 0 ? std::min(percent, kUtilizationTolerance * held_percent) : percent;
+      return std::clamp(base / std::max(ratio, 1 / kMaxCapacityIncrease), percent, max_percent);
     }
   }
   return percent;
@@ -136,11 +139,14 @@ void adjust_capacities(std::span<const LoadSample> samples, Placement& placement
 // Returns whether any load_percent changed.
 bool update_loads(std::span<const LoadSample> samples, Placement& placement) {
   const std::vector<NodeId> nodes = placement.get_up_nodes();
-  const Window window(samples, samples.size() == kLongWindowSize ? kLongWindowSize : kShortWindowSize, &LoadSample::utilizations, nodes);
+  const Window window(samples,
+                      samples.size() == kLongWindowSize ? kLongWindowSize : kShortWindowSize,
+                      &LoadSample::utilizations, nodes);
   const auto is_outdated = [&](NodeId id) {
     const Estimate ratio = window.get_ratio_to_mean(id);
     const double percent = placement.find_node(id)->load_percent;
-    return 100 * ratio.get_low() > percent + kLoadTolerancePercent || 100 * ratio.get_high() < percent - kLoadTolerancePercent;
+    return 100 * ratio.get_low() > percent + kLoadTolerancePercent ||
+           100 * ratio.get_high() < percent - kLoadTolerancePercent;
   };
   if (window.get_mean_value().get_low() < kBusyUtilization / 2 ||
       std::ranges::none_of(nodes, is_outdated)) {

@@ -72,6 +72,7 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
       to_seconds(std::max<Duration>(now - std::exchange(measurement_time_, now), 1ms));
   wire::NodeLoadResponse response;
   response.set_utilization(to_seconds(busy_time - std::exchange(busy_time_, busy_time)) / seconds);
+  response.set_is_recovering(is_recovering_);
   utilization_.Set(response.utilization());
   const std::lock_guard lock(mutex_);
   for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {
@@ -170,6 +171,9 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(std::vector<NodeId> nodes) {
   LoadSample sample;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     TRAFMAT_CO_ASSIGN(const auto response, co_await std::move(calls[index]));
+    if (response.message.is_recovering()) {
+      co_return make_error(ErrorCode::kUnavailable, "node={} is recovering", nodes[index]);
+    }
     sample.utilizations[nodes[index]] = response.message.utilization();
     for (const auto& [feed, byte_rate] : response.message.feed_byte_rates()) {
       sample.feed_byte_rates[feed] += byte_rate;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <map>
 #include <mutex>
@@ -21,6 +22,7 @@ class Rebalancer {
 
   // As in ClusterView.
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
   void set_prepared_tiles(const TileSet& tiles);
 
  private:
@@ -40,6 +42,7 @@ class Rebalancer {
   PlacementReplicator& replicator_;
   WorkerPool& workers_;
   prometheus::Gauge& utilization_;
+  std::atomic<bool> is_recovering_ = false;
   LoadController controller_;
   TimePoint measurement_time_ = Clock::now();
   Duration busy_time_{};  // At measurement_time_.

@@ -103,15 +103,16 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   const Cut cut = from_wire(request.cut());
   const std::size_t scan_bytes =
       estimate_scan_bytes(context_.memory, count_packets(cut) / kTileCount * tiles.count());
-  TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
-                    co_await reserve_memory(*session, scan_bytes));
+  // Only a gate: shards that wait for a rebuild must not hold the memory that it needs.
+  TRAFMAT_CO_TRY(co_await reserve_memory(*session, scan_bytes));
   std::optional<ScanRelay> relay;
   if (!request.members().empty()) {
     relay.emplace(cluster_, config_, job_context);
   }
   TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
                     co_await (relay ? relay->start_scans(layers_, request)
-                                    : layers_.acquire_layers(cut, tiles, job_context.priority)));
+                                    : layers_.acquire_layers_until(cut, tiles, job_context.priority,
+                                                                   session->closure)));
   TRAFMAT_CO_TRY(co_await append_decoded_layers(std::move(encoded_layers), job_context, layers));
   if (!sessions_.contains(evaluation_id)) {
     co_return make_session_error(evaluation_id);
@@ -123,6 +124,8 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
                                                            std::move(layers), encode_sum));
     co_return RpcResponse<wire::EvaluationScanResults>({}, std::move(sums));
   }
+  TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
+                    co_await reserve_memory(*session, scan_bytes));
   session->shard.emplace(std::move(layers), options, job_context);
   TRAFMAT_CO_ASSIGN(ShardReport report, co_await session->shard->scan_links());
   session->is_scanned = true;

@@ -82,12 +82,17 @@ LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, Laye
       scan_capacity_(get_scan_capacity(config, context.memory)) {}
 
 Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKey> keys,
-                                                             Priority priority) {
+                                                             Priority priority,
+                                                             Future<bool> cancellation) {
   Load load = plan_load(keys, priority);
   if (co_await handoffs_.copy_layers(std::move(load.missing_windows), priority)) {
     load = plan_load(keys, priority);
   }
+  load.is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
   TRAFMAT_CO_TRY(co_await run_load(load));
+  if (cancellation.is_ready()) {
+    co_return Error{ErrorCode::kUnavailable, "the evaluation was cancelled"};
+  }
   std::erase_if(load.layers, [](const LayerPtr& layer) { return layer->empty(); });
   co_return std::move(load.layers);
 }

@@ -24,7 +24,8 @@ class LayerLoader {
               HandoffClient& handoffs, ScanClient& scans);
 
   // Returns non-empty layers whose sum is that of the matrices of `keys`.
-  Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority);
+  Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority,
+                                                  Future<bool> cancellation);
 
   // Stores the missing parts of `keys`, which consist of split windows, without pinning them.
   // Skips a scan unless `is_needed` still holds when its turn comes.

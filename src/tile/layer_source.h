@@ -1,10 +1,12 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "cluster/placement.h"
 #include "common/async.h"
 #include "common/cut.h"
+#include "common/future.h"
 #include "common/result.h"
 #include "common/tile_set.h"
 #include "common/worker_pool.h"
@@ -26,6 +28,12 @@ class LayerSource {
   // error if memory or log replicas are unavailable. Callable from any thread.
   virtual Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles,
                                                              Priority priority) = 0;
+
+  // As acquire_layers, but may fail instead of reading more of the log once `cancellation` is set.
+  virtual Task<Result<std::vector<LayerPtr>>> acquire_layers_until(
+      Cut cut, TileSet tiles, Priority priority, const Future<bool>& /*cancellation*/) {
+    return acquire_layers(std::move(cut), tiles, priority);
+  }
 
   // Returns an earlier placement whose tile owners hold the layers of `cut`, or null if the current
   // owners should evaluate it. Callable from any thread.

@@ -61,7 +61,8 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
 }
 
 Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet tiles,
-                                                              Priority priority) {
+                                                              Priority priority,
+                                                              Future<bool> cancellation) {
   const TimePoint deadline = Clock::now() + config_.delivery_wait_timeout;
   std::vector<LayerKey> keys;
   for (const auto& [feed, range] : cut) {
@@ -77,7 +78,7 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
     }
   }
   co_await compactor_.wait_for_merges(keys, Clock::now() + config_.merge_wait_timeout);
-  co_return co_await loader_.load_layers(std::move(keys), priority);
+  co_return co_await loader_.load_layers(std::move(keys), priority, std::move(cancellation));
 }
 
 Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(

@@ -26,8 +26,9 @@ class TileOwner {
 
   void apply_placement(const Placement& placement);
 
-  // As LayerSource::acquire_layers.
-  Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles, Priority priority);
+  // As LayerSource::acquire_layers_until.
+  Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles, Priority priority,
+                                                     Future<bool> cancellation);
 
   // Returns the open and the newest sealed window of kMaxLevel, as far as they were delivered.
   [[nodiscard]] Cut list_required_ranges() const;

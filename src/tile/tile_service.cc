@@ -143,8 +143,13 @@ void TileService::start() {
 
 Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers(Cut cut, TileSet tiles,
                                                                 Priority priority) {
+  return acquire_layers_until(std::move(cut), tiles, priority, {});
+}
+
+Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers_until(
+    Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) {
   return run_on(components_->executor,
-                components_->owner.acquire_layers(std::move(cut), tiles, priority));
+                components_->owner.acquire_layers(std::move(cut), tiles, priority, cancellation));
 }
 
 PlacementPtr TileService::find_previous_owners(const Cut& cut) const {

@@ -35,6 +35,8 @@ class TileService final : public LayerSource {
 
   Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles,
                                                      Priority priority) override;
+  Task<Result<std::vector<LayerPtr>>> acquire_layers_until(
+      Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) override;
   [[nodiscard]] PlacementPtr find_previous_owners(const Cut& cut) const override;
 
   // False while the leader of `feed` must admit no frames, because their distribution lags.

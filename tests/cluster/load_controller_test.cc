@@ -32,6 +32,7 @@ class LoadSimulation {
         controller_.adjust_placement(take_sample(), next);
       } else if (random() % 2 == 0) {
         apply_planned_moves(next);
+        ++move_count;
       }
       commit_placement(next);
     }
@@ -63,6 +64,7 @@ class LoadSimulation {
   Placement placement;
   std::vector<double> speeds;
   std::vector<double> byte_rates;
+  int move_count = 0;
   double mean_utilization = 0.35;
   std::mt19937_64 random;
 
@@ -187,9 +189,9 @@ TEST(LoadControllerRandomTest, PlacementSettlesNearBalanceAfterRandomDisturbance
                   (node_count > 64 && node.capacity_percent == 15))
           << "node=" << node.id;
     }
-    const Placement settled = simulation.placement;
+    simulation.move_count = 0;
     simulation.run_steps(200);
-    EXPECT_LE(simulation.placement.version, settled.version + 6);
+    EXPECT_LE(simulation.move_count, 3);
   }
 }
 
