@@ -88,6 +88,9 @@ struct TileService::Components {
       const MachineCpuTime earlier_time = std::exchange(cpu_time, read_machine_cpu_time());
       shedder.update_share(cpu_time.compute_utilization(earlier_time));
       shed_share.Set(shedder.get_share());
+      // A pass that finds nothing missing is over by the next check.
+      cluster.set_recovering(std::exchange(was_rebuilding, owner.is_rebuilding()) &&
+                             owner.is_rebuilding());
       if (owner.is_rebuilding()) {
         moves.extend_period(Clock::now());
       }
@@ -126,6 +129,7 @@ struct TileService::Components {
   TileOwner owner;
   MovePreparer preparer{config, executor, cluster, store, owner, handoff_client};
   PlacementHistory history{config.previous_owner_timeout};
+  bool was_rebuilding = false;  // At the previous maintenance.
 };
 
 TileService::TileService(ServiceContext& context, TileConfig config, ClusterView& cluster,
