@@ -56,11 +56,25 @@ there, with the guest's disk counters:
 | 560 | from 55 | 383 to 403 | 28 to 40 |
 | 720 | 23 to 28, from 56 | 376 to 492 | 71 to 86 |
 
-At other times the same disk took 1,040 MB/s with a latency of 2 to 6 ms. The slow periods began with no
-discard in progress, recurred about every 82 s across runs, and consisted of flushes. The limit is below
-the guest; whether it is the host's SSD or another tenant cannot be seen from inside. It explains why
-190 million packets/s (412 MB/s) was the highest valid rate there. The Zen 5 machine's disk showed no
-such periods.
+At other times the same disk took 1,040 MB/s with a latency of 2 to 6 ms, and the slow periods began with
+no discard in progress. They seemed to recur every 82 s, which suggested a job on the host, but that was
+only the length of a run. `fio` then overwrote 8 GiB at 2,390 MB/s for 100 s without a pause, so the
+occupied space was varied. 16 threads offered 800 MB/s for 60 to 70 s:
+
+| GiB overwritten in a cycle | Truncation after each file | First slow second | Slow seconds | MB/s in the first slow period |
+|---|---|---|---|---|
+| 12 | no | none | 0 | |
+| 12 | yes | none | 0 | |
+| 18 | no | 16 | 42 | 303 to 381 |
+| 24 | no | 26 | 36 | 318 to 445 |
+| 24 | yes | 16 | 46 | 383 to 493 |
+| New files only | no | 24 | 16 | 355 to 668 |
+
+The disk behaves like a write-back cache of 13 to 21 GB in front of a device that accepts about 400 MB/s
+while the cache drains. That explains why 190 million packets/s (412 MB/s) had been the highest valid rate
+there. At 300 million, the 20 s that analysts query plus one level-27 window take 17 GB, so no retention
+setting fits into that cache. The remedy is [fewer bytes](block-format.md#paired-parts) or a disk per
+node. The Zen 5 machine's disk showed no such periods with 24 GiB.
 
 Rolling away from slow followers did not make it worse: the first run wrote 39 GB in all, as three
 copies require.

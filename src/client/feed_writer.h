@@ -24,8 +24,8 @@ struct FeedWriterConfig {
   // The limit on headers that are submitted but not acknowledged. An empty buffer accepts any
   // batch.
   std::uint64_t max_buffered_headers = std::uint64_t{1} << 24;
-  // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets or,
-  // after half of max_batch_delay, a multiple of half that number.
+  // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
+  // number suffices after half of max_batch_delay, or a quarter if no frame is outstanding.
   int frame_level = 21;
   // How long a batch waits for others to fill its frame.
   Duration max_batch_delay = std::chrono::milliseconds(250);

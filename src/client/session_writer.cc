@@ -129,10 +129,12 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
     const auto reaches_boundary = [&](int level) {
       return align_to_window(end.valid_offset, level) > end.valid_offset - valid_count;
     };
-    // Ending early at the smaller boundary keeps the timer from splitting a block.
+    // Ending early at the smaller boundary keeps the timer from splitting a block. While earlier
+    // frames are outstanding, a larger frame's smaller encoding matters more than latency.
+    const bool is_caught_up = status_.buffered_header_count == end.sequence - begin.sequence;
     return reaches_boundary(config_.frame_level) ||
            (reaches_boundary(config_.frame_level - 1) &&
-            Clock::now() - open_time_ >= config_.max_batch_delay / 2) ||
+            Clock::now() - open_time_ >= config_.max_batch_delay / (is_caught_up ? 4 : 2)) ||
            end.sequence - begin.sequence > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
            open_group_.batch_count == kMaxGroupBatchCount;
   }

@@ -15,7 +15,7 @@ namespace {
 
 using enum TrafficProfile;
 
-constexpr double kReferenceRate = 110e6;
+constexpr double kReferenceRate = 200e6;
 constexpr double kUnevenRateSpread = 30;
 constexpr double kMinFeedRate = 1;
 constexpr double kMaxFeedRate = 1e10;
