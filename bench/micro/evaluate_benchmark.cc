@@ -1,7 +1,6 @@
 // CPU time of an evaluation per stored link, on the tiles of one node in six.
 #include <benchmark/benchmark.h>
 
-#include <bit>
 #include <map>
 
 #include "block/frame_builder.h"
@@ -9,7 +8,6 @@
 #include "common/process.h"
 #include "common/service_context.h"
 #include "evaluate/local_shard_group.h"
-#include "evaluate/summarize_layers.h"
 #include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
 #include "matrix/packed_links.h"
@@ -55,7 +53,8 @@ const std::vector<LayerPtr>& get_layers(const Input& input) {
       const LayerPtr layer =
           generate_layer(TrafficGenerator(1, feed, input.feeds[feed]),
                          get_window_range(input.layer_level, index % input.layers_per_feed));
-      const bool is_scan = input.feeds[feed] == TrafficProfile::kScan || input.feeds[feed] == TrafficProfile::kFlood;
+      const bool is_scan =
+          input.feeds[feed] == TrafficProfile::kScan || input.feeds[feed] == TrafficProfile::kFlood;
       layers[index] = input.packs_scans && is_scan ? pack_layer(layer) : layer;
     }));
   }
@@ -80,26 +79,6 @@ void measure_evaluation(benchmark::State& state, const Input& input, const Query
     state.counters["full_rounds"] = evaluation.used_full_exchange ? evaluation.round_count : 0;
   }
   report_time_per_link(state, layers);
-}
-
-// The alternative in journal/merged-windows.md: the sums over all feeds of the window's two halves
-// are kept; their sum is stored and evaluated as one layer.
-void measure_child_reuse(benchmark::State& state, const Input& input) {
-  const int level = input.layer_level + std::countr_zero(input.layers_per_feed);
-  const std::vector<LayerPtr>& halves = get_layers({input.feeds, level - 1, 2});
-  std::array<std::vector<LayerPtr>, 2> layers_by_half;
-  for (std::size_t index = 0; index < halves.size(); ++index) {
-    layers_by_half[index % 2].push_back(halves[index]);
-  }
-  const std::array children = {sum_layers(layers_by_half[0]), sum_layers(layers_by_half[1])};
-  ServiceContext context(1, 1, std::size_t{8} << 30);
-  for ([[maybe_unused]] auto iteration : state) {
-    benchmark::DoNotOptimize(context.runtime
-                                 .run_blocking(summarize_layers({sum_layers(children)},
-                                                                {kStoredTopCount}, context.workers))
-                                 .value());
-  }
-  report_time_per_link(state, get_layers(input));
 }
 
 void measure_streamed_sum(benchmark::State& state, const Input& input, LinkOrder order) {
@@ -163,7 +142,6 @@ bool register_benchmarks() {
                   QueryOptions{kStoredTopCount, true});
     register_case(name + "/unordered_sum", &measure_streamed_sum, input, LinkOrder::kAny);
     register_case(name + "/ordered_sum", &measure_streamed_sum, input, LinkOrder::kByKey);
-    register_case(name + "/child_reuse", &measure_child_reuse, input);
     register_case(name + "/stored_sum", &measure_stored_sum, input);
   }
   return true;

@@ -71,9 +71,10 @@ Duration WorkerPool::get_busy_time() {
 void WorkerPool::count_jobs(Priority priority, std::ptrdiff_t change) {
   const TimePoint now = Clock::now();
   const std::ptrdiff_t thread_count = std::ssize(threads_);
-  const std::ptrdiff_t runnable_count = unfinished_foreground_count_ + std::min(unfinished_background_count_, max_background_count_);
-  busy_time_ += (now - std::exchange(count_time_, now)) *
-                std::min(runnable_count, thread_count) / thread_count;
+  const std::ptrdiff_t runnable_count =
+      unfinished_foreground_count_ + std::min(unfinished_background_count_, max_background_count_);
+  busy_time_ += (now - std::exchange(count_time_, now)) * std::min(runnable_count, thread_count) /
+                thread_count;
   (is_background(priority) ? unfinished_background_count_ : unfinished_foreground_count_) += change;
 }
 
@@ -151,7 +152,9 @@ void WorkerPool::run_worker() {
   std::unique_lock lock(mutex_);
   while (!stopped_) {
     auto* queue = std::ranges::find_if(queues_, [this](const GroupQueue& groups) {
- return std::ranges::any_of(groups, [this](const auto& group) { return can_start_job(*group); }); });
+      return std::ranges::any_of(groups,
+                                 [this](const auto& group) { return can_start_job(*group); });
+    });
     if (queue == queues_.end()) {
       work_available_.wait(lock);
       continue;

@@ -134,7 +134,8 @@ void AxisSketch::Accumulator::flush_counters() {
 
 std::size_t AxisSketch::choose_sample_stride(std::size_t link_count, std::uint32_t top_count) {
   const std::size_t min_size = kMinSamplesPerRank * pad_top_count(top_count);
-  return link_count / std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize) + 1;
+  return link_count / std::min(std::max(link_count / kLinksPerSample, min_size), kMaxSampleSize) +
+         1;
 }
 
 std::unique_ptr<AxisSketch> AxisSketch::from_samples(std::span<const LinkSample> samples,

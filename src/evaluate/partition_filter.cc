@@ -45,17 +45,9 @@ class BucketScores {
         link_score_(apply_threshold(ranker.by_degree.get_threshold())),
         shift_(kHashRemainderBits - choose_bucket_bits(partition.get_entry_count())),
         scores_((std::size_t{1} << (kHashRemainderBits - shift_)) + sizeof(std::uint32_t)) {
-    std::uint32_t* entries_end = entries;
-    for (std::size_t index = 0; index < partition.narrow.payloads.size(); ++index) {
-      const ByteSpan payload = partition.narrow.payloads[index];
-      partition.narrow.prefetch_after(index);
-      std::ranges::copy(payload, reinterpret_cast<std::uint8_t*>(entries_end));
-      for (entries_end += payload.size() / sizeof(*entries); entries_end - entries >= kBatchSize;
-           entries += kBatchSize) {
-        add_scores(entries, kBatchSize);
-      }
-    }
-    add_scores(entries, entries_end - entries);
+    partition.narrow.copy_entries(entries, kBatchSize,
+                                  [this](const std::uint32_t* batch, std::size_t size)
+                                      HWY_ATTR { add_scores(batch, size); });
     partition.wide.visit_entries([this](std::uint64_t entry) HWY_ATTR {
       add_score(scores_[WideEntry::get_remainder(entry) >> shift_],
                 compute_score(WideEntry::get_totals(entry)));

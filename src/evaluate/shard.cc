@@ -201,7 +201,7 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
       filters_{LinkSelector(kSourceAxis, options.source_filter),
                LinkSelector(kDestinationAxis, options.destination_filter)} {
   std::ranges::partition(std::ranges::partition(layers_, std::not_fn(&Layer::is_packed)),
- std::not_fn(is_spilled));
+                         std::not_fn(is_spilled));
 }
 
 Task<Result<ShardReport>> Shard::scan_links() {
@@ -281,8 +281,9 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
     const std::vector<LayerPtr> filtered = apply_filters(slices);
     if (std::ranges::none_of(selectors, is_dense)) {
       stream_matching_links(filtered,
-          {selectors[kSourceAxis].get_bloom_filter(), selectors[kDestinationAxis].get_bloom_filter()},
-          make_consumer(&SliceEncoder::add_repeated_links));
+                            {selectors[kSourceAxis].get_bloom_filter(),
+                             selectors[kDestinationAxis].get_bloom_filter()},
+                            make_consumer(&SliceEncoder::add_repeated_links));
     } else if (piece.has_duplicates) {
       stream_column_sum(filtered, make_consumer(&SliceEncoder::add_distinct_links));
     } else {
@@ -338,8 +339,7 @@ void Shard::create_sketches() {
   const MemoryReservation scratch = context_.memory.force_reserve(sample_size * kBytesPerSample);
   std::size_t sketch_bytes = 0;
   for (const Axis axis : kAxes) {
-    sketches_[axis] =
-        AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
+    sketches_[axis] = AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
     sketch_bytes += sketches_[axis] ? sketches_[axis]->get_memory_bytes() : 0;
   }
   sketch_reservation_ = context_.memory.force_reserve(sketch_bytes);

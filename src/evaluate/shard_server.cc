@@ -24,7 +24,9 @@ namespace {
 constexpr std::uint64_t kMaxResponseEntryCount = kMaxRpcMessageBytes / 10;
 
 constexpr std::size_t kMinLargeRoundBytes = std::size_t{24} << 20;
-constexpr int kMaxLargeExchangeCount = 2;
+// A large round waits while the older large exchanges reach either limit.
+constexpr std::size_t kMaxLargeExchangeCount = 2;
+constexpr std::size_t kMaxOlderRoundBytes = std::size_t{160} << 20;
 
 using FutureOutbox = Future<Result<TotalsOutbox>>;
 
@@ -55,8 +57,8 @@ struct ShardServer::Session {
   std::pair<std::int64_t, std::uint64_t> start_order;  // The start time and the evaluation id.
   std::optional<Shard> shard;                          // Set once the layers are acquired.
   bool is_scanned = false;
-  bool has_large_rounds = false;
-  std::shared_ptr<Round> round;  // The latest.
+  std::size_t large_round_bytes = 0;  // Of its largest round, if that is large.
+  std::shared_ptr<Round> round;       // The latest.
   Future<bool> closure;
 };
 
@@ -229,7 +231,7 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
 Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round) {
   const std::size_t round_bytes = session->shard->estimate_round_bytes(round->plan);
   if (round_bytes >= kMinLargeRoundBytes) {
-    session->has_large_rounds = true;
+    session->large_round_bytes = std::max(session->large_round_bytes, round_bytes);
     co_await wait_for_older_exchanges(*session);
   }
   Result<MemoryReservation> reservation = MemoryReservation();
@@ -258,10 +260,17 @@ Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_
 
 Task<> ShardServer::wait_for_older_exchanges(const Session& session) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(10);
-  const auto is_older_and_large = [&](const auto& entry) {
-    return entry.second->has_large_rounds && entry.second->start_order < session.start_order;
+  const auto count_older_bytes = [&] {
+    std::size_t byte_count = 0;
+    for (const auto& [id, other] : sessions_) {
+      if (other->large_round_bytes > 0 && other->start_order < session.start_order) {
+        byte_count +=
+            std::max(other->large_round_bytes, kMaxOlderRoundBytes / kMaxLargeExchangeCount);
+      }
+    }
+    return byte_count;
   };
-  while (std::ranges::count_if(sessions_, is_older_and_large) >= kMaxLargeExchangeCount) {
+  while (count_older_bytes() >= kMaxOlderRoundBytes) {
     co_await sleep_for(kPollInterval);
   }
 }

@@ -15,14 +15,21 @@ HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-// Writes 0 for totals that are zero or too large. The compiler vectorizes the loop for each target.
-void encode_narrow_entries(const AddressHash* hashes, const PackedTotals* totals, std::size_t size,
-                           std::uint32_t* HWY_RESTRICT entries) {
+// Discards totals that are zero or too large, and returns whether any is too large. The compiler
+// vectorizes the loop for each target.
+bool encode_narrow_entries(const AddressHash* hashes, const PackedTotals* totals, std::size_t size,
+                           std::uint32_t* HWY_RESTRICT entries,
+                           std::uint32_t* HWY_RESTRICT blocks) {
+  PackedTotals used_bits = 0;
   for (std::size_t index = 0; index < size; ++index) {
     const PackedTotals packed = totals[index];
-    const std::uint32_t entry = NarrowEntry::encode_entry(hashes[index], unpack_totals(packed));
-    entries[index] = packed != 0 && NarrowEntry::can_encode(packed) ? entry : 0;
+    const AddressHash hash = hashes[index];
+    entries[index] = NarrowEntry::encode_entry(hash, unpack_totals(packed));
+    blocks[index] = packed != 0 && NarrowEntry::can_encode(packed) ? hash >> kHashRemainderBits
+                                                                   : TotalsEncoder::kDiscardedBlock;
+    used_bits |= packed;
   }
+  return !NarrowEntry::can_encode(used_bits);
 }
 
 }  // namespace
@@ -71,9 +78,8 @@ void TotalsEncoder::add_totals(AddressHash hash, AddressTotals totals) {
     const AddressTotals part = {std::min(totals.packets, WideEntry::kMaxTotals.packets),
                                 std::min(totals.degree, WideEntry::kMaxTotals.degree)};
     totals -= part;
-    if (wide_blocks_.append_entry(block, WideEntry::encode_entry(hash, part))) {
-      finish_block(wide_blocks_, block);
-    }
+    wide_blocks_.append_entries(std::array{WideEntry::encode_entry(hash, part)}, &block,
+                                [this](std::uint32_t full) { finish_block(wide_blocks_, full); });
   }
 }
 
@@ -101,7 +107,6 @@ std::size_t TotalsEncoder::add_through_cache(const AddressBatch& batch) {
   PackedTotals* const cached_totals = cached_totals_.data();
   const std::size_t size = batch.size;
   std::size_t absorbed_count = 0;
-  std::size_t evicted_count = 0;
   for (std::size_t index = 0; index < size; ++index) {
     const AddressHash hash = batch.hashes[index];
     const std::size_t slot = get_cache_slot(hash);
@@ -110,12 +115,11 @@ std::size_t TotalsEncoder::add_through_cache(const AddressBatch& batch) {
     const std::uint64_t is_hit = old_hash == hash ? 1 : 0;
     const PackedTotals evicted_totals = old_totals & (is_hit - 1);
     cached_totals[slot] = old_totals - evicted_totals + batch.totals[index];
-    evicted_.hashes[evicted_count] = old_hash;
-    evicted_.totals[evicted_count] = evicted_totals;
-    evicted_count += evicted_totals != 0 ? 1 : 0;
+    evicted_.hashes[index] = old_hash;
+    evicted_.totals[index] = evicted_totals;
     absorbed_count += is_hit;
   }
-  append_entries({evicted_.hashes.data(), evicted_count}, evicted_.totals);
+  append_entries({evicted_.hashes.data(), size}, evicted_.totals);
   return absorbed_count;
 }
 
@@ -128,19 +132,18 @@ void TotalsEncoder::flush_cache() {
 
 void TotalsEncoder::append_entries(std::span<const AddressHash> hashes,
                                    std::span<const PackedTotals> totals) {
-  std::array<std::uint32_t, AddressBatch::kMaxSize> words;
-  for (std::size_t begin = 0; begin < hashes.size(); begin += words.size()) {
-    const std::size_t size = std::min(words.size(), hashes.size() - begin);
-    HWY_DYNAMIC_DISPATCH(encode_narrow_entries)(&hashes[begin], &totals[begin], size, words.data());
-#pragma clang loop unroll_count(4)
-    for (std::size_t index = 0; index < size; ++index) {
-      const std::uint32_t block = hashes[begin + index] >> kHashRemainderBits;
-      if (words[index] == 0) [[unlikely]] {
-        if (totals[begin + index] != 0) {
-          add_totals(hashes[begin + index], unpack_totals(totals[begin + index]));
-        }
-      } else if (narrow_blocks_.append_entry(block, words[index])) [[unlikely]] {
-        finish_block(narrow_blocks_, block);
+  std::array<std::uint32_t, AddressBatch::kMaxSize> entries;
+  std::array<std::uint32_t, AddressBatch::kMaxSize> blocks;
+  for (std::size_t begin = 0; begin < hashes.size(); begin += entries.size()) {
+    const std::size_t size = std::min(entries.size(), hashes.size() - begin);
+    const bool has_wide_totals = HWY_DYNAMIC_DISPATCH(encode_narrow_entries)(
+        &hashes[begin], &totals[begin], size, entries.data(), blocks.data());
+    narrow_blocks_.append_entries(
+        {entries.data(), size}, blocks.data(),
+        [this](std::uint32_t full) { finish_block(narrow_blocks_, full); });
+    for (std::size_t index = begin; has_wide_totals && index < begin + size; ++index) {
+      if (!NarrowEntry::can_encode(totals[index])) [[unlikely]] {
+        add_totals(hashes[index], unpack_totals(totals[index]));
       }
     }
   }
@@ -153,7 +156,7 @@ void TotalsEncoder::finish_block(Blocks& blocks, std::uint32_t index) {
       .entry_bytes = sizeof(entries[0]),
       .partition = static_cast<std::uint16_t>(get_totals_partition(axis_, 0) + index),
       .entry_count = static_cast<std::uint32_t>(entries.size())};
-  if (header.entry_count == 0) {
+  if (entries.empty() || index == kDiscardedBlock) {
     return;
   }
   const auto boundary = std::ranges::upper_bound(partition_boundaries_, header.partition);
@@ -170,8 +173,7 @@ void TotalsEncoder::finish_block(Blocks& blocks, std::uint32_t index) {
         std::max(std::bit_floor(kOpenMessageBytes / messages_.size()), kMinMessageBytes) - 1);
   }
   message.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  message.append(reinterpret_cast<const char*>(entries.data()),
-                 header.get_payload_bytes());
+  message.append(reinterpret_cast<const char*>(entries.data()), header.get_payload_bytes());
 }
 
 }  // namespace trafmat

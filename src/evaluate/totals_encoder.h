@@ -29,31 +29,53 @@ class TotalsEncoder {
   // Returns the messages for each reducer.
   [[nodiscard]] std::vector<TotalsMessages> finish_messages() &&;
 
+  // Takes the entries that are not narrow, so that the loop over the entries has no test for them.
+  static constexpr std::uint32_t kDiscardedBlock = kAxisPartitionCount;
+
  private:
   // The unfinished block of each partition, for one entry format.
-  template <typename Word, std::size_t kCapacity>
+  template <typename Word, std::uint8_t kCapacity>
   class OpenBlocks {
    public:
-    // Returns whether the block is full.
-    bool append_entry(std::uint32_t block, Word entry) {
-      const std::size_t size = sizes_[block]++;
-      Word* const slot = &entries_[block * kCapacity + size];
-      *slot = entry;
-      __builtin_prefetch(slot + kPrefetchDistance, 1);
-      return size == kCapacity - 1;
+    OpenBlocks() {
+      for (std::uint32_t block = 0; block < cursors_.size(); ++block) {
+        cursors_[block] = get_first_cursor(block);
+      }
     }
 
-    // The result is valid until the next call of append_entry().
+    // Appends entries[i] to blocks[i]. `finish_block` must take the entries of a full block.
+    template <typename Finisher>
+    void append_entries(std::span<const Word> entries, const std::uint32_t* blocks,
+                        Finisher finish_block) {
+      Word* const storage = entries_.get();
+#pragma clang loop unroll_count(4)
+      for (std::size_t index = 0; index < entries.size(); ++index) {
+        const std::uint32_t block = blocks[index];
+        const std::uint32_t cursor = cursors_[block] += kCursorStep;
+        storage[cursor >> 8] = entries[index];
+        __builtin_prefetch(&storage[cursor >> 8] + 1);
+        if (static_cast<std::uint8_t>(cursor) == 0) [[unlikely]] {
+          finish_block(block);
+        }
+      }
+    }
+
+    // The result is valid until the next entry is appended.
     std::span<const Word> take_entries(std::uint32_t block) {
-      return {&entries_[block * kCapacity], std::exchange(sizes_[block], 0)};
+      const std::uint8_t free_count = std::exchange(cursors_[block], get_first_cursor(block));
+      return {&entries_[block * kCapacity + 1], std::size_t{kCapacity} - free_count};
     }
 
    private:
-    static constexpr std::size_t kPrefetchDistance = 2;
+    // A cursor is the position of a block's last entry, then one byte that counts its free entries.
+    static constexpr std::uint32_t kCursorStep = (1 << 8) - 1;
+    static std::uint32_t get_first_cursor(std::uint32_t block) {
+      return block * kCapacity << 8 | kCapacity;
+    }
 
+    std::array<std::uint32_t, kDiscardedBlock + 1> cursors_;
     std::unique_ptr<Word[]> entries_ =
-        std::make_unique_for_overwrite<Word[]>(kAxisPartitionCount * kCapacity + kPrefetchDistance);
-    std::array<std::uint16_t, kAxisPartitionCount> sizes_ = {};
+        std::make_unique_for_overwrite<Word[]>(cursors_.size() * kCapacity + 1);
   };
 
   // Returns the number of entries that the cache absorbed.

@@ -46,6 +46,7 @@ struct TotalsEntryFormat {
   using Word = WordType;
 
   static constexpr int kTotalsBits = 8 * sizeof(Word) - kHashRemainderBits;
+  static constexpr Word kTotalsMask = (Word{1} << kTotalsBits) - 1;
   static constexpr AddressTotals kMaxTotals = {(Word{1} << (kTotalsBits - kDegreeBits)) - 1,
                                                (Word{1} << kDegreeBits) - 1};
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -24,6 +25,22 @@ struct EntryBlocks {
     if (index + 2 < payloads.size()) {
       prefetch_bytes(payloads[index + 2]);
     }
+  }
+
+  // Copies the entries to `output`, and calls visit(entries, size) for each part of up to
+  // `batch_size` while it is in the cache.
+  template <typename Visitor>
+  void copy_entries(Word* output, std::ptrdiff_t batch_size, Visitor visit) const {
+    Word* output_end = output;
+    for (std::size_t index = 0; index < payloads.size(); ++index) {
+      prefetch_after(index);
+      std::ranges::copy(payloads[index], reinterpret_cast<std::uint8_t*>(output_end));
+      output_end += payloads[index].size() / sizeof(Word);
+      for (; output_end - output >= batch_size; output += batch_size) {
+        visit(output, batch_size);
+      }
+    }
+    visit(output, output_end - output);
   }
 
   template <typename Visitor>

@@ -8,12 +8,13 @@
 #include <vector>
 
 #include "evaluate/partition_filter.h"
+#include "evaluate/singleton_filter.h"
 #include "matrix/duplicate_finder.h"
 
 namespace trafmat {
 namespace {
 
-constexpr std::size_t kJobEntryCount = std::size_t{1} << 17;
+constexpr std::size_t kJobEntryCount = std::size_t{1} << 18;
 // A partition is divided into groups of about this many entries, which fit the cache.
 constexpr std::size_t kGroupEntryCount = 2048;
 // filter_partition() saves no time on smaller partitions or longer rankings.
@@ -119,6 +120,13 @@ class PartitionReducer {
         uses_filter_(!counts_addresses_ && options.top_count <= kMaxFilteredTopCount) {}
 
   void reduce_partition(const TotalsPartition& partition, AxisRanker& ranker) {
+    const auto remainder = singleton_filter_.remove_singletons(partition, ranker);
+    ranker.address_count += remainder && counts_addresses_ ? remainder->singleton_count : 0;
+    rank_contenders(remainder ? remainder->partition : partition, ranker);
+  }
+
+ private:
+  void rank_contenders(const TotalsPartition& partition, AxisRanker& ranker) {
     const std::size_t entry_count = partition.get_entry_count();
     if (uses_filter_ && ranker.by_degree.get_threshold().value > 0 &&
         entry_count >= kMinFilteredEntryCount) {
@@ -132,7 +140,6 @@ class PartitionReducer {
     }
   }
 
- private:
   // These two return the number of addresses.
   std::size_t rank_addresses(const TotalsPartition& partition, AxisRanker& ranker) {
     const int group_bits = std::bit_width(partition.get_entry_count() / kGroupEntryCount | 1);
@@ -157,7 +164,8 @@ class PartitionReducer {
     wide_.decode_group(group, first_hash, addresses_.data() + narrow_count,
                        totals_.data() + narrow_count);
     const std::span addresses(addresses_.data(), entry_count);
-    const std::size_t address_count = finder_.combine_values({addresses.data(), addresses.data(), entry_count}, totals_.data());
+    const std::size_t address_count =
+        finder_.combine_values({addresses.data(), addresses.data(), entry_count}, totals_.data());
     ranker.offer_addresses(addresses, totals_);
     return address_count;
   }
@@ -169,6 +177,7 @@ class PartitionReducer {
   std::vector<std::uint32_t> addresses_;
   std::vector<AddressTotals> totals_;
   DuplicateFinder finder_;
+  SingletonFilter singleton_filter_;
 };
 
 }  // namespace

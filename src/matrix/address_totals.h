@@ -62,7 +62,9 @@ struct AddressTotals {
     degree -= other.degree;
     return *this;
   }
-  AddressTotals operator*(std::uint64_t factor) const { return {packets * factor, degree * factor}; }
+  AddressTotals operator*(std::uint64_t factor) const {
+    return {packets * factor, degree * factor};
+  }
   bool operator==(const AddressTotals&) const = default;
 };
 

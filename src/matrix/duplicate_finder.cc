@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <span>
 #include <utility>
 
 #include "matrix/layer.h"
@@ -20,7 +21,8 @@ HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-void compute_slots(const std::uint32_t* high, const std::uint32_t* low, std::size_t size, int shift, std::uint32_t* HWY_RESTRICT slots) {
+void compute_slots(const std::uint32_t* high, const std::uint32_t* low, std::size_t size, int shift,
+                   std::uint32_t* HWY_RESTRICT slots) {
   const WordTag d;
   for (std::size_t index = 0; index < size; index += hn::Lanes(d)) {
     const Words hashes = hn::Add(hn::Mul(hn::LoadU(d, high + index), hn::Set(d, 0x2C9277B6)),
@@ -29,16 +31,19 @@ void compute_slots(const std::uint32_t* high, const std::uint32_t* low, std::siz
   }
 }
 
-std::uint32_t* list_chained_indexes(const std::uint32_t* predecessors, std::size_t size,
-                                    std::uint32_t* output) {
+std::size_t list_chained_keys(const std::uint32_t* predecessors, std::size_t size,
+                              std::uint32_t* chained_indexes, std::uint32_t* chained_predecessors) {
   const WordTag d;
+  std::uint32_t* indexes_end = chained_indexes;
   Words indexes = hn::Iota(d, 0);
   visit_vectors(size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
-    append_selected(indexes, hn::And(in_range, hn::Lt(hn::LoadU(d, predecessors + index), indexes)),
-                    output);
+    const Words earlier = hn::LoadU(d, predecessors + index);
+    const WordMask is_chained = hn::And(in_range, hn::Lt(earlier, indexes));
+    append_selected(indexes, is_chained, indexes_end);
+    append_selected(earlier, is_chained, chained_predecessors);
     indexes = hn::Add(indexes, hn::Set(d, hn::Lanes(d)));
   });
-  return output;
+  return indexes_end - chained_indexes;
 }
 
 }  // namespace
@@ -50,7 +55,7 @@ namespace trafmat {
 namespace {
 
 HWY_EXPORT(compute_slots);
-HWY_EXPORT(list_chained_indexes);
+HWY_EXPORT(list_chained_keys);
 
 constexpr std::size_t kMinSlotsPerKey = 6;
 // A table is replaced if it gets this many times the expected keys.
@@ -88,7 +93,6 @@ void DuplicateFinder::start_keys(std::size_t expected_key_count) {
     clear_table(wide_table_, slot_count);
   }
   predecessors_.resize(std::max(predecessors_.size(), max_key_count_ + kLinkPadding));
-  chained_indexes_.resize(predecessors_.size());
 }
 
 void DuplicateFinder::add_keys(KeyPairs keys) {
@@ -103,14 +107,16 @@ void DuplicateFinder::add_keys(KeyPairs keys) {
   }
 }
 
-std::span<const std::uint32_t> DuplicateFinder::chain_keys(KeyPairs keys) {
+std::size_t DuplicateFinder::chain_keys(KeyPairs keys) {
   if (keys.size > max_key_count_) {
     start_keys(keys.size);
   }
   add_keys(keys);
   max_key_count_ = added_key_count_ = 0;
-  return {chained_indexes_.data(), HWY_DYNAMIC_DISPATCH(list_chained_indexes)(
-                                       predecessors_.data(), keys.size, chained_indexes_.data())};
+  chained_indexes_.resize(std::max(chained_indexes_.size(), keys.size + kLinkPadding));
+  chained_predecessors_.resize(chained_indexes_.size());
+  return HWY_DYNAMIC_DISPATCH(list_chained_keys)(
+      predecessors_.data(), keys.size, chained_indexes_.data(), chained_predecessors_.data());
 }
 
 }  // namespace trafmat

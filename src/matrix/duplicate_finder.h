@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 namespace trafmat {
@@ -20,7 +19,8 @@ struct KeyPairs {
 class DuplicateFinder {
  public:
   // Optional steps that do a part of the next combine_values() early, while the caller waits for
-  // memory. `expected_key_count` must be below 2^16. Each call of add_keys() passes a longer prefix of the keys.
+  // memory. `expected_key_count` must be below 2^16. Each call of add_keys() passes a longer prefix
+  // of the keys.
   void start_keys(std::size_t expected_key_count);
   void add_keys(KeyPairs keys);
 
@@ -28,14 +28,15 @@ class DuplicateFinder {
   // number of distinct keys. Takes O(keys.size) expected time.
   template <typename Value>
   std::size_t combine_values(KeyPairs keys, Value* __restrict values) {
-    const std::span<const std::uint32_t> chained_indexes = chain_keys(keys);
+    const std::size_t chained_count = chain_keys(keys);
     const std::uint32_t* const predecessors = predecessors_.data();
     const std::uint32_t no_index = keys.size <= UINT16_MAX ? UINT16_MAX : UINT32_MAX;
     std::size_t distinct_count = keys.size;
-    for (const std::uint32_t later : chained_indexes) {
+    for (std::size_t chained = 0; chained < chained_count; ++chained) {
+      const std::uint32_t later = chained_indexes_[chained];
       const std::uint32_t high = keys.high[later];
       const std::uint32_t low = keys.low[later];
-      std::uint32_t earlier = predecessors[later];
+      std::uint32_t earlier = chained_predecessors_[chained];
       std::uint32_t difference = (keys.high[earlier] ^ high) | (keys.low[earlier] ^ low);
       // The minimum tests both ends of the search in one predictable branch.
       while (hide_value(std::min(difference, predecessors[earlier] ^ no_index)) != 0) [[unlikely]] {
@@ -59,13 +60,14 @@ class DuplicateFinder {
   }
 
   // Finds the predecessor of each key: the previous key with the same hash, or the
-  // maximum of the table's index type. Returns the indexes of the keys that have one.
-  std::span<const std::uint32_t> chain_keys(KeyPairs keys);
+  // maximum of the table's index type. Lists the keys that have one, and returns their number.
+  std::size_t chain_keys(KeyPairs keys);
 
   std::vector<std::uint16_t> narrow_table_;
   std::vector<std::uint32_t> wide_table_;
   std::vector<std::uint32_t> predecessors_;
   std::vector<std::uint32_t> chained_indexes_;
+  std::vector<std::uint32_t> chained_predecessors_;  // Makes store addresses available early.
   int hash_shift_ = 0;
   std::size_t max_key_count_ = 0;  // For which the current table is suitable.
   std::size_t added_key_count_ = 0;

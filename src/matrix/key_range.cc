@@ -13,7 +13,9 @@ constexpr std::size_t kSamplesPerRange = 32;
 
 std::span<const LayerChunk> find_chunks(const Layer& layer, KeyRange range) {
   const std::span<const LayerChunk> chunks = layer.get_chunks();
-  const auto get_first_key = [](const LayerChunk& chunk) { return chunk.is_packed() ? chunk.get_packed_links().get_lower_bound() : chunk.links.keys[0]; };
+  const auto get_first_key = [](const LayerChunk& chunk) {
+    return chunk.is_packed() ? chunk.get_packed_links().get_lower_bound() : chunk.links.keys[0];
+  };
   const auto begin = std::ranges::upper_bound(chunks, range.first, {}, get_first_key);
   const auto end = std::ranges::upper_bound(chunks, range.last, {}, get_first_key);
   return {begin == chunks.begin() ? begin : begin - 1, end};
@@ -55,7 +57,8 @@ std::vector<LinkKey> sample_keys(std::span<const LayerPtr> layers, std::size_t s
     auto index = static_cast<std::size_t>(phase * 0x1p-32 * static_cast<double>(stride));
     for (const LayerChunk& chunk : layer->get_chunks()) {
       for (; index < chunk.links.size; index += stride) {
-        samples.push_back(chunk.is_packed() ? chunk.get_packed_links().sample_key(index, stride) : chunk.links.keys[index]);
+        samples.push_back(chunk.is_packed() ? chunk.get_packed_links().sample_key(index, stride)
+                                            : chunk.links.keys[index]);
       }
       index -= chunk.links.size;
     }

@@ -48,8 +48,8 @@ class ColumnUnpacker {
       column_.bytes += bit_offset_ / 8;
       bit_offset_ %= 8;
     }
-    const Words fields = hn::Or(
-        hn::Shr(low, shifts), hn::Shl(hn::Add(high, high), hn::Xor(shifts, hn::Set(kTag, 31))));
+    const Words fields = hn::Or(hn::Shr(low, shifts),
+                                hn::Shl(hn::Add(high, high), hn::Xor(shifts, hn::Set(kTag, 31))));
     return hn::Add(hn::And(fields, hn::Set(kTag, column_.get_mask())), hn::Set(kTag, column_.base));
   }
 
@@ -129,8 +129,8 @@ HWY_INLINE std::pair<LinkKey, std::uint32_t> get_link(const LayerChunk& chunk, s
 // The two kernels read up to `size` links from `link_index` on, and return the number of copies.
 
 HWY_FLATTEN std::size_t copy_links_through(const LayerChunk& chunk, std::size_t link_index,
-                               std::size_t size, std::size_t prefetch_distance, LinkKey last_key,
-                               const MutableLinkColumns& columns) {
+                                           std::size_t size, std::size_t prefetch_distance,
+                                           LinkKey last_key, const MutableLinkColumns& columns) {
   const MutableLinkColumns output = columns;
   const Words last_source = hn::Set(kTag, get_source(last_key));
   const Words last_destination = hn::Set(kTag, get_destination(last_key));
@@ -158,9 +158,9 @@ HWY_FLATTEN std::size_t copy_links_through(const LayerChunk& chunk, std::size_t 
 }
 
 HWY_FLATTEN std::size_t copy_matching_links(const LayerChunk& chunk, std::size_t link_index,
-                                std::size_t size, std::size_t prefetch_distance,
-                                const PerAxis<BlockBloomFilter>& filters,
-                                const MutableLinkColumns& columns) {
+                                            std::size_t size, std::size_t prefetch_distance,
+                                            const PerAxis<BlockBloomFilter>& filters,
+                                            const MutableLinkColumns& columns) {
   const MutableLinkColumns output = columns;
   const BloomProbe source_probe(filters[kSourceAxis]);
   const BloomProbe destination_probe(filters[kDestinationAxis]);

@@ -27,8 +27,8 @@ std::size_t copy_links_in_range(const LinkColumns& input, AddressProjection proj
   const std::uint32_t* const addresses = projection.get_addresses(links);
   MutableLinkColumns output = columns;
   visit_vectors(links.size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
-    const Words offsets =
-        hn::Sub(project_addresses(hn::LoadU(kTag, addresses + index), projection), hn::Set(kTag, range.first));
+    const Words offsets = hn::Sub(project_addresses(hn::LoadU(kTag, addresses + index), projection),
+                                  hn::Set(kTag, range.first));
     const WordMask is_match =
         hn::AndNot(hn::Gt(offsets, hn::Set(kTag, range.last - range.first)), in_range);
     append_selected(hn::LoadU(kTag, links.sources + index), is_match, output.sources);
@@ -118,8 +118,8 @@ std::size_t LinkSelector::copy_matches(const LinkColumns& links, MutableLinkColu
   const std::span<const AddressRange> ranges = accepted_.get_ranges();
   const std::uint32_t* const addresses = projection_.get_addresses(links);
   std::array<std::uint32_t, kStepLinkCount + kLinkPadding> indexes;
-  std::uint32_t* const indexes_end = HWY_DYNAMIC_DISPATCH(find_links_in_filter)(
-      links, accepted_blocks_, indexes.data());
+  std::uint32_t* const indexes_end =
+      HWY_DYNAMIC_DISPATCH(find_links_in_filter)(links, accepted_blocks_, indexes.data());
   std::size_t size = 0;
   for (const std::uint32_t index : std::span(indexes.data(), indexes_end)) {
     const std::uint32_t value = projection_.project_address(addresses[index]);

@@ -53,8 +53,9 @@ class RangeLinks {
     }
     merged_.reserve_links(size_);
     scratch_.reserve_links(size_);
-    const LinkSpan sorted = sum_link_spans(runs, {merged_.keys.data(), merged_.values.data(), size_},
-                                           {scratch_.keys.data(), scratch_.values.data(), size_});
+    const LinkSpan sorted =
+        sum_link_spans(runs, {merged_.keys.data(), merged_.values.data(), size_},
+                       {scratch_.keys.data(), scratch_.values.data(), size_});
     sorted_counts_.resize(links_.values.size());
     for (std::size_t index = 0; index < sorted.size; ++index) {
       links_.keys[index] = sorted.keys[index];
@@ -92,10 +93,12 @@ void stream_link_sum(std::span<const LayerPtr> layers, LinkOrder order,
     });
     return;
   }
-  stream_column_sum(layers, [&](const LinkColumns& links) { range.append_links(links); }, [&] {
-    range.sort_links();
-    range.flush_links(consume);
-  });
+  stream_column_sum(
+      layers, [&](const LinkColumns& links) { range.append_links(links); },
+      [&] {
+        range.sort_links();
+        range.flush_links(consume);
+      });
 }
 
 }  // namespace trafmat

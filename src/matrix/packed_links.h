@@ -74,7 +74,9 @@ class PackedLinks {
   // `stride`th link or the blocks are in a file.
   [[nodiscard]] LinkKey sample_key(std::size_t index, std::size_t stride) const {
     const std::size_t position = begin_position_ + index;
-    return stride < kBlockLinkCount && is_in_memory() ? get_key(position) : blocks_[position / kBlockLinkCount].first_key;
+    return stride < kBlockLinkCount && is_in_memory()
+               ? get_key(position)
+               : blocks_[position / kBlockLinkCount].first_key;
   }
 
   [[nodiscard]] bool is_in_memory() const { return !reader_; }

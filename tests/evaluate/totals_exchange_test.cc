@@ -70,14 +70,17 @@ TEST(TotalsExchangeTest, DensePartitionsMatchReferenceIncludingTies) {
     const AddressHash hash_mask = choose({0x01FFFFFF, 0xC07FFFFF, 0x01FFFF00, 0x01803FFF});
     const std::uint32_t min_packets = choose({1, 1, 2, 127, 300});
     const std::uint32_t packet_spread = choose({1, 1, 3, 1000, 1U << 28});
+    const std::uint32_t varied_entry_stride = choose({1, 1, 30});
     const std::uint32_t max_degree = choose({1, 1, 5});
     std::map<std::uint32_t, AddressTotals> expected;
     TotalsEncoder encoder(kSourceAxis, kOneReducer);
-    for (std::uint32_t batch_count = choose({4, 40}); batch_count > 0; --batch_count) {
+    for (std::uint32_t batch_count = choose({4, 40, 100}); batch_count > 0; --batch_count) {
       AddressBatch batch;
       for (; batch.size < AddressBatch::kMaxSize; ++batch.size) {
-        const AddressTotals totals{min_packets + random() % packet_spread,
-                                   1 + random() % max_degree};
+        AddressTotals totals{min_packets, 1};
+        if (batch.size % varied_entry_stride == 0) {
+          totals += {random() % packet_spread, random() % max_degree};
+        }
         batch.hashes[batch.size] = random() & hash_mask;
         batch.totals[batch.size] = pack_totals(totals);
         batch.link_count += totals.degree;

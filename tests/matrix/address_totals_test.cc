@@ -16,8 +16,7 @@ void visit_random_batches(const ColumnConsumer& check) {
   std::mt19937_64 random(3);
   for (const reference::Shape shape : reference::kShapes) {
     for (const std::size_t link_count : {1, 2, 8, 9, 16, 17, 100, 1000}) {
-      stream_column_sum(reference::generate_layers(shape, 3, link_count, random),
-                      check);
+      stream_column_sum(reference::generate_layers(shape, 3, link_count, random), check);
     }
   }
 }
