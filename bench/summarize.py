@@ -36,6 +36,9 @@ def summarize_report(report: Row) -> dict[str, str]:
             [report["ingest"]],
             "max_collector_backlog_ms", "max_acknowledgement_gap_ms", "max_tile_lag_ms"),
         "query p99/refused": format_rows(report["query_latency"], "p99_ms", "refused"),
+        "stored count/p50/p99": format_rows(
+            [report["stored_summary_latency"]] if "stored_summary_latency" in report else [],
+            "count", "p50_ms", "p99_ms"),
         "slowest": format_rows(report["slowest_queries"][:1], "class", "level", "response_ms"),
         "seal": format_rows(slowest_probes[:1], "windows", "level", "max_ms"),
         "staleness": format_rows(report["staleness"], "max_ms"),

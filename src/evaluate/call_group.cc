@@ -31,7 +31,7 @@ Status CallGroup::check_nodes_are_up() const {
 }
 
 void CallGroup::record_success(NodeId node) {
-  pending_nodes_.erase(node);
+  pending_nodes_.erase(pending_nodes_.find(node));
   if (pending_nodes_.empty()) {
     outcome_.set_value({});
   }
@@ -52,7 +52,7 @@ Task<Status> CallGroup::wait_for_calls() {
     outcome_.set_value({});
   }
   while (!co_await outcome_.wait_for(kEvaluationProbeInterval)) {
-    for (const NodeId node : pending_nodes_) {
+    for (const NodeId node : std::set(pending_nodes_.begin(), pending_nodes_.end())) {
       spawn_task(executor, [group = shared_from_this(), node]() -> Task<> {
         const Result<bool> probe = co_await probe_evaluation(group->cluster_, node, node, 0);
         if (!probe.ok() && group->pending_nodes_.contains(node)) {

@@ -24,7 +24,7 @@ Task<Result<bool>> probe_evaluation(ClusterView& cluster, NodeId node, NodeId co
 // Tracks concurrent calls, one per node, that must all succeed. Confined to one executor.
 class CallGroup : public std::enable_shared_from_this<CallGroup> {
  public:
-  // Sends make_request(i) to nodes[i], which must be distinct, and returns the responses in that
+  // Sends make_request(i) to nodes[i] and returns the responses in that
   // order. Returns the first error without waiting for the other calls. A call may run until
   // `deadline` while its node answers probes; otherwise the result is kUnavailable.
   // `attachments` is empty or has one entry per node.
@@ -72,7 +72,7 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   Task<Status> wait_for_calls();
 
   ClusterView& cluster_;
-  std::set<NodeId> pending_nodes_;
+  std::multiset<NodeId> pending_nodes_;
   Future<Status> outcome_;
 };
 

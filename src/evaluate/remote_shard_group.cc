@@ -50,7 +50,9 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
   const auto reducers = std::span(shard_nodes_).first(round.get_reducer_count());
   std::vector<std::vector<NodeId>> relays_by_reducer(reducers.size());
   std::map<NodeId, wire::EvaluationRoute> routes;
+  std::vector<NodeId> next_hops;  // For each shard, and so for each reducer.
   for (const std::vector<NodeId>& group : group_nodes(shard_nodes_)) {
+    next_hops.insert(next_hops.end(), group.size(), choose_relay(group, cluster_.get_node_id()));
     for (std::size_t reducer = 0; reducer < reducers.size(); ++reducer) {
       const NodeId relay = choose_relay(group, reducers[reducer]);
       relays_by_reducer[reducer].push_back(relay);
@@ -60,6 +62,8 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
       }
     }
   }
+
+  next_hops.resize(reducers.size());
 
   const std::uint32_t top_count = attempt_.options.top_count;
   wire::EvaluationReduceRequest common_request;
@@ -74,6 +78,7 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
   *fetch.mutable_round() = encode_exchange_round(round);
   const auto make_request = [&](std::size_t reducer) {
     wire::EvaluationReduceRequest request = common_request;
+    request.set_reducer(reducers[reducer]);
     request.mutable_fetch()->add_reducer_indexes(reducer);
     for (const NodeId relay : relays_by_reducer[reducer]) {
       request.add_shard_nodes(relay);
@@ -82,7 +87,7 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
     return request;
   };
   TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await CallGroup::call_nodes(cluster_, reducers, kReduceTotalsMethod,
+                    co_await CallGroup::call_nodes(cluster_, next_hops, kReduceTotalsMethod,
                                                    make_request, attempt_.deadline));
   co_return co_await context_.workers.run(context_.priority, [&]() -> Result<std::vector<Rankers>> {
     std::vector<Rankers> results;

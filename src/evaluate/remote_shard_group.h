@@ -39,7 +39,7 @@ class RemoteShardGroup final : public ShardGroup {
   ClusterView& cluster_;
   EvaluationAttempt attempt_;
   JobContext context_;
-  std::vector<NodeId> shard_nodes_;  // Those of the assignment that kept a shard.
+  std::vector<NodeId> shard_nodes_;  // Those that kept a shard, group by group.
   std::uint32_t next_round_index_ = 0;
 };
 

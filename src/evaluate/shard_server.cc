@@ -166,6 +166,14 @@ Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
 
 Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
     wire::EvaluationReduceRequest request) {
+  const TimePoint deadline = Clock::now() + std::chrono::milliseconds(request.fetch().timeout_ms());
+  if (const NodeId reducer = request.reducer(); reducer != cluster_.get_node_id()) {
+    TRAFMAT_CO_ASSIGN(auto responses,
+                      co_await CallGroup::call_nodes(
+                          cluster_, {&reducer, 1}, kReduceTotalsMethod,
+                          [&](std::size_t) -> const auto& { return request; }, deadline));
+    co_return std::move(responses.front());
+  }
   const QueryOptions options{.top_count = request.top_count(),
                              .count_unique_addresses = request.count_unique_addresses()};
   TRAFMAT_CO_TRY(validate_query_options(options));
@@ -182,10 +190,8 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request.fetch()));
   co_await round->reducer_memory.wait_until(TimePoint::max());
   TRAFMAT_CO_ASSIGN(MemoryReservation reservation, std::move(round->reducer_memory.get_value()));
-  TRAFMAT_CO_ASSIGN(auto responses,
-                    co_await CallGroup::call_nodes(
-                        cluster_, nodes, kFetchTotalsMethod, make_fetch,
-                        Clock::now() + std::chrono::milliseconds(request.fetch().timeout_ms())));
+  TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
+                                        cluster_, nodes, kFetchTotalsMethod, make_fetch, deadline));
   TotalsMessages messages;
   std::size_t received_bytes = 0;  // The messages of this node's shard are already charged.
   for (std::size_t index = 0; index < nodes.size(); ++index) {

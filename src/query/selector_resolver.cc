@@ -182,6 +182,11 @@ Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& s
     return index < view.frontier->get_merged_end() >> selector.level;
   };
   if (!is_published()) {
+    // The last view may only be old, and one call to the publisher costs less than one per feed.
+    TRAFMAT_CO_ASSIGN(view, co_await frontiers_.confirm_frontier({}, deadline));
+    cut = view.frontier->get_merged_cut(selector.level, index);
+  }
+  if (!is_published()) {
     // The tails are read before the frontier is confirmed. A feed change that this frontier does
     // not announce is thus decided from later tails, and leaves the feeds of a sealed window as is.
     Status sealed = co_await check_sealed(selector.level, cut);

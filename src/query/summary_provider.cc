@@ -273,17 +273,15 @@ bool SummaryProvider::is_large(const CutSummaryRequest& request) const {
 NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
                                            NodeId excluded_node) const {
   const PlacementPtr placement = cluster_.get_placement();
-  // The large open cuts of a frontier have equal ends. With one coordinator they have the same
-  // relays, which read those ends from the log once.
-  const bool ignores_begins = uses_relays(*placement) && is_large(request) && is_open(request.cut);
   std::uint64_t cut_hash = 0;
   for (const auto& [feed, range] : request.cut) {
-    cut_hash =
-        combine_hash(combine_hash(cut_hash + feed, ignores_begins ? 0 : range.begin), range.end);
+    cut_hash = combine_hash(combine_hash(cut_hash + feed, range.begin), range.end);
   }
   if (is_large(request)) {
-    cut_hash %= kLargeCutCoordinatorCount;
-  } else if (request.cut.size() > kMaxNarrowCutFeedCount ||
+    // The open cuts of a frontier have equal ends. With one coordinator they have the same relays,
+    // which read those ends from the log once.
+    cut_hash %= uses_relays(*placement) && is_open(request.cut) ? 1 : kLargeCutCoordinatorCount;
+  } else if (request.cut.size() > (uses_relays(*placement) ? 1 : kMaxNarrowCutFeedCount) ||
              count_packets(request.cut) > kMaxNarrowCutPackets) {
     cut_hash %= kWideCutCoordinatorCount;
   } else if (uses_relays(*placement) && !request.cut.empty()) {

@@ -39,7 +39,8 @@ NodeConfig compute_resource_share(std::uint32_t node_count) {
   const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
   // More workers than a node's share would make the kernel, which
   // knows no job priorities, choose between ingest and queries.
-  return {.memory_limit_bytes = get_physical_memory_bytes() / 2 / node_count,
+  return {.memory_limit_bytes = std::max<std::uint64_t>(
+              get_physical_memory_bytes() / 2 / node_count, kMinMemoryLimitBytes),
           .worker_thread_count = std::max(2U, std::min(cpu_count, cpu_count / node_count + 1)),
           .io_thread_count = std::clamp(cpu_count / (2 * node_count), 1U, 8U)};
 }

@@ -31,10 +31,14 @@ using namespace std::chrono_literals;
 // Huge pages add 25 to 60 MiB of resident memory, which a smaller node cannot spare.
 constexpr std::uint64_t kMinHugePageMemoryBytes = std::uint64_t{1} << 30;
 
+// A running job cannot wait for memory, so the memory limit also limits the threads.
+constexpr std::uint64_t kMemoryBytesPerThread = kMinMemoryLimitBytes / 2;
+
 NodeConfig resolve_defaults(NodeConfig config) {
   const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
   if (config.memory_limit_bytes == 0) {
-    config.memory_limit_bytes = get_physical_memory_bytes() / 2;
+    config.memory_limit_bytes =
+        std::max<std::uint64_t>(get_physical_memory_bytes() / 2, kMinMemoryLimitBytes);
   }
   if (config.worker_thread_count == 0) {
     config.worker_thread_count = std::max(cpu_count, 2U);
@@ -42,6 +46,10 @@ NodeConfig resolve_defaults(NodeConfig config) {
   if (config.io_thread_count == 0) {
     config.io_thread_count = std::clamp(cpu_count / 2, 1U, 8U);
   }
+  const auto max_thread_count =
+      static_cast<std::uint32_t>(config.memory_limit_bytes / kMemoryBytesPerThread);
+  config.worker_thread_count = std::min(config.worker_thread_count, max_thread_count);
+  config.io_thread_count = std::min(config.io_thread_count, max_thread_count);
   if (config.cluster.weight == 0) {
     config.cluster.weight = kDefaultNodeWeight * std::min(config.worker_thread_count, cpu_count);
   }

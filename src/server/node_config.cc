@@ -21,7 +21,6 @@ using FeedList = std::vector<FeedId>;
 using StringList = std::vector<std::string>;
 
 constexpr std::int64_t kFormatVersion = 1;
-constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
 
 struct IntegerField {
   std::uint32_t* value;
@@ -214,8 +213,10 @@ Status validate_config(const NodeConfig& config) {
                       format_byte_size(config.preallocated_bytes));
   }
   if (config.memory_limit_bytes != 0 && config.memory_limit_bytes < kMinMemoryLimitBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "memory_limit={} must be at least {}",
-                      config.memory_limit_bytes, format_byte_size(kMinMemoryLimitBytes));
+    return make_error(ErrorCode::kInvalidArgument,
+                      "memory_limit={} must be at least {}; a busy node would exceed a lower limit",
+                      format_byte_size(config.memory_limit_bytes),
+                      format_byte_size(kMinMemoryLimitBytes));
   }
   if (config.log.segment_bytes == 0 || config.log.repair_bytes_per_second == 0 ||
       config.log.scrub_bytes_per_second == 0 || cluster.failure_timeout == Duration::zero()) {

@@ -15,6 +15,9 @@
 
 namespace trafmat {
 
+// Code, one largest batch and the running jobs need this much, and none of them can spill.
+inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{192} << 20;
+
 // The contents of a node's TOML file. docs/configuration.md describes each setting.
 struct NodeConfig {
   std::filesystem::path data_directory;

@@ -34,7 +34,8 @@ Task<RpcResult<wire::TileDeliveryResponse>> DeliveryRelay::call_owner(
     NodeId owner, wire::TileDeliveryRequest request, CallOptions options) {
   const PlacementPtr placement = cluster_.get_placement();
   if (placement->nodes.size() > config_.max_direct_node_count &&
-      RpcPayload{{}, options.attachments}.get_byte_count() <= config_.max_relayed_bytes) {
+      RpcPayload{{}, options.attachments}.get_byte_count() <=
+          config_.relayed_bytes_per_node * placement->nodes.size()) {
     wire::TileRelayRequest relayed;
     relayed.set_owner(owner);
     relayed.set_timeout_ms(options.timeout / std::chrono::milliseconds(1));

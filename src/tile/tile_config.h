@@ -43,10 +43,10 @@ struct TileConfig {
   // layer_cache_timeout.
   Duration previous_owner_timeout = std::chrono::seconds(24);
 
-  // In a larger cluster, deliveries of up to max_relayed_bytes pass through a relay. Sending more
-  // bytes twice would cost more than the writes that it saves.
+  // In a larger cluster, a delivery passes through a relay unless it has more than these bytes for
+  // each node. Sending more bytes twice would cost more than the writes and connections it saves.
   std::size_t max_direct_node_count = kMaxDirectNodeCount;
-  std::size_t max_relayed_bytes = std::size_t{8} << 10;
+  std::size_t relayed_bytes_per_node = 128;
 
   // A feed has no credit while a committed window has waited this long for a responsive owner.
   Duration max_delivery_lag = std::chrono::seconds(1);

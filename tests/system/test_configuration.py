@@ -22,6 +22,7 @@ etcd_endpoints = ["127.0.0.1:0"]
     ('http_address = "127.0.0.1:0"\nlisten_host = "0.0.0.0"', "TLS"),
     ("memory_limt = 1", 'unknown configuration key "memory_limt"'),
     ('memory_limit = "plenty"', "memory_limit=plenty"),
+    ('http_address = "127.0.0.1:0"\nmemory_limit = "191MiB"', "must be at least 192"),
     ("memory_limit =", "line 6"),
 ])
 def test_bad_configuration_names_the_cause(tmp_path, lines, expected_error):

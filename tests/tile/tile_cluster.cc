@@ -43,7 +43,7 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
         .layer_cache_timeout = std::chrono::minutes(10),
         .scan_cache_timeout = std::chrono::minutes(1),
         .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
-        .max_relayed_bytes = SIZE_MAX,
+        .relayed_bytes_per_node = UINT32_MAX,
         .owner_response_timeout = std::chrono::seconds(8),
         .split_timeout = std::chrono::minutes(1),
         .follower_frame_timeout = std::chrono::minutes(1),

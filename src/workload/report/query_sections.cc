@@ -1,5 +1,6 @@
 #include <map>
 
+#include "query/frontier.h"
 #include "workload/report/latency_sample.h"
 #include "workload/report/sections.h"
 #include "workload/simulated_query.h"
@@ -53,12 +54,18 @@ void add_level_latency_section(const wire::DriverMeasurements& driver, Report& r
     std::size_t slow_count = 0;
   };
   std::map<std::tuple<std::uint32_t, std::uint32_t, int>, Group> groups;
+  LatencySample stored_sample;
   for (const wire::QueryMeasurement& query : driver.queries()) {
     Group& group = groups[{query.query_class(), query.selector(), query.level()}];
     const double latency = get_latency(query) - (query.send_time() - query.scheduled_time());
     group.sample.add_latency(latency);
     group.slow_count += latency > kMaxQueryP99Seconds / 2 ? 1 : 0;
+    if (static_cast<QueryClass>(query.query_class()) == QueryClass::kEarlierMerged &&
+        query.level() >= kMinStoredLevel) {
+      stored_sample.add_latency(latency);
+    }
   }
+  report.sections["stored_summary_latency"] = stored_sample.summarize_quantiles({});
   json::array& rows = report.sections["query_latency_by_level"].emplace_array();
   for (auto& [key, group] : groups) {
     const auto [query_class, selector, level] = key;
