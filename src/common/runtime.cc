@@ -28,21 +28,28 @@ class Runtime::EventLoop : public asio::io_context {
   std::thread thread_;
 };
 
-Runtime::Runtime(std::size_t loop_count) {
+Runtime::Runtime(std::size_t loop_count, bool has_query_loop) : general_loop_count_(loop_count) {
   TRAFMAT_CHECK(loop_count > 0);
   for (std::size_t index = 0; index < loop_count; ++index) {
     loops_.push_back(std::make_unique<EventLoop>("io"));
   }
   loops_.push_back(std::make_unique<EventLoop>("control"));
+  if (has_query_loop) {
+    loops_.push_back(std::make_unique<EventLoop>("query"));
+  }
 }
 
 Runtime::~Runtime() { stop(); }
 
 Executor Runtime::get_next_executor() {
-  return loops_[next_index_++ % (loops_.size() - 1)]->get_executor();
+  return loops_[next_index_++ % general_loop_count_]->get_executor();
 }
 
-Executor Runtime::get_control_executor() { return loops_.back()->get_executor(); }
+Executor Runtime::get_control_executor() { return loops_[general_loop_count_]->get_executor(); }
+
+Executor Runtime::get_query_executor() {
+  return loops_[(general_loop_count_ + 1) % loops_.size()]->get_executor();
+}
 
 void Runtime::stop() {
   if (std::exchange(stopped_, true)) {

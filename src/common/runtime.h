@@ -13,8 +13,8 @@ namespace trafmat {
 // A set of single-threaded event loops, running from construction until stop().
 class Runtime {
  public:
-  // Starts `loop_count` general loops and the control loop.
-  explicit Runtime(std::size_t loop_count);
+  // Starts `loop_count` general loops and the control loop, and with `has_query_loop` one more.
+  explicit Runtime(std::size_t loop_count, bool has_query_loop = false);
   ~Runtime();
 
   // Returns the general loops in rotation. Thread-safe.
@@ -22,6 +22,10 @@ class Runtime {
 
   // The loop reserved for heartbeats and other short, latency-sensitive work.
   [[nodiscard]] Executor get_control_executor();
+
+  // The loop for queries and small messages, which carries no bulk data. Without has_query_loop,
+  // the first general loop.
+  [[nodiscard]] Executor get_query_executor();
 
   // Joins the threads and destroys all suspended coroutines and pending handlers. Call it, from
   // outside the loops, before destroying the objects that they refer to. Idempotent.
@@ -46,7 +50,8 @@ class Runtime {
  private:
   class EventLoop;
 
-  std::vector<std::unique_ptr<EventLoop>> loops_;  // The last one is the control loop.
+  std::size_t general_loop_count_;
+  std::vector<std::unique_ptr<EventLoop>> loops_;  // General loops, control loop, query loop.
   std::atomic<std::size_t> next_index_ = 0;
   bool stopped_ = false;
 };

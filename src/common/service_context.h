@@ -13,7 +13,9 @@ namespace trafmat {
 // before destroying them.
 struct ServiceContext {
   ServiceContext(std::size_t loop_count, std::size_t worker_count, std::size_t memory_limit_bytes)
-      : memory(memory_limit_bytes), runtime(loop_count), workers(worker_count) {}
+      : memory(memory_limit_bytes),
+        runtime(loop_count, /*has_query_loop=*/loop_count > 1),
+        workers(worker_count) {}
   ~ServiceContext() { stop(); }
 
   // Workers stop first because their jobs refer to the frames of suspended coroutines.

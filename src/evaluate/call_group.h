@@ -32,7 +32,7 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   static Task<Result<std::vector<RpcResponse<Response>>>> call_nodes(
       ClusterView& cluster, std::span<const NodeId> nodes,
       const RpcMethod<Request, Response>& method, RequestFactory make_request, TimePoint deadline,
-      std::vector<Attachments> attachments = {}) {
+      std::vector<Attachments> attachments = {}, std::uint32_t connection_index = 0) {
     attachments.resize(nodes.size());
     const Executor executor = co_await asio::this_coro::executor;
     const auto group = std::make_shared<CallGroup>(cluster, nodes);
@@ -43,7 +43,8 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
                  await_response(group, nodes[index], {responses, &(*responses)[index]},
                                 cluster.call(nodes[index], method, make_request(index),
                                              {.timeout = deadline - Clock::now(),
-                                              .attachments = std::move(attachments[index])})));
+                                              .attachments = std::move(attachments[index]),
+                                              .connection_index = connection_index})));
     }
     TRAFMAT_CO_TRY(co_await group->wait_for_calls());
     co_return std::move(*responses);

@@ -191,7 +191,8 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   co_await round->reducer_memory.wait_until(TimePoint::max());
   TRAFMAT_CO_ASSIGN(MemoryReservation reservation, std::move(round->reducer_memory.get_value()));
   TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
-                                        cluster_, nodes, kFetchTotalsMethod, make_fetch, deadline));
+                                        cluster_, nodes, kFetchTotalsMethod, make_fetch, deadline,
+                                        {}, choose_fetch_connection(request.fetch())));
   TotalsMessages messages;
   std::size_t received_bytes = 0;  // The messages of this node's shard are already charged.
   for (std::size_t index = 0; index < nodes.size(); ++index) {

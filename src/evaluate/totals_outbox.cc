@@ -30,6 +30,12 @@ RpcResult<wire::EvaluationFetchResponse> TotalsOutbox::take_messages(
   return response;
 }
 
+std::uint32_t choose_fetch_connection(const wire::EvaluationFetchRequest& request) {
+  constexpr double kMinEntriesPerLink = 0.25;
+  constexpr std::uint32_t kFullExchangeConnectionIndex = 64;  // Above those of tile_protocol.h.
+  return request.round().entries_per_link() < kMinEntriesPerLink ? 0 : kFullExchangeConnectionIndex;
+}
+
 Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudget& memory,
                                                 wire::EvaluationFetchRequest request) {
   const std::vector<NodeId> nodes(request.route().shard_nodes().begin(),
@@ -40,7 +46,8 @@ Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudg
       auto responses,
       co_await CallGroup::call_nodes(
           cluster, nodes, kFetchTotalsMethod, [&](std::size_t) -> const auto& { return request; },
-          Clock::now() + std::chrono::milliseconds(request.timeout_ms())));
+          Clock::now() + std::chrono::milliseconds(request.timeout_ms()), {},
+          choose_fetch_connection(request)));
   TotalsOutbox outbox;
   std::size_t byte_count = 0;
   for (auto& [response, attachments] : responses) {

@@ -20,6 +20,9 @@ struct TotalsOutbox {
       const wire::EvaluationFetchRequest& request);
 };
 
+// A full exchange has its own connections, so that other evaluations do not queue behind it.
+[[nodiscard]] std::uint32_t choose_fetch_connection(const wire::EvaluationFetchRequest& request);
+
 // Fetches the messages of all reducers of request.route(), with one call to each of its shards.
 Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudget& memory,
                                                 wire::EvaluationFetchRequest request);

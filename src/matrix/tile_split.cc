@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <bit>
 
 #include "common/bytes.h"
 #include "common/check.h"
@@ -93,8 +94,10 @@ TileSplitter::TileSplitter(std::span<const TileSet> parts) {
   part_by_tile_.fill(parts.size());
   for (std::size_t part = 0; part < parts.size(); ++part) {
     tile_counts_.push_back(parts[part].count());
-    for (std::size_t tile = 0; tile < kTileCount; ++tile) {
-      if (parts[part][tile]) {
+    const auto words = std::bit_cast<std::array<std::uint64_t, kTileCount / 64>>(parts[part]);
+    for (std::size_t index = 0; index < words.size(); ++index) {
+      for (std::uint64_t word = words[index]; word != 0; word &= word - 1) {
+        const std::size_t tile = 64 * index + std::countr_zero(word);
         TRAFMAT_CHECK(part_by_tile_[tile] == parts.size(), "tile={} is in two parts", tile);
         part_by_tile_[tile] = part;
       }

@@ -48,7 +48,7 @@ class QueryService::State {
       : context(service_context),
         logs(log_service),
         recheck_threshold(config.recheck_threshold),
-        executor(context.runtime.get_next_executor()),
+        executor(context.runtime.get_query_executor()),
         publisher_log(logs, context.memory, kFrontierCacheBytes),
         frontiers(executor, cluster, publisher_log),
         resolver(config.frontier_timeout, cluster, logs, frontiers, publisher_log),

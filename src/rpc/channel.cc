@@ -60,6 +60,14 @@ std::size_t advance_targets(std::span<asio::mutable_buffer>& targets, std::size_
 
 }  // namespace
 
+Executor choose_executor(Runtime& runtime, TrafficClass traffic_class) {
+  if (traffic_class == TrafficClass::kMembership) {
+    return runtime.get_control_executor();
+  }
+  return traffic_class == TrafficClass::kControl ? runtime.get_query_executor()
+                                                 : runtime.get_next_executor();
+}
+
 Status check_payload_size(std::size_t byte_count, std::size_t attachment_count) {
   if (attachment_count > kMaxRpcAttachmentCount) {
     return make_error(ErrorCode::kTooLarge, "attachment_count={} exceeds the RPC limit of {}",

@@ -9,10 +9,14 @@
 #include <vector>
 
 #include "common/notifier.h"
+#include "common/runtime.h"
 #include "rpc/method.h"
 #include "rpc/stream.h"
 
 namespace trafmat {
+
+// Returns the event loop for a new connection of `traffic_class`.
+[[nodiscard]] Executor choose_executor(Runtime& runtime, TrafficClass traffic_class);
 
 // One request or response.
 struct Envelope {

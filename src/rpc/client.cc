@@ -34,9 +34,7 @@ struct RpcClient::State {
     auto& entry = connections_by_address[address][{traffic_class, connection_index}];
     std::shared_ptr<ClientConnection> connection = entry.lock();
     if (!connection) {
-      const Executor executor = traffic_class == TrafficClass::kMembership
-                                    ? runtime.get_control_executor()
-                                    : runtime.get_next_executor();
+      const Executor executor = choose_executor(runtime, traffic_class);
       connection = std::make_shared<ClientConnection>(executor, address, traffic_class, config);
       entry = connection;
     }

@@ -118,10 +118,9 @@ struct RpcServer::State {
       std::make_shared<Channel>(std::move(stream))->send_envelope({.payload = client.error()});
       co_return;
     }
-    if (!client->caller.is_node || client->traffic_class != TrafficClass::kMembership) {
-      stream.set_executor(context.runtime.get_next_executor());
-    }
-    const Executor executor = stream.get_executor();
+    const Executor executor = choose_executor(
+        context.runtime, client->caller.is_node ? client->traffic_class : TrafficClass::kBulk);
+    stream.set_executor(executor);
     spawn_task(executor, serve_requests(std::move(stream), std::move(*client)));
   }
 

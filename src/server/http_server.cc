@@ -27,6 +27,8 @@ constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kMemoryTimeout = 2s;
 constexpr Duration kLingerTimeout = 5s;
 
+constexpr std::string_view kQueryPrefix = "GET /v1/query?";
+
 using RequestParser = http::request_parser<http::string_body>;
 
 std::string get_peer_address(Stream& stream) {
@@ -41,6 +43,14 @@ Error describe_read_error(const boost::system::error_code& error) {
                     "cannot read the HTTP request: {}", error.message());
 }
 
+// Returns at most the size of kQueryPrefix, or nothing if the connection ends or stays idle.
+Task<std::string> read_first_bytes(Stream& stream) {
+  const StreamTimeout timeout(stream, kIdleTimeout);
+  std::string bytes(kQueryPrefix.size(), '\0');
+  const auto [error, size] = co_await stream.async_read_some(asio::buffer(bytes), kNoThrow);
+  co_return bytes.substr(0, size);
+}
+
 // Confined to the executor of its stream.
 class HttpSession {
  public:
@@ -50,7 +60,8 @@ class HttpSession {
         stream_(stream),
         peer_address_(get_peer_address(stream)) {}
 
-  Task<> run() {
+  Task<> run(std::string_view first_bytes) {
+    input_.commit(asio::buffer_copy(input_.prepare(first_bytes.size()), asio::buffer(first_bytes)));
     const Future<bool> writer = start_task(stream_.get_executor(), write_responses());
     co_await read_requests();
     is_reading_ = false;
@@ -280,16 +291,29 @@ Status HttpServer::listen(const std::string& address) {
 }
 
 void HttpServer::start() {
-  listener_.start([this](Stream stream) { return serve_connection(std::move(stream)); });
+  listener_.start([this](Stream stream) { return accept_connection(std::move(stream)); });
 }
 
-Task<> HttpServer::serve_connection(Stream stream) {
+Task<> HttpServer::accept_connection(Stream stream) {
   if (connection_count_.Value() >= kMaxConnectionCount) {
     co_return;
   }
   connection_count_.Increment();
+  std::string first_bytes;
   if (co_await stream.accept_tls(tls_, kHandshakeTimeout)) {
-    co_await HttpSession(context_, router_, stream).run();
+    first_bytes = co_await read_first_bytes(stream);
+  }
+  // An analyst's connection must not wait for batches and layers on a general loop.
+  if (first_bytes == kQueryPrefix) {
+    stream.set_executor(context_.runtime.get_query_executor());
+  }
+  const Executor executor = stream.get_executor();
+  spawn_task(executor, serve_connection(std::move(stream), std::move(first_bytes)));
+}
+
+Task<> HttpServer::serve_connection(Stream stream, std::string first_bytes) {
+  if (!first_bytes.empty()) {
+    co_await HttpSession(context_, router_, stream).run(first_bytes);
   }
   connection_count_.Decrement();
 }

@@ -21,7 +21,8 @@ class HttpServer {
   void start();
 
  private:
-  Task<> serve_connection(Stream stream);
+  Task<> accept_connection(Stream stream);
+  Task<> serve_connection(Stream stream, std::string first_bytes);
 
   ServiceContext& context_;
   const HttpRouter& router_;
