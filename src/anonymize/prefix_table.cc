@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "anonymize/prefix_table.cc"
@@ -56,6 +57,29 @@ void visit_flips(const FlipKernel& kernel, int bit, Visitor visit) {
   }
 }
 
+using WordGroup = std::array<std::uint32_t, FlipKernel::kMaxAddressCount>;
+
+// Returns the low halves of the entries from `first_index`.
+WordGroup compute_trees(const FlipKernel& kernel, std::uint32_t first_index) {
+  constexpr int kSuffixBits = 32 - PrefixTable::kIndexBits;
+  WordGroup trees{};
+  for (std::uint32_t node = 1; node < 1U << PrefixTable::kTreeDepth; ++node) {
+    const int level = std::bit_width(node) - 1;
+    const std::uint32_t suffix = (node - (1U << level)) << (kSuffixBits - level);
+    WordGroup addresses;
+    for (std::uint32_t i = 0; i < addresses.size(); ++i) {
+      addresses[i] = (first_index + i) << kSuffixBits | suffix;
+    }
+    WordGroup flips;
+    const int bit = PrefixTable::kIndexBits + level;
+    kernel.compute_flips(addresses, bit, bit + 1, flips.data());
+    for (std::size_t i = 0; i < trees.size(); ++i) {
+      trees[i] |= flips[i] << node;
+    }
+  }
+  return trees;
+}
+
 }  // namespace
 
 PrefixTable::PrefixTable(const FlipKernel& kernel) : entries_(std::size_t{1} << kIndexBits) {
@@ -68,11 +92,10 @@ PrefixTable::PrefixTable(const FlipKernel& kernel) : entries_(std::size_t{1} << 
       entries_[index + half_size] = entries_[index];
     });
   }
-  for (int level = 0; level < kTreeDepth; ++level) {
-    const std::size_t node_count = std::size_t{1} << level;
-    visit_flips(kernel, kIndexBits + level, [=, this](std::size_t prefix, std::uint64_t flip) {
-      entries_[prefix >> level] |= flip << (node_count + (prefix & (node_count - 1)));
-    });
+  for (std::size_t index = 0; index < entries_.size();) {
+    for (const std::uint32_t tree : compute_trees(kernel, index)) {
+      entries_[index++] |= tree;
+    }
   }
 }
 
