@@ -7,7 +7,8 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(50);
-constexpr std::size_t kMaxDeclinedCount = 3;
+constexpr std::size_t kMaxDeclinedCount = 6;
+constexpr std::size_t kMinAlternativeCount = 4;
 
 }  // namespace
 
@@ -55,8 +56,8 @@ void SegmentCreation::request_copies() {
 
 bool SegmentCreation::may_decline(NodeId node) const {
   return !is_urgent_ && node != context_.self.node && declined_count_ < kMaxDeclinedCount &&
-         candidates_.size() > kMaxDeclinedCount &&
-         context_.is_preferred(candidates_[kMaxDeclinedCount]);
+         candidates_.size() >= kMinAlternativeCount &&
+         context_.is_preferred(candidates_[kMinAlternativeCount - 1]);
 }
 
 void SegmentCreation::defer_candidate(NodeId node) {

@@ -15,11 +15,11 @@ constexpr std::size_t kMinIntervalBytes = std::size_t{1} << 20;
 constexpr double kMinDeliverySeconds = 0.02;
 constexpr double kDeliveryToleranceFactor = 1.4;
 constexpr double kMinUtilization = 0.6;
-constexpr double kUtilizationTolerance = 0.05;
+constexpr double kUtilizationTolerance = 0.07;
 
 // The share changes by this much per doubling of the latency, or per kUtilizationStep of excess.
 constexpr double kShareGain = 0.25;
-constexpr double kUtilizationStep = 0.1;
+constexpr double kUtilizationStep = 0.25;
 constexpr double kMaxShareDecrease = 0.01;
 
 // Returns infinity, which no pressure exceeds, if `values` is empty.

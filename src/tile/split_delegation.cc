@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kMinBytesPerPacket = 2;
 constexpr std::size_t kMinFrameBytes = std::size_t{64} << 10;
+// A follower accepts windows while it sheds at most this share, or this ratio of the leader's.
+constexpr double kTolerableShedShare = 0.3;
+constexpr double kShedShareRatio = 0.75;
 
 bool is_dense(OffsetRange range, std::size_t byte_count) {
   return byte_count >= kMinBytesPerPacket * range.size();
@@ -60,6 +63,7 @@ Task<bool> SplitDelegation::delegate_window(FeedId feed, Epoch epoch, OffsetRang
   wire::TileSplitRequest request;
   request.set_feed(feed);
   request.set_epoch(epoch);
+  request.set_max_shed_share(std::max(kTolerableShedShare, kShedShareRatio * shedder_.get_share()));
   request.set_index(window.begin >> kSplitLevel);
   for (std::size_t attempt = 0; attempt < followers.size(); ++attempt) {
     const auto response =
@@ -102,7 +106,7 @@ Task<> SplitDelegation::expire_frames() {
 
 Task<RpcResult<wire::TileSplitResponse>> SplitDelegation::handle_split(
     wire::TileSplitRequest request) {
-  if (shedder_.should_shed()) {
+  if (shedder_.get_share() > request.max_shed_share()) {
     co_return make_error(ErrorCode::kOverloaded, "this node is busier than its peers");
   }
   request_expiry_times_[request.feed()] = Clock::now() + config_.follower_frame_timeout;
