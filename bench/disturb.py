@@ -91,6 +91,7 @@ def main() -> None:
     parser.add_argument("--output-dir", type=Path, required=True)
     parser.add_argument("bench_arguments", nargs="*")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
         run_scenario(options, stack)
     report = json.loads((options.output_dir / "report.json").read_text())

@@ -31,8 +31,14 @@ void AdmissionQueue::release_slot(const std::string& analyst) {
   erase_idle_accounts();
 }
 
+void AdmissionQueue::add_slots_until(TimePoint end_time) {
+  extra_slots_end_time_ = end_time;
+  grant_free_slots();
+}
+
 void AdmissionQueue::grant_free_slots() {
-  while (running_count_ < config_.max_running_count) {
+  const std::size_t factor = Clock::now() < extra_slots_end_time_ ? 3 : 1;
+  while (running_count_ < factor * config_.max_running_count) {
     Account* account = find_next_account();
     if (account == nullptr) {
       return;

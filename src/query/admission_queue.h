@@ -24,6 +24,10 @@ class AdmissionQueue {
   Task<Status> acquire_slot(std::string analyst, std::uint64_t cost);
   void release_slot(const std::string& analyst);
 
+  // Triples the slots until `end_time`, for a period in which most evaluations only wait for data.
+  // The limit per analyst stays.
+  void add_slots_until(TimePoint end_time);
+
   [[nodiscard]] std::size_t get_running_count() const { return running_count_; }
   [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
 
@@ -47,6 +51,7 @@ class AdmissionQueue {
   void erase_idle_accounts();
 
   AdmissionConfig config_;
+  TimePoint extra_slots_end_time_ = TimePoint::min();
   std::map<std::string, Account> accounts_;  // Of the analysts with running or queued requests.
   // Grows slightly more slowly than the cost granted per active analyst. So a new analyst is
   // served before one with a backlog, and a stream of new ones cannot starve that one.

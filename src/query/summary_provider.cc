@@ -23,6 +23,8 @@ constexpr std::uint64_t kMaxNarrowCutPackets = std::uint64_t{1} << 24;
 constexpr std::uint64_t kFullExchangeCostFactor = 8;
 // A shorter queue of evaluations is a burst that drains by itself.
 constexpr std::size_t kSaturatedQueueLength = 4;
+// For about this long after a failure, evaluations that wait for the rebuild would fill every slot.
+constexpr Duration kRebuildPeriod = std::chrono::seconds(4);
 constexpr Duration kLookupLeadTime = std::chrono::milliseconds(10);
 
 // Requests share evaluations by rounding the ranking length up to a power of 10. Only an ad hoc cut
@@ -95,6 +97,14 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
                                                "Evaluations that this node coordinated.")),
       evaluated_packets_(context.metrics.get_counter(
           "query_evaluated_packets_total", "Packets in the cuts that this node coordinated.")) {
+  cluster.subscribe(executor_, [this,
+                                up_count = std::size_t{0}](const PlacementPtr& placement) mutable {
+    const std::size_t previous_count = std::exchange(up_count, placement->get_up_nodes().size());
+    if (up_count < previous_count) {
+      small_queue_.add_slots_until(Clock::now() + kRebuildPeriod);
+      large_queue_.add_slots_until(Clock::now() + kRebuildPeriod);
+    }
+  });
   cluster.get_rpc_server().register_handler(
       kSummarizeCutMethod, executor_,
       [this](RpcRequest<wire::CutSummaryRequest> request) -> Task<RpcResult<wire::CutSummary>> {

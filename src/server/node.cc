@@ -50,6 +50,8 @@ NodeConfig resolve_defaults(NodeConfig config) {
       static_cast<std::uint32_t>(config.memory_limit_bytes / kMemoryBytesPerThread);
   config.worker_thread_count = std::min(config.worker_thread_count, max_thread_count);
   config.io_thread_count = std::min(config.io_thread_count, max_thread_count);
+  config.cluster.heartbeat_interval =
+      std::min(config.cluster.heartbeat_interval, config.cluster.failure_timeout / 4);
   if (config.cluster.weight == 0) {
     config.cluster.weight = kDefaultNodeWeight * std::min(config.worker_thread_count, cpu_count);
   }

@@ -61,6 +61,20 @@ TEST(AdmissionQueueTest, AnalystsGetEqualCost) {
   EXPECT_NEAR(std::ranges::count(driver.granted, "large"), 4, 1);
 }
 
+TEST(AdmissionQueueTest, ExtraSlotsAdmitWaitersUntilTheyExpire) {
+  QueueDriver driver({.max_running_count = 1, .queue_timeout = kLongTimeout});
+  for (const char* analyst : {"a", "b", "c", "d"}) {
+    driver.request_slot(analyst);
+  }
+  driver.queue.add_slots_until(TimePoint::max());
+  driver.queue.add_slots_until(Clock::now());
+  driver.release_slot("a");
+  driver.release_slot("b");
+  EXPECT_THAT(driver.granted, ElementsAre("a", "b", "c"));
+  driver.release_slot("c");
+  EXPECT_EQ(driver.granted.back(), "d");
+}
+
 TEST(AdmissionQueueTest, OneAnalystLeavesASlotFree) {
   QueueDriver driver({.max_running_count = 3, .queue_timeout = kLongTimeout});
   for (const char* analyst : {"heavy", "heavy", "heavy", "light", "late"}) {
