@@ -34,9 +34,9 @@ POLL_SECONDS = 0.01
 TIMEOUT_SECONDS = 180
 QUERY_REPEAT_COUNT = 4
 # The number of feeds (negative: all but that many) and the other parameters.
-QUERY_KINDS = [(1, "level=20"), (1, "level=23"), (4, "level=24"), (-1, "level=17"),
-               (-1, "level=19"), (-1, "level=20"), (-1, "level=23"), (-1, "level=23&index=open"),
-               (4, "level=24&metrics=all")]
+QUERY_KINDS = [(1, "level=20"), (4, "level=22"), (-1, "level=17"), (-1, "level=19"),
+               (-1, "level=20"), (-1, "level=22"), (-1, "level=22&index=open"),
+               (-1, "level=22&metrics=all")]
 
 
 def wait_until(condition: Callable[[], bool]) -> float:

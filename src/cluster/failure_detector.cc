@@ -27,6 +27,9 @@ constexpr int kConnectionFailureLimit = 2;
 constexpr int kUnconfirmedTimeouts = 4;
 constexpr int kDisconnectedTimeouts = 8;
 
+constexpr int kMaxSelfRemovalCount = 2;
+constexpr std::size_t kMaxBlamedPeerCount = 2;
+
 constexpr int kMaxExtensionTimeouts = 3;
 constexpr int kExtensionPerDelay = 4;
 constexpr int kExtensionDecayTicks = 32;
@@ -79,6 +82,13 @@ void FailureDetector::set_placement(PlacementPtr placement) {
   if (std::erase_if(starting_nodes_, has_ended) > 0) {
     startup_deadline_ = now_ + config_.startup_timeout;
   }
+  if (placement->writer != kNoNode && !placement->is_node_up(placement->writer)) {
+    for (auto& [node, peer] : peers_) {
+      if (peer.silence) {
+        ++peer.silence->self_removal_count;
+      }
+    }
+  }
   placement_ = std::move(placement);
   select_successors();
 }
@@ -106,7 +116,7 @@ void FailureDetector::advance_time(Duration elapsed) {
     starting_nodes_.clear();
   }
   const bool checks_all_successors =
-      placement_->nodes.size() <= kMaxDirectNodeCount ||
+      !uses_relays(*placement_) ||
       (now_ / config_.heartbeat_interval) % kSecondSuccessorIntervals == 0;
   for (auto& [node, peer] : peers_) {
     start_probe_round_if_due(node, peer);
@@ -298,6 +308,16 @@ DetectorVerdict FailureDetector::get_verdict() const {
   // Of two disconnected nodes, the one that has lost more peers reaches this limit first.
   if (disconnected_time < kDisconnectedTimeouts * get_timeout()) {
     verdict.disconnected_nodes.clear();
+  }
+  // An overloaded node answers its witnesses but accepts no new connections. Without this rule,
+  // every other node that calls it would mark itself down.
+  const auto has_removed_others = [&](NodeId node) {
+    return peers_.at(node).silence->self_removal_count >= kMaxSelfRemovalCount;
+  };
+  if (uses_relays(*placement_) && verdict.disconnected_nodes.size() <= kMaxBlamedPeerCount &&
+      std::ranges::all_of(verdict.disconnected_nodes, has_removed_others)) {
+    std::ranges::copy(std::exchange(verdict.disconnected_nodes, {}),
+                      std::back_inserter(verdict.failed_nodes));
   }
   return verdict;
 }

@@ -95,6 +95,7 @@ class FailureDetector {
   struct Silence {
     Duration start_time{};
     int connection_failure_count = 0;
+    int self_removal_count = 0;  // Other nodes that marked themselves down meanwhile.
     std::optional<ProbeRound> running_round;
     std::optional<ProbeRound> decided_round;  // The last one that finished or reached a majority.
   };

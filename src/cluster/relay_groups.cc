@@ -6,6 +6,12 @@
 #include <utility>
 
 namespace trafmat {
+namespace {
+
+// Fewer relays combine more requests, but each carries more bytes.
+constexpr std::size_t kNodesPerSharedRelay = 5;
+
+}  // namespace
 
 RelayGroups::RelayGroups(PlacementPtr placement)
     : placement_(std::move(placement)),
@@ -45,6 +51,30 @@ NodeId RelayGroups::choose_next_hop(NodeId source, NodeId destination) const {
   group.push_back(source);
   const NodeId relay = choose_relay(group, destination);
   return relay == source ? destination : relay;
+}
+
+NodeId RelayGroups::choose_shared_relay(NodeId source, NodeId destination) const {
+  std::vector<NodeId> group = list_eligible_members(destination);
+  if (group.size() > kNodesPerSharedRelay) {
+    std::erase(group, placement_->publisher);
+  }
+  const std::size_t relay_count = (group.size() + kNodesPerSharedRelay - 1) / kNodesPerSharedRelay;
+  return group.empty() ? destination : group[group.size() - 1 - source % relay_count];
+}
+
+NodeId RelayGroups::choose_coordinator(std::size_t slot, std::size_t slot_count,
+                                       NodeId excluded_node) const {
+  const std::vector<NodeInfo>& nodes = placement_->nodes;
+  const std::size_t end = nodes.size() - nodes.size() / kNodesPerSharedRelay;
+  const std::size_t begin = placement_->feeds.size() < end / 2 ? placement_->feeds.size() : 0;
+  for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
+    const NodeInfo& node =
+        nodes[(begin + (end - begin) * slot / slot_count + offset) % nodes.size()];
+    if (node.is_eligible() && !node.is_dedicated() && node.id != excluded_node) {
+      return node.id;
+    }
+  }
+  return kNoNode;
 }
 
 std::size_t RelayGroups::get_index(NodeId node) const {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <string_view>
 #include <tuple>
 
 #include "common/future.h"
@@ -50,7 +51,13 @@ WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name)
     : max_background_count_(static_cast<std::ptrdiff_t>(thread_count + 1) / 2) {
   TRAFMAT_CHECK(thread_count > 0);
   for (std::size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this] { run_worker(); });
+    threads_.emplace_back([this, thread_name] {
+      // Disk threads keep their priority, because acknowledgements wait for them.
+      if (std::string_view(thread_name) == "worker") {
+        std::ignore = nice(kNiceIncrement);  // On Linux this affects only the calling thread.
+      }
+      run_worker();
+    });
     pthread_setname_np(threads_.back().native_handle(), thread_name);
   }
 }
@@ -147,7 +154,6 @@ std::pair<std::shared_ptr<WorkerPool::JobGroup>, std::size_t> WorkerPool::take_j
 }
 
 void WorkerPool::run_worker() {
-  std::ignore = nice(kNiceIncrement);  // On Linux this affects only the calling thread.
   Duration accounted_time{};
   std::unique_lock lock(mutex_);
   while (!stopped_) {

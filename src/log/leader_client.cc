@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "cluster/relay_groups.h"
+
 namespace trafmat {
 
 namespace {
@@ -12,6 +14,10 @@ using wire::log::LeaderAnswer;
 using LeaderResult = RpcResult<wire::log::LeaderResponse>;
 
 constexpr Duration kLeaderTimeout = std::chrono::seconds(3);
+
+constexpr RpcMethod<wire::log::LeaderRequest, wire::log::LeaderResponse> kLeaderRelayMethod{
+    "log.leader_relay", TrafficClass::kControl};
+constexpr std::size_t kMaxDirectQueryCount = 8;
 
 struct LeaderCall {
   wire::log::LeaderRequest request;
@@ -37,6 +43,13 @@ wire::log::LeaderQuery make_leader_query(LogId log) {
   wire::log::LeaderQuery query;
   query.set_log(log);
   return query;
+}
+
+LeaderAnswer make_error_answer(const Error& error) {
+  LeaderAnswer answer;
+  answer.set_error_code(static_cast<std::uint32_t>(error.code));
+  answer.set_error_message(error.message);
+  return answer;
 }
 
 Task<std::vector<Result<LeaderAnswer>>> query_leaders(ClusterView& cluster,
@@ -68,6 +81,41 @@ Task<std::vector<Result<LeaderAnswer>>> query_leaders(ClusterView& cluster,
     }
   }
   co_return answers;
+}
+
+Task<std::vector<Result<LeaderAnswer>>> query_leaders_through_publisher(
+    ClusterView& cluster, std::vector<wire::log::LeaderQuery> queries) {
+  const PlacementPtr placement = cluster.get_placement();
+  if (uses_relays(*placement) && queries.size() > kMaxDirectQueryCount &&
+      placement->publisher != cluster.get_node_id()) {
+    wire::log::LeaderRequest request;
+    request.mutable_queries()->Assign(queries.begin(), queries.end());
+    LeaderResult response = co_await cluster.call(placement->publisher, kLeaderRelayMethod, request,
+                                                  {.timeout = 2 * kLeaderTimeout});
+    if (response.ok()) {
+      std::vector<Result<LeaderAnswer>> answers(queries.size());
+      for (int index = 0; index < request.queries_size(); ++index) {
+        answers[index] = take_answer(placement->publisher, response, index);
+      }
+      co_return answers;
+    }
+  }
+  co_return co_await query_leaders(cluster, std::move(queries));
+}
+
+void register_leader_relay(ClusterView& cluster) {
+  cluster.get_rpc_server().register_handler(
+      kLeaderRelayMethod,
+      [&cluster](RpcRequest<wire::log::LeaderRequest> request) -> Task<LeaderResult> {
+        const auto& queries = request.message.queries();
+        wire::log::LeaderResponse response;
+        for (Result<LeaderAnswer>& answer :
+             co_await query_leaders(cluster, std::vector(queries.begin(), queries.end()))) {
+          *response.add_answers() =
+              answer.ok() ? std::move(*answer) : make_error_answer(answer.error());
+        }
+        co_return response;
+      });
 }
 
 }  // namespace trafmat

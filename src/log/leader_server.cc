@@ -36,9 +36,7 @@ Task<RpcResult<wire::log::LeaderResponse>> LeaderServer::handle_request(
   const std::vector<Status> outcomes = co_await gather_results(std::move(tasks));
   for (int index = 0; index < response.answers_size(); ++index) {
     if (const Status& outcome = outcomes[index]; !outcome.ok()) {
-      wire::log::LeaderAnswer& answer = *response.mutable_answers(index);
-      answer.set_error_code(static_cast<std::uint32_t>(outcome.error().code));
-      answer.set_error_message(outcome.error().message);
+      *response.mutable_answers(index) = make_error_answer(outcome.error());
     }
   }
   co_return response;

@@ -29,9 +29,9 @@ Task<> expire_records_periodically(RecordCache& cache) {
 
 // Converts one field of each answer.
 template <typename Value, typename Message>
-Task<std::vector<Result<Value>>> query_field(ClusterView& cluster, std::vector<LeaderQuery> queries,
+Task<std::vector<Result<Value>>> query_field(Task<std::vector<Result<LeaderAnswer>>> query,
                                              const Message& (LeaderAnswer::*get_field)() const) {
-  const auto answers = co_await query_leaders(cluster, std::move(queries));
+  const auto answers = co_await std::move(query);
   std::vector<Result<Value>> values;
   values.reserve(answers.size());
   for (const Result<LeaderAnswer>& answer : answers) {
@@ -55,6 +55,7 @@ class ReplicatedLogService final : public LogService {
         reader_(cluster, cache_),
         host_(executor_, config, cluster),
         server_(executor_, cluster.get_rpc_server(), host_, reader_) {
+    register_leader_relay(cluster);
     prometheus::Counter& takeovers =
         context.metrics.get_counter("log_takeovers_total", "Epochs that this node has started.");
     prometheus::Counter& committed_bytes = context.metrics.get_counter(
@@ -103,7 +104,8 @@ class ReplicatedLogService final : public LogService {
       queries.emplace_back(make_leader_query(log))
           .set_tail_is_confirmed(consistency == Consistency::kConfirmed);
     }
-    return query_field<LogTail>(cluster_, std::move(queries), &LeaderAnswer::tail);
+    return query_field<LogTail>(query_leaders_through_publisher(cluster_, std::move(queries)),
+                                &LeaderAnswer::tail);
   }
 
   Task<std::vector<Result<Boundary>>> find_boundaries(std::vector<BoundaryKey> keys) override {
@@ -111,7 +113,8 @@ class ReplicatedLogService final : public LogService {
     for (const BoundaryKey& key : keys) {
       queries.emplace_back(make_leader_query(key.log)).set_boundary_offset(key.valid_offset);
     }
-    return query_field<Boundary>(cluster_, std::move(queries), &LeaderAnswer::boundary);
+    return query_field<Boundary>(query_leaders(cluster_, std::move(queries)),
+                                 &LeaderAnswer::boundary);
   }
 
   Task<Result<std::vector<RangeLocation>>> locate_range(LogId log, OffsetRange valid) override {
@@ -143,8 +146,8 @@ class ReplicatedLogService final : public LogService {
     for (const LogId log : logs) {
       queries.emplace_back(make_leader_query(log)).set_status(true);
     }
-    auto answers =
-        co_await query_field<LogStatus>(cluster_, std::move(queries), &LeaderAnswer::status);
+    auto answers = co_await query_field<LogStatus>(
+        query_leaders_through_publisher(cluster_, std::move(queries)), &LeaderAnswer::status);
     std::vector<LogStatus> statuses(logs.size());
     for (std::size_t index = 0; index < logs.size(); ++index) {
       statuses[index] = answers[index].ok() ? std::move(*answers[index])

@@ -17,6 +17,8 @@ constexpr std::uint64_t kLargeCutCoordinatorCount = 8;
 // The coordinator of a wide cut calls many feed leaders or tile owners. If any node could
 // coordinate one, the number of connections would grow with the square of the node count.
 constexpr std::uint64_t kWideCutCoordinatorCount = 16;
+constexpr std::size_t kSlotsPerWideCoordinator = 16;
+constexpr std::size_t kCoordinatorSlotCount = kWideCutCoordinatorCount * kSlotsPerWideCoordinator;
 constexpr std::size_t kMaxNarrowCutFeedCount = 8;
 constexpr std::uint64_t kMaxNarrowCutPackets = std::uint64_t{1} << 24;
 // The approximate cost of a full exchange of totals, relative to the default metrics.
@@ -60,14 +62,28 @@ std::size_t count_entry_bytes(const QueryOptions& options, const CutSummary& val
          value.windows.size() * (sizeof(Window) + sizeof(FeedRange));
 }
 
-bool uses_relays(const Placement& placement) {
-  return placement.nodes.size() > kMaxDirectNodeCount;
-}
-
 bool is_open(const Cut& cut) {
   return std::ranges::any_of(cut, [](const FeedRange& entry) {
     return entry.range.end != align_to_window(entry.range.end, kMinLevel);
   });
+}
+
+// Of each kSlotsPerWideCoordinator slots, the first is for wide cuts, whose shards from the log go
+// to the nodes after it. The last ones are for single feeds and large cuts.
+std::size_t choose_coordinator_slot(const Cut& cut, std::uint64_t cut_hash, bool is_large) {
+  if (is_large) {
+    // The open cuts of a frontier have equal ends. With one coordinator they have the same relays,
+    // which read those ends from the log once.
+    const std::size_t index = is_open(cut) ? 0 : cut_hash % kLargeCutCoordinatorCount;
+    return (index + 1) * kCoordinatorSlotCount / kLargeCutCoordinatorCount - 1;
+  }
+  if (cut.size() != 1 || count_packets(cut) > kMaxNarrowCutPackets) {
+    return cut_hash % kWideCutCoordinatorCount * kSlotsPerWideCoordinator;
+  }
+  // The coordinator keeps its connections to the feed's leader and replicas.
+  const FeedId feed = cut.front().feed;
+  return (feed % kWideCutCoordinatorCount + 1) * kSlotsPerWideCoordinator - 2 -
+         feed / kWideCutCoordinatorCount % 3;
 }
 
 std::uint64_t combine_hash(std::uint64_t hash, std::uint64_t value) {
@@ -287,16 +303,17 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
   for (const auto& [feed, range] : request.cut) {
     cut_hash = combine_hash(combine_hash(cut_hash + feed, range.begin), range.end);
   }
+  if (uses_relays(*placement)) {
+    const NodeId node = RelayGroups(placement).choose_coordinator(
+        choose_coordinator_slot(request.cut, cut_hash, is_large(request)), kCoordinatorSlotCount,
+        excluded_node);
+    return node == kNoNode ? cluster_.get_node_id() : node;
+  }
   if (is_large(request)) {
-    // The open cuts of a frontier have equal ends. With one coordinator they have the same relays,
-    // which read those ends from the log once.
-    cut_hash %= uses_relays(*placement) && is_open(request.cut) ? 1 : kLargeCutCoordinatorCount;
-  } else if (request.cut.size() > (uses_relays(*placement) ? 1 : kMaxNarrowCutFeedCount) ||
+    cut_hash %= kLargeCutCoordinatorCount;
+  } else if (request.cut.size() > kMaxNarrowCutFeedCount ||
              count_packets(request.cut) > kMaxNarrowCutPackets) {
     cut_hash %= kWideCutCoordinatorCount;
-  } else if (uses_relays(*placement) && !request.cut.empty()) {
-    // The coordinator then has a connection to the feed's leader and replicas.
-    cut_hash = kWideCutCoordinatorCount + request.cut.front().feed;
   }
   std::pair<std::uint64_t, NodeId> best = {0, cluster_.get_node_id()};
   for (const NodeId node : placement->get_eligible_nodes()) {

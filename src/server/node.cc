@@ -7,6 +7,7 @@
 
 #include "anonymize/key.h"
 #include "cluster/cluster_view.h"
+#include "cluster/relay_groups.h"
 #include "common/process.h"
 #include "evaluate/evaluator.h"
 #include "explore/audit_log.h"
@@ -63,6 +64,17 @@ NodeConfig resolve_defaults(NodeConfig config) {
 std::size_t get_budget_bytes(std::uint64_t memory_limit_bytes) {
   constexpr std::uint64_t kIdleResidentBytes = std::uint64_t{32} << 20;
   return (memory_limit_bytes - kIdleResidentBytes) / 5 * 4;
+}
+
+QueryConfig make_query_config(const NodeConfig& node_config) {
+  QueryConfig config;
+  // Each poll is one call per feed leader.
+  if (std::min(node_config.cluster.initial_node_count, node_config.cluster.initial_feed_count) >
+      kMaxDirectNodeCount) {
+    config.publisher.poll_interval = config.publisher.confirmation_interval;
+    config.publisher.idle_poll_interval = config.publisher.confirmation_interval;
+  }
+  return config;
 }
 
 std::string get_listen_address(const NodeConfig& config, const std::string& advertised_address) {
@@ -169,7 +181,7 @@ class Node::Services {
     ingest_.emplace(context_, key_, *cluster_, *logs_,
                     [this](FeedId feed) { return tiles_->has_credit(feed); });
     evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);
-    queries_.emplace(context_, QueryConfig(), *cluster_, *logs_, *evaluator_);
+    queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_);
     explore_.emplace(context_, ExploreConfig(), *cluster_, *tiles_, *evaluator_, *queries_);
     audit_.emplace(*cluster_, config_.data_directory / "audit.jsonl");
     status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_});

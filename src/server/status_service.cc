@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "cluster/cluster_view.h"
+#include "cluster/relay_groups.h"
 #include "common/process.h"
 #include "log/log_service.h"
 #include "protocol/server.pb.h"
@@ -20,6 +21,8 @@ namespace json = boost::json;
 
 constexpr RpcMethod<wire::NodeStatusRequest, wire::NodeStatusResponse> kNodeStatusMethod{
     "server.node_status"};
+constexpr RpcMethod<wire::NodeStatusRequest, wire::NodeStatusResponse> kClusterStatusMethod{
+    "server.cluster_status", TrafficClass::kBulk};
 constexpr Duration kNodeStatusTimeout = std::chrono::seconds(2);
 
 // Adds a series for each number and Boolean in `status`, and one that tells whether it has a
@@ -53,6 +56,13 @@ StatusService::StatusService(StatusSources sources) : sources_(sources) {
       [this](RpcRequest<wire::NodeStatusRequest>) -> Task<RpcResult<wire::NodeStatusResponse>> {
         wire::NodeStatusResponse response;
         response.set_json(json::serialize(co_await get_node_status()));
+        co_return response;
+      });
+  sources_.cluster.get_rpc_server().register_handler(
+      kClusterStatusMethod,
+      [this](RpcRequest<wire::NodeStatusRequest>) -> Task<RpcResult<wire::NodeStatusResponse>> {
+        wire::NodeStatusResponse response;
+        response.set_json(json::serialize(co_await collect_cluster_status()));
         co_return response;
       });
 }
@@ -106,7 +116,18 @@ Task<json::object> StatusService::get_node_status() {
       {"feed_lag_seconds", feed_lags}};
 }
 
+// In a large cluster, only the publisher's node keeps a connection to every node.
 Task<json::object> StatusService::get_cluster_status() {
+  if (const PlacementPtr placement = sources_.cluster.get_placement(); uses_relays(*placement)) {
+    if (const auto response =
+            co_await sources_.cluster.call(placement->publisher, kClusterStatusMethod, {})) {
+      co_return json::parse(response->message.json()).as_object();
+    }
+  }
+  co_return co_await collect_cluster_status();
+}
+
+Task<json::object> StatusService::collect_cluster_status() {
   const PlacementPtr placement = sources_.cluster.get_placement();
   std::map<NodeId, Task<RpcResult<wire::NodeStatusResponse>>> calls;
   for (const NodeInfo& node : placement->nodes) {

@@ -41,6 +41,9 @@ class StatusService {
   Task<Status> check_logs_writable();
 
  private:
+  // Calls every node.
+  Task<boost::json::object> collect_cluster_status();
+
   StatusSources sources_;
 };
 

@@ -7,18 +7,7 @@
 namespace trafmat {
 namespace {
 
-// Fewer relays combine more requests, but each carries more bytes.
-constexpr std::size_t kNodesPerRelay = 8;
 constexpr Duration kHoldTime = std::chrono::milliseconds(80);
-
-NodeId choose_relay(const PlacementPtr& placement, NodeId sender, NodeId owner) {
-  const std::vector<NodeId> group = RelayGroups(placement).list_eligible_members(owner);
-  if (group.empty()) {
-    return owner;
-  }
-  // The lowest ids lead the feeds, and the highest is the publisher.
-  return group[group.size() / 2 + sender % (group.size() / kNodesPerRelay + 1)];
-}
 
 }  // namespace
 
@@ -40,7 +29,7 @@ Task<RpcResult<wire::TileDeliveryResponse>> DeliveryRelay::call_owner(
     relayed.set_owner(owner);
     relayed.set_timeout_ms(options.timeout / std::chrono::milliseconds(1));
     *relayed.mutable_request() = request;
-    const NodeId relay = choose_relay(placement, cluster_.get_node_id(), owner);
+    const NodeId relay = RelayGroups(placement).choose_shared_relay(cluster_.get_node_id(), owner);
     auto response = co_await cluster_.call(relay, kTileRelayMethod, relayed, options);
     if (response.ok() || !cluster_.get_placement()->is_node_up(owner)) {
       co_return response;

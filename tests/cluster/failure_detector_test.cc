@@ -142,6 +142,7 @@ class DetectorSimulation {
       auto next = std::make_shared<Placement>(*placement_);
       apply_verdict(*next, id, verdict);
       ++next->version;
+      next->writer = id;
       placement_ = next;
       for (FailureDetector& detector : detectors_) {
         detector.set_placement(placement_);
@@ -242,6 +243,18 @@ TEST(FailureDetectorLinkTest, OnlyTheEndThatFirstReachesTheTimeoutMarksItselfDow
     simulation.run_for(30s);
     EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(expected_node));
   }
+}
+
+TEST(FailureDetectorLinkTest, NodeThatOnlyItsPredecessorsReachRemovesAtMostTwoOthers) {
+  DetectorSimulation simulation(100);
+  simulation.finish_startup();
+  simulation.is_blocked = [](NodeId source, NodeId target) { return source < 40 && target == 60; };
+  for (NodeId id = 0; id < 40; ++id) {
+    simulation.get_detector(id).report_unresponsive(60);
+    simulation.run_for(50ms);
+  }
+  simulation.run_for(10s);
+  EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(testing::_, testing::_, 60));
 }
 
 TEST_P(FailureDetectorTest, FalseReportsHaveNoEffect) {

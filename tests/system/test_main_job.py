@@ -44,6 +44,24 @@ def test_every_selector_gives_exact_answers(start_cluster, node_count):
     assert (refusal.status, refusal.json["error"]) == (404, "not_sealed")
 
 
+def test_cluster_with_relay_groups_is_exact_before_and_after_its_publisher_fails(start_cluster):
+    cluster = start_cluster("--memory-limit", "192MiB", node_count=49, feed_count=9)
+    traffic = load_feeds(cluster, [1_200_000] * 5 + [140_000] * 4)
+
+    def check_answers(index):
+        for parameters in ({"level": 17, "index": 0}, {"level": 20, "feeds": f"0-{4 + index}"},
+                           {"level": 27, "index": "open", "feeds": f"0-{7 + index}"}):
+            check_answer(cluster.api.query(**parameters), cluster.key, traffic)
+        refusal = cluster.api.request("GET", "/v1/query?level=18&index=0")
+        assert refusal.status == 404 and "feeds=5,6,7,8" in refusal.json["message"]
+        assert len(cluster.api.get_status()["nodes"]) == 49
+
+    check_answers(0)
+    cluster.kill_node(48)
+    check_answers(1)
+    check_answer(cluster.api.query(level=20, metrics="all"), cluster.key, traffic, all_metrics=True)
+
+
 def test_sealed_answer_has_the_same_bytes_on_every_node_and_after_reopening(start_cluster):
     cluster = start_cluster(feed_count=2)
     load_feeds(cluster, [1_100_000, 1_100_000])

@@ -78,6 +78,7 @@ void add_ingest_sections(const wire::RunRecord& record, const AcknowledgementHis
   BatchLatencies latencies;
   double end_time = record.scenario().end_time();
   double max_gap_seconds = 0;
+  LatencySample frame_latencies;
   std::uint64_t retry_count = 0;
   for (const AcknowledgementHistory& feed : feeds) {
     add_batch_latencies(record.scenario(), feed, latencies);
@@ -87,6 +88,8 @@ void add_ingest_sections(const wire::RunRecord& record, const AcknowledgementHis
     for (int index = 0; index < times.size(); ++index) {
       end_time = std::max(end_time, times[index]);
       max_gap_seconds = std::max(max_gap_seconds, times[index] - times[std::max(index - 1, 0)]);
+      frame_latencies.add_latency(times[index] -
+                                  feed.schedule.get_arrival_time(feed.record.sequence_ends(index)));
     }
     if (!feed.record.failure().empty()) {
       report.add_violation(ViolationKind::kCorrectness, "the collector of feed={} failed: {}",
@@ -106,6 +109,7 @@ void add_ingest_sections(const wire::RunRecord& record, const AcknowledgementHis
       {"max_collector_backlog_ms", round_for_report(1000 * latencies.max_backlog_seconds)},
       {"max_acknowledgement_gap_ms", round_for_report(1000 * max_gap_seconds)},
       {"max_tile_lag_ms", round_for_report(1000 * max_lag_seconds)}};
+  report.sections["frame_latency"] = frame_latencies.summarize_quantiles({});
   boost::json::array& rows = report.sections["acknowledgement_latency"].emplace_array();
   for (auto& [group, sample] : latencies.groups) {
     rows.emplace_back(sample.summarize_quantiles({{"batches", group}}));
