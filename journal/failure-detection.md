@@ -84,7 +84,7 @@ connections from 79,000 to 70,000. Most remaining connections grow with nodes ti
 
 ## Weights
 
-A node with `weight = 0` times a sort on all its processors. Eight runs of one thread on the loaded
+[capacity-placement.md](capacity-placement.md) replaced this design. A node with `weight = 0` times a sort on all its processors. Eight runs of one thread on the loaded
 machine gave 37 to 59 by wall time, and 73 to 82 by CPU time (with another scale). CPU time is kept,
 because noise in the weights unbalances equal machines; it does not see a cgroup quota. Adjusting
 weights from live utilization was not built: each move makes a node rebuild tiles from the log.

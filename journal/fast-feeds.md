@@ -23,7 +23,7 @@ So one machine can carry the feed, but no fixed pair of machines can.
 | Start a new segment when a member has 16 MiB outstanding | Kept. Segments already overlap during a roll and each draws new followers, so it is one more condition in `should_roll` and no protocol change. |
 | Four collector connections, and a window that grows with the leader's memory | Kept, because striping needs about 100 MB in flight. It did not rescue a slow pair: a scan collector on another machine delivered 13 of 73 MB/s. `iperf3` measured 43 MB/s on that pair while idle. |
 | `dedicated_feeds`: a node that leads the feed and does nothing else | Kept. The node can then run on the capture host, which removes the one hop that cannot be striped. |
-| Move roles by measured load | Not built. Every moved tile is rebuilt from the log, which slows queries for seconds. |
+| Move roles by measured load | Built later; see [capacity-placement.md](capacity-placement.md). |
 
 ## Results
 

@@ -64,11 +64,35 @@ oracle in all 149 answers, through level 27.
 - `nice -n -10` did not isolate a run from the other load.
 - A node that returns from a pause already asked only for its gaps.
 
+## A starved cluster never finished
+
+With 8 nodes on one core, the promise check (seed 105) got no level-27 answer for over 140 s. There were
+three causes, each hidden by the one before.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A scan timed out after 10 s, and the next replica repeated it | To rebuild 746 million packets on a fraction of a core, nodes had scanned 1,063 million after 152 s, and none had finished. | A scan runs while its node answers pings. |
+| After 60 s, tiles no longer counted as moved, so each owner scanned all tiles by itself | Without the timeout: 854 million after 147 s, unfinished. | The period restarts while a rebuild runs. The next run had scanned 726 million when it was stopped at 147 s. |
+| An abandoned evaluation kept scanning, and held 8 MiB meanwhile | The check still failed, with 429 at 400 of 402 MB. About 50 waiting shards explain that; they were not counted. | A closed shard cancels its scans, and reserves memory only once it has its layers. |
+
+The timeout had been the only limit on abandoned work, so removing it made the third cause worse.
+
+## Cost and order
+
+On a busy machine a rebuild took 5.2 ns per packet, of which decoding was only a sixth. Filtering tiles
+cost as much, and page faults and merges most of the rest.
+
+| Change | Gain |
+|---|---|
+| Copy a sparse selection link by link | Filtering a sixth of the tiles: 2.2 ns per link instead of 3.6 to 4.0 |
+| Filter each group while decoding | Decode and filter: 6.1 ns per link instead of 6.8 |
+| Skip a window that stops being required during the rebuild | Up to half of the packets; not measured |
+| Scans for analysts overtake the rebuild; three times the admission slots for 4 s | Not measured separately |
+| Give the tiles to 10 nodes instead of all | A third of the requests on 32 nodes, by count |
+| Choose the least busy 10 | See [failure-detection.md](failure-detection.md#silent-failures-at-peak) |
+
 ## Not built
 
-- Merging gained tiles into the old layers. The level-25 window that spans the move is never merged,
-  so its level-27 window has about 21 layers per feed instead of 4, and 12% more links. The merge
-  would add CPU time and new memory just when both are short.
-- Rebuilding before a planned move. It needs a second owner per tile in the placement.
-- Releasing the admission slot of a query that waits for a rebuild. Such queries still delay others
-  until the rebuild ends, and an overloaded cluster then takes several more seconds to drain them.
+- Keeping each leader's deliveries for two level-27 windows. They are already split by owner, so a
+  rebuild would decode only the lost part, but they take 190 MB per feed at all times.
+- A second owner per tile. It doubles deliveries, merges and layer memory.

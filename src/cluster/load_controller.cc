@@ -20,6 +20,11 @@ constexpr std::size_t kLongWindowSize = 16;
 
 // A node within this factor of the mean utilization keeps its capacity.
 constexpr double kUtilizationTolerance = 1.25;
+// It may also exceed the mean by the load of this many tiles. With hundreds of nodes, each has so
+// few that a narrower range would never settle.
+constexpr double kToleratedTileCount = 8;
+// Bounds the work of one move. Only the busiest nodes are relieved.
+constexpr std::size_t kMaxRelievedNodeCount = 4;
 // A less busy node delays nothing, however it compares with the others.
 constexpr double kBusyUtilization = 0.2;
 // Below this mean, utilization says nothing about capacity.
@@ -27,8 +32,8 @@ constexpr double kIdleUtilization = 0.02;
 constexpr double kMaxCapacityDecrease = 2;
 constexpr double kMaxCapacityIncrease = 1.5;
 constexpr double kMinCapacityPercent = 15;
-// Tiles also take memory, which a faster node need not have.
-constexpr double kMaxCapacityPercent = 150;
+// A fast node needs no more: it is the first to receive the tiles of a slow one.
+constexpr double kMaxCapacityPercent = 100;
 constexpr double kLoadTolerancePercent = 20;
 
 // A feed within this factor of its weight, or within this difference, keeps the weight.
@@ -87,26 +92,34 @@ class Window {
   Estimate mean_;
 };
 
-// Returns the capacity that `node` should have. `held_percent` is the one that its tiles amount to.
-double choose_capacity(const NodeInfo& node, double held_percent, const Window& short_window,
-                       const Window& long_window) {
-  const double percent = node.capacity_percent;
-  if (short_window.get_value(node.id).get_low() > kBusyUtilization) {
-    const Estimate ratio = short_window.get_ratio_to_mean(node.id);
-    if (ratio.get_low() > kUtilizationTolerance) {
-      return std::max(kMinCapacityPercent, std::min(percent, held_percent) /
-                                               std::min(ratio.get_mean(), kMaxCapacityDecrease));
+// Returns the utilization of the nodes to relieve, divided by the mean.
+std::map<NodeId, double> find_overloaded_nodes(const std::vector<NodeId>& owners,
+                                               const Window& window, double max_ratio) {
+  std::map<NodeId, double> ratios;
+  for (const NodeId id : owners) {
+    if (window.get_value(id).get_low() > kBusyUtilization &&
+        window.get_ratio_to_mean(id).get_low() > max_ratio) {
+      ratios[id] = window.get_ratio_to_mean(id).get_mean();
+    }
+    if (ratios.size() > kMaxRelievedNodeCount) {
+      ratios.erase(
+          std::ranges::min_element(ratios, {}, [](const auto& entry) { return entry.second; }));
     }
   }
+  return ratios;
+}
+
+// Returns `percent`, or more for an underused node. `held_percent` is what its tiles amount to.
+double raise_capacity(NodeId node, double percent, double held_percent, const Window& long_window) {
   const double mean_utilization = long_window.get_mean_value().get_low();
-  const double max_percent = mean_utilization > kBusyUtilization ? kMaxCapacityPercent : 100;
-  if (mean_utilization > kIdleUtilization && percent < max_percent) {
-    const double ratio = long_window.get_ratio_to_mean(node.id).get_high();
+  if (mean_utilization > kIdleUtilization && percent < kMaxCapacityPercent) {
+    const double ratio = long_window.get_ratio_to_mean(node).get_high();
     if (ratio < 1 / kUtilizationTolerance) {
       // An earlier increase may not have moved a tile yet, and must not be compounded.
       const double base =
           held_percent > 0 ? std::min(percent, kUtilizationTolerance * held_percent) : percent;
-      return std::clamp(base / std::max(ratio, 1 / kMaxCapacityIncrease), percent, max_percent);
+      return std::clamp(base / std::max(ratio, 1 / kMaxCapacityIncrease), percent,
+                        kMaxCapacityPercent);
     }
   }
   return percent;
@@ -122,12 +135,22 @@ void adjust_capacities(std::span<const LoadSample> samples, Placement& placement
   for (const NodeId id : owners) {
     total_capacity += static_cast<double>(placement.find_node(id)->get_capacity());
   }
+  const double max_ratio =
+      kUtilizationTolerance + kToleratedTileCount * static_cast<double>(owners.size()) / kTileCount;
+  const std::map<NodeId, double> overloads = find_overloaded_nodes(owners, short_window, max_ratio);
   std::vector<double> percents;
   for (const NodeId id : owners) {
     const NodeInfo& node = *placement.find_node(id);
     const double held_percent =
         total_capacity * static_cast<double>(tiles[id].count()) / kTileCount / node.weight;
-    percents.push_back(choose_capacity(node, held_percent, short_window, long_window));
+    const double percent = node.capacity_percent;
+    if (overloads.contains(id)) {
+      percents.push_back(std::max(
+          kMinCapacityPercent,
+          std::min(percent, held_percent) / std::min(overloads.at(id), kMaxCapacityDecrease)));
+    } else {
+      percents.push_back(raise_capacity(id, percent, held_percent, long_window));
+    }
   }
   // Only ratios matter, and disturbances that visit every node must not lower all to the minimum.
   const double scale = percents.empty() ? 1 : std::max(1.0, 100 / std::ranges::max(percents));

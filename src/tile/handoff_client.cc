@@ -141,9 +141,9 @@ Task<Result<std::size_t>> HandoffClient::copy_batch(Batch batch, Priority priori
       sums.push_back(store_sum(index));
     }
   }
-  const std::vector<Status> statuses = co_await gather_results(std::move(sums));
-  for (const Status& status : statuses) {
-    TRAFMAT_CO_TRY(status);
+  std::vector<Status> statuses = co_await gather_results(std::move(sums));
+  for (Status& status : statuses) {
+    TRAFMAT_CO_TRY(std::move(status));
   }
   co_return statuses.size();
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "cluster/formed_placement.h"
 #include "support/seeds.h"
@@ -65,6 +66,8 @@ class LoadSimulation {
   std::vector<double> speeds;
   std::vector<double> byte_rates;
   int move_count = 0;
+  std::set<NodeId> relieved_nodes;
+  std::set<NodeId> raised_nodes;
   double mean_utilization = 0.35;
   std::mt19937_64 random;
 
@@ -96,6 +99,12 @@ class LoadSimulation {
     }
     for (const FeedInfo& feed : next.feeds) {
       ASSERT_TRUE(next.is_node_up(feed.leader));
+    }
+    for (const NodeInfo& node : next.nodes) {
+      const std::uint32_t percent = placement.find_node(node.id)->capacity_percent;
+      if (node.capacity_percent != percent) {
+        (node.capacity_percent < percent ? relieved_nodes : raised_nodes).insert(node.id);
+      }
     }
     ++next.version;
     placement = next;
@@ -183,15 +192,22 @@ TEST(LoadControllerRandomTest, PlacementSettlesNearBalanceAfterRandomDisturbance
 
     const std::vector<double> utilizations = simulation.get_utilizations();
     const double mean = std::accumulate(utilizations.begin(), utilizations.end(), 0.0) / node_count;
+    // With more nodes than feeds, leading one can exceed the limit by itself.
+    const bool has_few_leaders = node_count > 64;
     for (const NodeInfo& node : simulation.placement.nodes) {
-      // With more nodes than feeds, leading one can exceed the mean by itself.
-      EXPECT_TRUE(utilizations[node.id] < 1.3 * mean ||
-                  (node_count > 64 && node.capacity_percent == 15))
+      EXPECT_TRUE(utilizations[node.id] < (1.3 + 8.0 * node_count / kTileCount) * mean ||
+                  (has_few_leaders && node.capacity_percent == 15))
           << "node=" << node.id;
     }
     simulation.move_count = 0;
+    simulation.relieved_nodes.clear();
+    simulation.raised_nodes.clear();
     simulation.run_steps(200);
-    EXPECT_LE(simulation.move_count, 3);
+    for (const NodeId node : simulation.relieved_nodes) {
+      EXPECT_FALSE(simulation.raised_nodes.contains(node)) << "node=" << node << " oscillates";
+    }
+    // Many of few leaders are near the limit, and noise takes them over it one at a time.
+    EXPECT_TRUE(has_few_leaders || simulation.move_count <= 3);
   }
 }
 
