@@ -16,7 +16,6 @@ namespace trafmat {
 namespace {
 
 constexpr std::string_view kGzipSignature = "\x1f\x8b\x08";  // ID1, ID2 and the deflate method.
-constexpr std::size_t kProbeBytes = 4096;
 constexpr std::size_t kDiscardBufferBytes = std::size_t{256} << 10;
 constexpr Duration kUnverifiedWarningDelay = std::chrono::seconds(5);
 

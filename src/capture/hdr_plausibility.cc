@@ -10,7 +10,7 @@ namespace trafmat {
 
 bool has_many_undefined_statuses(ByteSpan bytes) {
   const std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
-                          bytes.size() / sizeof(PacketHeader));
+                          std::min(bytes.size(), kProbeBytes) / sizeof(PacketHeader));
   StatusCounts counts{};
   add_status_counts(headers, counts);
   return headers.size() >= 2 && 3 * counts.back() >= headers.size();

@@ -6,8 +6,10 @@
 // for another format only if its signature and its would-be statuses both say so.
 namespace trafmat {
 
-// Returns whether `bytes` has at least two records, of which a third or more have no defined
-// status.
+inline constexpr std::size_t kProbeBytes = 4096;
+
+// Returns whether the first kProbeBytes hold at least two records, of which a third or more have no
+// defined status.
 [[nodiscard]] bool has_many_undefined_statuses(ByteSpan bytes);
 
 // Returns whether `bytes` begins like a capture or like a compressed format other than gzip.

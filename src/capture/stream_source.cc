@@ -88,13 +88,14 @@ Result<bool> detect_gzip(InputBuffer& input, InputFormat format, std::string_vie
 
 Status check_hdr_content(InputBuffer& input) {
   constexpr std::size_t kMinCheckedBytes = 16 * sizeof(PacketHeader);
-  TRAFMAT_TRY(input.read_at_least(1));
-  if (input.get_bytes().size() < kMinCheckedBytes ||
-      !has_many_undefined_statuses(input.get_bytes())) {
+  TRAFMAT_TRY(input.read_at_least(sizeof(PacketHeader)));
+  TRAFMAT_ASSIGN(const bool is_gzip, has_gzip_content(input));
+  if (!is_gzip && !has_foreign_signature(input.get_bytes())) {
     return {};
   }
-  TRAFMAT_ASSIGN(const bool is_gzip, has_gzip_content(input));
-  if (is_gzip || has_foreign_signature(input.get_bytes())) {
+  TRAFMAT_TRY(input.read_at_least(kProbeBytes));
+  if (input.get_bytes().size() >= kMinCheckedBytes &&
+      has_many_undefined_statuses(input.get_bytes())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "not a .hdr stream but a capture or compressed data; check the file name and "
                       "--input-format");

@@ -17,7 +17,7 @@ endforeach()
 
 foreach(name capture_fuzzer sflow_fuzzer)
   target_sources(${name} PRIVATE ../support/capture_samples.cc)
-  target_link_libraries(${name} PRIVATE trafmat_capture)
+  target_link_libraries(${name} PRIVATE trafmat_capture ZLIB::ZLIB)
 endforeach()
 target_link_libraries(frame_fuzzer PRIVATE trafmat_block)
 target_link_libraries(layer_fuzzer PRIVATE trafmat_block)

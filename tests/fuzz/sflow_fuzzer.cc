@@ -20,7 +20,7 @@ void test_input(ByteSpan input) {
 
   headers.clear();
   decoder.decode_datagram(as_byte_span(kIntactDatagram), headers);
-  TRAFMAT_CHECK(headers.size() == 2);
+  TRAFMAT_CHECK(headers.size() == (as_string_view(input) == kIntactDatagram ? 0 : 2));
 }
 
 }  // namespace trafmat

@@ -23,6 +23,7 @@ class TileCluster {
     std::size_t memory_limit_bytes = std::size_t{2} << 30;
     bool can_spill = true;
     bool relays_deliveries = false;
+    Duration max_delivery_lag = TileConfig().max_delivery_lag;
     Duration scanner_silence_timeout = TileConfig().scanner_silence_timeout;
   };
 

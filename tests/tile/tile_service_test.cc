@@ -61,7 +61,9 @@ TEST(TileServiceTest, OwnersCascadeDeliveredWindowsWithoutReadingTheLog) {
 }
 
 TEST(TileServiceTest, FollowersSplitTheScanWindowsWhoseFramesTheyHold) {
-  TileCluster cluster({.profiles = {TrafficProfile::kScan}});
+  // A follower whose own deliveries lag would decline.
+  TileCluster cluster(
+      {.profiles = {TrafficProfile::kScan}, .max_delivery_lag = std::chrono::minutes(1)});
   cluster.set_log_readable(false);
   const NodeId leader = cluster.get_placement().get_log_leader(0);
   // No follower has all of windows 2 and 4.
