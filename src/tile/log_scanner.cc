@@ -21,6 +21,11 @@ constexpr std::size_t kMaxBufferedPartCount = 16;
 
 bool is_small_scan(OffsetRange range) { return range.size() <= get_window_size(kSplitLevel); }
 
+// The frames take a quarter of kMaxScanBytesPerPacket, and only the selected tiles are decoded.
+std::uint64_t get_scan_weight(const LayerKey& key) {
+  return (key.range.size() + 3 * estimate_packet_count(key)) / 4;
+}
+
 // No scan may delay deliveries. Nearly every query waits for a small scan or for moved tiles, so
 // the scans that analysts need overtake the rest of a rebuild.
 Priority get_scan_priority(const LayerKey& key, bool is_background) {
@@ -86,7 +91,7 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, Priority priority) {
   WeightedSemaphore& scan_packets =
       is_small_scan(key.range) ? small_scan_packets_ : large_scan_packets_;
   co_return co_await running_scans_.run_task(
-      key, scan_packets.run_task(key.range.size(), build_layer(key, priority), priority));
+      key, scan_packets.run_task(get_scan_weight(key), build_layer(key, priority), priority));
 }
 
 Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key, Priority priority) {
