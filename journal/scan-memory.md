@@ -60,3 +60,11 @@ One level-27 scan window on 3 nodes, one run each, with a load average above 100
 
 Layers are 4.6 of the 15.7 bytes. The query raised the peak by 3.8; the rest was there after ingest,
 when the log's record cache is full and smaller windows have been evaluated.
+
+## The smallest limit
+
+Limits from 64 MiB were accepted but did not hold. Three nodes took three raw batches of 2^22
+distinct links and answered four queries. With a limit of 128 MiB they peaked at 162, 94 and 157 MiB,
+and with 192 MiB at 178, 120 and 153. Code and stacks take 32 MiB, such a batch 36 MiB, and its frame
+about as much, and none of them can spill. Splitting a batch would give up its atomic commit, so a
+lower limit is now refused. In an overloaded `scanner` run with 192 MiB, the largest peak was 183 MiB.

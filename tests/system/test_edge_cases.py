@@ -1,6 +1,7 @@
 """The extremes of batch sizes, counts and cluster shapes."""
 
 import json
+from pathlib import Path
 
 import numpy as np
 from harness.processes import wait_until
@@ -51,5 +52,7 @@ def test_smallest_nodes_accept_the_largest_batch(start_cluster):
             "next_sequence": MAX_BATCH_SIZE, "duplicate": is_duplicate}
     check_answer(cluster.api.query(level=17, index=31), cluster.key, {0: headers})
     assert cluster.api.query(level=22, index=0)["unique_links"] == MAX_BATCH_SIZE
-    nodes = cluster.api.request("GET", "/v1/status").json["nodes"]
-    assert max(node["peak_resident_bytes"] for node in nodes) <= 192 << 20
+    # Sanitizer builds have their own allocator and shadow memory.
+    if "jemalloc" in Path(f"/proc/{cluster.nodes[0]['pid']}/maps").read_text():
+        nodes = cluster.api.get_status()["nodes"]
+        assert max(node["peak_resident_bytes"] for node in nodes) <= 192 << 20
