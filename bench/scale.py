@@ -2,8 +2,8 @@
 """Measures how a cluster's costs grow with its node count, on one machine.
 
 For each node count, starts a cluster and prints its resource use while idle, its resource use
-during `trafmat bench` with the arguments after `--` (if any), the cost of each kind of query on that
-traffic, and its failure detection times.
+during `trafmat bench` with the arguments after `--` (if any), the cost of each kind of query on
+that traffic, and its failure detection times.
 """
 
 import argparse

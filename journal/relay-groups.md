@@ -49,10 +49,10 @@ connections; that gain was not measured.
 
 | Run | Settings | Outcome |
 |---|---|---|
-| 1 | Defaults, 384 million packets/s | Queries stalled after 10 s. The balancer moved tiles, 77 nodes were marked down, and ingest fell 5 s behind. Stopped without a record. |
+| 1 | Defaults, 384 million packets/s | Queries stalled after 10 s. The balancer moved tiles, nodes were marked down 77 times, and ingest fell 5 s behind. Stopped without a record. |
 | 2 | 160 million, no balancing, 2 s failure timeout, preallocated memory | The slowest query of each second was about 0.7 s for 24 s, and then up to 6.4 s. |
 | 3 | Meant to test weights, but the edit matched no line | A repeat of run 2, and much worse |
-| 4 | The 69 busiest small machines own no tiles | One machine lost its tunnels in the first seconds. |
+| 4 | The 68 busiest machines own no tiles | One machine lost its tunnels in the first seconds. |
 | 5 | The same, 170 million | The best run |
 
 The median machine was 20% busy, and one to ten were saturated at any time. Delays in opening tunnels
