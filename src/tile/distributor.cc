@@ -252,21 +252,27 @@ Task<Result<Distributor::EncodedWindow>> Distributor::delegate_or_encode_window(
                                                                                 Epoch epoch,
                                                                                 WindowPart window) {
   const EncodedWindow delegated{routing_};
-  const bool is_delegated = co_await delegation_.delegate_window(feed, epoch, window.range);
+  const bool is_delegated = co_await delegation_.delegate_window(feed, epoch, window);
   if (is_delegated) {
     co_return delegated;
   }
   co_return co_await encode_window({}, std::move(window));
 }
 
-Task<Status> Distributor::distribute_delegated_window(FeedId feed, WindowPart window) {
+Task<Status> Distributor::distribute_delegated_window(FeedId feed, LayerPtr prefix,
+                                                      WindowPart window) {
   if (!has_credit_) {
     co_return make_error(ErrorCode::kOverloaded, "the deliveries of node={} lag",
                          cluster_.get_node_id());
   }
   const TimePoint request_time = Clock::now();
   const std::uint64_t valid_end = window.range.end;
-  TRAFMAT_CO_ASSIGN(const EncodedWindow encoded, co_await encode_window({}, std::move(window)));
+  PartSums earlier_parts;
+  if (prefix) {
+    earlier_parts.emplace_back().set_value(std::move(prefix));
+  }
+  TRAFMAT_CO_ASSIGN(const EncodedWindow encoded,
+                    co_await encode_window(std::move(earlier_parts), std::move(window)));
   enqueue_parts(feed, valid_end, request_time, encoded);
   start_monitoring();
   co_return Status{};

@@ -47,7 +47,7 @@ class Distributor {
   // Returns a window without parts if a follower delivers it.
   Task<Result<EncodedWindow>> delegate_or_encode_window(FeedId feed, Epoch epoch,
                                                         WindowPart window);
-  Task<Status> distribute_delegated_window(FeedId feed, WindowPart window);
+  Task<Status> distribute_delegated_window(FeedId feed, LayerPtr prefix, WindowPart window);
   void enqueue_parts(FeedId feed, std::uint64_t valid_end, TimePoint commit_time,
                      const EncodedWindow& window);
   Task<> enqueue_windows(std::shared_ptr<Feed> feed);

@@ -4,11 +4,16 @@
 #include <utility>
 #include <vector>
 
+#include "block/layer_codec.h"
+#include "tile/frame_sum.h"
+
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kMinBytesPerPacket = 2;
 constexpr std::size_t kMinFrameBytes = std::size_t{64} << 10;
+// A frame ends just after a window, so the first window of a segment begins in the previous one.
+constexpr std::uint64_t kMaxPrefixPacketCount = get_window_size(kSplitLevel) / 8;
 // A follower accepts windows while it sheds at most this share, or this ratio of the leader's.
 constexpr double kTolerableShedShare = 0.3;
 constexpr double kShedShareRatio = 0.75;
@@ -23,6 +28,7 @@ SplitDelegation::SplitDelegation(ServiceContext& context, const TileConfig& conf
                                  Executor executor, ClusterView& cluster, LogService& log,
                                  LoadShedder& shedder, WindowHandler distribute_window)
     : memory_(context.memory),
+      workers_(context.workers),
       config_(config),
       executor_(std::move(executor)),
       cluster_(cluster),
@@ -42,7 +48,7 @@ SplitDelegation::SplitDelegation(ServiceContext& context, const TileConfig& conf
   });
   cluster.get_rpc_server().register_handler(kTileSplitMethod, executor_,
                                             [this](RpcRequest<wire::TileSplitRequest> request) {
-                                              return handle_split(std::move(request.message));
+                                              return handle_split(std::move(request));
                                             });
 }
 
@@ -51,24 +57,41 @@ bool SplitDelegation::should_delegate(const WindowPart& part) {
          (is_dense(part.range, part.byte_count) || shedder_.should_shed());
 }
 
-Task<bool> SplitDelegation::delegate_window(FeedId feed, Epoch epoch, OffsetRange window) {
-  const Result<std::vector<RangeLocation>> locations = co_await log_.locate_range(feed, window);
-  if (!locations.ok() || locations->size() != 1) {
+Task<bool> SplitDelegation::delegate_window(FeedId feed, Epoch epoch, const WindowPart& window) {
+  const auto locations = co_await log_.locate_range(feed, window.range);
+  if (!locations.ok() ||
+      locations->back().valid.begin > window.range.begin + kMaxPrefixPacketCount) {
     co_return false;
   }
-  std::vector<NodeId> followers = locations->front().nodes;
+  CallOptions options{.timeout = config_.split_timeout};
+  const OffsetRange prefix{window.range.begin, locations->back().valid.begin};
+  if (!prefix.empty()) {
+    const auto encode_prefix = [&]() -> Status {
+      TRAFMAT_ASSIGN(const LayerPtr layer, sum_frames(window.frames, prefix));
+      options.attachments = {encode_layer(*layer)};
+      return {};
+    };
+    if (const Status status = co_await workers_.run(Priority::kSeal, encode_prefix); !status.ok()) {
+      co_return false;
+    }
+  }
+  std::vector<NodeId> followers = locations->back().nodes;
   std::erase_if(followers, [this, placement = cluster_.get_placement()](NodeId node) {
     return node == cluster_.get_node_id() || !placement->is_node_up(node);
   });
   wire::TileSplitRequest request;
   request.set_feed(feed);
   request.set_epoch(epoch);
-  request.set_max_shed_share(std::max(kTolerableShedShare, kShedShareRatio * shedder_.get_share()));
-  request.set_index(window.begin >> kSplitLevel);
+  request.set_prefix_packet_count(static_cast<std::uint32_t>(prefix.size()));
+  request.set_max_shed_share(
+      is_dense(window.range, window.byte_count)
+          ? 1
+          : std::max(kTolerableShedShare, kShedShareRatio * shedder_.get_share()));
+  request.set_index(window.range.begin >> kSplitLevel);
   for (std::size_t attempt = 0; attempt < followers.size(); ++attempt) {
     const auto response =
         co_await cluster_.call(followers[(request.index() + attempt) % followers.size()],
-                               kTileSplitMethod, request, {.timeout = config_.split_timeout});
+                               kTileSplitMethod, request, options);
     if (response.ok() || response.error().code == ErrorCode::kTimeout) {
       co_return response.ok();
     }
@@ -105,12 +128,20 @@ Task<> SplitDelegation::expire_frames() {
 }
 
 Task<RpcResult<wire::TileSplitResponse>> SplitDelegation::handle_split(
-    wire::TileSplitRequest request) {
+    RpcRequest<wire::TileSplitRequest> call) {
+  const wire::TileSplitRequest& request = call.message;
+  if (request.prefix_packet_count() > kMaxPrefixPacketCount ||
+      call.attachments.empty() != (request.prefix_packet_count() == 0)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "prefix_packet_count={} is invalid with attachment_count={}",
+                         request.prefix_packet_count(), call.attachments.size());
+  }
   if (shedder_.get_share() > request.max_shed_share()) {
     co_return make_error(ErrorCode::kOverloaded, "this node is busier than its peers");
   }
   request_expiry_times_[request.feed()] = Clock::now() + config_.follower_frame_timeout;
   WindowPart window{.range = get_window_range(kSplitLevel, request.index())};
+  window.range.begin += request.prefix_packet_count();
   for (std::uint64_t offset = window.range.begin; offset < window.range.end;) {
     const auto entry = frames_.upper_bound({request.feed(), request.epoch(), offset});
     if (entry == frames_.upper_bound({request.feed(), request.epoch(), UINT64_MAX}) ||
@@ -121,7 +152,12 @@ Task<RpcResult<wire::TileSplitResponse>> SplitDelegation::handle_split(
     window.add_frame(entry->second.bytes, entry->second.range);
     offset = entry->second.range.end;
   }
-  TRAFMAT_CO_TRY(co_await distribute_window_(request.feed(), std::move(window)));
+  LayerPtr prefix;
+  if (!call.attachments.empty()) {
+    const auto decode_prefix = [&] { return decode_layer(call.attachments.front().span()); };
+    TRAFMAT_CO_ASSIGN(prefix, co_await workers_.run(Priority::kSeal, decode_prefix));
+  }
+  TRAFMAT_CO_TRY(co_await distribute_window_(request.feed(), std::move(prefix), std::move(window)));
   split_windows_.Increment();
   co_return wire::TileSplitResponse();
 }

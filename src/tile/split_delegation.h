@@ -8,6 +8,7 @@
 
 #include "cluster/cluster_view.h"
 #include "log/log_service.h"
+#include "matrix/layer.h"
 #include "tile/load_shedder.h"
 #include "tile/tile_config.h"
 #include "tile/tile_protocol.h"
@@ -21,8 +22,9 @@ namespace trafmat {
 // Confined to `executor`.
 class SplitDelegation {
  public:
-  // Splits a whole, committed window and queues its parts for the tile owners.
-  using WindowHandler = std::function<Task<Status>(FeedId, WindowPart)>;
+  // Splits a committed window and queues its parts for the tile owners. The layer, unless null,
+  // holds the packets before the WindowPart.
+  using WindowHandler = std::function<Task<Status>(FeedId, LayerPtr, WindowPart)>;
 
   SplitDelegation(ServiceContext& context, const TileConfig& config, Executor executor,
                   ClusterView& cluster, LogService& log, LoadShedder& shedder,
@@ -32,7 +34,7 @@ class SplitDelegation {
 
   // Returns whether a follower has queued the parts of `window`, which `epoch` has committed. After
   // false a follower may still deliver it, which is harmless.
-  Task<bool> delegate_window(FeedId feed, Epoch epoch, OffsetRange window);
+  Task<bool> delegate_window(FeedId feed, Epoch epoch, const WindowPart& window);
 
  private:
   struct ReceivedFrame {
@@ -44,9 +46,10 @@ class SplitDelegation {
 
   void store_frame(FeedId feed, Epoch epoch, OffsetRange range, const SharedBytes& bytes);
   Task<> expire_frames();
-  Task<RpcResult<wire::TileSplitResponse>> handle_split(wire::TileSplitRequest request);
+  Task<RpcResult<wire::TileSplitResponse>> handle_split(RpcRequest<wire::TileSplitRequest> call);
 
   MemoryBudget& memory_;
+  WorkerPool& workers_;
   const TileConfig& config_;
   const Executor executor_;
   ClusterView& cluster_;

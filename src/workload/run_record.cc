@@ -60,6 +60,7 @@ Status merge_run_record(const std::filesystem::path& path, wire::RunRecord& reco
     record.mutable_driver()->Swap(part.mutable_driver());
   }
   record.mutable_collectors()->MergeFrom(part.collectors());
+  record.mutable_checks()->MergeFrom(part.checks());
   return {};
 }
 

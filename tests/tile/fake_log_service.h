@@ -17,6 +17,7 @@ struct FakeLogs {
   std::mutex mutex;
   std::map<LogId, std::vector<LogRecord>> records;
   std::atomic<bool> is_readable = true;
+  std::atomic<std::uint64_t> second_segment_begin = 0;
   std::atomic<Duration> read_delay = Duration::zero();
 };
 
@@ -45,7 +46,12 @@ class FakeLogService final : public LogService {
   void add_commit_listener(CommitListener listener) override { commit_listener_ = listener; }
 
   Task<Result<std::vector<RangeLocation>>> locate_range(LogId, OffsetRange valid) override {
-    co_return std::vector<RangeLocation>{{valid, cluster_.get_placement()->get_eligible_nodes()}};
+    const std::vector<NodeId> nodes = cluster_.get_placement()->get_eligible_nodes();
+    if (const std::uint64_t end = logs_.second_segment_begin;
+        valid.begin < end && end < valid.end) {
+      co_return std::vector<RangeLocation>{{{valid.begin, end}, nodes}, {{end, valid.end}, nodes}};
+    }
+    co_return std::vector<RangeLocation>{{valid, nodes}};
   }
 
   // Returns at most three records, so that callers must continue.

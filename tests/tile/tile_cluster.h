@@ -41,6 +41,7 @@ class TileCluster {
   // Calls `while_planned` once every node has the placement that plans the moves.
   void drain_node(NodeId node, const std::function<void()>& while_planned = [] {});
 
+  void set_second_segment_begin(std::uint64_t offset) { logs_.second_segment_begin = offset; }
   void set_log_readable(bool is_readable) { logs_.is_readable = is_readable; }
   void set_log_read_delay(Duration delay) { logs_.read_delay = delay; }
 

@@ -93,6 +93,20 @@ TEST(TileServiceTest, RelayedDeliveriesReachTheOwnersAlsoAfterARelayFails) {
   expect_exact_on_owners(cluster, {{0, {0, 2 * kSplitWindow}}});
 }
 
+TEST(TileServiceTest, LeaderSendsTheStartOfAWindowThatLiesInTheEarlierSegment) {
+  constexpr std::uint64_t kFrameSize = kSplitWindow + 5000;
+  TileCluster cluster({.profiles = {TrafficProfile::kScan}});
+  cluster.set_log_readable(false);
+  cluster.set_second_segment_begin(kFrameSize);
+  const NodeId follower = (cluster.get_placement().get_log_leader(0) + 1) % 3;
+  cluster.append_to_follower(follower, 0, {kFrameSize, 2 * kFrameSize});
+  cluster.commit_packets(0, 2 * kFrameSize, kFrameSize);
+
+  wait_for_owners(cluster, 2 * kSplitWindow);
+  expect_exact_on_owners(cluster, {{0, {0, 2 * kSplitWindow}}});
+  EXPECT_EQ(cluster.get_counter(follower, "tile_delegated_windows_total"), 1);
+}
+
 TEST(TileServiceTest, AnyNodeSuppliesAnyTilesOfAnyRange) {
   TileCluster cluster({});
   constexpr std::uint64_t kValidEnd = 3 * kSplitWindow + 200001;

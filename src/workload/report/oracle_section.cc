@@ -33,13 +33,31 @@ std::vector<std::string> list_differences(const Summary& actual, const Summary& 
   return differences;
 }
 
-void check_answer(const Oracle& oracle, const wire::SampledAnswer& sample, Report& report) {
+wire::OracleCheck check_answer(const Oracle& oracle, const wire::SampledAnswer& sample) {
   const ParsedAnswer answer = parse_answer(sample.body()).value();  // It was parsed during the run.
   const std::vector<std::string> differences = list_differences(
       answer.summary, oracle.summarize_cut(answer.cut, {.top_count = sample.top_count()}));
+  wire::OracleCheck check;
+  check.set_query_class(sample.query_class());
+  check.set_level(sample.level());
   if (!differences.empty()) {
-    report.add_violation(ViolationKind::kCorrectness, "{} differs from the oracle: {}",
-                         sample.target(), fmt::join(differences, "; "));
+    check.set_difference(fmt::format("{} differs from the oracle: {}", sample.target(),
+                                     fmt::join(differences, "; ")));
+  }
+  return check;
+}
+
+bool has_check(const wire::RunRecord& record, std::size_t query_class, int level) {
+  return std::ranges::any_of(record.checks(), [&](const wire::OracleCheck& check) {
+    return check.query_class() == query_class && check.level() == level;
+  });
+}
+
+void add_differences(const auto& checks, Report& report) {
+  for (const wire::OracleCheck& check : checks) {
+    if (!check.difference().empty()) {
+      report.violations.push_back({ViolationKind::kCorrectness, check.difference()});
+    }
   }
 }
 
@@ -82,7 +100,6 @@ Status add_oracle_section(const wire::RunRecord& record, const AcknowledgementHi
   const Oracle oracle{.generators = make_feed_generators(record.scenario()), .key = options.key};
   const std::uint64_t queryable_end = find_queryable_end(record.scenario(), feeds);
   const TimePoint start = Clock::now();
-  std::size_t checked_count = 0;
   boost::json::value max_level;
   for (int level = kMinLevel; level <= kMaxLevel && queryable_end >> level != 0; ++level) {
     options.callbacks.report_progress(fmt::format("checking level {} against the oracle", level));
@@ -95,17 +112,27 @@ Status add_oracle_section(const wire::RunRecord& record, const AcknowledgementHi
                              "query class={} got no answer at level={}",
                              kQueryClassNames[query_class], level);
       }
+      if (has_check(record, query_class, level) ||
+          (level * kQueryClassNames.size() + query_class) % options.share_count !=
+              options.share_index) {
+        continue;
+      }
       for (const wire::SampledAnswer* answer : answers) {
         TRAFMAT_TRY(options.callbacks.check_cancellation());
-        check_answer(oracle, *answer, report);
-        ++checked_count;
+        report.new_checks.push_back(check_answer(oracle, *answer));
       }
     }
+  }
+  add_differences(record.checks(), report);
+  add_differences(report.new_checks, report);
+  if (options.share_count > 1) {
+    report.add_violation(ViolationKind::kConfiguration, "the oracle checked only one of {} shares",
+                         options.share_count);
   }
   if (max_level.is_null()) {
     report.add_violation(ViolationKind::kConfiguration, "the run sealed no merged window");
   }
-  report.sections["oracle"] = {{"checked_answers", checked_count},
+  report.sections["oracle"] = {{"checked_answers", record.checks_size() + report.new_checks.size()},
                                {"max_level", max_level},
                                {"seconds", round_for_report(to_seconds(Clock::now() - start))}};
   return {};

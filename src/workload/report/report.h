@@ -25,6 +25,7 @@ struct Report {
   double packets_per_second = 0;
   double cpu_ns_per_packet = 0;
   std::vector<Violation> violations;
+  std::vector<wire::OracleCheck> new_checks;  // Those that the record did not have.
   boost::json::object sections;  // Each is an object of scalars, or an array of such objects.
 
   template <typename... Args>
@@ -42,6 +43,9 @@ struct ReportOptions {
   KeyBytes key{};
   std::size_t checks_per_class_and_level = 1;
   RunCallbacks callbacks;
+  // Divides the pairs of query class and level among machines.
+  std::size_t share_index = 0;
+  std::size_t share_count = 1;
 };
 
 // Applies the validity conditions to a run and checks a random sample of its answers against the
