@@ -16,7 +16,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "block/vector_ops-inl.h"
+#include "matrix/vector_ops-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {

@@ -9,7 +9,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "block/vector_ops-inl.h"
+#include "matrix/vector_ops-inl.h"
 
 // The compiler vectorizes the plain loops of this namespace for each target.
 HWY_BEFORE_NAMESPACE();

@@ -10,7 +10,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "block/vector_ops-inl.h"
+#include "matrix/vector_ops-inl.h"
 
 // An entry's score is its share, rounded up, of the totals that an address needs to be ranked. The
 // first pass adds the scores in one-byte hash buckets. The second keeps the entries of the buckets

@@ -8,8 +8,8 @@
 
 #include <hwy/highway.h>
 
-#include "block/vector_ops-inl.h"
 #include "matrix/block_bloom_filter.h"
+#include "matrix/vector_ops-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {

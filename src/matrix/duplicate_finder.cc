@@ -13,7 +13,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "block/vector_ops-inl.h"
+#include "matrix/vector_ops-inl.h"
 
 // Each key exchanges its index with a slot of a direct-mapped table. That links it to its
 // predecessor without probing or branching. Only the keys that have a predecessor are compared.

@@ -1,9 +1,9 @@
 // Vector operations that Highway 1.0.3 lacks. Included once per target.
-#if defined(TRAFMAT_BLOCK_VECTOR_OPS_INL_H_) == defined(HWY_TARGET_TOGGLE)
-#ifdef TRAFMAT_BLOCK_VECTOR_OPS_INL_H_
-#undef TRAFMAT_BLOCK_VECTOR_OPS_INL_H_
+#if defined(TRAFMAT_MATRIX_VECTOR_OPS_INL_H_) == defined(HWY_TARGET_TOGGLE)
+#ifdef TRAFMAT_MATRIX_VECTOR_OPS_INL_H_
+#undef TRAFMAT_MATRIX_VECTOR_OPS_INL_H_
 #else
-#define TRAFMAT_BLOCK_VECTOR_OPS_INL_H_
+#define TRAFMAT_MATRIX_VECTOR_OPS_INL_H_
 #endif
 
 #include <hwy/highway.h>
