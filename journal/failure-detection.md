@@ -82,6 +82,29 @@ or all owners, with no cluster-wide limit. Restricting such cuts to 16 coordinat
 runs, cut scan calls from 4,882 to 1,791 per second, the mean evaluation from 215 to 133 ms and
 connections from 79,000 to 70,000. Most remaining connections grow with nodes times feeds.
 
+## Silent failures at peak
+
+A pause or partition at 800 million packets/s on 30 machines left queries waiting for 14 to 29 s. The
+first guess was a call stuck on the silent node. Much of it was the benchmark's analysts, which waited up
+to 30 s on their connections to that node. A client now checks `/healthz` on a second connection when a
+request is slow, and moves on if that is silent too.
+
+Then a node was paused for 10 s at 1.6 billion packets/s on 32 machines, once per row:
+
+| Changes before the run | Slowest rebuild | Slowest query | Slowest seal to answer | Refused |
+|---|---|---|---|---|
+| Tiles go to the 10 lowest ids, and are copied back | 4.5 s, and 4.0 s on the return | 15 s | 10.5 s | 86 |
+| They go to the 10 least busy nodes and [return without copying](capacity-placement.md); scans retry through a takeover; more admission slots | 2.9 s | 3.7 s | 4.3 s | 16 |
+
+In the first run the receivers included the slowest machines, which had too little spare time to drain
+the backlog of evaluations. The 16 refusals of the second came from a connection that was opened just
+after the node was marked down, and waited for its 3 s timeout. Connections to a down node are now closed
+again after 0.1 and 0.5 s. That race was inferred from the error's time, not reproduced.
+
+A shorter `failure_timeout` was rejected. At 80% CPU, 5 of 8,797 heartbeats took 250 to 500 ms.
+Deployments now give etcd an election timeout of 300 ms instead of 1 s, because no role moves while
+etcd's leader is on the failed machine; its effect was not measured.
+
 ## Weights
 
 [capacity-placement.md](capacity-placement.md) replaced this design. A node with `weight = 0` times a sort on all its processors. Eight runs of one thread on the loaded

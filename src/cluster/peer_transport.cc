@@ -27,12 +27,17 @@ PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& p
       server_(server),
       client_(runtime, std::move(client_config)) {
   server_.register_handler(kPeerPingMethod, [](const auto&) { return answer_ping(); });
-  placements_.subscribe(
-      runtime.get_control_executor(),
-      [this, previous = placements_.get_placement()](PlacementPtr current) mutable {
-        close_obsolete_connections(*previous, *current);
-        previous = std::move(current);
-      });
+  placements_.subscribe(runtime.get_control_executor(),
+                        [this, executor = runtime.get_control_executor(),
+                         previous = placements_.get_placement()](PlacementPtr current) mutable {
+                          close_obsolete_connections(*previous, *current);
+                          for (const NodeId node : previous->get_up_nodes()) {
+                            if (!current->is_node_up(node)) {
+                              spawn_task(executor, fail_late_calls(node));
+                            }
+                          }
+                          previous = std::move(current);
+                        });
 }
 
 Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_view method_name,
@@ -75,6 +80,19 @@ Task<Result<RpcPayload>> PeerTransport::send_monitored_request(NodeId node,
     });
   }
   co_return std::move(response.get_value());
+}
+
+// A caller that chose `node` just before it was marked down may reconnect just afterward, and would
+// wait for the connect timeout.
+Task<> PeerTransport::fail_late_calls(NodeId node) {
+  for (const int delay_ms : {100, 400}) {
+    co_await sleep_for(std::chrono::milliseconds(delay_ms));
+    const PlacementPtr placement = placements_.get_placement();
+    if (const NodeInfo* info = placement->find_node(node); info != nullptr && !info->is_up) {
+      client_.disconnect(info->rpc_address,
+                         make_error(ErrorCode::kUnavailable, "node={} is down", node));
+    }
+  }
 }
 
 void PeerTransport::close_obsolete_connections(const Placement& previous,
