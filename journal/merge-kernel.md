@@ -42,6 +42,23 @@ over the network's chain of compares and masked moves. The second version stays.
 Not tried: sorting keys with the lane index packed into their low bits, which would take the counts
 out of the network. Merges are 1.4 ns per packet, so it could save about 0.4.
 
+## One scatter for every number of owners
+
+A later microbenchmark showed no delay from late store addresses unless the load behind them misses
+the cache. The split therefore became one scalar pass into a cached buffer per owner. Both versions
+ran at once on one processor, in ns per link:
+
+| Owners | 6 | 16 | 30 | 64 | 400 |
+|---|---|---|---|---|---|
+| A SIMD pass per owner, or a counting sort | 5.9 | 8.9 | 11.6 | 8.7 | 14.0 |
+| Scatter, 1,040 links per buffer | 5.3 | 5.1 | 7.4 | 6.2 | 19.6 |
+| Scatter, 208 links per buffer | 7.7 | 6.9 | 9.9 | 7.5 | 16.9 |
+| Second run: the old version | 5.1 | | | 8.0 | 12.4 |
+| Second run: buffers that shrink with the owners (chosen) | 4.4 | 4.1 | 4.4 | 6.5 | 14.2 |
+
+Prefetching the output of a merge and compressing its counts without widening them changed nothing
+(3.27 against 3.39 ns for four layers).
+
 ## The whole path
 
 On the same loaded machine, in ns per packet, from the per-link times:
