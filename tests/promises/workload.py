@@ -63,7 +63,8 @@ class Workload:
         while not (result := condition()):
             if self.history.get_time() - begin > self.recovery_timeout:
                 self.history.record_event(
-                    "timeout", begin=begin, expected=description, status=self.status)
+                    "timeout", begin=begin, end=self.history.get_time(), expected=description,
+                    status=self.fetch_status())
                 raise RecoveryTimeout(description)
             time.sleep(0.2)
         return result
