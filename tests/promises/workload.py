@@ -15,6 +15,8 @@ from promises.traffic import FEED_COUNT
 # The slow analyst's connection is usually idle when a fault starts, so its next query reaches a
 # node whose state is already stale.
 ANALYST_INTERVALS_SECONDS = [0.25, 2]
+# Larger clusters get the total query rate of this many nodes.
+FULL_RATE_NODE_COUNT = 8
 READ_BACK_LEVEL = 23
 
 
@@ -51,9 +53,10 @@ class Workload:
         for sender in self.senders:
             start_client(sender.run_appends)
             start_client(sender.run_repeats)
+        scale = max(1, len(self.context.site.nodes) / FULL_RATE_NODE_COUNT)
         for node in self.context.site.nodes:
             for interval in ANALYST_INTERVALS_SECONDS:
-                start_client(Analyst(self.context, node, interval).run_queries, interval)
+                start_client(Analyst(self.context, node, interval).run_queries, interval * scale)
         start_client(self.feed_operator.run_feeds)
         start_client(self.credential_operator.run_credentials)
 
