@@ -83,6 +83,8 @@ TEST(ClusterViewTest, MonitoredCallFailsWhenItsConnectionGoesSilent) {
     asio::post(cluster.get_node(1).context.runtime.get_next_executor(),
                [resumed] { resumed.wait(); });
   }
+  asio::post(cluster.get_node(1).context.runtime.get_query_executor(),
+             [resumed] { resumed.wait(); });
   TestNode& node = cluster.get_node(0);
   EXPECT_FALSE(
       node.run_blocking(node.view.call_while_responsive(1, kHangMethod, {}, {.timeout = 100ms}))
