@@ -6,6 +6,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxInFlightFrameCount = 48;
+// Only the oldest frames are retried, so that after a failover they do not queue behind the others.
+constexpr std::uint64_t kMaxRetriedFrameCount = 8;
 // One TCP connection between virtual machines can be slower than a feed of scan traffic.
 constexpr std::uint32_t kConnectionsPerFeed = 4;
 // This many unacknowledged frames indicate a slow disk or network, so bytes matter more than CPU
@@ -78,16 +80,29 @@ Task<Status> FrameSender::append_group(const BatchGroup& group, bool is_raw,
     request.mutable_raw_position()->set_sequence(group.begin.sequence);
     request.mutable_raw_position()->set_valid_offset(group.begin.valid_offset);
   }
-  CallOptions options{kLeaderCallTimeout, std::move(attachments),
-                      (request.feed() * kConnectionsPerFeed) +
-                          static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
-  const auto should_retry_group = [&](const Error& error) {
-    return status_.ok() && (group.index != completed_count_ || should_retry(error));
+  const CallOptions options{kLeaderCallTimeout, std::move(attachments),
+                            (request.feed() * kConnectionsPerFeed) +
+                                static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
+  const auto is_among_oldest = [&] {
+    return group.index < completed_count_ + kMaxRetriedFrameCount;
   };
-  TRAFMAT_CO_ASSIGN(
-      const auto response,
-      co_await channel_->call(kAppendFrameMethod, request, std::move(options), should_retry_group));
-  co_return check_decision(response.message, group.batch_count);
+  bool is_deferred = false;
+  const auto should_retry_group = [&](const Error& error) {
+    is_deferred = !is_among_oldest();
+    return status_.ok() && !is_deferred && (group.index != completed_count_ || should_retry(error));
+  };
+  auto response = co_await channel_->call(kAppendFrameMethod, request, options, should_retry_group);
+  if (is_deferred) {
+    while (!is_among_oldest()) {
+      co_await progressed_.wait();
+    }
+    TRAFMAT_CO_TRY(status_);
+    response = co_await channel_->call(kAppendFrameMethod, request, options, should_retry_group);
+  }
+  if (!response.ok()) {
+    co_return response.error();
+  }
+  co_return check_decision(response->message, group.batch_count);
 }
 
 bool FrameSender::can_send(std::uint64_t index, std::size_t byte_count) const {

@@ -30,7 +30,12 @@ class SegmentRoller {
   // closes the oldest segment if it is finished.
   void check_segments();
 
+  // The bytes that the newest segment should still take now. A record stays in the segment that it
+  // enters, so while a roll is slow, further ones should wait rather than queue for one slow pair.
+  [[nodiscard]] std::uint64_t get_append_capacity() const;
+
  private:
+  [[nodiscard]] bool can_stripe() const;
   [[nodiscard]] bool should_roll() const;
   [[nodiscard]] bool is_segment_full(const SegmentProgress& segment) const;
   [[nodiscard]] bool should_stripe() const;
