@@ -2,9 +2,10 @@
 
 import datetime
 import json
+from pathlib import Path
 
 import pytest
-from harness.processes import TIMEOUT_SECONDS, run_trafmat, start_trafmat
+from harness.processes import BINARY, TIMEOUT_SECONDS, run_trafmat, start_trafmat
 
 REPORT_OPTIONS = ["--correctness-only", "--format", "json"]
 
@@ -37,6 +38,16 @@ def test_uneven_mixed_traffic_stays_exact_through_a_crash(tmp_path, transport):
     assert report["ingest"]["retries"] > 0
     assert report["crash"]["acknowledgements_resumed_ms"] is not None
     assert report["oracle"]["checked_answers"] > 0
+
+
+def test_scan_and_flood_beyond_the_memory_limit_spill_and_stay_exact(tmp_path):
+    report = run_smoke(tmp_path, "--feeds", 2, "--profile", "scan,flood", "--rate", "2M",
+                       "--duration", "10s", "--analysts", 3, "--memory-limit", "192MiB")
+    assert report["oracle"]["checked_answers"] > 0
+    assert report["node_memory"]["peak_spilled_bytes"] > 0
+    # A sanitizer's shadow memory is resident too.
+    if b"__sanitizer" not in Path(BINARY).read_bytes():
+        assert report["node_memory"]["max_peak_bytes"] <= 192 << 20
 
 
 def test_separate_collector_processes_continue_an_existing_cluster(start_cluster, tmp_path):
