@@ -28,7 +28,7 @@ microseconds per write.
   fails the `fallocate` and not half of a write.
 - Huge pages give 2.4 to 3 times the throughput. The device takes 254 memory segments per request.
 - Reusing expired files would save 20 to 30% at 1 MiB, about 0.3 ns per packet, and only under a
-  retention limit. Not built.
+  retention limit. It was [built later](segment-reuse.md), for throughput.
 
 ## Result
 

@@ -34,7 +34,7 @@ yield. That was not measured by itself. It allows 42 instead of 34 rounds per mi
 
 A decay time of 10 s instead of 1 s took page zeroing from 10.6% to 7.2% of the profile and the
 allocator's thread from 1.3% to 0.4%. The rest is growth during the first 24 s. A node now keeps
-freed pages for 1 s per GiB of its limit.
+freed pages for 1 s per GiB of its limit, which [allocator.md](allocator.md) later replaced.
 
 ## Threads
 
@@ -55,6 +55,7 @@ At 380 million packets/s the processors kept up for 16 s. Then the backlog grew 
 wait rose, and etcd timed out. All three 60 s runs at 300 million had such a period, starting after
 24 to 34 s. The guess is writeback on the host; it could not be confirmed from the guest. Two of three
 shorter runs met every timing condition at that rate, so short runs mislead.
+[segment-reuse.md](segment-reuse.md) has the later diagnosis.
 
 Queries below level 20 read the log, and waited for the disk as well. Caching 24 s of records cut
 reads from 4.5 to 7.1 GB in runs of 32 to 42 s, to 1.1 to 1.9 GB in 60 s. Scan records get an eighth of
@@ -63,7 +64,7 @@ that cache. The writes remain: the frame format is fixed, at 0.72 bytes per pack
 `raw` at 250 million packets/s fell 4 s behind with at most 18 cores busy, with one frame of 2^21
 headers in flight per feed. The limit is now 2^22; the effect was not measured. Delaying raw batches
 to fill a block would save up to a third of their stored bytes, but would slow clients with few
-batches in flight. It was not built.
+batches in flight. It was [built later](raw-batch-delay.md).
 
 ## Kernels
 
