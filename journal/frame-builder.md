@@ -1,5 +1,8 @@
 # Frame builder
 
+This was the first design. [cache-resident-builder.md](cache-resident-builder.md) replaces its table
+size and its radix pass.
+
 ## Problem
 
 The builder touches every packet. The goal was 8 ns per backbone packet for the digest, layer 0,
