@@ -2,7 +2,7 @@
 """Usage: bench/plot_scaling.py RUNS.csv OUTPUT.png
 
 Plots the rate of each run against its cores. The CSV columns are `cores`, `million_per_second` and
-`timely` (yes or no). Needs Matplotlib.
+`timely` (yes or no). Needs python3-matplotlib.
 """
 
 import csv

@@ -40,3 +40,27 @@ measured by itself: every run of a feed this fast had it.
 
 Wrong guess: the plan was to place the scan's leader by weight. Feed 0 goes to the node with the
 largest weight, which also gets the most tiles and a second feed.
+
+## Taking the split off the leader
+
+At the full rate the leader's machine was the limit, so followers now split and deliver scan windows.
+They keep each appended frame for 1.5 s, and the leader only names a committed window and its epoch.
+
+| Step, at 31.25 million packets/s | Leader sends | The scan's acknowledgement p99 |
+|---|---|---|
+| Before | 365 MB/s, while falling behind | Overflow |
+| Followers split 80 to 90% of the windows | 346 MB/s | 2.5 s |
+| 48 frames in flight instead of 16; stripes from 8 MiB, twelve at once | 351 MB/s | 0.8 to 1.0 s |
+| On 26 to 32 machines, for 120 s | 372 MB/s | 1.5 and 3.1 s |
+| The request carries the few packets that a segment's first window has in the previous segment | 316 MB/s | 1.5 s |
+| At most 40 MiB outstanding per segment | 316 MB/s | 1.5 s |
+
+Sixteen frames were half a second of traffic, and a stripe took longer than that. In the run with
+3.1 s, the backlog jumped to 3.6 s within two seconds, which is what the whole window takes on one
+slow pair. The guess is that one slow roll let it all enter one segment. The last step prevents that,
+but its one run shows no gain: the largest backlog was 2.11 s against 2.17 s.
+
+On one machine, `hot-row` had 1.06 times the mean seal CPU time on its busiest node, against 1.50.
+
+Forwarding from one follower to the other would halve the remaining traffic, so that any machine
+could lead the scan. It was not built: a commit would depend on one link instead of the faster of two.

@@ -3,11 +3,12 @@
 ## Problem
 
 The goal was a valid `exchange` run at 2 billion packets/s on at most 256 cores. Nothing had run at
-speed on more than one machine. The result is 1 billion; [docs/scaling.md](../docs/scaling.md) has
-the final figures. Time allowed one run per step, so most steps combine several changes, and only
+speed on more than one machine. A first round reached 1 billion and a second 2 billion;
+[docs/scaling.md](../docs/scaling.md) has the final figures.
+Time allowed one run per step, so most steps combine several changes, and only
 the counters can be attributed to a single one.
 
-## Runs, in order
+## First round: runs, in order
 
 | Machines × cores | Million/s | Changes before the run | Outcome |
 |---|---|---|---|
@@ -26,7 +27,7 @@ the counters can be attributed to a single one.
 
 The 64-machine cluster had one machine of 8 cores and four of 3.
 
-## Bottlenecks
+## First round: bottlenecks
 
 **One packed layer ruined the sample.** A packed layer offers one key in 128, and the sampler used
 that stride for all layers of the shard. With 64 shards that left about 1,300 keys to find a top 100,
@@ -58,14 +59,65 @@ to 7,600 per second and the busy cores from 140 to 114, while answering four tim
 also had slow networks, and their feeds overflowed. The weight that a node measures at startup did
 not predict this: the slowest of 64 machines needed 2.8 times the median CPU time for merging, yet
 had measured 20% above average. The runs therefore used equal weights and dropped 12 of 42 machines.
-This is not solved. It needs tiles that move by observed latency, at window boundaries so that
-nothing is rebuilt, or a second owner per tile to hedge with.
 
-## What stands between 1.3 and 2 billion
+## Second round: runs, in order
 
-- At 1.3 billion, slow queries cluster in the first 15 s, while the nodes touch new memory.
-  Touching it at startup was not tried.
-- At 2 billion, 6 of 8 cores are busy on average, and all feeds seal together, so each frontier's
-  evaluations queue behind the merges. Tunnels and the hypervisor's memory monitor take a fifth of
-  the busy time.
-- The scan feed needs about 500 MB/s from one machine, which is the low end of what one can send.
+Small clusters had about two feeds per machine, so that a machine carried its full-size load.
+All machines had 8 cores, and runs lasted 25 to 60 s unless stated. Faster collector and query
+kernels arrived in between, and account for most of the fall in CPU time.
+
+| Machines, feeds | Million/s | Changes before the run | ns | Worst p99 | Outcome |
+|---|---|---|---|---|---|
+| 9, 17 | 531 | None | 80 | Refusals | The scan fell 14 s behind. Scans read 0.9 bytes per packet from disk. |
+| 9, 17 | 531, no scan | | 63 | 1.24 s | The slowest queries came in the first seconds. |
+| 9, 17 | 531, no scan | 20 ms time slices for workers | 64 | 1.76 s | No gain |
+| 9, 17 | 531, no scan | `SCHED_IDLE` workers, 8 event loops instead of 2 | 66 | 2.46 s | Cached answers took 32 ms instead of 85, but workers starved. |
+| 9, 17 | 400 | The same; [followers split the scan](fast-feeds.md) | 85 | 1.78 s | |
+| 9, 17 | 400 | Workers at nice 10, 4 event loops, a connection for deliveries, two record queues | 87 | 0.98 s | Timely |
+| 16, 32 | 1,000 | Cached scan windows | 79 | Refusals | 80% busy |
+| 16, 24 | 750 | No purging, more frames in flight, preallocation that did not work | 76 | 0.93 s | Timely |
+| 16, 31 | 969 | Working preallocation | 61 | 0.95 s | Timely |
+| 32, 64 | 2,000 | [Tiles follow the load, by copying](capacity-placement.md) | | Collapse | |
+| 32, 64 | 2,000 | Balancing off | 61 | 1.39 s | The scan's machine could send only 290 MB/s. |
+| 32, 64 | 2,000 | The scan on another machine | 61 | 1.38 s | Three leaders' commits averaged 170 to 580 ms, against 45. |
+| 32, 64 | 2,000 | [Load shedding](load-shedding.md), moves without copying, overlapped window lookup | 56 | 1.09 s | Fine for 34 s. Then the fast machines' 8 GiB disks were nearly full. |
+| 32, 64 | 2,000 for 120 s | Larger disks | 60 | Collapse | One machine lost 3.6 cores to other tenants. |
+| 32 of 42, 64 | 2,000 for 120 s | Selected machines | 54 | 0.63 s | Valid |
+
+## Second round: bottlenecks
+
+**The first touch of memory.** Zeroing pages took 10 to 17% of the busy time while the layers grew to
+7 GB per node, which is a fifth of a run and so decides its p99. `preallocated_memory` removed it
+from the profile. Its first version gained nothing, for two reasons found by watching the resident
+size. jemalloc purges an arena when its last thread exits, which returned half of the memory. And by
+default it does not split a free extent for a request of less than 1/64 of its size, so the other
+half was never used.
+
+**Evaluations shared a connection with deliveries.** They waited behind up to 2 MiB on links of
+40 MB/s. Deliveries now have their own connection. This was measured only together with the workers'
+nice value, which is now 7.
+
+**One scan frame emptied the record cache.** Inserting it shrank the whole cache to an eighth, so
+nodes read their own recent frames from disk. With a separate queue for such records, disk reads fell
+from 0.78 to 0.46 bytes per packet.
+
+**Merged windows of levels 20 and 21 scanned the log for one feed.** Timers in each phase showed
+644 slow loads, averaging 276 ms, against about 120 of all other kinds: owners kept no level-20
+windows of a scan. They now do while scans are a minority, and a comparable run had 26.
+
+**The oracle took 12 minutes**, because it generated a large cut up to twelve times to fit in memory.
+It now sums 128 slices before it keeps any, so one pass suffices. Counting slices in a direct-mapped
+table and using fewer buckets took a 4-feed window from 43 to 23 CPU seconds. A full check took
+5.5 minutes on one slow machine, and takes under 2 on about ten with `--check-share`.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| Splitting at level 22 | It would save about a tenth of the network bytes, but levels 20 and 21 would then be scanned from the log. |
+| Deliveries that refer to links of earlier windows | Estimated at 2.6 ns saved for 1.5 ns spent |
+| Fewer messages | The tunnel costs 7.7 to 8.5 ns per byte with our traffic and about 6 with bulk transfers, so little of it is per message. |
+
+At 2 billion packets/s, 136 to 151 cores are busy. The tunnel takes about 45 of them, and TCP and TLS
+in the nodes about 25. Queries need a third of the cores idle, so 160 cores cannot carry the load on
+this network.
