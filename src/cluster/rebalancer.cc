@@ -21,6 +21,8 @@ constexpr Duration kCallTimeout = 2s;
 constexpr Duration kPollInterval = 50ms;
 // Tiles then move although their receivers are unprepared.
 constexpr Duration kPreparationTimeout = 30s;
+// A move would add work to a running rebuild, so it waits up to this much longer for its end.
+constexpr Duration kRecoveryTimeout = 3min;
 
 void log_adjustments(const Placement& before, const Placement& after) {
   for (const NodeInfo& node : after.nodes) {
@@ -108,7 +110,8 @@ Task<> Rebalancer::run_coordinator() {
     }
     if (!status.ok()) {
       spdlog::debug("cannot rebalance: {}", status.error().message);
-      co_await sleep_for(context_.config.failure_timeout);
+      co_await sleep_for(
+          std::max<Duration>(500ms, kSampleIntervalPerNode * std::ssize(placement->nodes)));
     }
   }
 }
@@ -126,6 +129,9 @@ Task<Status> Rebalancer::complete_planned_moves(PlacementPtr placement, TimePoin
         co_return Status{};
       }
     }
+  }
+  if (Clock::now() < deadline + kRecoveryTimeout) {
+    TRAFMAT_CO_TRY(co_await collect_sample(placement->get_up_nodes()));
   }
   spdlog::info("moving tile_count={} to node_count={}", placement->planned_tiles.size(),
                receivers.size());

@@ -34,6 +34,7 @@ class Rebalancer {
   Task<Status> complete_planned_moves(PlacementPtr placement, TimePoint deadline);
   Task<Status> follow_load(PlacementPtr placement);
   Task<bool> check_prepared(NodeId receiver, TileSet tiles);
+  // Fails while any of `nodes` is recovering.
   Task<Result<LoadSample>> collect_sample(std::vector<NodeId> nodes);
   // Does nothing if the version from which `edited` was copied has been replaced.
   Task<Status> commit_placement(Placement edited);
