@@ -77,6 +77,10 @@ three causes, each hidden by the one before.
 
 The timeout had been the only limit on abandoned work, so removing it made the third cause worse.
 
+With these changes the check passed 67 of its 72 faults. The next rebuild ended after 105 s, but the
+answer still missed the 120 s limit. On the shared core the controller had spread the nodes' percentages
+from 18 to 100, and a planned move had added 581 tiles during the rebuild. Moves now wait for rebuilds.
+
 ## Cost and order
 
 On a busy machine a rebuild took 5.2 ns per packet, of which decoding was only a sixth. Filtering tiles
@@ -90,6 +94,10 @@ cost as much, and page faults and merges most of the rest.
 | Scans for analysts overtake the rebuild; three times the admission slots for 4 s | Not measured separately |
 | Give the tiles to 10 nodes instead of all | A third of the requests on 32 nodes, by count |
 | Choose the least busy 10 | See [failure-detection.md](failure-detection.md#silent-failures-at-peak) |
+
+`crash --rate 224M` on a machine that lost about 7 cores to other work was invalid: the rebuild took
+3.7 s (1.4 s in an earlier run) and three classes had a p99 of 1.0 to 1.6 s. Some queries took over 1 s
+before the kill too.
 
 ## Not built
 
