@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/unknown_feed.h"
 #include "ingest/batch_rules.h"
 #include "ingest/raw_batch_queue.h"
 
@@ -35,6 +36,10 @@ class PlacementChannel final : public LeaderChannel {
   std::uint64_t generation_ = 0;
 };
 
+Task<Result<BatchOutcome>> refuse_unknown_feed(ClusterView& cluster, FeedId feed) {
+  co_return co_await explain_unknown_feed(cluster, feed);
+}
+
 class ClusterRawPipeline final : public RawBatchPipeline {
  public:
   ClusterRawPipeline(ServiceContext& context, const FrameBuilder& builder, ClusterView& cluster)
@@ -45,6 +50,9 @@ class ClusterRawPipeline final : public RawBatchPipeline {
 
   Future<Result<BatchOutcome>> submit_batch(FeedId feed, std::uint64_t first_sequence,
                                             SharedBytes body, bool is_pipelined) override {
+    if (cluster_.get_placement()->find_feed(feed) == nullptr) {
+      return start_task(executor_, refuse_unknown_feed(cluster_, feed));
+    }
     Future<Result<BatchOutcome>> outcome;
     const OffsetRange sequences{first_sequence,
                                 first_sequence + (body.size() / sizeof(PacketHeader))};

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 
+#include "cluster/unknown_feed.h"
 #include "ingest/batch_rules.h"
 #include "ingest/cluster_raw_pipeline.h"
 #include "ingest/feed_leader.h"
@@ -91,6 +92,9 @@ std::unique_ptr<RawBatchPipeline> IngestService::make_raw_pipeline() {
 Task<RpcResult<wire::FindFeedLeaderResponse>> IngestService::find_leader(
     RpcRequest<wire::FindFeedLeaderRequest> request) {
   const PlacementPtr placement = cluster_.get_placement();
+  if (placement->find_feed(request.message.feed()) == nullptr) {
+    co_return co_await explain_unknown_feed(cluster_, request.message.feed());
+  }
   TRAFMAT_CO_ASSIGN(const NodeId leader, find_feed_leader(*placement, request.message.feed()));
   wire::FindFeedLeaderResponse response;
   response.set_rpc_address(placement->find_node(leader)->rpc_address);

@@ -42,7 +42,7 @@ Result<std::vector<UnixMicros>> parse_sample_times(const Parameters& parameters,
 
 Task<Result<std::vector<HistoryPoint>>> select_points(const HistoryRequest& request,
                                                       SelectorResolver& resolver) {
-  TRAFMAT_CO_TRY(resolver.check_feeds_exist(request.selector));
+  TRAFMAT_CO_TRY(co_await resolver.check_feeds_exist(request.selector));
   TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver.wait_for_feed_changes());
   std::vector<HistoryPoint> points;
   for (const UnixMicros time : request.times) {

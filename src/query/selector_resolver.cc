@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/unknown_feed.h"
 #include "common/retry.h"
 
 namespace trafmat {
@@ -55,7 +56,7 @@ Error make_tail_error(FeedId feed, const Error& cause) {
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_selector(Selector selector) {
-  TRAFMAT_CO_TRY(check_feeds_exist(selector));
+  TRAFMAT_CO_TRY(co_await check_feeds_exist(selector));
   if (selector.kind == Kind::kTime) {
     co_return co_await resolve_past(selector);
   }
@@ -88,19 +89,22 @@ Task<Result<FrontierView>> SelectorResolver::wait_for_feed_changes() {
   });
 }
 
-Status SelectorResolver::check_feeds_exist(const Selector& selector) const {
+Task<Status> SelectorResolver::check_feeds_exist(const Selector& selector) const {
   if (!selector.feeds) {
-    return {};
+    co_return Status{};
   }
   const PlacementPtr placement = cluster_.get_placement();
   for (const FeedId feed : *selector.feeds) {
     if (placement->find_feed(feed) == nullptr &&
         frontiers_.get_last_view().frontier->find_feed(feed) == nullptr) {
-      return make_error(ErrorCode::kInvalidArgument, "feeds names feed={}, which does not exist",
-                        feed);
+      const Error error = co_await explain_unknown_feed(cluster_, feed);
+      co_return error.code != ErrorCode::kNotFound
+          ? error
+          : make_error(ErrorCode::kInvalidArgument, "feeds names feed={}, which does not exist",
+                       feed);
     }
   }
-  return {};
+  co_return Status{};
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_live(const Selector& selector,

@@ -32,7 +32,7 @@ class SelectorResolver {
   Task<Result<FrontierView>> wait_for_feed_changes();
 
   // Returns kInvalidArgument if `selector` names a feed that does not exist.
-  [[nodiscard]] Status check_feeds_exist(const Selector& selector) const;
+  Task<Status> check_feeds_exist(const Selector& selector) const;
 
  private:
   Task<Result<Selection>> resolve_live(const Selector& selector, TimePoint deadline);

@@ -72,7 +72,7 @@ Result<WindowListRequest> parse_window_list_request(const Parameters& parameters
 Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request,
                                                        SelectorResolver& resolver,
                                                        LogService& logs) {
-  TRAFMAT_CO_TRY(resolver.check_feeds_exist(request.selector));
+  TRAFMAT_CO_TRY(co_await resolver.check_feeds_exist(request.selector));
   TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver.wait_for_feed_changes());
   TRAFMAT_CO_ASSIGN(std::vector<FeedWindows> feeds,
                     co_await list_feeds(request.selector, *view.frontier, logs));

@@ -1,9 +1,12 @@
+import json
+import os
 import re
+import signal
 import socket
 import subprocess
 
 import pytest
-from harness.processes import SOURCE_DIRECTORY
+from harness.processes import SOURCE_DIRECTORY, wait_until
 from harness.reference import make_headers
 
 BATCH_TARGET = "/v1/feeds/0/batches?first_sequence=0"
@@ -95,6 +98,19 @@ def test_retired_feed_still_acknowledges_duplicates(api):
     assert api.post_batch(0, 0, headers[:100]).json == {"next_sequence": 100, "duplicate": True}
     for first_sequence in (0, 100, 101):
         assert api.post_batch(0, first_sequence, headers[100:]).status == 404
+
+
+def test_feed_is_called_unknown_only_if_etcd_confirms_that(start_cluster):
+    cluster = start_cluster(node_count=1)
+    requests = [("GET", f"/v1/{name}?level=17&feeds=0,8", None)
+                for name in ("query", "windows", "history", "export")]
+    requests.append(("POST", "/v1/feeds/8/batches?first_sequence=0", bytes(9)))
+    assert [cluster.api.request(*request).status for request in requests] == [400] * 4 + [404]
+
+    etcd_pid = json.loads(cluster.cluster_file.read_text())["etcd"][0]["pid"]
+    os.kill(etcd_pid, signal.SIGKILL)
+    wait_until(lambda: not cluster.api.get_json("/v1/node")["etcd_reachable"])
+    assert {cluster.api.request_once(*request).status for request in requests} == {503}
 
 
 def test_page_from_another_origin_can_neither_write_nor_read(api):
