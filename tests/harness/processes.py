@@ -20,6 +20,10 @@ def run_trafmat(*arguments, check=True, **options):
     return result
 
 
+def read_version():
+    return run_trafmat("--version").stdout.split()[-1]
+
+
 def start_trafmat(*arguments, log_path):
     with open(log_path, "ab") as log:
         return subprocess.Popen([BINARY, *map(str, arguments)], stdout=log, stderr=log)

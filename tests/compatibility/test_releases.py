@@ -1,0 +1,59 @@
+"""Every release's data directory opens whole. Never rewrite a fixture to make this pass."""
+
+import hashlib
+import json
+import re
+import shutil
+import tarfile
+import tomllib
+from pathlib import Path
+
+import pytest
+import yaml
+from harness.processes import SOURCE_DIRECTORY, read_version, run_trafmat, wait_until
+from harness.reference import make_headers
+
+FIXTURE_DIRECTORY = Path(__file__).parent
+VERSIONS = re.findall(r"^## ([\d.]+)", (SOURCE_DIRECTORY / "CHANGELOG.md").read_text(), re.M)
+
+
+def extract_fixture(version, directory):
+    with tarfile.open(FIXTURE_DIRECTORY / f"{version}.tar.xz") as archive:
+        archive.extractall(directory)
+    run_trafmat("init", "--output-dir", directory / "site", "--hosts", "127.0.0.1", "--feeds", 1)
+    for path in directory.glob("site/node-0/*.pem"):
+        shutil.copy(path, directory / "cluster" / "config")
+
+
+@pytest.mark.parametrize("loses_etcd", [False, True])
+@pytest.mark.parametrize("version", VERSIONS)
+def test_data_directory_keeps_its_answers_and_continues(
+        start_cluster, tmp_path, version, loses_etcd):
+    extract_fixture(version, tmp_path)
+    if loses_etcd:
+        shutil.rmtree(tmp_path / "cluster" / "etcd-0")
+        run_trafmat("recover", "--data-dir", tmp_path / "cluster")
+    cluster = start_cluster(node_count=2, feed_count=2)
+    api = cluster.api
+    api.headers = {"Authorization": f"Bearer {cluster.read_token('fixture')}"}
+
+    expected = json.loads((FIXTURE_DIRECTORY / f"{version}.json").read_text())
+    for target, fields in expected["answers"].items():
+        answer = api.request("GET", target).json
+        assert {name: answer.get(name) for name in fields} == fields, target
+    for target, digest in expected["sha256"].items():
+        assert hashlib.sha256(api.request("GET", target).body).hexdigest() == digest, target
+
+    api.headers = {}
+    batch = (cluster.directory / "first-batch-of-feed-1.hdr").read_bytes()
+    outcome = api.request("POST", "/v1/feeds/1/batches?first_sequence=0", batch).json
+    assert outcome["duplicate"]
+    assert api.post_batch(1, outcome["next_sequence"], make_headers(0, 10)).status == 200
+    wait_until(lambda: api.get_status()["healthy"])
+    assert [node["corrupt_segments"] for node in api.get_status()["nodes"]] == [0, 0]
+
+
+def test_binary_packages_and_changelog_have_one_version():
+    project = tomllib.loads((SOURCE_DIRECTORY / "python" / "pyproject.toml").read_text())["project"]
+    api = yaml.safe_load((SOURCE_DIRECTORY / "docs" / "openapi.yaml").read_text())["info"]
+    assert {read_version(), project["version"], api["version"]} == {VERSIONS[0]}

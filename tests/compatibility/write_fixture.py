@@ -1,0 +1,105 @@
+"""Writes VERSION.tar.xz, a data directory of this version, and VERSION.json, its answers.
+
+Run it once per release: PYTHONPATH=tests /usr/bin/python3 tests/compatibility/write_fixture.py
+"""
+
+import hashlib
+import json
+import tarfile
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from harness.cluster import Cluster
+from harness.processes import read_version, run_trafmat, wait_until
+from harness.reference import HEADER, check_answer, make_headers
+
+FIXTURE_DIRECTORY = Path(__file__).parent
+REPEATED_BATCH_SIZE = 100
+
+
+def make_traffic():
+    """Returns each feed's headers. Feed 0 seals a level-24 window, whose summary is stored."""
+    scan, flood, uniform = (np.zeros(count, HEADER) for count in (1 << 14, 1 << 14, 2000))
+    scan["destination"] = flood["source"] = np.arange(1 << 14)
+    uniform["source"], uniform["destination"] = np.random.default_rng(0).integers(
+        0, 1 << 32, (2, len(uniform)))
+    return [np.concatenate([make_headers(0, 140_000), np.tile(make_headers(1, 100), 175_000)]),
+            np.concatenate([uniform, scan, flood, np.tile(make_headers(2, 1000), 250)]),
+            np.tile(make_headers(3, 100), 1400)]
+
+
+def send_traffic(cluster, traffic, input_path):
+    """Leaves closed and open segments of two epochs, and a retired feed."""
+    cluster.api.send_headers(1, traffic[1], end=REPEATED_BATCH_SIZE)
+    assert cluster.api.request("PUT", "/v1/feeds/2").status == 200
+    cluster.api.send_headers(2, traffic[2])
+    assert cluster.api.request("DELETE", "/v1/feeds/2").status == 200
+    collect = ["collect", "--cluster", cluster.cluster_file, "--feed", 0, input_path]
+    traffic[0][:3_000_000].tofile(input_path)
+    run_trafmat(*collect)
+    cluster.stop()
+    cluster.start()
+    traffic[0].tofile(input_path)
+    run_trafmat(*collect)
+    cluster.api.send_headers(1, traffic[1], begin=REPEATED_BATCH_SIZE)
+    wait_until(lambda: [window["sequence_end"] for window in cluster.api.query(
+        level=27, index="open", feeds="0-2")["windows"]] == list(map(len, traffic)))
+
+
+def record_audit(cluster):
+    """Returns the token of a new credential that has revealed one address."""
+    cluster.api.headers = {"Authorization": f"Bearer {cluster.read_token('operator')}"}
+    target = "/v1/credentials/fixture?roles=analyst,operator,reveal"
+    token = cluster.api.request("POST", target).json["token"]
+    cluster.api.headers = {"Authorization": f"Bearer {token}"}
+    assert cluster.api.request("POST", "/v1/reveal", '{"pseudonyms": ["1.2.3.4"]}').status == 200
+    return token
+
+
+def read_answers(cluster, traffic):
+    cluster.api.query(level=24)
+    time = cluster.api.get_json("/v1/history", level=24)["points"][-1]["time"]
+    selectors = [f"level=24&at={time}", "level=17&index=0&feeds=0-2", "level=20&index=2&feeds=0",
+                 *(f"level=27&index=open&feeds={feed}" for feed in range(3))]
+    answers = {}
+    for selector in selectors:
+        answer = cluster.api.request("GET", f"/v1/query?{selector}&top=3").json
+        check_answer(answer, cluster.key, traffic, top=3)
+        answer.pop("silent_feeds", None)
+        answers[f"/v1/query?{selector}&top=3"] = answer
+    for target in ("/v1/windows?level=17&limit=2", "/v1/audit", "/v1/credentials"):
+        answers[target] = cluster.api.request("GET", target).json
+    target = "/v1/export?level=27&index=open&feeds=0-2"
+    export = cluster.api.request("GET", target)
+    assert export.status == 200
+    return {"answers": answers, "sha256": {target: hashlib.sha256(export.body).hexdigest()}}
+
+
+def select_member(member):
+    """Omits logs, etcd's preallocated file, and certificates, which expire."""
+    member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
+    return None if member.name.endswith((".log", ".tmp", ".pem")) else member
+
+
+def write_fixture(directory):
+    version = read_version()
+    traffic = make_traffic()
+    cluster = Cluster(directory / "cluster")
+    cluster.start("--nodes", 2, "--feeds", 2, "--memory-limit", "512MiB",
+                  "--set", "worker_threads=2", "--set", "io_threads=1")
+    try:
+        send_traffic(cluster, traffic, directory / "input.hdr")
+        (cluster.directory / "tokens" / "fixture.token").write_text(record_audit(cluster))
+        expected = read_answers(cluster, traffic)
+    finally:
+        cluster.stop()
+    traffic[1][:REPEATED_BATCH_SIZE].tofile(cluster.directory / "first-batch-of-feed-1.hdr")
+    with tarfile.open(FIXTURE_DIRECTORY / f"{version}.tar.xz", "x:xz") as archive:
+        archive.add(cluster.directory, "cluster", filter=select_member)
+    (FIXTURE_DIRECTORY / f"{version}.json").write_text(json.dumps(expected, indent=1) + "\n")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        write_fixture(Path(temporary_directory))
