@@ -34,9 +34,12 @@ Task<Status> remove_drained_node(ClusterView* cluster, LogService* logs, NodeId 
 
 Task<HttpResult> list_nodes(ClusterView* cluster, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
+  const PlacementPtr placement = cluster->get_placement();
+  if (!placement->is_formed()) {
+    co_return make_error(ErrorCode::kUnavailable, "the cluster's nodes are still joining");
+  }
   boost::json::array nodes;
-  for (const PlacementPtr placement = cluster->get_placement();
-       const NodeInfo& node : placement->nodes) {
+  for (const NodeInfo& node : placement->nodes) {
     if (!node.rpc_address.empty()) {
       nodes.emplace_back(boost::json::object{
           {"id", node.id}, {"http_address", node.http_address}, {"rpc_address", node.rpc_address}});
