@@ -62,7 +62,44 @@ at age 20 s used to keep a layer until 45 s. `reference` at 150 million packets/
 the earlier run had also begun to expire layers. Page zeroing was still 14% of CPU, since so short a
 run only grows.
 
-The split level stays 20 and no other was built. A block is one level-20 window, so level 17 would
+The split level stayed 20 without a comparison at that time. A block is one level-20 window, so level 17 would
 send 0.25 instead of 0.156 links per packet. Level 22 would send 0.11, but levels 20 and 21 would
 then come from the log. Levels 17 to 19 and open windows already do, and their responses are half as
 many bytes as all deliveries (1.1 against 2.1 GB in that run).
+
+## The candidates on three kinds of traffic
+
+`hierarchy_benchmark` runs the real codec, split, merge and evaluation code for one owner's sixth of
+2^31 packets, with the cuts that the publisher and 300 analysts request. It has no network, disk or
+eviction, and its addresses are not anonymized. It assumes 300 million packets/s, or 150 for `scanner`.
+The candidates were not run in a cluster.
+
+Run one after the other on a loaded Zen 5, repeats of one candidate differed by a factor of two. They
+now take turns at each step, and their ratios repeat within about 5%. Times are ns per packet. *Cold*
+is a process's first run, which includes the first touch of the stored bytes.
+
+| Split level; higher levels | `reference` | Cold | `uneven` | `scanner` | Cold |
+|---|---|---|---|---|---|
+| **20; 22, 25** | 16.3, 17.3 | 29.9 | 9.3, 10.0, 10.0 | 54.2 | 81 |
+| 20; every level (ratio 2) | 14.6, 15.5 | 47.4 | 8.8, 9.5, 9.5 | 52.6 | 106 |
+| 20; 22, 24, 26 (ratio 4) | 15.5, 16.3 | 32.1 | 9.0, 9.6, 9.7 | 53.3 | 85 |
+| 20; 23, 26 (ratio 8) | 17.0, 17.6 | 29.6 | 9.4, 10.1, 10.3 | 55.2 | 81 |
+| 17; 20, 22, 25 | 17.7, 19.1 | 39.3 | 12.5, 13.0, 13.4 | 55.3 | 90 |
+| 22; 25 | 18.8, 19.8 | 27.8 | 9.5, 10.4, 10.4 | 62.4 | 86 |
+
+| Bytes per packet, sent / stored | `reference` | `uneven` | `scanner` |
+|---|---|---|---|
+| **20; 22, 25** | 0.90 / 2.9 | 0.75 / 2.8 | 2.09 / 5.5 |
+| Ratio 2 | 0.90 / 8.2 | 0.75 / 7.5 | 2.09 / 13.6 |
+| Ratio 4 | 0.90 / 3.8 | 0.75 / 3.6 | 2.09 / 7.0 |
+| Ratio 8 | 0.90 / 2.7 | 0.75 / 2.4 | 2.09 / 5.3 |
+| Split at 17 | 1.26 / 5.3 | 1.26 / 5.2 | 1.97 / 8.4 |
+| Split at 22 | 1.07 / 1.4 | 0.63 / 1.2 | 3.30 / 3.4 |
+
+The levels stay. Against the expectation, ratio 2 is the fastest with warm memory, by 3 to 10%. But
+24 s of its layers are 59 GB at this rate, more than the six nodes have. Ratio 4 gains 2 to 6% for 30%
+more memory. Splitting at 22 halves the memory and costs 2 to 15% more time, and 58% more bytes on the
+network with scans. It would suit nodes with little memory.
+
+The tile function also stays. A two-dimensional grid would only shorten a full exchange. `reference`
+had none in 2,518 evaluations, and in `scanner` they were about 16% of the nodes' CPU time.

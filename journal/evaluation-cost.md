@@ -20,7 +20,7 @@ A trace of every evaluation gave the unique links evaluated per ingested packet.
 | Open | 0.07 | 0.60 |
 | All | 0.93 | 3.96 |
 
-No class and level has over a tenth of the links, so no special case removes much. Only work that is
+No class and level has much over a tenth of the links, so no special case removes much. Only work that is
 done once per layer helps every class. A level-25 layer is read about seven times and a level-22 layer
 four times.
 

@@ -8,7 +8,7 @@ feed seals.
 
 ## Measurements
 
-`evaluate_benchmark`, cases `top100` and `child_reuse`: 16 backbone feeds, one node's sixth of the
+`evaluate_benchmark`, cases `top100` and `child_reuse` at commit `4539583`: 16 backbone feeds, one node's sixth of the
 tiles, CPU milliseconds per window. One run on a heavily loaded machine, where runs differ by up to 50%.
 Child reuse is given its two children for free.
 
@@ -30,5 +30,17 @@ Stream the feeds' layers. Child reuse is no faster, stores 12 more bytes per lin
 helps only `index=K` over all feeds; `at=now`, open windows and feed subsets would still need the
 streaming path. It was therefore built only as the benchmark case above and not run in a cluster.
 
-The standing sum was not built. It has the same memory cost, and each of the 16 updates per window
-rewrites a sum that one streaming evaluation reads only twice.
+The standing sum has the same memory cost, and each of the 16 updates per window rewrites a sum that
+one streaming evaluation reads only twice.
+
+## All three with the whole query mix
+
+`hierarchy_benchmark` ([cascade-levels.md](cascade-levels.md) has the method) later applied each
+candidate to the merged windows of levels 24 to 27. It confirmed the decision. Times are ns per packet
+with warm memory. In `uneven` the slowest feed seals no such window, so the three do the same work.
+
+| Candidate | `reference` | Stored bytes | `uneven` | `scanner` | Stored bytes |
+|---|---|---|---|---|---|
+| **Stream the feeds** | 16.3, 17.3 | 2.9 | 9.3, 10.0, 10.0 | 54.2 | 5.5 |
+| Reuse the children | 16.4, 17.1 | 6.1 | 9.2, 9.8, 9.9 | 55.9 | 17.2 |
+| Standing sum | 22.9, 23.2 | 6.1 | 9.1, 9.9, 10.0 | 90.3 | 17.1 |

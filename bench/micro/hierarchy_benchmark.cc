@@ -1,10 +1,14 @@
 // Compares designs of the hierarchy. Each case does one node's sixth of the delivery, merge and
-// evaluation work for 2^31 packets on 16 feeds and the queries of 300 analysts.
+// evaluation work for 2^31 packets on 16 feeds and the queries of 300 analysts. The `scanner`
+// case needs about 30 GiB of memory.
 #include <benchmark/benchmark.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <ctime>
+#include <deque>
 #include <map>
 #include <numeric>
 #include <random>
@@ -266,34 +270,50 @@ class SimulatedOwner {
   std::map<OffsetRange, LayerPtr> merged_sums_;
 };
 
-void measure_design(benchmark::State& state, const Traffic& traffic, const Design& design) {
+// The designs take turns at each step, so that other load on the machine affects them equally.
+void compare_designs(benchmark::State& state, const Traffic& traffic,
+                     const std::vector<Design>& designs) {
   const std::vector<FeedLog>& logs = get_logs(traffic);
-  const std::map<Cut, std::uint32_t> cuts = list_cuts(traffic);
   ServiceContext context(1, 1, std::size_t{8} << 30);
-  constexpr double kOwnedPacketCount = kPacketCount / kNodeCount;
-  for ([[maybe_unused]] auto iteration : state) {
-    SimulatedOwner owner(design, logs);
-    for (FeedId feed = 0; feed < kFeedCount; ++feed) {
-      for (std::uint64_t index = 0; index < traffic.get_valid_end(feed) >> design.split_level;
-           ++index) {
-        owner.deliver_window(feed, get_window_range(design.split_level, index));
-      }
-    }
-    std::size_t link_count = 0;
-    for (const auto& [cut, top_count] : cuts) {
-      const std::vector<LayerPtr> layers = owner.load_cut(cut);
-      link_count += count_stored_links(layers);
-      benchmark::DoNotOptimize(
-          context.runtime.run_blocking(summarize_layers(layers, {top_count}, context.workers))
-              .value());
-    }
-    state.counters["evaluated_links"] = static_cast<double>(link_count) / kOwnedPacketCount;
-    state.counters["sent_bytes"] = static_cast<double>(owner.sent_bytes) / kOwnedPacketCount;
-    state.counters["stored_bytes"] = static_cast<double>(owner.stored_bytes) / kOwnedPacketCount;
+  std::deque<SimulatedOwner> owners;
+  for (const Design& design : designs) {
+    owners.emplace_back(design, logs);
   }
-  state.counters["per_packet"] =
-      benchmark::Counter(kOwnedPacketCount, benchmark::Counter::kIsIterationInvariantRate |
-                                                benchmark::Counter::kInvert);
+  std::vector<double> cpu_seconds(designs.size());
+  const auto run_step = [&](auto step) {
+    for (std::size_t index = 0; index < designs.size(); ++index) {
+      const std::clock_t start = std::clock();
+      step(owners[index], designs[index]);
+      cpu_seconds[index] += static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+    }
+  };
+  for ([[maybe_unused]] auto iteration : state) {
+    for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+      run_step([&](SimulatedOwner& owner, const Design& design) {
+        for (std::uint64_t index = 0; index < traffic.get_valid_end(feed) >> design.split_level;
+             ++index) {
+          owner.deliver_window(feed, get_window_range(design.split_level, index));
+        }
+      });
+    }
+    for (const auto& [cut, top_count] : list_cuts(traffic)) {
+      run_step([&](SimulatedOwner& owner, const Design&) {
+        benchmark::DoNotOptimize(
+            context.runtime
+                .run_blocking(summarize_layers(owner.load_cut(cut), {top_count}, context.workers))
+                .value());
+      });
+    }
+  }
+  constexpr double kOwnedPacketCount = kPacketCount / kNodeCount;
+  std::string label = "per packet:";
+  for (std::size_t index = 0; index < designs.size(); ++index) {
+    label += fmt::format("\n  {}: {:.1f} ns, {:.2f} bytes sent, {:.1f} bytes stored",
+                         designs[index].name, cpu_seconds[index] * 1e9 / kOwnedPacketCount,
+                         static_cast<double>(owners[index].sent_bytes) / kOwnedPacketCount,
+                         static_cast<double>(owners[index].stored_bytes) / kOwnedPacketCount);
+  }
+  state.SetLabel(label);
 }
 
 bool register_benchmarks() {
@@ -311,13 +331,9 @@ bool register_benchmarks() {
       {.name = "reuse_children", .merged_method = MergedMethod::kReuseChildren},
       {.name = "standing_sum", .merged_method = MergedMethod::kStandingSum}};
   for (const Traffic& traffic : traffics) {
-    for (const Design& design : designs) {
-      benchmark::RegisterBenchmark((traffic.name + "/" + design.name).c_str(), &measure_design,
-                                   traffic, design)
-          ->MeasureProcessCPUTime()
-          ->Iterations(1)
-          ->Unit(benchmark::kSecond);
-    }
+    benchmark::RegisterBenchmark(traffic.name.c_str(), &compare_designs, traffic, designs)
+        ->Iterations(1)
+        ->Unit(benchmark::kSecond);
   }
   return true;
 }
