@@ -1,3 +1,4 @@
+import functools
 import os
 import subprocess
 import time
@@ -11,10 +12,17 @@ TIMEOUT_SECONDS = 240
 BASE_PORT = 4000 + 120 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 
 
+@functools.cache
+def is_sanitizer_build():
+    return b"__sanitizer" in Path(BINARY).read_bytes()
+
+
 def run_trafmat(*arguments, check=True, **options):
+    # Under ThreadSanitizer, the oracle of one small benchmark takes minutes.
+    timeout = TIMEOUT_SECONDS * (5 if is_sanitizer_build() else 1)
     result = subprocess.run(
         [BINARY, *map(str, arguments)], capture_output=True, text=True,
-        timeout=TIMEOUT_SECONDS, **options,
+        timeout=timeout, **options,
     )
     assert result.returncode == 0 or not check, result.stdout + result.stderr
     return result

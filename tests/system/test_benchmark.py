@@ -2,10 +2,9 @@
 
 import datetime
 import json
-from pathlib import Path
 
 import pytest
-from harness.processes import BINARY, TIMEOUT_SECONDS, run_trafmat, start_trafmat
+from harness.processes import TIMEOUT_SECONDS, is_sanitizer_build, run_trafmat, start_trafmat
 
 REPORT_OPTIONS = ["--correctness-only", "--format", "json"]
 
@@ -46,7 +45,7 @@ def test_scan_and_flood_beyond_the_memory_limit_spill_and_stay_exact(tmp_path):
     assert report["oracle"]["checked_answers"] > 0
     assert report["node_memory"]["peak_spilled_bytes"] > 0
     # A sanitizer's shadow memory is resident too.
-    if b"__sanitizer" not in Path(BINARY).read_bytes():
+    if not is_sanitizer_build():
         assert report["node_memory"]["max_peak_bytes"] <= 192 << 20
 
 

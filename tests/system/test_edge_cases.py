@@ -1,10 +1,9 @@
 """The extremes of batch sizes, counts and cluster shapes."""
 
 import json
-from pathlib import Path
 
 import numpy as np
-from harness.processes import wait_until
+from harness.processes import is_sanitizer_build, wait_until
 from harness.reference import HEADER, check_answer, make_headers
 
 WINDOW = 1 << 17
@@ -53,6 +52,6 @@ def test_smallest_nodes_accept_the_largest_batch(start_cluster):
     check_answer(cluster.api.query(level=17, index=31), cluster.key, {0: headers})
     assert cluster.api.query(level=22, index=0)["unique_links"] == MAX_BATCH_SIZE
     # Sanitizer builds have their own allocator and shadow memory.
-    if "jemalloc" in Path(f"/proc/{cluster.nodes[0]['pid']}/maps").read_text():
+    if not is_sanitizer_build():
         nodes = cluster.api.get_status()["nodes"]
         assert max(node["peak_resident_bytes"] for node in nodes) <= 192 << 20
