@@ -21,7 +21,7 @@ Only the chosen options were built.
 
 ## Can it fail?
 
-- 41 modified histories are each rejected with the expected promise.
+- 65 modified histories are each rejected with the expected promise.
 - With a shim changed so that `fsync` leaves a write volatile, which equals acknowledging before
   `fsync`, one `power_loss_all` gave 13 `durability`, 173 `exactly_once`, 120 `window_bounds` and 7
   `immutable_answers` violations.
@@ -77,17 +77,72 @@ average of 170 to 190; one sample showed 49% steal time and about one core per c
 With seed 105, node 0 gave only 503 to `level=27&index=open` for 140 s during `only_reserve_free`.
 Tile rebuilds finished after 133 to 173 s, and `tile.scan` calls, local ones too, kept reaching the
 fixed `kScanTimeout` of 10 s. Seed 111 had rebuilds of 117 s with free disks, so the likely cause is
-CPU starvation plus that timeout. The run was not repeated, and a regression from the earlier 14.5 s
-is not excluded. Proposed and not built: a scan waits for as long as its peer is up.
+CPU starvation plus that timeout. [Later runs](#recovery-without-spare-cpu) confirmed both.
 
 A separate script (seed 112) added and retired 12 feeds during 24 kills and pauses, then cut all power.
 All 1,760 answers were exact and unchanged, and no batch sent after a retirement was accepted. The
 script's 51 reports were its own error: it expected every feed in its 51 single-feed queries.
 
-The collectors never update `valid_counts`, so the analysts' explicit indexes for feeds 2 and 3 are
-always 0. The other selectors and the final read cover their later windows.
+## Rebuilding the list
 
-## Findings in the product
+A third model listed 31 promises from the brief, the design and `docs/` before it read the check or
+`guarantees.md`, and never read `src/`. The check lacked about half of them.
+
+| Added | How it is checked |
+|---|---|
+| Drill-down, heat map, export, filters, groups | The same oracle and ordering rules as a query. An export is recorded as a digest. |
+| History, window lists, `time_end` | Each point counts as an `at=TIME` query, and some are repeated as one. |
+| Added and retired feeds | Each query has required and allowed feeds, from bounds on when each change took effect. |
+| Retention | One feed passes 2^28 packets. A 410 must be below the floor of the next status. |
+| Credentials, reveal, audit, leaks | An operator client, and a search of all disks, logs and etcd |
+| Adding and replacing nodes, `safe_to_stop`, `recover`, planned moves | Five new faults, and a node that joins every run under load |
+
+The old check had these defects:
+
+| Defect | Cause and fix |
+|---|---|
+| `ENOSPC` on a power loss with a full disk | It rewrote sectors that a failed write had never allocated. It now skips unchanged sectors. |
+| Explicit indexes of feeds 2 and 3 were always 0 | They now follow the status. |
+| No 429 | TCP slows a pipelined sender, and each analyst waited for its answer. 500 pipelined queries now get about 430. Batches need stalled disks and separate connections: 15 got 429 in a run with 128 MiB per node, 1 with 192 MiB and none with 512 MiB, where they time out with 503 first. |
+| One clock skew relaxed `at=TIME` by 600 s for the whole run | The tolerance now applies only to time stamps that the skew can have affected. |
+
+The periodic streams never produce packed or spilled layers. A script that is not in the repository
+therefore sent `scan`, `churn` and `backbone` traffic, with about 1 GB spilled, through 17 drains, kills
+and pauses. All 63 answers had the right total, and the 26 sealed cuts were equal after a restart.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| A retired feed refused a repeat of a committed batch, so a sender could not learn its outcome | Fixed |
+| An export did not name `missing_feeds` | Fixed |
+| An isolated node answered 400 for a feed that had just been added | Fixed in 8ae842f |
+| `recover` brings a removed node back as `down` | Open; documented |
+| In a pipeline of two tiny batches, the second was acknowledged as a duplicate after the first was refused, twice in 292 faults. The refusal can be sent before the second request is parsed. | Open; documented. Both responses were true. The check still reports it. |
+
+Two of the new rules were wrong, and the model that owned the server read each correction. A node cannot
+void a batch that arrives after its refusal, so that rule now applies to pipelines in one TLS record.
+The 3 s for a revocation must also be counted from a change that closely follows a fault.
+
+### Recovery without spare CPU
+
+`recovery` allows 120 s for a level-27 answer. The cores were shared with other work at a load average of
+40 to 340, so the rows are not controlled comparisons. No answer was wrong in any of them.
+
+| Seed, nodes | Commit | Cores | Result | Cause |
+|---|---|---|---|---|
+| 105, 8 | 4539583 | 1 | Violated after 36 faults | Scans reached a fixed 10 s timeout and were repeated |
+| 105, 8 | 7cdf3ab; 04e6553 | 1 | Both violated after 5 faults | Abandoned evaluations kept 8 MiB each and filled the memory budget |
+| 105, 8 | 6e3ca66 | 1, then 4 from fault 27 | Violated after 68 of 72 faults, once a 50-node cluster shared the cores | The rebuild took 105 s, and a planned move added to it (postponed since 25044a3) |
+| 207, 6; 208, 3 | 7cdf3ab | 3, with `nice` | Both violated after 31 faults | Rebuilds of 64 to 94 s |
+| 207, 6; 208, 3 | 6e3ca66 | 3 for both | 207 held; 208 violated after 16 faults | Rebuilds of up to 84 s, on about 0.2 cores per node |
+| 208, 3 | 6e3ca66 | 4 | `recovery` held; at most 29 s | |
+
+The first guess for the full budget was the rebuild's cache, and the second was retried batches on full
+disks. Holding the disks full for 56 s with spare CPU showed no growth. The timeout event then had the
+last status from before the wait, which misled the diagnosis; it now fetches a new one.
+
+## Findings of the first runs
 
 All came from reading the histories, since refusals and delays violate no promise.
 
@@ -116,8 +171,8 @@ The model that wrote the server reviewed the changes for 2 and 3.
 
 ## Not covered
 
-- `overload` produced delays and 503 but never a 429, so the queue limits rest on other tests.
+- Exports are at most 2 MiB, so a fault rarely interrupts one.
 - The link set is small, so memory pressure is far below that of scan traffic.
 - Freshness is measured at the start of a request, and a 503 is always allowed. The check proves that
   no stale 200 is served, not that an answer arrives within 5 s.
-- On one machine, etcd is killed but loses no writes.
+- On one machine, etcd is killed but loses no writes, and a power loss reverts no rename.

@@ -13,6 +13,18 @@ from promises.model import Violation
 MAX_CREDENTIAL_LAG_SECONDS = 3
 
 
+def is_near_fault(begin, end, faults):
+    return any(fault["begin"] < end and begin < fault["end"] + MAX_CREDENTIAL_LAG_SECONDS
+               for fault in faults)
+
+
+def may_be_stale(use, change, faults):
+    """A node that was unreachable during the change reads it from etcd shortly afterward."""
+    return is_near_fault(use["begin"], use["end"], faults) or (
+        is_near_fault(change.begin, change.end, faults)
+        and use["begin"] < change.end + MAX_CREDENTIAL_LAG_SECONDS)
+
+
 def check_credential(name, events, faults):
     addition = find_change(select_events(events, "add_credential", credential=name))
     removal = find_change(select_events(events, "remove_credential", credential=name), (200, 404))
@@ -30,9 +42,7 @@ def check_credential(name, events, faults):
             continue
         if use["node"] in revoking_nodes or use["begin"] > restart_time:
             yield Violation("credentials", f"a change of credential={name} was lost", use)
-        elif not any(fault["begin"] < use["end"]
-                     and use["begin"] < fault["end"] + MAX_CREDENTIAL_LAG_SECONDS
-                     for fault in faults):
+        elif not may_be_stale(use, addition if use["status"] == 401 else removal, faults):
             yield Violation("freshness", f"a change of credential={name} is not applied", use)
 
 
