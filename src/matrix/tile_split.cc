@@ -1,8 +1,8 @@
 #include "matrix/tile_split.h"
 
 #include <algorithm>
-#include <utility>
 #include <bit>
+#include <utility>
 
 #include "common/bytes.h"
 #include "common/check.h"
