@@ -80,6 +80,8 @@ The timeout had been the only limit on abandoned work, so removing it made the t
 With these changes the check passed 67 of its 72 faults. The next rebuild ended after 105 s, but the
 answer still missed the 120 s limit. On the shared core the controller had spread the nodes' percentages
 from 18 to 100, and a planned move had added 581 tiles during the rebuild. Moves now wait for rebuilds.
+A last run on one core, at a load average of 190 to 270, was stopped for lack of time after 25 faults.
+No wait had timed out, but rebuilds took up to 175 s. New kinds of fault had changed the seed's sequence.
 
 ## Cost and order
 
