@@ -13,19 +13,20 @@ from promises.model import Violation
 MAX_CREDENTIAL_LAG_SECONDS = 3
 
 
-def is_near_fault(begin, end, faults):
-    return any(fault["begin"] < end and begin < fault["end"] + MAX_CREDENTIAL_LAG_SECONDS
-               for fault in faults)
+def overlaps_any(begin, end, events):
+    return any(event["begin"] < end and begin < event["end"] for event in events)
 
 
-def may_be_stale(use, change, faults):
-    """A node that was unreachable during the change reads it from etcd shortly afterward."""
-    return is_near_fault(use["begin"], use["end"], faults) or (
-        is_near_fault(change.begin, change.end, faults)
-        and use["begin"] < change.end + MAX_CREDENTIAL_LAG_SECONDS)
+def may_be_stale(use, change, events):
+    """A node can miss a change until the cluster has recovered. It then reads it from etcd."""
+    faults = select_events(events, "fault")
+    earliest_time = use["begin"] - MAX_CREDENTIAL_LAG_SECONDS
+    return overlaps_any(earliest_time, use["end"], faults) or (
+        earliest_time < change.end
+        and overlaps_any(change.begin, change.end, faults + select_events(events, "recovery")))
 
 
-def check_credential(name, events, faults):
+def check_credential(name, events):
     addition = find_change(select_events(events, "add_credential", credential=name))
     removal = find_change(select_events(events, "remove_credential", credential=name), (200, 404))
     restart_time = min((event["end"] for event in select_events(events, "restart")),
@@ -42,7 +43,7 @@ def check_credential(name, events, faults):
             continue
         if use["node"] in revoking_nodes or use["begin"] > restart_time:
             yield Violation("credentials", f"a change of credential={name} was lost", use)
-        elif not may_be_stale(use, addition if use["status"] == 401 else removal, faults):
+        elif not may_be_stale(use, addition if use["status"] == 401 else removal, events):
             yield Violation("freshness", f"a change of credential={name} is not applied", use)
 
 
@@ -65,10 +66,10 @@ def check_mappings(events, key):
 
 
 def check_access(events, key):
-    faults = select_events(events, "fault")
-    relevant = [event for event in events if "credential" in event or event["type"] == "restart"]
+    relevant = [event for event in events
+                if "credential" in event or event["type"] in ("restart", "fault", "recovery")]
     for addition in select_events(events, "add_credential", status=200):
-        yield from check_credential(addition["credential"], relevant, faults)
+        yield from check_credential(addition["credential"], relevant)
     yield from check_mappings(events, key)
     for search in select_events(events, "leak_search"):
         for leak in search["leaks"]:
