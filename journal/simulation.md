@@ -86,6 +86,18 @@ predecessor still grows. It now holds the epoch's first sequence number: a segme
 continues only a segment of its own epoch. The simulation checks this too, but 9,000 seeds without
 the fix did not reach the case, so only a unit test covers it.
 
+## Seeds run before 0.1.0
+
+No seed failed in these runs.
+
+| Simulation | Seeds | Code |
+|---|---|---|
+| Log and takeover | 100,000 | 36a8a62 |
+| Log and takeover | 60,000 | The feature freeze |
+| Failure detector | 100,000 | The feature freeze |
+| Placement | 100,000 | The feature freeze |
+| Publisher | 20,000 | Unchanged since an earlier run of 100,000 seeds |
+
 ## Known limits
 
 - Nodes are drained in the simulation, but not added or removed, and no takeover is forced.
