@@ -81,6 +81,10 @@ system also changed between them, and the changes above were not timed separatel
 In both commits the query workers also run the log scans. The p99 is that of about 85 subset queries,
 so it shows neither a gain nor a loss from limiting the publisher.
 
+The Zen 3 machine's disk limits `scanner` to about 98 million packets/s. Two runs on the Zen 5, at 160
+and 125 million, collapsed while other work took its cores: 25 of 32 in the second run, which needed
+17 (138 ns per packet) and refused 914 queries. A higher valid rate is therefore not shown.
+
 ## Wrong guesses
 
 These figures are profile shares on a Zen 5 with a load average of 80 to 280, in ns per stored link.
