@@ -102,7 +102,7 @@ nodes read their own recent frames from disk. With a separate queue for such rec
 from 0.78 to 0.46 bytes per packet.
 
 **Merged windows of levels 20 and 21 scanned the log for one feed.** Timers in each phase showed
-644 slow loads, averaging 276 ms, against about 120 of all other kinds: owners kept no level-20
+644 slow loads, averaging 276 ms, against 143 of all other kinds: owners kept no level-20
 windows of a scan. They now do while scans are a minority, and a comparable run had 26.
 
 **The oracle took 12 minutes**, because it generated a large cut up to twelve times to fit in memory.
