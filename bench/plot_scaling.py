@@ -2,7 +2,7 @@
 """Usage: bench/plot_scaling.py RUNS.csv OUTPUT.png
 
 Plots the rate of each run against its cores. The CSV columns are `cores`, `million_per_second` and
-`timely` (yes or no). Needs python3-matplotlib.
+`valid` (yes or no). Needs python3-matplotlib.
 """
 
 import csv
@@ -15,11 +15,11 @@ from matplotlib.figure import Figure
 def plot_runs(runs: list[dict[str, str]]) -> Figure:
     figure = Figure(figsize=(6.4, 4), layout="constrained")
     axes = figure.subplots()
-    for timely, marker, label in (
-        ("yes", "o", "Met every timing condition"),
+    for valid, marker, label in (
+        ("yes", "o", "Valid"),
         ("no", "x", "Missed a timing condition"),
     ):
-        selected_runs = [run for run in runs if run["timely"] == timely]
+        selected_runs = [run for run in runs if run["valid"] == valid]
         axes.scatter(
             [int(run["cores"]) for run in selected_runs],
             [float(run["million_per_second"]) for run in selected_runs],

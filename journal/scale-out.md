@@ -110,6 +110,11 @@ It now sums 128 slices before it keeps any, so one pass suffices. Counting slice
 table and using fewer buckets took a 4-feed window from 43 to 23 CPU seconds. A full check took
 5.5 minutes on one slow machine, and takes under 2 on about ten with `--check-share`.
 
+**After a failover, a collector resent all its frames at once.** With 48 in flight, the oldest could
+arrive last. Acknowledgements paused for 1.3, 2.6 and 1.2 s after a power loss, a pause and a
+partition, and the last two overflowed a buffer. With only the oldest eight retried, one run each on
+other machines gave 1.2, 1.4 and 1.1 s and no overflow.
+
 ## Not built
 
 | Idea | Why not |
@@ -118,6 +123,6 @@ table and using fewer buckets took a 4-feed window from 43 to 23 CPU seconds. A 
 | Deliveries that refer to links of earlier windows | Estimated at 2.6 ns saved for 1.5 ns spent |
 | Fewer messages | The tunnel costs 7.7 to 8.5 ns per byte with our traffic and about 6 with bulk transfers, so little of it is per message. |
 
-At 2 billion packets/s, 136 to 151 cores are busy. The tunnel takes about 45 of them, and TCP and TLS
+At 2 billion packets/s, 130 to 151 cores are busy. The tunnel takes about 40 of them, and TCP and TLS
 in the nodes about 25. Queries need a third of the cores idle, so 160 cores cannot carry the load on
 this network.
