@@ -131,12 +131,14 @@ void CredentialStore::adopt_if_newer(CredentialTable table) {
   const std::lock_guard lock(table_mutex_);
   if (table.get_revision() > table_->get_revision()) {
     table_ = std::make_shared<CredentialTable>(std::move(table));
-    context_.workers.post(Priority::kSeal, [this] { save_table(); });
+    if (!is_save_queued_.exchange(true)) {
+      disk_thread_.post(Priority::kIngest, [this] { save_table(); });
+    }
   }
 }
 
 void CredentialStore::save_table() {
-  const std::lock_guard lock(save_mutex_);
+  is_save_queued_ = false;
   if (const Status status = write_file_atomically(saved_file_, get_table()->serialize()); !status) {
     spdlog::warn("cannot save the credentials: {}", status.error().message);
   }

@@ -45,9 +45,11 @@ class CredentialStore {
   EtcdClient& etcd_;
   std::filesystem::path saved_file_;
   std::atomic<EtcdRevision> known_revision_ = 0;
-  std::mutex save_mutex_;
   mutable std::mutex table_mutex_;
   std::shared_ptr<const CredentialTable> table_ = std::make_shared<CredentialTable>();
+  std::atomic<bool> is_save_queued_ = false;
+  // An fsync on a slow disk must not occupy the workers that queries need. Destroyed first.
+  WorkerPool disk_thread_{1, "credentials"};
 };
 
 }  // namespace trafmat

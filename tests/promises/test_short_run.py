@@ -9,13 +9,22 @@ ROUNDS = [
     "failed_fsync+etcd_without_quorum", "old_disk+clock_skew", "power_loss_all"]
 
 
-def test_promises_hold_under_faults(tmp_path):
+def run_rounds(directory, rounds, *options):
     # Freshness is the only promise that is stated in seconds.
     subprocess.run(
-        [SOURCE_DIRECTORY / "scripts" / "check-promises.sh", "run", tmp_path, "--nodes=4",
-         "--rate=200000", f"--recovery-timeout={TIMEOUT_SECONDS}",
-         f"--clock-error={TIMEOUT_SECONDS}", "--ignore=freshness", "--rounds", *ROUNDS], check=True)
+        [SOURCE_DIRECTORY / "scripts" / "check-promises.sh", "run", directory, "--nodes=4",
+         "--rate=200000", f"--recovery-timeout={TIMEOUT_SECONDS}", *options,
+         f"--clock-error={TIMEOUT_SECONDS}", "--ignore=freshness", "--rounds", *rounds], check=True)
+    return read_history(directory / "history.jsonl")
 
-    events = read_history(tmp_path / "history.jsonl")
+
+def test_promises_hold_under_faults(tmp_path):
+    events = run_rounds(tmp_path, ROUNDS)
     assert len(select_events(events, "recovery")) == len(ROUNDS)
     assert all(select_events(events, "final")[0]["next_sequences"][:FEED_COUNT])
+
+
+def test_credential_changes_on_a_slow_disk_do_not_block_queries(tmp_path):
+    # With this seed, each fsync takes 8 s.
+    events = run_rounds(tmp_path, ["slow_disk"] * 2, "--seed=702", "--set", "worker_threads=1")
+    assert len(select_events(events, "recovery")) == 2
