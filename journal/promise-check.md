@@ -108,7 +108,8 @@ The old check had these defects:
 
 The periodic streams never produce packed or spilled layers. A script that is not in the repository
 therefore sent `scan`, `churn` and `backbone` traffic, with about 1 GB spilled, through 17 drains, kills
-and pauses. All 63 answers had the right total, and the 26 sealed cuts were equal after a restart.
+and pauses. In two such runs, all 243 answers had the right total, and the 81 sealed cuts were equal after
+a restart.
 
 ### Findings
 
@@ -141,6 +142,31 @@ The 3 s for a revocation must also be counted from a change that closely follows
 The first guess for the full budget was the rebuild's cache, and the second was retried batches on full
 disks. Holding the disks full for 56 s with spare CPU showed no growth. The timeout event then had the
 last status from before the wait, which misled the diagnosis; it now fetches a new one.
+
+### Runs after the speed work
+
+Seven clusters of 3 to 7 nodes ran at once on ten shared cores, each with `--random-faults 42 --rate
+150000`, which injects every kind once. Their settings included segments of 1 and 256 MiB,
+`memory_limit=192MiB` and retention. Three nodes skip `replace_node`.
+
+| Commit | Seeds | Faults | Violations |
+|---|---|---|---|
+| 25044a3 | 301 to 307 | 292 | The pipeline race, twice |
+| 4ba210f | 501 to 507 | 292 | None |
+| 1886d46 | 601 to 607, 611 to 617, 620 | 548 | `exactly_once` with 601; `recovery` with 613 and 614, which ended after 32 and 13 faults |
+
+With seed 601, a batch reached only a partitioned leader. The next leader took over without it, the feed
+was retired, and the retries got 404. After `recover`, 200 s later, the log had that batch.
+
+With seeds 613 and 614, one node's `fsync` took 8 s and 1.5 s. Nearly all queries then hung until the
+timeout of 120 s, on idle processors. Repeating `slow_disk` reproduced a stall of 25 s in 2 of 5 short runs.
+
+Three clusters of five 2-core virtual machines with ext4 each got the same faults:
+
+| Commit | Faults per cluster | Headers in total | Violations |
+|---|---|---|---|
+| 25044a3 | 9 power losses of all, 6 of one, 14 partitions, 6 pauses, 3 slow disks | 3.2 billion | The 400 for an added feed, once |
+| 4ba210f | 4 power losses of all, 5 of one (once with an erased disk), 4 partitions, 1 pause | 1.1 billion | None |
 
 ## Findings of the first runs
 
