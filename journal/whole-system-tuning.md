@@ -85,3 +85,11 @@ The reducer's filter probably fails because a scan's thresholds are only 2 or 3.
 Ranking the top 10 instead of 100 takes 8.2 against 10.0 ns per link on `16x23`, and 7.7 against 17.7
 on `1x23`, so ad hoc cuts of every size now do that. A later `top=100` evaluates the cut again.
 Prefetching the generator's output changed nothing (5.3 against 5.2 ns).
+
+## Frame size and acknowledgement gaps
+
+At 190 million packets/s a frame of 2^21 packets took 180 ms to fill, which was half of the longest gap
+between acknowledgements. A collector with nothing outstanding now ends a frame at 2^20 once it is 62 ms
+old. That raises the stored bytes from 0.723 to 0.749 per packet. On the idle machine at 200 million, the
+best run's longest gap was 185 ms and its acknowledgement p99 125 ms. The two others had gaps of 347 and
+1,057 ms, probably in slow periods of the disk, so the change by itself is not well measured.
