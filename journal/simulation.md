@@ -92,8 +92,7 @@ No seed failed in these runs.
 
 | Simulation | Seeds | Code |
 |---|---|---|
-| Log and takeover | 100,000 | 36a8a62 |
-| Log and takeover | 60,000 | The feature freeze |
+| Log and takeover | 100,000 | The feature freeze |
 | Failure detector | 100,000 | The feature freeze |
 | Placement | 100,000 | The feature freeze |
 | Publisher | 20,000 | Unchanged since an earlier run of 100,000 seeds |
