@@ -18,6 +18,7 @@ result, at the analysts.
 | Before: `uneven`, `at=TIME` | | 1.0 ms | 8.7 ms |
 | `soak` at 147 million packets/s | 12,862 | 1.1 ms | 7.2 ms |
 | `reference` at 303 million | 1,156 | 1.1 ms | 13 ms |
+| `reference` at 340 million | 1,170 | 1.2 ms | 15 ms |
 
 The target is still missed. The runs differ in rate and in other code, so they do not show that the
 change gains anything. In `soak` the p99 is the same at every level, although far fewer level-27

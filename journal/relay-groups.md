@@ -37,6 +37,9 @@ same as without relays. The limit of 2^14 links is an estimate and was not tuned
 | The second successor gets a quarter of the heartbeats | 6,400 to 4,000 per second. Idle CPU time varied more between runs (3.3 to 4.7 cores) than this could change it. |
 | Credential polls are limited to 40 per second | etcd: 214 to 142 requests per second, and 1.4 to 0.8 cores |
 
+With a load average of 250 from other jobs, 128 nodes on the final code still refused 159 queries and
+overflowed a collector buffer.
+
 Two wrong turns cost most of the time. `perf record COMMAND` attaches to each of 5,000 threads and
 made a run collapse by itself; `perf record -a` does not. And the estimate of 17 µs per message holds
 only for a warm process: an idle node spends about 0.4 ms per heartbeat, much of it to program timers.
