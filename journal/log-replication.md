@@ -75,3 +75,16 @@ more keep this cost under 3 ns per packet.
 - [simulation.md](simulation.md) continues the work on takeovers and long chains.
 - A copy that is corrupt on every node in the same record cannot be repaired. Reads of that record
   get 503, and repair keeps retrying at its rate limit.
+
+## Rebuilding etcd restored a discarded record
+
+In seed 601 of the promise check, a batch reached only a partitioned leader, and the takeover discarded
+it. The feed stayed idle, so no later epoch replaced the record, and `recover` chose the longest copy.
+
+A copy is closed only once it covers the end that etcd recorded, so the shortest closed copy now limits
+the segment. The simulation, which checks that a rebuild loses nothing, passed 100,000 seeds with that
+rule. The run's disks were not kept, so it is not known that this was its exact case.
+
+A wholly discarded segment has no closed copy and is still restored. Dropping segments with a single
+copy was rejected, because an acknowledged record has one copy after a disk is lost. The fix needs a
+durable marker of the end that each takeover chose.

@@ -21,15 +21,29 @@ struct Run {
   }
 };
 
-// Returns the longest copy as a run of one segment, which may be empty.
+// A copy is closed only if it reaches the end that etcd recorded for its segment. So a takeover has
+// discarded the records beyond the shortest closed copy.
+std::uint64_t find_sequence_limit(const std::map<NodeId, CopyState>& copies) {
+  std::uint64_t sequence_limit = UINT64_MAX;
+  for (const auto& [node, copy] : copies) {
+    if (copy.is_closed && !copy.is_corrupt && !copy.extent.empty()) {
+      sequence_limit = std::min(sequence_limit, copy.extent.sequences.end);
+    }
+  }
+  return sequence_limit;
+}
+
+// Returns the longest copy within that limit as a run of one segment, which may be empty.
 Run merge_copies(SegmentId id, const std::map<NodeId, CopyState>& copies) {
   Run run{.segments = {{.id = id}}, .follows_committed_record = id.index == 0};
   StoredSegment& segment = run.segments.front();
+  const std::uint64_t sequence_limit = find_sequence_limit(copies);
   for (const auto& [node, copy] : copies) {
     segment.nodes.push_back(node);
     run.follows_committed_record = run.follows_committed_record || copy.is_closed;
     run.epoch_sequence_begin = std::min(run.epoch_sequence_begin, copy.header.epoch_sequence_begin);
-    if (copy.extent.sequences.end > segment.extent.sequences.end) {
+    if (copy.extent.sequences.end > segment.extent.sequences.end &&
+        copy.extent.sequences.end <= sequence_limit) {
       segment.extent = copy.extent;
       run.last_record = copy.last_record;
     }

@@ -49,6 +49,24 @@ TEST(ChainReconstructionTest, LaterEpochReplacesUncommittedRecords) {
   EXPECT_THAT(log.omitted, IsEmpty());
 }
 
+TEST(ChainReconstructionTest, RecordsBeyondAClosedCopyStayDiscarded) {
+  for (const bool is_longer_copy_closed : {false, true}) {
+    const ReconstructedLog log = reconstruct_from(
+        {make_copy(1, 0, {0, 100}, is_longer_copy_closed), make_copy(1, 0, {0, 90}, true)});
+
+    EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-90"));
+    EXPECT_EQ(log.metadata.head.last_closed_record.sequences.end, 90u);
+  }
+}
+
+TEST(ChainReconstructionTest, CorruptClosedCopyDoesNotShortenTheLog) {
+  CopyState corrupt_copy = make_copy(1, 0, {0, 90}, true);
+  corrupt_copy.is_corrupt = true;
+
+  EXPECT_THAT(format_chain(reconstruct_from({corrupt_copy, make_copy(1, 0, {0, 100})})),
+              ElementsAre("1/0 0-100"));
+}
+
 TEST(ChainReconstructionTest, SegmentThatTakeoverDroppedLeavesNoGap) {
   const ReconstructedLog log = reconstruct_from(
       {make_copy(1, 0, {0, 97}), make_copy(1, 1, {95, 96}), make_copy(2, 0, {97, 99})});
