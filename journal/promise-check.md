@@ -123,7 +123,8 @@ a restart.
 
 Two of the new rules were wrong, and the model that owned the server read each correction. A node cannot
 void a batch that arrives after its refusal, so that rule now applies to pipelines in one TLS record.
-The 3 s for a revocation must also be counted from a change that closely follows a fault.
+A change of credentials gets the documented 3 s until the cluster has recovered, not only during a fault.
+Seeds 306 and 603 failed the earlier rule, and their records pass this one.
 
 ### Recovery without spare CPU
 
@@ -138,6 +139,7 @@ The 3 s for a revocation must also be counted from a change that closely follows
 | 207, 6; 208, 3 | 7cdf3ab | 3, with `nice` | Both violated after 31 faults | Rebuilds of 64 to 94 s |
 | 207, 6; 208, 3 | 6e3ca66 | 3 for both | 207 held; 208 violated after 16 faults | Rebuilds of up to 84 s, on about 0.2 cores per node |
 | 208, 3 | 6e3ca66 | 4 | `recovery` held; at most 29 s | |
+| 105, 8 | 25044a3 | 1 | Stopped for lack of time after 25 faults, without a timeout | Rebuilds of up to 175 s |
 
 The first guess for the full budget was the rebuild's cache, and the second was retried batches on full
 disks. Holding the disks full for 56 s with spare CPU showed no growth. The timeout event then had the
@@ -154,12 +156,20 @@ Seven clusters of 3 to 7 nodes ran at once on ten shared cores, each with `--ran
 | 25044a3 | 301 to 307 | 292 | The pipeline race, twice |
 | 4ba210f | 501 to 507 | 292 | None |
 | 1886d46 | 601 to 607, 611 to 617, 620 | 548 | `exactly_once` with 601; `recovery` with 613 and 614, which ended after 32 and 13 faults |
+| 16cd179 (built just before that commit) | The same, with 721 for 620 | 559 | `recovery` with 606, which ended after 9 faults |
 
 With seed 601, a batch reached only a partitioned leader. The next leader took over without it, the feed
 was retired, and the retries got 404. After `recover`, 200 s later, the log had that batch.
+Fixed in 16cd179.
 
 With seeds 613 and 614, one node's `fsync` took 8 s and 1.5 s. Nearly all queries then hung until the
 timeout of 120 s, on idle processors. Repeating `slow_disk` reproduced a stall of 25 s in 2 of 5 short runs.
+The first guess was a deadlock of scans. In fact the credential table was flushed on the shared workers,
+which only the new operator client exposed. Fixed in cf15b3e; seed 721, one of the two, then held.
+
+With seed 606, `recover` got six of seven disks and refused: "only 5 of 7 nodes supplied segments".
+Node 5 had just returned from two partitions, so repair had probably replaced all its copies, and an
+empty disk looks like a lost one. That cause is inferred. It is not fixed, and the run was not repeated.
 
 Three clusters of five 2-core virtual machines with ext4 each got the same faults:
 
