@@ -106,3 +106,6 @@ before the kill too.
 - Keeping each leader's deliveries for two level-27 windows. They are already split by owner, so a
   rebuild would decode only the lost part, but they take 190 MB per feed at all times.
 - A second owner per tile. It doubles deliveries, merges and layer memory.
+
+A further run of seed 105 on `1886d46`, with 8 nodes on one shared core and the extended list of faults,
+again violated `recovery`: after 32 faults, `level=27&index=open` had no answer for 122 s.
