@@ -1,6 +1,7 @@
 #include "matrix/address_totals.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "matrix/address_histogram.h"
@@ -15,10 +16,19 @@ namespace {
 void visit_random_batches(const ColumnConsumer& check) {
   std::mt19937_64 random(3);
   for (const reference::Shape shape : reference::kShapes) {
-    for (const std::size_t link_count : {1, 2, 8, 9, 16, 17, 100, 1000}) {
+    for (const std::size_t link_count : {1, 2, 8, 9, 16, 17, 100, 3000}) {
       stream_column_sum(reference::generate_layers(shape, 3, link_count, random), check);
     }
   }
+}
+
+void visit_reduced_batches(const LinkColumns& links, AddressProjection projection,
+                           const std::function<void(const AddressBatch&)>& check) {
+  const struct {
+    std::function<void(const AddressBatch&)> add_batch;
+  } sink{check};
+  AddressBatch batch;
+  add_reduced_links(links, projection, batch, sink);
 }
 
 using AddressTotalsTest = SimdTargetTest;
@@ -35,14 +45,16 @@ TEST_P(AddressTotalsTest, ReductionPreservesTheTotalsOfEachAddressOrPrefix) {
               axis == kSourceAxis ? get_source(key) : get_destination(key);
           expected[address & mask] += {links.get_count(index), 1};
         }
-        AddressBatch batch;
-        reduce_links(links, {axis, mask}, batch);
         std::map<std::uint32_t, AddressTotals> actual;
-        for (std::size_t index = 0; index < batch.size; ++index) {
-          actual[invert_address_hash(batch.hashes[index])] += unpack_totals(batch.totals[index]);
-        }
+        std::size_t link_count = 0;
+        visit_reduced_batches(links, {axis, mask}, [&](const AddressBatch& batch) {
+          for (std::size_t index = 0; index < batch.size; ++index) {
+            actual[invert_address_hash(batch.hashes[index])] += unpack_totals(batch.totals[index]);
+          }
+          link_count += batch.link_count;
+        });
         EXPECT_EQ(actual, expected);
-        EXPECT_EQ(batch.link_count, links.size);
+        EXPECT_EQ(link_count, links.size);
       }
     }
   });
@@ -63,21 +75,21 @@ TEST_P(AddressTotalsTest, LinkTotalsAndHeavyLinksMatchALinearScan) {
 
 TEST_P(AddressTotalsTest, HistogramSeparatesCandidatesFromBuckets) {
   visit_random_batches([](const LinkColumns& links) {
-    AddressBatch batch;
-    reduce_links(links, {kDestinationAxis}, batch);
-    std::vector<AddressHash> candidates(16);
-    for (std::size_t index = 0; index < batch.size; index += 2) {
-      candidates[batch.hashes[index] >> 28] = batch.hashes[index];
-    }
-    std::vector<PackedTotals> expected(16 + 64);
-    for (std::size_t index = 0; index < batch.size; ++index) {
-      const AddressHash hash = batch.hashes[index];
-      expected[candidates[hash >> 28] == hash ? hash >> 28 : 16 + (hash >> 26)] +=
-          batch.totals[index];
-    }
-    std::vector<PackedTotals> counters(expected.size());
-    add_to_histogram(batch, candidates, counters);
-    EXPECT_EQ(counters, expected);
+    visit_reduced_batches(links, {kDestinationAxis}, [](const AddressBatch& batch) {
+      std::vector<AddressHash> candidates(16);
+      for (std::size_t index = 0; index < batch.size; index += 2) {
+        candidates[batch.hashes[index] >> 28] = batch.hashes[index];
+      }
+      std::vector<PackedTotals> expected(16 + 64);
+      for (std::size_t index = 0; index < batch.size; ++index) {
+        const AddressHash hash = batch.hashes[index];
+        expected[candidates[hash >> 28] == hash ? hash >> 28 : 16 + (hash >> 26)] +=
+            batch.totals[index];
+      }
+      std::vector<PackedTotals> counters(expected.size());
+      add_to_histogram(batch, candidates, counters);
+      EXPECT_EQ(counters, expected);
+    });
   });
 }
 
