@@ -134,6 +134,14 @@ void TlsSession::reserve_output(std::size_t plaintext_bytes) {
 }
 
 TlsSession::Progress TlsSession::encrypt_bytes(ByteSpan plaintext) {
+  const std::size_t record_count =
+      round_up(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH) / SSL3_RT_MAX_PLAIN_LENGTH;
+  // This fails only in the middle of a handshake message, and the next call repeats it.
+  if (key_record_count_ + record_count > kMaxRecordsPerKey &&
+      SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    key_record_count_ = 0;
+  }
+  key_record_count_ += record_count;
   ERR_clear_error();
   std::size_t written_count = 0;
   return interpret_result(SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written_count));

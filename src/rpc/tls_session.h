@@ -19,6 +19,10 @@ class TlsSession {
  public:
   enum class Progress : std::uint8_t { kDone, kNeedsInput, kClosed, kFailed };
 
+  // AES-GCM allows 2^24.5 records per key (RFC 8446, section 5.5), which a busy connection sends
+  // within an hour. OpenSSL does not count them.
+  static constexpr std::size_t kMaxRecordsPerKey = std::size_t{1} << 16;
+
   // Verifies that the server's certificate names `host`.
   static std::unique_ptr<TlsSession> create_client(const TlsContext& context,
                                                    const std::string& host);
@@ -64,6 +68,7 @@ class TlsSession {
   ByteSpan unread_input_;
   std::size_t last_input_bytes_ = 0;
   std::string output_;
+  std::size_t key_record_count_ = 0;  // Records encrypted with the current key.
   std::string failure_reason_;
 };
 
