@@ -35,8 +35,7 @@ class InterfaceSource final : public HeaderSource {
   Result<std::span<const PacketHeader>> read_headers() override {
     headers_.clear();
     while (headers_.empty() && !is_at_end_) {
-      TRAFMAT_ASSIGN(const bool is_readable,
-                     wait_until_readable(pcap_get_selectable_fd(handle_.get()), stop_));
+      TRAFMAT_ASSIGN(const bool is_readable, wait_for_dispatch());
       if (!is_readable) {
         std::this_thread::sleep_for(std::chrono::milliseconds(4 * kBlockTimeoutMilliseconds));
         is_at_end_ = true;
@@ -59,6 +58,18 @@ class InterfaceSource final : public HeaderSource {
   }
 
  private:
+  // Returns false after a stop request. While the interface is down, libpcap must be polled,
+  // because the kernel sends no event if it is then deleted.
+  Result<bool> wait_for_dispatch() {
+    const timeval* timeout = pcap_get_required_select_timeout(handle_.get());
+    if (timeout == nullptr) {
+      return wait_until_readable(pcap_get_selectable_fd(handle_.get()), stop_);
+    }
+    std::this_thread::sleep_for(std::chrono::seconds(timeout->tv_sec) +
+                                std::chrono::microseconds(timeout->tv_usec));
+    return !stop_.load();
+  }
+
   static void add_packet(u_char* user, const pcap_pkthdr* record, const u_char* bytes) {
     auto& source = *reinterpret_cast<InterfaceSource*>(user);
     source.headers_.push_back(decode_packet({source.link_layer_, {bytes, record->caplen}}));

@@ -69,25 +69,64 @@ TEST(InterfaceSourceTest, ReportsKernelDrops) {
   });
 }
 
-TEST(InterfaceSourceTest, RefusesAnInterfaceThatMergesPackets) {
-  std::jthread([] {
-    const FileDescriptor device(unshare(CLONE_NEWNET) == 0 ? open("/dev/net/tun", O_RDWR) : -1);
+void set_tap_flags(std::int16_t flags) {
+  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM, 0));
+  ifreq request{.ifr_ifrn = {"tap0"}};
+  request.ifr_flags = flags;
+  EXPECT_EQ(ioctl(control.get(), SIOCSIFFLAGS, &request), 0);
+}
+
+void set_tap_offload(bool has_offload) {
+  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM, 0));
+  ethtool_value setting{ETHTOOL_SGRO, has_offload ? 1U : 0U};
+  ifreq request{.ifr_ifrn = {"tap0"}};
+  request.ifr_data = reinterpret_cast<char*>(&setting);
+  EXPECT_EQ(ioctl(control.get(), SIOCETHTOOL, &request), 0);
+}
+
+// Runs `test` in a new network namespace with the interface tap0. Closing `device` deletes it.
+void run_with_tap(const std::function<void(FileDescriptor device)>& test) {
+  std::jthread([&] {
+    FileDescriptor device(unshare(CLONE_NEWNET) == 0 ? open("/dev/net/tun", O_RDWR) : -1);
     ifreq request{.ifr_ifrn = {"tap0"}};
     request.ifr_flags = IFF_TAP;
     if (ioctl(device.get(), TUNSETIFF, &request) != 0) {
       GTEST_SKIP() << "requires CAP_SYS_ADMIN and /dev/net/tun";
     }
-    const FileDescriptor control = open_loopback_socket();
-    request.ifr_flags = IFF_UP;
-    ASSERT_EQ(ioctl(control.get(), SIOCSIFFLAGS, &request), 0);
-    const StopFlag stop = true;
-    for (const std::uint32_t has_offload : {1, 0}) {
-      ethtool_value setting{ETHTOOL_SGRO, has_offload};
-      request.ifr_data = reinterpret_cast<char*>(&setting);
-      ASSERT_EQ(ioctl(control.get(), SIOCETHTOOL, &request), 0);
-      EXPECT_EQ(open_interface_source("tap0", stop, 1 << 20).ok(), has_offload == 0);
-    }
+    set_tap_flags(IFF_UP);
+    test(std::move(device));
   }).join();
+}
+
+TEST(InterfaceSourceTest, RefusesAnInterfaceThatMergesPackets) {
+  run_with_tap([](FileDescriptor /*device*/) {
+    const StopFlag stop = true;
+    for (const bool has_offload : {true, false}) {
+      set_tap_offload(has_offload);
+      EXPECT_EQ(open_interface_source("tap0", stop, 1 << 20).ok(), !has_offload);
+    }
+  });
+}
+
+TEST(InterfaceSourceTest, FailsIfTheInterfaceIsDeletedAfterGoingDown) {
+  run_with_tap([](FileDescriptor device) {
+    set_tap_offload(false);
+    StopFlag stop = false;
+    const auto source = open_interface_source("tap0", stop, 1 << 20);
+    ASSERT_OK(source);
+    const std::jthread reader([&] {
+      EXPECT_FALSE(read_all_headers(**source).status.ok());
+      stop = true;
+    });
+
+    set_tap_flags(0);
+    // Lets the reader consume the only event that the kernel sends.
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    device = FileDescriptor();
+
+    EXPECT_TRUE(wait_until([&] { return stop.load(); }));
+    stop = true;
+  });
 }
 
 }  // namespace
