@@ -85,6 +85,18 @@ A copy is closed only once it covers the end that etcd recorded, so the shortest
 the segment. The simulation, which checks that a rebuild loses nothing, passed 100,000 seeds with that
 rule. The run's disks were not kept, so it is not known that this was its exact case.
 
-A wholly discarded segment has no closed copy and is still restored. Dropping segments with a single
-copy was rejected, because an acknowledged record has one copy after a disk is lost. The fix needs a
-durable marker of the end that each takeover chose.
+That left two cases. A wholly discarded segment has no closed copy. And a fence does not wait for a write
+in progress, so every closed copy can be longer than the recorded end. The simulation had checked only that
+a rebuild loses nothing. It now also checks, with all disks and with one missing, that a rebuild restores
+nothing that a confirmed leader discarded. With only the rule above, 31 of 1,000 seeds fail.
+
+| Option | Outcome |
+|---|---|
+| Drop segments that have one copy | Rejected: an acknowledged record has one copy after a disk is lost. |
+| Delete discarded copies | Rejected: their node is usually the unreachable one. |
+| Write a marker before or during the etcd transaction | Rejected: if the transaction fails, the next takeover may keep more, and a surviving marker would cut committed records. |
+| Write a marker file after it | Not built: it needs its own operation, repair and deletion. |
+| Roll after it, with the last kept record in the segment header | Kept. Rolls already replace lost members, and an audit deletes an earlier epoch's empty copies only after a confirmation. |
+
+The header has the record's whole metadata, because no copy need end there. Appends do not wait for the
+roll. Confirmations, and so a collector's new session, wait for the file creation but not for etcd.

@@ -21,6 +21,13 @@ struct Run {
   }
 };
 
+void truncate_extent(SegmentExtent& extent, std::uint64_t sequence_end, std::uint64_t valid_end,
+                     UnixMicros max_time) {
+  extent.sequences.end = sequence_end;
+  extent.valid.end = valid_end;
+  extent.last_time = std::min(extent.last_time, max_time);
+}
+
 // A copy is closed only if it reaches the end that etcd recorded for its segment. So a takeover has
 // discarded the records beyond the shortest closed copy.
 std::uint64_t find_sequence_limit(const std::map<NodeId, CopyState>& copies) {
@@ -83,6 +90,36 @@ std::uint64_t find_marked_floor(const SegmentCopies& copies) {
   return sequence_floor;
 }
 
+// By epoch; see SegmentHeader::takeover_end.
+using TakeoverEnds = std::map<Epoch, RecordMetadata>;
+
+TakeoverEnds find_takeover_ends(const SegmentCopies& copies) {
+  TakeoverEnds ends;
+  for (const auto& [id, segment_copies] : copies) {
+    for (const auto& [node, copy] : segment_copies) {
+      if (copy.header.takeover_end) {
+        ends[id.epoch] = *copy.header.takeover_end;
+      }
+    }
+  }
+  return ends;
+}
+
+// Removes the records of `segment` that the takeovers of later epochs discarded.
+void apply_takeover_ends(Run& segment, const TakeoverEnds& ends) {
+  StoredSegment& stored = segment.segments.front();
+  for (auto entry = ends.upper_bound(stored.id.epoch); entry != ends.end(); ++entry) {
+    const RecordMetadata& last = entry->second;
+    if (last.sequences.end <= stored.extent.sequences.begin) {
+      stored.extent = {};
+      segment.last_record = {};
+    } else if (last.sequences.end < stored.extent.sequences.end) {
+      truncate_extent(stored.extent, last.sequences.end, last.valid.end, last.time);
+      segment.last_record = last;
+    }
+  }
+}
+
 // Whether `segment` may be the only result of a roll before the log's first commit.
 bool may_follow_empty_log(const Run& segment) {
   return segment.get_sequences().begin != 0 && !segment.follows_committed_record &&
@@ -93,9 +130,11 @@ bool may_follow_empty_log(const Run& segment) {
 // the floor. Earlier ones were abandoned by a roll.
 std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
                                          std::uint64_t sequence_floor) {
+  const TakeoverEnds takeover_ends = find_takeover_ends(copies);
   std::vector<Run> segments;
   for (const auto& [id, segment_copies] : copies) {
     Run segment = merge_copies(id, segment_copies);
+    apply_takeover_ends(segment, takeover_ends);
     if (!segment.get_sequences().empty() && segment.get_sequences().begin >= sequence_floor) {
       segments.push_back(std::move(segment));
     }
@@ -116,10 +155,8 @@ void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment) {
     chain.pop_back();
   }
   if (!chain.empty()) {
-    SegmentExtent& previous = chain.back().extent;
-    previous.sequences.end = extent.sequences.begin;
-    previous.valid.end = extent.valid.begin;
-    previous.last_time = std::min(previous.last_time, extent.first_time);
+    truncate_extent(chain.back().extent, extent.sequences.begin, extent.valid.begin,
+                    extent.first_time);
   }
   chain.push_back(std::move(segment));
 }

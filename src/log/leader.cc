@@ -199,12 +199,14 @@ void Leader::start_writing(const RecoveredTail& tail) {
   replicator_ = std::make_unique<Replicator>(
       context_, tail.last_record,
       Replicator::Callbacks{callbacks_.on_commit, [this] { check_segments(); }, handle_fence});
-  roller_ = std::make_unique<SegmentRoller>(context_, *chain_, *replicator_,
-                                            [this](const SegmentProgress& segment) {
-                                              if (repairer_) {
-                                                repairer_->add_closed_segment(segment);
-                                              }
-                                            });
+  roller_ = std::make_unique<SegmentRoller>(
+      context_, *chain_, *replicator_,
+      [this](const SegmentProgress& segment) {
+        if (repairer_) {
+          repairer_->add_closed_segment(segment);
+        }
+      },
+      [this] { probe_->allow_confirmations(); });
   roller_->record_takeover(tail, [this] { continue_startup(); });
 }
 

@@ -12,6 +12,13 @@ void LeadershipProbe::confirm_leadership(StatusCallback done) {
   }
 }
 
+void LeadershipProbe::allow_confirmations() {
+  allows_confirmations_ = true;
+  if (!current_requests_.empty() && missing_success_count_ == 0) {
+    finish_round({});
+  }
+}
+
 void LeadershipProbe::fail_requests(const Error& error) {
   std::ranges::move(std::exchange(next_requests_, {}), std::back_inserter(current_requests_));
   finish_round(error);
@@ -36,7 +43,7 @@ void LeadershipProbe::start_round() {
           if (!response.ok()) {
             replicator_.handle_probe_error(id, member.node, response.error());
           }
-          if (round == round_) {
+          if (round == round_ && missing_success_count_ != 0) {
             count_response(response.ok() ? Status{} : response.error());
           }
         });
@@ -46,7 +53,7 @@ void LeadershipProbe::start_round() {
 void LeadershipProbe::count_response(const Status& status) {
   --pending_response_count_;
   if (status.ok() && --missing_success_count_ == 0) {
-    return finish_round({});
+    return handle_quorum();
   }
   if (pending_response_count_ >= missing_success_count_) {
     return;
@@ -56,6 +63,19 @@ void LeadershipProbe::count_response(const Status& status) {
   }
   finish_round(make_error(ErrorCode::kUnavailable, "no quorum confirms the leader of log {}: {}",
                           format_log_id(segment_.log), status.error().message));
+}
+
+void LeadershipProbe::handle_quorum() {
+  if (allows_confirmations_) {
+    return finish_round({});
+  }
+  environment_.schedule_callback(kControlTimeout, [this, round = round_] {
+    if (round == round_) {
+      finish_round(make_error(ErrorCode::kUnavailable,
+                              "no quorum has stored the takeover of log {} yet",
+                              format_log_id(segment_.log)));
+    }
+  });
 }
 
 void LeadershipProbe::finish_round(const Status& status) {

@@ -19,11 +19,16 @@ class LeadershipProbe {
   // Calls `done` with the outcome of a round that starts no earlier than this call.
   void confirm_leadership(StatusCallback done);
 
+  // No round succeeds before this call. A confirmed tail tells clients which batches the takeover
+  // discarded, so the disks must first show that too, for rebuilding etcd.
+  void allow_confirmations();
+
   void fail_requests(const Error& error);
 
  private:
   void start_round();
   void count_response(const Status& status);
+  void handle_quorum();
   void finish_round(const Status& status);
 
   ScopedEnvironment environment_;
@@ -34,6 +39,7 @@ class LeadershipProbe {
   SegmentId segment_;
   std::size_t missing_success_count_ = 0;
   std::size_t pending_response_count_ = 0;
+  bool allows_confirmations_ = false;
 };
 
 }  // namespace trafmat

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "common/log_record.h"
@@ -55,6 +56,9 @@ struct SegmentHeader {
   std::uint64_t epoch_sequence_begin = UINT64_MAX;
   // An estimate of the segment's final size, or 0. It selects the file that a copy overwrites.
   std::uint64_t expected_bytes = 0;
+  // The last record that the epoch's takeover kept, all zero if none. Set while the epoch has no
+  // committed record to show that the earlier epochs' further records were discarded.
+  std::optional<RecordMetadata> takeover_end;
 };
 
 struct ReplicaRequest {

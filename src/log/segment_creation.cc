@@ -16,7 +16,7 @@ SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentHe
                                  SegmentId newest_segment, bool is_urgent, Callback done)
     : context_(context),
       environment_(context.environment),
-      header_(header),
+      header_(std::move(header)),
       newest_segment_(newest_segment),
       is_urgent_(is_urgent),
       done_(std::move(done)),

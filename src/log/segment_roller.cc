@@ -22,6 +22,10 @@ void add_open_segment(LogHead& head, const OpenSegment& segment) {
 
 void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<void()> done) {
   header_.epoch_sequence_begin = tail.last_record.sequences.end;
+  // A log that never had a segment has nothing to discard.
+  if (chain_.get_head().newest_segment.epoch != 0) {
+    header_.takeover_end = tail.last_record;
+  }
   const auto replace_open_segments = [tail](LogHead& head) {
     head.open_segments.clear();
     head.last_closed_record = tail.last_record;
@@ -36,11 +40,28 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
 }
 
 void SegmentRoller::check_segments() {
+  if (replicator_.get_last_committed().sequences.end > header_.epoch_sequence_begin) {
+    header_.takeover_end.reset();
+  }
+  if (!header_.takeover_end) {
+    report_takeover_stored();
+  }
   if (!is_closing_ && replicator_.can_close_oldest_segment()) {
     close_oldest_segment();
   }
   if (!creation_ && should_roll()) {
     start_roll();
+  }
+}
+
+// The epoch's first segment was created before the takeover's end was known.
+bool SegmentRoller::needs_takeover_end() const {
+  return header_.takeover_end && replicator_.get_segments().back().id.index == 0;
+}
+
+void SegmentRoller::report_takeover_stored() {
+  if (on_takeover_stored_) {
+    std::exchange(on_takeover_stored_, nullptr)();
   }
 }
 
@@ -54,7 +75,7 @@ bool SegmentRoller::should_roll() const {
     return false;
   }
   return is_segment_full(newest) || (stalled != nullptr && stalled != &newest) ||
-         can_improve_group(newest) || should_stripe();
+         can_improve_group(newest) || should_stripe() || needs_takeover_end();
 }
 
 // Retention deletes whole segments, so a segment of useful size ends at an eighth of a limit.
@@ -114,7 +135,8 @@ void SegmentRoller::start_roll() {
   header_.expected_bytes = replicator_.get_segments().back().committed.byte_count;
   creation_ = std::make_unique<SegmentCreation>(
       context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_}, header_,
-      chain_.get_head().newest_segment, replicator_.find_stalled_segment() != nullptr,
+      chain_.get_head().newest_segment,
+      replicator_.find_stalled_segment() != nullptr || needs_takeover_end(),
       [this](const Result<OpenSegment>& segment) {
         segment.ok() ? open_segment(*segment) : finish_roll(kFailedRollDelay);
       });
@@ -135,6 +157,7 @@ void SegmentRoller::open_segment(const OpenSegment& segment) {
   };
   chain_.submit_change({.edit_head = [segment](LogHead& head) { add_open_segment(head, segment); },
                         .on_applied = start_segment});
+  report_takeover_stored();
 }
 
 void SegmentRoller::finish_roll(Duration delay) {

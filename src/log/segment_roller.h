@@ -16,18 +16,21 @@ namespace trafmat {
 class SegmentRoller {
  public:
   // `on_closed` is called for each segment with records, as soon as the chain lists it as closed.
+  // `on_takeover_stored` is called once a quorum of disks shows where the takeover ended the log.
   SegmentRoller(LeaderContext& context, SegmentChain& chain, Replicator& replicator,
-                std::function<void(const SegmentProgress&)> on_closed)
+                std::function<void(const SegmentProgress&)> on_closed,
+                std::function<void()> on_takeover_stored)
       : context_(context),
         chain_(chain),
         replicator_(replicator),
-        on_closed_(std::move(on_closed)) {}
+        on_closed_(std::move(on_closed)),
+        on_takeover_stored_(std::move(on_takeover_stored)) {}
 
   // Closes the segments of earlier epochs and opens the first of this one, in one change.
   void record_takeover(const RecoveredTail& tail, std::function<void()> done);
 
-  // Starts a roll if the newest segment is full or a better replica group is available, and
-  // closes the oldest segment if it is finished.
+  // Starts a roll if the newest segment is full, a better replica group is available or no segment
+  // shows the takeover's end. Closes the oldest segment if it is finished.
   void check_segments();
 
   // The bytes that the newest segment should still take now. A record stays in the segment that it
@@ -35,6 +38,8 @@ class SegmentRoller {
   [[nodiscard]] std::uint64_t get_append_capacity() const;
 
  private:
+  [[nodiscard]] bool needs_takeover_end() const;
+  void report_takeover_stored();
   [[nodiscard]] bool can_stripe() const;
   [[nodiscard]] bool should_roll() const;
   [[nodiscard]] bool is_segment_full(const SegmentProgress& segment) const;
@@ -50,6 +55,7 @@ class SegmentRoller {
   SegmentChain& chain_;
   Replicator& replicator_;
   std::function<void(const SegmentProgress&)> on_closed_;
+  std::function<void()> on_takeover_stored_;   // Null once it was called.
   std::unique_ptr<SegmentCreation> creation_;  // Set while a roll is in progress.
   SegmentHeader header_;
   std::uint64_t last_index_ = 0;

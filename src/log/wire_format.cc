@@ -178,18 +178,23 @@ SegmentReadRequest from_wire(const wire::log::ReadRequest& message) {
           .with_payload = message.with_payload()};
 }
 
-wire::log::SegmentHeader to_wire(SegmentHeader header) {
+wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
   wire::log::SegmentHeader message;
   if (header.epoch_sequence_begin != UINT64_MAX) {
     message.set_epoch_sequence_begin(header.epoch_sequence_begin);
   }
   message.set_expected_bytes(header.expected_bytes);
+  if (header.takeover_end) {
+    *message.mutable_takeover_end() = to_wire(*header.takeover_end);
+  }
   return message;
 }
 
 SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
-  return {message.has_epoch_sequence_begin() ? message.epoch_sequence_begin() : UINT64_MAX,
-          message.expected_bytes()};
+  return {
+      message.has_epoch_sequence_begin() ? message.epoch_sequence_begin() : UINT64_MAX,
+      message.expected_bytes(),
+      message.has_takeover_end() ? std::optional(from_wire(message.takeover_end())) : std::nullopt};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {

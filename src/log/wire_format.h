@@ -20,7 +20,7 @@ namespace trafmat {
 [[nodiscard]] wire::log::ReadRequest to_wire(const SegmentReadRequest& query);
 [[nodiscard]] SegmentReadRequest from_wire(const wire::log::ReadRequest& message);
 
-[[nodiscard]] wire::log::SegmentHeader to_wire(SegmentHeader header);
+[[nodiscard]] wire::log::SegmentHeader to_wire(const SegmentHeader& header);
 [[nodiscard]] SegmentHeader from_wire(const wire::log::SegmentHeader& message);
 
 [[nodiscard]] wire::log::CopyState to_wire(const CopyState& copy);

@@ -20,6 +20,14 @@ CopyState make_copy(Epoch epoch, std::uint64_t index, OffsetRange sequences,
           .is_closed = is_closed};
 }
 
+// An empty copy from an epoch whose takeover ended the log at `sequence_end`.
+CopyState make_idle_copy(Epoch epoch, std::uint64_t sequence_end) {
+  const OffsetRange range{sequence_end == 0 ? 0 : sequence_end - 1, sequence_end};
+  return {.id = {0, epoch, 1},
+          .header = {.epoch_sequence_begin = sequence_end,
+                     .takeover_end = RecordMetadata{.sequences = range, .valid = range}}};
+}
+
 ReconstructedLog reconstruct_from(const std::vector<CopyState>& states) {
   SegmentCopies copies;
   for (const CopyState& state : states) {
@@ -57,6 +65,33 @@ TEST(ChainReconstructionTest, RecordsBeyondAClosedCopyStayDiscarded) {
     EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-90"));
     EXPECT_EQ(log.metadata.head.last_closed_record.sequences.end, 90u);
   }
+}
+
+TEST(ChainReconstructionTest, WholeSegmentsThatATakeoverDiscardedStayDiscarded) {
+  const ReconstructedLog log =
+      reconstruct_from({make_copy(1, 0, {0, 90}, true), make_copy(1, 1, {90, 100}),
+                        make_copy(1, 2, {110, 120}), make_idle_copy(2, 90)});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-90"));
+  EXPECT_THAT(log.omitted, IsEmpty());
+  EXPECT_THAT(format_chain(reconstruct_from({make_copy(1, 0, {0, 90}), make_idle_copy(2, 0)})),
+              IsEmpty());
+}
+
+TEST(ChainReconstructionTest, TakeoverEndAppliesAlthoughEveryCopyIsLonger) {
+  const CopyState idle_copy = make_idle_copy(2, 90);
+  const ReconstructedLog log = reconstruct_from({make_copy(1, 0, {0, 100}, true), idle_copy});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-90"));
+  EXPECT_EQ(log.metadata.head.last_closed_record, idle_copy.header.takeover_end);
+}
+
+TEST(ChainReconstructionTest, TakeoverEndLimitsOnlyEarlierEpochs) {
+  const ReconstructedLog log =
+      reconstruct_from({make_copy(1, 0, {0, 100}), make_idle_copy(2, 90), make_copy(2, 0, {90, 95}),
+                        make_copy(3, 0, {95, 99})});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/0 0-90", "2/0 90-95", "3/0 95-99"));
 }
 
 TEST(ChainReconstructionTest, CorruptClosedCopyDoesNotShortenTheLog) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -40,6 +41,10 @@ class History {
   // The records of a closed segment are committed.
   void add_metadata_update(const LogHead& previous, const MetadataUpdate& update);
 
+  // Clients now know which records the takeover by `epoch` discarded.
+  void add_confirmed_epoch(Epoch epoch) { confirmed_epoch_ = std::max(confirmed_epoch_, epoch); }
+  [[nodiscard]] Epoch get_confirmed_epoch() const { return confirmed_epoch_; }
+
   // `record` must be committed already.
   void check_committed(const LogRecord& record);
 
@@ -58,6 +63,7 @@ class History {
   std::map<std::uint64_t, LogRecord> committed_;                   // By sequence end.
   RecordMetadata last_record_;
   Epoch writer_epoch_ = 0;  // Of the last completed takeover.
+  Epoch confirmed_epoch_ = 0;
   std::pair<Epoch, std::uint64_t> newest_session_;
 };
 

@@ -172,11 +172,16 @@ void SimulatedCollector::restart_pipeline(FeedPosition position) {
 void read_confirmed_tail(SimulatedCluster& cluster, const std::function<void()>& on_confirmed) {
   cluster.call_leader<LogTail>(
       kClientEndpoint, cluster.draw_leader(),
-      [](SimulatedProcess& process, const Responder<LogTail>& respond) {
+      [&cluster](SimulatedProcess& process, const Responder<LogTail>& respond) {
         Leader& leader = *process.find_leader();
-        leader.confirm_leadership([tail = leader.get_tail(), respond](const Status& status) {
-          status.ok() ? respond(tail) : respond(status.error());
-        });
+        leader.confirm_leadership(
+            [&cluster, tail = leader.get_tail(), respond](const Status& status) {
+              if (!status.ok()) {
+                return respond(status.error());
+              }
+              cluster.history.add_confirmed_epoch(tail.epoch);
+              respond(tail);
+            });
       },
       [&cluster, on_confirmed,
        committed_end = cluster.history.get_end()](const Result<LogTail>& tail) {

@@ -131,8 +131,13 @@ void SimulatedIngest::confirm_response(const Response& response,
   if (!leader_.is_ready()) {
     return respond(Error{ErrorCode::kNotLeader, "epoch ended"});
   }
-  leader_.confirm_leadership([response, respond](const Status& status) {
-    status.ok() ? respond(response) : respond(status.error());
+  leader_.confirm_leadership([&history = history_, epoch = leader_.get_tail().epoch, response,
+                              respond](const Status& status) {
+    if (!status.ok()) {
+      return respond(status.error());
+    }
+    history.add_confirmed_epoch(epoch);
+    respond(response);
   });
 }
 

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "log/chain_reconstruction.h"
-
 namespace trafmat::simulation {
 
 StorageChecker::StorageChecker(SimulatedCluster& cluster)
@@ -49,15 +47,14 @@ void StorageChecker::check_reconstruction() {
   if (!is_enabled_) {
     return;
   }
-  SegmentCopies copies;
-  for (NodeId node = 0; node < cluster_.scenario.node_count; ++node) {
-    for (const auto& [id, file] : cluster_.get_disk(node).get_files()) {
-      copies[id][node] = file.describe_copy(id);
-    }
-  }
   std::uint64_t sequence = cluster_.etcd.get_head().sequence_floor;
   Epoch previous_epoch = 0;
-  const ReconstructedLog log = reconstruct_log(copies);
+  const ReconstructedLog log = reconstruct_without(kNoNode);
+  check_discarded_records(log);
+  if (cluster_.scenario.node_count > 1) {
+    check_discarded_records(
+        reconstruct_without(damaged_node_ == kNoNode ? cluster_.draw_node() : damaged_node_));
+  }
   cluster_.simulator.check_condition(
       log.metadata.head.sequence_floor <= sequence,
       "storage: rebuilding etcd would raise the floor to sequence={}",
@@ -111,6 +108,33 @@ std::optional<std::string> StorageChecker::find_obsolete_copy() const {
     }
   }
   return std::nullopt;
+}
+
+ReconstructedLog StorageChecker::reconstruct_without(NodeId missing_node) const {
+  SegmentCopies copies;
+  for (NodeId node = 0; node < cluster_.scenario.node_count; ++node) {
+    for (const auto& [id, file] : cluster_.get_disk(node).get_files()) {
+      if (node != missing_node) {
+        copies[id][node] = file.describe_copy(id);
+      }
+    }
+  }
+  return reconstruct_log(copies);
+}
+
+void StorageChecker::check_discarded_records(const ReconstructedLog& log) {
+  const std::vector<StoredSegment>& segments = log.metadata.closed_segments;
+  if (segments.empty() || segments.back().id.epoch >= cluster_.history.get_confirmed_epoch()) {
+    return;
+  }
+  const StoredSegment& last = segments.back();
+  const LogRecord* record = cluster_.history.find_record(last.extent.sequences.end - 1);
+  cluster_.simulator.check_condition(
+      record != nullptr && Payload::parse(*record).writer_epoch == last.id.epoch &&
+          record->metadata == log.metadata.head.last_closed_record &&
+          record->metadata.valid.end == last.extent.valid.end,
+      "storage: rebuilding etcd would restore discarded records of segment {} up to sequence={}",
+      format_segment_id(last.id), last.extent.sequences.end);
 }
 
 void StorageChecker::check_new_record(const LogRecord& record) {

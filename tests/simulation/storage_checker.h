@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "log/chain_reconstruction.h"
 #include "simulation/simulated_cluster.h"
 
 namespace trafmat::simulation {
@@ -19,7 +20,8 @@ class StorageChecker {
 
   // Every closed segment is durable on a quorum.
   void check_closed_segments();
-  // Rebuilding etcd from the disks at this instant would keep every committed record.
+  // Rebuilding etcd from the disks at this instant would keep every committed record, and restore
+  // none that a confirmed leader has discarded.
   void check_reconstruction();
 
   // Each returns a description of the first one, or nullopt.
@@ -27,6 +29,8 @@ class StorageChecker {
   [[nodiscard]] std::optional<std::string> find_obsolete_copy() const;
 
  private:
+  [[nodiscard]] ReconstructedLog reconstruct_without(NodeId missing_node) const;
+  void check_discarded_records(const ReconstructedLog& log);
   void check_new_record(const LogRecord& record);
   void count_update(const LogHead& previous, const MetadataUpdate& update);
   [[nodiscard]] bool has_copy(NodeId node, SegmentId id, OffsetRange sequences) const;

@@ -1,6 +1,9 @@
+import os
 import shutil
+import signal
 
 import pytest
+from harness.api import Api
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 
@@ -57,6 +60,34 @@ def test_retired_feed_stays_retired(cluster, traffic):
     assert [feed["retired"] for feed in cluster.api.get_status()["feeds"]] == [False, True]
     assert cluster.api.post_batch(1, SENT_COUNT, traffic[1][:10]).status == 404
     assert cluster.api.query(level=19, index=0) == answer
+
+
+def test_segment_that_a_takeover_discarded_stays_discarded(cluster, traffic, tmp_path):
+    cluster.stop()
+    cluster.start()  # The next batch is the first of its segment.
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    leader = cluster.nodes[cluster.api.get_status()["feeds"][0]["leader"]]
+    for node in cluster.nodes:
+        if node is not leader:
+            os.kill(node["pid"], signal.SIGSTOP)
+    response = Api([leader["http_address"]]).request_once(
+        "POST", f"/v1/feeds/0/batches?first_sequence={SENT_COUNT}", traffic[1][:10].tobytes())
+    assert response.status == 503
+    for node in cluster.nodes:
+        cluster.kill_node(node["id"])
+    cluster.stop()
+    shutil.move(leader["data_directory"], tmp_path / "detached_disk")
+    cluster.start()
+    assert cluster.api.post_batch(0, 0, traffic[0][:100_003]).json["next_sequence"] == SENT_COUNT
+    delete_etcd(cluster)
+    shutil.rmtree(leader["data_directory"])
+    shutil.move(tmp_path / "detached_disk", leader["data_directory"])
+
+    output = run_trafmat("recover", "--data-dir", cluster.directory).stdout
+
+    assert str(SENT_COUNT + 10) not in output
+    cluster.start()
+    check_feeds_resume(cluster, traffic)
 
 
 def test_running_cluster_and_intact_etcd_are_refused(cluster, traffic):
