@@ -49,25 +49,28 @@ class ClusterRawPipeline final : public RawBatchPipeline {
         executor_(context.runtime.get_next_executor()) {}
 
   Future<Result<BatchOutcome>> submit_batch(FeedId feed, std::uint64_t first_sequence,
-                                            SharedBytes body, bool is_pipelined) override {
-    if (cluster_.get_placement()->find_feed(feed) == nullptr) {
-      return start_task(executor_, refuse_unknown_feed(cluster_, feed));
+                                            SharedBytes body) override {
+    if (const auto rejection = rejections_.find(feed); rejection != rejections_.end()) {
+      return rejection->second;
+    }
+    const PlacementPtr placement = cluster_.get_placement();
+    if (placement->find_feed(feed) == nullptr) {
+      return rejections_[feed] = start_task(executor_, refuse_unknown_feed(cluster_, feed));
     }
     Future<Result<BatchOutcome>> outcome;
-    const OffsetRange sequences{first_sequence,
-                                first_sequence + (body.size() / sizeof(PacketHeader))};
-    if (const Status status =
-            enqueue_batch(feed, {sequences, std::move(body), is_pipelined, outcome});
-        !status.ok()) {
-      outcome.set_value(status.error());
+    const Result<NodeId> leader = find_feed_leader(*placement, feed);
+    const auto header_count = check_batch_size(first_sequence, body.size());
+    if (!leader || !header_count) {
+      outcome.set_value(leader ? header_count.error() : leader.error());
+      return rejections_[feed] = outcome;
     }
+    enqueue_batch(feed,
+                  {{first_sequence, first_sequence + *header_count}, std::move(body), outcome});
     return outcome;
   }
 
  private:
-  Status enqueue_batch(FeedId feed, RawBatch batch) {
-    TRAFMAT_TRY(find_feed_leader(*cluster_.get_placement(), feed));
-    TRAFMAT_TRY(check_batch_size(batch.sequences.begin, batch.body.size()));
+  void enqueue_batch(FeedId feed, RawBatch batch) {
     std::shared_ptr<RawBatchQueue>& queue = queues_[feed];
     if (!queue) {
       queue = std::make_shared<RawBatchQueue>(context_, builder_, feed,
@@ -76,7 +79,6 @@ class ClusterRawPipeline final : public RawBatchPipeline {
     spawn_task(executor_, [queue, batch = std::move(batch)]() mutable {
       return queue->process_batch(std::move(batch));
     });
-    return {};
   }
 
   ServiceContext& context_;
@@ -84,6 +86,8 @@ class ClusterRawPipeline final : public RawBatchPipeline {
   ClusterView& cluster_;
   Executor executor_;
   std::map<FeedId, std::shared_ptr<RawBatchQueue>> queues_;
+  // The outcomes of batches that failed before they were queued. A queue voids after the others.
+  std::map<FeedId, Future<Result<BatchOutcome>>> rejections_;
 };
 
 }  // namespace

@@ -21,17 +21,15 @@ class RawBatchPipeline {
   // order, and consecutive ones share frames, so submit the next without awaiting the previous.
   // The caller bounds the bytes that it has outstanding; `body` is held until the outcome is set.
   //
-  // A refusal or a retryable error voids the feed's other outstanding batches, which get the same
-  // code. It also voids each later batch that continues their sequences and `is_pipelined`, which
-  // means that the client sent it before it could have read all earlier outcomes.
+  // A refusal or an error voids every batch of the feed that is submitted after it, at any time.
+  // They get the same code, so a retry needs a new pipeline.
   //
   // Errors: kInvalidArgument (empty body, partial record, sequence overflow), kTooLarge (more than
   // kMaxBatchHeaderCount headers), kNotFound (unknown or retired feed), or a retryable code, after
   // which the outcome is unknown. The future is always set within a bounded time.
   [[nodiscard]] virtual Future<Result<BatchOutcome>> submit_batch(FeedId feed,
                                                                   std::uint64_t first_sequence,
-                                                                  SharedBytes body,
-                                                                  bool is_pipelined = false) = 0;
+                                                                  SharedBytes body) = 0;
 };
 
 }  // namespace trafmat

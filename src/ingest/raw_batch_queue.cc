@@ -24,12 +24,10 @@ constexpr std::uint32_t kConnectionIndex = 0x100;
 }  // namespace
 
 Task<> RawBatchQueue::process_batch(RawBatch batch) {
-  if (batch.is_pipelined && batch.sequences.begin == failed_sequence_end_) {
-    failed_sequence_end_ = batch.sequences.end;
-    batch.outcome.set_value(voided_outcome_);
+  if (voided_outcome_) {
+    batch.outcome.set_value(*voided_outcome_);
     co_return;
   }
-  failed_sequence_end_.reset();
   delay_.record_arrival(batch.sequences.size(), batch.arrival_time);
   batches_.push_back(std::move(batch));
   if (batches_.size() > 1) {
@@ -144,16 +142,15 @@ void RawBatchQueue::apply_decision(const wire::BatchDecision& decision, std::siz
 }
 
 void RawBatchQueue::fail_batches(Result<BatchOutcome> failure) {
-  failed_sequence_end_ = batches_.back().sequences.end;
   finish_first_batch(failure);
   if (failure.ok()) {
     if (std::optional<Error>& refusal = failure->refusal) {
       refusal->message.insert(0, "an earlier batch of this pipeline was refused: ");
     }
   }
-  voided_outcome_ = std::move(failure);
+  voided_outcome_ = failure;
   while (!batches_.empty()) {
-    finish_first_batch(voided_outcome_);
+    finish_first_batch(failure);
   }
 }
 

@@ -20,7 +20,6 @@ namespace trafmat {
 struct RawBatch {
   OffsetRange sequences;
   SharedBytes body;
-  bool is_pipelined = false;
   Future<Result<BatchOutcome>> outcome;
   TimePoint arrival_time = Clock::now();
 };
@@ -50,7 +49,7 @@ class RawBatchQueue {
       const RpcMethod<Request, wire::BatchDecision>& method, const Request& request,
       Attachments attachments);
   void apply_decision(const wire::BatchDecision& decision, std::size_t group_size);
-  // Gives `failure`, a refusal or an error, to the first batch and voids the others.
+  // Gives `failure`, a refusal or an error, to the first batch and voids all later ones.
   void fail_batches(Result<BatchOutcome> failure);
   void finish_first_batch(Result<BatchOutcome> outcome);
 
@@ -61,11 +60,9 @@ class RawBatchQueue {
   std::deque<RawBatch> batches_;
   Notifier batch_added_;
   RawBatchDelay delay_;
-  std::optional<FeedPosition> log_end_;  // As last reported; the leader verifies it.
-  TimePoint deadline_;                   // For deciding the first batch.
-  // Set while the newest batch has failed: its sequence end, and the outcome for its successor.
-  std::optional<std::uint64_t> failed_sequence_end_;
-  Result<BatchOutcome> voided_outcome_;
+  std::optional<FeedPosition> log_end_;                 // As last reported; the leader verifies it.
+  TimePoint deadline_;                                  // For deciding the first batch.
+  std::optional<Result<BatchOutcome>> voided_outcome_;  // Set once a batch has failed.
 };
 
 }  // namespace trafmat

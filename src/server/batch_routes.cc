@@ -26,16 +26,18 @@ Task<HttpResult> post_batch(IngestService* ingest, HttpRequest request) {
   TRAFMAT_CO_ASSIGN(const std::uint64_t first_sequence, parse_integer("first_sequence", text));
 
   RawBatchPipeline& pipeline = get_pipeline(*ingest, *request.connection_state);
-  TRAFMAT_CO_ASSIGN(
-      const BatchOutcome outcome,
-      co_await pipeline
-          .submit_batch(feed, first_sequence, std::move(request.body), request.is_pipelined)
-          .wait());
-  if (outcome.refusal) {
-    co_return make_error_response(*outcome.refusal, {{"next_sequence", outcome.next_sequence}});
+  const Result<BatchOutcome> outcome =
+      co_await pipeline.submit_batch(feed, first_sequence, std::move(request.body)).wait();
+  if (outcome && !outcome->refusal) {
+    co_return make_json_response(
+        {{"next_sequence", outcome->next_sequence}, {"duplicate", outcome->duplicate}});
   }
-  co_return make_json_response(
-      {{"next_sequence", outcome.next_sequence}, {"duplicate", outcome.duplicate}});
+  HttpResponse response =
+      outcome ? make_error_response(*outcome->refusal, {{"next_sequence", outcome->next_sequence}})
+              : make_error_response(outcome.error());
+  // Only a new connection proves that a batch was sent after the client read this response.
+  response.ends_connection = true;
+  co_return response;
 }
 
 }  // namespace

@@ -19,7 +19,6 @@ struct HttpRequest {
   std::string path_argument;  // The path segment that matched "*" in the route.
   Principal principal;
   SharedBytes body;
-  bool is_pipelined = false;  // It arrived before the response to an earlier request was sent.
   // Shared by the requests of one connection, whose handlers start in request order.
   std::shared_ptr<std::any> connection_state;
 };
@@ -34,6 +33,8 @@ struct HttpResponse {
   std::map<std::string, std::string> headers;
   SharedBytes body;
   BodyStream body_stream;  // Replaces `body` if set.
+  // The connection starts no further request, and closes after answering those already started.
+  bool ends_connection = false;
 };
 
 using HttpResult = Result<HttpResponse>;

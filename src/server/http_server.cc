@@ -77,11 +77,10 @@ class HttpSession {
     std::size_t request_bytes = 0;
     bool keep_alive = false;
     bool omits_body = false;
-    bool is_being_sent = false;
   };
 
   Task<> read_requests() {
-    for (bool keep_alive = true; keep_alive && is_writing_;) {
+    for (bool keep_alive = true; keep_alive && is_writing_ && !is_closing_;) {
       if (pending_.size() >= kMaxPipelinedRequests || pending_bytes_ >= kMaxPipelinedBytes) {
         co_await changed_.wait();
         continue;
@@ -97,6 +96,9 @@ class HttpSession {
       PendingResponse response;
       const Status status =
           error ? describe_read_error(error) : co_await start_request(parser, response);
+      if (is_closing_) {
+        co_return;
+      }
       if (!status) {
         response.result.set_value(status.error());
       }
@@ -119,7 +121,6 @@ class HttpSession {
                                              .fetch_site = header["Sec-Fetch-Site"],
                                              .authorization = header[http::field::authorization],
                                              .peer_address = peer_address_}));
-    routed.request.is_pipelined = !pending_.empty() && !pending_.back().is_being_sent;
     MemoryReservation reservation;
     if (!parser.is_done()) {
       // A compressed batch would be taken for headers.
@@ -144,6 +145,7 @@ class HttpSession {
       TRAFMAT_CO_ASSIGN(routed.request.body, co_await read_body(parser));
       reservation.shrink_to(routed.request.body.size());
     }
+    TRAFMAT_CO_TRY(check_not_closing());
     routed.request.connection_state = connection_state_;
     response.keep_alive = parser.keep_alive();
     response.request_bytes = routed.request.body.size();
@@ -152,11 +154,19 @@ class HttpSession {
     co_return Status();
   }
 
+  [[nodiscard]] Status check_not_closing() const {
+    if (is_closing_) {
+      return make_error(ErrorCode::kUnavailable, "the connection is closing");
+    }
+    return {};
+  }
+
   static Task<HttpResult> run_handler(RoutedRequest routed, MemoryReservation /*body_memory*/) {
     co_return co_await routed.route->handler(std::move(routed.request));
   }
 
   Task<Result<SharedBytes>> read_body(RequestParser& parser) {
+    TRAFMAT_CO_TRY(check_not_closing());
     if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
       pending_.push_back({.keep_alive = true});
       pending_.back().result.set_value(HttpResponse{.status = 100});
@@ -189,12 +199,18 @@ class HttpSession {
   Task<bool> write_responses() {
     while (is_writing_ && (is_reading_ || !pending_.empty())) {
       if (pending_.empty()) {
+        if (boost::system::error_code ignored; is_closing_) {
+          std::ignore = stream_.get_socket().cancel(ignored);  // Ends read_requests().
+        }
         is_writing_ = co_await changed_.wait_for(kIdleTimeout);
         continue;
       }
       PendingResponse& next = pending_.front();
       HttpResult result = co_await next.result.wait();
-      next.is_being_sent = true;
+      if (result && result->ends_connection) {
+        is_closing_ = true;
+        pending_.back().keep_alive = false;
+      }
       is_writing_ = co_await write_response(
           result ? std::move(*result) : make_error_response(result.error()), next);
       pending_bytes_ -= next.request_bytes;
@@ -274,6 +290,7 @@ class HttpSession {
   std::size_t pending_bytes_ = 0;
   bool is_reading_ = true;
   bool is_writing_ = true;
+  bool is_closing_ = false;  // pending_ gets no further responses.
   Notifier changed_;
 };
 

@@ -70,20 +70,20 @@ TEST_F(RawBatchTest, RefusalVoidsTheRestOfThePipeline) {
   EXPECT_THAT(outcome, testing::AnyOf("conflict 10", "unavailable", "not_leader"));
   EXPECT_EQ(await_outcome(successor), outcome);
   expect_log_contents(10);
-  EXPECT_EQ(await_outcome(pipeline->submit_batch(0, 10, make_batch({10, 20}))), "appended 20");
+  EXPECT_EQ(send_batch(0, {10, 20}), "appended 20");
 }
 
 TEST_F(RawBatchTest, RefusalVoidsPipelinedBatchesThatArriveLater) {
   ASSERT_EQ(send_batch(0, {0, 10}), "appended 10");
   const auto pipeline = make_pipeline(0);
   const auto send_pipelined = [&](OffsetRange sequences, std::uint64_t seed) {
-    return await_outcome(
-        pipeline->submit_batch(0, sequences.begin, make_batch(sequences, seed), true));
+    return await_outcome(pipeline->submit_batch(0, sequences.begin, make_batch(sequences, seed)));
   };
   EXPECT_EQ(send_pipelined({0, 10}, 2), "conflict 10");
   EXPECT_EQ(send_pipelined({10, 20}, 2), "conflict 10");
   EXPECT_EQ(send_pipelined({20, 30}, 2), "conflict 10");
-  EXPECT_EQ(send_pipelined({10, 20}, 1), "appended 20");
+  EXPECT_EQ(send_pipelined({10, 20}, 1), "conflict 10");
+  EXPECT_EQ(send_batch(0, {10, 20}), "appended 20");
   expect_log_contents(20);
 }
 
@@ -92,7 +92,9 @@ TEST_F(RawBatchTest, InvalidRequestsLeaveTheFeedUnchanged) {
   const SharedBytes batch = make_batch({0, 2});
   EXPECT_EQ(await_outcome(pipeline->submit_batch(7, 0, batch)), "not_found");
   EXPECT_EQ(await_outcome(pipeline->submit_batch(0, 0, {})), "invalid_argument");
-  EXPECT_EQ(await_outcome(pipeline->submit_batch(0, 0, batch.slice(0, 17))), "invalid_argument");
+  EXPECT_EQ(await_outcome(pipeline->submit_batch(0, 0, batch)), "invalid_argument");  // Voided.
+  EXPECT_EQ(await_outcome(make_pipeline(0)->submit_batch(0, 0, batch.slice(0, 17))),
+            "invalid_argument");
   TestNode& leader = cluster.get_node(find_leader());
   ASSERT_OK(leader.run_blocking(leader.view.retire_feed(0)));
   EXPECT_EQ(send_batch(0, {0, 2}), "not_found");

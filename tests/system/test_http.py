@@ -17,9 +17,18 @@ def api(start_cluster):
     return start_cluster(node_count=1).api
 
 
-def exchange_bytes(api, request):
+def open_socket(api):
     host, port = api.addresses[0].split(":")
-    with socket.create_connection((host, int(port)), timeout=60) as connection:
+    return socket.create_connection((host, int(port)), timeout=60)
+
+
+def encode_batch_request(first_sequence, body):
+    return (f"POST /v1/feeds/0/batches?first_sequence={first_sequence} HTTP/1.1\r\n"
+            f"Content-Length: {len(body)}\r\n\r\n").encode() + body
+
+
+def exchange_bytes(api, request):
+    with open_socket(api) as connection:
         connection.sendall(request)
         connection.shutdown(socket.SHUT_WR)
         return connection.makefile("rb").read()
@@ -72,11 +81,28 @@ def test_curl_posts_a_batch(api, header):
 
 
 def test_pipelined_batches_are_answered_in_order(api):
-    requests = b"".join(
-        f"POST /v1/feeds/0/batches?first_sequence={sequence} HTTP/1.1\r\n"
-        "Content-Length: 9\r\n\r\n".encode() + bytes(9) for sequence in range(200))
+    requests = b"".join(encode_batch_request(sequence, bytes(9)) for sequence in range(200))
     sequences = re.findall(rb'{"next_sequence":(\d+)', exchange_bytes(api, requests))
     assert list(map(int, sequences)) == list(range(1, 201))
+
+
+def test_refusal_voids_a_successor_however_late_it_arrives(api):
+    headers = make_headers(1, 2)
+    assert api.post_batch(0, 0, headers[:1]).status == 200
+    conflict, successor = (encode_batch_request(sequence, bytes(9)) for sequence in (0, 1))
+    for early_size in range(len(successor) + 1):
+        with open_socket(api) as connection, connection.makefile("rb") as responses:
+            connection.sendall(conflict + successor[:early_size])
+            assert responses.readline().split()[1] == b"409"
+            connection.sendall(successor[early_size:])
+            connection.shutdown(socket.SHUT_WR)
+            remainder = responses.read()
+        assert b"HTTP/1.1 200" not in remainder
+        assert b"Connection: close" in remainder.split(b"HTTP/1.1")[-1]
+    with open_socket(api) as connection, connection.makefile("rb") as responses:
+        connection.sendall(conflict)
+        assert b"conflict" in responses.read()
+    assert api.post_batch(0, 1, headers[1:]).json == {"next_sequence": 2, "duplicate": False}
 
 
 def test_head_returns_the_header_of_get_and_keeps_the_connection(api):
