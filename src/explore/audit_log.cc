@@ -78,8 +78,8 @@ std::map<NodeId, wire::AuditRestoreRequest> make_restore_requests(const AuditChu
 
 }  // namespace
 
-AuditLog::AuditLog(ClusterView& cluster, std::filesystem::path path)
-    : cluster_(cluster), path_(std::move(path)) {
+AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, std::filesystem::path path)
+    : cluster_(cluster), disk_thread_(disk_thread), path_(std::move(path)) {
   cluster.get_rpc_server().register_handler(kAppendAuditMethod, [this](auto request) {
     return append_local_record(std::move(request.message), path_, disk_thread_);
   });

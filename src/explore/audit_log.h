@@ -26,14 +26,11 @@ class AuditLog {
  public:
   static constexpr std::uint32_t kMaxListedRecordCount = 1000;
 
-  // Registers RPC handlers. This node's copies are appended to `path`.
-  AuditLog(ClusterView& cluster, std::filesystem::path path);
+  // Registers RPC handlers. This node's copies are appended to `path` on `disk_thread`.
+  AuditLog(ClusterView& cluster, WorkerPool& disk_thread, std::filesystem::path path);
 
   // Restores missing copies of this node's records whenever a node joins, restarts or leaves.
   void start(const Executor& executor) { spawn_task(executor, repair_continuously()); }
-
-  // Stops the disk thread. Call it before the event loops stop.
-  void stop() { disk_thread_.stop(); }
 
   // Stores `event`, with a version, time and identity, on a replica group. Succeeds once it is
   // durable on a write quorum. After an error the record may or may not exist.
@@ -47,9 +44,9 @@ class AuditLog {
   Task<Status> send_records_to_replicas(PlacementPtr placement);
 
   ClusterView& cluster_;
+  WorkerPool& disk_thread_;
   const std::filesystem::path path_;
   std::atomic<std::uint64_t> next_sequence_ = 0;
-  WorkerPool disk_thread_{1, "audit"};
 };
 
 }  // namespace trafmat

@@ -10,7 +10,9 @@ namespace trafmat {
 namespace {
 
 constexpr const char* kEtcdKey = "/trafmat/credentials";
-constexpr Duration kPollInterval = std::chrono::seconds(3);
+constexpr Duration kPollInterval = std::chrono::seconds(1);
+// The time that a change allows a poll to take.
+constexpr Duration kPollDuration = std::chrono::seconds(1);
 // Limits the polls of a large cluster to 40 per second.
 constexpr Duration kPollIntervalPerNode = std::chrono::milliseconds(25);
 constexpr RpcMethod<wire::AdoptCredentialsRequest, wire::AdoptCredentialsResponse>
@@ -24,16 +26,18 @@ Result<CredentialTable> read_table(const std::filesystem::path& path) {
 }  // namespace
 
 CredentialStore::CredentialStore(ServiceContext& context, ClusterView& cluster,
-                                 std::filesystem::path saved_file)
+                                 WorkerPool& disk_thread, std::filesystem::path saved_file)
     : context_(context),
       cluster_(cluster),
       etcd_(cluster.get_etcd()),
+      disk_thread_(disk_thread),
       saved_file_(std::move(saved_file)) {
   cluster.get_rpc_server().register_handler(
       kAdoptCredentialsMethod,
       [this](auto request) -> Task<RpcResult<wire::AdoptCredentialsResponse>> {
         TRAFMAT_CO_ASSIGN(auto table, CredentialTable::parse(request.message.table_json()));
         adopt_if_newer(std::move(table));
+        co_await disk_thread_.run(Priority::kIngest, [this] { save_table(); });
         co_return wire::AdoptCredentialsResponse();
       });
 }
@@ -62,17 +66,27 @@ Task<Status> CredentialStore::synchronize_table() {
   return commit_change([](CredentialTable&) { return Status(); });
 }
 
+Duration CredentialStore::get_poll_interval() const {
+  return std::max(kPollInterval,
+                  kPollIntervalPerNode * std::ssize(cluster_.get_placement()->nodes));
+}
+
 Task<> CredentialStore::poll_for_changes() {
+  const Executor executor = co_await asio::this_coro::executor;
   while (true) {
-    co_await sleep_for(std::max(
-        kPollInterval, kPollIntervalPerNode * std::ssize(cluster_.get_placement()->nodes)));
-    // A transaction without operations tests the revision without transferring the table.
-    const auto unchanged =
-        co_await etcd_.commit_transaction({.conditions = {{kEtcdKey, known_revision_}}});
-    if (unchanged && !unchanged->succeeded) {
-      if (const Status status = co_await synchronize_table(); !status) {
-        spdlog::warn("cannot read the credentials: {}", status.error().message);
-      }
+    co_await sleep_for(get_poll_interval());
+    // A poll that was lost in a partition must not delay the next one until it times out.
+    spawn_task(executor, synchronize_if_changed());
+  }
+}
+
+Task<> CredentialStore::synchronize_if_changed() {
+  // A transaction without operations tests the revision without transferring the table.
+  const auto unchanged =
+      co_await etcd_.commit_transaction({.conditions = {{kEtcdKey, known_revision_}}});
+  if (unchanged && !unchanged->succeeded) {
+    if (const Status status = co_await synchronize_table(); !status) {
+      spdlog::warn("cannot read the credentials: {}", status.error().message);
     }
   }
 }
@@ -83,9 +97,13 @@ std::shared_ptr<const CredentialTable> CredentialStore::get_table() const {
 }
 
 Task<Status> CredentialStore::update_table(std::function<Status(CredentialTable&)> change) {
-  TRAFMAT_CO_TRY(co_await commit_change(std::move(change)));
-  co_await broadcast_table();
-  co_return Status();
+  const Status status = co_await commit_change(std::move(change));
+  // `change` may fail because an earlier attempt, whose response from etcd was lost, has applied
+  // it.
+  if (status || !is_retryable(status.error().code)) {
+    co_await broadcast_table();
+  }
+  co_return status;
 }
 
 Task<> CredentialStore::broadcast_table() {
@@ -93,13 +111,20 @@ Task<> CredentialStore::broadcast_table() {
   request.set_table_json(get_table()->serialize());
   const RpcPayload payload = serialize_payload(request, {});
   std::vector<Task<Result<RpcPayload>>> calls;
-  for (const NodeId node : cluster_.get_placement()->get_up_nodes()) {
-    calls.push_back(cluster_.send_request(node, kAdoptCredentialsMethod.name,
+  const Duration timeout = get_poll_interval() + kPollDuration;
+  const TimePoint deadline = Clock::now() + timeout;
+  // A node that is marked down may still serve clients.
+  const PlacementPtr placement = cluster_.get_placement();
+  for (const NodeInfo& node : placement->nodes) {
+    calls.push_back(cluster_.send_request(node.id, kAdoptCredentialsMethod.name,
                                           kAdoptCredentialsMethod.traffic_class, payload,
-                                          {.timeout = kPollInterval}));
+                                          {.timeout = timeout}));
   }
-  // A node that does not answer gets the table from its next poll.
-  co_await gather_results(std::move(calls));
+  const auto responses = co_await gather_results(std::move(calls));
+  if (!std::ranges::all_of(responses, &Result<RpcPayload>::ok)) {
+    // By the deadline, a node that reaches etcd has polled it.
+    co_await sleep_for(deadline - Clock::now());
+  }
 }
 
 Task<Status> CredentialStore::commit_change(std::function<Status(CredentialTable&)> change) {
@@ -131,17 +156,20 @@ void CredentialStore::adopt_if_newer(CredentialTable table) {
   const std::lock_guard lock(table_mutex_);
   if (table.get_revision() > table_->get_revision()) {
     table_ = std::make_shared<CredentialTable>(std::move(table));
-    if (!is_save_queued_.exchange(true)) {
-      disk_thread_.post(Priority::kIngest, [this] { save_table(); });
-    }
+    disk_thread_.post(Priority::kIngest, [this] { save_table(); });
   }
 }
 
 void CredentialStore::save_table() {
-  is_save_queued_ = false;
-  if (const Status status = write_file_atomically(saved_file_, get_table()->serialize()); !status) {
-    spdlog::warn("cannot save the credentials: {}", status.error().message);
+  std::shared_ptr<const CredentialTable> table = get_table();
+  if (table == saved_table_) {
+    return;
   }
+  if (const Status status = write_file_atomically(saved_file_, table->serialize()); !status) {
+    spdlog::warn("cannot save the credentials: {}", status.error().message);
+    return;
+  }
+  saved_table_ = std::move(table);
 }
 
 }  // namespace trafmat

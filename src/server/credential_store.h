@@ -16,8 +16,9 @@ namespace trafmat {
 // table in its data directory, so that revocations survive the loss of etcd's data. Thread-safe.
 class CredentialStore {
  public:
-  // Registers an RPC handler.
-  CredentialStore(ServiceContext& context, ClusterView& cluster, std::filesystem::path saved_file);
+  // Registers an RPC handler. `saved_file` is written on `disk_thread`.
+  CredentialStore(ServiceContext& context, ClusterView& cluster, WorkerPool& disk_thread,
+                  std::filesystem::path saved_file);
 
   // Adopts the newest of `initial_file` (optional), the saved file and etcd's table, and writes it
   // to etcd if that is behind. Call it again after a retryable error.
@@ -29,27 +30,30 @@ class CredentialStore {
   [[nodiscard]] std::shared_ptr<const CredentialTable> get_table() const;
 
   // Applies `change` atomically for the whole cluster. It may be called more than once.
-  // Returns once every responsive node has the new table.
+  // Returns once every node has saved the new table or has had time to read it from etcd.
   Task<Status> update_table(std::function<Status(CredentialTable&)> change);
+
+  // Saves the table unless it is saved already. Call it on the disk thread or after that stops.
+  void save_table();
 
  private:
   Task<Status> commit_change(std::function<Status(CredentialTable&)> change);
   Task<> broadcast_table();
   Task<Status> synchronize_table();
+  [[nodiscard]] Duration get_poll_interval() const;
   Task<> poll_for_changes();
+  Task<> synchronize_if_changed();
   void adopt_if_newer(CredentialTable table);
-  void save_table();
 
   ServiceContext& context_;
   ClusterView& cluster_;
   EtcdClient& etcd_;
+  WorkerPool& disk_thread_;
   std::filesystem::path saved_file_;
   std::atomic<EtcdRevision> known_revision_ = 0;
   mutable std::mutex table_mutex_;
   std::shared_ptr<const CredentialTable> table_ = std::make_shared<CredentialTable>();
-  std::atomic<bool> is_save_queued_ = false;
-  // An fsync on a slow disk must not occupy the workers that queries need. Destroyed first.
-  WorkerPool disk_thread_{1, "credentials"};
+  std::shared_ptr<const CredentialTable> saved_table_ = table_;  // Confined to save_table().
 };
 
 }  // namespace trafmat

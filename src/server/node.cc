@@ -105,13 +105,14 @@ class Node::Services {
 
   ~Services() {
     // Disk threads post to the event loops, so they stop first.
-    if (audit_) {
-      audit_->stop();
-    }
+    metadata_disk_thread_.stop();
     if (store_) {
       store_->stop();
     }
     context_.stop();
+    if (credentials_) {
+      credentials_->save_table();
+    }
   }
 
   Status start() {
@@ -147,9 +148,13 @@ class Node::Services {
     cluster_config.expected_cluster_id = directory_.get_cluster_id();
     cluster_.emplace(context_, std::move(cluster_config), rpc_server_);
     TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->initialize(); }));
-    credentials_.emplace(context_, *cluster_, directory_.get_credentials_file());
-    return retry_until_etcd_answers(
-        [this] { return credentials_->initialize(config_.credentials_file); });
+    credentials_.emplace(context_, *cluster_, metadata_disk_thread_,
+                         directory_.get_credentials_file());
+    TRAFMAT_TRY(retry_until_etcd_answers(
+        [this] { return credentials_->initialize(config_.credentials_file); }));
+    // A credential can be revoked while the store opens.
+    credentials_->start();
+    return {};
   }
 
   Status retry_until_etcd_answers(const std::function<Task<Status>()>& operation) {
@@ -188,14 +193,13 @@ class Node::Services {
     evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);
     queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_);
     explore_.emplace(context_, ExploreConfig(), *cluster_, *tiles_, *evaluator_, *queries_);
-    audit_.emplace(*cluster_, config_.data_directory / "audit.jsonl");
+    audit_.emplace(*cluster_, metadata_disk_thread_, config_.data_directory / "audit.jsonl");
     status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_});
   }
 
   void start_services() {
     rpc_server_.start();
     cluster_->start();
-    credentials_->start();
     logs_->start();
     tiles_->start();
     evaluator_->start();
@@ -227,6 +231,8 @@ class Node::Services {
   AnonymizationKey key_;
   DataDirectory directory_;
   ServiceContext context_;
+  // For the credentials and the audit log: an fsync must not occupy the workers that queries need.
+  WorkerPool metadata_disk_thread_{1, "metadata"};
   RpcServer rpc_server_;
   std::optional<ClusterView> cluster_;
   std::optional<CredentialStore> credentials_;

@@ -114,6 +114,30 @@ def test_cluster_with_tls_grows_and_enforces_credentials(deployment, tmp_path):
     check_answer(api.query(level=20, index=0, feeds=2), key, {2: headers})
 
 
+def test_credential_change_is_saved_and_reaches_a_node_without_peers(deployment):
+    operator = deployment.connect_as("operator")
+    wait_until(lambda: [node["state"] for node in operator.get_status()["nodes"]] == ["up"] * 3)
+    # Node 2 advertises an address on which it does not listen.
+    config = deployment.site / "node-2" / "node.toml"
+    config.write_text(
+        config.read_text().replace("rpc_address = '127.0.0.1", "rpc_address = '127.0.0.2"))
+    deployment.processes[-1].kill()
+    deployment.processes[-1].wait()
+    deployment.start_node(2)
+    analyst = deployment.connect_as("ana")
+    analyst.addresses = sorted(analyst.addresses)[2:]
+    operator.addresses = sorted(operator.addresses)[:1]
+    assert analyst.request("GET", "/v1/node").status == 200
+
+    assert operator.request("DELETE", "/v1/credentials/ana").status == 200
+    assert analyst.request("GET", "/v1/node").status == 401
+    for node in deployment.processes[1::2] + deployment.processes[-1:]:
+        node.terminate()
+        node.wait()
+    tables = [path.read_text() for path in deployment.directory.glob("data/**/credentials.json")]
+    assert ['"ana"' in table for table in tables] == [False] * 3
+
+
 def test_drill_down_export_and_reveal_use_tls_and_credentials(deployment, tmp_path):
     # A level-23 window is read from the tile owners, over the nodes' mutual TLS.
     headers = np.tile(make_headers(0, 1 << 16, invalid_share=0), 1 << 7)
