@@ -36,6 +36,15 @@ In that run 15 nodes shed more than half, and refused each other's windows at ra
 with the slowest network still sent 133 MB/s. A follower now accepts if it sheds clearly less than the
 leader, the processor signal has a smaller gain, and a new segment tolerates six refusals.
 
+The smaller gain also slowed the response of a nearly saturated node, and its test was relaxed from 8
+to 12 intervals. The share now follows the excess wait for a processor, 1 / (1 - utilization), which
+restores the 8. Computed increase per interval, with peers at 70%; not run on separate machines:
+
+| Utilization | First gain | Smaller gain | By wait |
+|---|---|---|---|
+| 80% | 0.125 | 0.03 | 0.04 |
+| 90% | 0.375 | 0.13 | 0.325 |
+
 ## Costs and limits
 
 - Fast machines store more: 7.6 GB against 2.6 GB on slow ones. A disk that fills refuses new copies

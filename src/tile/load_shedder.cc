@@ -17,9 +17,9 @@ constexpr double kDeliveryToleranceFactor = 1.4;
 constexpr double kMinUtilization = 0.6;
 constexpr double kUtilizationTolerance = 0.07;
 
-// The share changes by this much per doubling of the latency, or per kUtilizationStep of excess.
+// The share changes by this much if the latency, or the wait for a processor, is twice its limit.
 constexpr double kShareGain = 0.25;
-constexpr double kUtilizationStep = 0.25;
+constexpr double kMinIdleShare = 0.1;
 constexpr double kMaxShareDecrease = 0.01;
 
 // Returns infinity, which no pressure exceeds, if `values` is empty.
@@ -60,9 +60,12 @@ void LoadShedder::update_share(double cpu_utilization) {
     const double max_utilization =
         std::max(kMinUtilization,
                  kUtilizationTolerance + compute_median(std::move(interval.peer_utilizations)));
-    change =
-        std::max({change, kShareGain * std::log2(pressure_.delivery_seconds / max_seconds),
-                  kShareGain * (pressure_.cpu_utilization - max_utilization) / kUtilizationStep});
+    // The wait for a processor is proportional to 1 / (1 - utilization), so a small excess sheds
+    // slowly, and one near saturation quickly.
+    const double excess_wait = (pressure_.cpu_utilization - max_utilization) /
+                               std::max(kMinIdleShare, 1 - pressure_.cpu_utilization);
+    change = std::max({change, kShareGain * std::log2(pressure_.delivery_seconds / max_seconds),
+                       kShareGain * excess_wait});
   }
   share_ = std::clamp(share_ + change, 0.0, max_share_);
 }

@@ -28,10 +28,19 @@ TEST(LoadShedderTest, NodeAsLoadedAsItsPeersOrNearlyIdleShedsNothing) {
 TEST(LoadShedderTest, SlowNetworkOrProcessorShedsQuicklyAndRecoversSlowly) {
   for (const auto& [round_trip_time, cpu_utilization] : {std::pair(200ms, 0.7), {30ms, 0.9}}) {
     LoadShedder shedder(0.9);
-    EXPECT_DOUBLE_EQ(run_intervals(shedder, 12, round_trip_time, cpu_utilization), 0.9);
+    EXPECT_DOUBLE_EQ(run_intervals(shedder, 8, round_trip_time, cpu_utilization), 0.9);
     EXPECT_GT(run_intervals(shedder, 20, 30ms, 0.7), 0.5);
     EXPECT_EQ(run_intervals(shedder, 100, 30ms, 0.7), 0);
   }
+}
+
+TEST(LoadShedderTest, ProcessorShedsFasterNearSaturation) {
+  LoadShedder busy_shedder(0.9);
+  LoadShedder saturated_shedder(0.9);
+  EXPECT_EQ(run_intervals(busy_shedder, 20, 30ms, 0.7), 0);
+  EXPECT_EQ(run_intervals(saturated_shedder, 20, 30ms, 0.7), 0);
+  EXPECT_LT(run_intervals(busy_shedder, 8, 30ms, 0.8), 0.25);
+  EXPECT_DOUBLE_EQ(run_intervals(saturated_shedder, 6, 30ms, 0.9), 0.9);
 }
 
 }  // namespace
