@@ -23,8 +23,14 @@ of refused frame 1. One checkpoint bit, "the newest session wrote this record", 
 
 A wrong guess: voiding only the queued batches after an HTTP refusal seemed enough. But a pipelined
 successor whose body is still being read is not queued yet, and would commit. Voiding every successor
-is wrong too, because a sequential client may correctly continue after a conflict. So each batch
-carries a flag that says whether it was sent before the earlier responses.
+is wrong too, because a sequential client may correctly continue after a conflict. The second wrong
+guess was a flag on each batch that said whether it was parsed before the earlier responses were sent.
+The promise check found successors that were still in a TLS or socket buffer. Looking into those buffers
+would only move the race to the network: a late successor and a deliberate continuation are the same bytes.
+
+So a failure now voids the feed's batches for the rest of the connection, and the node closes it.
+A sequential client continues on a new connection, which costs one handshake per failure. The test
+splits the successor at every byte and sends the remainder after it has read the refusal.
 
 ## Frame size
 
@@ -47,7 +53,13 @@ bytes and half the syncs. 2^22 saves 1% more and uses too much of a collector's 
 | The path | A rotated file under the old name loses its first packets, and a renamed one counts twice. |
 | A hash of the first bytes | Files with a common beginning lose packets, and a short file changes identity as it grows. |
 | Only the feed's last input | Repeating a script that sends several files counts them twice. |
-| Path or inode, confirmed by a digest of all committed headers (chosen) | Resuming rereads the committed prefix, which pcap and gzip need anyway. |
+| Path or inode, confirmed by a digest of all committed headers | `gzip` changes both, so a compressed file counted again. |
+| Equal headers under any name | Two short `.hdr` files can be equal and hold different packets, which would be lost. |
+| Also the path without `.gz`, or a capture's first timestamp, confirmed by that digest (chosen) | Resuming rereads the committed prefix, which pcap and gzip need anyway. |
+
+With those aliases several files can share one, such as `a.hdr.gz` and its rotated successor `a.hdr`.
+The leader used to return only the newest match, which would hide the right one. It now returns up to 64
+per alias, and the collector resumes at the last that the file confirms.
 
 Checkpoints list 16 inputs and link to the previous list, so an append never reads the log and the
-number of files is unlimited. Opening a new file reads one record per 16 earlier files, once per epoch.
+number of files is unlimited. Opening a file reads one record per 16 earlier files, once per epoch.

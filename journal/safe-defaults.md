@@ -12,6 +12,7 @@ more than one reasonable fix.
 | The fan-in of a prefix counted links, while a drill-down counted distinct sources. | Name the grouped rankings `top_source_links` and `top_destination_links`. | Exact distinct counts: every (prefix, peer) pair would travel to the prefix's reducer, which restores the hot row. Not built. |
 | A batch of 2^22 headers exceeded the budget of a 64 MiB node, and got 429 forever. | Admit one such body at a time. With uniform addresses, the peak resident size was 123, 156 and 192 MiB at limits of 64, 128 and 192 MiB (one run each). | 413, because the batch size is part of the interface. |
 | A new credential got 401 from other nodes for up to 3 s. | Push the table to all nodes before answering. | Reading etcd for each unknown token, which lets any client load etcd. |
+| A truncated gzip member was counted with a warning, although corruption in it cannot be detected. | It is an error, as in `gzip`. `collect` sends nothing of that member. | Keeping the packets of a file but not of a pipe: neither has a checksum. |
 | Gzip data that was corrupt within its first 4 KiB failed the probe, so on standard input it was sent as `.hdr` records. | It is an error if the other header fields are also valid and most statuses are undefined. | Trusting the signature, which is also a valid source address. |
 | Receive offload merges a flow's packets before libpcap sees them, and is on by default. | Refuse the interface and print the `ethtool` command. | Turning it off, which needs `CAP_NET_ADMIN` and outlives a killed collector. Estimating the count from the length, which is not exact. |
 | In concatenated pcap files, the second file header counted as a packet and then caused an error. | Recognize a file header where a record has length 0, which costs the common path one comparison. | A clearer error. |

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "capture/packet_decoder.h"
@@ -22,7 +23,20 @@ class CaptureParser {
   // first call starts at the beginning of the file.
   virtual Status parse_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) = 0;
 
+  // See InputStatistics::first_timestamp.
+  [[nodiscard]] std::uint64_t get_first_timestamp() const { return first_timestamp_.value_or(0); }
+
  protected:
+  [[nodiscard]] bool has_first_timestamp() const { return first_timestamp_.has_value(); }
+
+  // Keeps the timestamp, two words at `offset`, unless it has one.
+  void record_first_timestamp(ByteSpan bytes, std::size_t offset) {
+    if (!first_timestamp_) [[unlikely]] {
+      first_timestamp_ = (std::uint64_t{load_field<std::uint32_t>(bytes, offset)} << 32) |
+                         load_field<std::uint32_t>(bytes, offset + 4);
+    }
+  }
+
   // Reads a field in the file's byte order.
   template <typename T>
   [[nodiscard]] T load_field(ByteSpan bytes, std::size_t offset) const {
@@ -48,6 +62,7 @@ class CaptureParser {
   static constexpr std::size_t kPrefetchDistanceBytes = 512;
 
   bool is_big_endian_ = false;
+  std::optional<std::uint64_t> first_timestamp_;
 };
 
 // Each returns null unless `magic`, the file's first four bytes as a little-endian integer,

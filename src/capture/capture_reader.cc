@@ -24,6 +24,12 @@ Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
   return packets_;
 }
 
+InputStatistics CaptureReader::get_statistics() const {
+  InputStatistics statistics = input_.get_statistics();
+  statistics.first_timestamp = parser_ ? parser_->get_first_timestamp() : 0;
+  return statistics;
+}
+
 Status CaptureReader::select_parser() {
   constexpr std::size_t kMinFileBytes = 24;
   TRAFMAT_ASSIGN(const bool has_file_header, input_.read_at_least(kMinFileBytes));

@@ -18,7 +18,7 @@ class CaptureReader {
   // As HeaderSource::read_headers().
   Result<std::span<const CapturedPacket>> read_packets();
 
-  [[nodiscard]] InputStatistics get_statistics() const { return input_.get_statistics(); }
+  [[nodiscard]] InputStatistics get_statistics() const;
 
  private:
   Status select_parser();

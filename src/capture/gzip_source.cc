@@ -53,6 +53,17 @@ class Inflater {
 
   [[nodiscard]] bool is_within_member() const { return is_within_member_; }
 
+  // Call it at the end of the input. Corruption can also make a member seem to continue, so what
+  // an incomplete member has produced may be wrong.
+  [[nodiscard]] Status check_complete() const {
+    if (is_within_member_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "truncated or corrupt gzip data: the last member has no checksum; to count "
+                        "its packets unverified, pipe it through `gzip -dc`");
+    }
+    return {};
+  }
+
  private:
   void start_member() {
     isal_inflate_init(state_.get());
@@ -92,22 +103,19 @@ class GzipSource final : public ByteSource {
       }
       TRAFMAT_ASSIGN(const bool has_more, compressed_.read_more());
       if (!has_more) {
-        is_truncated_ = inflater_.is_within_member();
+        TRAFMAT_TRY(inflater_.check_complete());
         return count;
       }
     }
   }
 
   [[nodiscard]] InputStatistics get_statistics() const override {
-    InputStatistics statistics = compressed_.get_statistics();
-    statistics.is_truncated = is_truncated_;
-    return statistics;
+    return compressed_.get_statistics();
   }
 
  private:
   InputBuffer compressed_;
   Inflater inflater_;
-  bool is_truncated_ = false;
 };
 
 // Passes gzip data through unchanged, but withholds each member until its checksum is verified.
@@ -128,7 +136,7 @@ class VerifiedMemberSource final : public ByteSource {
   }
 
  private:
-  // The result is incomplete only if the input has ended, and empty if it was stopped.
+  // The result is empty at the end of the input.
   Result<std::deque<std::uint8_t>> read_member() {
     std::deque<std::uint8_t> member;
     const TimePoint warning_time = Clock::now() + kUnverifiedWarningDelay;
@@ -154,9 +162,7 @@ class VerifiedMemberSource final : public ByteSource {
       }
       TRAFMAT_ASSIGN(const bool has_more, compressed_.read_more());
       if (!has_more) {
-        if (buffering_.stop->load()) {
-          member.clear();
-        }
+        TRAFMAT_TRY(inflater_.check_complete());
         break;
       }
     }

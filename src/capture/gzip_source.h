@@ -17,13 +17,12 @@ Result<bool> has_gzip_content(InputBuffer& input);
 
 // Keeps each compressed member in memory until its checksum is verified.
 struct MemberBuffering {
-  std::uint64_t max_bytes = 0;     // A larger member is an error.
-  const StopFlag* stop = nullptr;  // Once it is set, an incomplete member is discarded. Not null.
+  std::uint64_t max_bytes = 0;  // A larger member is an error.
 };
 
 // Decompresses one or more concatenated gzip members and verifies their checksums. Without
 // `buffering`, a member's bytes are returned before its checksum is verified. A truncated last
-// member has no checksum, and is returned in either case.
+// member has no checksum, so it is an error too.
 [[nodiscard]] std::unique_ptr<ByteSource> make_gzip_source(
     InputBuffer compressed, std::optional<MemberBuffering> buffering = {});
 

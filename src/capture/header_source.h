@@ -25,12 +25,14 @@ struct SflowStatistics {
 };
 
 struct InputStatistics {
-  bool is_truncated = false;  // The input ended within a record or a gzip member.
+  bool is_truncated = false;  // The input ended within a record.
   // Packets that the kernel or the interface discarded. Set for live inputs only.
   std::optional<std::uint64_t> kernel_drop_count;
   std::optional<SflowStatistics> sflow;
   // The fraction of a regular file that has been read.
   std::optional<double> progress;
+  // The bits of the timestamp of a capture's first packet, or 0 if it has none.
+  std::uint64_t first_timestamp = 0;
 };
 
 // A stream of packet headers, one for each packet. Not thread-safe.

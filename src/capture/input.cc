@@ -93,7 +93,7 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
   if (order == ChecksumOrder::kBeforeHeaders && input.is_regular_file()) {
     TRAFMAT_TRY(verify_file_checksums(input, stop));
   } else if (order == ChecksumOrder::kBeforeHeaders) {
-    buffering = {.max_bytes = get_physical_memory_bytes() / 4, .stop = &stop};
+    buffering = {.max_bytes = get_physical_memory_bytes() / 4};
   }
   TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));
   return open_stream_source(std::move(bytes), input.format, input.name, buffering);

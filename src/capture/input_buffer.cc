@@ -42,7 +42,7 @@ Result<bool> InputBuffer::read_at_least(std::size_t count) {
 
 InputStatistics InputBuffer::get_statistics() const {
   InputStatistics statistics = source_->get_statistics();
-  statistics.is_truncated |= is_at_end_ && begin_ != end_;
+  statistics.is_truncated = is_at_end_ && begin_ != end_;
   return statistics;
 }
 

@@ -45,6 +45,7 @@ class PcapParser final : public CaptureParser {
       if (bytes.size() < kRecordHeaderBytes + captured_bytes) {
         break;
       }
+      record_first_timestamp(bytes, 0);
       append_packet(link_layer_, bytes.subspan(kRecordHeaderBytes, captured_bytes), packets);
       bytes = bytes.subspan(kRecordHeaderBytes + captured_bytes);
     }

@@ -73,7 +73,10 @@ class PcapngParser final : public CaptureParser {
   // returns the remaining bytes.
   ByteSpan parse_plain_blocks(ByteSpan bytes, std::vector<CapturedPacket>& packets) const {
     constexpr std::size_t kDataOffset = 28;
-    while (!is_big_endian() && bytes.size() >= kDataOffset) {
+    if (is_big_endian() || !has_first_timestamp()) {
+      return bytes;
+    }
+    while (bytes.size() >= kDataOffset) {
       const std::size_t length = load_unaligned<std::uint32_t>(&bytes[4]);
       const std::size_t interface_index = load_unaligned<std::uint32_t>(&bytes[8]);
       const std::size_t captured_bytes = load_unaligned<std::uint32_t>(&bytes[20]);
@@ -104,9 +107,11 @@ class PcapngParser final : public CaptureParser {
     const ByteSpan data = body.subspan(get_fixed_field_bytes(type));
     switch (type) {
       [[likely]] case kEnhancedPacketBlock:
+        record_first_timestamp(body, 4);
         return add_packet(load_field<std::uint32_t>(body, 0), load_field<std::uint32_t>(body, 12),
                           data, packets);
       case kObsoletePacketBlock:
+        record_first_timestamp(body, 4);
         return add_packet(load_field<std::uint16_t>(body, 0), load_field<std::uint32_t>(body, 12),
                           data, packets);
       case kSimplePacketBlock: {

@@ -142,7 +142,10 @@ struct CollectCommand {
     monitor_collection(collector, result, progress, stop);
 
     Status status = result.get();
-    if (status.ok() && stop && !input.is_live()) {
+    // An input that is cut off by the signal can seem truncated.
+    if (stop && !input.is_live() &&
+        (status.ok() || status.error().code == ErrorCode::kInvalidArgument) &&
+        !collector.get_status().writer.failure) {
       status = make_error(ErrorCode::kUnavailable, "interrupted before the end of the input");
     }
     if (!status.ok()) {

@@ -42,8 +42,8 @@ struct FeedWriterStatus {
   // Where the feed ended when the writer was opened.
   std::uint64_t first_sequence = 0;
   std::uint64_t first_valid_offset = 0;
-  // The cursor of the input's last committed batch; empty if it has none.
-  std::string input_cursor;
+  // The last committed cursor of each earlier input that shares an alias, newest first.
+  std::vector<std::string> input_cursors;
   // Cursors reach the log, so a content digest in one must be keyed with this secret.
   std::string cursor_key;
 

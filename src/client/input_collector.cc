@@ -27,8 +27,9 @@ Status InputCollector::collect_input(FeedWriterConfig config, std::string token)
   // Opening the writer fences the feed's collector, so an unusable input must fail before that.
   // Only a stream cannot be checked without waiting for its data.
   if (input_.kind == InputKind::kFile) {
-    TRAFMAT_ASSIGN(config.input_aliases, compute_input_aliases(input_));
     TRAFMAT_TRY(fetch_headers());
+    TRAFMAT_ASSIGN(config.input_aliases,
+                   compute_input_aliases(input_, source_->get_statistics().first_timestamp));
   } else if (input_.is_live()) {
     TRAFMAT_TRY(open_source());
   }
@@ -68,29 +69,57 @@ Status InputCollector::open_writer(FeedWriterConfig config, std::string token) {
 
 Status InputCollector::skip_committed_prefix() {
   const FeedWriterStatus session = writer_->get_status();
-  const std::uint64_t committed_count = InputCursor::parse_header_count(session.input_cursor);
   InputCursor& cursor = cursor_.emplace(session.cursor_key);
-  for (bool has_more = true; has_more && cursor.get_header_count() < committed_count;) {
-    TRAFMAT_ASSIGN(has_more, fetch_headers());
-    cursor.advance_past(take_prefix(pending_headers_, committed_count - cursor.get_header_count()));
-  }
-  if (stop_) {
-    return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
-  }
-  if (cursor.may_precede(session.input_cursor)) {
-    return make_error(ErrorCode::kConflict,
-                      "{} has shrunk to {} of the {} packets that the feed has from it; if it is "
-                      "a different capture, copy it to another name",
-                      input_.name, cursor.get_header_count(), committed_count);
-  }
-  if (committed_count != 0 && cursor.serialize() != session.input_cursor) {
-    // Another file has taken the path or the inode.
-    cursor_.emplace(session.cursor_key);
-    return open_source();
+  TRAFMAT_ASSIGN(const std::uint64_t committed_count,
+                 find_committed_count(session.input_cursors, cursor));
+  if (cursor.get_header_count() > committed_count) {
+    // Ruling out another file's cursor has read too far.
+    cursor = InputCursor(session.cursor_key);
+    TRAFMAT_TRY(open_source());
+    while (cursor.get_header_count() < committed_count) {
+      TRAFMAT_ASSIGN(const bool has_more, skip_headers(cursor, committed_count));
+      if (!has_more) {
+        return make_error(ErrorCode::kConflict, "{} shrank while it was read", input_.name);
+      }
+    }
   }
   const std::lock_guard lock(mutex_);
   status_.resumed_header_count = committed_count;
   return {};
+}
+
+Result<std::uint64_t> InputCollector::find_committed_count(std::vector<std::string> candidates,
+                                                           InputCursor& cursor) {
+  std::ranges::sort(candidates, {}, &InputCursor::parse_header_count);
+  std::uint64_t committed_count = 0;
+  for (bool has_more = true; has_more;) {
+    if (std::ranges::find(candidates, cursor.serialize()) != candidates.end()) {
+      committed_count = cursor.get_header_count();
+    }
+    std::erase_if(candidates, [&](const std::string& other) { return !cursor.may_precede(other); });
+    if (candidates.empty()) {
+      return committed_count;
+    }
+    TRAFMAT_ASSIGN(has_more,
+                   skip_headers(cursor, InputCursor::parse_header_count(candidates.front())));
+  }
+  if (cursor.get_header_count() > committed_count) {
+    return make_error(ErrorCode::kConflict,
+                      "{} has shrunk to {} of the {} packets that the feed has from it; if it is "
+                      "a different capture, send it as standard input",
+                      input_.name, cursor.get_header_count(),
+                      InputCursor::parse_header_count(candidates.front()));
+  }
+  return committed_count;
+}
+
+Result<bool> InputCollector::skip_headers(InputCursor& cursor, std::uint64_t header_count) {
+  Result<bool> has_more = fetch_headers();
+  if (stop_) {
+    return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
+  }
+  cursor.advance_past(take_prefix(pending_headers_, header_count - cursor.get_header_count()));
+  return has_more;
 }
 
 Result<bool> InputCollector::fetch_headers() {

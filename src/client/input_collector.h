@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "capture/input.h"
 #include "client/collector_client.h"
@@ -41,6 +42,12 @@ class InputCollector {
   Status open_source();
   Status open_writer(FeedWriterConfig config, std::string token);
   Status skip_committed_prefix();
+  // Returns the header count of the last of the serialized `candidates` that is a position in the
+  // file, or 0. Reads the file at least that far. Returns kConflict if the file has shrunk.
+  Result<std::uint64_t> find_committed_count(std::vector<std::string> candidates,
+                                             InputCursor& cursor);
+  // Moves `cursor` toward `header_count` by at most one read. Returns false at the end of the file.
+  Result<bool> skip_headers(InputCursor& cursor, std::uint64_t header_count);
   // Refills an empty pending_headers_. Returns false at the end of the input.
   Result<bool> fetch_headers();
   Status submit_remaining_headers();

@@ -22,13 +22,18 @@ constexpr std::uint64_t kMaxPrefixCount = std::uint64_t{1} << 20;
 
 }  // namespace
 
-Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input) {
+Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input,
+                                                         std::uint64_t first_timestamp) {
   struct statx status{};
   if (statx(AT_FDCWD, input.name.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
     return make_system_error(errno, input.name);
   }
   // An open file that was deleted has no path, and gets the alias of the empty path.
   std::error_code ignored;
+  std::filesystem::path path = std::filesystem::canonical(input.name, ignored);
+  if (path.extension() == ".gz") {
+    path.replace_extension();
+  }
   const auto hash_text = [&](const std::string& text) {
     return XXH3_64bits_withSeed(text.data(), text.size(), static_cast<XXH64_hash_t>(input.format));
   };
@@ -38,8 +43,11 @@ Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input) {
   const std::string inode =
       fmt::format("{}:{}:{}:{}.{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
                   birth_time.tv_sec, birth_time.tv_nsec);
-  return std::vector<std::uint64_t>{hash_text(std::filesystem::canonical(input.name, ignored)),
-                                    hash_text(inode)};
+  std::vector<std::uint64_t> aliases{hash_text(path), hash_text(inode)};
+  if (first_timestamp != 0) {
+    aliases.push_back(hash_text(std::to_string(first_timestamp)));
+  }
+  return aliases;
 }
 
 InputCursor::InputCursor(std::string_view key) : hash_state_(XXH3_createState()) {
@@ -71,7 +79,7 @@ std::string InputCursor::serialize() const {
 }
 
 bool InputCursor::may_precede(std::string_view serialized) const {
-  return header_count_ != 0 && parse_header_count(serialized) > header_count_ &&
+  return parse_header_count(serialized) > header_count_ &&
          serialized.substr(kPrefixDigestsOffset).starts_with(prefix_digests_);
 }
 

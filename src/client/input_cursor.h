@@ -14,9 +14,11 @@ struct XXH3_state_s;
 
 namespace trafmat {
 
-// Returns hashes of the format with the canonical path and with the inode of a regular file. A
-// shared alias makes two inputs candidates for being the same; their cursors decide.
-Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input);
+// Returns hashes of a regular file's format with its canonical path less any ".gz", with its inode
+// and, unless it is 0, with `first_timestamp` (see InputStatistics). A shared alias makes two
+// inputs candidates for being the same; their cursors decide.
+Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input,
+                                                         std::uint64_t first_timestamp);
 
 // A position in an input: the number of headers before it, their keyed digest, and short keyed
 // digests of the first 1, 16, 256, ..., 2^20 of them.
@@ -32,8 +34,8 @@ class InputCursor {
   // The result does not depend on how the headers were divided among calls.
   [[nodiscard]] std::string serialize() const;
 
-  // Returns whether at least one header was read and no digest in the later position `serialized`
-  // shows that it belongs to another input.
+  // Returns whether `serialized` is a later position, and none of its digests shows that it belongs
+  // to another input.
   [[nodiscard]] bool may_precede(std::string_view serialized) const;
 
   // Returns 0 unless `serialized` is a result of serialize().

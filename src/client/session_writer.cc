@@ -289,9 +289,10 @@ Task<Result<std::unique_ptr<FeedWriter>>> open_session_writer(
   *prototype.mutable_session() = response.message.session();
   prototype.mutable_input()->mutable_aliases()->Assign(config.input_aliases.begin(),
                                                        config.input_aliases.end());
+  const auto& cursors = response.message.input_cursors();
   FeedWriterStatus status{.first_sequence = response.message.next_sequence(),
                           .first_valid_offset = response.message.next_valid_offset(),
-                          .input_cursor = response.message.input_cursor(),
+                          .input_cursors = {cursors.begin(), cursors.end()},
                           .cursor_key = response.message.cursor_key()};
   const Executor executor = co_await asio::this_coro::executor;
   co_return std::make_unique<SessionWriter>(std::make_shared<BatchBuffer>(

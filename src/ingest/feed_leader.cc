@@ -13,6 +13,8 @@ namespace {
 
 // Tile credit and space in the log are polled.
 constexpr Duration kAppendRetryInterval = std::chrono::milliseconds(5);
+// A path that rotation reuses is an alias of any number of inputs.
+constexpr std::size_t kMaxCursorsPerAlias = 64;
 
 wire::BatchDecision make_decision(FeedPosition end) {
   wire::BatchDecision decision;
@@ -21,17 +23,35 @@ wire::BatchDecision make_decision(FeedPosition end) {
   return decision;
 }
 
-const wire::InputProgress* find_newest_input(const wire::FeedCheckpoint& checkpoint,
-                                             const wire::OpenSessionRequest& request) {
-  const wire::InputProgress* newest = nullptr;
-  for (const wire::InputProgress& input : checkpoint.inputs()) {
-    if (std::ranges::find_first_of(input.aliases(), request.input_aliases()) !=
-        input.aliases().end()) {
-      newest = &input;
+// Collects the cursors of the newest inputs that have each alias of a request.
+class CursorSearch {
+ public:
+  explicit CursorSearch(const wire::OpenSessionRequest& request) {
+    for (const std::uint64_t alias : request.input_aliases()) {
+      match_counts_[alias] = 0;
     }
   }
-  return newest;
-}
+
+  // Call it with the newest checkpoint first.
+  void add_checkpoint(const wire::FeedCheckpoint& checkpoint) {
+    for (int index = checkpoint.inputs_size() - 1; index >= 0; --index) {
+      bool is_selected = false;
+      for (const std::uint64_t alias : checkpoint.inputs(index).aliases()) {
+        const auto count = match_counts_.find(alias);
+        is_selected |= count != match_counts_.end() && ++count->second <= kMaxCursorsPerAlias;
+      }
+      if (is_selected) {
+        cursors_.push_back(checkpoint.inputs(index).cursor());
+      }
+    }
+  }
+
+  [[nodiscard]] const std::vector<std::string>& get_cursors() const { return cursors_; }
+
+ private:
+  std::map<std::uint64_t, std::size_t> match_counts_;  // By alias.
+  std::vector<std::string> cursors_;
+};
 
 }  // namespace
 
@@ -69,8 +89,9 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   TRAFMAT_CO_TRY(co_await wait_for_commit());
   TRAFMAT_CO_TRY(co_await writer_->confirm_leadership());
   if (!request.input_aliases().empty()) {
-    TRAFMAT_CO_ASSIGN(*response.mutable_input_cursor(),
-                      co_await find_input_cursor(request, std::move(checkpoint)));
+    TRAFMAT_CO_ASSIGN(const auto cursors,
+                      co_await find_input_cursors(request, std::move(checkpoint)));
+    response.mutable_input_cursors()->Assign(cursors.begin(), cursors.end());
   }
   co_return response;
 }
@@ -211,17 +232,16 @@ Task<Result<std::vector<BatchEntry>>> FeedLeader::read_batches(OffsetRange seque
   co_return batches;
 }
 
-Task<Result<std::string>> FeedLeader::find_input_cursor(const wire::OpenSessionRequest& request,
-                                                        wire::FeedCheckpoint checkpoint) {
+Task<Result<std::vector<std::string>>> FeedLeader::find_input_cursors(
+    const wire::OpenSessionRequest& request, wire::FeedCheckpoint checkpoint) {
+  CursorSearch search(request);
   while (true) {
-    if (const wire::InputProgress* input = find_newest_input(checkpoint, request)) {
-      co_return input->cursor();
-    }
+    search.add_checkpoint(checkpoint);
     const std::uint64_t sequence_end = checkpoint.older_inputs_sequence_end();
     if (sequence_end <= writer_->get_tail().sequence_floor) {
       input_checkpoints_.erase(input_checkpoints_.begin(),
                                input_checkpoints_.upper_bound(sequence_end));
-      co_return std::string();
+      co_return search.get_cursors();
     }
     if (!input_checkpoints_.contains(sequence_end)) {
       const OffsetRange last_sequence{sequence_end - 1, sequence_end};

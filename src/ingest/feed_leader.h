@@ -50,8 +50,8 @@ class FeedLeader {
   Task<Result<wire::BatchDecision>> confirm_decision(BatchComparison comparison, FeedPosition end);
   Task<Result<wire::BatchDecision>> refuse_interleaved_frame();
   Task<Result<std::vector<BatchEntry>>> read_batches(OffsetRange sequences);
-  Task<Result<std::string>> find_input_cursor(const wire::OpenSessionRequest& request,
-                                              wire::FeedCheckpoint checkpoint);
+  Task<Result<std::vector<std::string>>> find_input_cursors(const wire::OpenSessionRequest& request,
+                                                            wire::FeedCheckpoint checkpoint);
 
   FeedState state_;
   std::shared_ptr<LogWriter> writer_;

@@ -147,11 +147,13 @@ TEST(StreamSourceTest, IgnoresZeroPaddingAfterGzipMembers) {
   EXPECT_FALSE(input.statistics.is_truncated);
 }
 
-TEST(StreamSourceTest, GzipMemberWithoutTrailerIsTruncated) {
-  const std::string file = compress_gzip(make_random_bytes(90));
-  const DecodedInput input = decode_input(file.substr(0, file.size() - 1), InputFormat::kHdr);
-  EXPECT_EQ(input.headers.size(), 10U);
-  EXPECT_TRUE(input.statistics.is_truncated);
+TEST(StreamSourceTest, TruncatedGzipMemberIsAnError) {
+  const std::string member = compress_gzip(make_random_bytes(90));
+  for (std::size_t size = 1; size < member.size(); ++size) {
+    const DecodedInput input = decode_input(member + member.substr(0, size), InputFormat::kHdr);
+    ASSERT_FALSE(input.status.ok()) << size;
+    EXPECT_THAT(input.status.error().message, HasSubstr("no checksum"));
+  }
 }
 
 TEST(StreamSourceTest, BufferingReturnsNothingOfAnUnverifiedGzipMember) {
@@ -159,23 +161,19 @@ TEST(StreamSourceTest, BufferingReturnsNothingOfAnUnverifiedGzipMember) {
   const std::string member = compress_gzip(headers);
   std::string corrupt_member = member;
   corrupt_member[1000] ^= 1;
-  StopFlag stop = false;
   const auto decode_members = [&](const std::string& last_member) {
     return decode_input(member + compress_gzip("") + std::string(512, 0) + last_member,
-                        InputFormat::kHdr, 4093, "", MemberBuffering{1'000'000, &stop});
+                        InputFormat::kHdr, 4093, "", MemberBuffering{1'000'000});
   };
 
   EXPECT_TRUE(encode_headers(decode_members(member)) == headers + headers);
-  for (const std::string& refused : {corrupt_member, compress_gzip(headers + headers)}) {
+  const std::string truncated_member = member.substr(0, member.size() - 1);
+  for (const std::string& refused :
+       {corrupt_member, truncated_member, compress_gzip(headers + headers)}) {
     const DecodedInput input = decode_members(refused);
     EXPECT_FALSE(input.status.ok());
     EXPECT_TRUE(encode_headers(input) == headers);
   }
-  const std::string truncated_member = member.substr(0, member.size() - 1);
-  EXPECT_EQ(decode_members(truncated_member).headers.size(), 200'000U);
-  EXPECT_TRUE(decode_members(truncated_member).statistics.is_truncated);
-  stop = true;
-  EXPECT_EQ(decode_members(truncated_member).headers.size(), 100'000U);
 }
 
 TEST(StreamSourceTest, HdrStreamMayBeginWithGzipSignature) {

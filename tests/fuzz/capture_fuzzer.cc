@@ -23,11 +23,10 @@ void test_input(ByteSpan input) {
     TRAFMAT_CHECK(header.status == 0 || (header.source == 0 && header.destination == 0));
     TRAFMAT_CHECK(find_udp_payload(packet).value_or(input).end() <= input.end());
   }
-  const StopFlag stop = false;
   for (const InputFormat format : {InputFormat::kHdr, InputFormat::kPcap, InputFormat::kSflow}) {
     const DecodedInput whole = decode_input(as_string_view(input), format);
     const DecodedInput fragmented =
-        decode_input(as_string_view(input), format, 13, "", MemberBuffering{SIZE_MAX, &stop});
+        decode_input(as_string_view(input), format, 13, "", MemberBuffering{SIZE_MAX});
     TRAFMAT_CHECK(whole.status.ok() == fragmented.status.ok());
     TRAFMAT_CHECK(!whole.status.ok() || whole.headers == fragmented.headers);
   }

@@ -117,14 +117,14 @@ TEST_F(FeedWriterTest, CursorsOfAllInputsSurviveLeaderCrash) {
   constexpr std::uint64_t kInputCount = 40;  // Spans three checkpoints' lists.
   for (std::uint64_t input = 0; input < kInputCount; ++input) {
     const auto writer = open_writer(&key, {.input_aliases = {input, 100 + input}}).value();
-    ASSERT_EQ(writer->get_status().input_cursor, "");
+    ASSERT_TRUE(writer->get_status().input_cursors.empty());
     ASSERT_OK(submit_range(*writer, {input, input + 1}, 1, std::to_string(input)));
     ASSERT_OK(flush_writer(*writer));
   }
   cluster.stop_node(find_leader());
   for (std::uint64_t input = 0; input < kInputCount; ++input) {
     const auto writer = open_writer(&key, {.input_aliases = {999, 100 + input}}).value();
-    EXPECT_EQ(writer->get_status().input_cursor, std::to_string(input));
+    EXPECT_EQ(writer->get_status().input_cursors, std::vector{std::to_string(input)});
   }
 }
 

@@ -182,6 +182,41 @@ def test_same_file_resumes_and_other_inputs_append(start_cluster, tmp_path):
     check_feed(cluster, np.concatenate([headers, headers, headers, other_headers]))
 
 
+def test_compressed_file_resumes_beside_its_rotated_successor(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    headers, other_headers = make_headers(1, 100_000), make_headers(2, 200_000)
+    other_headers[:60_000] = headers[:60_000]
+    path, compressed = tmp_path / "a.hdr", tmp_path / "a.hdr.gz"
+    path.write_bytes(headers[:90_000].tobytes())
+    run_collect(cluster, path)
+    compressed.write_bytes(gzip.compress(headers.tobytes(), compresslevel=1))
+    path.rename(tmp_path / "previous")
+    path.write_bytes(other_headers.tobytes())
+    for name in (path, compressed, path, compressed):
+        run_collect(cluster, name)
+    check_feed(cluster, np.concatenate([headers, other_headers]))
+
+
+def test_capture_is_recognized_under_any_name(reference_captures, start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    for path, input_format, expected in reference_captures:
+        content = path.read_bytes()
+        copy = tmp_path / f"{path.name}.{input_format}.copy"
+        copy.write_bytes((gzip.decompress if path.suffix == ".gz" else gzip.compress)(content))
+        for name, expected_count in [(path, expected["total_packets"]), (copy, 0)]:
+            report = json.loads(run_collect(cluster, "--input-format", input_format, name).stdout)
+            assert report["total_packets"] == expected_count, name
+
+
+def test_equal_packets_captured_at_another_time_are_appended(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    for seconds in (1, 2):
+        path = tmp_path / f"{seconds}.pcap"
+        path.write_bytes(struct.pack("<IHH8IB19x", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101,
+                                     seconds, 0, 20, 20, 0x45))
+        assert json.loads(run_collect(cluster, path).stdout)["total_packets"] == 1
+
+
 def test_corrupt_gzip_file_sends_nothing(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     headers = make_headers(1, 300_000)
@@ -198,7 +233,8 @@ def test_corrupt_gzip_file_sends_nothing(start_cluster, tmp_path):
     check_feed(cluster, np.concatenate([headers, headers]))
 
 
-def test_corrupt_gzip_member_of_a_pipe_is_not_sent(start_cluster, start_collector):
+@pytest.mark.parametrize("size, cause", [(None, b"checksum mismatch"), (-100, b"`gzip -dc`")])
+def test_corrupt_gzip_member_of_a_pipe_is_not_sent(start_cluster, start_collector, size, cause):
     cluster = start_cluster(node_count=1)
     headers = make_headers(1, 300_000)
     member = bytearray(gzip.compress(headers.tobytes(), compresslevel=0))
@@ -207,9 +243,9 @@ def test_corrupt_gzip_member_of_a_pipe_is_not_sent(start_cluster, start_collecto
     collector.stdin.flush()
     wait_for_seen_packets(cluster, len(headers))
     member[1000] ^= 1
-    _, errors = collector.communicate(member, TIMEOUT_SECONDS)
+    _, errors = collector.communicate(member[:size], TIMEOUT_SECONDS)
     assert collector.returncode == 1
-    assert b"checksum mismatch; 300000 headers were acknowledged" in errors
+    assert cause + b"; 300000 headers were acknowledged" in errors
     check_feed(cluster, headers)
 
 
