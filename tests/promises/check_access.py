@@ -13,17 +13,11 @@ from promises.model import Violation
 MAX_CREDENTIAL_LAG_SECONDS = 3
 
 
-def overlaps_any(begin, end, events):
-    return any(event["begin"] < end and begin < event["end"] for event in events)
-
-
-def may_be_stale(use, change, events):
-    """A node can miss a change until the cluster has recovered. It then reads it from etcd."""
-    faults = select_events(events, "fault")
-    earliest_time = use["begin"] - MAX_CREDENTIAL_LAG_SECONDS
-    return overlaps_any(earliest_time, use["end"], faults) or (
-        earliest_time < change.end
-        and overlaps_any(change.begin, change.end, faults + select_events(events, "recovery")))
+def may_be_stale(use, events):
+    """A fault can cut a node off from its peers and etcd. It reads the change shortly afterward."""
+    return any(
+        fault["begin"] < use["end"] and use["begin"] < fault["end"] + MAX_CREDENTIAL_LAG_SECONDS
+        for fault in select_events(events, "fault"))
 
 
 def check_credential(name, events):
@@ -43,7 +37,7 @@ def check_credential(name, events):
             continue
         if use["node"] in revoking_nodes or use["begin"] > restart_time:
             yield Violation("credentials", f"a change of credential={name} was lost", use)
-        elif not may_be_stale(use, addition if use["status"] == 401 else removal, events):
+        elif not may_be_stale(use, events):
             yield Violation("freshness", f"a change of credential={name} is not applied", use)
 
 
@@ -67,7 +61,7 @@ def check_mappings(events, key):
 
 def check_access(events, key):
     relevant = [event for event in events
-                if "credential" in event or event["type"] in ("restart", "fault", "recovery")]
+                if "credential" in event or event["type"] in ("restart", "fault")]
     for addition in select_events(events, "add_credential", status=200):
         yield from check_credential(addition["credential"], relevant)
     yield from check_mappings(events, key)

@@ -5,10 +5,6 @@ import json
 from promises.history import select_events
 from promises.model import Violation, list_committed_positions
 
-# This many headers arrive in one TLS record. Part of a longer pipeline can arrive after a refusal
-# was sent, and a node cannot tell that part from a retry.
-MAX_ATOMIC_PIPELINE_SIZE = 4
-
 
 def check_appends(batches, model):
     appended = set()
@@ -19,7 +15,7 @@ def check_appends(batches, model):
         end = batch["first"] + batch["count"]
         if body["next_sequence"] < end or (body["next_sequence"] > end and not body["duplicate"]):
             yield Violation("batch_rules", f"next_sequence contradicts the end {end}", batch)
-        if batch["voided"] and batch["pipeline_size"] <= MAX_ATOMIC_PIPELINE_SIZE:
+        if batch["voided"]:
             yield Violation("batch_rules", "an earlier batch of the pipeline was refused", batch)
         if body["duplicate"]:
             continue

@@ -1,12 +1,15 @@
 """Feeds that are written by `trafmat collect`."""
 
 import contextlib
+import gzip
+import itertools
 import json
 import queue
 import subprocess
 import tempfile
 import threading
 import time
+from pathlib import Path
 
 from harness.processes import BINARY
 from promises.client import RateLimiter
@@ -75,21 +78,35 @@ class CollectorDriver:
 class FileCollectorDriver(CollectorDriver):
     """Sends the stream as consecutive files, and runs `collect` on each until it exits with 0."""
 
-    def send_file(self, path, offset, count):
+    def write_file(self, directory, content):
+        """Returns its path and sometimes that of a compressed copy, which is the same input."""
+        paths = [Path(directory, "input.hdr")]
+        paths[0].write_bytes(content)
+        if self.random.random() < 0.3:
+            paths.append(paths[0].with_suffix(".hdr.gz"))
+            paths[1].write_bytes(gzip.compress(content, compresslevel=0))
+        return paths
+
+    def send_file(self, paths, offset, count):
+        sources = itertools.cycle(self.random.sample(paths, len(paths)))
+
+        def start_collector():
+            return self.start_process(next(sources), offset, count)
+
         fault = self.take_fault_request(0)
         if fault == "kill":
             for delay in sorted(self.random.uniform(0, 0.3) for _ in range(4)):
-                collector = self.start_process(path, offset, count)
+                collector = start_collector()
                 time.sleep(delay)
                 collector.kill_process()
                 collector.wait_for_exit()
         elif fault == "duplicate":
-            first, second = (self.start_process(path, offset, count) for _ in range(2))
+            first, second = (start_collector() for _ in range(2))
             first.mark_contested(second)
             first.wait_for_exit()
             second.wait_for_exit()
         # A tenth of the successful runs are repeated, which must send nothing.
-        while self.start_process(path, offset, count).wait_for_exit() or self.random.random() < 0.1:
+        while start_collector().wait_for_exit() or self.random.random() < 0.1:
             time.sleep(0.2)
         if fault:
             self.fault_requests.task_done()
@@ -102,10 +119,9 @@ class FileCollectorDriver(CollectorDriver):
             rate_limiter.acquire_headers(count)
             if not self.fault_requests.empty():
                 count += 5 << 20  # Several frames, so that a fault can interrupt the file.
-            with tempfile.NamedTemporaryFile(suffix=".hdr") as file:
-                file.write(self.stream.read_bytes(offset, count))
-                file.flush()
-                self.send_file(file.name, offset, count)
+            with tempfile.TemporaryDirectory() as directory:
+                paths = self.write_file(directory, self.stream.read_bytes(offset, count))
+                self.send_file(paths, offset, count)
             offset += count
 
 

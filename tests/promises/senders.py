@@ -66,8 +66,8 @@ class BatchSender:
         for response in connection.exchange_requests(requests):
             self.context.history.record_event(
                 "batch", begin=begin, feed=self.feed, node=connection.node,
-                voided=not {409, 429, 503}.isdisjoint(statuses), **asdict(batches[len(statuses)]),
-                pipeline_size=sum(batch.count for batch in batches), **response.get_event_fields())
+                voided=any(status != 200 for status in statuses), **asdict(batches[len(statuses)]),
+                **response.get_event_fields())
             statuses.append(response.status)
         return statuses
 
@@ -138,5 +138,6 @@ class BatchSender:
             gap = Batch(GAP_SEQUENCE, 1, self.stream)
             batches = self.random.choice([
                 [batch], [batch], [self.change_content(batch)],
-                [replace(batch, count=batch.count + 1)], [gap, batch]])
+                [replace(batch, count=batch.count + 1)], [gap, batch],
+                [self.change_content(batch), batch]])
             self.send_once(self.make_connection(), *batches)

@@ -38,6 +38,13 @@ def copy_body(source, destination, keep=()):
     return modify
 
 
+def use_revoked_credential(time):
+    def modify(events):
+        move_event("remove_credential", time - 1)(events)
+        events["revoked"].update(status=403, begin=time, end=time + 0.5)
+    return modify
+
+
 MODIFICATIONS = {
     "durability": {
         "log_is_short": add_to_field("final", "next_sequences", 0, amount=-1),
@@ -59,7 +66,7 @@ MODIFICATIONS = {
         "conflict_is_acknowledged": add_event(
             make_batch(20, 1, 100_000, 200_000, 1, duplicate=True)),
         "retired_feed_accepts": move_event("added_feed_append", 7),
-        "voided_batch_is_appended": set_fields("second_append", voided=True, pipeline_size=2),
+        "voided_batch_is_appended": set_fields("second_append", voided=True),
         "gap_is_acknowledged": add_event(make_batch(20, 1, 300_001, 5, 1)),
         "overlap_is_acknowledged": add_event(make_batch(20, 1, 5, 299_995, 1, duplicate=True)),
         "duplicate_is_refused": add_event(
@@ -113,6 +120,7 @@ MODIFICATIONS = {
         "now_is_stale": move_event("lagging_now", 15.6),
         "open_is_stale": move_event("lagging_open", 20.6),
         "revocation_is_late": set_fields("revoked", status=403),
+        "revocation_is_late_after_a_fault": use_revoked_credential(38.1),
     },
     "listings": {
         "window_is_not_listed": set_fields("window_list", "parameters", limit=2),
@@ -165,6 +173,10 @@ def test_correct_history_has_no_violations(named_events):
 
 def test_concurrent_answers_may_have_either_order(named_events):
     assert not find_violated_promises(named_events, move_event("lagging_now", 12.4))
+
+
+def test_credentials_may_be_stale_for_three_seconds_after_a_fault(named_events):
+    assert not find_violated_promises(named_events, use_revoked_credential(37.9))
 
 
 @pytest.mark.parametrize(
