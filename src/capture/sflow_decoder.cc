@@ -76,16 +76,21 @@ void SflowDecoder::decode_datagram(ByteSpan datagram, std::vector<PacketHeader>&
     ++statistics_.ignored_packet_count;
     return;
   }
-  if (!record_datagram(datagram)) {
+  const std::string_view agent_id =
+      as_string_view(reader.read_bytes(kAddressBytes[address_type] + kWordBytes));
+  const std::uint32_t sequence = reader.read_u32();
+  reader.skip_bytes(kWordBytes);  // Uptime.
+  const auto agent = reader.is_overrun() ? agents_.end() : agents_.find(agent_id);
+  if (!record_datagram(datagram,
+                       agent == agents_.end() || sequence <= agent->second.max_sequence)) {
     ++statistics_.duplicate_datagram_count;
     return;
   }
   ++statistics_.datagram_count;
-  const ByteSpan agent = reader.read_bytes(kAddressBytes[address_type] + kWordBytes);
-  const std::uint32_t sequence = reader.read_u32();
-  reader.skip_bytes(kWordBytes);  // Uptime.
-  if (!reader.is_overrun()) {
-    track_sequence(as_string_view(agent), sequence);
+  if (agent != agents_.end()) {
+    track_sequence(agent->second, sequence);
+  } else if (!reader.is_overrun() && agents_.size() < kMaxTrackedAgentCount) {
+    agents_.emplace(agent_id, Agent{sequence, sequence});
   }
   const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
     return (format != kFlowSample && format != kExpandedFlowSample) ||
@@ -98,8 +103,23 @@ void SflowDecoder::decode_datagram(ByteSpan datagram, std::vector<PacketHeader>&
 
 // UDP can deliver a datagram twice, and a capture on several interfaces records it once on each. An
 // agent never sends equal ones, because each has a sequence number and an uptime.
-bool SflowDecoder::record_datagram(ByteSpan datagram) {
+bool SflowDecoder::record_datagram(ByteSpan datagram, bool may_repeat) {
   const std::size_t hash = XXH3_64bits(datagram.data(), datagram.size());
+  // The set costs three cache misses per datagram, which datagrams in sequence order avoid.
+  if (!may_repeat) {
+    deferred_hashes_.push(hash);
+    if (deferred_hashes_.size() > kRecentDatagramCount) {
+      deferred_hashes_.pop();
+    }
+    return true;
+  }
+  for (; !deferred_hashes_.empty(); deferred_hashes_.pop()) {
+    insert_hash(deferred_hashes_.front());
+  }
+  return insert_hash(hash);
+}
+
+bool SflowDecoder::insert_hash(std::size_t hash) {
   if (!recent_hashes_.insert(hash).second) {
     return false;
   }
@@ -134,15 +154,9 @@ bool SflowDecoder::decode_flow_sample(ByteSpan bytes, bool is_expanded,
   return is_well_formed;
 }
 
-void SflowDecoder::track_sequence(std::string_view agent, std::uint32_t sequence) {
-  const auto entry = last_sequences_.find(agent);
-  if (entry == last_sequences_.end()) {
-    if (last_sequences_.size() < kMaxTrackedAgentCount) {
-      last_sequences_.emplace(agent, sequence);
-    }
-    return;
-  }
-  const auto distance = static_cast<std::int32_t>(sequence - entry->second);
+void SflowDecoder::track_sequence(Agent& agent, std::uint32_t sequence) {
+  agent.max_sequence = std::max(agent.max_sequence, sequence);
+  const auto distance = static_cast<std::int32_t>(sequence - agent.last_sequence);
   if (distance <= 0 && distance >= -kMaxReorderDistance) {
     ++statistics_.late_datagram_count;
     return;
@@ -151,7 +165,7 @@ void SflowDecoder::track_sequence(std::string_view agent, std::uint32_t sequence
     ++statistics_.sequence_gap_count;
     statistics_.missing_datagram_count += static_cast<std::uint64_t>(distance - 1);
   }
-  entry->second = sequence;
+  agent.last_sequence = sequence;
 }
 
 }  // namespace trafmat

@@ -102,6 +102,15 @@ TEST(SflowTest, DuplicateDatagramInACaptureCountsOnce) {
   EXPECT_EQ(get_sflow_statistics(input).duplicate_datagram_count, 10'000U);
 }
 
+TEST(SflowTest, ReplayThatResemblesARestartCountsOnce) {
+  std::vector<std::string> datagrams;
+  for (const std::uint32_t sequence : {500, 501, 502, 1, 2, 502, 2, 503, 503}) {
+    datagrams.push_back(
+        make_sflow_datagram(1, sequence, {make_sflow_flow_sample(1, {make_record(7)})}));
+  }
+  EXPECT_EQ(decode_datagrams(datagrams).headers.size(), 6U);
+}
+
 // Sends `datagram_count` datagrams to a new loopback listener before it reads any.
 DecodedInput receive_datagrams(std::uint32_t datagram_count, std::vector<std::uint32_t> senders) {
   const PortRange ports = reserve_port_range(1).value();
