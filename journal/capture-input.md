@@ -67,7 +67,31 @@ average (three runs, ns per packet):
 20 million such packets per second would be 14 GB/s on one core.
 
 A capture with 16 random bytes per packet took about 200 ns per packet in ISA-L and 124 in libdeflate
-(one run each, busy machine). libdeflate cannot stream, and would miss the goal too. `collect`
-decompresses twice, because it sends nothing before the checksum is verified.
+(one run each, busy machine). libdeflate cannot stream, and would miss the goal too.
 
 Parsing one file on several threads was not tried: it would not reduce the CPU time.
+
+## One gzip pass, and no set lookup for ordered sFlow
+
+`collect` sends nothing before the checksum is verified, so it decompressed a file twice. Decompression
+was 51 to 81% of a profile of one pass. It now keeps the headers of the first pass, 9 bytes per packet.
+
+The duplicate set was the largest function of an sFlow profile. A datagram whose sequence number exceeds
+all earlier ones of its agent cannot be a copy, so its hash is only queued until a lookup is needed. An
+agent that restarts is back on the slow path until it passes its old maximum. A table indexed by
+sequence number was not built: agents would evict each other's entries, and a copy would count twice.
+
+CPU ns per packet of `collect`, start included: median and range of five alternating runs at a load
+average near 90. The last three inputs are public captures, concatenated 20 to 200 times.
+
+| Input | Million packets | Before | After |
+|---|---|---|---|
+| sFlow | 4.2 | 193 (178 to 205) | 148 (132 to 149) |
+| pcap, 64 bytes (unchanged code) | 4.2 | 62 (49 to 74) | 52 (48 to 66) |
+| The same with gzip | 4.2 | 326 (265 to 363) | 164 (164 to 237) |
+| `ethernet-single-link.pcap.gz` | 1.7 | 262 (253 to 294) | 166 (153 to 176) |
+| `ethernet-mixed.pcap`, 620 bytes (unchanged code) | 0.9 | 158 (136 to 237) | 166 (124 to 221) |
+| The same with gzip | 0.5 | 3,915 (3,699 to 5,297) | 2,147 (1,854 to 2,777) |
+
+The unchanged rows show the noise, about 15%. Real payloads compress badly and cost ten times more to
+decompress than the benchmark's mostly zero packets.

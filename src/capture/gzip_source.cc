@@ -110,7 +110,9 @@ class GzipSource final : public ByteSource {
   }
 
   [[nodiscard]] InputStatistics get_statistics() const override {
-    return compressed_.get_statistics();
+    InputStatistics statistics = compressed_.get_statistics();
+    statistics.is_compressed = true;
+    return statistics;
   }
 
  private:

@@ -25,6 +25,7 @@ struct SflowStatistics {
 };
 
 struct InputStatistics {
+  bool is_compressed = false;
   bool is_truncated = false;  // The input ended within a record.
   // Packets that the kernel or the interface discarded. Set for live inputs only.
   std::optional<std::uint64_t> kernel_drop_count;

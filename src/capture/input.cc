@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
+#include "capture/header_cache.h"
 #include "capture/interface_source.h"
 #include "capture/sflow_listener.h"
 #include "common/process.h"
@@ -14,6 +16,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::string_view kUdpScheme = "udp://";
+constexpr std::uint64_t kMaxCachedHeaderBytes = std::uint64_t{512} << 20;
 
 Error prefix_error(const std::string& name, const Error& error) {
   return make_error(error.code, "{}: {}", name, error.message);
@@ -69,16 +72,34 @@ Result<std::unique_ptr<ByteSource>> open_byte_source(const std::string& name,
   return make_descriptor_source(std::move(descriptor), stop);
 }
 
-// Reads a regular file to its end, and restores the offset of standard input.
-Status verify_file_checksums(const Input& input, const StopFlag& stop) {
+// Opens a regular file, after reading it to its end if it has checksums. Decompression costs far
+// more than parsing, so the headers of that pass are kept if they fit in memory.
+Result<std::unique_ptr<HeaderSource>> open_verified_file(const Input& input, const StopFlag& stop) {
   const bool is_standard_input = input.name == "-";
   const off_t initial_offset = is_standard_input ? lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
-  TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));
-  TRAFMAT_TRY(verify_stream_checksums(std::move(bytes), input.format, input.name));
-  if (is_standard_input && lseek(STDIN_FILENO, initial_offset, SEEK_SET) < 0) {
-    return make_system_error(errno, "lseek");
+  const auto open_bytes = [&]() -> Result<std::unique_ptr<ByteSource>> {
+    if (is_standard_input && lseek(STDIN_FILENO, initial_offset, SEEK_SET) < 0) {
+      return make_system_error(errno, "lseek");
+    }
+    return open_byte_source(input.name, stop);
+  };
+  TRAFMAT_ASSIGN(auto bytes, open_bytes());
+  TRAFMAT_ASSIGN(auto source, open_stream_source(std::move(bytes), input.format, input.name));
+  if (!source->get_statistics().is_compressed) {
+    return source;
   }
-  return {};
+  Result<std::unique_ptr<HeaderSource>> cache =
+      cache_headers(*source, std::min(kMaxCachedHeaderBytes, get_physical_memory_bytes() / 16));
+  if (cache.ok() && *cache != nullptr) {
+    return cache;
+  }
+  if (!cache.ok()) {
+    // If the checksums hold, the packets before a malformed record count.
+    TRAFMAT_ASSIGN(bytes, open_bytes());
+    TRAFMAT_TRY(verify_stream_checksums(std::move(bytes), input.format, input.name));
+  }
+  TRAFMAT_ASSIGN(bytes, open_bytes());
+  return open_stream_source(std::move(bytes), input.format, input.name);
 }
 
 Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, const StopFlag& stop,
@@ -89,10 +110,11 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
   if (input.kind == InputKind::kUdpSocket) {
     return open_sflow_listener(input.name.substr(kUdpScheme.size()), input.sflow_senders, stop);
   }
-  std::optional<MemberBuffering> buffering;
   if (order == ChecksumOrder::kBeforeHeaders && input.is_regular_file()) {
-    TRAFMAT_TRY(verify_file_checksums(input, stop));
-  } else if (order == ChecksumOrder::kBeforeHeaders) {
+    return open_verified_file(input, stop);
+  }
+  std::optional<MemberBuffering> buffering;
+  if (order == ChecksumOrder::kBeforeHeaders) {
     buffering = {.max_bytes = get_physical_memory_bytes() / 4};
   }
   TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));

@@ -20,7 +20,7 @@ enum class InputKind : std::uint8_t {
 // When the checksum of a gzip member is verified, relative to the headers that it covers.
 enum class ChecksumOrder : std::uint8_t {
   kAfterHeaders,   // For a caller that discards all headers after an error.
-  kBeforeHeaders,  // Decompresses twice, and buffers each member of a pipe in memory.
+  kBeforeHeaders,  // Reads a file ahead, and buffers each member of a pipe in memory.
 };
 
 // An input as a user names it.
