@@ -61,5 +61,9 @@ With those aliases several files can share one, such as `a.hdr.gz` and its rotat
 The leader used to return only the newest match, which would hide the right one. It now returns up to 64
 per alias, and the collector resumes at the last that the file confirms.
 
+The first version did that for every file, and a review showed it losing packets: a new capture under a
+reused path was resumed if its headers began like any of the 64. Now every alias includes the timestamp,
+and an uncompressed `.hdr` file gets only the newest match.
+
 Checkpoints list 16 inputs and link to the previous list, so an append never reads the log and the
 number of files is unlimited. Opening a file reads one record per 16 earlier files, once per epoch.

@@ -21,13 +21,15 @@ struct FeedWriterConfig {
   // Identify an input that can be read again, so that a later writer with any of the same aliases
   // can resume it. Empty for a stream.
   std::vector<std::uint64_t> input_aliases;
+  // Whether to get the cursors of several inputs per alias, not only that of the newest.
+  bool includes_replaced_inputs = false;
   // The limit on headers that are submitted but not acknowledged. An empty buffer accepts any
   // batch.
   std::uint64_t max_buffered_headers = std::uint64_t{1} << 24;
   // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
   // number suffices after half of max_batch_delay, or a quarter if no frame is outstanding.
   int frame_level = 21;
-  // How long a batch waits for others to fill its frame.
+  // How long a batch waits for others to fill its frame. After a pause of this length, 5 ms.
   Duration max_batch_delay = std::chrono::milliseconds(250);
   // The writer fails after retrying for this long without an acknowledgement.
   Duration retry_timeout = Duration::max();
@@ -42,7 +44,7 @@ struct FeedWriterStatus {
   // Where the feed ended when the writer was opened.
   std::uint64_t first_sequence = 0;
   std::uint64_t first_valid_offset = 0;
-  // The last committed cursor of each earlier input that shares an alias, newest first.
+  // The last committed cursors of earlier inputs that share an alias, newest first.
   std::vector<std::string> input_cursors;
   // Cursors reach the log, so a content digest in one must be keyed with this secret.
   std::string cursor_key;

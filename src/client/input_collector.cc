@@ -28,8 +28,10 @@ Status InputCollector::collect_input(FeedWriterConfig config, std::string token)
   // Only a stream cannot be checked without waiting for its data.
   if (input_.kind == InputKind::kFile) {
     TRAFMAT_TRY(fetch_headers());
-    TRAFMAT_ASSIGN(config.input_aliases,
-                   compute_input_aliases(input_, source_->get_statistics().first_timestamp));
+    const InputStatistics statistics = source_->get_statistics();
+    TRAFMAT_ASSIGN(config.input_aliases, compute_input_aliases(input_, statistics.first_timestamp));
+    // Only these can be an earlier file of a reused alias. Another would match it by chance.
+    config.includes_replaced_inputs = statistics.is_compressed || statistics.first_timestamp != 0;
   } else if (input_.is_live()) {
     TRAFMAT_TRY(open_source());
   }
@@ -55,6 +57,7 @@ CollectionStatus InputCollector::get_status() const {
 
 Status InputCollector::open_source() {
   pending_headers_ = {};
+  source_.reset();
   TRAFMAT_ASSIGN(source_, input_.open_source(stop_, ChecksumOrder::kBeforeHeaders));
   return {};
 }

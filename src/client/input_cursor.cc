@@ -34,7 +34,9 @@ Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input,
   if (path.extension() == ".gz") {
     path.replace_extension();
   }
-  const auto hash_text = [&](const std::string& text) {
+  const std::string timestamp = first_timestamp == 0 ? "" : fmt::format("{}@", first_timestamp);
+  const auto hash_text = [&](const std::string& name) {
+    const std::string text = timestamp + name;
     return XXH3_64bits_withSeed(text.data(), text.size(), static_cast<XXH64_hash_t>(input.format));
   };
   // File systems give a deleted file's inode number to the next new file.
@@ -45,7 +47,7 @@ Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input,
                   birth_time.tv_sec, birth_time.tv_nsec);
   std::vector<std::uint64_t> aliases{hash_text(path), hash_text(inode)};
   if (first_timestamp != 0) {
-    aliases.push_back(hash_text(std::to_string(first_timestamp)));
+    aliases.push_back(hash_text("*"));
   }
   return aliases;
 }

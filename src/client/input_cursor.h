@@ -14,9 +14,9 @@ struct XXH3_state_s;
 
 namespace trafmat {
 
-// Returns hashes of a regular file's format with its canonical path less any ".gz", with its inode
-// and, unless it is 0, with `first_timestamp` (see InputStatistics). A shared alias makes two
-// inputs candidates for being the same; their cursors decide.
+// Returns hashes of a regular file's format and `first_timestamp` (see InputStatistics): with its
+// canonical path less any ".gz", with its inode and, unless the timestamp is 0, by themselves. A
+// shared alias makes two inputs candidates for being the same; their cursors decide.
 Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input,
                                                          std::uint64_t first_timestamp);
 

@@ -14,6 +14,8 @@ namespace {
 
 // Without a key, each batch is one RPC attachment.
 constexpr std::size_t kMaxGroupBatchCount = std::min(kMaxFrameBatchCount, kMaxRpcAttachmentCount);
+// After a pause, a burst of batches has this long to share a frame.
+constexpr Duration kMinBatchDelay = std::chrono::milliseconds(5);
 
 // Buffers batches, groups them and accounts for their acknowledgements. The tasks that it starts
 // keep it alive.
@@ -55,13 +57,16 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
     const bool is_full =
         std::exchange(is_close_requested_, false) || is_open_group_full(valid_count);
     const std::uint64_t index = open_group_.index;
+    const bool was_idle = status_.buffered_header_count == header_count &&
+                          open_time_ >= close_time_ + config_.max_batch_delay;
+    const Duration delay = was_idle ? kMinBatchDelay : config_.max_batch_delay;
     lock.unlock();
 
     if (is_full) {
       close_group(index);
     } else if (is_new) {
-      spawn_task(executor_, [self = shared_from_this(), index] {
-        return self->close_group_after_delay(index);
+      spawn_task(executor_, [self = shared_from_this(), index, delay] {
+        return self->close_group_after_delay(index, delay);
       });
     }
     return {};
@@ -150,8 +155,8 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
     }
   }
 
-  Task<> close_group_after_delay(std::uint64_t index) {
-    co_await sleep_for(config_.max_batch_delay);
+  Task<> close_group_after_delay(std::uint64_t index, Duration delay) {
+    co_await sleep_for(delay);
     co_await sender_->wait_for_window(index);
     close_group(index);
   }
@@ -167,6 +172,7 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
       return;
     }
     BatchGroup group = std::exchange(open_group_, {index + 1, open_group_.end, open_group_.end});
+    close_time_ = Clock::now();
     lock.unlock();
     spawn_task(executor_, [self = shared_from_this(), group = std::move(group)]() mutable {
       return self->send_group(std::move(group));
@@ -232,10 +238,11 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
   std::unique_ptr<FrameSender> sender_;
   TimePoint acknowledgement_time_;
 
-  mutable std::mutex mutex_;  // Guards the next five members.
+  mutable std::mutex mutex_;  // Guards the next six members.
   FeedWriterStatus status_;
   BatchGroup open_group_;
-  TimePoint open_time_;         // When open_group_ got its first batch.
+  TimePoint open_time_;                      // When open_group_ got its first batch.
+  TimePoint close_time_ = TimePoint::min();  // Of the previous group.
   bool is_submitting_ = false;  // The submitter is adding to open_group_ without the lock.
   bool is_close_requested_ = false;
   Notifier status_changed_;
@@ -266,6 +273,7 @@ Task<RpcResult<wire::OpenSessionResponse>> open_session(LeaderChannel& channel,
   wire::OpenSessionRequest request;
   request.set_feed(config.feed);
   request.mutable_input_aliases()->Assign(config.input_aliases.begin(), config.input_aliases.end());
+  request.set_includes_replaced_inputs(config.includes_replaced_inputs);
   if (builder != nullptr) {
     request.set_key_fingerprint(builder->get_key_fingerprint());
   }

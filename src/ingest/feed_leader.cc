@@ -26,7 +26,8 @@ wire::BatchDecision make_decision(FeedPosition end) {
 // Collects the cursors of the newest inputs that have each alias of a request.
 class CursorSearch {
  public:
-  explicit CursorSearch(const wire::OpenSessionRequest& request) {
+  explicit CursorSearch(const wire::OpenSessionRequest& request)
+      : max_match_count_(request.includes_replaced_inputs() ? kMaxCursorsPerAlias : 1) {
     for (const std::uint64_t alias : request.input_aliases()) {
       match_counts_[alias] = 0;
     }
@@ -38,7 +39,7 @@ class CursorSearch {
       bool is_selected = false;
       for (const std::uint64_t alias : checkpoint.inputs(index).aliases()) {
         const auto count = match_counts_.find(alias);
-        is_selected |= count != match_counts_.end() && ++count->second <= kMaxCursorsPerAlias;
+        is_selected |= count != match_counts_.end() && ++count->second <= max_match_count_;
       }
       if (is_selected) {
         cursors_.push_back(checkpoint.inputs(index).cursor());
@@ -49,6 +50,7 @@ class CursorSearch {
   [[nodiscard]] const std::vector<std::string>& get_cursors() const { return cursors_; }
 
  private:
+  std::size_t max_match_count_;
   std::map<std::uint64_t, std::size_t> match_counts_;  // By alias.
   std::vector<std::string> cursors_;
 };

@@ -57,6 +57,12 @@ TEST_F(FeedWriterTest, OneHeaderBatchesAreAcknowledgedWithoutFlush) {
   expect_log_contents(20'000);
 }
 
+TEST_F(FeedWriterTest, BatchOfAnIdleFeedDoesNotWaitForOthers) {
+  const auto writer = open_writer(&key, {.max_batch_delay = std::chrono::hours(1)}).value();
+  ASSERT_OK(submit_range(*writer, {0, 1}));
+  EXPECT_TRUE(wait_until([&] { return writer->get_status().acknowledged_header_count == 1; }));
+}
+
 TEST_F(FeedWriterTest, NewWriterFencesTheOldOne) {
   const auto old_writer = open_writer(&key).value();
   ASSERT_OK(submit_range(*old_writer, {0, 100}));

@@ -67,6 +67,11 @@ def run_collect(cluster, *arguments, feed=0, **options):
                        "--format", "json", *arguments, **options)
 
 
+def make_pcap_file(seconds):
+    """Returns a capture of one IPv4 packet whose timestamp is `seconds`."""
+    return struct.pack("<IHH8IB19x", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101, seconds, 0, 20, 20, 0x45)
+
+
 def write_headers(collector, headers):
     collector.stdin.write(headers.tobytes())
     collector.stdin.flush()
@@ -210,11 +215,26 @@ def test_capture_is_recognized_under_any_name(reference_captures, start_cluster,
 
 def test_equal_packets_captured_at_another_time_are_appended(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
-    for seconds in (1, 2):
-        path = tmp_path / f"{seconds}.pcap"
-        path.write_bytes(struct.pack("<IHH8IB19x", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101,
-                                     seconds, 0, 20, 20, 0x45))
+    for seconds, name in enumerate(["a.pcap", "b.pcap", "a.pcap"], 1):
+        path = tmp_path / name
+        path.write_bytes(make_pcap_file(seconds))
         assert json.loads(run_collect(cluster, path).stdout)["total_packets"] == 1
+
+
+def test_rotated_hdr_file_may_equal_an_older_one(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    path = tmp_path / "a.hdr"
+    for index, seed in enumerate([1, 2, 1]):
+        make_headers(seed, 5).tofile(path)
+        assert json.loads(run_collect(cluster, path).stdout)["total_packets"] == 5
+        path.rename(tmp_path / f"{index}.hdr")
+
+
+def test_packets_before_a_corrupt_record_of_a_gzip_file_are_sent(start_cluster, tmp_path):
+    path = tmp_path / "a.pcap.gz"
+    path.write_bytes(gzip.compress(make_pcap_file(1) + b"\xff" * 16))
+    errors = run_collect(start_cluster(node_count=1), path, check=False).stderr
+    assert "corrupt pcap record" in errors and "1 headers were acknowledged" in errors
 
 
 def test_corrupt_gzip_file_sends_nothing(start_cluster, tmp_path):
