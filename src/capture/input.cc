@@ -88,8 +88,8 @@ Result<std::unique_ptr<HeaderSource>> open_verified_file(const Input& input, con
   if (!source->get_statistics().is_compressed) {
     return source;
   }
-  Result<std::unique_ptr<HeaderSource>> cache =
-      cache_headers(*source, std::min(kMaxCachedHeaderBytes, get_physical_memory_bytes() / 16));
+  Result<std::unique_ptr<HeaderSource>> cache = cache_headers(
+      *source, std::min(kMaxCachedHeaderBytes, get_physical_memory_bytes() / 16), stop);
   if (cache.ok() && *cache != nullptr) {
     return cache;
   }
