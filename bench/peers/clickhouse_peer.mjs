@@ -1,11 +1,13 @@
-// Usage: node clickhouse_peer.mjs MAX_LEVEL FEED_FILE...
+// Usage: node clickhouse_peer.mjs LEVEL OUTPUT_FILE INPUT_FILE...
 //
-// Summarizes every merged window of levels 17 to MAX_LEVEL with embedded ClickHouse on one thread.
-// Prints one JSON array per window in sealing order, then the CPU seconds without loading.
+// Summarizes merged windows with embedded ClickHouse on one thread. compare.py describes the
+// arguments and the output.
 import { Session } from "chdb";
 
 const MIN_LEVEL = 17;
-const maxLevel = Number(process.argv[2]);
+const MAX_LEVEL = 27;
+const outputLevel = Number(process.argv[2]);
+const [outputPath, ...inputPaths] = process.argv.slice(3);
 const session = new Session();
 
 function loadPackets(paths) {
@@ -18,7 +20,7 @@ function loadPackets(paths) {
       { path },
     );
   }
-  for (let index = 0; index < 2 ** (maxLevel - MIN_LEVEL); ++index) {
+  for (let index = 0; index < 2 ** (outputLevel - MIN_LEVEL); ++index) {
     session.query(`CREATE TABLE packets_${index} ENGINE = Memory AS SELECT link FROM packets WHERE window = ${index}`);
   }
   session.query("DROP TABLE packets SYNC");
@@ -35,18 +37,10 @@ function queryTopValues(table, address) {
   ).map((negated) => -negated);
 }
 
-// Returns the name of the table that holds the window's links.
-function summarizeWindows(level, index) {
-  const table = `links_${level}_${index}`;
-  let select = `SELECT link, count() AS packet_count FROM packets_${index}`;
-  let halves = [];
-  if (level > MIN_LEVEL) {
-    halves = [0, 1].map((half) => summarizeWindows(level - 1, 2 * index + half));
-    select = `SELECT link, sum(packet_count) AS packet_count
-              FROM (SELECT * FROM ${halves[0]} UNION ALL SELECT * FROM ${halves[1]})`;
-  }
+// The next three functions return the name of the table that holds the window's links.
+
+function summarizeLinks(table, select) {
   session.query(`CREATE TABLE ${table} ENGINE = Memory AS ${select} GROUP BY link`);
-  halves.forEach((half) => session.query(`DROP TABLE ${half} SYNC`));
   const summary = [
     ...queryNumbers(`SELECT count(), max(packet_count) FROM ${table}`),
     ...queryTopValues(table, "toUInt32(link)"),
@@ -56,10 +50,42 @@ function summarizeWindows(level, index) {
   return table;
 }
 
+function summarizeHalves(table, halves) {
+  summarizeLinks(
+    table,
+    `SELECT link, sum(packet_count) AS packet_count
+     FROM (SELECT * FROM ${halves[0]} UNION ALL SELECT * FROM ${halves[1]})`,
+  );
+  halves.forEach((half) => session.query(`DROP TABLE ${half} SYNC`));
+  return table;
+}
+
+function summarizeWindows(level, index) {
+  const table = `links_${level}_${index}`;
+  return level === MIN_LEVEL
+    ? summarizeLinks(table, `SELECT link, count() AS packet_count FROM packets_${index}`)
+    : summarizeHalves(table, [0, 1].map((half) => summarizeWindows(level - 1, 2 * index + half)));
+}
+
+// Returns the function to measure.
+function loadInputs() {
+  if (inputPaths[0].endsWith(".hdr")) {
+    loadPackets(inputPaths);
+    return () => summarizeWindows(outputLevel, 0);
+  }
+  inputPaths.forEach((path, half) =>
+    session.queryBind(`CREATE TABLE half_${half} ENGINE = Memory AS SELECT * FROM file({path:String}, Native)`, { path }),
+  );
+  return () => summarizeHalves("links", ["half_0", "half_1"]);
+}
+
 session.query("SET max_threads = 1, max_insert_threads = 1");
-loadPackets(process.argv.slice(3));
+const summarize = loadInputs();
 const start = process.cpuUsage();
-summarizeWindows(maxLevel, 0);
+const table = summarize();
 const usage = process.cpuUsage(start);
-console.log((usage.user + usage.system) / 1e6);
+console.log(JSON.stringify([usage.user / 1e6, usage.system / 1e6]));
+if (outputLevel < MAX_LEVEL) {
+  session.queryBind(`INSERT INTO FUNCTION file({path:String}, Native) SELECT * FROM ${table}`, { path: outputPath });
+}
 session.cleanup();

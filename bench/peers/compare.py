@@ -2,6 +2,11 @@
 """Times trafmat, SuiteSparse:GraphBLAS and ClickHouse on the same traffic.
 
 Options that this script does not know are passed to `trafmat bench reference`.
+
+A peer is run as `PEER LEVEL OUTPUT_FILE INPUT_FILE...` for one merged window of LEVEL. From one
+.hdr file per feed, it summarizes that window and all smaller ones in it. From the output files of
+the window's two halves, it summarizes only the window. It prints one JSON array per window in
+sealing order, then its user and system seconds without reading and writing files.
 """
 
 import argparse
@@ -13,12 +18,22 @@ import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 PEER_DIRECTORY = Path(__file__).resolve().parent
 ROOT = PEER_DIRECTORY.parent.parent
 TRAFMAT = ROOT / "build" / "trafmat"
 FEED_COUNT = 16
+BASE_LEVEL = 23  # The largest window that one process builds from packets.
+PROCESS_COUNT = max(len(os.sched_getaffinity(0)) // 2, 1)  # Peers need not share physical cores.
 RANKINGS = ["top_sources", "top_fan_out", "top_destinations", "top_fan_in"]
+
+
+class Cost(NamedTuple):
+    """CPU nanoseconds per packet."""
+
+    user: float
+    system: float
 
 
 def run_command(*arguments: object) -> bytes:
@@ -45,13 +60,20 @@ def build_peers(directory: Path, graphblas_prefix: Path) -> dict[str, list[objec
     }
 
 
-def generate_feeds(directory: Path, seed: int, level: int) -> list[Path]:
-    paths = [directory / f"feed-{feed}.hdr" for feed in range(FEED_COUNT)]
-    for feed, path in enumerate(paths):
-        path.write_bytes(
-            run_command(TRAFMAT, "generate", "--seed", seed, "--feed", feed, "--packets", 2**level)
-        )
-    return paths
+def generate_windows(directory: Path, seed: int, max_level: int) -> list[list[Path]]:
+    """Returns the feeds' files for each window of BASE_LEVEL."""
+    size = 2 ** min(max_level, BASE_LEVEL)
+
+    def generate_window(index: int) -> list[Path]:
+        paths = [directory / f"window-{index}-feed-{feed}.hdr" for feed in range(FEED_COUNT)]
+        for feed, path in enumerate(paths):
+            with path.open("wb") as file:
+                subprocess.check_call([TRAFMAT, "generate", f"--seed={seed}", f"--feed={feed}",
+                                       f"--skip={index * size}", f"--packets={size}"], stdout=file)
+        return paths
+
+    with ThreadPoolExecutor(PROCESS_COUNT) as pool:
+        return list(pool.map(generate_window, range(2**max_level // size)))
 
 
 def summarize_with_trafmat(paths: list[Path]) -> list[int]:
@@ -61,28 +83,50 @@ def summarize_with_trafmat(paths: list[Path]) -> list[int]:
     return [answer["unique_links"], answer["max_link_packets"], *top_values]
 
 
-def measure_peers(
-    peers: dict[str, list[object]], paths: list[Path], level: int
-) -> dict[str, float]:
-    """Returns each peer's ns of CPU per packet. Exits if any answer differs."""
-    whole_summary = summarize_with_trafmat(paths)
-    expected_summaries = None
+def measure_peer(
+    command: list[object], inputs: list[list[Path]], max_level: int
+) -> tuple[list[list[int]], dict[int, Cost]]:
+    """Returns the summaries of all windows, and the cost of all levels up to each level."""
+    summaries = []
     costs = {}
-    with ThreadPoolExecutor() as pool:
-        outputs = pool.map(lambda command: run_command(*command, level, *paths), peers.values())
-    for name, output in zip(peers, outputs):
-        *summaries, cpu_seconds = map(json.loads, output.split())
+    cost = Cost(0, 0)
+    scale = 1e9 / (FEED_COUNT << max_level)
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(PROCESS_COUNT) as pool:
+        outputs = [Path(name) / str(index) for index in range(len(inputs))]
+        for level in range(min(max_level, BASE_LEVEL), max_level + 1):
+            runs = [pool.submit(run_command, *command, level, output, *paths)
+                    for output, paths in zip(outputs, inputs)]
+            for run in runs:
+                *new_summaries, (user, system) = map(json.loads, run.result().split())
+                summaries += new_summaries
+                costs[level] = cost = Cost(cost.user + scale * user, cost.system + scale * system)
+            inputs = [outputs[index:index + 2] for index in range(0, len(outputs), 2)]
+            outputs = outputs[::2]  # A window replaces its first half.
+    return summaries, costs
+
+
+def measure_peers(
+    peers: dict[str, list[object]], windows: list[list[Path]], max_level: int
+) -> dict[str, float]:
+    """Returns labelled CPU nanoseconds per packet. Exits if any answer differs."""
+    whole_summary = summarize_with_trafmat([path for paths in windows for path in paths])
+    expected_summaries = None
+    rows = {}
+    for name, command in peers.items():
+        summaries, costs = measure_peer(command, windows, max_level)
         expected_summaries = expected_summaries or [*summaries[:-1], whole_summary]
         if summaries != expected_summaries:
             sys.exit(f"the answers of peer={name} differ")
-        costs[name] = 1e9 * cpu_seconds / (len(paths) << level)
-    return costs
+        for level in (min(costs), max_level):
+            rows[f"{name}, levels 17-{level}"] = sum(costs[level])
+        rows[f"{name}, levels 17-{max_level}, user time only"] = costs[max_level].user
+    return rows
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument(
-        "--level", type=int, choices=range(17, 28), default=23, help="the peers' largest window"
+        "--level", type=int, choices=range(17, 28), default=27, help="the peers' largest window"
     )
     parser.add_argument(
         "--graphblas-prefix", type=Path, default=Path("/usr"), help="a GraphBLAS installation"
@@ -92,7 +136,8 @@ def main() -> None:
     run_command("make", "-C", ROOT, "build")
     with tempfile.TemporaryDirectory() as name:
         peers = build_peers(Path(name), options.graphblas_prefix)
-        costs = measure_peers(peers, generate_feeds(Path(name), seed, options.level), options.level)
+        windows = generate_windows(Path(name), seed, options.level)
+        costs = measure_peers(peers, windows, options.level)
     report = json.loads(
         run_command(
             TRAFMAT, "bench", "reference", "--seed", seed, "--format", "json", *bench_arguments
@@ -102,7 +147,7 @@ def main() -> None:
     print(f"seed={seed}; answers are equal; trafmat run: valid={report['valid']}")
     print(f"deviations from reference: {report['scenario']['deviations'] or 'none'}")
     for program, cost in costs.items():
-        print(f"{program:<12}{cost:8.1f} ns per packet{cost / costs['trafmat']:7.1f}x")
+        print(f"{program:<42}{cost:8.1f} ns per packet{cost / costs['trafmat']:7.1f}x")
 
 
 if __name__ == "__main__":

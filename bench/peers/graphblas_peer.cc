@@ -1,14 +1,16 @@
-// Usage: graphblas_peer MAX_LEVEL FEED_FILE...
+// Usage: graphblas_peer LEVEL OUTPUT_FILE INPUT_FILE...
 //
-// Summarizes every merged window of levels 17 to MAX_LEVEL with SuiteSparse:GraphBLAS on one
-// thread. Prints one JSON array per window in sealing order, then the CPU seconds without loading.
+// Summarizes merged windows with SuiteSparse:GraphBLAS on one thread. compare.py describes the
+// arguments and the output.
 extern "C" {
 #include <GraphBLAS.h>
 }
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <cstdint>
-#include <ctime>
+#include <cstdlib>
 #include <fstream>
 #include <iostream>
 #include <map>
@@ -17,6 +19,7 @@ extern "C" {
 #include <span>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/cut.h"
@@ -131,6 +134,11 @@ void print_summary(const Window& window) {
   std::cout << "]\n";
 }
 
+Window add_windows(const Window& first, const Window& second) {
+  return {add_matrices(first.matrix, second.matrix),
+          add_matrices(first.transpose, second.transpose)};
+}
+
 Window summarize_windows(std::span<const std::vector<PacketHeader>> feeds, int level,
                          std::uint64_t index) {
   Window window;
@@ -140,33 +148,92 @@ Window summarize_windows(std::span<const std::vector<PacketHeader>> feeds, int l
         GrB_transpose(window.transpose.get(), nullptr, nullptr, window.matrix.get(), nullptr));
   } else {
     const Window first = summarize_windows(feeds, level - 1, 2 * index);
-    const Window second = summarize_windows(feeds, level - 1, (2 * index) + 1);
-    window = {add_matrices(first.matrix, second.matrix),
-              add_matrices(first.transpose, second.transpose)};
+    window = add_windows(first, summarize_windows(feeds, level - 1, (2 * index) + 1));
   }
   print_summary(window);
   return window;
 }
 
-void run_peer(int max_level, std::span<char*> paths) {
+void write_window(const Window& window, const char* path) {
+  std::ofstream file(path, std::ios::binary);
+  file.exceptions(std::ios::failbit | std::ios::badbit);
+  GrB_Descriptor descriptor = nullptr;
+  check_info(GrB_Descriptor_new(&descriptor));
+  check_info(GxB_Desc_set(descriptor, GxB_COMPRESSION, GxB_COMPRESSION_LZ4));
+  for (GrB_Matrix matrix : {window.matrix.get(), window.transpose.get()}) {
+    void* blob = nullptr;
+    GrB_Index size = 0;
+    check_info(GxB_Matrix_serialize(&blob, &size, matrix, descriptor));
+    file.write(reinterpret_cast<const char*>(&size), sizeof(size));
+    file.write(static_cast<const char*>(blob), static_cast<std::streamsize>(size));
+    std::free(blob);
+  }
+  GrB_Descriptor_free(&descriptor);
+}
+
+Window read_window(const char* path) {
+  std::ifstream file(path, std::ios::binary);
+  file.exceptions(std::ios::failbit);
+  const auto read_matrix = [&] {
+    GrB_Index size = 0;
+    file.read(reinterpret_cast<char*>(&size), sizeof(size));
+    std::vector<char> blob(size);
+    file.read(blob.data(), std::ssize(blob));
+    GrB_Matrix matrix = nullptr;
+    check_info(GrB_Matrix_deserialize(&matrix, GrB_UINT64, blob.data(), size));
+    return Matrix(matrix);
+  };
+  return {read_matrix(), read_matrix()};
+}
+
+// Prints the user and system seconds that `summarize` takes, and returns its result.
+Window measure_cpu_time(const auto& summarize) {
+  rusage start{};
+  rusage end{};
+  getrusage(RUSAGE_SELF, &start);
+  Window window = summarize();
+  getrusage(RUSAGE_SELF, &end);
+  const auto to_seconds = [](timeval time) { return time.tv_sec + (time.tv_usec / 1e6); };
+  std::cout << '[' << to_seconds(end.ru_utime) - to_seconds(start.ru_utime) << ','
+            << to_seconds(end.ru_stime) - to_seconds(start.ru_stime) << "]\n";
+  return window;
+}
+
+Window summarize_feeds(int level, std::span<char*> paths) {
   std::vector<std::vector<PacketHeader>> feeds;
   for (const char* path : paths) {
-    feeds.push_back(read_valid_headers(path, get_window_size(max_level)));
+    feeds.push_back(read_valid_headers(path, get_window_size(level)));
   }
+  return measure_cpu_time([&] { return summarize_windows(feeds, level, 0); });
+}
+
+Window summarize_halves(const Window& first, const Window& second) {
+  return measure_cpu_time([&] {
+    Window window = add_windows(first, second);
+    print_summary(window);
+    return window;
+  });
+}
+
+void run_peer(int level, const char* output_path, std::span<char*> paths) {
   check_info(GrB_init(GrB_NONBLOCKING));
   check_info(GxB_Global_Option_set(GxB_GLOBAL_NTHREADS, 1));
-  const std::clock_t start = std::clock();
-  summarize_windows(feeds, max_level, 0);
-  std::cout << static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC << '\n';
+  const Window window =
+      std::string_view(paths.front()).ends_with(".hdr")
+          ? summarize_feeds(level, paths)
+          : summarize_halves(read_window(paths.front()), read_window(paths.back()));
+  if (level < kMaxLevel) {
+    write_window(window, output_path);
+  }
 }
 
 }  // namespace
 }  // namespace trafmat
 
 int main(int argc, char** argv) {
-  if (argc < 3) {
-    std::cerr << "usage: graphblas_peer MAX_LEVEL FEED_FILE...\n";
+  if (argc < 4) {
+    std::cerr << "usage: graphblas_peer LEVEL OUTPUT_FILE INPUT_FILE...\n";
     return 2;
   }
-  trafmat::run_peer(std::stoi(argv[1]), std::span(argv, argc).subspan(2));
+  trafmat::run_peer(std::stoi(argv[1]), argv[2], std::span(argv, argc).subspan(3));
 }

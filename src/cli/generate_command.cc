@@ -11,6 +11,7 @@ constexpr std::uint64_t kHeadersPerWrite = 1 << 16;
 
 struct GenerateOptions {
   std::uint64_t valid_packet_count = 0;
+  std::uint64_t skipped_packet_count = 0;
   std::uint64_t seed = 0;
   FeedId feed = 0;
   std::string profile = "backbone";
@@ -23,9 +24,11 @@ Status write_traffic(const GenerateOptions& options) {
                       "the output is binary; redirect it to a file or a pipe");
   }
   const TrafficGenerator generator(options.seed, options.feed, profile);
-  const std::uint64_t sequence_end = generator.find_sequence_end(options.valid_packet_count);
+  const std::uint64_t sequence_end =
+      generator.find_sequence_end(options.skipped_packet_count + options.valid_packet_count);
   std::vector<PacketHeader> headers;
-  for (std::uint64_t sequence = 0; sequence < sequence_end; sequence += headers.size()) {
+  for (std::uint64_t sequence = generator.find_sequence_end(options.skipped_packet_count);
+       sequence < sequence_end; sequence += headers.size()) {
     headers.resize(std::min(kHeadersPerWrite, sequence_end - sequence));
     generator.generate_headers(sequence, headers);
     TRAFMAT_TRY(write_all(STDOUT_FILENO, {reinterpret_cast<const std::uint8_t*>(headers.data()),
@@ -39,6 +42,10 @@ CommandAction configure_command(CLI::App& command) {
   command.add_option("--packets", options->valid_packet_count, "Number of valid packets")
       ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{1} << 50).description(""))
       ->required();
+  command
+      .add_option("--skip", options->skipped_packet_count, "Start after this many valid packets")
+      ->check(CLI::Range(std::uint64_t{0}, std::uint64_t{1} << 50).description(""))
+      ->capture_default_str();
   command.add_option("--seed", options->seed, "Seed of the traffic")->capture_default_str();
   command.add_option("--feed", options->feed, "The feed whose traffic to generate")
       ->capture_default_str();
