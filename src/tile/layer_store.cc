@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <iterator>
 #include <ranges>
 #include <utility>
@@ -57,6 +58,7 @@ struct LayerStore::EvictionCandidate {
   OffsetRange range;
   TimePoint expiry_time;
   bool is_newest = false;  // Serves the newest window of some level, however long ago it sealed.
+  std::size_t superseded_bytes = 0;  // Its size, if a larger layer includes it.
 };
 
 LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
@@ -201,8 +203,14 @@ std::vector<LayerKey> LayerStore::list_foreign_keys() {
 void LayerStore::evict_expired_layers(TimePoint now) {
   std::vector<LayerPtr> removed;
   const std::lock_guard lock(mutex_);
-  for (const EvictionCandidate& candidate : list_evictable_layers(now)) {
-    if (!candidate.is_newest) {
+  std::vector<EvictionCandidate> candidates = list_evictable_layers();
+  std::erase_if(candidates, std::mem_fn(&EvictionCandidate::is_newest));
+  std::ranges::sort(candidates, std::greater(), &EvictionCandidate::expiry_time);
+  std::size_t superseded_bytes = 0;
+  for (const EvictionCandidate& candidate : candidates) {
+    superseded_bytes += candidate.superseded_bytes;
+    if (candidate.expiry_time <= now ||
+        (candidate.superseded_bytes > 0 && superseded_bytes > config_.max_superseded_bytes)) {
       removed.push_back(remove_layer(*candidate.hierarchy, candidate.range));
     }
   }
@@ -217,7 +225,7 @@ void LayerStore::evict_bytes(std::size_t byte_count) {
   byte_count = std::max(byte_count, config_.limit_bytes / kEvictionBatchDivisor);
   std::vector<LayerPtr> removed;
   const std::lock_guard lock(mutex_);
-  std::vector<EvictionCandidate> candidates = list_evictable_layers(TimePoint::max());
+  std::vector<EvictionCandidate> candidates = list_evictable_layers();
   const TimePoint newest_expiry_time = Clock::now() + config_.cache_timeout;
   std::ranges::sort(candidates, {}, [&](const EvictionCandidate& candidate) {
     // Larger windows take longer to rebuild, so their age counts for less.
@@ -280,8 +288,7 @@ TimePoint LayerStore::get_reuse_expiry_time() const {
   return Clock::now() + std::min(kReuseTimeout, config_.cache_timeout);
 }
 
-std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers(
-    TimePoint max_expiry_time) {
+std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers() {
   std::vector<EvictionCandidate> candidates;
   for (auto& [id, feed] : feeds_) {
     const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
@@ -289,7 +296,7 @@ std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers(
       auto& [tiles, hierarchy] = partition;
       const bool has_owned_tiles = (tiles & owned_tiles_).any();
       for (const auto& [range, entry] : hierarchy.get_entries()) {
-        if (entry.expiry_time > max_expiry_time || entry.layer.use_count() > 1) {
+        if (entry.layer.use_count() > 1) {
           continue;
         }
         EvictionCandidate candidate{&hierarchy, range, entry.expiry_time};
@@ -299,6 +306,9 @@ std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers(
           }
           const std::optional<OffsetRange> parent = hierarchy.find_parent_window(range);
           candidate.is_newest = parent && parent->end + parent->size() / 2 > feed.valid_end;
+        }
+        if (has_owned_tiles && hierarchy.is_superseded(range)) {
+          candidate.superseded_bytes = entry.layer->get_memory_bytes();
         }
         candidates.push_back(candidate);
       }

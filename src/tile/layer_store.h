@@ -21,6 +21,7 @@ struct LayerStoreConfig {
   std::vector<int> cascade_levels;
   std::size_t limit_bytes = 0;
   Duration cache_timeout{};
+  std::size_t max_superseded_bytes = SIZE_MAX;
 };
 
 // Disjoint parts that sum to the matrix of a LayerKey.
@@ -61,6 +62,7 @@ class LayerStore {
   // Returns the keys of the required layers whose tiles are not exactly the owned ones.
   [[nodiscard]] std::vector<LayerKey> list_foreign_keys();
 
+  // Also evicts the oldest superseded layers beyond config.max_superseded_bytes.
   void evict_expired_layers(TimePoint now);
   // Evicts about `byte_count` bytes, or everything evictable.
   void evict_bytes(std::size_t byte_count);
@@ -89,7 +91,7 @@ class LayerStore {
   [[nodiscard]] bool is_required(const Feed& feed, const Partition& partition,
                                  OffsetRange range) const;
 
-  [[nodiscard]] std::vector<EvictionCandidate> list_evictable_layers(TimePoint max_expiry_time);
+  [[nodiscard]] std::vector<EvictionCandidate> list_evictable_layers();
 
   // Returns the time until which a layer that is used now stays cached.
   [[nodiscard]] TimePoint get_reuse_expiry_time() const;

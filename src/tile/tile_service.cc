@@ -50,7 +50,9 @@ struct TileService::Components {
                    get_memory_share(context.memory, config.delivery_cache_fraction)),
         store(context.memory, {.cascade_levels = config.cascade_levels,
                                .limit_bytes = get_store_limit_bytes(config, context.memory),
-                               .cache_timeout = config.layer_cache_timeout}),
+                               .cache_timeout = config.layer_cache_timeout,
+                               .max_superseded_bytes = get_memory_share(
+                                   context.memory, config.superseded_layer_fraction)}),
         distributor(context, config, cluster, log, scan_cache, shedder),
         scanner(context, config, cluster.get_rpc_server(), log, scan_cache, rebuild_cache),
         handoff_server(context, config, cluster.get_rpc_server(), store, deliveries),

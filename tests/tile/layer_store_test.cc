@@ -58,6 +58,24 @@ TEST_F(LayerStoreTest, SmallLayerDoesNotHideLargeLayersOfOtherTileSets) {
   EXPECT_TRUE(cover.gaps.empty());
 }
 
+TEST_F(LayerStoreTest, OldestSupersededLayersBeyondTheirLimitAreEvicted) {
+  LayerStore store(
+      budget_,
+      {{23, 27}, kLimitBytes, kCacheTimeout, 2 * make_sized_layer(100)->get_memory_bytes()});
+  store.set_owned_tiles(0b0011);
+  const std::vector<LayerKey> kept = {make_key(23, 1), make_key(23, 2), make_key(27, 0),
+                                      make_key(27, 3)};
+  store.insert_layer(make_key(23, 16), make_sized_layer(100));  // Older, but not superseded.
+  store.insert_layer(make_key(23, 0), make_sized_layer(100));
+  for (const LayerKey& key : kept) {
+    store.insert_layer(key, make_sized_layer(100));
+  }
+
+  store.evict_expired_layers(Clock::now());
+  EXPECT_EQ(store.find_layer(make_key(23, 0)), nullptr);
+  EXPECT_EQ(store.get_layer_count(), kept.size() + 1);
+}
+
 TEST_F(LayerStoreTest, ExpiryKeepsRequiredNewestAndPinnedLayers) {
   const LayerPtr pinned = insert_layer(make_key(27, 0));
   const std::vector<LayerKey> kept = {make_key(27, 2), make_key(23, 47), make_key(23, 48),
