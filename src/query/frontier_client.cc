@@ -49,6 +49,7 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
                     co_await cluster_.call(publisher, kConfirmFrontierMethod, request,
                                            {.timeout = kRequestTimeout}));
   const wire::ConfirmFrontierResponse& message = response.message;
+  const FrontierPtr previous = last_view_.frontier;
   last_view_ = {
       .frontier = message.has_frontier() ? from_wire(message.frontier()) : last_view_.frontier,
       .time = message.time(),
@@ -56,6 +57,9 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
                              message.stale_sealed_feeds().end()},
       .stale_open_feeds = {message.stale_open_feeds().begin(), message.stale_open_feeds().end()}};
   publisher_log_.cache_frontier(last_view_.frontier);
+  if (message.has_frontier()) {
+    on_new_frontier_(previous, last_view_.frontier);
+  }
   co_return Status{};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "cluster/cluster_view.h"
@@ -13,8 +14,15 @@ namespace trafmat {
 // share the next one. Use it from `executor`.
 class FrontierClient {
  public:
-  FrontierClient(Executor executor, ClusterView& cluster, PublisherLogReader& publisher_log)
-      : executor_(std::move(executor)), cluster_(cluster), publisher_log_(publisher_log) {}
+  using Listener = std::function<void(FrontierPtr previous, FrontierPtr current)>;
+
+  // Calls `on_new_frontier` whenever the version of the last view changes.
+  FrontierClient(Executor executor, ClusterView& cluster, PublisherLogReader& publisher_log,
+                 Listener on_new_frontier)
+      : executor_(std::move(executor)),
+        cluster_(cluster),
+        publisher_log_(publisher_log),
+        on_new_frontier_(std::move(on_new_frontier)) {}
 
   // The result is at least as new as every frontier that any node used before this call. Returns
   // kUnavailable if the request fails or `deadline` passes.
@@ -35,6 +43,7 @@ class FrontierClient {
   Executor executor_;
   ClusterView& cluster_;
   PublisherLogReader& publisher_log_;
+  Listener on_new_frontier_;
   FrontierView last_view_{.frontier = std::make_shared<const Frontier>()};
   std::optional<Batch> next_batch_;
   bool is_sending_ = false;

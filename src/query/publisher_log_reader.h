@@ -28,11 +28,13 @@ class PublisherLogReader {
   // Returns null if no summary of `cut` is stored where `hint` says.
   Task<Result<CutSummaryPtr>> find_summary(Cut cut, StoredSummaryHint hint);
 
+  // `version` must be committed and not 0. Bypasses the cache.
+  Task<Result<PublisherRecord>> read_record(std::uint64_t version, bool with_summaries);
+
  private:
   using Predicate = std::function<bool(const Frontier&)>;
 
   Task<Result<CutSummaryPtr>> read_summary(std::uint64_t version, Cut cut);
-  Task<Result<PublisherRecord>> read_record(std::uint64_t version, bool with_summaries);
   Task<Result<std::uint64_t>> find_first_version(std::uint64_t matching_version,
                                                  Predicate predicate);
   Task<Result<std::uint64_t>> find_archive_version(OffsetRange window);

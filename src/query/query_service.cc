@@ -50,7 +50,11 @@ class QueryService::State {
         recheck_threshold(config.recheck_threshold),
         executor(context.runtime.get_query_executor()),
         publisher_log(logs, context.memory, kFrontierCacheBytes),
-        frontiers(executor, cluster, publisher_log),
+        frontiers(executor, cluster, publisher_log,
+                  [this](FrontierPtr previous, FrontierPtr current) {
+                    spawn_task(executor, summaries.prefetch_stored_summaries(std::move(previous),
+                                                                             std::move(current)));
+                  }),
         resolver(config.frontier_timeout, cluster, logs, frontiers, publisher_log),
         summaries(context, executor, config, cluster, logs, evaluator, publisher_log),
         publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries) {}

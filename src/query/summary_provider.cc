@@ -28,6 +28,8 @@ constexpr std::size_t kSaturatedQueueLength = 4;
 // For about this long after a failure, evaluations that wait for the rebuild would fill every slot.
 constexpr Duration kRebuildPeriod = std::chrono::seconds(4);
 constexpr Duration kLookupLeadTime = std::chrono::milliseconds(10);
+// A node that skips more versions has few analysts.
+constexpr std::uint64_t kMaxPrefetchedVersionCount = 4;
 
 // Requests share evaluations by rounding the ranking length up to a power of 10. Only an ad hoc cut
 // gets fewer than kStoredTopCount: it is rarely requested twice, and costs less that way.
@@ -149,6 +151,26 @@ Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest reque
   co_return co_await outcome.wait();
 }
 
+Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, FrontierPtr current) {
+  const bool has_new_summaries =
+      current->now_summary_versions != previous->now_summary_versions ||
+      current->archived_window_counts != previous->archived_window_counts;
+  if (!has_new_summaries || current->version > previous->version + kMaxPrefetchedVersionCount ||
+      uses_relays(*cluster_.get_placement())) {
+    co_return;
+  }
+  for (std::uint64_t version = current->version; version > previous->version; --version) {
+    const Result<PublisherRecord> record = co_await publisher_log_.read_record(version, true);
+    if (!record) {
+      co_return;
+    }
+    publisher_log_.cache_frontier(record->frontier);
+    for (const CutSummaryPtr& summary : record->summaries) {
+      cache_summary({make_cut(summary->windows), {.top_count = kStoredTopCount}}, summary);
+    }
+  }
+}
+
 QueryStatus SummaryProvider::get_status() const {
   return {
       .running_evaluation_count =
@@ -165,6 +187,10 @@ CutSummaryPtr SummaryProvider::find_cached_summary(Key key) {
     }
   }
   return nullptr;
+}
+
+void SummaryProvider::cache_summary(const Key& key, const CutSummaryPtr& summary) {
+  cache_.insert_value(key, summary, count_entry_bytes(key.second, *summary));
 }
 
 // Returns the cached result, or that of an equal request in `pending`, or else starts `produce`.
@@ -184,7 +210,7 @@ SummaryProvider::Outcome SummaryProvider::share_request(
 Task<Result<CutSummaryPtr>> SummaryProvider::cache_result(Key key,
                                                           Task<Result<CutSummaryPtr>> task) {
   TRAFMAT_CO_ASSIGN(CutSummaryPtr summary, co_await std::move(task));
-  cache_.insert_value(key, summary, count_entry_bytes(key.second, *summary));
+  cache_summary(key, summary);
   co_return summary;
 }
 

@@ -25,6 +25,10 @@ class SummaryProvider {
   // request.cut must be committed. The rankings may be longer than request.options.top_count.
   Task<Result<CutSummaryPtr>> get_summary(CutSummaryRequest request);
 
+  // Caches the summaries that were stored between two frontiers, so that queries for them need no
+  // other node. Does nothing after a long gap or in a cluster with relays.
+  Task<> prefetch_stored_summaries(FrontierPtr previous, FrontierPtr current);
+
   // Fills every field but is_publisher.
   [[nodiscard]] QueryStatus get_status() const;
 
@@ -34,6 +38,7 @@ class SummaryProvider {
   using PendingRequests = SingleFlight<Key, Result<CutSummaryPtr>>;
 
   [[nodiscard]] CutSummaryPtr find_cached_summary(Key key);
+  void cache_summary(const Key& key, const CutSummaryPtr& summary);
   Task<Result<CutSummaryPtr>> cache_result(Key key, Task<Result<CutSummaryPtr>> task);
   Outcome share_request(PendingRequests& pending, const CutSummaryRequest& request,
                         Task<Result<CutSummaryPtr>> (SummaryProvider::*produce)(CutSummaryRequest));

@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 #include <future>
 
+#include "query/frontier.h"
 #include "query/query_cluster.h"
 #include "support/test_utilities.h"
 
@@ -212,6 +213,23 @@ TEST(QueryServiceTest, BelowTheRetentionFloorOnlyStoredSummariesAreAnswered) {
   EXPECT_EQ(cluster.get_windows("query?level=23&index=0"), "expired");
   EXPECT_EQ(cluster.get_windows("query?level=24&index=2&top=101"), "expired");
   EXPECT_EQ(cluster.get_windows("query?level=24&index=2&metrics=all"), "expired");
+}
+
+TEST(QueryServiceTest, NodesCacheStoredSummariesBeforeAnyQueryForThem) {
+  constexpr NodeId kNodeCount = 4;  // More than the publisher and the coordinators of its two cuts.
+  QueryCluster cluster({.node_count = kNodeCount}, {.publisher = {.silence_threshold = 1h}});
+  const auto fetch_frontier_and_count_cached_bytes = [&](NodeId id) {
+    TestNode& node = cluster.nodes.get_node(id);
+    std::ignore = node.run_blocking(cluster.get_service(id).wait_for_feed_changes());
+    return node.run_blocking(cluster.get_service(id).get_status()).cached_summary_bytes;
+  };
+  for (NodeId id = 0; id < kNodeCount; ++id) {
+    ASSERT_EQ(fetch_frontier_and_count_cached_bytes(id), 0U);
+  }
+  cluster.append_packets(0, get_window_size(kMinStoredLevel));
+  for (NodeId id = 0; id < kNodeCount; ++id) {
+    EXPECT_TRUE(wait_until([&] { return fetch_frontier_and_count_cached_bytes(id) > 0; }));
+  }
 }
 
 TEST(QueryServiceTest, ConcurrentQueriesOnAllNodesShareOneEvaluation) {
