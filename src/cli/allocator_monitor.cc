@@ -37,11 +37,7 @@ std::atomic<std::int64_t> preallocated_bytes = 0;
 // Freed pages return to the system over `decay_ms`. Any value but kNoDecay also returns those freed
 // so far.
 void set_decay_time(ssize_t decay_ms) {
-  unsigned arena_count = 0;
-  std::size_t size = sizeof(arena_count);
-  if (mallctl("arenas.narenas", &arena_count, &size, nullptr, 0) != 0) {
-    return;
-  }
+  const unsigned arena_count = read_arena_count();
   mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof(decay_ms));
   for (unsigned arena = 0; arena < arena_count; ++arena) {
     mallctl(fmt::format("arena.{}.dirty_decay_ms", arena).c_str(), nullptr, nullptr, &decay_ms,
@@ -51,13 +47,7 @@ void set_decay_time(ssize_t decay_ms) {
 
 // The size of the freed pages that have not been returned.
 std::int64_t read_freed_bytes() {
-  std::uint64_t epoch = 1;
-  mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));  // Refreshes the statistics.
-  std::size_t page_count = 0;
-  std::size_t size = sizeof(page_count);
-  mallctl(fmt::format("stats.arenas.{}.pdirty", MALLCTL_ARENAS_ALL).c_str(), &page_count, &size,
-          nullptr, 0);
-  return static_cast<std::int64_t>(page_count) * getpagesize();
+  return static_cast<std::int64_t>(read_arena_page_bytes(MALLCTL_ARENAS_ALL, {"pdirty"}));
 }
 
 // Returns the charge that leaves only `target_bytes - resident_bytes` of `budget` available. It is
@@ -99,6 +89,27 @@ class SurplusPurger {
 };
 
 }  // namespace
+
+unsigned read_arena_count() {
+  unsigned arena_count = 0;
+  std::size_t size = sizeof(arena_count);
+  mallctl("arenas.narenas", &arena_count, &size, nullptr, 0);
+  return arena_count;
+}
+
+std::size_t read_arena_page_bytes(unsigned arena, std::initializer_list<const char*> statistics) {
+  std::uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));  // Refreshes the statistics.
+  std::size_t byte_count = 0;
+  for (const char* statistic : statistics) {
+    std::size_t page_count = 0;
+    std::size_t size = sizeof(page_count);
+    mallctl(fmt::format("stats.arenas.{}.{}", arena, statistic).c_str(), &page_count, &size,
+            nullptr, 0);
+    byte_count += page_count * getpagesize();
+  }
+  return byte_count;
+}
 
 void retain_freed_memory() {
   if (mallctl != nullptr) {

@@ -1,10 +1,17 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <initializer_list>
 
 #include "common/memory_budget.h"
 
 namespace trafmat {
+
+// These two require jemalloc. `statistics` names page counts of "stats.arenas", which are added.
+[[nodiscard]] unsigned read_arena_count();
+[[nodiscard]] std::size_t read_arena_page_bytes(unsigned arena,
+                                                std::initializer_list<const char*> statistics);
 
 // Keeps all freed memory for reuse, for a process whose buffers are bounded. Returning pages splits
 // huge pages, which slows the kernels and halves the throughput of direct I/O.

@@ -3,6 +3,7 @@
 
 #include "cli/allocator_monitor.h"
 #include "cli/command.h"
+#include "cli/heap_prefault.h"
 #include "cli/termination_signals.h"
 #include "server/node.h"
 
@@ -29,7 +30,11 @@ struct NodeCommand {
     }).detach();
 
     preallocate_memory(config.preallocated_bytes);
+    const bool is_preallocated = config.preallocated_bytes > 0;
     Node node(std::move(config));
+    if (!is_preallocated) {
+      start_heap_prefault(node.get_memory_limit_bytes());
+    }
     TRAFMAT_TRY(node.start());
     run_allocator_monitor(node.get_memory_limit_bytes(), node.get_memory_budget());
   }

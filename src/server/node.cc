@@ -29,9 +29,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Huge pages add 25 to 60 MiB of resident memory, which a smaller node cannot spare.
-constexpr std::uint64_t kMinHugePageMemoryBytes = std::uint64_t{1} << 30;
-
 // A running job cannot wait for memory, so the memory limit also limits the threads.
 constexpr std::uint64_t kMemoryBytesPerThread = kMinMemoryLimitBytes / 2;
 

@@ -7,6 +7,9 @@
 
 namespace trafmat {
 
+// Huge pages add 25 to 60 MiB of resident memory, which a smaller node cannot spare.
+inline constexpr std::uint64_t kMinHugePageMemoryBytes = std::uint64_t{1} << 30;
+
 // All the services of one node, wired together.
 class Node {
  public:

@@ -1,0 +1,44 @@
+#include "common/prefault_planner.h"
+
+#include <algorithm>
+
+#include "common/bytes.h"
+
+namespace trafmat {
+namespace {
+
+// The distance is the growth that is expected in this time.
+constexpr double kLeadSeconds = 1;
+constexpr double kMinAveragingSeconds = 2;
+// A period of growth ends after this long without a new huge page.
+constexpr Duration kGrowthTimeout = std::chrono::seconds(10);
+constexpr std::size_t kStepBytes = 4 * kHugePageBytes;
+
+}  // namespace
+
+OffsetRange PrefaultPlanner::plan_step(std::size_t heap_bytes, TimePoint now) {
+  heap_bytes = round_up(heap_bytes, kHugePageBytes);
+  if (heap_bytes > peak_.bytes) {
+    peak_ = {heap_bytes, now};
+  } else if (now > peak_.time + kGrowthTimeout) {
+    growth_start_.bytes = peak_.bytes + kIgnoredGrowthBytes;
+  }
+  if (!is_growing()) {
+    growth_start_.time = now;
+    return {};
+  }
+  const auto distance = static_cast<std::size_t>(
+      static_cast<double>(peak_.bytes - growth_start_.bytes) * kLeadSeconds /
+      std::max(to_seconds(now - growth_start_.time), kMinAveragingSeconds));
+  // The next page is skipped, because two threads that fault on one page both pay for it.
+  const std::size_t begin = std::max(planned_end_, peak_.bytes + kHugePageBytes);
+  const std::size_t end = std::min({begin + kStepBytes, peak_.bytes + distance, max_bytes_}) /
+                          kHugePageBytes * kHugePageBytes;
+  if (begin >= end) {
+    return {};
+  }
+  planned_end_ = end;
+  return {begin, end};
+}
+
+}  // namespace trafmat
