@@ -4,6 +4,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "common/loop_mailbox.h"
+
 namespace trafmat {
 
 // The pending timer wait owns the suspended coroutine, so Runtime::stop() destroys it.
@@ -21,11 +23,16 @@ void Notifier::notify_all() {
     registrations.swap(registrations_);
   }
   for (Registration& registration : registrations) {
-    asio::post(registration.executor, [weak_waiter = std::move(registration.waiter)] {
+    auto wake_waiter = [weak_waiter = std::move(registration.waiter)] {
       if (const auto waiter = weak_waiter.lock()) {
         waiter->timer.cancel();
       }
-    });
+    };
+    if (registration.mailbox && registration.mailbox != LoopMailbox::get_current()) {
+      registration.mailbox->post_function(std::move(wake_waiter));
+    } else {
+      asio::post(registration.executor, std::move(wake_waiter));
+    }
   }
 }
 
@@ -36,7 +43,8 @@ Task<bool> Notifier::wait_for_change(std::uint64_t version, TimePoint deadline) 
     co_return true;
   }
   const auto waiter = std::make_shared<Waiter>(executor, deadline);
-  const auto registration = registrations_.insert(registrations_.end(), {executor, waiter});
+  const auto registration =
+      registrations_.insert(registrations_.end(), {executor, LoopMailbox::get_current(), waiter});
   lock.unlock();
 
   co_await waiter->timer.async_wait(asio::as_tuple(asio::use_awaitable));

@@ -10,6 +10,8 @@
 
 namespace trafmat {
 
+class LoopMailbox;
+
 // A condition variable for coroutines. Thread-safe; must outlive its waiters.
 //
 // With state confined to one executor:   while (!ready_) co_await changed_.wait();
@@ -33,6 +35,7 @@ class Notifier {
   struct Waiter;
   struct Registration {
     Executor executor;
+    std::shared_ptr<LoopMailbox> mailbox;  // Of the executor's thread, if it has one.
     std::weak_ptr<Waiter> waiter;
   };
 

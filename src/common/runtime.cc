@@ -6,6 +6,8 @@
 #include <boost/asio/io_context.hpp>
 #include <thread>
 
+#include "common/loop_mailbox.h"
+
 namespace trafmat {
 
 class Runtime::EventLoop : public asio::io_context {
@@ -13,6 +15,7 @@ class Runtime::EventLoop : public asio::io_context {
   explicit EventLoop(const char* thread_name)
       : asio::io_context(1), thread_([this, thread_name] {
           pthread_setname_np(pthread_self(), thread_name);
+          LoopMailbox::attach_to_thread(get_executor());
           const auto work_guard = asio::make_work_guard(*this);
           run();
         }) {}

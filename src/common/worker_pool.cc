@@ -24,6 +24,12 @@ std::size_t get_queue_index(Priority priority) {
   return static_cast<std::size_t>(std::min(priority, Priority::kUrgentQuery));
 }
 
+void post_wakeups(sem_t& wakeups, std::size_t count) {
+  for (std::size_t index = 0; index < count; ++index) {
+    sem_post(&wakeups);
+  }
+}
+
 Duration get_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -50,6 +56,7 @@ struct WorkerPool::JobGroup {
 WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name)
     : max_background_count_(static_cast<std::ptrdiff_t>(thread_count + 1) / 2) {
   TRAFMAT_CHECK(thread_count > 0);
+  sem_init(&wakeups_, 0, 0);
   for (std::size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, thread_name] {
       // Disk threads keep their priority, because acknowledgements wait for them.
@@ -62,7 +69,10 @@ WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name)
   }
 }
 
-WorkerPool::~WorkerPool() { stop(); }
+WorkerPool::~WorkerPool() {
+  stop();
+  sem_destroy(&wakeups_);
+}
 
 Duration WorkerPool::get_cpu_time(Priority priority) const {
   const std::lock_guard lock(mutex_);
@@ -111,25 +121,25 @@ void WorkerPool::stop() {
     }
     discarded.swap(queues_);
   }
-  work_available_.notify_all();
+  post_wakeups(wakeups_, threads_.size());
   for (std::thread& thread : threads_) {
     thread.join();
   }
 }
 
 void WorkerPool::enqueue_group(std::shared_ptr<JobGroup> group) {
-  const std::size_t wake_count = std::min(group->job_count, threads_.size());
+  std::size_t wake_count = 0;
   {
     const std::lock_guard lock(mutex_);
     if (stopped_) {
       return;
     }
+    wake_count = std::min(group->job_count, idle_count_);
+    idle_count_ -= wake_count;
     count_jobs(group->priority, static_cast<std::ptrdiff_t>(group->job_count));
     queues_[get_queue_index(group->priority)].push_back(std::move(group));
   }
-  for (std::size_t index = 0; index < wake_count; ++index) {
-    work_available_.notify_one();
-  }
+  post_wakeups(wakeups_, wake_count);
 }
 
 bool WorkerPool::can_start_job(const JobGroup& group) const {
@@ -162,7 +172,11 @@ void WorkerPool::run_worker() {
                                  [this](const auto& group) { return can_start_job(*group); });
     });
     if (queue == queues_.end()) {
-      work_available_.wait(lock);
+      ++idle_count_;
+      lock.unlock();
+      while (sem_wait(&wakeups_) != 0) {  // Fails only if a signal interrupts it.
+      }
+      lock.lock();
       continue;
     }
     auto [group, index] = take_job(*queue);

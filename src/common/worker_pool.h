@@ -1,7 +1,8 @@
 #pragma once
 
+#include <semaphore.h>
+
 #include <array>
-#include <condition_variable>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -84,7 +85,9 @@ class WorkerPool {
   void run_worker();
 
   mutable std::mutex mutex_;
-  std::condition_variable work_available_;
+  // Not a condition variable: before glibc 2.41, signalling one can wait for a preempted worker.
+  sem_t wakeups_{};
+  std::size_t idle_count_ = 0;  // Workers that wait for a wakeup that has not been posted.
   std::array<GroupQueue, 3> queues_;
   std::size_t query_job_count_ = 0;
   std::array<Duration, 3> cpu_times_{};
