@@ -34,6 +34,9 @@ Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_heade
   Result<SegmentIndex> index = initialize_file(log_header, spare);
   if (!index) {
     ::unlink(path.c_str());
+    if (spare) {
+      ::unlink(spare->path.c_str());
+    }
     set_file_size(0);
   }
   return index;

@@ -1,3 +1,5 @@
+#include <atomic>
+
 #include "storage/segment_store_fixture.h"
 
 namespace trafmat {
@@ -47,6 +49,18 @@ TEST_F(SpareFilesTest, SmallSegmentDoesNotOccupyALargeFile) {
   ASSERT_OK(wait_for_result(store_->create_segment(kSegment, "header", file_bytes / 2)));
   EXPECT_EQ(std::filesystem::file_size(get_path()), kPageSize);
   EXPECT_EQ(store_->get_status().file_bytes, file_bytes + kPageSize);
+}
+
+TEST_F(SpareFilesTest, FailedCreationDeletesTheFileThatItTook) {
+  const auto should_fail = std::make_shared<std::atomic<bool>>();
+  config_.sync_file = [should_fail](int descriptor) {
+    return ::fdatasync(*should_fail ? -1 : descriptor);
+  };
+  reopen_store();
+  const std::uint64_t file_bytes = remove_large_segment();
+  *should_fail = true;
+  EXPECT_FALSE(wait_for_result(store_->create_segment(kSegment, "header", file_bytes)).ok());
+  EXPECT_EQ(count_files(), 0);
 }
 
 TEST_F(SpareFilesTest, UnusedFileIsDeletedWhenItExpires) {
