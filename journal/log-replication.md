@@ -100,3 +100,9 @@ nothing that a confirmed leader discarded. With only the rule above, 31 of 1,000
 
 The header has the record's whole metadata, because no copy need end there. Appends do not wait for the
 roll. Confirmations, and so a collector's new session, wait for the file creation but not for etcd.
+
+The changed schedules exposed an older fault in 1 of 50,000 seeds. Retention passed a segment with a short
+copy, and the only disk with the new floor marker was then rolled back. The next segment had no closed copy,
+so the gap looked like an interrupted roll, and the rebuild preferred the expired run. A header now also
+states the commit point at its roll. Waiting for two markers before advancing the floor was rejected,
+because retention must be able to free a disk that cannot create a file.

@@ -1,6 +1,7 @@
 #include "log/chain_reconstruction.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <utility>
 
@@ -147,6 +148,45 @@ std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
   return segments;
 }
 
+std::uint64_t find_commit_end(const SegmentCopies& copies) {
+  std::uint64_t commit_end = 0;
+  for (const auto& [id, segment_copies] : copies) {
+    for (const auto& [node, copy] : segment_copies) {
+      commit_end = std::max(commit_end, copy.header.commit_end);
+    }
+  }
+  return commit_end;
+}
+
+// Returns the last run of `segments` that has committed records, and adds the others to `omitted`.
+// The sequence numbers below `commit_end` are known to be committed.
+Run select_run(const std::vector<Run>& segments, std::uint64_t commit_end,
+               std::vector<OffsetRange>& omitted) {
+  // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
+  auto uncommitted = segments.begin();
+  while (true) {
+    Run selected = *uncommitted;
+    for (auto segment = uncommitted; segment != segments.end(); ++segment) {
+      if (can_extend_run(selected, *segment)) {
+        extend_run(selected, *segment);
+        uncommitted = segment + 1;
+      } else if (segment->follows_committed_record) {
+        omitted.push_back(std::exchange(selected, *segment).get_sequences());
+        uncommitted = segment + 1;
+      }
+    }
+    if (selected.get_sequences().end >= commit_end ||
+        std::none_of(uncommitted, segments.end(), [&](const Run& segment) {
+          return segment.get_sequences().begin <= commit_end;
+        })) {
+      std::transform(uncommitted, segments.end(), std::back_inserter(omitted),
+                     std::mem_fn(&Run::get_sequences));
+      return selected;
+    }
+    omitted.push_back(selected.get_sequences());
+  }
+}
+
 }  // namespace
 
 void splice_segment(std::vector<StoredSegment>& chain, StoredSegment segment) {
@@ -175,23 +215,10 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
     std::ranges::transform(segments, std::back_inserter(result.omitted), &Run::get_sequences);
     return result;
   }
-  Run selected = segments.front();
-  if (selected.get_sequences().begin > marked_floor) {
-    result.omitted.push_back({marked_floor, selected.get_sequences().begin});
+  if (segments.front().get_sequences().begin > marked_floor) {
+    result.omitted.push_back({marked_floor, segments.front().get_sequences().begin});
   }
-  // A crash during a roll can leave records in the new segment and a gap at the end of the old one.
-  std::vector<OffsetRange> uncommitted;
-  for (const Run& segment : segments) {
-    if (can_extend_run(selected, segment)) {
-      extend_run(selected, segment);
-      uncommitted.clear();
-    } else if (segment.follows_committed_record) {
-      result.omitted.push_back(std::exchange(selected, segment).get_sequences());
-    } else {
-      uncommitted.push_back(segment.get_sequences());
-    }
-  }
-  result.omitted.insert(result.omitted.end(), uncommitted.begin(), uncommitted.end());
+  Run selected = select_run(segments, find_commit_end(copies), result.omitted);
   const SegmentExtent& oldest = selected.segments.front().extent;
   head.last_closed_record = selected.last_record;
   head.sequence_floor = oldest.sequences.begin;

@@ -59,6 +59,8 @@ struct SegmentHeader {
   // The last record that the epoch's takeover kept, all zero if none. Set while the epoch has no
   // committed record to show that the earlier epochs' further records were discarded.
   std::optional<RecordMetadata> takeover_end;
+  // The end of the sequence numbers that were committed when the roll began, or 0.
+  std::uint64_t commit_end = 0;
 };
 
 struct ReplicaRequest {

@@ -133,6 +133,7 @@ bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
 
 void SegmentRoller::start_roll() {
   header_.expected_bytes = replicator_.get_segments().back().committed.byte_count;
+  header_.commit_end = replicator_.get_last_committed().sequences.end;
   creation_ = std::make_unique<SegmentCreation>(
       context_, SegmentId{context_.log, context_.get_epoch(), ++last_index_}, header_,
       chain_.get_head().newest_segment,

@@ -184,6 +184,7 @@ wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
     message.set_epoch_sequence_begin(header.epoch_sequence_begin);
   }
   message.set_expected_bytes(header.expected_bytes);
+  message.set_commit_end(header.commit_end);
   if (header.takeover_end) {
     *message.mutable_takeover_end() = to_wire(*header.takeover_end);
   }
@@ -194,7 +195,8 @@ SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
   return {
       message.has_epoch_sequence_begin() ? message.epoch_sequence_begin() : UINT64_MAX,
       message.expected_bytes(),
-      message.has_takeover_end() ? std::optional(from_wire(message.takeover_end())) : std::nullopt};
+      message.has_takeover_end() ? std::optional(from_wire(message.takeover_end())) : std::nullopt,
+      message.commit_end()};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {

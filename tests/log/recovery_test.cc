@@ -124,6 +124,15 @@ TEST(ChainReconstructionTest, FloorMarkerTellsAnExpiredCopyFromAnInterruptedRoll
   EXPECT_THAT(log.omitted, IsEmpty());
 }
 
+TEST(ChainReconstructionTest, CommitEndTellsAShortExpiredCopyFromAnInterruptedRoll) {
+  const ReconstructedLog log = reconstruct_from({make_copy(1, 0, {0, 97}),
+                                                 make_copy(1, 1, {100, 150}),
+                                                 {.id = {0, 1, 2}, .header = {.commit_end = 140}}});
+
+  EXPECT_THAT(format_chain(log), ElementsAre("1/1 100-150"));
+  EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{0, 97}));
+}
+
 TEST(ChainReconstructionTest, RollAfterAStallReplacesAnAbandonedSegment) {
   const ReconstructedLog log = reconstruct_from(
       {make_copy(1, 0, {0, 100}), make_copy(2, 1, {95, 120}), make_copy(2, 2, {90, 110})});
