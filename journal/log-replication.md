@@ -106,3 +106,19 @@ copy, and the only disk with the new floor marker was then rolled back. The next
 so the gap looked like an interrupted roll, and the rebuild preferred the expired run. A header now also
 states the commit point at its roll. Waiting for two markers before advancing the floor was rejected,
 because retention must be able to free a disk that cannot create a file.
+
+## Rebuilding etcd counted an empty disk as lost
+
+In seed 606 of the promise check, `recover` refused six of seven disks because one had no segment. That is
+normal after a drain, after repair has replaced a partitioned node's copies, and in a large cluster. `recover`
+also took the nodes from the initial configuration, so a removed node came back as down and as a missing disk.
+
+| Evidence that an empty disk lost nothing | Outcome |
+|---|---|
+| Its `identity` file | Rejected: a node writes it again when it starts on an erased disk. |
+| A flag set by its first segment | Rejected: it misses nodes that never got one. |
+| A flag that a new disk keeps until its node has seen no degraded log | Kept, in a file that also has the node list and its placement version. |
+
+Empty files no longer count, because failing takeovers create them on erased disks. A disk with records counts
+even while that flag is set, as it did before. Requiring the flag would refuse a recovery during the second in
+which a repaired node has not checked yet.

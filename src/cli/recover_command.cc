@@ -28,7 +28,7 @@ Result<DiskInventory> scan_node(const NodeConfig& config) {
   TRAFMAT_ASSIGN(const DataDirectory directory,
                  DataDirectory::open(config.data_directory, config.cluster.node_id));
   return scan_disk(config.cluster.node_id, directory.get_segment_directory(),
-                   compute_key_fingerprint(key));
+                   directory.get_membership_file(), compute_key_fingerprint(key));
 }
 
 Result<LogId> parse_log_id(const std::string& name) {
@@ -154,7 +154,7 @@ struct RecoverCommand {
     }
     TRAFMAT_TRY(
         run_with_etcd(cluster, [&](EtcdClient& etcd) { return apply_recovery(etcd, plan); }));
-    fmt::print("etcd is rebuilt. Start the nodes, then repeat any unfinished drain.\n");
+    fmt::print("etcd is rebuilt. Start the {} nodes.\n", plan.cluster.placement.nodes.size());
     return {};
   }
 

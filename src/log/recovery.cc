@@ -1,5 +1,7 @@
 #include "log/recovery.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -17,7 +19,7 @@ namespace trafmat {
 
 namespace {
 
-constexpr std::uint32_t kInventoryVersion = 2;
+constexpr std::uint32_t kInventoryVersion = 3;
 constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
 constexpr UnixMicros kForcedTakeoverMicros = 60'000'000;
 
@@ -47,29 +49,94 @@ std::vector<FeedId> read_retired_feeds(SegmentStore& store) {
   return feeds;
 }
 
-// Adds the nodes and feeds that joined after the cluster was created.
-Status add_inventory(Placement& placement, const DiskInventory& inventory) {
-  if (placement.find_node(inventory.node) == nullptr) {
-    placement.nodes.push_back({.id = inventory.node});
-    std::ranges::sort(placement.nodes, {}, &NodeInfo::id);
+// Fails unless the disks have segments, and all belong to one cluster.
+Result<StoreIdentity> find_identity(const std::vector<DiskInventory>& inventories) {
+  const auto first = std::ranges::find_if(
+      inventories, [](const DiskInventory& inventory) { return !inventory.copies.empty(); });
+  if (first == inventories.end()) {
+    return make_error(ErrorCode::kNotFound, "none of the {} disks has a segment",
+                      inventories.size());
   }
-  for (const CopyState& copy : inventory.copies) {
-    if (copy.id.log != kPublisherLog) {
-      TRAFMAT_TRY(apply_feed_addition(placement, copy.id.log));
+  for (const DiskInventory& inventory : inventories) {
+    if ((!inventory.copies.empty() && inventory.identity != first->identity) ||
+        (inventory.membership && inventory.membership->cluster_id != first->identity.cluster_id)) {
+      return make_error(ErrorCode::kConflict, "nodes {} and {} belong to different clusters",
+                        first->node, inventory.node);
+    }
+  }
+  return first->identity;
+}
+
+void restore_nodes(Placement& placement, const std::vector<DiskInventory>& inventories) {
+  for (const DiskInventory& inventory : inventories) {
+    const std::optional<SavedMembership>& saved = inventory.membership;
+    if (saved && saved->placement_version >= placement.version) {
+      // Versions keep increasing, so that a later recovery also finds the newest membership.
+      placement.version = saved->placement_version + 1;
+      placement.nodes.clear();
+      for (const NodeId node : saved->nodes) {
+        placement.nodes.push_back(
+            {.id = node, .is_draining = std::ranges::count(saved->draining_nodes, node) != 0});
+      }
+    }
+  }
+  // A node may have joined and stored records before any disk saved the membership.
+  for (const DiskInventory& inventory : inventories) {
+    if (!inventory.membership && !inventory.copies.empty() &&
+        placement.find_node(inventory.node) == nullptr) {
+      placement.nodes.push_back({.id = inventory.node});
+      std::ranges::sort(placement.nodes, {}, &NodeInfo::id);
+    }
+  }
+}
+
+// Adds the feeds that joined after the cluster was created, and retires feeds.
+Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inventories) {
+  for (const DiskInventory& inventory : inventories) {
+    for (const CopyState& copy : inventory.copies) {
+      if (copy.id.log != kPublisherLog) {
+        TRAFMAT_TRY(apply_feed_addition(placement, copy.id.log));
+      }
+    }
+  }
+  for (const DiskInventory& inventory : inventories) {
+    for (const FeedId feed : inventory.retired_feeds) {
+      if (placement.find_feed(feed) == nullptr) {
+        TRAFMAT_TRY(apply_feed_addition(placement, feed));
+      }
+      TRAFMAT_TRY(apply_feed_retirement(placement, feed));
     }
   }
   return {};
 }
 
+// A disk without records counts as present only if it states that it has lost none.
+std::set<NodeId> list_missing_disks(const Placement& placement,
+                                    const std::vector<DiskInventory>& inventories) {
+  std::set<NodeId> nodes;
+  for (const NodeInfo& node : placement.nodes) {
+    nodes.insert(node.id);
+  }
+  for (const DiskInventory& inventory : inventories) {
+    const bool has_records = std::ranges::any_of(
+        inventory.copies, [](const CopyState& copy) { return !copy.extent.empty(); });
+    if (has_records || (inventory.membership && !inventory.membership->is_repair_pending)) {
+      nodes.erase(inventory.node);
+    }
+  }
+  return nodes;
+}
+
 }  // namespace
 
 Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segment_directory,
+                                const std::filesystem::path& membership_file,
                                 std::uint64_t key_fingerprint) {
   TRAFMAT_ASSIGN(const auto store,
                  SegmentStore::open({.directory = segment_directory,
                                      .identity = {.key_fingerprint = key_fingerprint}}));
   return DiskInventory{node, store->get_identity(), list_stored_copies(*store),
-                       read_retired_feeds(*store)};
+                       read_retired_feeds(*store), read_membership(membership_file)};
 }
 
 Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory) {
@@ -83,6 +150,9 @@ Status write_inventory(const std::filesystem::path& path, const DiskInventory& i
   }
   message.mutable_retired_feeds()->Add(inventory.retired_feeds.begin(),
                                        inventory.retired_feeds.end());
+  if (inventory.membership) {
+    *message.mutable_membership() = to_wire(*inventory.membership);
+  }
   message.set_copy_count(inventory.copies.size());
   return write_file_atomically(path, message.SerializeAsString());
 }
@@ -101,47 +171,30 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
     inventory.copies.push_back(from_wire(copy));
   }
   inventory.retired_feeds.assign(message.retired_feeds().begin(), message.retired_feeds().end());
+  if (message.has_membership()) {
+    inventory.membership = from_wire(message.membership());
+  }
   return inventory;
 }
 
 Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories,
                                    InitialClusterSize initial_size) {
   Placement placement = create_initial_placement(initial_size.node_count, initial_size.feed_count);
+  TRAFMAT_ASSIGN(const StoreIdentity identity, find_identity(inventories));
+  restore_nodes(placement, inventories);
+  TRAFMAT_TRY(restore_feeds(placement, inventories));
+  RecoveryPlan plan{.cluster = {identity.cluster_id, identity.key_fingerprint, placement}};
+  if (const std::set<NodeId> missing = list_missing_disks(placement, inventories);
+      missing.size() > 1) {
+    plan.risks.push_back(fmt::format(
+        "only {} of {} nodes supplied their disks; those of nodes {} are missing or erased",
+        placement.nodes.size() - missing.size(), placement.nodes.size(), fmt::join(missing, ", ")));
+  }
   std::map<LogId, SegmentCopies> copies;
-  std::set<NodeId> nodes_with_data;
-  StoreIdentity identity;
   for (const DiskInventory& inventory : inventories) {
-    TRAFMAT_TRY(add_inventory(placement, inventory));
-    if (inventory.copies.empty()) {
-      continue;
-    }
-    if (!nodes_with_data.empty() && inventory.identity != identity) {
-      return make_error(ErrorCode::kConflict, "nodes {} and {} belong to different clusters",
-                        *nodes_with_data.begin(), inventory.node);
-    }
-    identity = inventory.identity;
-    nodes_with_data.insert(inventory.node);
     for (const CopyState& copy : inventory.copies) {
       copies[copy.id.log][copy.id][inventory.node] = copy;
     }
-  }
-  for (const DiskInventory& inventory : inventories) {
-    for (const FeedId feed : inventory.retired_feeds) {
-      if (placement.find_feed(feed) == nullptr) {
-        TRAFMAT_TRY(apply_feed_addition(placement, feed));
-      }
-      TRAFMAT_TRY(apply_feed_retirement(placement, feed));
-    }
-  }
-  if (nodes_with_data.empty()) {
-    return make_error(ErrorCode::kNotFound, "none of the {} disks has a segment",
-                      inventories.size());
-  }
-
-  RecoveryPlan plan{.cluster = {identity.cluster_id, identity.key_fingerprint, placement}};
-  if (placement.nodes.size() - nodes_with_data.size() > 1) {
-    plan.risks.push_back(fmt::format("only {} of {} nodes supplied segments",
-                                     nodes_with_data.size(), placement.nodes.size()));
   }
   for (const auto& [log, log_copies] : copies) {
     ReconstructedLog reconstructed = reconstruct_log(log_copies);

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster_record.h"
 #include "log/replica_messages.h"
+#include "log/saved_membership.h"
 
 // Operator procedures for faults that the cluster cannot resolve by itself.
 namespace trafmat {
@@ -18,16 +20,18 @@ struct DiskInventory {
   StoreIdentity identity;
   std::vector<CopyState> copies;
   std::vector<FeedId> retired_feeds;  // According to the newest stored record of the publisher.
+  std::optional<SavedMembership> membership;
 };
 
 // Returns kConflict if the node is running or its files were written with another key.
 Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segment_directory,
+                                const std::filesystem::path& membership_file,
                                 std::uint64_t key_fingerprint);
 
 Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory);
 Result<DiskInventory> read_inventory(const std::filesystem::path& path);
 
-// The size of the cluster when it was created.
+// The size of the cluster when it was created. node_count applies if no disk has a membership.
 struct InitialClusterSize {
   std::uint32_t node_count = 0;
   std::uint32_t feed_count = 0;

@@ -19,6 +19,7 @@
 #include "server/credential_store.h"
 #include "server/data_directory.h"
 #include "server/http_server.h"
+#include "server/membership_recorder.h"
 #include "server/routes.h"
 #include "server/status_service.h"
 #include "storage/segment_store.h"
@@ -191,6 +192,8 @@ class Node::Services {
     queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_);
     explore_.emplace(context_, ExploreConfig(), *cluster_, *tiles_, *evaluator_, *queries_);
     audit_.emplace(*cluster_, metadata_disk_thread_, config_.data_directory / "audit.jsonl");
+    membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
+                        directory_.get_membership_file());
     status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_});
   }
 
@@ -200,6 +203,7 @@ class Node::Services {
     logs_->start();
     tiles_->start();
     evaluator_->start();
+    membership_->start(context_.runtime.get_next_executor());
     audit_->start(context_.runtime.get_next_executor());
   }
 
@@ -241,6 +245,7 @@ class Node::Services {
   std::optional<QueryService> queries_;
   std::optional<ExploreService> explore_;
   std::optional<AuditLog> audit_;
+  std::optional<MembershipRecorder> membership_;
   std::optional<StatusService> status_;
   HttpRouter router_;
   std::optional<HttpServer> http_server_;

@@ -353,7 +353,7 @@ TEST_F(LogFaultTest, DisksAheadOfEtcdRefuseToServeUntilRecovered) {
   std::vector<DiskInventory> inventories;
   for (NodeId node = 0; node < 3; ++node) {
     stop_node(node);
-    inventories.push_back(scan_disk(node, directories[node], 1).value());
+    inventories.push_back(scan_disk(node, directories[node], {}, 1).value());
   }
   const RecoveryPlan plan = plan_recovery(inventories, {.node_count = 3, .feed_count = 1}).value();
   EXPECT_THAT(plan.risks, testing::IsEmpty());

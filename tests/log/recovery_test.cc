@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "common/file.h"
 #include "log/chain_reconstruction.h"
 #include "support/test_utilities.h"
 
@@ -196,11 +199,60 @@ TEST(RecoveryPlanTest, SecondMissingDiskIsReportedAsRisk) {
   EXPECT_THAT(plan_recovery({first, {.node = 1}}, {3, 1})->risks, ElementsAre(HasSubstr("1 of 3")));
 }
 
+TEST(RecoveryPlanTest, DiskWithoutSegmentsCountsUnlessItAwaitsRepair) {
+  const DiskInventory first{0, {5, 6}, {make_copy(1, 0, {0, 9})}};
+  const auto list_risks = [&](bool is_repair_pending) {
+    const SavedMembership membership{5, 8, {0, 1, 2}, {}, is_repair_pending};
+    return plan_recovery({first, {.node = 1, .membership = membership}}, {3, 1})->risks;
+  };
+
+  EXPECT_THAT(list_risks(false), IsEmpty());
+  EXPECT_THAT(list_risks(true), ElementsAre(HasSubstr("nodes 1, 2")));
+}
+
+TEST(RecoveryPlanTest, NewestMembershipDeterminesTheNodes) {
+  const std::vector copies = {make_copy(1, 0, {0, 9})};
+  const DiskInventory member{0, {5, 6}, copies, {}, SavedMembership{5, 9, {0, 2, 7}, {2}}};
+  const DiskInventory removed{1, {5, 6}, copies, {}, SavedMembership{5, 8, {0, 1, 2}, {1}}};
+
+  for (const std::vector<DiskInventory>& inventories :
+       {std::vector{member, removed}, std::vector{removed, member}}) {
+    const RecoveryPlan plan = plan_recovery(inventories, {3, 1}).value();
+
+    EXPECT_THAT(
+        plan.cluster.placement.nodes,
+        ElementsAre(NodeInfo{.id = 0}, NodeInfo{.id = 2, .is_draining = true}, NodeInfo{.id = 7}));
+    EXPECT_GT(plan.cluster.placement.version, 9u);
+    EXPECT_THAT(plan.risks, ElementsAre(HasSubstr("nodes 2, 7")));
+  }
+}
+
 TEST(RecoveryPlanTest, DisksOfDifferentClustersAreRefused) {
   const DiskInventory first{0, {5, 6}, {make_copy(1, 0, {0, 9})}};
 
   EXPECT_EQ(plan_recovery({first, {1, {4, 6}, first.copies}}, {2, 1}).error().code,
             ErrorCode::kConflict);
+  EXPECT_EQ(
+      plan_recovery({first, {.node = 1, .membership = SavedMembership{.cluster_id = 4}}}, {2, 1})
+          .error()
+          .code,
+      ErrorCode::kConflict);
+}
+
+TEST(MembershipFileTest, EveryFlippedBitIsDetected) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "membership";
+  const SavedMembership membership{5, 9, {0, 2, 7}, {2}, true};
+  ASSERT_OK(write_membership(path, membership));
+  EXPECT_EQ(read_membership(path), membership);
+
+  const std::string original = read_file(path).value();
+  for (std::size_t bit = 0; bit < 8 * original.size(); ++bit) {
+    std::string damaged = original;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    std::ofstream(path, std::ios::binary) << damaged;
+    EXPECT_EQ(read_membership(path), std::nullopt) << "bit=" << bit;
+  }
 }
 
 TEST(InventoryFileTest, EveryTruncationIsRefused) {
@@ -208,7 +260,9 @@ TEST(InventoryFileTest, EveryTruncationIsRefused) {
   const std::filesystem::path path = directory.get_path() / "inventory";
   CopyState rolled = make_copy(1, 1, {9, 11});
   rolled.header.epoch_sequence_begin = 0;
-  ASSERT_OK(write_inventory(path, {2, {5, 6}, {make_copy(1, 0, {0, 9}), rolled}}));
+  const SavedMembership membership{5, 9, {0, 2}};
+  ASSERT_OK(write_inventory(path, {2, {5, 6}, {make_copy(1, 0, {0, 9}), rolled}, {}, membership}));
+  EXPECT_EQ(read_inventory(path)->membership, membership);
   EXPECT_EQ(read_inventory(path)->copies.at(0).header.epoch_sequence_begin, UINT64_MAX);
   EXPECT_EQ(read_inventory(path)->copies.at(1).header.epoch_sequence_begin, 0u);
   EXPECT_EQ(read_inventory(path)->copies.at(1).extent.sequences, (OffsetRange{9, 11}));

@@ -1,6 +1,7 @@
 import os
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from harness.api import Api
@@ -8,6 +9,8 @@ from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 
 SENT_COUNT = 700_021
+# From a MembershipFile: nodes 0 to 3, draining node 3, no pending repair, and the checksum's tag.
+REMOVED_MEMBERSHIP = bytes.fromhex("1a0400010203 220103 19")
 
 
 @pytest.fixture(name="traffic")
@@ -27,6 +30,20 @@ def delete_etcd(cluster):
     cluster.stop()
     for directory in cluster.directory.glob("etcd-*"):
         shutil.rmtree(directory)
+
+
+def restart_with_two_erased_disks(cluster):
+    for node_id in range(3):
+        cluster.kill_node(node_id)
+    for node in cluster.nodes[1:]:
+        shutil.rmtree(node["data_directory"])
+    for node_id in range(3):
+        cluster.restart_node(node_id)
+    wait_until(lambda: "--force-takeover 0" in str(cluster.api.get_status()["feeds"][0]["problem"]))
+
+
+def list_node_states(cluster):
+    return [node["state"] for node in cluster.api.get_status()["nodes"]]
 
 
 def check_feeds_resume(cluster, traffic):
@@ -90,6 +107,39 @@ def test_segment_that_a_takeover_discarded_stays_discarded(cluster, traffic, tmp
     check_feeds_resume(cluster, traffic)
 
 
+def test_drained_disk_counts_as_present_and_removed_node_stays_removed(start_cluster, traffic):
+    cluster = start_cluster(node_count=5, feed_count=2)
+    for feed, headers in enumerate(traffic):
+        cluster.api.send_headers(feed, headers, end=SENT_COUNT)
+    directories = [Path(node["data_directory"]) for node in cluster.nodes]
+    for node_id in (3, 4):
+        assert cluster.api.request("PUT", f"/v1/nodes/{node_id}/drain").status == 200
+    wait_until(lambda: list_node_states(cluster)[3:] == ["drained"] * 2)
+    wait_until(lambda: not any(directories[3].rglob("*.segment")))
+    cluster.kill_node(4)
+    wait_until(lambda: cluster.api.request("DELETE", "/v1/nodes/4").status == 200)
+    wait_until(lambda: REMOVED_MEMBERSHIP in (directories[3] / "membership").read_bytes())
+    delete_etcd(cluster)
+    Path(cluster.nodes[4]["config_path"]).unlink()
+    shutil.rmtree(directories[0])
+
+    run_trafmat("recover", "--data-dir", cluster.directory)
+
+    cluster.start()
+    check_feeds_resume(cluster, traffic)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    assert list_node_states(cluster) == ["up", "up", "up", "drained"]
+
+
+def test_erased_disk_counts_as_missing_although_its_node_has_restarted(cluster):
+    restart_with_two_erased_disks(cluster)
+    delete_etcd(cluster)
+
+    result = run_trafmat("recover", "--data-dir", cluster.directory, check=False)
+
+    assert result.returncode != 0 and "nodes 1, 2 are missing or erased" in result.stderr
+
+
 def test_running_cluster_and_intact_etcd_are_refused(cluster, traffic):
     command = ["recover", "--data-dir", cluster.directory]
     assert "already running" in run_trafmat(*command, check=False).stderr
@@ -116,13 +166,7 @@ def test_two_lost_disks_need_a_forced_takeover(cluster, traffic):
     cluster.stop()
     cluster.start()  # Closes the open segments, so "healthy" implies three complete copies.
     wait_until(lambda: cluster.api.get_status()["healthy"])
-    for node_id in range(3):
-        cluster.kill_node(node_id)
-    for node in cluster.nodes[1:]:
-        shutil.rmtree(node["data_directory"])
-    for node_id in range(3):
-        cluster.restart_node(node_id)
-    wait_until(lambda: "--force-takeover 0" in str(cluster.api.get_status()["feeds"][0]["problem"]))
+    restart_with_two_erased_disks(cluster)
 
     command = ["recover", "--config", cluster.nodes[0]["config_path"],
                "--force-takeover", 0, 1, "publisher"]
