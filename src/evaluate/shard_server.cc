@@ -7,6 +7,7 @@
 
 #include "block/layer_codec.h"
 #include "evaluate/call_group.h"
+#include "evaluate/exchange_admission.h"
 #include "evaluate/scan_relay.h"
 #include "evaluate/shard.h"
 #include "evaluate/shard_group.h"
@@ -22,11 +23,6 @@ namespace {
 
 // Keeps a fetch response within the RPC limit even if one reducer gets only wide entries.
 constexpr std::uint64_t kMaxResponseEntryCount = kMaxRpcMessageBytes / 10;
-
-constexpr std::size_t kMinLargeRoundBytes = std::size_t{24} << 20;
-// A large round waits while the older large exchanges reach either limit.
-constexpr std::size_t kMaxLargeExchangeCount = 2;
-constexpr std::size_t kMaxOlderRoundBytes = std::size_t{160} << 20;
 
 using FutureOutbox = Future<Result<TotalsOutbox>>;
 
@@ -48,6 +44,8 @@ Error make_session_error(std::uint64_t evaluation_id) {
 struct ShardServer::Round {
   std::uint32_t index = 0;
   ExchangeRound plan;
+  std::size_t byte_count = 0;
+  Priority priority = Priority::kQuery;
   Future<Result<MemoryReservation>> reducer_memory;  // For what the reducer on this node receives.
   FutureOutbox shard_outbox;
   std::optional<FutureOutbox> relay_outbox;
@@ -57,8 +55,8 @@ struct ShardServer::Session {
   std::pair<std::int64_t, std::uint64_t> start_order;  // The start time and the evaluation id.
   std::optional<Shard> shard;                          // Set once the layers are acquired.
   bool is_scanned = false;
-  std::size_t large_round_bytes = 0;  // Of its largest round, if that is large.
-  std::shared_ptr<Round> round;       // The latest.
+  LargeExchange exchange;        // Its round_bytes is 0 until a round is large.
+  std::shared_ptr<Round> round;  // The latest.
   Future<bool> closure;
 };
 
@@ -83,18 +81,16 @@ ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
   });
 }
 
-JobContext ShardServer::make_job_context(std::uint32_t wire_priority) const {
-  return {context_.workers, context_.memory, decode_evaluation_priority(wire_priority)};
-}
-
 Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
     wire::EvaluationScanRequest request, Attachments encoded_layers) {
   const std::uint64_t evaluation_id = request.evaluation_id();
-  const JobContext job_context = make_job_context(request.priority());
+  const JobContext job_context{context_.workers, context_.memory,
+                               decode_evaluation_priority(request.priority())};
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
   const auto session = std::make_shared<Session>();
   session->start_order = {request.start_unix_micros(), evaluation_id};
+  session->exchange.is_for_analyst = job_context.priority == Priority::kQuery;
   if (!sessions_.emplace(evaluation_id, session).second) {
     co_return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} is in use", evaluation_id);
   }
@@ -177,7 +173,6 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   const QueryOptions options{.top_count = request.top_count(),
                              .count_unique_addresses = request.count_unique_addresses()};
   TRAFMAT_CO_TRY(validate_query_options(options));
-  const JobContext job_context = make_job_context(request.priority());
   const std::vector<NodeId> nodes(request.shard_nodes().begin(), request.shard_nodes().end());
   if (request.routes_size() != request.shard_nodes_size()) {
     co_return make_error(ErrorCode::kInvalidArgument, "route_count={} must equal node_count={}",
@@ -188,6 +183,7 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
     return request.fetch();
   };
   TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request.fetch()));
+  const JobContext job_context{context_.workers, context_.memory, round->priority};
   co_await round->reducer_memory.wait_until(TimePoint::max());
   TRAFMAT_CO_ASSIGN(MemoryReservation reservation, std::move(round->reducer_memory.get_value()));
   TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
@@ -228,6 +224,12 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
   auto round = std::make_shared<Round>();
   round->index = request.round_index();
   TRAFMAT_ASSIGN(round->plan, decode_exchange_round(request.round()));
+  round->byte_count = session->shard->estimate_round_bytes(round->plan);
+  round->priority = session->shard->get_priority();
+  // Other exchanges wait for a large round, so it may use every worker.
+  if (round->byte_count >= kMinLargeRoundBytes) {
+    round->priority = std::min(round->priority, Priority::kQuery);
+  }
   session->round = round;
   spawn_task(executor_, collect_round(session, round));
   return round;
@@ -236,9 +238,10 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
 // A reducer receives about as much as a shard sends. One wait covers both, so that reducers cannot
 // take the memory that their own shards need.
 Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round) {
-  const std::size_t round_bytes = session->shard->estimate_round_bytes(round->plan);
+  const std::size_t round_bytes = round->byte_count;
   if (round_bytes >= kMinLargeRoundBytes) {
-    session->large_round_bytes = std::max(session->large_round_bytes, round_bytes);
+    session->exchange.round_bytes = std::max(session->exchange.round_bytes, round_bytes);
+    session->shard->set_priority(round->priority);
     co_await wait_for_older_exchanges(*session);
   }
   Result<MemoryReservation> reservation = MemoryReservation();
@@ -267,17 +270,16 @@ Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_
 
 Task<> ShardServer::wait_for_older_exchanges(const Session& session) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(10);
-  const auto count_older_bytes = [&] {
-    std::size_t byte_count = 0;
+  const auto list_older_exchanges = [&] {
+    std::vector<LargeExchange> exchanges;
     for (const auto& [id, other] : sessions_) {
-      if (other->large_round_bytes > 0 && other->start_order < session.start_order) {
-        byte_count +=
-            std::max(other->large_round_bytes, kMaxOlderRoundBytes / kMaxLargeExchangeCount);
+      if (other->exchange.round_bytes > 0 && other->start_order < session.start_order) {
+        exchanges.push_back(other->exchange);
       }
     }
-    return byte_count;
+    return exchanges;
   };
-  while (count_older_bytes() >= kMaxOlderRoundBytes) {
+  while (!can_start_round(session.exchange, list_older_exchanges())) {
     co_await sleep_for(kPollInterval);
   }
 }

@@ -27,8 +27,6 @@ class ShardServer {
   struct Round;
   struct Session;
 
-  [[nodiscard]] JobContext make_job_context(std::uint32_t wire_priority) const;
-
   Task<RpcResult<wire::EvaluationScanResults>> handle_scan(wire::EvaluationScanRequest request,
                                                            Attachments encoded_layers);
   Task<RpcResult<wire::EvaluationFetchResponse>> handle_fetch(wire::EvaluationFetchRequest request);
@@ -38,7 +36,7 @@ class ShardServer {
   // Returns the round that `request` names. The first request of a round starts its collection.
   Result<std::shared_ptr<Round>> join_round(const wire::EvaluationFetchRequest& request);
   Task<> collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round);
-  // Waits while several older sessions exchange large rounds, which keep the workers busy anyway.
+  // Waits until can_start_round() admits the session.
   Task<> wait_for_older_exchanges(const Session& session);
   // Sessions hold memory while they wait for other nodes. To prevent a deadlock, this node's oldest
   // session exceeds the budget after a short wait.
