@@ -26,11 +26,13 @@ constexpr std::size_t kMaxConcurrentBatches = 2;
 }  // namespace
 
 HandoffClient::HandoffClient(ServiceContext& context, const TileConfig& config,
-                             ClusterView& cluster, const TileMoves& moves, Compactor& compactor)
+                             ClusterView& cluster, const TileMoves& moves, LayerStore& store,
+                             Compactor& compactor)
     : context_(context),
       config_(config),
       cluster_(cluster),
       moves_(moves),
+      store_(store),
       compactor_(compactor),
       max_batch_packet_count_(
           std::min(kMaxBatchPacketCount,
@@ -40,18 +42,23 @@ HandoffClient::HandoffClient(ServiceContext& context, const TileConfig& config,
           "Links that this node copied from the previous owners of its tiles.")) {}
 
 Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, Priority priority) {
-  std::vector<Batch> batches = plan_batches(keys);
-  std::size_t layer_count = 0;
+  // A donor keeps only the largest layers of its cascade, so it cannot supply a part of one.
+  std::vector<Batch> batches = plan_batches(keys, get_window_size(kMaxLevel));
+  const bool has_donors = !batches.empty();
   const auto copy_batches = [&]() -> Task<Status> {
     while (!batches.empty()) {
-      Batch batch = std::move(batches.back());
+      const Batch batch = std::move(batches.back());
       batches.pop_back();
-      const Result<std::size_t> stored_count = co_await copy_batch(std::move(batch), priority);
-      if (!stored_count.ok()) {
+      const Result<Cut> oversized_ranges =
+          co_await running_batches_.run_task(batch, copy_batch(batch, priority));
+      if (!oversized_ranges.ok()) {
         batches.clear();
-        co_return stored_count.error();
+        co_return oversized_ranges.error();
       }
-      layer_count += *stored_count;
+      for (const auto& [feed, range] : *oversized_ranges) {
+        std::ranges::move(plan_batches({{feed, range, batch.tiles}}, range.size() / 2),
+                          std::back_inserter(batches));
+      }
     }
     co_return Status{};
   };
@@ -63,11 +70,11 @@ Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, Priority prior
       spdlog::debug("cannot copy the layers of moved tiles: {}", status.error().message);
     }
   }
-  co_return layer_count > 0;
+  co_return has_donors;
 }
 
-std::vector<HandoffClient::Batch> HandoffClient::plan_batches(
-    const std::vector<LayerKey>& keys) const {
+std::vector<HandoffClient::Batch> HandoffClient::plan_batches(const std::vector<LayerKey>& keys,
+                                                              std::uint64_t max_window_size) const {
   std::vector<Batch> batches;
   std::unordered_map<TileSet, Batch> open_batches;
   const TimePoint now = Clock::now();
@@ -80,7 +87,7 @@ std::vector<HandoffClient::Batch> HandoffClient::plan_batches(
     }
     Batch& batch = open_batches.try_emplace(key.tiles, Batch{key.tiles}).first->second;
     while (!key.range.empty()) {
-      const LayerKey window = get_first_window(key);
+      const LayerKey window = get_first_window(key, max_window_size);
       const bool is_full =
           batch.ranges.size() == kMaxBatchRangeCount ||
           batch.packet_count + estimate_packet_count(window) > max_batch_packet_count_;
@@ -98,33 +105,41 @@ std::vector<HandoffClient::Batch> HandoffClient::plan_batches(
   return batches;
 }
 
-LayerKey HandoffClient::get_first_window(const LayerKey& key) const {
+LayerKey HandoffClient::get_first_window(const LayerKey& key, std::uint64_t max_window_size) const {
   const auto get_window = [&](int level) {
     return LayerKey{key.feed, get_window_range(level, key.range.begin >> level), key.tiles};
   };
   for (const int level : std::views::reverse(config_.cascade_levels)) {
     if (const LayerKey window = get_window(level);
-        key.range.contains(window.range) &&
-        estimate_packet_count(window) <= max_batch_packet_count_) {
+        window.range.size() <= max_window_size && key.range.contains(window.range)) {
       return window;
     }
   }
   return get_window(kSplitLevel);
 }
 
-Task<Result<std::size_t>> HandoffClient::copy_batch(Batch batch, Priority priority) {
-  std::vector<Task<Result<std::vector<LayerPtr>>>> fetches;
+Task<Result<Cut>> HandoffClient::copy_batch(Batch batch, Priority priority) {
+  // Every evaluation that waits for moved tiles plans its own batches.
+  std::erase_if(batch.ranges, [&](const FeedRange& entry) {
+    return store_.find_cover({entry.feed, entry.range, batch.tiles}).gaps.empty();
+  });
+  if (batch.ranges.empty()) {
+    co_return Cut();
+  }
+  std::vector<Task<Result<DonorLayers>>> fetches;
   for (const auto& [donor, tiles] : moves_.find_donors(batch.tiles, Clock::now())) {
-    fetches.push_back(fetch_layers(donor, tiles, batch.ranges, priority));
+    fetches.push_back(fetch_layers(donor, tiles, batch, priority));
   }
   if (fetches.empty()) {
     co_return Error{ErrorCode::kUnavailable, "the tiles no longer have donors"};
   }
   std::vector<std::vector<LayerPtr>> parts(batch.ranges.size());
-  for (Result<std::vector<LayerPtr>>& result : co_await gather_results(std::move(fetches))) {
-    TRAFMAT_CO_ASSIGN(const std::vector<LayerPtr> layers, std::move(result));
+  std::set<FeedRange> oversized_ranges;
+  for (Result<DonorLayers>& result : co_await gather_results(std::move(fetches))) {
+    TRAFMAT_CO_ASSIGN(DonorLayers donated, std::move(result));
+    oversized_ranges.merge(donated.oversized_ranges);
     for (std::size_t index = 0; index < parts.size(); ++index) {
-      parts[index].push_back(layers[index]);
+      parts[index].push_back(donated.layers[index]);
     }
   }
   const auto store_sum = [&](std::size_t index) -> Task<Status> {
@@ -145,14 +160,18 @@ Task<Result<std::size_t>> HandoffClient::copy_batch(Batch batch, Priority priori
   for (Status& status : statuses) {
     TRAFMAT_CO_TRY(std::move(status));
   }
-  co_return statuses.size();
+  co_return Cut(oversized_ranges.begin(), oversized_ranges.end());
 }
 
-Task<Result<std::vector<LayerPtr>>> HandoffClient::fetch_layers(NodeId donor, TileSet tiles,
-                                                                Cut ranges, Priority priority) {
+Task<Result<HandoffClient::DonorLayers>> HandoffClient::fetch_layers(NodeId donor, TileSet tiles,
+                                                                     const Batch& batch,
+                                                                     Priority priority) {
+  const Cut& ranges = batch.ranges;
   wire::TileHandoffRequest request;
   request.set_tiles(encode_tile_set(tiles));
   *request.mutable_ranges() = to_wire(ranges);
+  // Twice the mean, so that a window whose packets fit a batch is not refused for uneven tiles.
+  request.set_max_link_count(2 * max_batch_packet_count_ * tiles.count() / batch.tiles.count());
   request.set_is_background(priority == Priority::kBackgroundQuery);
   const CallOptions options{.timeout = kHandoffTimeout, .connection_index = kScanConnectionIndex};
   TRAFMAT_CO_ASSIGN(auto response,
@@ -176,7 +195,14 @@ Task<Result<std::vector<LayerPtr>>> HandoffClient::fetch_layers(NodeId donor, Ti
     co_return make_error(ErrorCode::kCorrupt, "node={} sent layer_count={}, expected {}", donor,
                          layers.size(), ranges.size());
   }
-  co_return layers;
+  DonorLayers donated{std::move(layers)};
+  for (const FeedRange& entry : from_wire(response.message.oversized_ranges())) {
+    if (entry.range.size() > get_window_size(kSplitLevel) &&
+        std::ranges::count(ranges, entry) > 0) {
+      donated.oversized_ranges.insert(entry);
+    }
+  }
+  co_return donated;
 }
 
 }  // namespace trafmat

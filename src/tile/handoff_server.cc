@@ -12,6 +12,23 @@
 #include "tile/parallel_layers.h"
 
 namespace trafmat {
+namespace {
+
+// Packed layers have nearly one link per packet.
+bool is_packed(const LayerCover& cover) {
+  return std::ranges::any_of(cover.layers, &Layer::is_packed) ||
+         std::ranges::any_of(cover.supersets, &Layer::is_packed, &KeyedLayer::layer);
+}
+
+Status check_link_count(std::uint64_t link_count, std::uint64_t max_link_count) {
+  if (link_count > max_link_count) {
+    return make_error(ErrorCode::kTooLarge, "link_count={} exceeds max_link_count={}", link_count,
+                      max_link_count);
+  }
+  return {};
+}
+
+}  // namespace
 
 HandoffServer::HandoffServer(ServiceContext& context, const TileConfig& config, RpcServer& server,
                              LayerStore& store, DeliveryCache& deliveries)
@@ -29,28 +46,41 @@ Task<RpcResult<wire::TileHandoffResponse>> HandoffServer::handle_handoff(
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
   const Priority priority = request.is_background() ? Priority::kBackgroundQuery : Priority::kQuery;
   std::vector<Task<Result<Attachments>>> tasks;
-  for (const auto& [feed, range] : from_wire(request.ranges())) {
+  const Cut ranges = from_wire(request.ranges());
+  for (const auto& [feed, range] : ranges) {
     const LayerKey key{feed, range, tiles};
     if (feed >= kMaxFeedCount || range.begin >= range.end || get_whole_windows(range) != range) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "range [{}, {}) of feed={} does not consist of windows of level {}",
                            range.begin, range.end, feed, kSplitLevel);
     }
-    tasks.push_back(
-        running_packets_.run_task(estimate_packet_count(key), encode_held_layer(key, priority)));
+    const std::uint64_t max_link_count =
+        range.size() > get_window_size(kSplitLevel) ? request.max_link_count() : range.size();
+    tasks.push_back(running_packets_.run_task(estimate_packet_count(key),
+                                              encode_held_layer(key, max_link_count, priority)));
   }
   RpcResponse<wire::TileHandoffResponse> response;
+  Cut oversized_ranges;
   for (Result<Attachments>& parts : co_await gather_results(std::move(tasks))) {
+    if (!parts.ok() && parts.error().code == ErrorCode::kTooLarge) {
+      oversized_ranges.push_back(ranges[response.message.part_counts_size()]);
+    }
     response.message.add_part_counts(parts.ok() ? parts->size() : 0);
     if (parts.ok()) {
       std::ranges::move(*parts, std::back_inserter(response.attachments));
     }
   }
+  *response.message.mutable_oversized_ranges() = to_wire(oversized_ranges);
   co_return response;
 }
 
-Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key, Priority priority) {
+Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key,
+                                                           std::uint64_t max_link_count,
+                                                           Priority priority) {
   LayerCover cover = store_.find_cover(key);
+  if (is_packed(cover)) {
+    TRAFMAT_CO_TRY(check_link_count(estimate_packet_count(key), max_link_count));
+  }
   for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
     const auto decode_gap = [&] { return decode_cached_windows(gap); };
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> windows,
@@ -59,6 +89,7 @@ Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key, Priorit
   }
   TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
                     co_await restrict_cover(context_.workers, priority, std::move(cover)));
+  TRAFMAT_CO_TRY(check_link_count(count_stored_links(layers), max_link_count));
   const auto encode_slices = [](const std::vector<LayerPtr>& slices) {
     return encode_layer(*sum_layers(slices));
   };

@@ -43,6 +43,11 @@ inline void append_key(std::vector<LayerKey>& keys, const LayerKey& key) {
   return key.range.size() * key.tiles.count() / kTileCount;
 }
 
+// Small scans serve nearly every query, so they are neither queued nor cached with large ones.
+[[nodiscard]] constexpr bool is_small_scan(OffsetRange range) {
+  return range.size() <= get_window_size(kSplitLevel);
+}
+
 // Returns the windows of kSplitLevel that lie inside `range`.
 [[nodiscard]] constexpr OffsetRange get_whole_windows(OffsetRange range) {
   const std::uint64_t begin = round_up(range.begin, get_window_size(kSplitLevel));

@@ -16,6 +16,9 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxConcurrentSteps = 64;
+// A requested scan cannot be cancelled, so all loads of a node together request only about as many
+// packets as this many nodes scan at once.
+constexpr std::uint64_t kMaxBusyScannerCount = 16;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr int kMaxAttemptCount = 15;
 
@@ -79,7 +82,8 @@ LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, Laye
       compactor_(compactor),
       handoffs_(handoffs),
       scans_(scans),
-      scan_capacity_(get_scan_capacity(config, context.memory)) {}
+      scan_capacity_(get_scan_capacity(config, context.memory)),
+      requested_packets_(kMaxBusyScannerCount * scan_capacity_) {}
 
 Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKey> keys,
                                                              Priority priority,
@@ -187,6 +191,9 @@ Task<Status> LayerLoader::run_steps(Load& load) {
     ++feed->running_count;
     Result<LayerPtr> layer = co_await run_step(step, load);
     --feed->running_count;
+    if (!load.is_needed(step.key)) {
+      continue;
+    }
     if (!layer.ok()) {
       status = layer.error();
       // A prefetch continues with the other feeds.
@@ -202,20 +209,20 @@ Task<Status> LayerLoader::run_steps(Load& load) {
   co_return status;
 }
 
-// Retries, because a feed is unreadable during a takeover.
+// Retries, because a feed is unreadable during a takeover, and another load may abandon the step.
 Task<Result<LayerPtr>> LayerLoader::run_step(const KeyedLayer& step, const Load& load) {
   for (int attempt_count = 1;; ++attempt_count) {
-    Result<LayerPtr> layer =
-        co_await running_steps_.run_task(step.key, produce_layer(step, load.priority));
+    Result<LayerPtr> layer = co_await running_steps_.run_task(step.key, produce_layer(step, load));
     if (layer.ok() || layer.error().code != ErrorCode::kUnavailable ||
-        attempt_count == kMaxAttemptCount) {
+        attempt_count == kMaxAttemptCount || !load.is_needed(step.key)) {
       co_return layer;
     }
     co_await sleep_for(kRetryDelay);
   }
 }
 
-Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority priority) {
+Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& load) {
+  const Priority priority = load.priority;
   const LayerKey& key = step.key;
   if (LayerPtr stored = store_.find_layer(key)) {
     co_return stored;
@@ -242,8 +249,11 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority prio
     if (compactor_.can_pin_layer(*layer)) {
       co_return charge_layer(context_.memory, std::move(layer));
     }
-  } else {
+  } else if (is_small_scan(key.range)) {
     TRAFMAT_CO_ASSIGN(layer, co_await scans_.fetch_layer(key, priority));
+  } else {
+    TRAFMAT_CO_ASSIGN(layer, co_await requested_packets_.run_task(
+                                 key.range.size(), fetch_if_needed(key, load), priority));
   }
   if (get_whole_windows(key.range) != key.range) {
     // The open windows of all levels end with the same range.
@@ -251,6 +261,13 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, Priority prio
                               : tails_.insert_layer(key, std::move(layer));
   }
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), priority);
+}
+
+Task<Result<LayerPtr>> LayerLoader::fetch_if_needed(LayerKey key, const Load& load) {
+  if (!load.is_needed(key)) {
+    co_return Error{ErrorCode::kUnavailable, "the scan is no longer needed"};
+  }
+  co_return co_await scans_.fetch_layer(key, load.priority);
 }
 
 }  // namespace trafmat

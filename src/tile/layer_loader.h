@@ -9,6 +9,7 @@
 #include "tile/layer_single_flight.h"
 #include "tile/layer_store.h"
 #include "tile/scan_client.h"
+#include "tile/weighted_semaphore.h"
 
 namespace trafmat {
 
@@ -41,7 +42,8 @@ class LayerLoader {
   Task<Status> run_load(Load& load);
   Task<Status> run_steps(Load& load);
   Task<Result<LayerPtr>> run_step(const KeyedLayer& step, const Load& load);
-  Task<Result<LayerPtr>> produce_layer(KeyedLayer step, Priority priority);
+  Task<Result<LayerPtr>> produce_layer(KeyedLayer step, const Load& load);
+  Task<Result<LayerPtr>> fetch_if_needed(LayerKey key, const Load& load);
 
   ServiceContext& context_;
   LayerStore& store_;
@@ -53,6 +55,7 @@ class LayerLoader {
   const std::uint64_t scan_capacity_;
 
   LayerSingleFlight running_steps_;
+  WeightedSemaphore requested_packets_;  // Of large scans.
 };
 
 }  // namespace trafmat

@@ -44,6 +44,28 @@ void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarch
   }
 }
 
+// Returns the same parts of one feed in disjoint, increasing ranges. A scan decodes its whole range
+// however few tiles it selects, so a range must not be in several gaps.
+std::vector<LayerKey> merge_gaps(const std::vector<LayerKey>& gaps) {
+  // The gaps are disjoint, so each end of one toggles its tiles.
+  std::map<std::uint64_t, TileSet> toggled_tiles;
+  for (const LayerKey& gap : gaps) {
+    toggled_tiles[gap.range.begin] ^= gap.tiles;
+    toggled_tiles[gap.range.end] ^= gap.tiles;
+  }
+  std::vector<LayerKey> merged_gaps;
+  std::uint64_t begin = 0;
+  TileSet missing_tiles;
+  for (const auto& [end, tiles] : toggled_tiles) {
+    if (missing_tiles.any()) {
+      append_key(merged_gaps, {gaps.front().feed, {begin, end}, missing_tiles});
+    }
+    begin = end;
+    missing_tiles ^= tiles;
+  }
+  return merged_gaps;
+}
+
 }  // namespace
 
 LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer) {
@@ -151,8 +173,10 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
     for (const int level : std::views::reverse(config_.cascade_levels)) {
       fill_from_partitions(get_window_size(level));
     }
+    fill_from_partitions(get_window_size(kSplitLevel + 1));  // Scans below the first of those.
   }
   fill_from_partitions(0);
+  cover.gaps = merge_gaps(cover.gaps);
   return cover;
 }
 
@@ -171,6 +195,17 @@ LayerPtr LayerStore::find_layer(const LayerKey& key) {
     return nullptr;
   }
   return hierarchy->cover_range(key.range, get_reuse_expiry_time()).front().layer;
+}
+
+std::optional<KeyedLayer> LayerStore::find_superset(const LayerKey& key) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [tiles, hierarchy] : feeds_[key.feed].partitions) {
+    if (hierarchy.get_entries().contains(key.range) && is_subset(key.tiles, tiles)) {
+      return KeyedLayer{{key.feed, key.range, tiles},
+                        hierarchy.cover_range(key.range, get_reuse_expiry_time()).front().layer};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {

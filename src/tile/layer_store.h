@@ -28,7 +28,7 @@ struct LayerStoreConfig {
 struct LayerCover {
   std::vector<LayerPtr> layers;
   std::vector<KeyedLayer> supersets;  // Each layer must be restricted to its key's tiles.
-  std::vector<LayerKey> gaps;         // Not held.
+  std::vector<LayerKey> gaps;         // Not held. Their ranges are disjoint.
 };
 
 // The layers on one node: a Hierarchy for each feed and tile set. Thread-safe; performs no I/O.
@@ -55,6 +55,8 @@ class LayerStore {
   [[nodiscard]] std::vector<LayerKey> find_gaps(const std::vector<LayerKey>& keys);
   // Returns the layer of exactly `key`, or null.
   [[nodiscard]] LayerPtr find_layer(const LayerKey& key);
+  // Returns a layer of exactly key.range whose tiles include key.tiles, with its own key.
+  [[nodiscard]] std::optional<KeyedLayer> find_superset(const LayerKey& key);
 
   // As Hierarchy::plan_merge. Only layers whose tiles are all owned or planned are merged.
   [[nodiscard]] std::optional<Hierarchy::Merge> plan_merge(const LayerKey& key);

@@ -1,5 +1,7 @@
 #include "tile/log_scanner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -16,10 +18,6 @@ namespace {
 
 // With one link per packet, a scan holds the frames, their layers and the sum.
 constexpr std::size_t kMaxScanBytesPerPacket = 32;
-
-constexpr std::size_t kMaxBufferedPartCount = 16;
-
-bool is_small_scan(OffsetRange range) { return range.size() <= get_window_size(kSplitLevel); }
 
 // The frames take a quarter of kMaxScanBytesPerPacket, and only the selected tiles are decoded.
 std::uint64_t get_scan_weight(const LayerKey& key) {
@@ -47,7 +45,7 @@ std::uint64_t get_scan_capacity(const TileConfig& config, const MemoryBudget& bu
 LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcServer& server,
                        LogService& log, LayerStore& cache, LayerStore& rebuild_cache)
     : context_(context),
-      log_(log),
+      reader_(log),
       cache_(cache),
       rebuild_cache_(rebuild_cache),
       small_scan_packets_(get_scan_capacity(config, context.memory) / 4),
@@ -73,9 +71,15 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   if (!request.message.shared_tiles().empty()) {
     TRAFMAT_CO_ASSIGN(shared_tiles, decode_tile_set(request.message.shared_tiles()));
   }
-  const LayerKey key{request.message.feed(), range, shared_tiles | tiles};
+  LayerKey key{request.message.feed(), range, shared_tiles | tiles};
   const Priority priority = get_scan_priority(key, request.message.is_background());
-  TRAFMAT_CO_ASSIGN(const LayerPtr layer, co_await get_layer(key, priority));
+  if (!is_small_scan(range)) {
+    if (request.message.is_background()) {
+      demand_.record_rebuild(key.tiles, Clock::now());
+    }
+    key.tiles |= demand_.get_rebuild_tiles(Clock::now());
+  }
+  TRAFMAT_CO_ASSIGN(const LayerPtr layer, co_await get_layer(key, tiles, priority));
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
     return encode_layer(*filter_layer(sum_layers(slices), tiles));
   };
@@ -84,18 +88,34 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   co_return RpcResponse<wire::TileScanResponse>({}, std::move(parts));
 }
 
-Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, Priority priority) {
-  if (LayerPtr cached = get_cache(key).find_layer(key)) {
-    co_return cached;
+LayerStore& LogScanner::get_cache(const LayerKey& key) {
+  return key.tiles.all() && is_small_scan(key.range) ? cache_ : rebuild_cache_;
+}
+
+Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priority priority) {
+  LayerStore& cache = get_cache(key);
+  KeyedLayer scan = cache.find_superset({key.feed, key.range, tiles}).value_or(KeyedLayer{key});
+  if (!scan.layer) {
+    TRAFMAT_CO_ASSIGN(scan.layer, co_await running_scans_.run_task(key, queue_scan(key, priority)));
   }
-  WeightedSemaphore& scan_packets =
-      is_small_scan(key.range) ? small_scan_packets_ : large_scan_packets_;
-  co_return co_await running_scans_.run_task(
-      key, scan_packets.run_task(get_scan_weight(key), build_layer(key, priority), priority));
+  // The owners store what they receive, and the next scan reuses the memory.
+  if (!is_small_scan(key.range) && demand_.record_served_tiles(scan.key, tiles)) {
+    cache.erase_layer(scan.key);
+  }
+  co_return scan.layer;
+}
+
+Task<Result<LayerPtr>> LogScanner::queue_scan(const LayerKey& key, Priority priority) {
+  const std::uint64_t weight = get_scan_weight(key);
+  if (is_small_scan(key.range)) {
+    return small_scan_packets_.run_task(weight, build_layer(key, priority), priority);
+  }
+  return reader_.run_scan({key.feed, key.range}, large_scan_packets_.run_task(
+                                                     weight, build_layer(key, priority), priority));
 }
 
 Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key, Priority priority) {
-  LayerCover cover = get_cache(key).find_cover(key);
+  LayerCover cover = (key.tiles.all() ? cache_ : rebuild_cache_).find_cover(key);
   for (const KeyedLayer& superset : cover.supersets) {
     TRAFMAT_CO_ASSIGN(cover.layers.emplace_back(),
                       co_await sum_in_parallel(context_.workers, priority, {superset.layer},
@@ -111,11 +131,13 @@ Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key, Priority priority) 
 
 Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,
                                       std::vector<LayerPtr>& layers) {
+  spdlog::debug("scanning [{}, {}) of feed={} for tile_count={} at priority={}", key.range.begin,
+                key.range.end, key.feed, key.tiles.count(), static_cast<int>(priority));
   for (OffsetRange range = key.range; !range.empty();) {
     TRAFMAT_CO_ASSIGN(
         const std::vector<WindowPart> parts,
-        co_await (is_small_scan(key.range) ? read_parts(key.feed, range)
-                                           : read_parts_exclusively(key.feed, range)));
+        co_await (is_small_scan(key.range) ? reader_.read_parts(key.feed, range)
+                                           : reader_.read_parts_exclusively(key.feed, range)));
     const auto sum_part = [&](std::size_t index) -> Result<LayerPtr> {
       TRAFMAT_ASSIGN(const LayerPtr layer,
                      sum_frames(parts[index].frames, parts[index].range, key.tiles));
@@ -129,43 +151,6 @@ Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,
     range.begin = parts.back().range.end;
   }
   co_return Status{};
-}
-
-Task<Result<std::vector<WindowPart>>> LogScanner::read_parts_exclusively(FeedId feed,
-                                                                         OffsetRange range) {
-  const auto is_adjacent = [&](const FeedRange& read) {
-    return read.feed == feed && read.range.begin <= range.end && range.begin <= read.range.end;
-  };
-  while (std::ranges::any_of(running_reads_, is_adjacent)) {
-    co_await read_finished_.wait_until(TimePoint::max());
-  }
-  const auto read = running_reads_.insert(running_reads_.end(), {feed, range});
-  Result<std::vector<WindowPart>> parts = co_await read_parts(feed, range);
-  running_reads_.erase(read);
-  read_finished_.notify_all();
-  co_return parts;
-}
-
-Task<Result<std::vector<WindowPart>>> LogScanner::read_parts(FeedId feed, OffsetRange range) {
-  std::vector<WindowPart> parts;
-  WindowAssembler assembler(range.begin);
-  while (assembler.get_valid_end() < range.end && parts.size() < kMaxBufferedPartCount) {
-    TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
-                      co_await log_.read_by_valid_offset(
-                          feed, {assembler.get_valid_end(), range.end}, kDefaultReadBytes));
-    for (const LogRecord& record : records) {
-      const OffsetRange valid = record.metadata.valid;
-      if (valid.contains(assembler.get_valid_end())) {
-        std::ranges::move(
-            assembler.add_frame(record.payload, valid, std::min(valid.end, range.end)),
-            std::back_inserter(parts));
-      }
-    }
-  }
-  if (WindowPart last = assembler.take_part(); !last.range.empty()) {
-    parts.push_back(std::move(last));
-  }
-  co_return parts;
 }
 
 }  // namespace trafmat

@@ -1,18 +1,17 @@
 #pragma once
 
-#include <list>
 #include <vector>
 
-#include "common/notifier.h"
 #include "common/service_context.h"
 #include "log/log_service.h"
 #include "rpc/server.h"
 #include "tile/layer_single_flight.h"
 #include "tile/layer_store.h"
+#include "tile/scan_demand.h"
+#include "tile/scan_reader.h"
 #include "tile/tile_config.h"
 #include "tile/tile_protocol.h"
 #include "tile/weighted_semaphore.h"
-#include "tile/window_assembler.h"
 
 namespace trafmat {
 
@@ -29,28 +28,23 @@ class LogScanner {
  private:
   Task<RpcResult<wire::TileScanResponse>> handle_scan(RpcRequest<wire::TileScanRequest> request);
 
-  [[nodiscard]] LayerStore& get_cache(const LayerKey& key) {
-    return key.tiles.all() ? cache_ : rebuild_cache_;
-  }
-  Task<Result<LayerPtr>> get_layer(LayerKey key, Priority priority);
+  [[nodiscard]] LayerStore& get_cache(const LayerKey& key);
+  // Returns a layer of key.range that includes `tiles`. Scans `key` unless one is cached.
+  Task<Result<LayerPtr>> get_layer(LayerKey key, TileSet tiles, Priority priority);
+  // Calls build_layer once the scan fits in memory.
+  Task<Result<LayerPtr>> queue_scan(const LayerKey& key, Priority priority);
   Task<Result<LayerPtr>> build_layer(LayerKey key, Priority priority);
 
   // Appends layers whose sum is the matrix of `key` to `layers`.
   Task<Status> decode_range(LayerKey key, Priority priority, std::vector<LayerPtr>& layers);
-  // Returns the parts of a non-empty prefix of `range`, with a bounded number of frames.
-  Task<Result<std::vector<WindowPart>>> read_parts(FeedId feed, OffsetRange range);
-  // As read_parts, but not at the same time as an adjacent large range. The frame that spans their
-  // boundary is then read from disk once, and found in the log's cache the second time.
-  Task<Result<std::vector<WindowPart>>> read_parts_exclusively(FeedId feed, OffsetRange range);
 
   ServiceContext& context_;
-  LogService& log_;
-  LayerStore& cache_;          // Scans of all tiles.
-  LayerStore& rebuild_cache_;  // Scans of moved tiles.
+  ScanReader reader_;
+  LayerStore& cache_;          // Small scans of all tiles.
+  LayerStore& rebuild_cache_;  // Large scans, and those of moved tiles.
 
+  ScanDemand demand_;
   LayerSingleFlight running_scans_;
-  std::list<FeedRange> running_reads_;
-  Notifier read_finished_;
   // Scans of up to one split window have their own queue, so they do not wait for a rebuild.
   WeightedSemaphore small_scan_packets_;
   WeightedSemaphore large_scan_packets_;

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
 // The feeds' rates are observed for this long before anything is copied.
 constexpr Duration kMinObservationTime = std::chrono::milliseconds(1500);
+constexpr Duration kMaxCopyDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -45,6 +46,7 @@ Task<> MovePreparer::collect_required_layers(TileSet tiles) {
                      kCheckInterval);  // A node without tiles first learns where the feeds stand.
   const TimePoint start_time = Clock::now();
   std::map<FeedId, std::uint64_t> start_ends;
+  TimePoint next_copy_time = start_time;
   for (; tiles == planned_tiles_; co_await sleep_for(kCheckInterval)) {
     const Cut ranges = owner_.list_required_ranges();
     for (const auto& [feed, range] : ranges) {
@@ -69,7 +71,13 @@ Task<> MovePreparer::collect_required_layers(TileSet tiles) {
     // After a failed copy the tiles move anyway, and are rebuilt from the log.
     const std::vector<LayerKey> lasting_gaps = store_.find_gaps(lasting_keys);
     const bool awaits_turnover = store_.find_gaps(required_keys) != lasting_gaps;
-    co_await handoffs_.copy_layers(lasting_gaps, Priority::kBackgroundQuery);
+    if (Clock::now() >= next_copy_time) {
+      co_await handoffs_.copy_layers(lasting_gaps, Priority::kBackgroundQuery);
+      // A donor that lacks layers is rebuilding them, and frequent requests would slow it down.
+      if (!store_.find_gaps(lasting_gaps).empty()) {
+        next_copy_time = Clock::now() + std::min((Clock::now() - start_time) / 2, kMaxCopyDelay);
+      }
+    }
     if (!awaits_turnover) {
       cluster_.set_prepared_tiles(tiles);
     }

@@ -1,6 +1,7 @@
 #include "tile/scan_client.h"
 
 #include <algorithm>
+#include <span>
 
 #include "protocol/conversions.h"
 #include "tile/parallel_layers.h"
@@ -8,6 +9,12 @@
 #include "tile/tile_protocol.h"
 
 namespace trafmat {
+namespace {
+
+// One replica scans a whole window of this level. Two nodes read each frame that spans a boundary.
+constexpr int kStripeLevel = 25;
+
+}  // namespace
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
   const LayerKey shared_key = get_shared_key(key);
@@ -50,11 +57,17 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& shar
   const NodeId leader = placement->get_log_leader(feed);
   const NodeInfo* const leader_info = placement->find_node(leader);
   const bool leader_has_frames = std::erase(nodes, leader) > 0;
+  const bool can_leader_scan =
+      leader_has_frames && leader_info != nullptr && !leader_info->is_dedicated();
   // The leader comes last, because it already sends every frame of the feed three times. A rebuild
   // is the exception: its responses are small, leaders are spread evenly, and they cache frames.
-  const bool prefers_leader =
-      !tiles.all() && leader_has_frames && leader_info != nullptr && !leader_info->is_dedicated();
-  nodes.insert(prefers_leader ? nodes.begin() : nodes.end(), leader);
+  nodes.insert(can_leader_scan && !tiles.all() ? nodes.begin() : nodes.end(), leader);
+  // The scans of a large window use the disks and processors of all its replicas.
+  if (tiles.all() && !is_small_scan(range) && nodes.size() > 1) {
+    const std::span replicas = std::span(nodes).first(nodes.size() - (can_leader_scan ? 0 : 1));
+    const std::uint64_t stripe = range.begin >> kStripeLevel;
+    std::ranges::rotate(replicas, replicas.subspan(stripe % replicas.size()).begin());
+  }
   co_return nodes;
 }
 

@@ -36,7 +36,7 @@ struct TileConfig {
   // An evictable layer is dropped this long after it was stored, unless it is still in use.
   Duration layer_cache_timeout = std::chrono::seconds(24);
   Duration scan_cache_timeout = std::chrono::seconds(1);
-  // Scans of moved tiles stay longer, because the new owners rebuild at different speeds.
+  // Large scans and those of moved tiles stay longer, because owners load at different speeds.
   Duration rebuild_cache_timeout = std::chrono::seconds(20);
   // The receiver of planned tiles waits this long for a window to stop being required, instead of
   // copying it.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <functional>
 #include <optional>
 #include <utility>
 
@@ -183,8 +182,7 @@ Cut TileOwner::list_required_ranges() const {
 }
 
 bool TileOwner::is_required(const LayerKey& key) const {
-  return is_subset(key.tiles, store_.get_owned_tiles()) &&
-         key.range.begin >= get_newest_window_begin(delivered_ends_.at(key.feed), kMaxLevel);
+  return key.range.begin >= get_newest_window_begin(delivered_ends_.at(key.feed), kMaxLevel);
 }
 
 void TileOwner::request_rebuild() {
@@ -199,13 +197,17 @@ Task<> TileOwner::rebuild_required_windows() {
   for (Duration delay = kMinRebuildDelay; needs_rebuild_;) {
     co_await sleep_for(delay);
     needs_rebuild_ = false;
+    const TileSet tiles = store_.get_owned_tiles();
     std::vector<LayerKey> keys;
     keys.reserve(delivered_ends_.size());
     for (const auto& [feed, range] : list_required_ranges()) {
-      keys.push_back({feed, range, store_.get_owned_tiles()});
+      keys.push_back({feed, range, tiles});
     }
-    const Status status = co_await loader_.prefetch_layers(
-        std::move(keys), std::bind_front(&TileOwner::is_required, this));
+    // A further move ends the pass, so that the remaining ranges are scanned once for both moves.
+    const LayerLoader::KeyPredicate is_needed = [&](const LayerKey& key) {
+      return tiles == store_.get_owned_tiles() && is_required(key);
+    };
+    const Status status = co_await loader_.prefetch_layers(std::move(keys), is_needed);
     if (!status.ok()) {
       // The delay grows with each failure, so a lasting failure is reported only a few times.
       spdlog::log(delay < kMaxRebuildDelay ? spdlog::level::info : spdlog::level::debug,

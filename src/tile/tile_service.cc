@@ -23,6 +23,13 @@ std::size_t get_scan_cache_bytes(const TileConfig& config, const MemoryBudget& b
   return std::max(kMinBytes, get_memory_share(budget, config.scan_cache_fraction));
 }
 
+// The cache must hold the scans between the fastest and the slowest owner of a rebuild.
+std::size_t get_rebuild_cache_bytes(const TileConfig& config, const MemoryBudget& budget) {
+  constexpr std::size_t kPreferredBytes = std::size_t{128} << 20;
+  return std::max(get_scan_cache_bytes(config, budget),
+                  std::min(kPreferredBytes, get_memory_share(budget, config.scan_memory_fraction)));
+}
+
 // Frames and jobs need some memory however small the limit is, so a small node spills sooner.
 std::size_t get_store_limit_bytes(const TileConfig& config, const MemoryBudget& budget) {
   constexpr std::size_t kFixedWorkingBytes = std::size_t{96} << 20;
@@ -41,8 +48,9 @@ struct TileService::Components {
         executor(context.runtime.get_next_executor()),
         scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
                                     .cache_timeout = config.scan_cache_timeout}),
-        rebuild_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
-                                       .cache_timeout = config.rebuild_cache_timeout}),
+        rebuild_cache(context.memory,
+                      {.limit_bytes = get_rebuild_cache_bytes(config, context.memory),
+                       .cache_timeout = config.rebuild_cache_timeout}),
         tails(context.memory,
               {.limit_bytes = get_memory_share(context.memory, config.scan_cache_fraction),
                .cache_timeout = config.scan_cache_timeout}),
@@ -58,7 +66,7 @@ struct TileService::Components {
         handoff_server(context, config, cluster.get_rpc_server(), store, deliveries),
         scan_client(context.workers, config, cluster, log, moves),
         compactor(context, config, executor, store),
-        handoff_client(context, config, cluster, moves, compactor),
+        handoff_client(context, config, cluster, moves, store, compactor),
         loader(context, config, store, tails, deliveries, compactor, handoff_client, scan_client),
         owner(context, config, executor, cluster, store, deliveries, compactor, loader, shedder) {
     log.set_copy_policy([this] { return shedder.should_shed(); });

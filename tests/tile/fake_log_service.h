@@ -17,8 +17,10 @@ struct FakeLogs {
   std::mutex mutex;
   std::map<LogId, std::vector<LogRecord>> records;
   std::atomic<bool> is_readable = true;
+  std::atomic<bool> is_blocked = false;  // Reads wait while this is set.
   std::atomic<std::uint64_t> second_segment_begin = 0;
   std::atomic<Duration> read_delay = Duration::zero();
+  std::atomic<std::size_t> read_record_count = 0;
 };
 
 // Implements only what TileService calls. The test decides which node leads a log.
@@ -58,6 +60,9 @@ class FakeLogService final : public LogService {
   Task<Result<std::vector<LogRecord>>> read_by_valid_offset(LogId log, OffsetRange valid,
                                                             std::size_t) override {
     co_await sleep_for(logs_.read_delay);
+    while (logs_.is_blocked) {
+      co_await sleep_for(std::chrono::milliseconds(10));
+    }
     const std::lock_guard lock(logs_.mutex);
     std::vector<LogRecord> records;
     for (const LogRecord& record : logs_.records[log]) {
@@ -68,6 +73,7 @@ class FakeLogService final : public LogService {
     if (records.empty() || !logs_.is_readable) {
       co_return make_error(ErrorCode::kUnavailable, "valid_offset={} is unreadable", valid.begin);
     }
+    logs_.read_record_count += records.size();
     co_return records;
   }
 

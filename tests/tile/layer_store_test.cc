@@ -46,6 +46,15 @@ TEST_F(LayerStoreTest, CoverCombinesSubsetsSupersetsAndGaps) {
   EXPECT_EQ(cover.gaps, (std::vector{make_key(20, 0, 0b0010), make_key(21, 1)}));
 }
 
+TEST_F(LayerStoreTest, NoRangeIsInTwoGaps) {
+  insert_layer(make_key(20, 1, 0b0001));
+  insert_layer(make_key(21, 0, 0b0010));
+  insert_layer(make_key(20, 3, 0b0100));
+  EXPECT_EQ(store_.find_cover(make_key(22, 0, 0b1111)).gaps,
+            (std::vector{make_key(20, 0, 0b1101), make_key(20, 1, 0b1100), make_key(20, 2, 0b1111),
+                         make_key(20, 3, 0b1011)}));
+}
+
 TEST_F(LayerStoreTest, SmallLayerDoesNotHideLargeLayersOfOtherTileSets) {
   const LayerPtr original = insert_layer(make_key(23, 0, 0b0001));
   insert_layer(make_key(20, 3));

@@ -39,6 +39,8 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
     // Long timeouts keep the use of the log independent of the machine's load.
     const TileConfig config{
         .spill_directory = options.can_spill ? node.data_directory / "spill" : "",
+        .delivery_cache_fraction =
+            options.caches_deliveries ? TileConfig().delivery_cache_fraction : 0,
         .max_shed_share = 0,
         .layer_cache_timeout = std::chrono::minutes(10),
         .scan_cache_timeout = std::chrono::minutes(1),

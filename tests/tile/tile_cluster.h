@@ -22,6 +22,7 @@ class TileCluster {
     std::vector<TrafficProfile> profiles = {TrafficProfile::kBackbone};  // One per feed.
     std::size_t memory_limit_bytes = std::size_t{2} << 30;
     bool can_spill = true;
+    bool caches_deliveries = true;
     bool relays_deliveries = false;
     Duration max_delivery_lag = TileConfig().max_delivery_lag;
     Duration scanner_silence_timeout = TileConfig().scanner_silence_timeout;
@@ -43,6 +44,7 @@ class TileCluster {
 
   void set_second_segment_begin(std::uint64_t offset) { logs_.second_segment_begin = offset; }
   void set_log_readable(bool is_readable) { logs_.is_readable = is_readable; }
+  void set_log_blocked(bool is_blocked) { logs_.is_blocked = is_blocked; }
   void set_log_read_delay(Duration delay) { logs_.read_delay = delay; }
 
   Result<std::vector<LayerPtr>> acquire_layers(NodeId node, const Cut& cut, const TileSet& tiles);
@@ -53,6 +55,7 @@ class TileCluster {
                                                const TileSet& tiles = get_all_tiles()) const;
 
   [[nodiscard]] const Placement& get_placement() const { return *placement_; }
+  [[nodiscard]] std::size_t get_read_record_count() const { return logs_.read_record_count; }
   [[nodiscard]] TileService& get_service(NodeId node);
   [[nodiscard]] ServiceContext& get_context(NodeId node) { return cluster_.get_node(node).context; }
   [[nodiscard]] double get_counter(NodeId node, const std::string& name);

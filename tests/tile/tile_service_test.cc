@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <future>
 #include <random>
 
 #include "support/test_utilities.h"
@@ -13,6 +14,7 @@ constexpr std::uint64_t kSmallestWindow = get_window_size(kMinLevel);
 constexpr std::uint64_t kSplitWindow = get_window_size(kSplitLevel);
 constexpr std::uint64_t kMergedWindow = get_window_size(22);
 constexpr const char* kScannedPackets = "tile_scanned_packets_total";
+constexpr const char* kScanRequests = R"(rpc_requests_total{method="tile.scan"})";
 
 void expect_exact_on_owners(TileCluster& cluster, const Cut& cut) {
   const Result<std::uint64_t> fingerprint = cluster.read_from_owners(cut);
@@ -126,6 +128,32 @@ TEST(TileServiceTest, AnyNodeSuppliesAnyTilesOfAnyRange) {
   }
 }
 
+TEST(TileServiceTest, AdjacentScansReadTheirCommonFrameOnce) {
+  TileCluster cluster({});
+  cluster.commit_packets(0, 3 * kMergedWindow, 3 * kMergedWindow / 10 + 1);
+  wait_for_owners(cluster, 3 * kMergedWindow);
+  const Cut cut = {{0, {0, 3 * kMergedWindow}}};
+  cluster.set_log_blocked(true);
+  auto result = std::async(std::launch::async,
+                           [&] { return cluster.acquire_layers(0, cut, get_all_tiles()); });
+  EXPECT_TRUE(wait_until([&] { return cluster.sum_counters(kScanRequests) == 3; }));
+  cluster.set_log_blocked(false);
+  const auto layers = result.get();
+  ASSERT_OK(layers);
+  EXPECT_EQ(compute_fingerprint(*layers), cluster.compute_expected(cut));
+  EXPECT_EQ(cluster.get_read_record_count(), 10U);
+}
+
+TEST(TileServiceTest, ScansOfALargeRangeUseSeveralReplicas) {
+  TileCluster cluster({});
+  const Cut cut = {{0, {7 * kMergedWindow, 9 * kMergedWindow}}};
+  cluster.commit_packets(0, 9 * kMergedWindow);
+  ASSERT_OK(cluster.acquire_layers(0, cut, get_all_tiles()));
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_LE(cluster.get_counter(node, kScannedPackets), kMergedWindow);
+  }
+}
+
 TEST(TileServiceTest, OneHeaderFramesReachOpenAndSealedWindows) {
   TileCluster cluster({});
   for (const std::uint64_t valid_end : {1, 1500, 3000}) {
@@ -209,6 +237,16 @@ TEST(TileServiceTest, PlannedMovesNeverReadTheLog) {
   expect_exact_on_owners(cluster, cut);
 }
 
+TEST(TileServiceTest, PlannedMoveCopiesAMergedLayerWithMorePacketsThanABatch) {
+  TileCluster cluster({.memory_limit_bytes = std::size_t{256} << 20, .caches_deliveries = false});
+  cluster.commit_packets(0, kMergedWindow);
+  const Cut cut = {{0, {0, kMergedWindow}}};
+  wait_for_merges(cluster, cut, 1);
+  cluster.set_log_readable(false);
+  cluster.start_node(3);
+  expect_exact_on_owners(cluster, cut);
+}
+
 TEST(TileServiceTest, WindowsCommittedDuringAPlannedMoveAreNotCopied) {
   TileCluster cluster({.node_count = 4});
   cluster.set_log_readable(false);
@@ -274,6 +312,23 @@ TEST(TileServiceTest, SimultaneousScanAndFloodSealsStayBalancedAndPacked) {
 }
 
 constexpr std::size_t kSmallMemoryLimit = std::size_t{48} << 20;
+
+TEST(TileServiceTest, SecondFailureDuringARebuildSharesItsRemainingScans) {
+  constexpr std::uint64_t kValidEnd = 24 * kSplitWindow;
+  TileCluster cluster({.node_count = 5, .memory_limit_bytes = kSmallMemoryLimit});
+  cluster.commit_packets(0, kValidEnd, kSplitWindow);
+  wait_for_owners(cluster, kValidEnd);
+
+  const NodeId leader = cluster.get_placement().get_log_leader(0);
+  cluster.set_log_blocked(true);
+  cluster.stop_node((leader + 1) % 5);
+  ASSERT_TRUE(wait_until([&] { return cluster.sum_counters(kScanRequests) > 0; }));
+  cluster.stop_node((leader + 2) % 5);
+  cluster.set_log_blocked(false);
+  wait_for_owners(cluster, kValidEnd);
+  EXPECT_LT(cluster.sum_counters(kScannedPackets), 2 * kValidEnd);
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
+}
 
 TEST(TileServiceTest, WindowLargerThanMemorySpillsAndStaysExact) {
   TileCluster cluster({.node_count = 2,

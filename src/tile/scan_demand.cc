@@ -1,0 +1,44 @@
+#include "tile/scan_demand.h"
+
+#include <algorithm>
+
+namespace trafmat {
+namespace {
+
+// The layer of a forgotten scan stays cached until it expires.
+constexpr std::size_t kMaxServedScanCount = 512;
+
+}  // namespace
+
+void ScanDemand::record_rebuild(const TileSet& shared_tiles, TimePoint now) {
+  std::erase_if(rebuild_expiry_times_, [&](const auto& entry) { return entry.second <= now; });
+  rebuild_expiry_times_[shared_tiles] = now + kRebuildTimeout;
+}
+
+TileSet ScanDemand::get_rebuild_tiles(TimePoint now) const {
+  TileSet rebuild_tiles;
+  for (const auto& [tiles, expiry_time] : rebuild_expiry_times_) {
+    if (now < expiry_time) {
+      rebuild_tiles |= tiles;
+    }
+  }
+  return rebuild_tiles;
+}
+
+bool ScanDemand::record_served_tiles(const LayerKey& scan, const TileSet& tiles) {
+  auto entry = std::ranges::find(served_scans_, scan, &ServedScan::key);
+  if (entry == served_scans_.end()) {
+    if (served_scans_.size() == kMaxServedScanCount) {
+      served_scans_.pop_back();
+    }
+    entry = served_scans_.insert(served_scans_.begin(), ServedScan{scan});
+  }
+  entry->served_tiles |= tiles;
+  if (!is_subset(scan.tiles, entry->served_tiles)) {
+    return false;
+  }
+  served_scans_.erase(entry);
+  return true;
+}
+
+}  // namespace trafmat

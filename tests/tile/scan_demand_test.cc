@@ -1,0 +1,30 @@
+#include "tile/scan_demand.h"
+
+#include <gtest/gtest.h>
+
+namespace trafmat {
+namespace {
+
+TEST(ScanDemandTest, RebuildTilesAreTheUnionOfRecentRequests) {
+  ScanDemand demand;
+  const TimePoint start_time;
+  const Duration step = ScanDemand::kRebuildTimeout / 2;
+  demand.record_rebuild(0b0011, start_time);
+  demand.record_rebuild(0b0110, start_time + step);
+  EXPECT_EQ(demand.get_rebuild_tiles(start_time + step), TileSet(0b0111));
+  EXPECT_EQ(demand.get_rebuild_tiles(start_time + 2 * step), TileSet(0b0110));
+  EXPECT_TRUE(demand.get_rebuild_tiles(start_time + 3 * step).none());
+}
+
+TEST(ScanDemandTest, ScanIsCompleteOnceEachOfItsTilesWasServed) {
+  ScanDemand demand;
+  const LayerKey scan{0, get_window_range(22, 0), 0b0111};
+  EXPECT_FALSE(demand.record_served_tiles(scan, 0b0011));
+  EXPECT_FALSE(demand.record_served_tiles(scan, 0b0011));
+  EXPECT_FALSE(demand.record_served_tiles({1, scan.range, scan.tiles}, 0b0100));
+  EXPECT_TRUE(demand.record_served_tiles(scan, 0b0100));
+  EXPECT_FALSE(demand.record_served_tiles(scan, 0b0100));
+}
+
+}  // namespace
+}  // namespace trafmat
