@@ -51,7 +51,8 @@ Task<Status> CallGroup::wait_for_calls() {
   if (pending_nodes_.empty()) {
     outcome_.set_value({});
   }
-  while (!co_await outcome_.wait_for(kEvaluationProbeInterval)) {
+  const TimePoint start_time = Clock::now();
+  while (!co_await outcome_.wait_for(get_probe_delay(Clock::now() - start_time))) {
     for (const NodeId node : std::set(pending_nodes_.begin(), pending_nodes_.end())) {
       spawn_task(executor, [group = shared_from_this(), node]() -> Task<> {
         const Result<bool> probe = co_await probe_evaluation(group->cluster_, node, node, 0);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -13,8 +14,11 @@
 
 namespace trafmat {
 
-// How long a node waits for a peer in an evaluation before it probes that peer.
-inline constexpr Duration kEvaluationProbeInterval = std::chrono::seconds(1);
+// Returns the delay before the next probe of a peer that an evaluation has awaited for `wait_time`.
+// It grows, because the probes of evaluations that wait for a rebuild would take its CPU time.
+[[nodiscard]] constexpr Duration get_probe_delay(Duration wait_time) {
+  return std::clamp<Duration>(wait_time / 2, std::chrono::seconds(1), std::chrono::seconds(10));
+}
 
 // Asks `node` whether `coordinator` still coordinates `evaluation_id`. Returns an error if either
 // does not respond promptly.

@@ -305,7 +305,8 @@ Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& sessi
 
 Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId parent,
                                         NodeId coordinator, Future<bool> closure) {
-  while (!co_await closure.wait_for(kEvaluationProbeInterval)) {
+  const TimePoint start_time = Clock::now();
+  while (!co_await closure.wait_for(get_probe_delay(Clock::now() - start_time))) {
     const Result<bool> is_active =
         co_await probe_evaluation(cluster_, parent, coordinator, evaluation_id);
     if (!is_active.ok() || !*is_active) {
