@@ -177,7 +177,7 @@ struct CollectCommand {
     }
     block_termination_signals();
     retain_freed_memory();
-    ServiceContext context(1, input_options.thread_count, SIZE_MAX);
+    ServiceContext context(1, input_options.thread_count, SIZE_MAX, kCollectorNiceIncrement);
     TRAFMAT_ASSIGN(const auto collector_client, CollectorClient::create(context, cluster));
     Status status = collect_input(context, *collector_client);
     context.stop();

@@ -139,7 +139,7 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
     const bool is_caught_up = status_.buffered_header_count == end.sequence - begin.sequence;
     return reaches_boundary(config_.frame_level) ||
            (reaches_boundary(config_.frame_level - 1) &&
-            Clock::now() - open_time_ >= config_.max_batch_delay / (is_caught_up ? 4 : 2)) ||
+            (is_caught_up || Clock::now() - open_time_ >= config_.max_batch_delay / 2)) ||
            end.sequence - begin.sequence > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
            open_group_.batch_count == kMaxGroupBatchCount;
   }

@@ -9,13 +9,19 @@
 
 namespace trafmat {
 
+// Event loops then preempt jobs, so that messages do not wait for a core (journal/scale-out.md).
+inline constexpr int kWorkerNiceIncrement = 7;
+// A collector's workers only encode frames, and acknowledgements wait for that.
+inline constexpr int kCollectorNiceIncrement = 0;
+
 // The process-wide resources that services share. Declare it before the services and call stop()
 // before destroying them.
 struct ServiceContext {
-  ServiceContext(std::size_t loop_count, std::size_t worker_count, std::size_t memory_limit_bytes)
+  ServiceContext(std::size_t loop_count, std::size_t worker_count, std::size_t memory_limit_bytes,
+                 int nice_increment = kWorkerNiceIncrement)
       : memory(memory_limit_bytes),
         runtime(loop_count, /*has_query_loop=*/loop_count > 1),
-        workers(worker_count) {}
+        workers(worker_count, "worker", nice_increment) {}
   ~ServiceContext() { stop(); }
 
   // Workers stop first because their jobs refer to the frames of suspended coroutines.

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <string_view>
 #include <tuple>
 
 #include "common/future.h"
@@ -15,8 +14,6 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kQueryJobsPerTurn = 4;
-// Event loops then preempt jobs, so that messages do not wait for a core (journal/scale-out.md).
-constexpr int kNiceIncrement = 7;
 
 bool is_background(Priority priority) { return priority == Priority::kBackgroundQuery; }
 
@@ -53,16 +50,13 @@ struct WorkerPool::JobGroup {
   std::optional<Future<bool>> completion;
 };
 
-WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name)
+WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name, int nice_increment)
     : max_background_count_(static_cast<std::ptrdiff_t>(thread_count + 1) / 2) {
   TRAFMAT_CHECK(thread_count > 0);
   sem_init(&wakeups_, 0, 0);
   for (std::size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, thread_name] {
-      // Disk threads keep their priority, because acknowledgements wait for them.
-      if (std::string_view(thread_name) == "worker") {
-        std::ignore = nice(kNiceIncrement);  // On Linux this affects only the calling thread.
-      }
+    threads_.emplace_back([this, nice_increment] {
+      std::ignore = nice(nice_increment);  // On Linux this affects only the calling thread.
       run_worker();
     });
     pthread_setname_np(threads_.back().native_handle(), thread_name);

@@ -37,7 +37,8 @@ enum class Priority : std::uint8_t {
 // processors for messages and for other jobs.
 class WorkerPool {
  public:
-  explicit WorkerPool(std::size_t thread_count, const char* thread_name = "worker");
+  explicit WorkerPool(std::size_t thread_count, const char* thread_name = "worker",
+                      int nice_increment = 0);
   ~WorkerPool();
 
   [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }

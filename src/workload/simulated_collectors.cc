@@ -34,7 +34,7 @@ class CollectorGroup {
         // A loop copies raw batches into the kernel at about 9 bytes per header, and frames at 1.
         context_(std::min(get_cpu_count(),
                           scenario_.sends_raw_batches() ? feed_count : (feed_count + 3) / 4),
-                 get_cpu_count(), get_physical_memory_bytes()) {}
+                 get_cpu_count(), get_physical_memory_bytes(), kCollectorNiceIncrement) {}
   ~CollectorGroup() { context_.stop(); }
 
   Status open_feeds(const std::vector<FeedId>& feeds) {
