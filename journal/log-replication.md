@@ -105,7 +105,9 @@ The changed schedules exposed an older fault in 1 of 50,000 seeds. Retention pas
 copy, and the only disk with the new floor marker was then rolled back. The next segment had no closed copy,
 so the gap looked like an interrupted roll, and the rebuild preferred the expired run. A header now also
 states the commit point at its roll. Waiting for two markers before advancing the floor was rejected,
-because retention must be able to free a disk that cannot create a file.
+because retention must be able to free a disk that cannot create a file. In 1 of the next 100,000 seeds, the
+only surviving copy had been restored by a takeover, and was mistaken for a roll before the log's first commit.
+A restored copy always has a durable predecessor, so it is now kept.
 
 ## Rebuilding etcd counted an empty disk as lost
 
@@ -120,5 +122,5 @@ also took the nodes from the initial configuration, so a removed node came back 
 | A flag that a new disk keeps until its node has seen no degraded log | Kept, in a file that also has the node list and its placement version. |
 
 Empty files no longer count, because failing takeovers create them on erased disks. A disk with records counts
-even while that flag is set, as it did before. Requiring the flag would refuse a recovery during the second in
+even while that flag is set, as it did before. Requiring the flag would refuse a recovery during the seconds in
 which a repaired node has not checked yet.

@@ -124,7 +124,7 @@ void apply_takeover_ends(Run& segment, const TakeoverEnds& ends) {
 // Whether `segment` may be the only result of a roll before the log's first commit.
 bool may_follow_empty_log(const Run& segment) {
   return segment.get_sequences().begin != 0 && !segment.follows_committed_record &&
-         (segment.epoch_sequence_begin == 0 || segment.epoch_sequence_begin == UINT64_MAX);
+         segment.epoch_sequence_begin == 0;
 }
 
 // Returns the segments with records that have not expired, in id order, from the one that begins at
@@ -152,7 +152,8 @@ std::uint64_t find_commit_end(const SegmentCopies& copies) {
   std::uint64_t commit_end = 0;
   for (const auto& [id, segment_copies] : copies) {
     for (const auto& [node, copy] : segment_copies) {
-      commit_end = std::max(commit_end, copy.header.commit_end);
+      // A takeover after an accepted loss ends below the earlier commit point.
+      commit_end = std::max(copy.header.takeover_end ? 0 : commit_end, copy.header.commit_end);
     }
   }
   return commit_end;
@@ -210,15 +211,23 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
   }
   const std::uint64_t marked_floor = find_marked_floor(copies);
   const std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);
-  if (segments.empty() ||
-      (marked_floor == 0 && std::ranges::all_of(segments, may_follow_empty_log))) {
+  const std::uint64_t commit_end = find_commit_end(copies);
+  const auto report_missing_tail = [&] {
+    if (const OffsetRange tail{head.last_closed_record.sequences.end, commit_end};
+        tail.begin < tail.end) {
+      result.omitted.push_back(tail);
+    }
+  };
+  if (segments.empty() || (marked_floor == 0 && commit_end == 0 &&
+                           std::ranges::all_of(segments, may_follow_empty_log))) {
     std::ranges::transform(segments, std::back_inserter(result.omitted), &Run::get_sequences);
+    report_missing_tail();
     return result;
   }
   if (segments.front().get_sequences().begin > marked_floor) {
     result.omitted.push_back({marked_floor, segments.front().get_sequences().begin});
   }
-  Run selected = select_run(segments, find_commit_end(copies), result.omitted);
+  Run selected = select_run(segments, commit_end, result.omitted);
   const SegmentExtent& oldest = selected.segments.front().extent;
   head.last_closed_record = selected.last_record;
   head.sequence_floor = oldest.sequences.begin;
@@ -226,6 +235,7 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
     head.valid_floor = round_up(oldest.valid.begin + 1, get_window_size(kMaxLevel));
   }
   result.metadata.closed_segments = std::move(selected.segments);
+  report_missing_tail();
   return result;
 }
 

@@ -50,7 +50,8 @@ Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback d
       done_(std::move(done)),
       tail_{.last_record = head_.last_closed_record} {
   creation_ = std::make_unique<SegmentCreation>(
-      context_, SegmentId{context_.log, epoch, 0}, SegmentHeader{}, head_.newest_segment,
+      context_, SegmentId{context_.log, epoch, 0},
+      SegmentHeader{.commit_end = head_.last_closed_record.sequences.end}, head_.newest_segment,
       /*is_urgent=*/true, [this](const Result<OpenSegment>& segment) {
         if (!segment.ok()) {
           return finish_step(segment.error());

@@ -176,11 +176,26 @@ TEST(ChainReconstructionTest, FloorFollowsOldestContiguousSegment) {
 }
 
 TEST(ChainReconstructionTest, RollBeforeTheFirstCommitSetsNoFloor) {
-  const ReconstructedLog log = reconstruct_from({make_copy(1, 1, {100, 105})});
+  CopyState rolled = make_copy(1, 1, {100, 105});
+  rolled.header.epoch_sequence_begin = 0;
+  const ReconstructedLog log = reconstruct_from({rolled});
 
   EXPECT_THAT(format_chain(log), IsEmpty());
   EXPECT_EQ(log.metadata.head, (LogHead{.epoch = 1, .newest_segment = {0, 1, 1}}));
   EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{100, 105}));
+}
+
+TEST(ChainReconstructionTest, RestoredCopyIsKeptWithoutItsPredecessor) {
+  EXPECT_THAT(format_chain(reconstruct_from({make_copy(1, 1, {100, 105})})),
+              ElementsAre("1/1 100-105"));
+}
+
+TEST(ChainReconstructionTest, MissingCommittedTailIsReported) {
+  const CopyState successor{.id = {0, 1, 2}, .header = {.commit_end = 140}};
+
+  EXPECT_THAT(reconstruct_from({make_copy(1, 0, {0, 97}), successor}).omitted,
+              ElementsAre(OffsetRange{97, 140}));
+  EXPECT_THAT(reconstruct_from({successor}).omitted, ElementsAre(OffsetRange{0, 140}));
 }
 
 TEST(ChainReconstructionTest, MissingFirstSegmentIsReported) {
