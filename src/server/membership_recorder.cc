@@ -12,6 +12,10 @@ namespace {
 
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 
+// A check asks every leader, so the nodes take turns, and ask less often during a long repair.
+constexpr Duration kCheckIntervalPerNode = std::chrono::milliseconds(50);
+constexpr Duration kMaxCheckBackoff = std::chrono::seconds(30);
+
 void copy_nodes(const Placement& placement, SavedMembership& membership) {
   membership.nodes.clear();
   membership.draining_nodes.clear();
@@ -45,7 +49,8 @@ void MembershipRecorder::start(const Executor& executor) { spawn_task(executor, 
 
 Task<> MembershipRecorder::record_changes() {
   SavedMembership current = saved_;
-  TimePoint check_time = Clock::now() + kRetryInterval;
+  Duration backoff = kRetryInterval;
+  TimePoint check_time = Clock::now() + backoff + kCheckIntervalPerNode * cluster_.get_node_id();
   bool has_warned = false;
   while (true) {
     const PlacementPtr placement = cluster_.get_placement();
@@ -65,7 +70,8 @@ Task<> MembershipRecorder::record_changes() {
         placement->version, is_settled ? TimePoint::max() : Clock::now() + kRetryInterval);
     if (current.is_repair_pending && Clock::now() >= check_time) {
       current.is_repair_pending = !co_await check_repaired();
-      check_time = Clock::now() + kRetryInterval;
+      check_time = Clock::now() + backoff + kCheckIntervalPerNode * std::ssize(placement->nodes);
+      backoff = std::min(2 * backoff, kMaxCheckBackoff);
     }
   }
 }

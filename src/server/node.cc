@@ -232,7 +232,7 @@ class Node::Services {
   AnonymizationKey key_;
   DataDirectory directory_;
   ServiceContext context_;
-  // For the credentials and the audit log: an fsync must not occupy the workers that queries need.
+  // For the credentials, audit log and membership: an fsync must not occupy the workers.
   WorkerPool metadata_disk_thread_{1, "metadata"};
   RpcServer rpc_server_;
   std::optional<ClusterView> cluster_;
