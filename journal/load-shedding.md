@@ -47,7 +47,7 @@ restores the 8. Computed increase per interval, with peers at 70%; not run on se
 
 ## Costs and limits
 
-- Fast machines store more: 7.6 GB against 2.6 GB on slow ones. A disk that fills refuses new copies
-  as before, but nothing steers copies away earlier.
+- Fast machines store more: 7.6 GB against 2.6 GB on slow ones. [free-space.md](free-space.md)
+  describes what keeps their disks from filling first.
 - A leader's two replication streams and its collectors stay. A machine that lost 3.6 of its 8 cores
   to other tenants was too slow even so, and that run collapsed.

@@ -11,6 +11,7 @@
 #include "log/log_config.h"
 #include "log/node_selector.h"
 #include "log/rate_limiter.h"
+#include "log/space_tracker.h"
 
 namespace trafmat {
 
@@ -36,6 +37,7 @@ struct LeaderContext {
   RateLimiter& repair_limiter;  // Shared by the leaders on a node.
   NodeSelector selector;
   RequestStamp stamp;  // Its epoch is 0 until the takeover claims one.
+  SpaceTracker space_tracker{config.segment_bytes};
 
   [[nodiscard]] Epoch get_epoch() const { return stamp.epoch; }
   [[nodiscard]] const Placement& get_placement() const { return selector.get_placement(); }

@@ -74,9 +74,10 @@ std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) cons
   candidates.insert(candidates.begin(), damaged.begin(), damaged.end());
   std::erase_if(candidates, [this](NodeId node) { return !context_.is_preferred(node); });
   // A node's exclusion can expire between passes although its disk still fails.
-  const auto target = std::ranges::min_element(candidates, {}, [this](NodeId node) {
+  const auto target = std::ranges::min_element(candidates, {}, [&](NodeId node) {
     const auto failure = transfer_failure_times_.find(node);
-    return failure == transfer_failure_times_.end() ? TimePoint::min() : failure->second;
+    return std::pair(failure == transfer_failure_times_.end() ? TimePoint::min() : failure->second,
+                     context_.space_tracker.lacks_space(segment.id, node));
   });
   return target == candidates.end() ? std::nullopt : std::optional(*target);
 }

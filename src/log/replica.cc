@@ -125,7 +125,7 @@ Result<ReplicaResponse> Replica::fence_copy(const ReplicaRequest& request) {
   if (expects_open) {
     TRAFMAT_TRY(check_not_ahead(request));
   }
-  ReplicaResponse response{.incarnation = incarnation_};
+  ReplicaResponse response{.incarnation = incarnation_, .space = disk_.get_space()};
   const auto entry = copies_.find(request.segment);
   if (entry == copies_.end()) {
     return response;
@@ -200,6 +200,10 @@ Result<Replica::Copy*> Replica::admit_creation(const ReplicaRequest& request) {
   if (entry != copies_.end() || request.segment.index < next_index) {
     return make_error(ErrorCode::kUnavailable, "segment {} or a newer one was already created",
                       format_segment_id(request.segment));
+  }
+  if (const DiskSpace space = disk_.get_space(); space.is_short_of(request.min_free_bytes)) {
+    return make_error(ErrorCode::kOverloaded, "free_bytes={} is below min_free_bytes={}",
+                      space.free_bytes, request.min_free_bytes);
   }
   next_index = request.segment.index + 1;
   Copy& copy = find_or_add_copy(request.segment);
@@ -354,12 +358,14 @@ void Replica::start_removal(Copy& copy) {
 
 void Replica::complete_first_write(Copy& copy, const Status& status) {
   const ReplicaCallback respond = std::move(copy.queue.front().respond);
+  const bool is_creation = copy.queue.front().request.operation == ReplicaOperation::kCreate;
   copy.queue.erase(copy.queue.begin());
   if (!status.ok()) {
     return respond(status.error());
   }
-  respond(
-      ReplicaResponse{.incarnation = incarnation_, .durable_end = copy.state.extent.sequences.end});
+  respond(ReplicaResponse{.incarnation = incarnation_,
+                          .durable_end = copy.state.extent.sequences.end,
+                          .space = is_creation ? disk_.get_space() : DiskSpace{}});
 }
 
 void Replica::erase_copy(Copy& copy, const Error& reason) {

@@ -23,6 +23,7 @@ class ReplicaDisk {
 
   // Whether appends fail unless they use the reserve. Creation always uses it.
   [[nodiscard]] virtual bool is_full() const { return false; }
+  [[nodiscard]] virtual DiskSpace get_space() const { return {}; }
 
   // Success means durable. After kDiskFull the segment is unchanged.
   virtual void create_segment(SegmentId id, SegmentHeader header, Callback done) = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
@@ -59,8 +60,19 @@ struct SegmentHeader {
   // The last record that the epoch's takeover kept, all zero if none. Set while the epoch has no
   // committed record to show that the earlier epochs' further records were discarded.
   std::optional<RecordMetadata> takeover_end;
-  // The end of the sequence numbers that were committed when the roll began, or 0.
+  // The sequence numbers below it were committed before the segment was created.
   std::uint64_t commit_end = 0;
+};
+
+// The space of one node's segments.
+struct DiskSpace {
+  std::uint64_t free_bytes = 0;  // Until the disk counts as full.
+  std::uint64_t used_bytes = 0;
+
+  // A disk that is at most half full is never short of space, so its copies follow the load alone.
+  [[nodiscard]] bool is_short_of(std::uint64_t min_free_bytes) const {
+    return free_bytes < std::min(min_free_bytes, used_bytes);
+  }
 };
 
 struct ReplicaRequest {
@@ -77,6 +89,8 @@ struct ReplicaRequest {
   SegmentReadRequest query;    // kRead.
   std::size_t copy_limit = 0;  // kList.
   SegmentHeader header;        // kCreate.
+  // kCreate: a node that is short of this much space refuses with kOverloaded.
+  std::uint64_t min_free_bytes = 0;
 };
 
 // The durable contents of one node's copy of a segment.
@@ -100,6 +114,7 @@ struct ReplicaResponse {
   std::uint64_t durable_end = 0;
   std::vector<CopyState> copies;
   std::vector<LogRecord> records;
+  DiskSpace space;  // kCreate, kFence.
 };
 
 // kAppend and kProbe fail with kFenced after a fence, and with kNotFound if the copy will never

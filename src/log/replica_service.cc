@@ -114,6 +114,11 @@ Task<Result<ReplicaResponse>> ReplicaService::execute_request(ReplicaRequest req
   co_return std::move(future.get_value());
 }
 
+DiskSpace ReplicaService::get_space() const {
+  const SegmentStoreStatus status = store_.get_status();
+  return {status.usable_bytes, status.file_bytes};
+}
+
 void ReplicaService::create_segment(SegmentId id, SegmentHeader header, Callback done) {
   spawn_with_callback(
       executor_,

@@ -33,6 +33,7 @@ class ReplicaService final : private ReplicaDisk {
   void notify_append_listeners(const ReplicaRequest& request) const;
 
   [[nodiscard]] bool is_full() const override { return store_.is_full(); }
+  [[nodiscard]] DiskSpace get_space() const override;
   void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
   void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                       Callback done) override;

@@ -45,7 +45,8 @@ void SegmentCreation::request_copies() {
          .newest_segment = newest_segment_,
          .is_urgent = !context_.is_preferred(node),
          .is_optional = may_decline(node),
-         .header = header_},
+         .header = header_,
+         .min_free_bytes = get_min_free_bytes(node)},
         context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
         [this, node](const Result<ReplicaResponse>& response) { handle_response(node, response); });
   }
@@ -55,9 +56,18 @@ void SegmentCreation::request_copies() {
 }
 
 bool SegmentCreation::may_decline(NodeId node) const {
-  return !is_urgent_ && node != context_.self.node && declined_count_ < kMaxDeclinedCount &&
+  return !is_urgent_ && node != context_.self.node && declined_nodes_.size() < kMaxDeclinedCount &&
          candidates_.size() >= kMinAlternativeCount &&
          context_.is_preferred(candidates_[kMinAlternativeCount - 1]);
+}
+
+// Returns 0 unless a preferred node that has not been asked yet can replace `node`.
+std::uint64_t SegmentCreation::get_min_free_bytes(NodeId node) const {
+  const bool has_alternative = !candidates_.empty() && context_.is_preferred(candidates_.front()) &&
+                               !contains_node(declined_nodes_, candidates_.front());
+  return !is_urgent_ && has_alternative && declined_nodes_.size() < kMaxDeclinedCount
+             ? context_.space_tracker.draw_min_free_bytes(segment_.id, node)
+             : 0;
 }
 
 void SegmentCreation::defer_candidate(NodeId node) {
@@ -70,6 +80,7 @@ void SegmentCreation::defer_candidate(NodeId node) {
 void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>& response) {
   std::erase(pending_nodes_, node);
   if (response.ok()) {
+    context_.space_tracker.record_space(node, response->space);
     segment_.members.insert(
         node == context_.self.node ? segment_.members.begin() : segment_.members.end(),
         {node, response->incarnation});
@@ -79,8 +90,8 @@ void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>
           [this] { finish_creation(); });
     }
   } else if (response.error().code == ErrorCode::kOverloaded &&
-             declined_count_ < kMaxDeclinedCount + context_.get_group_size()) {
-    ++declined_count_;
+             declined_nodes_.size() < kMaxDeclinedCount + context_.get_group_size()) {
+    declined_nodes_.push_back(node);
     defer_candidate(node);
   } else {
     last_error_ = make_error(response.error().code, "node {}: {}", node, response.error().message);

@@ -22,6 +22,7 @@ class SegmentCreation {
  private:
   void request_copies();
   [[nodiscard]] bool may_decline(NodeId node) const;
+  [[nodiscard]] std::uint64_t get_min_free_bytes(NodeId node) const;
   void handle_response(NodeId node, const Result<ReplicaResponse>& response);
   // Tries `node` again after the remaining preferred candidates.
   void defer_candidate(NodeId node);
@@ -36,7 +37,7 @@ class SegmentCreation {
   OpenSegment segment_;
   std::deque<NodeId> candidates_;
   std::vector<NodeId> pending_nodes_;
-  std::size_t declined_count_ = 0;
+  std::vector<NodeId> declined_nodes_;  // One entry per refusal.
   Error last_error_{ErrorCode::kUnavailable, "too few nodes"};
 };
 

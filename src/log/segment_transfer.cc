@@ -33,6 +33,7 @@ SegmentTransfer::SegmentTransfer(LeaderContext& context, StoredSegment segment, 
 
 void SegmentTransfer::inspect_copy(const ReplicaResponse& response) {
   target_.incarnation = response.incarnation;
+  context_.space_tracker.record_space(target_.node, response.space);
   for (const CopyState& copy : response.copies) {
     is_verifying_sources_ =
         !copy.covers(segment_.extent.sequences.end) && (copy.is_corrupt || copy.is_closed);

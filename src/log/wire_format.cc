@@ -304,6 +304,7 @@ wire::log::ReplicaRequest to_wire(const ReplicaRequest& request, Attachments& at
   encode_records(request.records, *message.mutable_records(), attachments);
   message.set_is_urgent(request.is_urgent);
   message.set_is_optional(request.is_optional);
+  message.set_min_free_bytes(request.min_free_bytes);
   *message.mutable_query() = to_wire(request.query);
   message.set_copy_limit(request.copy_limit);
   *message.mutable_header() = to_wire(request.header);
@@ -329,13 +330,16 @@ Result<ReplicaRequest> from_wire(const wire::log::ReplicaRequest& message,
                         .is_optional = message.is_optional(),
                         .query = from_wire(message.query()),
                         .copy_limit = message.copy_limit(),
-                        .header = from_wire(message.header())};
+                        .header = from_wire(message.header()),
+                        .min_free_bytes = message.min_free_bytes()};
 }
 
 wire::log::ReplicaResponse to_wire(const ReplicaResponse& response, Attachments& attachments) {
   wire::log::ReplicaResponse message;
   message.set_incarnation(response.incarnation);
   message.set_durable_end(response.durable_end);
+  message.set_free_bytes(response.space.free_bytes);
+  message.set_used_bytes(response.space.used_bytes);
   for (const CopyState& copy : response.copies) {
     *message.add_copies() = to_wire(copy);
   }
@@ -346,7 +350,8 @@ wire::log::ReplicaResponse to_wire(const ReplicaResponse& response, Attachments&
 Result<ReplicaResponse> from_wire(const wire::log::ReplicaResponse& message,
                                   const Attachments& attachments) {
   ReplicaResponse response{.incarnation = message.incarnation(),
-                           .durable_end = message.durable_end()};
+                           .durable_end = message.durable_end(),
+                           .space = {message.free_bytes(), message.used_bytes()}};
   for (const wire::log::CopyState& copy : message.copies()) {
     response.copies.push_back(from_wire(copy));
   }

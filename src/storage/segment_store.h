@@ -37,6 +37,7 @@ struct SegmentStoreStatus {
   std::uint64_t segment_count = 0;
   std::uint64_t file_bytes = 0;       // Including preallocated space and spare files.
   std::uint64_t available_bytes = 0;  // Free on the file system.
+  std::uint64_t usable_bytes = 0;     // What the files can grow by until the store is full.
   std::uint64_t written_bytes = 0;    // This and sync_count are totals since open().
   std::uint64_t sync_count = 0;
   bool is_full = false;

@@ -32,6 +32,9 @@ SegmentStoreStatus StoreDirectory::get_status() const {
       .file_bytes = file_bytes_, .written_bytes = written_bytes_, .sync_count = sync_count_};
   const FileSystemSpace space = read_file_system_space(config_);
   status.available_bytes = space.available_bytes;
+  status.usable_bytes =
+      std::min(config_.quota_bytes - std::min(config_.quota_bytes, status.file_bytes),
+               space.available_bytes - std::min(space.available_bytes, space.reserve_bytes));
   status.is_full =
       status.file_bytes >= config_.quota_bytes || space.available_bytes < space.reserve_bytes;
   if (const Status health = check_health(); !health) {

@@ -50,6 +50,12 @@ CopyState SimulatedFile::describe_copy(SegmentId id) const {
   return copy;
 }
 
+// Any report must be safe, so it is unrelated to the files.
+DiskSpace SimulatedDisk::get_space() const {
+  return {.free_bytes = simulator_.draw_element<std::uint64_t>({0, 1 << 20, 1 << 20, 1 << 20}),
+          .used_bytes = 1 << 20};
+}
+
 void SimulatedDisk::create_segment(SegmentId id, SegmentHeader header, Callback done) {
   simulator_.check_condition(!files_.contains(id), "file {} is created twice",
                              format_segment_id(id));

@@ -35,6 +35,7 @@ class SimulatedDisk final : public ReplicaDisk {
       : simulator_(simulator), scenario_(scenario), deliver_(std::move(deliver)) {}
 
   [[nodiscard]] bool is_full() const override { return simulator_.get_time() < full_until_; }
+  [[nodiscard]] DiskSpace get_space() const override;
   void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
   void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                       Callback done) override;
