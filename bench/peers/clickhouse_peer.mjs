@@ -79,7 +79,7 @@ function loadInputs() {
   return () => summarizeHalves("links", ["half_0", "half_1"]);
 }
 
-session.query("SET max_threads = 1, max_insert_threads = 1");
+session.query("SET max_threads = 1, max_insert_threads = 1, engine_file_truncate_on_insert = 1");
 const summarize = loadInputs();
 const start = process.cpuUsage();
 const table = summarize();

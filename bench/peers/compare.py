@@ -84,14 +84,14 @@ def summarize_with_trafmat(paths: list[Path]) -> list[int]:
 
 
 def measure_peer(
-    command: list[object], inputs: list[list[Path]], max_level: int
+    pool: ThreadPoolExecutor, command: list[object], inputs: list[list[Path]], max_level: int
 ) -> tuple[list[list[int]], dict[int, Cost]]:
     """Returns the summaries of all windows, and the cost of all levels up to each level."""
     summaries = []
     costs = {}
     cost = Cost(0, 0)
     scale = 1e9 / (FEED_COUNT << max_level)
-    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(PROCESS_COUNT) as pool:
+    with tempfile.TemporaryDirectory() as name:
         outputs = [Path(name) / str(index) for index in range(len(inputs))]
         for level in range(min(max_level, BASE_LEVEL), max_level + 1):
             runs = [pool.submit(run_command, *command, level, output, *paths)
@@ -107,19 +107,20 @@ def measure_peer(
 
 def measure_peers(
     peers: dict[str, list[object]], windows: list[list[Path]], max_level: int
-) -> dict[str, float]:
-    """Returns labelled CPU nanoseconds per packet. Exits if any answer differs."""
+) -> dict[str, Cost]:
+    """Returns the costs by peer and range of levels. Exits if any answer differs."""
     whole_summary = summarize_with_trafmat([path for paths in windows for path in paths])
+    with ThreadPoolExecutor(PROCESS_COUNT) as pool, ThreadPoolExecutor() as coordinators:
+        results = coordinators.map(
+            lambda command: measure_peer(pool, command, windows, max_level), peers.values())
     expected_summaries = None
     rows = {}
-    for name, command in peers.items():
-        summaries, costs = measure_peer(command, windows, max_level)
+    for name, (summaries, costs) in zip(peers, results):
         expected_summaries = expected_summaries or [*summaries[:-1], whole_summary]
         if summaries != expected_summaries:
             sys.exit(f"the answers of peer={name} differ")
         for level in (min(costs), max_level):
-            rows[f"{name}, levels 17-{level}"] = sum(costs[level])
-        rows[f"{name}, levels 17-{max_level}, user time only"] = costs[max_level].user
+            rows[f"{name}, levels 17-{level}"] = costs[level]
     return rows
 
 
@@ -143,11 +144,14 @@ def main() -> None:
             TRAFMAT, "bench", "reference", "--seed", seed, "--format", "json", *bench_arguments
         )
     )
-    costs["trafmat"] = report["cpu_ns_per_packet"]
+    trafmat_cost = report["cpu_ns_per_packet"]
     print(f"seed={seed}; answers are equal; trafmat run: valid={report['valid']}")
     print(f"deviations from reference: {report['scenario']['deviations'] or 'none'}")
-    for program, cost in costs.items():
-        print(f"{program:<42}{cost:8.1f} ns per packet{cost / costs['trafmat']:7.1f}x")
+    print(f"trafmat, levels 17-27: {trafmat_cost:.1f} ns per packet, user and system")
+    # A peer's system time is mostly page faults, which one long-lived process would largely avoid.
+    for label, cost in costs.items():
+        print(f"{label}: {cost.user:.1f} ns user ({cost.user / trafmat_cost:.1f}x), "
+              f"{sum(cost):.1f} ns user and system ({sum(cost) / trafmat_cost:.1f}x)")
 
 
 if __name__ == "__main__":
