@@ -12,6 +12,8 @@ constexpr double kLeadSeconds = 1;
 constexpr double kMinAveragingSeconds = 2;
 // A period of growth ends after this long without a new huge page.
 constexpr Duration kGrowthTimeout = std::chrono::seconds(10);
+// The faults of slower growth delay too little to justify unused resident memory.
+constexpr std::size_t kMinDistanceBytes = std::size_t{32} << 20;
 constexpr std::size_t kStepBytes = 4 * kHugePageBytes;
 
 }  // namespace
@@ -30,6 +32,9 @@ OffsetRange PrefaultPlanner::plan_step(std::size_t heap_bytes, TimePoint now) {
   const auto distance = static_cast<std::size_t>(
       static_cast<double>(peak_.bytes - growth_start_.bytes) * kLeadSeconds /
       std::max(to_seconds(now - growth_start_.time), kMinAveragingSeconds));
+  if (distance < kMinDistanceBytes) {
+    return {};
+  }
   // The next page is skipped, because two threads that fault on one page both pay for it.
   const std::size_t begin = std::max(planned_end_, peak_.bytes + kHugePageBytes);
   const std::size_t end = std::min({begin + kStepBytes, peak_.bytes + distance, max_bytes_}) /

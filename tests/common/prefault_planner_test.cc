@@ -52,6 +52,7 @@ TEST_F(PrefaultPlannerTest, StaysOneSecondAheadInEachPeriodOfGrowth) {
 
 TEST_F(PrefaultPlannerTest, BurstAfterSlowGrowthLeavesLittleUnusedMemory) {
   grow_heap(20, 30);
+  EXPECT_EQ(prefaulted_end_, 0U);
   grow_heap(600, 1);
   EXPECT_LE(get_lead_mebibytes(), 42U);
 }
