@@ -17,6 +17,8 @@ class ClusterView;
 class LayerSource;
 
 struct EvaluatorConfig {
+  // A reducer fetches about this much from each shard at a time.
+  std::size_t fetch_page_bytes = std::size_t{4} << 20;
   // Tile owners hold no layer for a shorter range.
   std::uint64_t min_tiled_range_packets = std::uint64_t{1} << 20;
   // A cut goes to the tile owners if they hold more than this many of its packets each. Calling

@@ -69,6 +69,7 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
   wire::EvaluationReduceRequest common_request;
   common_request.set_top_count(top_count);
   common_request.set_count_unique_addresses(attempt_.options.count_unique_addresses);
+  common_request.set_priority(static_cast<std::uint32_t>(context_.priority));
   wire::EvaluationFetchRequest& fetch = *common_request.mutable_fetch();
   fetch.set_evaluation_id(attempt_.evaluation_id);
   fetch.set_round_index(next_round_index_++);

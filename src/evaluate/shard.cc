@@ -22,7 +22,7 @@ constexpr std::size_t kBytesPerSample = 72;
 constexpr std::size_t kMemoryLimitDivisor = 10;
 
 // Each round reads all links again, so within these limits its buffer holds a whole axis.
-constexpr std::size_t kMaxRoundBytes = std::size_t{192} << 20;
+constexpr std::size_t kMaxRoundBytes = std::size_t{256} << 20;
 constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kHeavyLinksPerRank = 4;

@@ -52,10 +52,6 @@ class Shard {
   Task<Result<std::vector<TotalsMessages>>> collect_totals(const ExchangeRound& round,
                                                            MemoryReservation reservation);
 
-  [[nodiscard]] Priority get_priority() const { return context_.priority; }
-  // No pass may be running.
-  void set_priority(Priority priority) { context_.priority = priority; }
-
   // Makes running and later passes fail with kUnavailable. Thread-safe.
   void cancel_passes() { is_cancelled_ = true; }
 

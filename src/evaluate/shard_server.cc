@@ -44,8 +44,6 @@ Error make_session_error(std::uint64_t evaluation_id) {
 struct ShardServer::Round {
   std::uint32_t index = 0;
   ExchangeRound plan;
-  std::size_t byte_count = 0;
-  Priority priority = Priority::kQuery;
   Future<Result<MemoryReservation>> reducer_memory;  // For what the reducer on this node receives.
   FutureOutbox shard_outbox;
   std::optional<FutureOutbox> relay_outbox;
@@ -81,11 +79,14 @@ ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
   });
 }
 
+JobContext ShardServer::make_job_context(std::uint32_t wire_priority) const {
+  return {context_.workers, context_.memory, decode_evaluation_priority(wire_priority)};
+}
+
 Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
     wire::EvaluationScanRequest request, Attachments encoded_layers) {
   const std::uint64_t evaluation_id = request.evaluation_id();
-  const JobContext job_context{context_.workers, context_.memory,
-                               decode_evaluation_priority(request.priority())};
+  const JobContext job_context = make_job_context(request.priority());
   TRAFMAT_CO_ASSIGN(const QueryOptions options, decode_query_options(request.options()));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
   const auto session = std::make_shared<Session>();
@@ -173,35 +174,20 @@ Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
   const QueryOptions options{.top_count = request.top_count(),
                              .count_unique_addresses = request.count_unique_addresses()};
   TRAFMAT_CO_TRY(validate_query_options(options));
-  const std::vector<NodeId> nodes(request.shard_nodes().begin(), request.shard_nodes().end());
+  const JobContext job_context = make_job_context(request.priority());
   if (request.routes_size() != request.shard_nodes_size()) {
     co_return make_error(ErrorCode::kInvalidArgument, "route_count={} must equal node_count={}",
-                         request.routes_size(), nodes.size());
+                         request.routes_size(), request.shard_nodes_size());
   }
-  const auto make_fetch = [&](std::size_t index) -> const auto& {
-    *request.mutable_fetch()->mutable_route() = request.routes(index);
-    return request.fetch();
-  };
   TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request.fetch()));
-  const JobContext job_context{context_.workers, context_.memory, round->priority};
   co_await round->reducer_memory.wait_until(TimePoint::max());
   TRAFMAT_CO_ASSIGN(MemoryReservation reservation, std::move(round->reducer_memory.get_value()));
-  TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
-                                        cluster_, nodes, kFetchTotalsMethod, make_fetch, deadline,
-                                        {}, choose_fetch_connection(request.fetch())));
-  TotalsMessages messages;
-  std::size_t received_bytes = 0;  // The messages of this node's shard are already charged.
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const bool is_own_shard =
-        nodes[index] == cluster_.get_node_id() && request.routes(index).shard_nodes().empty();
-    for (SharedBytes& message : responses[index].attachments) {
-      received_bytes += is_own_shard ? 0 : message.size();
-      messages.push_back(std::move(message));
-    }
-  }
-  reservation = context_.memory.force_reserve(received_bytes);
+  request.mutable_fetch()->set_page_bytes(config_.fetch_page_bytes);
+  TRAFMAT_CO_ASSIGN(FetchedTotals totals,
+                    co_await fetch_reducer_totals(cluster_, request, deadline));
+  reservation = context_.memory.force_reserve(totals.received_bytes);
   TRAFMAT_CO_ASSIGN(const Rankers rankers,
-                    co_await reduce_totals(std::move(messages), options, job_context));
+                    co_await reduce_totals(std::move(totals.messages), options, job_context));
   co_return co_await context_.workers.run(job_context.priority,
                                           [&] { return encode_rankers(rankers); });
 }
@@ -224,12 +210,6 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
   auto round = std::make_shared<Round>();
   round->index = request.round_index();
   TRAFMAT_ASSIGN(round->plan, decode_exchange_round(request.round()));
-  round->byte_count = session->shard->estimate_round_bytes(round->plan);
-  round->priority = session->shard->get_priority();
-  // Other exchanges wait for a large round, so it may use every worker.
-  if (round->byte_count >= kMinLargeRoundBytes) {
-    round->priority = std::min(round->priority, Priority::kQuery);
-  }
   session->round = round;
   spawn_task(executor_, collect_round(session, round));
   return round;
@@ -238,10 +218,9 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
 // A reducer receives about as much as a shard sends. One wait covers both, so that reducers cannot
 // take the memory that their own shards need.
 Task<> ShardServer::collect_round(std::shared_ptr<Session> session, std::shared_ptr<Round> round) {
-  const std::size_t round_bytes = round->byte_count;
+  const std::size_t round_bytes = session->shard->estimate_round_bytes(round->plan);
   if (round_bytes >= kMinLargeRoundBytes) {
     session->exchange.round_bytes = std::max(session->exchange.round_bytes, round_bytes);
-    session->shard->set_priority(round->priority);
     co_await wait_for_older_exchanges(*session);
   }
   Result<MemoryReservation> reservation = MemoryReservation();

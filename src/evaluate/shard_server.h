@@ -27,6 +27,7 @@ class ShardServer {
   struct Round;
   struct Session;
 
+  [[nodiscard]] JobContext make_job_context(std::uint32_t wire_priority) const;
   Task<RpcResult<wire::EvaluationScanResults>> handle_scan(wire::EvaluationScanRequest request,
                                                            Attachments encoded_layers);
   Task<RpcResult<wire::EvaluationFetchResponse>> handle_fetch(wire::EvaluationFetchRequest request);

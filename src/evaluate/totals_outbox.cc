@@ -9,31 +9,76 @@
 #include "evaluate/wire_format.h"
 
 namespace trafmat {
+namespace {
+
+// A full exchange has its own connections, so that other evaluations do not queue behind it.
+std::uint32_t choose_fetch_connection(const wire::EvaluationFetchRequest& request) {
+  constexpr double kMinEntriesPerLink = 0.25;
+  constexpr std::uint32_t kFullExchangeConnectionIndex = 64;  // Above those of tile_protocol.h.
+  return request.round().entries_per_link() < kMinEntriesPerLink ? 0 : kFullExchangeConnectionIndex;
+}
+
+}  // namespace
 
 RpcResult<wire::EvaluationFetchResponse> TotalsOutbox::take_messages(
     const wire::EvaluationFetchRequest& request) {
   RpcResponse<wire::EvaluationFetchResponse> response;
   std::size_t byte_count = 0;
   for (const std::uint32_t reducer : request.reducer_indexes()) {
-    const auto entry = messages_by_reducer.extract(reducer);
-    if (entry.empty()) {
+    const auto entry = messages_by_reducer.find(reducer);
+    if (entry == messages_by_reducer.end()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "reducer_index={} is out of range or was already served", reducer);
     }
-    response.message.add_message_counts(entry.mapped().size());
-    for (SharedBytes& message : entry.mapped()) {
-      byte_count += message.size();
-      response.attachments.push_back(std::move(message));
+    TotalsMessages& messages = entry->second;
+    const std::size_t message_count = messages.size();
+    const std::size_t end_bytes =
+        request.page_bytes() == 0 ? SIZE_MAX : byte_count + request.page_bytes();
+    for (; !messages.empty() && byte_count < end_bytes; messages.pop_back()) {
+      byte_count += messages.back().size();
+      response.attachments.push_back(std::move(messages.back()));
+    }
+    response.message.add_message_counts(message_count - messages.size());
+    if (messages.empty()) {
+      messages_by_reducer.erase(entry);
+    } else {
+      response.message.set_has_more(true);
     }
   }
   reservation.shrink_to(reservation.size() - std::min(reservation.size(), byte_count));
   return response;
 }
 
-std::uint32_t choose_fetch_connection(const wire::EvaluationFetchRequest& request) {
-  constexpr double kMinEntriesPerLink = 0.25;
-  constexpr std::uint32_t kFullExchangeConnectionIndex = 64;  // Above those of tile_protocol.h.
-  return request.round().entries_per_link() < kMinEntriesPerLink ? 0 : kFullExchangeConnectionIndex;
+Task<Result<FetchedTotals>> fetch_reducer_totals(ClusterView& cluster,
+                                                 wire::EvaluationReduceRequest request,
+                                                 TimePoint deadline) {
+  std::vector<NodeId> nodes(request.shard_nodes().begin(), request.shard_nodes().end());
+  std::vector<wire::EvaluationRoute> routes(request.routes().begin(), request.routes().end());
+  const auto make_fetch = [&](std::size_t index) -> const auto& {
+    *request.mutable_fetch()->mutable_route() = routes[index];
+    return request.fetch();
+  };
+  FetchedTotals totals;
+  while (!nodes.empty()) {
+    TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
+                                          cluster, nodes, kFetchTotalsMethod, make_fetch, deadline,
+                                          {}, choose_fetch_connection(request.fetch())));
+    std::size_t unfinished_count = 0;
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const bool is_own_shard =
+          nodes[index] == cluster.get_node_id() && routes[index].shard_nodes().empty();
+      for (SharedBytes& message : responses[index].attachments) {
+        totals.received_bytes += is_own_shard ? 0 : message.size();
+        totals.messages.push_back(std::move(message));
+      }
+      if (responses[index].message.has_more()) {
+        nodes[unfinished_count] = nodes[index];
+        routes[unfinished_count++] = routes[index];
+      }
+    }
+    nodes.resize(unfinished_count);
+  }
+  co_return totals;
 }
 
 Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudget& memory,
@@ -42,6 +87,7 @@ Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudg
                                   request.route().shard_nodes().end());
   *request.mutable_reducer_indexes() = request.route().reducer_indexes();
   request.clear_route();
+  request.clear_page_bytes();
   TRAFMAT_CO_ASSIGN(
       auto responses,
       co_await CallGroup::call_nodes(

@@ -15,13 +15,21 @@ struct TotalsOutbox {
   std::map<std::uint32_t, TotalsMessages> messages_by_reducer;
   MemoryReservation reservation;  // For messages that are not charged individually.
 
-  // Removes and returns the messages of request.reducer_indexes().
+  // Removes and returns the next page of messages of request.reducer_indexes().
   RpcResult<wire::EvaluationFetchResponse> take_messages(
       const wire::EvaluationFetchRequest& request);
 };
 
-// A full exchange has its own connections, so that other evaluations do not queue behind it.
-[[nodiscard]] std::uint32_t choose_fetch_connection(const wire::EvaluationFetchRequest& request);
+struct FetchedTotals {
+  TotalsMessages messages;
+  std::size_t received_bytes = 0;  // Without this node's shard, whose messages are already charged.
+};
+
+// Fetches a reducer's messages from all shards. It does so in pages, so that a node receives into
+// the memory of the messages that it has sent. `request` must have one route per shard.
+Task<Result<FetchedTotals>> fetch_reducer_totals(ClusterView& cluster,
+                                                 wire::EvaluationReduceRequest request,
+                                                 TimePoint deadline);
 
 // Fetches the messages of all reducers of request.route(), with one call to each of its shards.
 Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudget& memory,

@@ -331,5 +331,26 @@ TEST_F(EvaluatorWithoutEtcdTest, PausedShardIsUnavailableAlthoughItIsNotMarkedDo
   EXPECT_EQ(wait_for_result(start_evaluation(0)).value(), compute_expected());
 }
 
+// The parameter is max_direct_shard_count.
+class PagedEvaluatorTest : public EvaluatorTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  PagedEvaluatorTest() : EvaluatorTest(make_paged_config(), 5) {}
+
+  static EvaluatorConfig make_paged_config() {
+    EvaluatorConfig config = make_config();
+    config.fetch_page_bytes = 1;
+    config.max_direct_shard_count = GetParam();
+    return config;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(RelayedAndDirect, PagedEvaluatorTest, testing::Values(1, 5));
+
+TEST_P(PagedEvaluatorTest, FullExchangeWithOneMessagePerPageIsExact) {
+  generate_matrix(reference::Shape::kScan, 200'000);
+  const QueryOptions options{.count_unique_addresses = true};
+  EXPECT_EQ(wait_for_result(start_evaluation(0, options)).value(), compute_expected(options));
+  expect_layers_are_released();
+}
+
 }  // namespace
 }  // namespace trafmat
