@@ -92,7 +92,7 @@ def time_batches(cluster: Cluster, body: bytes, window_size: int) -> None:
           f"median {statistics.median(milliseconds):.2f} ms, maximum {max(milliseconds):.1f} ms")
 
 
-def time_slow_feed(cluster: Cluster) -> None:
+def time_slow_feed(cluster: Cluster, pause_seconds: float) -> None:
     """Writes one header at a time to `collect`, until the status shows it as committed."""
     command = [str(cluster.binary), "collect", f"--cluster={cluster.file}", "--feed=0",
                "--input-format=hdr", "-"]
@@ -101,11 +101,13 @@ def time_slow_feed(cluster: Cluster) -> None:
                           bufsize=0) as collector:
         assert collector.stdin
         for _ in range(6):
+            time.sleep(pause_seconds)
             sequence, start = cluster.fetch_next_sequence(), time.perf_counter()
             collector.stdin.write(bytes(HEADER_BYTES))
             wait_until(lambda: cluster.fetch_next_sequence() > sequence)
             milliseconds.append((time.perf_counter() - start) * 1e3)
-    print(f"one header through collect: {min(milliseconds):.0f} to {max(milliseconds):.0f} ms")
+    print(f"one header through collect after {pause_seconds} s: "
+          f"{min(milliseconds):.0f} to {max(milliseconds):.0f} ms")
 
 
 def main() -> None:
@@ -130,7 +132,8 @@ def main() -> None:
                   f"new level-27 answer after {time.perf_counter() - start:.1f} s")
             for header_count, window_size in BATCH_CASES:
                 time_batches(cluster, headers[:header_count * HEADER_BYTES], window_size)
-            time_slow_feed(cluster)
+            for pause_seconds in (0, 0.5):
+                time_slow_feed(cluster, pause_seconds)
 
 
 if __name__ == "__main__":
