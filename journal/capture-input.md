@@ -95,3 +95,16 @@ average near 90. The last three inputs are public captures, concatenated 20 to 2
 
 The unchanged rows show the noise, about 15%. Real payloads compress badly and cost ten times more to
 decompress than the benchmark's mostly zero packets.
+
+## XXH3 with run-time dispatch
+
+A profile by function had hidden the largest cost of sFlow, because `libxxhash` has no symbols: by
+library, it was 40%. `xxh_x86dispatch.h` selects the library's AVX2 or AVX-512 code, with the same hash
+values. The input cursor, segment checksums and spill checksums use it too; their gain was not measured
+in a cluster. Alternating runs at a load average near 200:
+
+| | Before | After |
+|---|---|---|
+| ns per byte, 1,500 bytes | 0.080 to 0.118 | 0.025 to 0.032 |
+| ns per byte, 256 KiB | 0.082 to 0.110 | 0.017 to 0.019 |
+| `collect` of sFlow, ns per packet | 185 (153 to 193) | 99 (90 to 118) |

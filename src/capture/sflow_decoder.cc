@@ -1,6 +1,6 @@
 #include "capture/sflow_decoder.h"
 
-#include <xxhash.h>
+#include <xxh_x86dispatch.h>
 
 #include <algorithm>
 #include <array>
