@@ -10,9 +10,6 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kSuccessorCount = 2;
-// The second successor matters only if the first fails too, so a large cluster checks it less
-// often.
-constexpr int kSecondSuccessorIntervals = 4;
 
 // A small sample of the nodes indicates a majority only if it is unanimous. If it is
 // not, a large sample decides by simple majority.
@@ -99,7 +96,6 @@ void FailureDetector::select_successors() {
   }
   std::vector<NodeId> ring = get_ring_after(*placement_, config_.node_id);
   ring.resize(std::min(ring.size(), kSuccessorCount));
-  first_successor_ = ring.empty() ? kNoNode : ring.front();
   for (const NodeId node : ring) {
     peers_[node].is_successor = true;
     send_heartbeat(node, peers_[node]);
@@ -115,14 +111,9 @@ void FailureDetector::advance_time(Duration elapsed) {
   if (now_ >= startup_deadline_) {
     starting_nodes_.clear();
   }
-  const bool checks_all_successors =
-      !uses_relays(*placement_) ||
-      (now_ / config_.heartbeat_interval) % kSecondSuccessorIntervals == 0;
   for (auto& [node, peer] : peers_) {
     start_probe_round_if_due(node, peer);
-    if (checks_all_successors || node == first_successor_ || peer.silence) {
-      send_heartbeat(node, peer);
-    }
+    send_heartbeat(node, peer);
   }
 }
 

@@ -126,7 +126,6 @@ class FailureDetector {
   PlacementPtr placement_;
   std::minstd_rand random_;
   std::map<NodeId, Peer> peers_;
-  NodeId first_successor_ = kNoNode;
   DetectorActions actions_;
   std::uint64_t next_round_id_ = 1;
 

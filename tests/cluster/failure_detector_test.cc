@@ -175,10 +175,10 @@ class FailureDetectorTest : public testing::TestWithParam<NodeId> {
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, FailureDetectorTest, testing::Values(3, 4, 6, 400));
 
-TEST_P(FailureDetectorTest, IdleNodeSendsSixteenMessagesPerSecondOrTenInALargeCluster) {
+TEST_P(FailureDetectorTest, IdleNodeSendsSixteenMessagesPerSecond) {
   simulation_.message_count = 0;
   simulation_.run_for(1s);
-  EXPECT_EQ(simulation_.message_count, (GetParam() > 48 ? 10 : 16) * GetParam());
+  EXPECT_EQ(simulation_.message_count, 16 * GetParam());
 }
 
 TEST_P(FailureDetectorTest, RefusedConnectionsBypassTheTimeout) {
