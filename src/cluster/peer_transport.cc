@@ -8,6 +8,10 @@ namespace {
 
 constexpr Duration kMaxMonitoredCallDuration = std::chrono::minutes(30);
 
+Error make_down_node_error(NodeId node) {
+  return make_error(ErrorCode::kUnavailable, "node={} is not up", node);
+}
+
 Task<RpcResult<wire::PeerPing>> answer_ping() { co_return wire::PeerPing(); }
 
 Task<Result<RpcPayload>> wait_for_response(Future<Result<RpcPayload>> response,
@@ -27,17 +31,12 @@ PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& p
       server_(server),
       client_(runtime, std::move(client_config)) {
   server_.register_handler(kPeerPingMethod, [](const auto&) { return answer_ping(); });
-  placements_.subscribe(runtime.get_control_executor(),
-                        [this, executor = runtime.get_control_executor(),
-                         previous = placements_.get_placement()](PlacementPtr current) mutable {
-                          close_obsolete_connections(*previous, *current);
-                          for (const NodeId node : previous->get_up_nodes()) {
-                            if (!current->is_node_up(node)) {
-                              spawn_task(executor, fail_late_calls(node));
-                            }
-                          }
-                          previous = std::move(current);
-                        });
+  placements_.subscribe(
+      runtime.get_control_executor(),
+      [this, previous = placements_.get_placement()](PlacementPtr current) mutable {
+        close_obsolete_connections(*previous, *current);
+        previous = std::move(current);
+      });
 }
 
 Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_view method_name,
@@ -45,9 +44,17 @@ Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_vi
                                                      const CallOptions& options) {
   const PlacementPtr placement = placements_.get_placement();
   const NodeInfo* target = placement->find_node(node);
-  if (node != node_id_ && target != nullptr && !target->rpc_address.empty()) {
-    return client_.send_request(target->rpc_address, method_name, traffic_class, std::move(request),
-                                options);
+  const bool requires_up_node =
+      !options.allows_down_node && traffic_class != TrafficClass::kMembership;
+  if (node != node_id_ && target != nullptr && !target->rpc_address.empty() &&
+      (target->is_up || !requires_up_node)) {
+    Task<Result<RpcPayload>> call = client_.send_request(
+        target->rpc_address, method_name, traffic_class, std::move(request), options);
+    // If the node was marked down meanwhile, close_obsolete_connections() may have missed the call.
+    if (requires_up_node && !placements_.get_placement()->is_node_up(node)) {
+      client_.disconnect(target->rpc_address, make_down_node_error(node));
+    }
+    return call;
   }
   const Future<Result<RpcPayload>> response;
   if (node == node_id_) {
@@ -55,7 +62,7 @@ Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_vi
         compute_method_id(method_name), std::move(request),
         [response](Result<RpcPayload> result) { response.set_value(std::move(result)); });
   } else {
-    response.set_value(make_error(ErrorCode::kUnavailable, "node={} has not joined", node));
+    response.set_value(make_down_node_error(node));
   }
   return wait_for_response(response, std::string(method_name), Clock::now() + options.timeout);
 }
@@ -69,7 +76,8 @@ Task<Result<RpcPayload>> PeerTransport::send_monitored_request(NodeId node,
   const Future<Result<RpcPayload>> response =
       start_task(executor, send_request(node, method_name, traffic_class, std::move(request),
                                         {.timeout = kMaxMonitoredCallDuration,
-                                         .connection_index = options.connection_index}));
+                                         .connection_index = options.connection_index,
+                                         .allows_down_node = options.allows_down_node}));
   while (!co_await response.wait_for(options.timeout / 2)) {
     spawn_task(executor, [=, this]() -> Task<> {
       const Result<RpcPayload> ping =
@@ -80,19 +88,6 @@ Task<Result<RpcPayload>> PeerTransport::send_monitored_request(NodeId node,
     });
   }
   co_return std::move(response.get_value());
-}
-
-// A caller that chose `node` just before it was marked down may reconnect just afterward, and would
-// wait for the connect timeout.
-Task<> PeerTransport::fail_late_calls(NodeId node) {
-  for (const int delay_ms : {100, 400}) {
-    co_await sleep_for(std::chrono::milliseconds(delay_ms));
-    const PlacementPtr placement = placements_.get_placement();
-    if (const NodeInfo* info = placement->find_node(node); info != nullptr && !info->is_up) {
-      client_.disconnect(info->rpc_address,
-                         make_error(ErrorCode::kUnavailable, "node={} is down", node));
-    }
-  }
 }
 
 void PeerTransport::close_obsolete_connections(const Placement& previous,

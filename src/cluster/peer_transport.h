@@ -33,7 +33,6 @@ class PeerTransport {
   [[nodiscard]] std::size_t get_connection_count() const { return client_.get_connection_count(); }
 
  private:
-  Task<> fail_late_calls(NodeId node);
   void close_obsolete_connections(const Placement& previous, const Placement& current);
 
   const NodeId node_id_;

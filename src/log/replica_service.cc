@@ -48,7 +48,7 @@ Task<Result<ReplicaResponse>> receive_response(ClusterView& cluster, NodeId node
 Task<Result<ReplicaResponse>> send_replica_request(ClusterView& cluster, NodeId node,
                                                    const ReplicaRequest& request,
                                                    Duration timeout) {
-  CallOptions options{.timeout = timeout};
+  CallOptions options{.timeout = timeout, .allows_down_node = true};
   const wire::log::ReplicaRequest message = to_wire(request, options.attachments);
   return receive_response(cluster, node,
                           cluster.call(node, select_method(request), message, std::move(options)));

@@ -34,6 +34,8 @@ struct CallOptions {
   Attachments attachments;
   // Calls with different indexes use different connections and can use different event loops.
   std::uint32_t connection_index = 0;
+  // For ClusterView::call: attempts the call although the node is marked down.
+  bool allows_down_node = false;
 };
 
 // Calls RPC servers. Opens one connection per (address, traffic class, connection index) on first

@@ -74,6 +74,20 @@ TEST(ClusterViewTest, CallsReachLocalAndRemoteNodes) {
             ErrorCode::kTimeout);
 }
 
+TEST(ClusterViewTest, CallToADownNodeIsAttemptedOnlyOnRequest) {
+  TestCluster cluster({.create_services = register_test_methods});
+  TestNode& node = cluster.get_node(0);
+  cluster.stop_node(1);
+  ASSERT_TRUE(wait_until([&] { return !node.view.get_placement()->is_node_up(1); }));
+  for (const bool allows_down_node : {false, true}) {
+    const Error error = node.run_blocking(node.view.call(1, kIdentifyMethod, {},
+                                                         {.allows_down_node = allows_down_node}))
+                            .error();
+    EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+    EXPECT_EQ(error.message == "node=1 is not up", !allows_down_node) << error.message;
+  }
+}
+
 TEST(ClusterViewTest, MonitoredCallFailsWhenItsConnectionGoesSilent) {
   TestCluster cluster({.node_count = 2, .create_services = register_test_methods});
   // Heartbeats use the control loop, so the node stays up.
