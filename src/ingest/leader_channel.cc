@@ -17,20 +17,21 @@ constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(80);
 }  // namespace
 
 Task<Result<RpcPayload>> LeaderChannel::send_with_retry(Call call, RetryPredicate should_retry) {
-  bool is_retry = false;
+  std::uint64_t generation = 0;
   co_return co_await retry_with_backoff(
-      kMaxRetryDelay, [&] { return send_once(call, std::exchange(is_retry, true)); },
+      kMaxRetryDelay, [&] { return send_once(call, generation); },
       [&](const Error& error, Duration) { return should_retry(error); });
 }
 
-Task<Result<RpcPayload>> LeaderChannel::send_once(const Call& call, bool is_retry) {
-  if (is_retry || get_leader_generation() == 0) {
+Task<Result<RpcPayload>> LeaderChannel::send_once(const Call& call, std::uint64_t& generation) {
+  // A leader that is new since the last attempt needs no lookup, which might ask the failed one.
+  if (get_leader_generation() == generation) {
     const Status lookup = co_await refresh_leader();
     if (!lookup.ok() && get_leader_generation() == 0) {
       co_return lookup.error();
     }
   }
-  const std::uint64_t generation = get_leader_generation();
+  generation = get_leader_generation();
   const Executor executor = co_await asio::this_coro::executor;
   const Future<Result<RpcPayload>> response = start_task(executor, send_to_leader(call));
   for (Duration delay = kLeaderPollDelay; !co_await response.wait_for(delay);

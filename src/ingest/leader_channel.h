@@ -48,7 +48,8 @@ class LeaderChannel {
 
  private:
   Task<Result<RpcPayload>> send_with_retry(Call call, RetryPredicate should_retry);
-  Task<Result<RpcPayload>> send_once(const Call& call, bool is_retry);
+  // `generation` is that of the previous attempt, or 0, and becomes that of this one.
+  Task<Result<RpcPayload>> send_once(const Call& call, std::uint64_t& generation);
 };
 
 }  // namespace trafmat

@@ -38,6 +38,7 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
   query.sequence_limit = segment.extent.sequences.end;
   const auto read = std::make_shared<Read>();
   read->request = {.operation = ReplicaOperation::kRead, .segment = segment.id, .query = query};
+  read->request.is_urgent = query.is_urgent();
   sort_copies(segment.nodes);
 
   bool is_hedged = false;

@@ -215,13 +215,16 @@ Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
   }
   // The job owns copies of its inputs because shutdown can destroy this coroutine first.
   const Future<Result<std::vector<LogRecord>>> result;
-  state_->read_threads.post(Priority::kIngest, [=, path = state_->directory.get_path(id)] {
-    auto records = read_segment_file(path, *location, request);
-    if (!records && !segment->get_info()) {
-      records = make_unknown_segment_error(id);  // Another segment may have overwritten the file.
-    }
-    result.set_value(records ? std::move(records) : add_path(path, records.error()));
-  });
+  state_->read_threads.post(
+      request.is_urgent() ? Priority::kIngest : Priority::kSeal,
+      [=, path = state_->directory.get_path(id)] {
+        auto records = read_segment_file(path, *location, request);
+        if (!records && !segment->get_info()) {
+          records =
+              make_unknown_segment_error(id);  // Another segment may have overwritten the file.
+        }
+        result.set_value(records ? std::move(records) : add_path(path, records.error()));
+      });
   co_await result.wait_until(TimePoint::max());
   co_return std::move(result.get_value());
 }

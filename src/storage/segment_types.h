@@ -57,6 +57,10 @@ struct SegmentReadRequest {
   // The result ends with the record at which its metadata and payloads reach this size.
   std::size_t max_bytes = std::size_t{8} << 20;
   bool with_payload = true;  // If false, payloads are neither read nor verified.
+
+  // After a takeover, the first acknowledgement waits for a read by sequence. It must not queue
+  // behind the scans of the tile rebuild, which read by valid offset.
+  [[nodiscard]] bool is_urgent() const { return key == Key::kSequence; }
 };
 
 }  // namespace trafmat
