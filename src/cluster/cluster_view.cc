@@ -184,6 +184,10 @@ void ClusterView::record_feed_bytes(FeedId feed, std::size_t byte_count) {
   state_->get_member().rebalancer.record_feed_bytes(feed, byte_count);
 }
 
+void ClusterView::record_delivery_time(NodeId owner, Duration round_trip_time) {
+  state_->get_member().rebalancer.record_delivery_time(owner, round_trip_time);
+}
+
 void ClusterView::set_recovering(bool is_recovering) {
   state_->get_member().rebalancer.set_recovering(is_recovering);
 }

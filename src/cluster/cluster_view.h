@@ -63,8 +63,8 @@ class ClusterView {
   void report_unresponsive(NodeId node);
 
   // As RpcClient::call: the request is queued before this returns. A call to this node bypasses
-  // the network. Pending calls fail with kUnavailable when their node is marked down; new calls to
-  // a node that is down are attempted.
+  // the network. Pending calls fail with kUnavailable when their node is marked down, and so do
+  // later ones unless options.allows_down_node is set.
   template <typename Request, typename Response>
   Task<RpcResult<Response>> call(NodeId node, const RpcMethod<Request, Response>& method,
                                  const Request& request, CallOptions options = {}) {
@@ -91,7 +91,10 @@ class ClusterView {
 
   // Counts bytes that this node committed as the leader of `feed`.
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
-  // No role follows the load while any node is recovering, because that load is temporary.
+  // Reports the round-trip time of a delivery from this node to the tile owner `owner`.
+  void record_delivery_time(NodeId owner, Duration round_trip_time);
+  // While any node is recovering, only saturated nodes are relieved, because that load is
+  // temporary.
   void set_recovering(bool is_recovering);
   // Planned tiles move to this node once they are among `tiles`. Initially all tiles are.
   void set_prepared_tiles(const TileSet& tiles);

@@ -14,6 +14,8 @@ namespace {
 // donor's load, and a feed below this weight is not worth one.
 constexpr double kMaxLoadRatio = 0.85;
 constexpr std::uint32_t kMinMovedWeight = kDefaultFeedWeight / 4;
+// A feed of this weight may be what overloads its leader, and would overload the next one too.
+constexpr std::uint32_t kMinOverloadingWeight = 2 * kDefaultFeedWeight;
 
 bool is_heavier(const FeedInfo* left, const FeedInfo* right) {
   return std::pair(left->weight, right->id) > std::pair(right->weight, left->id);
@@ -45,19 +47,31 @@ using PreferredLeaders = std::map<FeedId, NodeId>;
 
 std::vector<Leader> select_leaders(const Placement& placement) {
   return select_candidates<Leader>(placement, [](const NodeInfo& node) {
-    return std::tuple(node.reaches_etcd, !node.is_draining, !node.is_dedicated());
+    return std::tuple(node.reaches_etcd, !node.is_draining, !node.is_dedicated(),
+                      !node.is_overloaded);
   });
 }
 
 PreferredLeaders find_preferred_leaders(const Placement& placement) {
   PreferredLeaders leaders;
-  for (const auto feeds : {&NodeInfo::dedicated_feeds, &NodeInfo::preferred_feeds}) {
-    for (const NodeInfo& node : placement.nodes) {
-      if (node.is_eligible() && node.reaches_etcd) {
-        for (const FeedId feed : node.*feeds) {
-          leaders.try_emplace(feed, node.id);
-        }
+  const auto add_feeds = [&](const NodeInfo& node, const std::vector<FeedId>& feeds) {
+    if (node.is_eligible() && node.reaches_etcd) {
+      for (const FeedId feed : feeds) {
+        leaders.try_emplace(feed, node.id);
       }
+    }
+  };
+  for (const NodeInfo& node : placement.nodes) {
+    add_feeds(node, node.dedicated_feeds);
+  }
+  for (const NodeInfo& node : placement.nodes) {
+    if (!node.is_overloaded) {
+      add_feeds(node, node.preferred_feeds);
+    }
+  }
+  for (const FeedInfo& feed : placement.feeds) {
+    if (feed.weight >= kMinOverloadingWeight && placement.is_node_overloaded(feed.leader)) {
+      add_feeds(*placement.find_node(feed.leader), {feed.id});
     }
   }
   return leaders;

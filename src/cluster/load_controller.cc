@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <functional>
+#include <iterator>
 #include <span>
 #include <utility>
 
@@ -18,15 +20,35 @@ constexpr std::size_t kSkippedSampleCountAfterMoves = 12;
 constexpr std::size_t kShortWindowSize = 4;
 constexpr std::size_t kLongWindowSize = 16;
 
-// A node within this factor of the mean utilization keeps its capacity.
-constexpr double kUtilizationTolerance = 1.25;
-// It may also exceed the mean by the load of this many tiles. With hundreds of nodes, each has so
-// few that a narrower range would never settle.
-constexpr double kToleratedTileCount = 8;
+// Limits of a node's utilization divided by the mean. Once one node crosses `trigger`, the same
+// move also corrects those beyond `tolerance`, which noise would otherwise take across one at a
+// time.
+struct RatioLimits {
+  double trigger;
+  double tolerance;
+};
+constexpr RatioLimits kShortUpperLimits{1.35, 1.25};
+constexpr RatioLimits kLongUpperLimits{1.24, 1.13};
+constexpr RatioLimits kShortLowerLimits{0, 0.8};
+constexpr RatioLimits kLongLowerLimits{0.78, 0.9};
 // Bounds the work of one move. Only the busiest nodes are relieved.
-constexpr std::size_t kMaxRelievedNodeCount = 4;
+constexpr double kMaxRelievedTileCount = kTileCount / 16.0;
+
+// A node is saturated above both this utilization and this multiple of the median. Its queues then
+// grow, every query waits for it, and its utilization understates its load.
+constexpr double kSaturatedUtilization = 0.75;
+constexpr double kSaturatedRatio = 2;
+constexpr std::size_t kSaturatedSampleCount = 3;
+constexpr std::size_t kNodesPerOverloadedNode = 8;
+constexpr double kRecoveredCapacityPercent = 55;
+
+// A network counts as half utilized at this delivery time, as a queue with this service time would.
+constexpr double kHalfUtilizedDeliverySeconds = 0.15;
+// With fewer peers, the median does not tell which end is slow.
+constexpr std::size_t kMinDeliveryPeerCount = 3;
+
 // A less busy node delays nothing, however it compares with the others.
-constexpr double kBusyUtilization = 0.2;
+constexpr double kBusyUtilization = 0.35;
 // Below this mean, utilization says nothing about capacity.
 constexpr double kIdleUtilization = 0.02;
 constexpr double kMaxCapacityDecrease = 2;
@@ -34,7 +56,9 @@ constexpr double kMaxCapacityIncrease = 1.5;
 constexpr double kMinCapacityPercent = 15;
 // A fast node needs no more: it is the first to receive the tiles of a slow one.
 constexpr double kMaxCapacityPercent = 100;
+constexpr double kMinHighestCapacityPercent = 80;
 constexpr double kLoadTolerancePercent = 20;
+constexpr double kMinLoadUtilization = 0.1;  // Below this mean, no load_percent changes.
 
 // A feed within this factor of its weight, or within this difference, keeps the weight.
 constexpr double kWeightTolerance = 1.5;
@@ -92,70 +116,113 @@ class Window {
   Estimate mean_;
 };
 
-// Returns the utilization of the nodes to relieve, divided by the mean.
-std::map<NodeId, double> find_overloaded_nodes(const std::vector<NodeId>& owners,
-                                               const Window& window, double max_ratio) {
-  std::map<NodeId, double> ratios;
-  for (const NodeId id : owners) {
-    if (window.get_value(id).get_low() > kBusyUtilization &&
-        window.get_ratio_to_mean(id).get_low() > max_ratio) {
-      ratios[id] = window.get_ratio_to_mean(id).get_mean();
-    }
-    if (ratios.size() > kMaxRelievedNodeCount) {
-      ratios.erase(
-          std::ranges::min_element(ratios, {}, [](const auto& entry) { return entry.second; }));
-    }
-  }
-  return ratios;
+// Returns the lower median. Requires a value.
+double compute_median(std::vector<double> values) {
+  const auto middle = values.begin() + ((std::ssize(values) - 1) / 2);
+  std::ranges::nth_element(values, middle);
+  return *middle;
 }
 
-// Returns `percent`, or more for an underused node. `held_percent` is what its tiles amount to.
-double raise_capacity(NodeId node, double percent, double held_percent, const Window& long_window) {
-  const double mean_utilization = long_window.get_mean_value().get_low();
-  if (mean_utilization > kIdleUtilization && percent < kMaxCapacityPercent) {
-    const double ratio = long_window.get_ratio_to_mean(node).get_high();
-    if (ratio < 1 / kUtilizationTolerance) {
-      // An earlier increase may not have moved a tile yet, and must not be compounded.
-      const double base =
-          held_percent > 0 ? std::min(percent, kUtilizationTolerance * held_percent) : percent;
-      return std::clamp(base / std::max(ratio, 1 / kMaxCapacityIncrease), percent,
-                        kMaxCapacityPercent);
+std::vector<NodeId> list_tile_owners(const Placement& placement) {
+  std::vector<NodeId> owners = placement.get_eligible_nodes();
+  std::erase_if(owners, [&](NodeId id) { return placement.find_node(id)->is_dedicated(); });
+  return owners;
+}
+
+using Divisors = std::map<NodeId, double>;  // By which the nodes' tile counts should be divided.
+
+Divisors select_relieved_nodes(const std::vector<NodeInfo*>& owners,
+                               const std::map<NodeId, double>& tile_counts, const Window& window,
+                               RatioLimits limits) {
+  std::vector<std::pair<double, NodeId>> candidates;
+  bool is_triggered = false;
+  for (const NodeInfo* node : owners) {
+    if (node->capacity_percent > kMinCapacityPercent &&
+        window.get_value(node->id).get_low() > kBusyUtilization) {
+      const Estimate ratio = window.get_ratio_to_mean(node->id);
+      is_triggered = is_triggered || ratio.get_low() > limits.trigger;
+      if (ratio.get_low() > limits.tolerance) {
+        candidates.emplace_back(ratio.get_mean(), node->id);
+      }
     }
   }
-  return percent;
+  std::ranges::sort(candidates, std::greater());
+  Divisors divisors;
+  double moved_count = 0;
+  for (const auto& [ratio, id] : candidates) {
+    if (is_triggered && moved_count < kMaxRelievedTileCount) {
+      divisors[id] = std::min(ratio, kMaxCapacityDecrease);
+      moved_count += tile_counts.at(id) * (1 - 1 / divisors[id]);
+    }
+  }
+  return divisors;
+}
+
+Divisors select_underused_nodes(const std::vector<NodeInfo*>& owners, const Window& window,
+                                RatioLimits limits, bool is_triggered) {
+  Divisors divisors;
+  for (const NodeInfo* node : owners) {
+    if (node->capacity_percent < kMaxCapacityPercent &&
+        window.get_mean_value().get_low() > kIdleUtilization) {
+      const double ratio = window.get_ratio_to_mean(node->id).get_high();
+      is_triggered = is_triggered || ratio < limits.trigger;
+      if (ratio < limits.tolerance) {
+        divisors[node->id] = std::max(ratio, 1 / kMaxCapacityIncrease);
+      }
+    }
+  }
+  return is_triggered ? divisors : Divisors();
 }
 
 void adjust_capacities(std::span<const LoadSample> samples, Placement& placement) {
-  std::vector<NodeId> owners = placement.get_eligible_nodes();
-  std::erase_if(owners, [&](NodeId id) { return placement.find_node(id)->is_dedicated(); });
-  const Window short_window(samples, kShortWindowSize, &LoadSample::utilizations, owners);
-  const Window long_window(samples, kLongWindowSize, &LoadSample::utilizations, owners);
-  std::map<NodeId, TileSet> tiles = placement.get_tiles_by_owner();
-  double total_capacity = 0;
-  for (const NodeId id : owners) {
-    total_capacity += static_cast<double>(placement.find_node(id)->get_capacity());
+  const std::vector<NodeId> ids = list_tile_owners(placement);
+  const Window short_window(samples, kShortWindowSize, &LoadSample::utilizations, ids);
+  const Window long_window(samples, kLongWindowSize, &LoadSample::utilizations, ids);
+  std::map<NodeId, double> tile_counts;
+  for (const NodeId owner : placement.tile_owners) {
+    ++tile_counts[owner];
   }
-  const double max_ratio =
-      kUtilizationTolerance + kToleratedTileCount * static_cast<double>(owners.size()) / kTileCount;
-  const std::map<NodeId, double> overloads = find_overloaded_nodes(owners, short_window, max_ratio);
-  std::vector<double> percents;
-  for (const NodeId id : owners) {
-    const NodeInfo& node = *placement.find_node(id);
-    const double held_percent =
-        total_capacity * static_cast<double>(tiles[id].count()) / kTileCount / node.weight;
-    const double percent = node.capacity_percent;
-    if (overloads.contains(id)) {
-      percents.push_back(std::max(
-          kMinCapacityPercent,
-          std::min(percent, held_percent) / std::min(overloads.at(id), kMaxCapacityDecrease)));
-    } else {
-      percents.push_back(raise_capacity(id, percent, held_percent, long_window));
+  std::vector<NodeInfo*> owners;
+  double tile_capacity = HUGE_VAL;  // A node gets one tile for each whole multiple of this.
+  for (const NodeId id : ids) {
+    owners.push_back(placement.find_node(id));
+    if (tile_counts[id] > 0) {
+      tile_capacity = std::min(
+          tile_capacity, static_cast<double>(owners.back()->get_capacity()) / tile_counts[id]);
     }
   }
+
+  Divisors divisors = select_relieved_nodes(owners, tile_counts, long_window, kLongUpperLimits);
+  if (divisors.empty()) {
+    divisors = select_relieved_nodes(owners, tile_counts, short_window, kShortUpperLimits);
+  }
+  const bool is_long = long_window.is_full();
+  divisors.merge(select_underused_nodes(owners, is_long ? long_window : short_window,
+                                        is_long ? kLongLowerLimits : kShortLowerLimits,
+                                        !divisors.empty()));
+  for (const auto& [id, divisor] : divisors) {
+    NodeInfo& node = *placement.find_node(id);
+    // The node loses or gains at least one tile, and then has half a tile of slack on both sides.
+    const double held_count = tile_counts[id];
+    const double change = std::max(1.0, std::round(std::abs((held_count / divisor) - held_count)));
+    const double tile_count = held_count + (divisor > 1 ? -change : change) + 0.5;
+    const double percent = node.capacity_percent;
+    const double target = tile_count * tile_capacity / node.weight;
+    node.capacity_percent =
+        std::lround(divisor > 1 ? std::clamp(target, kMinCapacityPercent, percent)
+                                : std::clamp(target, percent, kMaxCapacityPercent));
+  }
+
   // Only ratios matter, and disturbances that visit every node must not lower all to the minimum.
-  const double scale = percents.empty() ? 1 : std::max(1.0, 100 / std::ranges::max(percents));
-  for (std::size_t index = 0; index < owners.size(); ++index) {
-    placement.find_node(owners[index])->capacity_percent = std::lround(scale * percents[index]);
+  double max_percent = 0;
+  for (const NodeInfo* node : owners) {
+    max_percent = std::max<double>(max_percent, node->capacity_percent);
+  }
+  const double scale =
+      max_percent < kMinHighestCapacityPercent ? kMaxCapacityPercent / max_percent : 1;
+  for (NodeInfo* node : owners) {
+    node->capacity_percent = std::lround(scale * node->capacity_percent);
+    node->is_overloaded = node->is_overloaded && node->capacity_percent < kRecoveredCapacityPercent;
   }
 }
 
@@ -171,7 +238,7 @@ bool update_loads(std::span<const LoadSample> samples, Placement& placement) {
     return 100 * ratio.get_low() > percent + kLoadTolerancePercent ||
            100 * ratio.get_high() < percent - kLoadTolerancePercent;
   };
-  if (window.get_mean_value().get_low() < kBusyUtilization / 2 ||
+  if (window.get_mean_value().get_low() < kMinLoadUtilization ||
       std::ranges::none_of(nodes, is_outdated)) {
     return false;
   }
@@ -233,7 +300,63 @@ void adjust_feeds(std::span<const LoadSample> samples, Placement& placement) {
 
 }  // namespace
 
+void add_network_utilizations(const DeliveryTimes& times, LoadSample& sample) {
+  std::array<std::map<NodeId, std::vector<double>>, 2> directions;
+  for (const auto& [nodes, seconds] : times) {
+    if (nodes.first != nodes.second) {
+      directions[0][nodes.first].push_back(seconds);
+      directions[1][nodes.second].push_back(seconds);
+    }
+  }
+  for (const auto& direction : directions) {
+    for (const auto& [node, peer_seconds] : direction) {
+      if (peer_seconds.size() >= kMinDeliveryPeerCount) {
+        const double seconds = compute_median(peer_seconds);
+        double& utilization = sample.utilizations[node];
+        utilization = std::max(utilization, seconds / (seconds + kHalfUtilizedDeliverySeconds));
+      }
+    }
+  }
+}
+
+bool LoadController::relieve_saturated_nodes(const LoadSample& sample, Placement& placement) {
+  if (std::ranges::count(placement.nodes, false, &NodeInfo::is_up) >
+      std::ranges::count(sampled_placement_.nodes, false, &NodeInfo::is_up)) {
+    rebuild_sample_count_ = kSkippedSampleCountAfterMoves;
+  }
+  rebuild_sample_count_ -= rebuild_sample_count_ > 0 ? 1 : 0;
+  const std::vector<NodeId> owners = list_tile_owners(placement);
+  if (rebuild_sample_count_ > 0 || owners.empty()) {
+    saturated_sample_counts_.clear();
+    return false;
+  }
+  std::vector<double> utilizations;
+  std::ranges::transform(owners, std::back_inserter(utilizations), [&](NodeId id) {
+    return sample.utilizations.contains(id) ? sample.utilizations.at(id) : 0;
+  });
+  const double limit =
+      std::max(kSaturatedUtilization, kSaturatedRatio * compute_median(utilizations));
+  const std::size_t previous_count =
+      std::ranges::count_if(owners, [&](NodeId id) { return placement.is_node_overloaded(id); });
+  std::size_t overloaded_count = previous_count;
+  for (std::size_t index = 0; index < owners.size(); ++index) {
+    NodeInfo& node = *placement.find_node(owners[index]);
+    std::size_t& sample_count = saturated_sample_counts_[node.id];
+    sample_count = utilizations[index] > limit ? sample_count + 1 : 0;
+    if (sample_count >= kSaturatedSampleCount && !node.is_overloaded &&
+        overloaded_count * kNodesPerOverloadedNode < owners.size()) {
+      node.is_overloaded = true;
+      node.capacity_percent = std::lround(kMinCapacityPercent);
+      ++overloaded_count;
+    }
+  }
+  return overloaded_count > previous_count;
+}
+
 void LoadController::adjust_placement(LoadSample sample, Placement& placement) {
+  if (relieve_saturated_nodes(sample, placement)) {
+    return;
+  }
   const bool has_moved_tiles =
       sampled_placement_.is_formed() && placement.tile_owners != sampled_placement_.tile_owners;
   if (has_moved_tiles || placement.nodes != sampled_placement_.nodes ||
@@ -242,6 +365,9 @@ void LoadController::adjust_placement(LoadSample sample, Placement& placement) {
     samples_.clear();
     skip_count_ = has_moved_tiles ? kSkippedSampleCountAfterMoves
                                   : std::max(skip_count_, kSkippedSampleCount);
+  }
+  if (sample.is_recovering || !placement.planned_tiles.empty()) {
+    return;
   }
   load_update_delay_ -= load_update_delay_ > 0 ? 1 : 0;
   if (skip_count_ > 0) {

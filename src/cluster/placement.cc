@@ -1,6 +1,7 @@
 #include "cluster/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 
 namespace trafmat {
@@ -27,6 +28,15 @@ std::vector<NodeId> select_node_ids(const std::vector<NodeInfo>& nodes, Predicat
 
 }  // namespace
 
+double NodeInfo::compute_rendezvous_cost(std::uint64_t hash) const {
+  if (is_dedicated() || is_overloaded) {
+    return HUGE_VAL;
+  }
+  // An exponential variate whose rate is the capacity.
+  return -std::log(std::ldexp(static_cast<double>(hash | 1), -64)) /
+         static_cast<double>(get_capacity());
+}
+
 const NodeInfo* Placement::find_node(NodeId id) const { return find_by_id(nodes, id); }
 NodeInfo* Placement::find_node(NodeId id) { return find_by_id(nodes, id); }
 const FeedInfo* Placement::find_feed(FeedId id) const { return find_by_id(feeds, id); }
@@ -35,6 +45,11 @@ FeedInfo* Placement::find_feed(FeedId id) { return find_by_id(feeds, id); }
 bool Placement::is_node_up(NodeId id) const {
   const NodeInfo* node = find_node(id);
   return node != nullptr && node->is_up;
+}
+
+bool Placement::is_node_overloaded(NodeId id) const {
+  const NodeInfo* node = find_node(id);
+  return node != nullptr && node->is_overloaded;
 }
 
 bool Placement::is_process_up(NodeId id, Incarnation incarnation) const {

@@ -41,6 +41,9 @@ struct NodeInfo {
   bool has_heavy_feed = false;           // It leads or prefers one. Set by assign_roles().
   // Its recent utilization in percent of the mean. It selects the nodes that take further roles.
   std::uint32_t load_percent = 100;
+  // It was saturated, and its capacity_percent has not recovered. It keeps its share of the tiles,
+  // and gets other work only as a last resort.
+  bool is_overloaded = false;
 
   [[nodiscard]] std::uint64_t get_capacity() const {
     return std::uint64_t{weight} * capacity_percent;
@@ -51,6 +54,10 @@ struct NodeInfo {
 
   // Whether the node may be given tiles and new replicas.
   [[nodiscard]] bool is_eligible() const { return is_up && !is_draining; }
+
+  // Weighted rendezvous hashing: work goes to the node with the lowest cost. `hash` combines the
+  // work's identity and the node's id. The cost is infinite for a dedicated or overloaded node.
+  [[nodiscard]] double compute_rendezvous_cost(std::uint64_t hash) const;
 
   bool operator==(const NodeInfo&) const = default;
 };
@@ -92,6 +99,7 @@ struct Placement {
   [[nodiscard]] FeedInfo* find_feed(FeedId id);
 
   [[nodiscard]] bool is_node_up(NodeId id) const;
+  [[nodiscard]] bool is_node_overloaded(NodeId id) const;
   [[nodiscard]] bool is_process_up(NodeId id, Incarnation incarnation) const;
   [[nodiscard]] std::vector<NodeId> get_up_nodes() const;
   [[nodiscard]] std::vector<NodeId> get_eligible_nodes() const;

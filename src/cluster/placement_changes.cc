@@ -22,6 +22,7 @@ void apply_node_join(Placement& placement, NodeInfo node) {
   if (position != placement.nodes.end() && position->id == node.id) {
     node.is_draining = position->is_draining;
     node.capacity_percent = position->capacity_percent;
+    node.is_overloaded = position->is_overloaded;
     *position = std::move(node);
   } else {
     placement.nodes.insert(position, std::move(node));

@@ -28,6 +28,7 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.set_capacity_percent(node.capacity_percent);
   message.set_has_heavy_feed(node.has_heavy_feed);
   message.set_load_percent(node.load_percent);
+  message.set_is_overloaded(node.is_overloaded);
   return message;
 }
 
@@ -50,7 +51,8 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
       .preferred_feeds = {message.preferred_feeds().begin(), message.preferred_feeds().end()},
       .capacity_percent = message.capacity_percent(),
       .has_heavy_feed = message.has_heavy_feed(),
-      .load_percent = message.load_percent()};
+      .load_percent = message.load_percent(),
+      .is_overloaded = message.is_overloaded()};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/placement_changes.h"
+#include "cluster/relay_groups.h"
 #include "common/future.h"
 #include "protocol/conversions.h"
 
@@ -28,8 +29,8 @@ void log_adjustments(const Placement& before, const Placement& after) {
   for (const NodeInfo& node : after.nodes) {
     if (const std::uint32_t percent = before.find_node(node.id)->capacity_percent;
         percent != node.capacity_percent) {
-      spdlog::info("node={} goes from capacity_percent={} to {}", node.id, percent,
-                   node.capacity_percent);
+      spdlog::info("node={} goes from capacity_percent={} to {}, with is_overloaded={}", node.id,
+                   percent, node.capacity_percent, node.is_overloaded);
     }
   }
   for (const FeedInfo& feed : after.feeds) {
@@ -62,6 +63,13 @@ void Rebalancer::record_feed_bytes(FeedId feed, std::size_t byte_count) {
   feed_bytes_[feed] += byte_count;
 }
 
+void Rebalancer::record_delivery_time(NodeId owner, Duration round_trip_time) {
+  const std::lock_guard lock(mutex_);
+  auto& [total_time, count] = deliveries_[owner];
+  total_time += round_trip_time;
+  ++count;
+}
+
 void Rebalancer::set_prepared_tiles(const TileSet& tiles) {
   const std::lock_guard lock(mutex_);
   prepared_tiles_ = tiles;
@@ -80,6 +88,13 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {
     (*response.mutable_feed_byte_rates())[feed] = static_cast<double>(byte_count) / seconds;
   }
+  // The time of a relayed delivery says little about its two ends.
+  if (!uses_relays(*context_.placements.get_placement())) {
+    for (const auto& [owner, total] : deliveries_) {
+      (*response.mutable_delivery_seconds())[owner] = to_seconds(total.first / total.second);
+    }
+  }
+  deliveries_.clear();
   co_return response;
 }
 
@@ -101,10 +116,8 @@ Task<> Rebalancer::run_coordinator() {
                                ? std::min(preparation_deadline, Clock::now() + kPreparationTimeout)
                                : TimePoint::max();
     Status status;
-    if (has_moves) {
-      status = co_await complete_planned_moves(placement, preparation_deadline);
-    } else if (is_coordinator && context_.config.balance_interval > Duration::zero()) {
-      status = co_await follow_load(placement);
+    if (has_moves || (is_coordinator && context_.config.balance_interval > Duration::zero())) {
+      status = co_await run_interval(placement, preparation_deadline);
     } else {
       co_await context_.placements.wait_for_placement(placement->version, TimePoint::max());
     }
@@ -116,28 +129,52 @@ Task<> Rebalancer::run_coordinator() {
   }
 }
 
-Task<Status> Rebalancer::complete_planned_moves(PlacementPtr placement, TimePoint deadline) {
+Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparation_deadline) {
+  const bool follows_load = context_.config.balance_interval > Duration::zero();
+  const TimePoint end_time =
+      Clock::now() + std::max(follows_load ? context_.config.balance_interval : kCallTimeout,
+                              kSampleIntervalPerNode * std::ssize(placement->nodes));
+  bool is_move_due = Clock::now() >= preparation_deadline;
+  if (placement->planned_tiles.empty()) {
+    co_await context_.placements.wait_for_placement(placement->version, end_time);
+  } else if (!is_move_due) {
+    is_move_due = co_await wait_for_receivers(placement, end_time);
+  }
+  if (context_.placements.get_placement() != placement) {
+    co_return Status{};
+  }
+  TRAFMAT_CO_ASSIGN(LoadSample sample, co_await collect_sample(placement));
+  Placement edited = *placement;
+  if (is_move_due &&
+      (!sample.is_recovering || Clock::now() >= preparation_deadline + kRecoveryTimeout)) {
+    spdlog::info("moving tile_count={}", placement->planned_tiles.size());
+    apply_planned_moves(edited);
+  } else if (follows_load) {
+    controller_.adjust_placement(std::move(sample), edited);
+    log_adjustments(*placement, edited);
+  }
+  if (edited == *placement) {
+    co_await context_.placements.wait_for_placement(placement->version, end_time);
+    co_return Status{};
+  }
+  co_return co_await commit_placement(std::move(edited));
+}
+
+Task<bool> Rebalancer::wait_for_receivers(PlacementPtr placement, TimePoint deadline) {
   std::set<NodeId> receivers;
   for (const auto& [tile, receiver] : placement->planned_tiles) {
     receivers.insert(receiver);
   }
   for (const NodeId receiver : receivers) {
-    while (Clock::now() < deadline &&
-           !co_await check_prepared(receiver, placement->get_planned_tiles(receiver))) {
-      if (co_await context_.placements.wait_for_placement(
-              placement->version, Clock::now() + kPollInterval) != placement) {
-        co_return Status{};
+    while (!co_await check_prepared(receiver, placement->get_planned_tiles(receiver))) {
+      const PlacementPtr latest = co_await context_.placements.wait_for_placement(
+          placement->version, Clock::now() + kPollInterval);
+      if (latest != placement || Clock::now() >= deadline) {
+        co_return false;
       }
     }
   }
-  if (Clock::now() < deadline + kRecoveryTimeout) {
-    TRAFMAT_CO_TRY(co_await collect_sample(placement->get_up_nodes()));
-  }
-  spdlog::info("moving tile_count={} to node_count={}", placement->planned_tiles.size(),
-               receivers.size());
-  Placement edited = *placement;
-  apply_planned_moves(edited);
-  co_return co_await commit_placement(std::move(edited));
+  co_return true;
 }
 
 Task<bool> Rebalancer::check_prepared(NodeId receiver, TileSet tiles) {
@@ -150,24 +187,8 @@ Task<bool> Rebalancer::check_prepared(NodeId receiver, TileSet tiles) {
   co_return prepared_tiles.ok() && (tiles & ~*prepared_tiles).none();
 }
 
-Task<Status> Rebalancer::follow_load(PlacementPtr placement) {
-  const Duration interval = std::max(context_.config.balance_interval,
-                                     kSampleIntervalPerNode * std::ssize(placement->nodes));
-  if (co_await context_.placements.wait_for_placement(placement->version,
-                                                      Clock::now() + interval) != placement) {
-    co_return Status{};
-  }
-  TRAFMAT_CO_ASSIGN(LoadSample sample, co_await collect_sample(placement->get_up_nodes()));
-  Placement edited = *placement;
-  controller_.adjust_placement(std::move(sample), edited);
-  if (edited == *placement) {
-    co_return Status{};
-  }
-  log_adjustments(*placement, edited);
-  co_return co_await commit_placement(std::move(edited));
-}
-
-Task<Result<LoadSample>> Rebalancer::collect_sample(std::vector<NodeId> nodes) {
+Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
+  const std::vector<NodeId> nodes = placement->get_up_nodes();
   std::vector<Task<RpcResult<wire::NodeLoadResponse>>> calls;
   calls.reserve(nodes.size());
   for (const NodeId node : nodes) {
@@ -175,16 +196,27 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(std::vector<NodeId> nodes) {
         context_.peers.call(node, kNodeLoadMethod, wire::NodeLoadRequest(), kCallTimeout));
   }
   LoadSample sample;
+  DeliveryTimes delivery_times;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    TRAFMAT_CO_ASSIGN(const auto response, co_await std::move(calls[index]));
-    if (response.message.is_recovering()) {
-      co_return make_error(ErrorCode::kUnavailable, "node={} is recovering", nodes[index]);
+    const NodeId node = nodes[index];
+    auto result = co_await std::move(calls[index]);
+    if (!result.ok() && result.error().code == ErrorCode::kTimeout) {
+      sample.utilizations[node] = 1;
+      continue;
     }
-    sample.utilizations[nodes[index]] = response.message.utilization();
+    TRAFMAT_CO_ASSIGN(const auto response, std::move(result));
+    // An overloaded node may never finish its rebuild unless its tiles move.
+    sample.is_recovering = sample.is_recovering || (response.message.is_recovering() &&
+                                                    !placement->is_node_overloaded(node));
+    sample.utilizations[node] = response.message.utilization();
     for (const auto& [feed, byte_rate] : response.message.feed_byte_rates()) {
       sample.feed_byte_rates[feed] += byte_rate;
     }
+    for (const auto& [owner, seconds] : response.message.delivery_seconds()) {
+      delivery_times[{node, owner}] = seconds;
+    }
   }
+  add_network_utilizations(delivery_times, sample);
   co_return sample;
 }
 

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <mutex>
+#include <utility>
 
 #include "cluster/load_controller.h"
 #include "cluster/member_context.h"
@@ -22,6 +24,7 @@ class Rebalancer {
 
   // As in ClusterView.
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  void record_delivery_time(NodeId owner, Duration round_trip_time);
   void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
   void set_prepared_tiles(const TileSet& tiles);
 
@@ -30,12 +33,13 @@ class Rebalancer {
   Task<RpcResult<wire::PreparedTilesResponse>> get_prepared_tiles();
 
   Task<> run_coordinator();
-  // Both return early if `placement` is replaced.
-  Task<Status> complete_planned_moves(PlacementPtr placement, TimePoint deadline);
-  Task<Status> follow_load(PlacementPtr placement);
+  // Waits for one sample interval, then completes the planned moves or follows the load. Returns
+  // early if `placement` is replaced.
+  Task<Status> run_interval(PlacementPtr placement, TimePoint preparation_deadline);
+  // Returns false at `deadline`, or if `placement` is replaced.
+  Task<bool> wait_for_receivers(PlacementPtr placement, TimePoint deadline);
   Task<bool> check_prepared(NodeId receiver, TileSet tiles);
-  // Fails while any of `nodes` is recovering.
-  Task<Result<LoadSample>> collect_sample(std::vector<NodeId> nodes);
+  Task<Result<LoadSample>> collect_sample(PlacementPtr placement);
   // Does nothing if the version from which `edited` was copied has been replaced.
   Task<Status> commit_placement(Placement edited);
 
@@ -48,8 +52,11 @@ class Rebalancer {
   TimePoint measurement_time_ = Clock::now();
   Duration busy_time_{};  // At measurement_time_.
 
-  std::mutex mutex_;                          // Guards the next two members.
-  std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.
+  std::mutex mutex_;  // Guards the following members.
+  // Since measurement_time_: the bytes by feed, and the total time and number of deliveries by
+  // owner.
+  std::map<FeedId, std::size_t> feed_bytes_;
+  std::map<NodeId, std::pair<Duration, std::int64_t>> deliveries_;
   TileSet prepared_tiles_ = get_all_tiles();
 };
 

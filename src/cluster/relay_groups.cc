@@ -39,7 +39,7 @@ std::vector<NodeId> RelayGroups::list_eligible_members(NodeId node) const {
   std::vector<NodeId> group;
   for (std::size_t index = get_index(node) % group_count_; index < placement_->nodes.size();
        index += group_count_) {
-    if (placement_->nodes[index].is_eligible()) {
+    if (placement_->nodes[index].is_eligible() && !placement_->nodes[index].is_overloaded) {
       group.push_back(placement_->nodes[index].id);
     }
   }
@@ -70,7 +70,8 @@ NodeId RelayGroups::choose_coordinator(std::size_t slot, std::size_t slot_count,
   for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
     const NodeInfo& node =
         nodes[(begin + (end - begin) * slot / slot_count + offset) % nodes.size()];
-    if (node.is_eligible() && !node.is_dedicated() && node.id != excluded_node) {
+    if (node.is_eligible() && !node.is_dedicated() && !node.is_overloaded &&
+        node.id != excluded_node) {
       return node.id;
     }
   }

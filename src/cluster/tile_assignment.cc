@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <utility>
 
 #include "cluster/role_candidates.h"
@@ -9,9 +10,8 @@
 namespace trafmat {
 namespace {
 
-// Every node whose tiles change must reorganize its layers, and after a failure it requests a part
-// of every scan. So a node's tiles go to, or come from, only this many others, and shares are
-// inexact.
+// Every node that gets tiles of a failed one requests a part of every scan. So in a large cluster
+// they go to only this many others, and shares are inexact until that node returns or is drained.
 constexpr std::size_t kPartnerCount = 10;
 constexpr double kShareTolerance = 1.0 / kPartnerCount;
 
@@ -137,8 +137,14 @@ void assign_tiles(Placement& placement) {
     return std::pair(!node.is_draining, !node.is_dedicated());
   });
   Tiles unassigned = collect_tiles(placement, owners);
-  while (balance_group(select_affected_owners(owners, unassigned.size()), unassigned)) {
-    unassigned.clear();
+  if (placement.displaced_tiles.empty() || owners.size() <= 2 * kPartnerCount) {
+    Group group;
+    std::ranges::transform(owners, std::back_inserter(group), [](Owner& owner) { return &owner; });
+    balance_group(group, unassigned);
+  } else {
+    while (balance_group(select_affected_owners(owners, unassigned.size()), unassigned)) {
+      unassigned.clear();
+    }
   }
   placement.planned_tiles.clear();
   for (const Owner& owner : owners) {

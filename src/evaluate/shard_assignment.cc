@@ -61,6 +61,7 @@ ShardAssignment assign_shards(const Cut& cut, const Placement& placement, NodeId
   const std::size_t max_shard_packets = std::min(memory_limit_bytes / kMemoryBytesPerPacket,
                                                  worker_count * config.log_packets_per_worker) +
                                         1;
+  std::erase_if(nodes, [&](NodeId node) { return placement.is_node_overloaded(node); });
   return assign_evenly(std::move(nodes), coordinator, count_packets(cut) / max_shard_packets + 1);
 }
 

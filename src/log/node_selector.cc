@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -12,14 +11,9 @@ namespace trafmat {
 
 namespace {
 
-// Weighted rendezvous hashing: an exponential variate whose rate is the node's capacity.
 double compute_rendezvous_cost(SegmentId segment, const NodeInfo& node) {
-  if (node.is_dedicated()) {
-    return HUGE_VAL;
-  }
   const std::array<std::uint64_t, 4> key = {segment.log, segment.epoch, segment.index, node.id};
-  const auto hash = static_cast<double>(XXH3_64bits(key.data(), sizeof(key)) | 1);
-  return -std::log(std::ldexp(hash, -64)) / static_cast<double>(node.get_capacity());
+  return node.compute_rendezvous_cost(XXH3_64bits(key.data(), sizeof(key)));
 }
 
 }  // namespace
@@ -27,7 +21,8 @@ double compute_rendezvous_cost(SegmentId segment, const NodeInfo& node) {
 void sort_by_proximity(std::vector<NodeId>& nodes, NodeId self, const Placement& placement) {
   const std::vector<NodeId> original = nodes;
   std::ranges::sort(nodes, {}, [&](NodeId node) {
-    return std::tuple(node != self, !placement.is_node_up(node), std::ranges::find(original, node));
+    return std::tuple(node != self, !placement.is_node_up(node), placement.is_node_overloaded(node),
+                      std::ranges::find(original, node));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <cmath>
 
 #include "cluster/relay_groups.h"
 #include "query/query_wire.h"
@@ -341,10 +342,11 @@ NodeId SummaryProvider::choose_coordinator(const CutSummaryRequest& request,
              count_packets(request.cut) > kMaxNarrowCutPackets) {
     cut_hash %= kWideCutCoordinatorCount;
   }
-  std::pair<std::uint64_t, NodeId> best = {0, cluster_.get_node_id()};
-  for (const NodeId node : placement->get_eligible_nodes()) {
-    if (node != excluded_node && !placement->find_node(node)->is_dedicated()) {
-      best = std::max(best, {combine_hash(cut_hash, node), node});
+  std::pair<double, NodeId> best = {HUGE_VAL, cluster_.get_node_id()};
+  for (const NodeInfo& node : placement->nodes) {
+    const double cost = node.compute_rendezvous_cost(combine_hash(cut_hash, node.id));
+    if (node.is_eligible() && node.id != excluded_node && cost < best.first) {
+      best = {cost, node.id};
     }
   }
   return best.second;

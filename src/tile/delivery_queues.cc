@@ -132,8 +132,10 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   if (!response.ok()) {
     co_return response.error();
   }
+  const Duration round_trip_time = Clock::now() - queue.request_time;
+  cluster_.record_delivery_time(owner, round_trip_time);
   shedder_.record_delivery(
-      byte_count, Clock::now() - queue.request_time,
+      byte_count, round_trip_time,
       {response->message.delivery_seconds(), response->message.cpu_utilization()});
   queue.deliveries.erase(queue.deliveries.begin(), queue.deliveries.begin() + sent_count);
   queue.byte_count -= byte_count;

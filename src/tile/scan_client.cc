@@ -68,6 +68,9 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& shar
     const std::uint64_t stripe = range.begin >> kStripeLevel;
     std::ranges::rotate(replicas, replicas.subspan(stripe % replicas.size()).begin());
   }
+  std::ranges::rotate(nodes, std::ranges::find_if_not(nodes, [&](NodeId node) {
+                        return placement->is_node_overloaded(node);
+                      }));
   co_return nodes;
 }
 

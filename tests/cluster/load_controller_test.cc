@@ -29,9 +29,9 @@ class LoadSimulation {
   void run_steps(int step_count) {
     for (int step = 0; step < step_count; ++step) {
       Placement next = placement;
-      if (placement.planned_tiles.empty()) {
+      if (placement.planned_tiles.empty() || is_recovering || random() % 2 != 0) {
         controller_.adjust_placement(take_sample(), next);
-      } else if (random() % 2 == 0) {
+      } else {
         apply_planned_moves(next);
         ++move_count;
       }
@@ -65,6 +65,8 @@ class LoadSimulation {
   Placement placement;
   std::vector<double> speeds;
   std::vector<double> byte_rates;
+  DeliveryTimes delivery_times;
+  bool is_recovering = false;
   int move_count = 0;
   std::set<NodeId> relieved_nodes;
   std::set<NodeId> raised_nodes;
@@ -75,13 +77,14 @@ class LoadSimulation {
   LoadSample take_sample() {
     std::uniform_real_distribution<> noise(0.85, 1.15);
     const std::vector<double> utilizations = get_utilizations();
-    LoadSample sample;
+    LoadSample sample{.is_recovering = is_recovering};
     for (const NodeId node : placement.get_up_nodes()) {
       sample.utilizations[node] = std::min(1.0, utilizations[node] * noise(random));
     }
     for (FeedId feed = 0; feed < byte_rates.size(); ++feed) {
       sample.feed_byte_rates[feed] = byte_rates[feed] * noise(random);
     }
+    add_network_utilizations(delivery_times, sample);
     return sample;
   }
 
@@ -138,11 +141,55 @@ TEST(LoadControllerTest, SlowNodeIsRelievedAndRegainsItsShare) {
   simulation.speeds[2] = 0.35;
   simulation.run_steps(50);
   EXPECT_LT(std::ranges::max(simulation.get_utilizations()), 1.3 * simulation.mean_utilization);
-  EXPECT_EQ(std::ranges::count(simulation.placement.feeds, 2, &FeedInfo::leader), 1);
+  EXPECT_EQ(std::ranges::count(simulation.placement.feeds, 2, &FeedInfo::leader), 0);
 
   simulation.speeds[2] = 1;
   simulation.run_steps(150);
   EXPECT_GT(simulation.get_utilizations()[2], 0.75 * simulation.mean_utilization);
+  EXPECT_GE(std::ranges::count(simulation.placement.feeds, 2, &FeedInfo::leader), 1);
+}
+
+TEST(LoadControllerTest, SaturatedNodeIsRelievedDuringAMoveAndARebuild) {
+  LoadSimulation simulation(30, 64);
+  simulation.speeds[5] = 0.6;
+  while (simulation.placement.planned_tiles.empty()) {
+    simulation.run_steps(1);
+  }
+  simulation.is_recovering = true;
+  simulation.speeds[2] = 0.1;
+  simulation.run_steps(3);
+  EXPECT_EQ(simulation.placement.find_node(2)->capacity_percent, 15U);
+  EXPECT_EQ(std::ranges::count(simulation.placement.feeds, 2, &FeedInfo::leader), 0);
+}
+
+TEST(LoadControllerTest, RebuildAfterAFailureOverloadsNoNode) {
+  LoadSimulation simulation(30, 64);
+  simulation.set_node_up(5, false);
+  simulation.is_recovering = true;
+  simulation.speeds[2] = 0.1;
+  simulation.run_steps(10);
+  EXPECT_THAT(simulation.relieved_nodes, testing::IsEmpty());
+}
+
+TEST(LoadControllerTest, AtMostOneNodeInEightIsOverloaded) {
+  LoadSimulation simulation(16, 64);
+  std::fill_n(simulation.speeds.begin(), 6, 0.1);
+  simulation.run_steps(100);
+  EXPECT_EQ(std::ranges::count(simulation.placement.nodes, true, &NodeInfo::is_overloaded), 2);
+}
+
+TEST(LoadControllerTest, OnlyTheNodeWithASlowNetworkIsRelieved) {
+  for (const bool is_sending_slow : {false, true}) {
+    LoadSimulation simulation(8, 16);
+    for (NodeId leader = 0; leader < 8; ++leader) {
+      for (NodeId owner = 0; owner < 8; ++owner) {
+        simulation.delivery_times[{leader, owner}] =
+            (is_sending_slow ? leader : owner) == 3 ? 0.3 : 0.01;
+      }
+    }
+    simulation.run_steps(10);
+    EXPECT_THAT(simulation.relieved_nodes, testing::ElementsAre(3));
+  }
 }
 
 TEST(LoadControllerTest, ScanLeaderOfALargeClusterIsDedicatedWhileTheScanLasts) {
@@ -192,11 +239,10 @@ TEST(LoadControllerRandomTest, PlacementSettlesNearBalanceAfterRandomDisturbance
 
     const std::vector<double> utilizations = simulation.get_utilizations();
     const double mean = std::accumulate(utilizations.begin(), utilizations.end(), 0.0) / node_count;
-    // With more nodes than feeds, leading one can exceed the limit by itself.
-    const bool has_few_leaders = node_count > 64;
     for (const NodeInfo& node : simulation.placement.nodes) {
-      EXPECT_TRUE(utilizations[node.id] < (1.3 + 8.0 * node_count / kTileCount) * mean ||
-                  (has_few_leaders && node.capacity_percent == 15))
+      // With more nodes than feeds, leading one can exceed the mean by itself.
+      EXPECT_TRUE(utilizations[node.id] < 1.3 * mean ||
+                  (node_count > 64 && node.capacity_percent == 15))
           << "node=" << node.id;
     }
     simulation.move_count = 0;
@@ -206,8 +252,7 @@ TEST(LoadControllerRandomTest, PlacementSettlesNearBalanceAfterRandomDisturbance
     for (const NodeId node : simulation.relieved_nodes) {
       EXPECT_FALSE(simulation.raised_nodes.contains(node)) << "node=" << node << " oscillates";
     }
-    // Many of few leaders are near the limit, and noise takes them over it one at a time.
-    EXPECT_TRUE(has_few_leaders || simulation.move_count <= 3);
+    EXPECT_LE(simulation.move_count, 3);
   }
 }
 

@@ -35,6 +35,7 @@ void apply_any_change(Placement& placement, std::mt19937_64& random) {
       break;
     case 5:
       node.capacity_percent = 10 + (random() % 150);
+      node.is_overloaded = node.capacity_percent < 50;
       break;
     case 6:
     case 7:

@@ -50,13 +50,12 @@ void expect_balanced_roles(const Placement& placement) {
   const std::vector<NodeId> eligible = placement.get_eligible_nodes();
   const auto tiles_by_owner = placement.get_tiles_by_owner();
   ASSERT_EQ(tiles_by_owner.size(), eligible.size());
-  double total_capacity = 0;
-  for (const NodeId node : eligible) {
-    total_capacity += placement.find_node(node)->get_capacity();
-  }
-  for (const NodeId node : eligible) {
-    const double share = kTileCount * placement.find_node(node)->get_capacity() / total_capacity;
-    ASSERT_NEAR(tiles_by_owner.at(node).count(), share, 0.1 * share + 1);
+  for (const NodeId donor : eligible) {
+    for (const NodeId receiver : eligible) {
+      ASSERT_LE(
+          tiles_by_owner.at(donor).count() * placement.find_node(receiver)->get_capacity(),
+          (tiles_by_owner.at(receiver).count() + 1) * placement.find_node(donor)->get_capacity());
+    }
   }
   for (const FeedInfo& feed : placement.feeds) {
     ASSERT_THAT(eligible, testing::Contains(feed.leader));
@@ -108,6 +107,38 @@ TEST(PlacementTest, RandomChangesKeepRolesBalancedStableAndEncodable) {
     assign_roles(copy);
     ASSERT_EQ(copy, placement);
   }
+}
+
+TEST(PlacementTest, LargeClusterIsExactlyBalancedWhileNoNodeIsDown) {
+  std::mt19937 random(1);
+  Placement placement = create_formed_placement(std::vector<std::uint32_t>(60, 100), 64);
+  for (int step = 0; step < 100 && !HasFailure(); ++step) {
+    NodeInfo& failed_node = placement.nodes[random() % 60];
+    for (const bool is_up : {false, true}) {
+      failed_node.is_up = is_up;
+      placement.nodes[random() % 60].capacity_percent = 15 + (random() % 86);
+      complete_assignment(placement);
+    }
+    expect_balanced_roles(placement);
+  }
+}
+
+TEST(PlacementTest, OverloadedNodeLeadsOnlyAFeedThatWouldOverloadTheNextLeader) {
+  Placement placement = create_formed_placement({100, 100, 100, 100}, 8);
+  NodeInfo& node = *placement.find_node(placement.publisher);
+  node.preferred_feeds = {0, 1};
+  placement.find_feed(0)->weight = 400;
+  complete_assignment(placement);
+  node.is_overloaded = true;
+  assign_roles(placement);
+  EXPECT_EQ(placement.get_log_leader(0), node.id);
+  EXPECT_EQ(std::ranges::count(placement.feeds, node.id, &FeedInfo::leader), 1);
+  EXPECT_NE(placement.publisher, node.id);
+  EXPECT_EQ(decode_placement(encode_placement(placement)).value(), placement);
+
+  node.is_overloaded = false;
+  assign_roles(placement);
+  EXPECT_EQ(placement.get_log_leader(1), node.id);
 }
 
 TEST(PlacementTest, NoRoleIsAssignedBeforeFormation) {
