@@ -1,12 +1,15 @@
 #include "client/frame_sender.h"
 
+#include <optional>
+
 #include "ingest/methods.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxInFlightFrameCount = 48;
-// Only the oldest frames are retried, so that after a failover they do not queue behind the others.
+// After a failure the oldest frame is resent alone, and then this many at once, so that none queues
+// behind many later ones.
 constexpr std::uint64_t kMaxRetriedFrameCount = 8;
 // One TCP connection between virtual machines can be slower than a feed of scan traffic.
 constexpr std::uint32_t kConnectionsPerFeed = 4;
@@ -83,17 +86,18 @@ Task<Status> FrameSender::append_group(const BatchGroup& group, bool is_raw,
   const CallOptions options{kLeaderCallTimeout, std::move(attachments),
                             (request.feed() * kConnectionsPerFeed) +
                                 static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
-  const auto is_among_oldest = [&] {
-    return group.index < completed_count_ + kMaxRetriedFrameCount;
-  };
-  bool is_deferred = false;
+  std::optional<std::uint64_t> awaited_index;  // Of the oldest frame when this one failed.
   const auto should_retry_group = [&](const Error& error) {
-    is_deferred = !is_among_oldest();
-    return status_.ok() && !is_deferred && (group.index != completed_count_ || should_retry(error));
+    if (!awaited_index && group.index != completed_count_) {
+      awaited_index = completed_count_;
+      return false;
+    }
+    return status_.ok() && (group.index != completed_count_ || should_retry(error));
   };
   auto response = co_await channel_->call(kAppendFrameMethod, request, options, should_retry_group);
-  if (is_deferred) {
-    while (!is_among_oldest()) {
+  if (awaited_index) {
+    while (completed_count_ == awaited_index ||
+           group.index >= completed_count_ + kMaxRetriedFrameCount) {
       co_await progressed_.wait();
     }
     TRAFMAT_CO_TRY(status_);

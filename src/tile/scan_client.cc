@@ -18,6 +18,10 @@ constexpr int kStripeLevel = 25;
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
   const LayerKey shared_key = get_shared_key(key);
+  if (const Duration delay = moves_.get_rebuild_start_time() - Clock::now();
+      delay > Duration::zero() && !shared_key.tiles.all()) {
+    co_await sleep_for(delay);
+  }
   TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes, co_await find_scanners(shared_key));
   Result<LayerPtr> layer =
       make_error(ErrorCode::kUnavailable, "no node with frames of feed={} is up", key.feed);

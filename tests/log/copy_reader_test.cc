@@ -25,6 +25,17 @@ Task<RpcResult<wire::log::ReplicaResponse>> answer_read(NodeId node) {
   co_return wire::log::ReplicaResponse();
 }
 
+TEST(CopyReaderTest, ReadBySequenceBypassesBulkTraffic) {
+  TestCluster cluster({.create_services = [&](TestNode& node) {
+    node.server.register_handler(decltype(kReadMethod){"log.replica.replication"},
+                                 [](const auto&) { return answer_read(2); });
+    return std::make_shared<CopyReader>(node.view);
+  }});
+  TestNode& node = cluster.get_node(0);
+  EXPECT_OK(node.run_blocking(node.get_services<CopyReader>().read_records(
+      {.nodes = {1}}, {.key = SegmentReadRequest::Key::kSequence})));
+}
+
 TEST(CopyReaderTest, StalledCopyIsOvertakenAndThenAskedLast) {
   std::atomic<int> stalled_count = 0;
   TestCluster cluster({.create_services = [&](TestNode& node) {
@@ -37,8 +48,9 @@ TEST(CopyReaderTest, StalledCopyIsOvertakenAndThenAskedLast) {
   TestNode& node = cluster.get_node(0);
   const Executor executor = node.context.runtime.get_next_executor();
   const auto read_from = [&](std::vector<NodeId> nodes) {
-    return node.run_blocking(run_on(
-        executor, node.get_services<CopyReader>().read_records({.nodes = std::move(nodes)}, {})));
+    return node.run_blocking(run_on(executor, node.get_services<CopyReader>().read_records(
+                                                  {.nodes = std::move(nodes)},
+                                                  {.key = SegmentReadRequest::Key::kValidOffset})));
   };
 
   EXPECT_OK(read_from({2, 1, 0}));
