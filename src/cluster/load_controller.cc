@@ -39,8 +39,15 @@ constexpr double kMaxRelievedTileCount = kTileCount / 16.0;
 constexpr double kSaturatedUtilization = 0.75;
 constexpr double kSaturatedRatio = 2;
 constexpr std::size_t kSaturatedSampleCount = 3;
+// No node counts as saturated for this many samples after a failure, while tiles are rebuilt.
+constexpr std::size_t kRebuildSampleCount = 12;
+// Nor does one that took a feed from an overloaded node: the feed may be the cause, so it first
+// loses tiles.
+constexpr std::size_t kNewLeaderSampleCount = 40;
 constexpr std::size_t kNodesPerOverloadedNode = 8;
-constexpr double kRecoveredCapacityPercent = 55;
+constexpr double kRecoveredCapacityPercent = 75;
+// A node that is no longer overloaded leaves this much capacity for the feeds that return.
+constexpr double kReturningFeedsPercent = 20;
 
 // A network counts as half utilized at this delivery time, as a queue with this service time would.
 constexpr double kHalfUtilizedDeliverySeconds = 0.15;
@@ -51,8 +58,9 @@ constexpr std::size_t kMinDeliveryPeerCount = 3;
 constexpr double kBusyUtilization = 0.35;
 // Below this mean, utilization says nothing about capacity.
 constexpr double kIdleUtilization = 0.02;
-constexpr double kMaxCapacityDecrease = 2;
-constexpr double kMaxCapacityIncrease = 1.5;
+constexpr double kMaxLoadFactor = 2;  // By which one move changes the load of a node.
+// Leading all feeds takes about as much worker time as owning this many tiles.
+constexpr double kAllFeedsTileCount = kTileCount / 6.0;
 constexpr double kMinCapacityPercent = 15;
 // A fast node needs no more: it is the first to receive the tiles of a slow one.
 constexpr double kMaxCapacityPercent = 100;
@@ -151,7 +159,7 @@ Divisors select_relieved_nodes(const std::vector<NodeInfo*>& owners,
   double moved_count = 0;
   for (const auto& [ratio, id] : candidates) {
     if (is_triggered && moved_count < kMaxRelievedTileCount) {
-      divisors[id] = std::min(ratio, kMaxCapacityDecrease);
+      divisors[id] = std::min(ratio, kMaxLoadFactor);
       moved_count += tile_counts.at(id) * (1 - 1 / divisors[id]);
     }
   }
@@ -167,11 +175,33 @@ Divisors select_underused_nodes(const std::vector<NodeInfo*>& owners, const Wind
       const double ratio = window.get_ratio_to_mean(node->id).get_high();
       is_triggered = is_triggered || ratio < limits.trigger;
       if (ratio < limits.tolerance) {
-        divisors[node->id] = std::max(ratio, 1 / kMaxCapacityIncrease);
+        divisors[node->id] = std::max(ratio, 1 / kMaxLoadFactor);
       }
     }
   }
   return is_triggered ? divisors : Divisors();
+}
+
+// Returns the share of the active feeds' weight that `node` leads.
+double compute_feed_share(const Placement& placement, NodeId node) {
+  double led_weight = 0;
+  double total_weight = 0;
+  for (const FeedInfo& feed : placement.feeds) {
+    if (!feed.is_retired) {
+      led_weight += feed.leader == node ? feed.weight : 0;
+      total_weight += feed.weight;
+    }
+  }
+  return led_weight / std::max(1.0, total_weight);
+}
+
+void raise_capacity(NodeInfo& node, double percent) {
+  if (node.is_overloaded && percent >= kRecoveredCapacityPercent) {
+    node.is_overloaded = false;
+    percent -= kReturningFeedsPercent;
+  }
+  node.capacity_percent =
+      std::lround(std::clamp<double>(percent, node.capacity_percent, kMaxCapacityPercent));
 }
 
 void adjust_capacities(std::span<const LoadSample> samples, Placement& placement) {
@@ -201,16 +231,18 @@ void adjust_capacities(std::span<const LoadSample> samples, Placement& placement
                                         is_long ? kLongLowerLimits : kShortLowerLimits,
                                         !divisors.empty()));
   for (const auto& [id, divisor] : divisors) {
-    NodeInfo& node = *placement.find_node(id);
-    // The node loses or gains at least one tile, and then has half a tile of slack on both sides.
     const double held_count = tile_counts[id];
-    const double change = std::max(1.0, std::round(std::abs((held_count / divisor) - held_count)));
-    const double tile_count = held_count + (divisor > 1 ? -change : change) + 0.5;
-    const double percent = node.capacity_percent;
-    const double target = tile_count * tile_capacity / node.weight;
-    node.capacity_percent =
-        std::lround(divisor > 1 ? std::clamp(target, kMinCapacityPercent, percent)
-                                : std::clamp(target, percent, kMaxCapacityPercent));
+    const double load = held_count + (kAllFeedsTileCount * compute_feed_share(placement, id));
+    // The node loses or gains at least one tile, and then has half a tile of slack on both sides.
+    const double change = std::max(1.0, std::round(std::abs((load / divisor) - load)));
+    NodeInfo& node = *placement.find_node(id);
+    const double tile_percent = tile_capacity / node.weight;
+    if (divisor > 1) {
+      node.capacity_percent = std::lround(std::clamp<double>(
+          (held_count - change + 0.5) * tile_percent, kMinCapacityPercent, node.capacity_percent));
+    } else {
+      raise_capacity(node, (held_count + change + 0.5) * tile_percent);
+    }
   }
 
   // Only ratios matter, and disturbances that visit every node must not lower all to the minimum.
@@ -221,8 +253,7 @@ void adjust_capacities(std::span<const LoadSample> samples, Placement& placement
   const double scale =
       max_percent < kMinHighestCapacityPercent ? kMaxCapacityPercent / max_percent : 1;
   for (NodeInfo* node : owners) {
-    node->capacity_percent = std::lround(scale * node->capacity_percent);
-    node->is_overloaded = node->is_overloaded && node->capacity_percent < kRecoveredCapacityPercent;
+    raise_capacity(*node, scale * node->capacity_percent);
   }
 }
 
@@ -319,15 +350,23 @@ void add_network_utilizations(const DeliveryTimes& times, LoadSample& sample) {
   }
 }
 
-bool LoadController::relieve_saturated_nodes(const LoadSample& sample, Placement& placement) {
-  if (std::ranges::count(placement.nodes, false, &NodeInfo::is_up) >
-      std::ranges::count(sampled_placement_.nodes, false, &NodeInfo::is_up)) {
-    rebuild_sample_count_ = kSkippedSampleCountAfterMoves;
+void LoadController::update_grace_periods(const Placement& placement) {
+  const bool has_failure = std::ranges::count(placement.nodes, false, &NodeInfo::is_up) >
+                           std::ranges::count(sampled_placement_.nodes, false, &NodeInfo::is_up);
+  for (const NodeInfo& node : placement.nodes) {
+    std::size_t& sample_count = grace_sample_counts_[node.id];
+    sample_count = std::max(sample_count, has_failure ? kRebuildSampleCount : 1) - 1;
   }
-  rebuild_sample_count_ -= rebuild_sample_count_ > 0 ? 1 : 0;
+  for (const FeedInfo& feed : sampled_placement_.feeds) {
+    if (placement.is_node_overloaded(feed.leader)) {
+      grace_sample_counts_[placement.get_log_leader(feed.id)] = kNewLeaderSampleCount;
+    }
+  }
+}
+
+bool LoadController::relieve_saturated_nodes(const LoadSample& sample, Placement& placement) {
   const std::vector<NodeId> owners = list_tile_owners(placement);
-  if (rebuild_sample_count_ > 0 || owners.empty()) {
-    saturated_sample_counts_.clear();
+  if (owners.empty()) {
     return false;
   }
   std::vector<double> utilizations;
@@ -342,7 +381,8 @@ bool LoadController::relieve_saturated_nodes(const LoadSample& sample, Placement
   for (std::size_t index = 0; index < owners.size(); ++index) {
     NodeInfo& node = *placement.find_node(owners[index]);
     std::size_t& sample_count = saturated_sample_counts_[node.id];
-    sample_count = utilizations[index] > limit ? sample_count + 1 : 0;
+    sample_count =
+        utilizations[index] > limit && grace_sample_counts_[node.id] == 0 ? sample_count + 1 : 0;
     if (sample_count >= kSaturatedSampleCount && !node.is_overloaded &&
         overloaded_count * kNodesPerOverloadedNode < owners.size()) {
       node.is_overloaded = true;
@@ -354,6 +394,7 @@ bool LoadController::relieve_saturated_nodes(const LoadSample& sample, Placement
 }
 
 void LoadController::adjust_placement(LoadSample sample, Placement& placement) {
+  update_grace_periods(placement);
   if (relieve_saturated_nodes(sample, placement)) {
     return;
   }

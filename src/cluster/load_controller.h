@@ -36,6 +36,7 @@ class LoadController {
   void adjust_placement(LoadSample sample, Placement& placement);
 
  private:
+  void update_grace_periods(const Placement& placement);
   // Returns whether it marked a node as overloaded.
   bool relieve_saturated_nodes(const LoadSample& sample, Placement& placement);
 
@@ -44,7 +45,7 @@ class LoadController {
   // The numbers of samples until one counts, and until load_percent may change.
   std::size_t skip_count_ = 0;
   std::size_t load_update_delay_ = 0;
-  std::size_t rebuild_sample_count_ = 0;  // Until the rebuild after a failure should have ended.
+  std::map<NodeId, std::size_t> grace_sample_counts_;      // Until a node can count as saturated.
   std::map<NodeId, std::size_t> saturated_sample_counts_;  // Consecutive.
 };
 
