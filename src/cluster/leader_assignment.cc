@@ -29,8 +29,15 @@ struct Leader {
   // It never moves for balance: the load that it causes would lower the next node's capacity too.
   const FeedInfo* heaviest_feed = nullptr;
 
-  [[nodiscard]] double get_load(std::uint32_t added_weight) const {
-    return static_cast<double>(feed_weight + added_weight) / static_cast<double>(capacity);
+  [[nodiscard]] double get_load() const {
+    return static_cast<double>(feed_weight) / static_cast<double>(capacity);
+  }
+
+  // A node that is busier than the mean is slower than its capacity says. A feed would lower that
+  // capacity and then move on.
+  [[nodiscard]] double predict_load(std::uint32_t added_weight) const {
+    return static_cast<double>((feed_weight + added_weight) * std::max(load_percent, 100U)) /
+           static_cast<double>(100 * capacity);
   }
 
   void add_feed(FeedInfo& feed) {
@@ -80,7 +87,7 @@ PreferredLeaders find_preferred_leaders(const Placement& placement) {
 template <typename Leaders>
 Leader& find_least_loaded(Leaders&& leaders, std::uint32_t added_weight) {
   return *std::ranges::min_element(leaders, {}, [&](const Leader& leader) {
-    return std::pair(leader.get_load(added_weight), leader.load_percent);
+    return std::pair(leader.predict_load(added_weight), leader.load_percent);
   });
 }
 
@@ -90,9 +97,10 @@ bool try_move_feed(const Feeds& feeds, std::vector<Leader>& leaders) {
   double max_load = 0;
   for (FeedInfo* feed : feeds) {
     const Leader& donor = *find_candidate(leaders, feed->leader);
-    const double load = donor.get_load(0);
+    const double load = donor.get_load();
     if (load > max_load && feed->weight >= kMinMovedWeight && feed != donor.heaviest_feed &&
-        find_least_loaded(leaders, feed->weight).get_load(feed->weight) < kMaxLoadRatio * load) {
+        find_least_loaded(leaders, feed->weight).predict_load(feed->weight) <
+            kMaxLoadRatio * load) {
       chosen = feed;
       max_load = load;
     }

@@ -49,20 +49,36 @@ double count_entries(const PartitionSizes& sizes, std::uint32_t begin, std::uint
   return std::accumulate(sizes.begin() + begin, sizes.begin() + end, 0.0);
 }
 
-// Returns the boundaries of at most `part_count` similarly sized parts of partitions [begin, end).
+// Returns the boundaries of at most `weights.size()` parts of partitions [begin, end), with sizes
+// in proportion to `weights`.
 std::vector<std::uint32_t> split_partitions(const PartitionSizes& sizes, std::uint32_t begin,
-                                            std::uint32_t end, double part_count) {
-  const double part_size = count_entries(sizes, begin, end) / part_count;
+                                            std::uint32_t end, const std::vector<double>& weights) {
+  const double size_per_weight =
+      count_entries(sizes, begin, end) / std::accumulate(weights.begin(), weights.end(), 0.0);
   std::vector<std::uint32_t> boundaries = {begin};
   double preceding_size = sizes[begin];
+  double preceding_weight = weights.front();
   for (std::uint32_t partition = begin + 1; partition < end; preceding_size += sizes[partition++]) {
-    if (sizes[partition] > 0 && preceding_size > 0 && boundaries.size() < part_count &&
-        preceding_size + sizes[partition] / 2 >= part_size * boundaries.size()) {
+    if (sizes[partition] > 0 && preceding_size > 0 && boundaries.size() < weights.size() &&
+        preceding_size + sizes[partition] / 2 >= size_per_weight * preceding_weight) {
+      preceding_weight += weights[boundaries.size()];
       boundaries.push_back(partition);
     }
   }
   boundaries.push_back(end);
   return boundaries;
+}
+
+// If all shards reduce, each receives as much as it sends, so a slow node with few tiles gets
+// little.
+std::vector<double> choose_reducer_weights(std::span<const ShardReport> reports,
+                                           std::size_t reducer_count) {
+  std::vector<double> weights(reducer_count, 1);
+  if (reducer_count == reports.size()) {
+    std::ranges::transform(reports, weights.begin(),
+                           [](const ShardReport& report) { return report.links.link_count + 1; });
+  }
+  return weights;
 }
 
 }  // namespace
@@ -92,7 +108,8 @@ ExchangePlan plan_exchange(std::span<const ShardReport> reports, const QueryOpti
       std::min(std::max(kMinReducerEntryCount, kMinMessageEntryCount * shard_count), min_capacity);
 
   const std::vector<std::uint32_t> boundaries =
-      split_partitions(sizes, 0, kTotalsPartitionCount, round_count);
+      split_partitions(sizes, 0, kTotalsPartitionCount,
+                       std::vector<double>(static_cast<std::size_t>(round_count), 1));
   std::vector<ExchangeRound> rounds(boundaries.size() - 1);
   for (std::size_t index = 0; index < rounds.size(); ++index) {
     const std::uint32_t begin = boundaries[index];
@@ -103,7 +120,9 @@ ExchangePlan plan_exchange(std::span<const ShardReport> reports, const QueryOpti
     for (const Axis axis : kAxes) {
       rounds[index].selected_hashes[axis] = restrict_to_partitions(hashes[axis], axis, begin, end);
     }
-    rounds[index].partition_boundaries = split_partitions(sizes, begin, end, reducer_count);
+    rounds[index].partition_boundaries =
+        split_partitions(sizes, begin, end,
+                         choose_reducer_weights(reports, static_cast<std::size_t>(reducer_count)));
     rounds[index].entries_per_link = round_entry_count / link_count;
   }
   return {std::move(rounds), std::ranges::any_of(hashes, &AddressRangeSet::is_full)};
