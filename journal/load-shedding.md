@@ -51,3 +51,10 @@ restores the 8. Computed increase per interval, with peers at 70%; not run on se
   describes what keeps their disks from filling first.
 - A leader's two replication streams and its collectors stay. A machine that lost 3.6 of its 8 cores
   to other tenants was too slow even so, and that run collapsed.
+
+## Testing delegation without spare CPU
+
+A follower declines a window while its deliveries lag by `max_delivery_lag`, and the leader then splits it.
+The test of delegation counted each follower's windows, so it failed 9 of 10 runs on a core shared with 14 busy
+loops. Raising the limit to a minute hid that. The test now keeps the default limit and commits a follower's
+second window once the first is delivered. It passed 10 of 10 runs on that core.

@@ -46,7 +46,6 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
         .scan_cache_timeout = std::chrono::minutes(1),
         .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
         .relayed_bytes_per_node = UINT32_MAX,
-        .max_delivery_lag = options.max_delivery_lag,
         .owner_response_timeout = std::chrono::seconds(8),
         .split_timeout = std::chrono::minutes(1),
         .follower_frame_timeout = std::chrono::minutes(1),

@@ -24,7 +24,6 @@ class TileCluster {
     bool can_spill = true;
     bool caches_deliveries = true;
     bool relays_deliveries = false;
-    Duration max_delivery_lag = TileConfig().max_delivery_lag;
     Duration scanner_silence_timeout = TileConfig().scanner_silence_timeout;
   };
 

@@ -63,15 +63,18 @@ TEST(TileServiceTest, OwnersCascadeDeliveredWindowsWithoutReadingTheLog) {
 }
 
 TEST(TileServiceTest, FollowersSplitTheScanWindowsWhoseFramesTheyHold) {
-  // A follower whose own deliveries lag would decline.
-  TileCluster cluster(
-      {.profiles = {TrafficProfile::kScan}, .max_delivery_lag = std::chrono::minutes(1)});
+  TileCluster cluster({.profiles = {TrafficProfile::kScan}});
   cluster.set_log_readable(false);
   const NodeId leader = cluster.get_placement().get_log_leader(0);
   // No follower has all of windows 2 and 4.
   cluster.append_to_follower((leader + 1) % 3, 0, {0, 1'500'000});
   cluster.append_to_follower((leader + 1) % 3, 0, {1'500'000, 3'000'000});
   cluster.append_to_follower((leader + 2) % 3, 0, {3'000'000, 4'500'000});
+  // A follower declines a window while the deliveries of its previous one lag.
+  cluster.commit_packets(0, kSplitWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  const TileService& follower = cluster.get_service((leader + 1) % 3);
+  ASSERT_TRUE(wait_until([&] { return follower.get_delivery_lag(0) == Duration::zero(); }));
   cluster.commit_packets(0, 5 * kSplitWindow);
 
   wait_for_owners(cluster, 5 * kSplitWindow);
