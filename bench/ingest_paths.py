@@ -53,11 +53,12 @@ def wait_until(condition: Callable[[], object]) -> None:
 
 
 @contextlib.contextmanager
-def run_cluster(binary: Path, directory: Path) -> Iterator[Cluster]:
+def run_cluster(binary: Path, directory: Path, *arguments: str,
+                feed_count: int = FEED_COUNT) -> Iterator[Cluster]:
     path = directory / "cluster.json"
     path.unlink(missing_ok=True)
-    command = [str(binary), "up", f"--data-dir={directory}", "--nodes=3", f"--feeds={FEED_COUNT}",
-               "--base-port=0", "--memory-limit=4GiB"]
+    command = [str(binary), "up", f"--data-dir={directory}", "--nodes=3", f"--feeds={feed_count}",
+               "--base-port=0", "--memory-limit=4GiB", *arguments]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
         try:
             wait_until(path.exists)

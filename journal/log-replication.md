@@ -99,7 +99,9 @@ nothing that a confirmed leader discarded. With only the rule above, 31 of 1,000
 | Roll after it, with the last kept record in the segment header | Kept. Rolls already replace lost members, and an audit deletes an earlier epoch's empty copies only after a confirmation. |
 
 The header has the record's whole metadata, because no copy need end there. Appends do not wait for the
-roll. Confirmations, and so a collector's new session, wait for the file creation but not for etcd.
+roll. Confirmations, and so a collector's new session, wait for the file creation but not for etcd. In three
+alternating runs of `crash` at 8 million packets/s, at a load average over 100, acknowledgements resumed after
+60, 71 and 137 ms before, and after 60, 129 and 212 ms with this and other changes.
 
 The changed schedules exposed an older fault in 1 of 50,000 seeds. Retention passed a segment with a short
 copy, and the only disk with the new floor marker was then rolled back. The next segment had no closed copy,
@@ -124,3 +126,19 @@ also took the nodes from the initial configuration, so a removed node came back 
 Empty files no longer count, because failing takeovers create them on erased disks. A disk with records counts
 even while that flag is set, as it did before. Requiring the flag would refuse a recovery during the seconds in
 which a repaired node has not checked yet.
+
+## Restart with full disks
+
+`bench/full_disk_restart.py` fills three nodes to their `disk_quota`, kills them and restarts them three times.
+The times are seconds since `trafmat up` started, at a load average of about 165 on 32 cores.
+
+| Options | Files, 4.8 to 4.9 GB | Ready | Live level 17 | Oldest level 17 | Open level 27 |
+|---|---|---|---|---|---|
+| None | 27 | 1.3 to 2.4 | 1.4 to 2.4 | 1.5 to 2.5 | 2.7 to 5.8 |
+| `--segment-size 64KiB` | 6,113 | 1.0 to 1.7 | 1.1 to 1.8 | 1.1 to 1.8 | 2.7 to 3.2 |
+| `--segment-size 64KiB --feeds 64 --rate 20M` | 26,878 | 3.1 to 4.1 | 3.2 to 4.9 | 3.3 to 5.3 | 7.8 to 12.7 |
+
+Loading one node's 10,000 files took 0.9 s; that many default segments hold 2.7 TB, though with larger indexes.
+The level-27 time is the rebuild of the tiles. After a restart with a higher quota, the cluster was healthy in
+3.4 s and accepted batches. The promise check also held through power losses with no free byte on any disk.
+Nothing was changed.
