@@ -118,7 +118,7 @@ Task<> CredentialStore::broadcast_table() {
   for (const NodeInfo& node : placement->nodes) {
     calls.push_back(cluster_.send_request(node.id, kAdoptCredentialsMethod.name,
                                           kAdoptCredentialsMethod.traffic_class, payload,
-                                          {.timeout = timeout}));
+                                          {.timeout = timeout, .allows_down_node = true}));
   }
   const auto responses = co_await gather_results(std::move(calls));
   if (!std::ranges::all_of(responses, &Result<RpcPayload>::ok)) {
