@@ -125,7 +125,7 @@ class LoadDriver {
                return analysts_.is_finished() && probes_.is_finished(monitor_.get_valid_ends());
              }));
     }));
-    run_task(analysts_.complete_sample(monitor_.get_valid_ends(), Clock::now() + kDrainTimeout));
+    run_task(analysts_.complete_sample(monitor_.get_valid_ends(), kDrainTimeout));
     return {};
   }
 

@@ -24,8 +24,8 @@ void SimulatedAnalysts::start() {
   }
 }
 
-Task<> SimulatedAnalysts::complete_sample(std::vector<std::uint64_t> valid_ends,
-                                          TimePoint deadline) {
+Task<> SimulatedAnalysts::complete_sample(std::vector<std::uint64_t> valid_ends, Duration timeout) {
+  TimePoint deadline = Clock::now() + timeout;
   co_await poll_newest_windows(std::move(valid_ends), deadline);
   QuerySession session(state_);
   for (std::size_t class_index = 0; class_index < kQueryClassNames.size(); ++class_index) {
@@ -35,6 +35,7 @@ Task<> SimulatedAnalysts::complete_sample(std::vector<std::uint64_t> valid_ends,
       while (query && !reservoirs_.contains({query_class, level}) && Clock::now() < deadline) {
         if (const Result<ReceivedAnswer> answer = co_await session.execute_query(*query)) {
           sample_answer(query_class, *query, answer->body);
+          deadline = Clock::now() + timeout;
         } else {
           co_await sleep_for(kPollInterval);
         }

@@ -25,8 +25,8 @@ class SimulatedAnalysts {
   [[nodiscard]] bool is_finished() const { return running_count_ == 0; }
 
   // Waits until at=now reaches `valid_ends`, which is indexed by feed. Then samples one untimed
-  // answer for each class and sealed level that has none. Retries until `deadline`.
-  Task<> complete_sample(std::vector<std::uint64_t> valid_ends, TimePoint deadline);
+  // answer for each class and sealed level that has none. Stops after `timeout` without an answer.
+  Task<> complete_sample(std::vector<std::uint64_t> valid_ends, Duration timeout);
 
  private:
   struct Reservoir {
