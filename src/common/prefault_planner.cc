@@ -10,8 +10,9 @@ namespace {
 // The distance is the growth that is expected in this time.
 constexpr double kLeadSeconds = 1;
 constexpr double kMinAveragingSeconds = 2;
-// A period of growth ends after this long without a new huge page.
-constexpr Duration kGrowthTimeout = std::chrono::seconds(10);
+// A period of growth ends after this long without a new huge page. A shorter timeout would treat
+// the burst at each large seal as fast growth.
+constexpr Duration kGrowthTimeout = std::chrono::minutes(1);
 // The faults of slower growth delay too little to justify unused resident memory.
 constexpr std::size_t kMinDistanceBytes = std::size_t{32} << 20;
 constexpr std::size_t kStepBytes = 4 * kHugePageBytes;

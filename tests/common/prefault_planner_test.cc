@@ -45,7 +45,7 @@ TEST_F(PrefaultPlannerTest, StaysOneSecondAheadInEachPeriodOfGrowth) {
   for (const std::size_t rate : {100, 300}) {
     grow_heap(rate, 3);
     EXPECT_NEAR(get_lead_mebibytes(), rate, 10);
-    grow_heap(0, 60);
+    grow_heap(0, 90);
     EXPECT_FALSE(planner_.is_growing());
   }
 }
@@ -55,6 +55,13 @@ TEST_F(PrefaultPlannerTest, BurstAfterSlowGrowthLeavesLittleUnusedMemory) {
   EXPECT_EQ(prefaulted_end_, 0U);
   grow_heap(600, 1);
   EXPECT_LE(get_lead_mebibytes(), 42U);
+}
+
+TEST_F(PrefaultPlannerTest, BurstsOfSuccessiveSealsAreAveragedWithThePauseBetweenThem) {
+  grow_heap(20, 17);
+  grow_heap(0, 17);
+  grow_heap(300, 1);
+  EXPECT_EQ(prefaulted_end_, 0U);
 }
 
 TEST_F(PrefaultPlannerTest, StopsAtTheMaximum) {
