@@ -7,6 +7,12 @@ namespace {
 
 // An exchange with a round of this size takes both of a node's slots.
 constexpr std::size_t kMinExclusiveRoundBytes = std::size_t{160} << 20;
+// Covers one feed's level-26 scan on six nodes. Larger rounds would raise the peak memory too much.
+constexpr std::size_t kMaxBypassRoundBytes = std::size_t{64} << 20;
+
+bool can_bypass(LargeExchange exchange) {
+  return exchange.is_for_analyst && exchange.round_bytes <= kMaxBypassRoundBytes;
+}
 
 }  // namespace
 
@@ -15,12 +21,7 @@ bool can_start_round(LargeExchange exchange, std::span<const LargeExchange> olde
     return true;
   }
   // When a high level seals, the publisher's exchanges can hold the slots for seconds.
-  return exchange.is_for_analyst && exchange.round_bytes < kMinExclusiveRoundBytes &&
-         std::ranges::none_of(
-             older,
-             [](LargeExchange other) {
-               return other.is_for_analyst && other.round_bytes < kMinExclusiveRoundBytes;
-             });
+  return can_bypass(exchange) && std::ranges::none_of(older, can_bypass);
 }
 
 }  // namespace trafmat

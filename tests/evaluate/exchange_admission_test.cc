@@ -25,6 +25,7 @@ TEST(ExchangeAdmissionTest, OneAnalystAtATimeBypassesThePublishersExchanges) {
   EXPECT_TRUE(
       can_start_round(kAnalyst, std::array{kExclusivePublisher, kPublisher, kExclusiveAnalyst}));
   EXPECT_FALSE(can_start_round(kAnalyst, std::array{kPublisher, kAnalyst}));
+  EXPECT_FALSE(can_start_round({100 << 20, true}, std::array{kExclusivePublisher}));
 }
 
 }  // namespace
