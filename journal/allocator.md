@@ -44,3 +44,31 @@ This virtual machine returns pages to its host once they have been free for 2 s.
 bytes per packet for the first 24 s of a run, which costs about 15 ns per packet during that time. All of
 the run's queries above 510 ms were in its first 15 s. `preallocated_memory` moves this cost to the start of
 the node. It is not the default, because an idle cluster would then hold all of its memory.
+
+## Making the default usable
+
+With defaults, `reference` at 320 million packets/s had a query p99 of 1.4 to 3.4 s, all of it in the first 16 s.
+Page zeroing took 118 CPU seconds in workers and 43 in event loops. A test program showed that the host
+limits the rate as well: 0.3 GiB/s on one thread, 1.3 on six and 2.5 on 32, at 3.4, 4.4 and 8 CPU seconds per
+GiB. The nodes needed 1.5 GiB/s.
+
+| Option | Outcome |
+|---|---|
+| Limit superseded layers to 5% of the budget | Chosen. Peaks of 27 instead of 33 GB at 320 million packets/s, and 18.3 to 18.7 instead of 21.4 to 21.6 at 200 million. |
+| A thread per arena that faults in pages 1 s ahead | Chosen. It took 100 CPU seconds of zeroing and left 10 to the workers. It saves no CPU time. |
+| That thread at nice 19 | Dropped unmeasured: it takes the allocator's locks to read the heap's size. |
+| Pack all layers | Not built: an estimated 6 GB less, for over 1 ns per packet. |
+| Extent hooks instead of one reserved extent | Not built: more code for the same information. |
+
+The first change has a price, because older windows of levels 22 to 24 are decoded from level 20. The estimate was
+1.8 ns per packet. On the idle Zen 3 machine with warm memory, both changes and those in
+[query-loop.md](query-loop.md) together took 63, 60 and 62 ns against 62, 58 and 60.
+
+Without other load, a run of 32 s at 305 million on the Zen 5 machine then had a query p99 of 19 to 139 ms, at 58 ns
+per packet. With 12 cores of other load it had 0.4 to 1.2 s. Two runs at 320 million, with 12 and over 20 cores of
+other load, had 6 s and refusals.
+
+The first version ended a period of growth after 10 s. In `scan-memory` the heap can pause for longer between
+large seals, so the last burst counts as fast growth and pages are prefaulted at the peak. The timeout is now one
+minute; [flat-traffic.md](flat-traffic.md) has the figures. Memory that was returned after a drop in load is
+not prefaulted again.

@@ -90,3 +90,22 @@ The same order limits a node to two large exchanges. `scan-memory`, overloaded i
 
 An earlier limit per coordinator ([exact-top-k.md](exact-top-k.md)) had no effect; it still allowed
 one large exchange for each of the six coordinators on every node.
+
+## Queries during a level-27 seal
+
+An analyst's exchange waited for all of the publisher's, which take about 4 s in `scan-memory`. These runs are on
+idle Zen 3 machines. A class has 10 to 400 queries, so its p99 depends on which ones fall into the seal.
+
+| Version | Worst query p99, s | Slowest seal to answer, s | Bytes per link |
+|---|---|---|---|
+| Before | 5.1, 0.2, 0.9, 1.3, 3.1, 1.5 | 5.4, 4.1, 4.5, 5.3, 5.2, 4.0 | 15 to 15.9 |
+| One analyst bypasses the wait; rounds of 192 MiB on all workers (`1d45260`) | 1.5, 0.7, 2.2 | 3.8, 6.1, 4.2 | 16, 16, 17 |
+| The bypass, the old rounds, and paged fetches | 1.1, 0.6, 0.8, 0.3, 0.5, 0.3 | 4.5, 3.7, 4.2, 4.1, 5.4, 4.1 | 15.7 to 17.5 |
+| Also no [prefault](allocator.md) after a pause | 0.2, 2.0, 1.2 | 3.7, 4.4, 4.0 | 15.2, 17.9, 14.7 |
+
+Two guesses were wrong. Giving large rounds all workers did not shorten the seal. Paged fetches should save about 2
+bytes per link, because a node receives into the messages that it has sent, but they saved 1 at most.
+
+The peak of 17.9 is probably a bypassing round of about 110 MiB, so the bypass is now limited to 64 MiB. The CPU time
+per link did not change: `scanner --rate 96M` took 139, 148 and 147 ns per packet against 140, 140 and 141. Its profile
+is led by the histogram (20% of evaluation) and reading layers (14%), for which no new idea was found.
