@@ -52,6 +52,9 @@ struct NodeInfo {
   // Whether the node gets work other than its own feeds only as a last resort.
   [[nodiscard]] bool is_dedicated() const { return has_heavy_feed || !dedicated_feeds.empty(); }
 
+  // Whether copies, reads and evaluations go to the node only if no other can take them.
+  [[nodiscard]] bool is_last_resort() const { return is_dedicated() || is_overloaded; }
+
   // Whether the node may be given tiles and new replicas.
   [[nodiscard]] bool is_eligible() const { return is_up && !is_draining; }
 

@@ -21,8 +21,9 @@ double compute_rendezvous_cost(SegmentId segment, const NodeInfo& node) {
 void sort_by_proximity(std::vector<NodeId>& nodes, NodeId self, const Placement& placement) {
   const std::vector<NodeId> original = nodes;
   std::ranges::sort(nodes, {}, [&](NodeId node) {
-    return std::tuple(node != self, !placement.is_node_up(node), placement.is_node_overloaded(node),
-                      std::ranges::find(original, node));
+    const NodeInfo* const info = placement.find_node(node);
+    return std::tuple(node != self, !placement.is_node_up(node),
+                      info != nullptr && info->is_last_resort(), std::ranges::find(original, node));
   });
 }
 

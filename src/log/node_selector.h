@@ -10,7 +10,8 @@
 
 namespace trafmat {
 
-// Orders the sources of a read: `self`, then the nodes that are up, then the rest. Stable.
+// Orders the sources of a read: `self`, then the nodes that are up, of which dedicated and
+// overloaded ones come last, then the rest. Stable.
 void sort_by_proximity(std::vector<NodeId>& nodes, NodeId self, const Placement& placement);
 
 // Chooses the nodes that store a leader's segments. Its choices affect liveness only.
