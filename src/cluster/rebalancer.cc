@@ -35,7 +35,8 @@ void log_adjustments(const Placement& before, const Placement& after) {
   }
   for (const FeedInfo& feed : after.feeds) {
     if (feed != *before.find_feed(feed.id)) {
-      spdlog::info("feed={} gets weight={} and is_heavy={}", feed.id, feed.weight, feed.is_heavy);
+      spdlog::info("feed={} gets leader={}, weight={} and is_heavy={}", feed.id, feed.leader,
+                   feed.weight, feed.is_heavy);
     }
   }
 }
