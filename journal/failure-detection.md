@@ -111,3 +111,30 @@ etcd's leader is on the failed machine; its effect was not measured.
 machine gave 37 to 59 by wall time, and 73 to 82 by CPU time (with another scale). CPU time is kept,
 because noise in the weights unbalances equal machines; it does not see a cgroup quota. Adjusting
 weights from live utilization was not built: each move makes a node rebuild tiles from the log.
+
+## The first acknowledgement after a failure
+
+Gaps were 1.1 to 1.4 s on 32 machines, and detection was the first suspect. It takes 0.6 s, and cannot be
+much shorter while pauses of 470 ms are tolerated. A second wrong guess was the slowest machine's own
+feeds, whose gaps were only 0.8 s. Log lines at each step then divided the rest. Each column has the six
+feeds of three paused nodes, in one run at 1.6 billion packets/s on its own set of unselected machines.
+
+| Seconds | With changes 1 and 2 | With all four |
+|---|---|---|
+| Until the node is marked down | 0.60 to 0.77 | 0.60 to 0.62 |
+| Takeover | 0.12 to 0.68 | 0.10 to 0.15 |
+| Gap in acknowledgements | 1.06 to 1.90 | 0.79 to 0.94 |
+
+1. A collector that had just found the new leader looked it up again, possibly on the failed node, which
+   costs a timeout of 250 ms.
+2. The first resent frame is often a duplicate. The read that compares it shared a connection and the
+   disk threads with the tile rebuild; it now goes first.
+3. The rebuild began 20 ms after the verdict and saturated networks and disks during the takeover. Its
+   scans now wait 300 ms.
+4. Eight frames were resent at once over new connections. The oldest now goes alone.
+
+Before these, one pause at 2 billion gave 1.18 and 1.90 s, so the first two showed no gain by themselves.
+
+Calls to a down node are now refused, instead of closing its connections again after 0.1 and 0.5 s.
+Replica requests are still attempted, because a takeover or a read may need a node that is reachable but
+marked down. The second successor gets every heartbeat again: the lower rate had saved nothing measurable.

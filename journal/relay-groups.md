@@ -74,3 +74,10 @@ were the first suspect, but 64 new connections took at most 54 ms. The causes we
 
 None of these four changes has run on 400 machines. Still open: each delivery is its own call, 64,000
 to 78,000 per second and hop, and a scan feed's followers are as small as any other machine.
+
+## Through a level-27 seal with default settings
+
+400 local nodes of 192 MiB ran `reference` with 16 feeds at 20 million packets/s for 120 s (commit
+`e3e02ae`, one run). 64 feeds would have needed 430 s. The run was valid: 55 exact answers, level 27
+answered 1.9 s after its seal, a worst query p99 of 0.58 s, and 680 ns per packet. No node was marked
+down and no tile moved. The longest ingest stall was 0.99 s, against a target of 0.25 s.
