@@ -72,3 +72,17 @@ The first version ended a period of growth after 10 s. In `scan-memory` the heap
 large seals, so the last burst counts as fast growth and pages are prefaulted at the peak. The timeout is now one
 minute; [flat-traffic.md](flat-traffic.md) has the figures. Memory that was returned after a drop in load is
 not prefaulted again.
+
+## Headroom of the smallest node
+
+A 192 MiB node that received the largest batch and a query peaked at 201 MiB in one test run. Repeating
+the steps showed an old, rare excursion during the first query, not a regression. Freed pages were
+kept up to 144 MiB, and one frame of random pairs takes about 20 MiB.
+
+| Freed pages are returned at | Runs | Highest peaks, MiB |
+|---|---|---|
+| 48 MiB below the limit | 240, on three commits | 191, 187, 182, 174 |
+| 96 MiB below the limit (chosen) | 96 | 164, 164, 162, 162 |
+
+Limits of 768 MiB and more already had that headroom. The additional page faults of smaller nodes
+were not timed.

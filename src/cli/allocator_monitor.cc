@@ -26,8 +26,9 @@ constexpr std::chrono::milliseconds kMinPollInterval(10);
 // Code, stacks and thread caches take about 55 MiB. A lower target would refuse most queries.
 constexpr std::int64_t kMinTargetBytes = std::int64_t{128} << 20;
 constexpr std::size_t kChargeUnitBytes = std::size_t{1} << 20;
-// Freed pages are returned at once when less than this, or 1/8 of the limit, remains.
-constexpr std::uint64_t kMinHeadroomBytes = std::uint64_t{48} << 20;
+// Freed pages are returned at once when less than this, or 1/8 of the limit, remains. Several
+// buffers for the largest frame can be allocated between two polls.
+constexpr std::uint64_t kMinHeadroomBytes = std::uint64_t{96} << 20;
 constexpr ssize_t kNoDecay = -1;
 // Freed pages are returned once they have been the majority of the resident size for this long.
 constexpr Duration kSurplusTimeout = std::chrono::seconds(15);
