@@ -3,10 +3,10 @@
 #include <functional>
 #include <vector>
 
+#include "common/single_flight.h"
 #include "tile/compactor.h"
 #include "tile/delivery_cache.h"
 #include "tile/handoff_client.h"
-#include "tile/layer_single_flight.h"
 #include "tile/layer_store.h"
 #include "tile/scan_client.h"
 #include "tile/weighted_semaphore.h"
@@ -54,7 +54,7 @@ class LayerLoader {
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;
 
-  LayerSingleFlight running_steps_;
+  SingleFlight<LayerKey, Result<LayerPtr>> running_steps_;
   WeightedSemaphore requested_packets_;  // Of large scans.
 };
 

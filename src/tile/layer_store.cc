@@ -112,6 +112,12 @@ TileSet LayerStore::get_owned_tiles() const {
   return owned_tiles_;
 }
 
+bool LayerStore::is_required(const LayerKey& key) {
+  const std::lock_guard lock(mutex_);
+  return is_subset(key.tiles, owned_tiles_) &&
+         key.range.begin >= get_newest_window_begin(feeds_[key.feed].valid_end, kMaxLevel);
+}
+
 LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
   layer = charge_layer(budget_, std::move(layer));
   LayerPtr replaced;

@@ -45,6 +45,8 @@ class LayerStore {
   void set_owned_tiles(const TileSet& tiles);
   void set_planned_tiles(const TileSet& tiles);
   [[nodiscard]] TileSet get_owned_tiles() const;
+  // Whether `key` has only owned tiles and lies in a window whose layers are required.
+  [[nodiscard]] bool is_required(const LayerKey& key);
 
   // Adds or replaces the layer of `key`, and returns it as charged to the budget.
   LayerPtr insert_layer(const LayerKey& key, LayerPtr layer);

@@ -71,13 +71,10 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   if (!request.message.shared_tiles().empty()) {
     TRAFMAT_CO_ASSIGN(shared_tiles, decode_tile_set(request.message.shared_tiles()));
   }
-  LayerKey key{request.message.feed(), range, shared_tiles | tiles};
+  const LayerKey key{request.message.feed(), range, shared_tiles | tiles};
   const Priority priority = get_scan_priority(key, request.message.is_background());
-  if (!is_small_scan(range)) {
-    if (request.message.is_background()) {
-      demand_.record_rebuild(key.tiles, Clock::now());
-    }
-    key.tiles |= demand_.get_rebuild_tiles(Clock::now());
+  if (!is_small_scan(range) && (request.message.is_background() || !key.tiles.all())) {
+    demand_.record_rebuild(key.tiles, Clock::now());
   }
   TRAFMAT_CO_ASSIGN(const LayerPtr layer, co_await get_layer(key, tiles, priority));
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
@@ -93,19 +90,20 @@ LayerStore& LogScanner::get_cache(const LayerKey& key) {
 }
 
 Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priority priority) {
-  LayerStore& cache = get_cache(key);
-  KeyedLayer scan = cache.find_superset({key.feed, key.range, tiles}).value_or(KeyedLayer{key});
-  if (!scan.layer) {
-    TRAFMAT_CO_ASSIGN(scan.layer, co_await running_scans_.run_task(key, queue_scan(key, priority)));
+  KeyedLayer scan =
+      get_cache(key).find_superset({key.feed, key.range, tiles}).value_or(KeyedLayer());
+  while (!scan.layer || !is_subset(tiles, scan.key.tiles)) {
+    TRAFMAT_CO_ASSIGN(
+        scan, co_await running_scans_.run_task({key.feed, key.range}, queue_scan(key, priority)));
   }
   // The owners store what they receive, and the next scan reuses the memory.
   if (!is_small_scan(key.range) && demand_.record_served_tiles(scan.key, tiles)) {
-    cache.erase_layer(scan.key);
+    rebuild_cache_.erase_layer(scan.key);
   }
   co_return scan.layer;
 }
 
-Task<Result<LayerPtr>> LogScanner::queue_scan(const LayerKey& key, Priority priority) {
+Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, Priority priority) {
   const std::uint64_t weight = get_scan_weight(key);
   if (is_small_scan(key.range)) {
     return small_scan_packets_.run_task(weight, build_layer(key, priority), priority);
@@ -114,7 +112,10 @@ Task<Result<LayerPtr>> LogScanner::queue_scan(const LayerKey& key, Priority prio
                                                      weight, build_layer(key, priority), priority));
 }
 
-Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key, Priority priority) {
+Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, Priority priority) {
+  if (!is_small_scan(key.range)) {
+    key.tiles = demand_.choose_scan_tiles(key.tiles, Clock::now());
+  }
   LayerCover cover = (key.tiles.all() ? cache_ : rebuild_cache_).find_cover(key);
   for (const KeyedLayer& superset : cover.supersets) {
     TRAFMAT_CO_ASSIGN(cover.layers.emplace_back(),
@@ -126,7 +127,7 @@ Task<Result<LayerPtr>> LogScanner::build_layer(LayerKey key, Priority priority) 
   }
   TRAFMAT_CO_ASSIGN(LayerPtr sum,
                     co_await sum_in_parallel(context_.workers, priority, std::move(cover.layers)));
-  co_return get_cache(key).insert_layer(key, std::move(sum));
+  co_return KeyedLayer{key, get_cache(key).insert_layer(key, std::move(sum))};
 }
 
 Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,

@@ -3,9 +3,9 @@
 #include <vector>
 
 #include "common/service_context.h"
+#include "common/single_flight.h"
 #include "log/log_service.h"
 #include "rpc/server.h"
-#include "tile/layer_single_flight.h"
 #include "tile/layer_store.h"
 #include "tile/scan_demand.h"
 #include "tile/scan_reader.h"
@@ -32,8 +32,8 @@ class LogScanner {
   // Returns a layer of key.range that includes `tiles`. Scans `key` unless one is cached.
   Task<Result<LayerPtr>> get_layer(LayerKey key, TileSet tiles, Priority priority);
   // Calls build_layer once the scan fits in memory.
-  Task<Result<LayerPtr>> queue_scan(const LayerKey& key, Priority priority);
-  Task<Result<LayerPtr>> build_layer(LayerKey key, Priority priority);
+  Task<Result<KeyedLayer>> queue_scan(const LayerKey& key, Priority priority);
+  Task<Result<KeyedLayer>> build_layer(LayerKey key, Priority priority);
 
   // Appends layers whose sum is the matrix of `key` to `layers`.
   Task<Status> decode_range(LayerKey key, Priority priority, std::vector<LayerPtr>& layers);
@@ -44,7 +44,7 @@ class LogScanner {
   LayerStore& rebuild_cache_;  // Large scans, and those of moved tiles.
 
   ScanDemand demand_;
-  LayerSingleFlight running_scans_;
+  SingleFlight<FeedRange, Result<KeyedLayer>> running_scans_;
   // Scans of up to one split window have their own queue, so they do not wait for a rebuild.
   WeightedSemaphore small_scan_packets_;
   WeightedSemaphore large_scan_packets_;

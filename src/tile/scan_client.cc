@@ -22,7 +22,8 @@ Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) 
       delay > Duration::zero() && !shared_key.tiles.all()) {
     co_await sleep_for(delay);
   }
-  TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes, co_await find_scanners(shared_key));
+  TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes,
+                    co_await find_scanners(key, is_rebuild(key, shared_key.tiles)));
   Result<LayerPtr> layer =
       make_error(ErrorCode::kUnavailable, "no node with frames of feed={} is up", key.feed);
   for (const NodeId node : nodes) {
@@ -46,8 +47,14 @@ LayerKey ScanClient::get_shared_key(const LayerKey& key) const {
   return {key.feed, key.range, moves_.find_moved_superset(key.tiles, Clock::now())};
 }
 
-Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& shared_key) {
-  const auto& [feed, range, tiles] = shared_key;
+// All owners must get the same result for a large scan, although their shared tiles may differ.
+bool ScanClient::is_rebuild(const LayerKey& key, const TileSet& shared_tiles) const {
+  return is_small_scan(key.range) ? !shared_tiles.all() : store_.is_required(key);
+}
+
+Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& key,
+                                                            bool prefers_leader) {
+  const auto& [feed, range, tiles] = key;
   std::vector<NodeId> nodes;
   // A part of a split window is usually recent, so the leader has its frames in memory.
   if (range.size() >= get_window_size(kSplitLevel)) {
@@ -65,9 +72,9 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& shar
       leader_has_frames && leader_info != nullptr && !leader_info->is_dedicated();
   // The leader comes last, because it already sends every frame of the feed three times. A rebuild
   // is the exception: its responses are small, leaders are spread evenly, and they cache frames.
-  nodes.insert(can_leader_scan && !tiles.all() ? nodes.begin() : nodes.end(), leader);
+  nodes.insert(can_leader_scan && prefers_leader ? nodes.begin() : nodes.end(), leader);
   // The scans of a large window use the disks and processors of all its replicas.
-  if (tiles.all() && !is_small_scan(range) && nodes.size() > 1) {
+  if (nodes.front() != leader && !is_small_scan(range)) {
     const std::span replicas = std::span(nodes).first(nodes.size() - (can_leader_scan ? 0 : 1));
     const std::uint64_t stripe = range.begin >> kStripeLevel;
     std::ranges::rotate(replicas, replicas.subspan(stripe % replicas.size()).begin());

@@ -4,7 +4,7 @@
 
 #include "cluster/cluster_view.h"
 #include "log/log_service.h"
-#include "tile/layer_key.h"
+#include "tile/layer_store.h"
 #include "tile/tile_moves.h"
 
 namespace trafmat {
@@ -13,8 +13,13 @@ namespace trafmat {
 class ScanClient {
  public:
   ScanClient(WorkerPool& workers, const TileConfig& config, ClusterView& cluster, LogService& log,
-             const TileMoves& moves)
-      : workers_(workers), config_(config), cluster_(cluster), log_(log), moves_(moves) {}
+             const TileMoves& moves, LayerStore& store)
+      : workers_(workers),
+        config_(config),
+        cluster_(cluster),
+        log_(log),
+        moves_(moves),
+        store_(store) {}
 
   // key.range must hold at most 2^kMaxScanLevel packets. Every node tries the replicas of a range
   // in the same order, so one scan serves them all.
@@ -23,7 +28,8 @@ class ScanClient {
  private:
   // Returns `key` with the tiles that all nodes together are expected to request for its range.
   [[nodiscard]] LayerKey get_shared_key(const LayerKey& key) const;
-  Task<Result<std::vector<NodeId>>> find_scanners(const LayerKey& shared_key);
+  [[nodiscard]] bool is_rebuild(const LayerKey& key, const TileSet& shared_tiles) const;
+  Task<Result<std::vector<NodeId>>> find_scanners(const LayerKey& key, bool prefers_leader);
   Task<Result<LayerPtr>> request_scan(NodeId node, const LayerKey& key, const TileSet& shared_tiles,
                                       Priority priority);
 
@@ -32,6 +38,7 @@ class ScanClient {
   ClusterView& cluster_;
   LogService& log_;
   const TileMoves& moves_;
+  LayerStore& store_;
 };
 
 }  // namespace trafmat

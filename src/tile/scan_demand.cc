@@ -15,14 +15,13 @@ void ScanDemand::record_rebuild(const TileSet& shared_tiles, TimePoint now) {
   rebuild_expiry_times_[shared_tiles] = now + kRebuildTimeout;
 }
 
-TileSet ScanDemand::get_rebuild_tiles(TimePoint now) const {
-  TileSet rebuild_tiles;
-  for (const auto& [tiles, expiry_time] : rebuild_expiry_times_) {
+TileSet ScanDemand::choose_scan_tiles(TileSet tiles, TimePoint now) const {
+  for (const auto& [rebuild_tiles, expiry_time] : rebuild_expiry_times_) {
     if (now < expiry_time) {
-      rebuild_tiles |= tiles;
+      tiles |= rebuild_tiles;
     }
   }
-  return rebuild_tiles;
+  return tiles.count() > kTileCount / 2 ? get_all_tiles() : tiles;
 }
 
 bool ScanDemand::record_served_tiles(const LayerKey& scan, const TileSet& tiles) {

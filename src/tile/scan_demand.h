@@ -18,9 +18,10 @@ class ScanDemand {
 
   void record_rebuild(const TileSet& shared_tiles, TimePoint now);
 
-  // Returns the tiles of all running rebuilds. After overlapping failures, each owner names a
-  // different set.
-  [[nodiscard]] TileSet get_rebuild_tiles(TimePoint now) const;
+  // Returns `tiles` and those of all running rebuilds, because after overlapping failures each
+  // owner names a different set. More than half of the tiles are rounded up to all, which costs
+  // less than scanning again for a few more.
+  [[nodiscard]] TileSet choose_scan_tiles(TileSet tiles, TimePoint now) const;
 
   // Returns whether every tile of `scan` has now been served, and then forgets the scan.
   [[nodiscard]] bool record_served_tiles(const LayerKey& scan, const TileSet& tiles);

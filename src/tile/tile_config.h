@@ -37,7 +37,7 @@ struct TileConfig {
   Duration layer_cache_timeout = std::chrono::seconds(24);
   Duration scan_cache_timeout = std::chrono::seconds(1);
   // Large scans and those of moved tiles stay longer, because owners load at different speeds.
-  Duration rebuild_cache_timeout = std::chrono::seconds(20);
+  Duration rebuild_cache_timeout = std::chrono::minutes(2);
   // The receiver of planned tiles waits this long for a window to stop being required, instead of
   // copying it.
   Duration turnover_timeout = std::chrono::seconds(15);

@@ -64,7 +64,7 @@ struct TileService::Components {
         distributor(context, config, cluster, log, scan_cache, shedder),
         scanner(context, config, cluster.get_rpc_server(), log, scan_cache, rebuild_cache),
         handoff_server(context, config, cluster.get_rpc_server(), store, deliveries),
-        scan_client(context.workers, config, cluster, log, moves),
+        scan_client(context.workers, config, cluster, log, moves, store),
         compactor(context, config, executor, store),
         handoff_client(context, config, cluster, moves, store, compactor),
         loader(context, config, store, tails, deliveries, compactor, handoff_client, scan_client),

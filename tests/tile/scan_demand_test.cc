@@ -11,9 +11,17 @@ TEST(ScanDemandTest, RebuildTilesAreTheUnionOfRecentRequests) {
   const Duration step = ScanDemand::kRebuildTimeout / 2;
   demand.record_rebuild(0b0011, start_time);
   demand.record_rebuild(0b0110, start_time + step);
-  EXPECT_EQ(demand.get_rebuild_tiles(start_time + step), TileSet(0b0111));
-  EXPECT_EQ(demand.get_rebuild_tiles(start_time + 2 * step), TileSet(0b0110));
-  EXPECT_TRUE(demand.get_rebuild_tiles(start_time + 3 * step).none());
+  EXPECT_EQ(demand.choose_scan_tiles({}, start_time + step), TileSet(0b0111));
+  EXPECT_EQ(demand.choose_scan_tiles({}, start_time + 2 * step), TileSet(0b0110));
+  EXPECT_TRUE(demand.choose_scan_tiles({}, start_time + 3 * step).none());
+}
+
+TEST(ScanDemandTest, MostTilesAreRoundedUpToAll) {
+  ScanDemand demand;
+  const TileSet upper_half = get_all_tiles() << kTileCount / 2;
+  demand.record_rebuild(upper_half, {});
+  EXPECT_EQ(demand.choose_scan_tiles({}, {}), upper_half);
+  EXPECT_TRUE(demand.choose_scan_tiles(0b0001, {}).all());
 }
 
 TEST(ScanDemandTest, ScanIsCompleteOnceEachOfItsTilesWasServed) {
