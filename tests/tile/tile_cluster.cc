@@ -155,6 +155,10 @@ std::uint64_t TileCluster::compute_expected(const Cut& cut, const TileSet& tiles
   return fingerprint;
 }
 
+LogService& TileCluster::get_log(NodeId node) {
+  return cluster_.get_node(node).get_services<Services>().log;
+}
+
 TileService& TileCluster::get_service(NodeId node) {
   return cluster_.get_node(node).get_services<Services>().tiles;
 }

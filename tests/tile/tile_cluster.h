@@ -55,6 +55,7 @@ class TileCluster {
 
   [[nodiscard]] const Placement& get_placement() const { return *placement_; }
   [[nodiscard]] std::size_t get_read_record_count() const { return logs_.read_record_count; }
+  [[nodiscard]] LogService& get_log(NodeId node);
   [[nodiscard]] TileService& get_service(NodeId node);
   [[nodiscard]] ServiceContext& get_context(NodeId node) { return cluster_.get_node(node).context; }
   [[nodiscard]] double get_counter(NodeId node, const std::string& name);

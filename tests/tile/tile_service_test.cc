@@ -151,6 +151,7 @@ TEST(TileServiceTest, ScansOfALargeRangeUseSeveralReplicas) {
   TileCluster cluster({});
   const Cut cut = {{0, {7 * kMergedWindow, 9 * kMergedWindow}}};
   cluster.commit_packets(0, 9 * kMergedWindow);
+  wait_for_owners(cluster, 9 * kMergedWindow);
   ASSERT_OK(cluster.acquire_layers(0, cut, get_all_tiles()));
   for (const NodeId node : {0, 1, 2}) {
     EXPECT_LE(cluster.get_counter(node, kScannedPackets), kMergedWindow);

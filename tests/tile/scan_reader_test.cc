@@ -1,0 +1,45 @@
+#include "tile/scan_reader.h"
+
+#include <gtest/gtest.h>
+
+#include "support/test_utilities.h"
+#include "tile/frame_sum.h"
+#include "tile/layer_fingerprint.h"
+#include "tile/tile_cluster.h"
+
+namespace trafmat {
+namespace {
+
+Task<Result<std::uint64_t>> read_fingerprint(ScanReader& reader, Cut ranges) {
+  std::vector<LayerPtr> layers;
+  for (const auto& [feed, range] : ranges) {
+    TRAFMAT_CO_ASSIGN(const auto parts, co_await reader.read_parts(feed, range));
+    for (const WindowPart& part : parts) {
+      TRAFMAT_CO_ASSIGN(layers.emplace_back(), sum_frames(part.frames, part.range));
+    }
+  }
+  co_return compute_fingerprint(layers);
+}
+
+TEST(ScanReaderTest, AdjacentScansReadTheirCommonFrameOnce) {
+  constexpr std::uint64_t kValidEnd = 3 * get_window_size(kSplitLevel);
+  constexpr std::size_t kFrameCount = 10;
+  TileCluster cluster({});
+  cluster.commit_packets(0, kValidEnd, kValidEnd / kFrameCount + 1);
+
+  ScanReader reader(cluster.get_log(0));
+  Cut ranges;
+  for (const std::uint64_t index : {2, 0, 1}) {
+    ranges.push_back({0, get_window_range(kSplitLevel, index)});
+  }
+  const Result<std::uint64_t> fingerprint =
+      cluster.get_context(0).runtime.run_blocking(reader.run_scan(
+          ranges[0], reader.run_scan(
+                         ranges[1], reader.run_scan(ranges[2], read_fingerprint(reader, ranges)))));
+  ASSERT_OK(fingerprint);
+  EXPECT_EQ(*fingerprint, cluster.compute_expected(ranges));
+  EXPECT_EQ(cluster.get_read_record_count(), kFrameCount);
+}
+
+}  // namespace
+}  // namespace trafmat
