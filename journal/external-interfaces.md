@@ -21,6 +21,7 @@ authors expected. A model that wrote none of it compared each assumption with a 
 | An empty disk needs no operator | The first three hosts keep an etcd member on the same disk. With an empty directory it exits with `has already been bootstrapped`, so etcd stays at two members. If no peer answers, it skips that check and starts. | The runbook has the replacement, which was run on three members. `trafmat status` still does not show single members. |
 | etcd that answers reads can be written | The `NOSPACE` alarm refuses every put until an operator disarms it. Reproduced with a quota of 8 MB. | The runbook has the commands, which were run. No metric shows the alarm. |
 | `trafmat init` can renew certificates | It refuses an unchanged deployment, and a node added later expires with the authority. | Documented |
+| Ephemeral ports begin at 32768 | On machines with `ip_local_port_range` 16384 to 32767, `up --base-port 0` found no free range in 8 of 63 tests. The same 63 passed in a network namespace with the default range. | Documented, not fixed |
 | A segment with a footer is durably closed | After a kill between the write and its `fdatasync`, the restart synchronized only files without a footer. No record is at risk. | Not changed: the takeover marker does not rely on it. |
 | A failed creation leaves no file | It deleted the segment's name, not that of the spare file being reused. | Fixed in 2abc1b6 |
 

@@ -118,8 +118,8 @@ a restart.
 | A retired feed refused a repeat of a committed batch, so a sender could not learn its outcome | Fixed |
 | An export did not name `missing_feeds` | Fixed |
 | An isolated node answered 400 for a feed that had just been added | Fixed in 8ae842f |
-| `recover` brings a removed node back as `down` | Open; documented |
-| In a pipeline of two tiny batches, the second was acknowledged as a duplicate after the first was refused, twice in 292 faults. The refusal can be sent before the second request is parsed. | Open; documented. Both responses were true. The check still reports it. |
+| `recover` brings a removed node back as `down` | Fixed in 6aeb601 |
+| In a pipeline of two tiny batches, the second was acknowledged as a duplicate after the first was refused, twice in 292 faults. The refusal can be sent before the second request is parsed. | Both responses were true. Fixed in 24918e5. |
 
 Two of the new rules were wrong, and the model that owned the server read each correction. A node cannot
 void a batch that arrives after its refusal, so that rule now applies to pipelines in one TLS record.
@@ -169,7 +169,7 @@ which only the new operator client exposed. Fixed in cf15b3e; seed 721, one of t
 
 With seed 606, `recover` got six of seven disks and refused: "only 5 of 7 nodes supplied segments".
 Node 5 had just returned from two partitions, so repair had probably replaced all its copies, and an
-empty disk looks like a lost one. That cause is inferred. It is not fixed, and the run was not repeated.
+empty disk looks like a lost one. That cause is inferred, and was fixed in 6aeb601.
 
 Three clusters of five 2-core virtual machines with ext4 each got the same faults:
 
@@ -177,6 +177,55 @@ Three clusters of five 2-core virtual machines with ext4 each got the same fault
 |---|---|---|---|
 | 25044a3 | 9 power losses of all, 6 of one, 14 partitions, 6 pauses, 3 slow disks | 3.2 billion | The 400 for an added feed, once |
 | 4ba210f | 4 power losses of all, 5 of one (once with an erased disk), 4 partitions, 1 pause | 1.1 billion | None |
+
+## Strict rules, and the runs on the final code
+
+A fourth model, which wrote none of the product, took over the check once the known faults were fixed.
+
+| Rule | Before | Now |
+|---|---|---|
+| A failed batch voids its pipeline | Only within one TLS record, after 409, 429 or 503 | At any size, after any failure |
+| A credential change applies at once | Also excused for 3 s after a change made during a fault or a recovery | Excused only until 3 s after a fault |
+| `collect` resumes a file | One path | For 30% of the files, runs alternate with a gzip copy |
+
+| Commit | Where | Seeds | Faults |
+|---|---|---|---|
+| 799f1a9 to b42d3ef | One machine, mostly at a load average of 60 to 260 | 28 runs; the first 6 with the earlier rules | 1,156 |
+| bdb6066 | Five machines | 811 to 813 | 3 power losses of all, 3 of one, 9 partitions, 3 pauses |
+| 619dc80 | One machine | 306, 601, 603, 606, 901 to 909, 911 to 913 | 669 |
+| 619dc80 | Five machines | 921 to 923 | 4 power losses of all, 5 of one, 22 partitions, 8 pauses |
+| bcf1cd3 | One machine | 26 seeds from 931 to 973, with 21 faults each | 542 |
+| bcf1cd3 | Five machines | 981 to 983 | 8 power losses of all, 6 of one, 9 partitions |
+
+No promise was violated, and no server exited. Five of the 28 runs repeated chosen rounds: `recover` after
+partitions and after replaced disks, takeovers on full and failing disks, overlapping tile moves, and partial
+partitions. The exact options of seeds 306, 601, 603 and 606 had not been recorded, so they repeat the original
+faults and traffic on 7, 5, 4 and 7 nodes; only the last count is known to match. Seed 105 on one core was
+not part of these runs. It still violated `recovery` for the model that worked on the rebuild.
+
+### Review of the fixes
+
+| Finding | Outcome |
+|---|---|
+| A new capture under a reused path was resumed if its headers began like an older one's: the feed got 12 of 22 packets | Fixed in 102c760 |
+| Refusing calls to down nodes (9fac66a) undid the broadcast of credential changes to them | Fixed; found by reading, and no test covers it |
+| `recover` reported no loss when a header proved that the log had been longer | Fixed in c071fd3 |
+
+The restored tests of tile balance, the load controller, the load shedder and address totals have their
+original bounds. Tile shares are still inexact while a node of a cluster with over 20 owners is down. The
+test of delegated splits has its original limit, but now waits for the first window's delivery.
+
+### Sanitizers
+
+| Commit | Run | ASan and UBSan | TSan |
+|---|---|---|---|
+| 8e519b0 | `make test` in one piece | 911 of 911 | 910 of 911 |
+| 619dc80 | The same tests, divided among 3 and 5 machines | 951 of 959 | 959 of 959 |
+
+No sanitizer reported anything. The TSan failure was the benchmark's final sample, whose classes shared one
+deadline of 30 s; it now ends after 30 s without an answer (dcc23c4). The eight others found
+[no free ports](external-interfaces.md#wrong-assumptions). The fivefold command timeout of sanitizer builds stays:
+it only ends a hung command, and one passing test took 239.9 s of the usual 240 s.
 
 ## Findings of the first runs
 
