@@ -72,7 +72,6 @@ many bytes as all deliveries (1.1 against 2.1 GB in that run).
 `hierarchy_benchmark` runs the real codec, split, merge and evaluation code for one owner's sixth of
 2^31 packets, with the cuts that the publisher and 300 analysts request. It has no network, disk or
 eviction, and its addresses are not anonymized. It assumes 300 million packets/s, or 150 for `scanner`.
-The candidates were not run in a cluster.
 
 Run one after the other on a loaded Zen 5, repeats of one candidate differed by a factor of two. They
 now take turns at each step, and their ratios repeat within about 5%. Times are ns per packet. *Cold*
@@ -103,3 +102,30 @@ network with scans. It would suit nodes with little memory.
 
 The tile function also stays. A two-dimensional grid would only shorten a full exchange. `reference`
 had none in 2,518 evaluations, and in `scanner` they were about 16% of the nodes' CPU time.
+
+## The candidates in a cluster
+
+[cascade-candidates.patch](cascade-candidates.patch) selects the levels with `CASCADE_LEVELS="23 26"`,
+and a [merged-window candidate](merged-windows.md) with `MERGED=children` or `MERGED=standing`. Its sums
+are never evicted, so it suits only short runs. Another split level needs `kSplitLevel` and
+`min_tiled_range_packets` changed.
+
+Each candidate ran `trafmat bench SCENARIO --duration 30s --checks 0` with seeds 1 and 2, in random
+order, at 40 million packets/s (25 for `scanner`). The machine had a load average of 70 to 200, so most
+runs missed the latency limits, and their latencies say nothing. Cells are the nodes' ns per packet. In
+parentheses is that time divided by the collectors', whose work is the same for all candidates.
+
+| Candidate | `reference` | `uneven` | `scanner` | Layers in `reference`, GB |
+|---|---|---|---|---|
+| **20; 22, 25; stream the feeds** | 83 (4.1), 66 (4.3) | 56 (3.8), 79 (3.7) | 147 (5.8), 184 (5.8) | 4.2 |
+| Ratio 2 | 100 (4.7), 78 (4.4) | 78 (4.6), 92 (3.9) | 189 (6.2), 215 (6.7) | 8.0 |
+| Ratio 4 | 89 (4.5), 77 (3.8) | 54 (3.6), 81 (3.9) | 161 (5.7), 203 (6.1) | 4.6 |
+| Ratio 8 | 83 (4.2), 87 (4.2) | 77 (3.6), 74 (3.4) | 172 (6.0), 182 (5.7) | 3.8 |
+| Split at 17 | 102 (5.2), 113 (5.3) | 102 (5.1), 95 (4.4) | 184 (7.2), 236 (7.0) | 6.3 |
+| Split at 22 | 89 (4.5), 95 (4.7) | 65 (3.4), 77 (3.3) | 173 (6.2), 202 (6.5) | 2.3 |
+| Reuse the children | 85 (4.3), 88 (4.5) | Not run | 172 (7.1), 214 (6.6) | Sums not counted |
+| Standing sum | 100 (4.9), 99 (5.0) | Not run | 186 (6.5), 219 (6.6) | Sums not counted |
+
+The defaults stay. Ratios 4 and 8 are within the noise. Ratio 2 loses the lead that it had in one
+process, because its memory must be faulted in. Splitting at 22 gains 10% in `uneven` and loses as much
+in the other two. The merged-window candidates do nothing in `uneven`, which seals no such window.

@@ -28,7 +28,7 @@ children costs as much as that.
 
 Stream the feeds' layers. Child reuse is no faster, stores 12 more bytes per link for each level, and
 helps only `index=K` over all feeds; `at=now`, open windows and feed subsets would still need the
-streaming path. It was therefore built only as the benchmark case above and not run in a cluster.
+streaming path.
 
 The standing sum has the same memory cost, and each of the 16 updates per window rewrites a sum that
 one streaming evaluation reads only twice.
@@ -44,3 +44,5 @@ with warm memory. In `uneven` the slowest feed seals no such window, so the thre
 | **Stream the feeds** | 16.3, 17.3 | 2.9 | 9.3, 10.0, 10.0 | 54.2 | 5.5 |
 | Reuse the children | 16.4, 17.1 | 6.1 | 9.2, 9.8, 9.9 | 55.9 | 17.2 |
 | Standing sum | 22.9, 23.2 | 6.1 | 9.1, 9.9, 10.0 | 90.3 | 17.1 |
+
+[In a cluster](cascade-levels.md#the-candidates-in-a-cluster), both alternatives were slower too.

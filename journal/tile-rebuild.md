@@ -109,3 +109,30 @@ before the kill too.
 
 A further run of seed 105 on `1886d46`, with 8 nodes on one shared core and the extended list of faults,
 again violated `recovery`: after 32 faults, `level=27&index=open` had no answer for 122 s.
+
+## Repeated scans after overlapping failures
+
+A shorter reproduction of seed 105 preloads 700 million packets on several cores, and then confines all
+processes to one. A debug log of the scans showed that work was repeated.
+
+| Cause | Change |
+|---|---|
+| An owner scanned a range once for each missing fragment of its tiles | Gaps are merged into disjoint ranges. |
+| An outdated rebuild pass ran to its end | A further move ends the pass. |
+| Each waiting evaluation queued its own scans, which outlived it | A node limits its requested scans, and drops those no longer needed. |
+| A handoff asked for parts of merged layers, which donors no longer hold, and then read the log | Such layers are copied whole. |
+| Owners with different moved tiles chose different replicas, so a range was scanned up to eight times | The leader scans the tiles of all running rebuilds together. |
+| The probes of waiting evaluations took 15% of the core | Their interval grows to 10 s. |
+
+The changes were not timed separately. The short reproduction passed twice on later builds and failed
+on one in between. **The full command still fails.** Before the changes, and with an intermediate build,
+it ended at fault 32 of 72. With all of them it passed that one, and ended at fault 35: an interrupted
+drain, flipped bits and a power loss at once. `level=27&index=open` then had no answer for 122 s.
+
+That run did not hang. Scans and merges advanced in every 10 s sample, but the eight nodes' workers got
+7 to 16% of the core together. Their event loops took about half, and etcd 19%. Status was healthy, and
+every other promise held. A rebuild that gets under 2% of a core per node takes longer than the check's
+limit. The check was left unchanged.
+
+Large scans of windows that only the log holds now rotate among the replicas and read shared boundary
+frames once; docs/performance.md has the resulting times.
