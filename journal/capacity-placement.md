@@ -115,4 +115,4 @@ The controller's simulation again requires every node below 1.3 times the mean, 
 | A leader's feeds count as fixed load; a raise may double | One of those 13 moved tiles 31 times: a fast feed overloaded one leader after another. |
 | A new leader first loses tiles | 2 of 5,000. In the one examined, a feed moved to a busy node, which was cut and passed it on. |
 | Busy nodes take no feed; overloaded ones are raised more slowly | At least 5 of 5,000: recovery from one tile took four moves, and a cut node also lost a feed and was raised again. |
-| A raise may add 8 tiles; a change counts the feeds that it moves | All 5,000 pass. |
+| A raise may add 8 tiles; a change counts the feeds that it moves | All 5,000 pass, and so do 5,000 new seeds. |
