@@ -126,3 +126,61 @@ other machines gave 1.2, 1.4 and 1.1 s and no overflow.
 At 2 billion packets/s, 130 to 151 cores are busy. The tunnel takes about 40 of them, and TCP and TLS
 in the nodes about 25. Queries need a third of the cores idle, so 160 cores cannot carry the load on
 this network.
+
+## Second round: final figures
+
+The large runs used the fastest of 42 machines unless stated. In the two unselected runs, other tenants
+took 3.6 and 2.3 of one machine's eight cores.
+
+| Machines × cores | Million/s | CPU per packet | Busy | Worst query p99 | Slowest seal to answer | Largest backlog | Commit | Result |
+|---|---|---|---|---|---|---|---|---|
+| Limit | | | | 1 s | 5 s | 2 s | | |
+| 4 × 4 | 32 | 172 ns | 50% | 0.47 s | 2.2 s | 0.59 s | `5b5c960` ¹ | Valid to level 25 ² |
+| 4 × 4 | 40 | 164 ns | 59% | 1.59 s | 8.6 s | 0.70 s | `6359158` | Invalid |
+| 8 × 8 | 300 | 80 ns | 51% | 0.82 s | 2.9 s | 1.14 s | `6359158` | Valid |
+| 8 × 8 | 350 | 70 ns | 54% | 0.75 s | 2.3 s | 1.47 s | `5b5c960` | Valid |
+| 8 × 8 | 400 | 76 ns | 64% | 2.01 s | 6.7 s | 2.62 s | `5b5c960` | Invalid |
+| 8 × 8 | 400 | 75 ns | 69% | Refusals | 10 s | 3.66 s | `5b5c960` | Invalid |
+| 16 × 8 | 1,000 | 51 ns | 55% | 0.76 s | 2.7 s | 1.33 s | `5b5c960` | Valid |
+| 24 × 8 | 2,000 | 48 ns | 67% | 0.93 s | 2.0 s | 2.15 s | `fa8fade` | Invalid |
+| 26 × 8 | 2,000 | 51 ns | 66% | 0.83 s | 1.8 s | 2.17 s | `5b5c960` | Invalid |
+| 26 × 8 | 2,000 | 50 ns | 65% | 1.00 s | 3.7 s | 2.11 s | `c0c8d5b` | Invalid |
+| 26 × 8 | 2,000 | 48 ns | 63% | 0.65 s | 2.0 s | 1.46 s | `fa8fade` | **Valid** |
+| 28 × 8 | 2,000 | 52 ns | 64% | 0.74 s | 1.9 s | 3.88 s | `6359158` | Invalid |
+| 32 × 8 | 2,000 | 54 ns | 59% | 0.63 s | 2.1 s | 1.96 s | `6359158` | **Valid** |
+| 32 × 8 | 2,000 | 49 ns | 54% | 0.43 s | 0.9 s | 0.85 s | `fa8fade` | **Valid** |
+| 32 × 8, feed rates spread 8:1 ³ | 2,000 | 48 ns | 54% | 0.54 s | 4.1 s | 1.69 s | `5b5c960` | **Valid** |
+| 32 × 8, unselected | 2,000 | 60 ns | 61% | Refusals | Never | Overflow | `701bf33` | Invalid |
+| 32 × 8, unselected | 2,000 | 64 ns | 63% | Refusals | Never | Overflow | `fa8fade` | Invalid |
+
+¹ Builds named `5b5c960` and `c0c8d5b` were development versions just before those commits. The runs
+of `fa8fade` used a second set of 42 machines.
+² Too short for a larger window.
+³ `--rate-spread 8`, with the scan on feed 27, which has about the mean rate.
+
+Faults at 1.6 billion packets/s on 32 selected machines:
+
+| Event | Longest gap in acknowledgements | Slowest acknowledgement | Slowest seal to answer | Slowest query | Commit |
+|---|---|---|---|---|---|
+| Target | 1 s | 2 s | 5 s | | |
+| Power loss | 1.2 s | 1.5 s | 4.2 s | 3.3 s | `fa8fade` |
+| Pause of 10 s | 1.4 s | 1.9 s | 4.0 s | 3.4 s | `fa8fade` |
+| Partition of 10 s | 1.1 s | 1.5 s | 3.5 s | 4.0 s | `fa8fade` |
+| Disk limited to 20 operations and 5 MiB per second, for 20 s | 1.2 s | 1.4 s | 1.7 s | 1.6 s | `5b5c960` |
+| 32 nodes grow to 40 | 0.4 s | 0.6 s | 1.2 s | 1.6 s | `5b5c960` |
+
+## Third round: unselected machines
+
+The changes are in [capacity-placement.md](capacity-placement.md#why-one-slow-machine-collapsed-the-cluster) and
+[failure-detection.md](failure-detection.md#the-first-acknowledgement-after-a-failure). Two of four final runs
+at 2 billion were valid, and none collapsed. No machine in them lost more than 0.9 cores or became
+overloaded, so they were easier than the second round's two, and do not show that those would now survive.
+
+Both misses were the scan feed. Its machine retransmitted 58 and 64 segments per second in them, and 39 in
+both valid runs. Reading dedicated nodes last did not lower its steady 316 MB/s, which is nearly all
+replication. It did end its stalls during rebuilds: its slowest acknowledgement was 0.7 to 0.9 s in three
+fault runs, against 4.2 s before on other machines. Having one follower forward to the other would halve
+the leader's bytes; that was not built.
+
+After the power loss, one feed resumed within 0.9 s and then paused twice more, for 0.7 and 0.8 s, during
+the rebuild. Its backlog reached 2.5 s. Rebuild traffic has no lower priority on the network.
