@@ -112,7 +112,8 @@ are never evicted, so it suits only short runs. Another split level needs `kSpli
 
 Each candidate ran `trafmat bench SCENARIO --duration 30s --checks 0` with seeds 1 and 2, in random
 order, at 40 million packets/s (25 for `scanner`). The machine had a load average of 70 to 200, so most
-runs missed the latency limits, and their latencies say nothing. Cells are the nodes' ns per packet. In
+runs missed the latency limits, and their latencies say nothing. Only `uneven` reached level 27.
+Cells are the nodes' ns per packet. In
 parentheses is that time divided by the collectors', whose work is the same for all candidates.
 
 | Candidate | `reference` | `uneven` | `scanner` | Layers in `reference`, GB |

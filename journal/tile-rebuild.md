@@ -113,7 +113,8 @@ again violated `recovery`: after 32 faults, `level=27&index=open` had no answer 
 ## Repeated scans after overlapping failures
 
 A shorter reproduction of seed 105 preloads 700 million packets on several cores, and then confines all
-processes to one. A debug log of the scans showed that work was repeated.
+processes to one. The trigger is `only_reserve_free`, which pauses all nodes in turn. A debug log then
+showed scans of about 9,400 million packets for a log of 900 million.
 
 | Cause | Change |
 |---|---|
@@ -121,18 +122,23 @@ processes to one. A debug log of the scans showed that work was repeated.
 | An outdated rebuild pass ran to its end | A further move ends the pass. |
 | Each waiting evaluation queued its own scans, which outlived it | A node limits its requested scans, and drops those no longer needed. |
 | A handoff asked for parts of merged layers, which donors no longer hold, and then read the log | Such layers are copied whole. |
-| Owners with different moved tiles chose different replicas, so a range was scanned up to eight times | The leader scans the tiles of all running rebuilds together. |
+| Owners with different moved tiles chose different replicas, so a range was scanned up to eight times | The leader scans the tiles of all running rebuilds together, or all tiles if those are over half. It keeps the result for 2 minutes instead of 20 s. |
 | The probes of waiting evaluations took 15% of the core | Their interval grows to 10 s. |
 
-The changes were not timed separately. The short reproduction passed twice on later builds and failed
-on one in between. **The full command still fails.** Before the changes, and with an intermediate build,
+The changes were not timed separately. A worker at normal priority gained nothing in one run. The short
+reproduction failed on three intermediate builds, and passed on three and on the final one.
+**The full command still fails.** Before the changes, and with an intermediate build,
 it ended at fault 32 of 72. With all of them it passed that one, and ended at fault 35: an interrupted
 drain, flipped bits and a power loss at once. `level=27&index=open` then had no answer for 122 s.
 
 That run did not hang. Scans and merges advanced in every 10 s sample, but the eight nodes' workers got
 7 to 16% of the core together. Their event loops took about half, and etcd 19%. Status was healthy, and
-every other promise held. A rebuild that gets under 2% of a core per node takes longer than the check's
-limit. The check was left unchanged.
+every other promise held. The check was left unchanged. Starvation is not the only cause: large ranges
+are still scanned about twice, and a planned move of 3,684 tiles hit the fixed 3 s handoff timeout, which
+caused rebuilds of 20 to 43 s. That timeout is the first suspect for fault 35; this is unverified.
 
 Large scans of windows that only the log holds now rotate among the replicas and read shared boundary
-frames once; docs/performance.md has the resulting times.
+frames once. The busiest replica's share of the scans fell from 75% to 34%, but a loaded machine showed
+no gain: a level-27 `scan` window took 1.25 to 3.28 s against 0.95 to 2.89 s before, and `backbone`
+0.59 to 1.02 s against 0.43 to 0.94 s. The estimated floor for `scan` is 0.6 to 0.8 s, for 627 MB at
+1.3 GB/s and the evaluation. The query read 841 MB, probably because of hedged reads.

@@ -330,7 +330,7 @@ TEST(TileServiceTest, SecondFailureDuringARebuildSharesItsRemainingScans) {
   cluster.stop_node((leader + 2) % 5);
   cluster.set_log_blocked(false);
   wait_for_owners(cluster, kValidEnd);
-  EXPECT_LT(cluster.sum_counters(kScannedPackets), 2 * kValidEnd);
+  EXPECT_LT(cluster.sum_counters(kScannedPackets), 1.5 * kValidEnd);
   expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
 }
 
