@@ -139,11 +139,12 @@ def main() -> None:
         peers = build_peers(Path(name), options.graphblas_prefix)
         windows = generate_windows(Path(name), seed, options.level)
         costs = measure_peers(peers, windows, options.level)
-    report = json.loads(
-        run_command(
-            TRAFMAT, "bench", "reference", "--seed", seed, "--format", "json", *bench_arguments
-        )
+    # An invalid run exits with 1, and still has a report.
+    bench = subprocess.run(
+        [str(TRAFMAT), "bench", "reference", f"--seed={seed}", "--format=json", *bench_arguments],
+        stdout=subprocess.PIPE,
     )
+    report = json.loads(bench.stdout)
     trafmat_cost = report["cpu_ns_per_packet"]
     print(f"seed={seed}; answers are equal; trafmat run: valid={report['valid']}")
     print(f"deviations from reference: {report['scenario']['deviations'] or 'none'}")
