@@ -196,6 +196,10 @@ void ClusterView::set_prepared_tiles(const TileSet& tiles) {
   state_->get_member().rebalancer.set_prepared_tiles(tiles);
 }
 
+Task<Status> ClusterView::refresh_placement() {
+  return run_on(state_->executor, state_->get_member().replicator.refresh_placement());
+}
+
 Task<Status> ClusterView::add_feed(FeedId feed) {
   return state_->commit_change([=](Placement& next) { return apply_feed_addition(next, feed); });
 }

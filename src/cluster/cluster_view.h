@@ -51,6 +51,9 @@ class ClusterView {
   // Never null. Versions only increase, and some may be skipped.
   [[nodiscard]] PlacementPtr get_placement() const;
 
+  // After success, get_placement() includes every change that was committed before this call.
+  Task<Status> refresh_placement();
+
   // Returns the current placement once its version exceeds `known_version`, or at `deadline`.
   Task<PlacementPtr> wait_for_placement(std::uint64_t known_version,
                                         TimePoint deadline = TimePoint::max());

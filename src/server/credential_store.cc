@@ -62,6 +62,14 @@ void CredentialStore::start() {
   spawn_task(context_.runtime.get_next_executor(), poll_for_changes());
 }
 
+Task<Status> CredentialStore::synchronize_after_join() {
+  for (PlacementPtr placement = cluster_.get_placement();
+       placement->find_node(cluster_.get_node_id()) == nullptr;) {
+    placement = co_await cluster_.wait_for_placement(placement->version);
+  }
+  co_return co_await synchronize_table();
+}
+
 Task<Status> CredentialStore::synchronize_table() {
   return commit_change([](CredentialTable&) { return Status(); });
 }
@@ -107,6 +115,8 @@ Task<Status> CredentialStore::update_table(std::function<Status(CredentialTable&
 }
 
 Task<> CredentialStore::broadcast_table() {
+  // A node that this misses joins later, and then reads the change from etcd.
+  const Status refresh = co_await cluster_.refresh_placement();
   wire::AdoptCredentialsRequest request;
   request.set_table_json(get_table()->serialize());
   const RpcPayload payload = serialize_payload(request, {});
@@ -121,7 +131,7 @@ Task<> CredentialStore::broadcast_table() {
                                           {.timeout = timeout, .allows_down_node = true}));
   }
   const auto responses = co_await gather_results(std::move(calls));
-  if (!std::ranges::all_of(responses, &Result<RpcPayload>::ok)) {
+  if (!refresh || !std::ranges::all_of(responses, &Result<RpcPayload>::ok)) {
     // By the deadline, a node that reaches etcd has polled it.
     co_await sleep_for(deadline - Clock::now());
   }

@@ -29,6 +29,10 @@ class CredentialStore {
 
   [[nodiscard]] std::shared_ptr<const CredentialTable> get_table() const;
 
+  // Waits until the placement lists this node, and reads etcd again. No change is sent to a new
+  // node before that, so it must not serve clients until this succeeds.
+  Task<Status> synchronize_after_join();
+
   // Applies `change` atomically for the whole cluster. It may be called more than once.
   // Returns once every node has saved the new table or has had time to read it from etcd.
   Task<Status> update_table(std::function<Status(CredentialTable&)> change);

@@ -129,7 +129,12 @@ class Node::Services {
     TRAFMAT_TRY(connect_to_cluster());
     TRAFMAT_TRY(open_store());
     create_services();
+    const bool is_new = cluster_->get_placement()->find_node(config_.cluster.node_id) == nullptr;
     start_services();
+    if (is_new) {
+      TRAFMAT_TRY(
+          retry_until_etcd_answers([this] { return credentials_->synchronize_after_join(); }));
+    }
     add_routes();
     spdlog::info("node={} serves http_address={} (version " TRAFMAT_VERSION ")",
                  config_.cluster.node_id, config_.cluster.http_address);
