@@ -45,6 +45,18 @@ def use_revoked_credential(time):
     return modify
 
 
+def omit_retired_feed(acknowledgement_time, included_time=None):
+    """Feed 4 is retired in [6, 6.5], and only an answer at included_time has its window 0."""
+    def modify(events):
+        del events["all_now"], events["all_latest"]
+        events["added_feed_append"]["end"] = acknowledgement_time
+        if included_time is not None:
+            events["added"] = events["all_with_retired"] | {
+                "begin": included_time, "end": included_time + 0.5}
+        copy_body("merged", "all_with_retired")(events)
+    return modify
+
+
 MODIFICATIONS = {
     "durability": {
         "log_is_short": add_to_field("final", "next_sequences", 0, amount=-1),
@@ -98,6 +110,9 @@ MODIFICATIONS = {
         "feed_is_omitted": set_fields("early_now", "parameters", feeds="0,1"),
         "added_feed_is_omitted": copy_body("all_without_retired", "all_now"),
         "retirement_removes_a_window": copy_body("merged", "all_with_retired"),
+        "window_sealed_before_retirement_is_omitted": omit_retired_feed(5.9),
+        "previously_included_window_is_omitted": omit_retired_feed(7, included_time=7),
+        "subsequently_included_window_is_omitted": omit_retired_feed(7, included_time=9),
         "retired_feed_is_live": move_event("all_now", 8),
     },
     "immutable_answers": {
@@ -177,6 +192,11 @@ def test_concurrent_answers_may_have_either_order(named_events):
 
 def test_credentials_may_be_stale_for_three_seconds_after_a_fault(named_events):
     assert not find_violated_promises(named_events, use_revoked_credential(37.9))
+
+
+@pytest.mark.parametrize("acknowledgement_time", [6.2, 7])
+def test_window_sealed_during_or_after_retirement_is_optional(named_events, acknowledgement_time):
+    assert not find_violated_promises(named_events, omit_retired_feed(acknowledgement_time))
 
 
 @pytest.mark.parametrize(
