@@ -227,6 +227,22 @@ deadline of 30 s; it now ends after 30 s without an answer (dcc23c4). The eight 
 [no free ports](external-interfaces.md#wrong-assumptions). The fivefold command timeout of sanitizer builds stays:
 it only ends a hung command, and one passing test took 239.9 s of the usual 240 s.
 
+## Two violations on 1e5f14f
+
+Two of 28 runs (558 faults) failed. Three clusters on separate machines held every promise.
+
+| Seed | Violation | Cause | Change |
+|---|---|---|---|
+| 1004 | A revoked credential worked 23 ms after the confirmation | A new node served HTTP before the placement listed it, so the change was not sent to it. | A new node reads the credentials again after joining, and only then serves. A change reads the placement from etcd before it is sent. |
+| 1010 | `all` omitted a retired feed | The check was wrong. A batch was stuck on full disks when its feed was retired, and sealed a window 21 s later. | The feed is required if the window was committed before the retirement began, or if any answer included it. |
+
+Making the retirement wait for such batches was rejected: merged queries get 503 while a retirement is
+undecided, which would last as long as the disks are full. A second model agreed that the check was wrong,
+found the first replacement both too weak and unsound, and wrote this one, which the first then read.
+
+All 28 seeds and the separate machines then held on 5fa0f89. A seed does not fix the timing, so that does
+not show that the first race was hit again; it has no deterministic test.
+
 ## Findings of the first runs
 
 All came from reading the histories, since refusals and delays violate no promise.

@@ -93,3 +93,12 @@ between acknowledgements. A collector with nothing outstanding now ends a frame 
 old. That raises the stored bytes from 0.723 to 0.749 per packet. On the idle machine at 200 million, the
 best run's longest gap was 185 ms and its acknowledgement p99 125 ms. The two others had gaps of 347 and
 1,057 ms, probably in slow periods of the disk, so the change by itself is not well measured.
+
+## Default settings on the idle Zen 5 machine
+
+Before the heap prefault, 340 million packets/s was valid only with `preallocated_memory=6GiB`, at 43 ns
+without the preallocation's CPU time. Defaults now carry 360 million at 50 ns, which includes that time.
+420 million failed with 20 cores busy, when etcd logged fsyncs of up to 1.8 s on the shared disk. A
+`simultaneous-seal` run at 324 million failed in the same way, and its repetition was valid. A second run
+at 360 million, started by the peer comparison, exited with 1; the script discarded its report, and now
+keeps it. A third was valid at 42 ns. docs/performance.md lists all of these runs.
