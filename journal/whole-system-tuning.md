@@ -102,3 +102,8 @@ without the preallocation's CPU time. Defaults now carry 360 million at 50 ns, w
 `simultaneous-seal` run at 324 million failed in the same way, and its repetition was valid. A second run
 at 360 million, started by the peer comparison, exited with 1; the script discarded its report, and now
 keeps it. A third was valid at 42 ns. docs/performance.md lists all of these runs.
+
+On Zen 3, the valid runs of 1e5f14f took about 5% more CPU time than those of 278c6ac, on other
+instances of that machine: `reference` 62 against 58 to 59 ns, `uneven` 54 to 56 against 52 to 53, and
+`scanner` 158 to 165 against 152 to 160. The [memory changes](allocator.md) account for about 2 ns, and
+collectors now close frames sooner.
