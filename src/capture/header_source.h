@@ -5,6 +5,7 @@
 #include <span>
 
 #include "common/packet_header.h"
+#include "common/packet_loss.h"
 #include "common/result.h"
 
 namespace trafmat {
@@ -44,6 +45,15 @@ class HeaderSource {
   // Returns the next headers, valid until the next call, or an empty span at the end. Blocks only
   // until one header is available. All headers before a malformed record precede its error.
   virtual Result<std::span<const PacketHeader>> read_headers() = 0;
+
+  // Returns the loss that was detected since the previous call, each loss once. It precedes, or
+  // lies among, the headers of the last read; after the last header, it ends the stream. Counts are
+  // packets on the wire, so a lost sample counts as its sampling rate. Called after every read.
+  [[nodiscard]] virtual PacketLoss take_loss() { return {}; }
+
+  // Returns, for each header of the last read, the number of packets that it represents (at least
+  // 1), or an empty span if the input is not sampled. Valid until the next read.
+  [[nodiscard]] virtual std::span<const std::uint32_t> get_sampling_rates() const { return {}; }
 
   [[nodiscard]] virtual InputStatistics get_statistics() = 0;
 };
