@@ -21,8 +21,8 @@ include(cmake/dependencies.cmake)
 include(cmake/library.cmake)
 
 # Each library depends only on earlier ones.
-foreach(directory common matrix anonymize capture block protocol rpc cluster storage log ingest tile
-                  evaluate query explore server client workload cli)
+foreach(directory common matrix anonymize capture block protocol rpc cluster storage log part ingest
+                  tile evaluate query explore server client workload cli)
   add_subdirectory(src/${directory})
 endforeach()
 

@@ -1,0 +1,1 @@
+trafmat_add_library(part trafmat_block trafmat_log PkgConfig::xxhash)
