@@ -4,16 +4,23 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <thread>
+
+#include "common/cgroup_limits.h"
 
 namespace trafmat {
 namespace {
+
+const CgroupLimits& get_cgroup_limits() {
+  static const CgroupLimits kLimits = read_cgroup_limits();
+  return kLimits;
+}
 
 // Runs between fork and exec, so it makes only async-signal-safe calls. posix_spawn cannot set
 // the parent-death signal. A failure is reported as an errno value on `status_descriptor`.
@@ -127,19 +134,25 @@ Result<ProcessUsage> read_process_usage(int pid) {
 }
 
 std::uint64_t get_peak_resident_bytes() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+  // ru_maxrss survives exec, so it would include the peak of the process that started this one.
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("VmHWM:")) {
+      return std::stoull(line.substr(line.find(':') + 1)) * 1024;
+    }
+  }
+  return 0;
 }
 
 std::size_t get_cpu_count() {
   cpu_set_t cpus;
   TRAFMAT_CHECK(sched_getaffinity(0, sizeof(cpus), &cpus) == 0);
-  return CPU_COUNT(&cpus);
+  return std::min<std::size_t>(CPU_COUNT(&cpus), get_cgroup_limits().cpu_count);
 }
 
 std::uint64_t get_physical_memory_bytes() {
-  return static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  return std::min(static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE),
+                  get_cgroup_limits().memory_bytes);
 }
 
 }  // namespace trafmat

@@ -54,9 +54,10 @@ Result<ProcessUsage> read_process_usage(int pid);
 
 [[nodiscard]] std::uint64_t get_peak_resident_bytes();
 
-// The number of processors that this process may run on.
+// The number of processors that this process may run on, at most its control group's quota.
 [[nodiscard]] std::size_t get_cpu_count();
 
+// The machine's memory, or the limit of this process's control group if that is lower.
 [[nodiscard]] std::uint64_t get_physical_memory_bytes();
 
 }  // namespace trafmat
