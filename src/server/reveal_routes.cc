@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <boost/json/parse.hpp>
+#include <boost/json/value_from.hpp>
 #include <memory>
 
 #include "anonymize/crypto_pan.h"
@@ -8,6 +9,7 @@
 #include "common/text.h"
 #include "explore/audit_log.h"
 #include "query/query_request.h"
+#include "server/audit_cipher.h"
 #include "server/routes.h"
 
 namespace trafmat {
@@ -49,7 +51,7 @@ Result<std::vector<AddressPrefix>> parse_mapping_body(ByteSpan body, std::string
 
 Task<HttpResult> map_prefixes(MappingOperation operation,
                               std::shared_ptr<const CryptoPan> crypto_pan, WorkerPool* workers,
-                              AuditLog* audit, HttpRequest request) {
+                              AuditLog* audit, AuditCipher cipher, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
   TRAFMAT_CO_ASSIGN(const std::vector<AddressPrefix> inputs,
                     parse_mapping_body(request.body.span(), operation.input_field));
@@ -67,11 +69,13 @@ Task<HttpResult> map_prefixes(MappingOperation operation,
   json::object event{{"credential", request.principal.name},
                      {"operation", operation.name},
                      {"pseudonyms", pseudonyms}};
+  cipher.encrypt_pseudonyms(event);
   TRAFMAT_CO_TRY(co_await audit->append_event(std::move(event)));
   co_return make_json_response({{"mappings", mappings}});
 }
 
-Task<HttpResult> list_audit_records(AuditLog* audit, HttpRequest request) {
+Task<HttpResult> list_audit_records(WorkerPool* workers, AuditLog* audit, AuditCipher cipher,
+                                    HttpRequest request) {
   const Parameters& parameters = request.parameters;
   TRAFMAT_CO_TRY(check_parameter_names(parameters, {"limit", "before"}));
   TRAFMAT_CO_ASSIGN(const std::uint64_t limit,
@@ -83,10 +87,14 @@ Task<HttpResult> list_audit_records(AuditLog* audit, HttpRequest request) {
                       parse_time_parameter("before", parameters.at("before"), get_unix_micros()));
   }
   const AuditListing listing = co_await audit->list_records(before_time, limit);
-  co_return HttpResponse{
-      .body = SharedBytes::from_string(fmt::format(R"({{"records":[{}],"unreachable_nodes":[{}]}})",
-                                                   fmt::join(listing.records, ","),
-                                                   fmt::join(listing.unreachable_nodes, ",")))};
+  co_return co_await workers->run(Priority::kQuery, [&] {
+    json::array records;
+    for (const std::string& text : listing.records) {
+      cipher.decrypt_pseudonyms(records.emplace_back(json::parse(text)).as_object());
+    }
+    return make_json_response({{"records", std::move(records)},
+                               {"unreachable_nodes", json::value_from(listing.unreachable_nodes)}});
+  });
 }
 
 }  // namespace
@@ -95,18 +103,19 @@ void add_reveal_routes(HttpRouter& router, const AnonymizationKey& key, WorkerPo
                        AuditLog& audit) {
   const auto crypto_pan = std::make_shared<const CryptoPan>(key);
   for (const MappingOperation& operation : kOperations) {
-    router.add_route(
-        {.method = "POST",
-         .path = fmt::format("/v1/{}", operation.name),
-         .authentication = Authentication::kAlways,
-         .role = kRevealRole,
-         .max_body_bytes = kMaxBodyBytes,
-         .handler = std::bind_front(map_prefixes, operation, crypto_pan, &workers, &audit)});
+    router.add_route({.method = "POST",
+                      .path = fmt::format("/v1/{}", operation.name),
+                      .authentication = Authentication::kAlways,
+                      .role = kRevealRole,
+                      .max_body_bytes = kMaxBodyBytes,
+                      .handler = std::bind_front(map_prefixes, operation, crypto_pan, &workers,
+                                                 &audit, AuditCipher(key))});
   }
-  router.add_route({.path = "/v1/audit",
-                    .authentication = Authentication::kAlways,
-                    .role = kOperatorRole,
-                    .handler = std::bind_front(list_audit_records, &audit)});
+  router.add_route(
+      {.path = "/v1/audit",
+       .authentication = Authentication::kAlways,
+       .role = kOperatorRole,
+       .handler = std::bind_front(list_audit_records, &workers, &audit, AuditCipher(key))});
 }
 
 }  // namespace trafmat

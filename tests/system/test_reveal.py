@@ -100,7 +100,7 @@ def test_requests_without_the_role_or_a_valid_body_are_refused(start_cluster):
 
 def test_nothing_is_revealed_until_two_copies_of_the_audit_record_are_durable(start_cluster):
     cluster = start_cluster()
-    _, revealer, _ = connect_to_first_node(cluster)
+    operator, revealer, _ = connect_to_first_node(cluster)
     paths = [Path(node["data_directory"]) / "audit.jsonl" for node in cluster.nodes]
     for path in paths[1:]:
         path.mkdir()
@@ -109,4 +109,21 @@ def test_nothing_is_revealed_until_two_copies_of_the_audit_record_are_durable(st
 
     paths[1].rmdir()
     wait_until(lambda: revealer.request_once("POST", "/v1/reveal", REVEAL_BODY).status == 200)
-    assert json.loads(paths[1].read_text().splitlines()[-1])["pseudonyms"] == ["1.2.3.4"]
+    record = operator.get_json("/v1/audit")["records"][0]
+    assert record["pseudonyms"] == ["1.2.3.4"]
+    assert json.loads(paths[1].read_text().splitlines()[-1])["time"] == record["time"]
+
+
+def test_real_address_sent_as_a_pseudonym_reaches_no_disk(start_cluster):
+    cluster = start_cluster(node_count=1)
+    operator, revealer, _ = connect_to_first_node(cluster)
+    path = Path(cluster.nodes[0]["data_directory"]) / "audit.jsonl"
+    unencrypted_record = {
+        "version": 1, "time": "2020-01-01T00:00:00.000000Z", "node": 0, "sequence": 0,
+        "credential": "ana", "operation": "reveal", "pseudonyms": ["1.2.3.4"]}
+    path.write_text(json.dumps(unencrypted_record) + "\n")
+    revealer.request("POST", "/v1/reveal", json.dumps({"pseudonyms": [REAL_ADDRESS]}))
+    assert REAL_ADDRESS not in path.read_text()
+    assert REAL_ADDRESS.encode().hex() not in path.read_text()
+    new_record, old_record = operator.get_json("/v1/audit")["records"]
+    assert (new_record["pseudonyms"], old_record) == ([REAL_ADDRESS], unencrypted_record)
