@@ -447,7 +447,7 @@ components:
       name: group
       in: query
       description: >-
-        Ranks prefixes of this length, each named by its first address. Below 32, top_source_links
+        Ranks prefixes of this length, each written in CIDR notation. Below 32, top_source_links
         and top_destination_links replace top_fan_out and top_fan_in.
       schema: {type: integer, minimum: 1, maximum: 32, default: 32}
     sources: {name: sources, in: query, schema: {$ref: "#/components/schemas/PrefixList"}, example: 128.0.0.0/1}
@@ -532,7 +532,7 @@ components:
       type: object
       required: [address, value]
       properties:
-        address: {$ref: "#/components/schemas/Address"}
+        address: {$ref: "#/components/schemas/Prefix"}
         value: {$ref: "#/components/schemas/Count"}
     QueryAnswer:
       type: object

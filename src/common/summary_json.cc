@@ -4,15 +4,16 @@
 #include <boost/json/value.hpp>
 #include <span>
 
-#include "common/text.h"
+#include "common/prefix_text.h"
 
 namespace trafmat {
 
-boost::json::array convert_ranking(const Ranking& ranking, std::size_t top_count) {
+boost::json::array convert_ranking(const Ranking& ranking, std::size_t top_count,
+                                   std::uint32_t prefix_length) {
   boost::json::array entries;
   for (const RankedAddress& entry : std::span(ranking).first(std::min(top_count, ranking.size()))) {
-    entries.emplace_back(
-        boost::json::object{{"address", format_address(entry.address)}, {"value", entry.value}});
+    entries.emplace_back(boost::json::object{
+        {"address", format_prefix({entry.address, prefix_length})}, {"value", entry.value}});
   }
   return entries;
 }
@@ -28,14 +29,14 @@ void append_summary_json(const Summary& summary, const QueryOptions& options,
   if (summary.unique_destinations) {
     output["unique_destinations"] = *summary.unique_destinations;
   }
-  const std::size_t top_count = options.top_count;
+  const auto append_ranking = [&](const char* name, const Ranking& ranking) {
+    output[name] = convert_ranking(ranking, options.top_count, options.group_prefix_length);
+  };
   const bool is_grouped = options.group_prefix_length < 32;
-  output["top_sources"] = convert_ranking(summary.top_sources, top_count);
-  output["top_destinations"] = convert_ranking(summary.top_destinations, top_count);
-  output[is_grouped ? "top_source_links" : "top_fan_out"] =
-      convert_ranking(summary.top_fan_out, top_count);
-  output[is_grouped ? "top_destination_links" : "top_fan_in"] =
-      convert_ranking(summary.top_fan_in, top_count);
+  append_ranking("top_sources", summary.top_sources);
+  append_ranking("top_destinations", summary.top_destinations);
+  append_ranking(is_grouped ? "top_source_links" : "top_fan_out", summary.top_fan_out);
+  append_ranking(is_grouped ? "top_destination_links" : "top_fan_in", summary.top_fan_in);
 }
 
 }  // namespace trafmat

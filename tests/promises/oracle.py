@@ -20,13 +20,14 @@ def format_address(address):
 class Axis:
     """The rows or the columns of the matrix, in address order. `pseudonyms` has one per link."""
 
-    def __init__(self, pseudonyms):
+    def __init__(self, pseudonyms, prefix_length=32):
         self.pseudonyms = pseudonyms
+        self.suffix = f"/{prefix_length}" if prefix_length < 32 else ""
         self.addresses, self.index_of_link = np.unique(pseudonyms, return_inverse=True)
         self.group_addresses = functools.cache(self.group_addresses)
 
     def group_addresses(self, prefix_length):
-        return Axis(self.pseudonyms >> 32 - prefix_length << 32 - prefix_length)
+        return Axis(self.pseudonyms >> 32 - prefix_length << 32 - prefix_length, prefix_length)
 
     def match_links(self, prefixes):
         """Returns a mask of the links whose address is in any of the comma-separated prefixes."""
@@ -43,7 +44,8 @@ class Axis:
         candidates = np.flatnonzero(totals >= threshold)
         order = candidates[np.argsort(-totals[candidates], kind="stable")[:top]]
         return [
-            {"address": format_address(self.addresses[index]), "value": int(totals[index])}
+            {"address": format_address(self.addresses[index]) + self.suffix,
+             "value": int(totals[index])}
             for index in order]
 
 

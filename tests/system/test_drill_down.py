@@ -118,8 +118,9 @@ def test_grouped_rankings_report_links_and_no_fan_in(start_cluster):
     cluster.api.send_headers(0, headers)
     answer = cluster.api.query(level=17, index=0, group=8)
     sources, destinations, _ = compute_links(cluster.key, headers)
-    assert answer["top_source_links"] == rank_addresses(sources >> 24 << 24, None, 10)
-    assert answer["top_destination_links"] == rank_addresses(destinations >> 24 << 24, None, 10)
+    for name, addresses in [("top_source_links", sources), ("top_destination_links", destinations)]:
+        assert answer[name] == [entry | {"address": entry["address"] + "/8"}
+                                for entry in rank_addresses(addresses >> 24 << 24, None, 10)]
     assert not {"top_fan_out", "top_fan_in"} & answer.keys()
 
     history = ["history", "--cluster", cluster.cluster_file, "--level", 17, "--group", 8]

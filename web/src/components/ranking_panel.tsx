@@ -12,7 +12,6 @@ interface RankingProps {
   entries: RankedAddress[];
   /** The sum of the values of all addresses, ranked or not. */
   total: number;
-  prefixLength?: string;
   baseline?: RankedAddress[];
 }
 
@@ -23,11 +22,9 @@ export function RankingPanel({
   cut,
   entries,
   total,
-  prefixLength = "32",
   baseline,
 }: RankingProps) {
   const view = useView();
-  const suffix = prefixLength === "32" ? "" : `/${prefixLength}`;
   const columns: Column<RankedAddress>[] = [
     {
       title: "Pseudonym",
@@ -35,10 +32,10 @@ export function RankingPanel({
       renderCell: ({ address, value }) => (
         <a
           className="ranked-address"
-          href={makeDrillDownUrl(view, address + suffix, cut)}
+          href={makeDrillDownUrl(view, address, cut)}
           style={{ backgroundSize: formatShare(value, entries[0]?.value ?? 0) }}
         >
-          {address + suffix}
+          {address}
         </a>
       ),
     },

@@ -76,7 +76,6 @@ function FilterMenu() {
 }
 
 function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAnswer }) {
-  const { group } = useView();
   return (
     <>
       <CutSummary cut={answer}>
@@ -99,7 +98,6 @@ function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAn
             cut={answer}
             entries={answer[name] ?? []}
             total={unit === "Packets" ? answer.valid_packets : answer.unique_links}
-            prefixLength={group}
             baseline={baseline?.[name]}
           />
         ))}
