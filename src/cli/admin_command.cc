@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "cli/client_options.h"
+#include "cli/secret_files.h"
 #include "cli/table.h"
 
 namespace trafmat {
@@ -60,6 +61,7 @@ struct AdminCommand {
     TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
     const boost::json::object response = boost::json::parse(body).as_object();
     if (const auto* token = response.if_contains("token")) {
+      restrict_standard_output();
       fmt::print("{}\n", format_cell(*token));
     } else if (const auto* credentials = response.if_contains("credentials")) {
       print_table(make_table(*credentials, {"name", "roles", "feeds"}), OutputFormat::kTable);

@@ -5,6 +5,7 @@
 #include "cli/export_options.h"
 #include "cli/input_export.h"
 #include "cli/input_options.h"
+#include "cli/secret_files.h"
 #include "client/input_matrix.h"
 #include "common/service_context.h"
 #include "common/summary_json.h"
@@ -63,7 +64,9 @@ struct AnalyzeCommand {
       TRAFMAT_ASSIGN(inputs.emplace_back(), Input::resolve(name, input_options.format));
     }
     std::unique_ptr<CryptoPan> crypto_pan;
-    if (!shows_real_addresses) {
+    if (shows_real_addresses) {
+      restrict_standard_output();
+    } else {
       TRAFMAT_ASSIGN(const AnonymizationKey key, select_key());
       crypto_pan = std::make_unique<CryptoPan>(key);
     }
@@ -86,9 +89,13 @@ struct AnalyzeCommand {
   Status write_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan) const {
     TRAFMAT_ASSIGN(const ExportOptions options, parse_export_options(parameters));
     TRAFMAT_TRY(check_output_path());
-    return write_export(output_path, [&](ExportOutput& output) {
-      return export_inputs(inputs, crypto_pan, options, input_options.thread_count, output);
-    });
+    TRAFMAT_TRY(select_export_format(parameters.at("format"), output_path));
+    return write_export(
+        output_path,
+        [&](ExportOutput& output) {
+          return export_inputs(inputs, crypto_pan, options, input_options.thread_count, output);
+        },
+        shows_real_addresses ? 0600 : 0666);
   }
 
   Status print_report(std::span<const Input> inputs, const CryptoPan* crypto_pan) const {

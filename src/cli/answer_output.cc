@@ -26,6 +26,9 @@ void print_answer_csv(const json::object& answer) {
       }
     }
   }
+  for (const auto& row : tabulate_cut(answer)) {
+    table.push_back({row[0], "", "", row[1]});
+  }
   print_table(table, OutputFormat::kCsv);
 }
 
@@ -78,14 +81,24 @@ void append_maxima_json(json::object& answer) {
 
 void print_cut(const json::object& answer) {
   fmt::print("Level {}, {}\n", format_cell(answer.at("level")), format_cell(answer.at("state")));
-  print_table(make_table(answer.at("windows"), {"feed", "index", "valid_begin", "valid_end",
-                                                "sequence_begin", "sequence_end", "time_end"}),
-              OutputFormat::kTable);
+  print_table(make_table(answer.at("windows")), OutputFormat::kTable);
   for (const auto& field : answer) {
     if (field.key().ends_with("_feeds") && !field.value().as_array().empty()) {
       fmt::print("{}: {}\n", std::string_view(field.key()), format_cell(field.value()));
     }
   }
+}
+
+Table tabulate_cut(const json::object& answer) {
+  Table table;
+  for (const auto& field : answer) {
+    if (field.key().ends_with("_feeds")) {
+      table.push_back({field.key(), format_cell(field.value())});
+    } else if (!is_total(field) && !is_ranking(field)) {
+      flatten_fields(field.value(), field.key(), table);
+    }
+  }
+  return table;
 }
 
 void print_answer(const json::object& answer, OutputFormat format) {

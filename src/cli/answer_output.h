@@ -13,6 +13,10 @@ void append_maxima_json(boost::json::object& answer);
 // silent.
 void print_cut(const boost::json::object& answer);
 
+// Returns a row of name and value for each field of `answer` that is neither a total nor a ranking:
+// `state`, `missing_feeds`, `windows/0/index` and so on.
+[[nodiscard]] Table tabulate_cut(const boost::json::object& answer);
+
 // Prints an object with the fields of append_summary_json, and its cut if it has one. The CSV
 // columns are metric, rank, address and value.
 void print_answer(const boost::json::object& answer, OutputFormat format);

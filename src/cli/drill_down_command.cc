@@ -23,7 +23,7 @@ Table make_totals_table(const json::object& answer) {
   return make_table(rows, kTotalColumns);
 }
 
-void print_drill_down_csv(const json::object& answer) {
+void print_drill_down_csv(json::object answer) {
   Table table = {{"metric", "feed", "rank", "address", "value"}};
   const Table totals = make_totals_table(answer);
   for (const auto& row : std::span(totals).subspan(1)) {
@@ -39,6 +39,10 @@ void print_drill_down_csv(const json::object& answer) {
       table.push_back({ranking, "all", std::to_string(++rank), format_cell(entry.at("address")),
                        format_cell(entry.at("value"))});
     }
+  }
+  answer.stable_erase("feeds");
+  for (const auto& row : tabulate_cut(answer)) {
+    table.push_back({row[0], "", "", "", row[1]});
   }
   print_table(table, OutputFormat::kCsv);
 }

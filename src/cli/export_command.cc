@@ -10,6 +10,7 @@
 #include "cli/client_options.h"
 #include "cli/export_options.h"
 #include "cli/export_output.h"
+#include "cli/secret_files.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -90,7 +91,7 @@ void print_export_summary(const ResponseHeaders& headers, std::uint64_t byte_cou
 struct ExportCommand {
   ClientOptions client;
   Parameters parameters;
-  std::string format = "csv";
+  std::string requested_format;
   std::string output_path;
   std::string manifest_path;
   bool prints_statistics = false;
@@ -99,8 +100,9 @@ struct ExportCommand {
     client.add_options(command);
     add_selector_options(command, parameters);
     add_filter_options(command, parameters);
-    command.add_option("--format", format, "csv, table, json, mtx, grb, links or tar")
-        ->capture_default_str();
+    command.add_option(
+        "--format", requested_format,
+        "csv, table, json, mtx, grb, links or tar (default: the extension of --output, or csv)");
     const auto [byte_order, output] = add_export_options(command, parameters, output_path);
     CLI::Option* manifest = command.add_option(
         "--manifest", manifest_path, "Also write the cut, totals and SHA-256 to this JSON file");
@@ -110,7 +112,7 @@ struct ExportCommand {
         ->excludes(byte_order, output, manifest->type_name("FILE"));
   }
 
-  Status print_statistics() const {
+  Status print_statistics(const std::string& format) const {
     static const std::map<std::string, OutputFormat> kFormats = {{"table", OutputFormat::kTable},
                                                                  {"json", OutputFormat::kJson},
                                                                  {"csv", OutputFormat::kCsv}};
@@ -130,7 +132,20 @@ struct ExportCommand {
     return {};
   }
 
-  Status download_links() const {
+  Status check_manifest_path() const {
+    const auto resolve_path = [](const std::string& path) {
+      return std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+    };
+    if (!manifest_path.empty() && !output_path.empty() &&
+        resolve_path(manifest_path) == resolve_path(output_path)) {
+      return make_error(ErrorCode::kInvalidArgument, "--manifest={} would replace the export",
+                        manifest_path);
+    }
+    return check_file_is_replaceable(manifest_path);
+  }
+
+  Status download_links(const std::string& format) const {
+    TRAFMAT_TRY(check_manifest_path());
     TRAFMAT_ASSIGN(const auto api, client.create_client());
     ApiRequest request{.path = "/v1/export", .parameters = parameters};
     request.parameters["format"] = format;
@@ -166,7 +181,10 @@ struct ExportCommand {
     });
   }
 
-  Status run() const { return prints_statistics ? print_statistics() : download_links(); }
+  Status run() const {
+    TRAFMAT_ASSIGN(const std::string format, select_export_format(requested_format, output_path));
+    return prints_statistics ? print_statistics(format) : download_links(format);
+  }
 };
 
 const CommandRegistration kRegistration(

@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "cli/secret_files.h"
 #include "common/file.h"
 #include "common/text.h"
 
@@ -41,11 +42,33 @@ Status write_to_descriptor(int descriptor, const ExportWriter& writer) {
   return status;
 }
 
-Status replace_file(const std::filesystem::path& path, const ExportWriter& writer) {
+// Gives the open file the group of the file at `path`, if there is one, and at most its
+// permissions.
+Status inherit_permissions(const std::filesystem::path& path, int descriptor, mode_t max_mode) {
+  struct stat state{};
+  if (::stat(path.c_str(), &state) != 0) {
+    return {};
+  }
+  if (::fchown(descriptor, static_cast<uid_t>(-1), state.st_gid) != 0) {
+    max_mode &= ~S_IRWXG;
+  }
+  return ::fchmod(descriptor, state.st_mode & max_mode) == 0
+             ? Status()
+             : make_system_error(errno, "keep the permissions of " + path.string());
+}
+
+Status replace_file(const std::filesystem::path& path, const ExportWriter& writer,
+                    mode_t max_mode) {
+  TRAFMAT_TRY(check_file_is_replaceable(path));
   const std::string partial_path = path.string() + ".partial";
+  ::unlink(partial_path.c_str());  // A leftover may be a link, or have other permissions.
   TRAFMAT_ASSIGN(const FileDescriptor file,
-                 open_file(partial_path, O_WRONLY | O_CREAT | O_TRUNC, 0666));
-  Status status = write_to_descriptor(file.get(), writer);
+                 open_file(partial_path, O_WRONLY | O_CREAT | O_EXCL,
+                           std::filesystem::exists(path) ? 0600 : max_mode));
+  Status status = inherit_permissions(path, file.get(), max_mode);
+  if (status) {
+    status = write_to_descriptor(file.get(), writer);
+  }
   if (status &&
       (::fdatasync(file.get()) != 0 || std::rename(partial_path.c_str(), path.c_str()) != 0)) {
     status = make_system_error(errno, "save " + path.string());
@@ -86,7 +109,7 @@ void ExportOutput::print_progress() const {
   fmt::print(stderr, "{}{}{}", kEraseLine, bar, format_byte_size(written_bytes_));
 }
 
-Status write_export(const std::string& path, const ExportWriter& writer) {
+Status write_export(const std::string& path, const ExportWriter& writer, mode_t max_mode) {
   if (path.empty() || path == "-") {
     return write_to_descriptor(STDOUT_FILENO, writer);
   }
@@ -94,7 +117,7 @@ Status write_export(const std::string& path, const ExportWriter& writer) {
     TRAFMAT_ASSIGN(const FileDescriptor device, open_file(path, O_WRONLY));
     return write_to_descriptor(device.get(), writer);
   }
-  return replace_file(std::filesystem::weakly_canonical(path), writer);
+  return replace_file(std::filesystem::weakly_canonical(path), writer, max_mode);
 }
 
 }  // namespace trafmat

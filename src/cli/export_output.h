@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -36,7 +38,8 @@ class ExportOutput {
 using ExportWriter = std::function<Status(ExportOutput&)>;
 
 // Calls `writer` for the file `path`, or for standard output if `path` is empty or "-". After a
-// failure the output cannot be mistaken for complete: see docs/export.md.
-Status write_export(const std::string& path, const ExportWriter& writer);
+// failure the output cannot be mistaken for complete: see docs/export.md. A file that is replaced
+// keeps its permissions, as far as `max_mode` allows them.
+Status write_export(const std::string& path, const ExportWriter& writer, mode_t max_mode = 0666);
 
 }  // namespace trafmat

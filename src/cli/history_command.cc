@@ -49,6 +49,7 @@ void print_history(bool has_all_metrics, const json::value& response, OutputForm
   if (has_all_metrics) {
     columns.insert(columns.begin() + 3, {"unique_sources", "unique_destinations"});
   }
+  columns.insert(columns.end(), {"missing_feeds", "silent_feeds"});
   if (has_error) {
     columns.emplace_back("error");
   }

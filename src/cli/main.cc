@@ -1,6 +1,7 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -23,9 +24,9 @@ void configure_process() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
 
-  // A core dump would write the key and real addresses to disk.
-  const rlimit no_core_dumps{};
-  setrlimit(RLIMIT_CORE, &no_core_dumps);
+  // A core dump would write the key and real addresses to disk. RLIMIT_CORE does not stop a handler
+  // such as systemd-coredump, to which the kernel pipes the dump.
+  prctl(PR_SET_DUMPABLE, 0, 0, 0, 0);
 
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);

@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "cli/secret_files.h"
 #include "cli/table.h"
 #include "common/file.h"
 #include "workload/simulated_analysts.h"
@@ -78,6 +79,7 @@ Status ReportOutput::print_report(const Report& report) const {
     print_tables(report);
   }
   if (!json_path.empty()) {
+    TRAFMAT_TRY(check_file_is_replaceable(json_path));
     TRAFMAT_TRY(write_file_atomically(std::filesystem::absolute(json_path), document, 0644));
   }
   if (requires_only_correctness ? report.has_violation(ViolationKind::kCorrectness)

@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "cli/client_options.h"
+#include "cli/secret_files.h"
 #include "cli/table.h"
 
 namespace trafmat {
@@ -34,6 +35,7 @@ struct MappingCommand {
                    client.send_request({.method = "POST",
                                         .path = kHasRealInput ? "/v1/anonymize" : "/v1/reveal",
                                         .body = json::serialize(document)}));
+    restrict_standard_output();
     if (format == OutputFormat::kJson) {
       fmt::print("{}\n", body);
     } else {

@@ -60,21 +60,6 @@ void print_status_tables(json::object status) {
   print_skip_reasons(status["feeds"].as_array());
 }
 
-// Adds one row per scalar, named by its JSON pointer.
-void flatten_fields(const json::value& value, const std::string& pointer, Table& table) {
-  if (value.is_object()) {
-    for (const auto& [key, field] : value.get_object()) {
-      flatten_fields(field, fmt::format("{}/{}", pointer, std::string_view(key)), table);
-    }
-  } else if (value.is_array()) {
-    for (std::size_t index = 0; index < value.get_array().size(); ++index) {
-      flatten_fields(value.at(index), fmt::format("{}/{}", pointer, index), table);
-    }
-  } else {
-    table.push_back({pointer, format_cell(value)});
-  }
-}
-
 struct StatusCommand {
   ClientOptions client;
   OutputFormat format = OutputFormat::kTable;

@@ -75,6 +75,32 @@ Table make_table(const boost::json::value& objects, const std::vector<std::strin
   return table;
 }
 
+Table make_table(const boost::json::value& objects) {
+  std::vector<std::string> columns;
+  for (const boost::json::value& object : objects.as_array()) {
+    for (const auto& field : object.as_object()) {
+      if (std::ranges::find(columns, field.key()) == columns.end()) {
+        columns.emplace_back(field.key());
+      }
+    }
+  }
+  return make_table(objects, columns);
+}
+
+void flatten_fields(const boost::json::value& value, const std::string& path, Table& table) {
+  if (value.is_object()) {
+    for (const auto& [key, field] : value.get_object()) {
+      flatten_fields(field, fmt::format("{}/{}", path, std::string_view(key)), table);
+    }
+  } else if (value.is_array()) {
+    for (std::size_t index = 0; index < value.get_array().size(); ++index) {
+      flatten_fields(value.at(index), fmt::format("{}/{}", path, index), table);
+    }
+  } else {
+    table.push_back({path, format_cell(value)});
+  }
+}
+
 void print_table(const Table& table, OutputFormat format) {
   if (format != OutputFormat::kCsv) {
     print_aligned(table);

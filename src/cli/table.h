@@ -24,6 +24,13 @@ using Table = std::vector<std::vector<std::string>>;
 [[nodiscard]] Table make_table(const boost::json::value& objects,
                                const std::vector<std::string>& columns);
 
+// As above, with a column for each field that occurs.
+[[nodiscard]] Table make_table(const boost::json::value& objects);
+
+// Appends a row of two cells for each scalar in `value`: `path` followed by the scalar's JSON
+// pointer, and the scalar.
+void flatten_fields(const boost::json::value& value, const std::string& path, Table& table);
+
 // Prints RFC 4180 CSV for kCsv, and aligned columns otherwise.
 void print_table(const Table& table, OutputFormat format);
 

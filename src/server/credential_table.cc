@@ -22,7 +22,7 @@ std::string compute_sha256(std::string_view text) {
 }
 
 std::string generate_token() {
-  std::array<std::uint8_t, 24> bytes{};
+  std::array<std::uint8_t, kTokenLength / 2> bytes{};
   TRAFMAT_CHECK(RAND_priv_bytes(bytes.data(), bytes.size()) == 1);
   return format_hex(bytes);
 }

@@ -11,6 +11,8 @@
 
 namespace trafmat {
 
+inline constexpr std::size_t kTokenLength = 48;  // Hexadecimal digits.
+
 // A cluster's credentials. It holds only the SHA-256 of each token.
 class CredentialTable {
  public:

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+
+#include "common/result.h"
+
+// Protects keys, tokens and real addresses in the files that commands write.
+namespace trafmat {
+
+// If standard output is a regular file, removes the permissions of its group and of other users.
+void restrict_standard_output();
+
+// Returns kInvalidArgument if `path` holds an anonymization key, a token, a certificate, a private
+// key, or the description of a cluster or its credentials.
+Status check_file_is_replaceable(const std::filesystem::path& path);
+
+}  // namespace trafmat
