@@ -128,10 +128,8 @@ void time_builder_stages(benchmark::State& state) {
     timer.finish_stage("table");
     BlockLinks links = extract_links(buckets, &get_builder().get_crypto_pan());
     timer.finish_stage("anonymize_and_sort");
-    ByteWriter writer;
-    BlockWriter block_writer(BlockLayout::kSingleParts, writer);
-    block_writer.add_part({{0, kBlockSize}, std::move(links)});
-    block_writer.encode_held_part();
+    BlockWriter(BlockScope::kFrame)
+        .add_fragment({{0, kBlockSize}, std::move(links)}, BlockLayout::kSingleFragments);
     timer.finish_stage("encode");
   }
 }

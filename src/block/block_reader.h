@@ -1,16 +1,20 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
-#include "block/frame.h"
+#include "block/frame_part.h"
 
 namespace trafmat {
 
 Status validate_block(const BlockView& block);
 
-// Appends to `layers` the matrix of `tiles` in `range`, as one layer per part. `range` must be the
-// union of one or more slices of the block.
-Status decode_block(const BlockView& block, OffsetRange range, const TileSet& tiles,
-                    std::vector<LayerPtr>& layers);
+// Checks a block of the part that holds `tiles`, and appends its contents to `decoded`.
+Status validate_and_decode_block(const BlockView& block, const TileSet& tiles,
+                                 DecodedPart& decoded);
+
+// Implements decode_frame and decode_part.
+Result<std::vector<LayerPtr>> decode_blocks(std::span<const BlockView> blocks, OffsetRange range,
+                                            const TileSet& tiles);
 
 }  // namespace trafmat

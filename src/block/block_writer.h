@@ -9,35 +9,36 @@
 namespace trafmat {
 
 // The packets of a frame in one window of kBlockLevel.
-struct BlockPart {
+struct BlockFragment {
   OffsetRange valid;
   BlockLinks links;
 };
 
 enum class BlockLayout : std::uint8_t {
-  kSingleParts,
-  // Two parts share a block, and so their keys, if they have enough links in common. That stores
-  // 10% fewer bytes of backbone traffic, but doubles the time to decode a part
+  kSingleFragments,
+  // Two fragments share a block, and so their keys, if they have enough links in common. That
+  // stores 10% fewer bytes of backbone traffic, but doubles the time to decode a fragment
   // (journal/block-format.md).
-  kPairedParts,
+  kPairedFragments,
 };
 
-// Encodes the consecutive parts of a frame as blocks, one section each.
+// Encodes the consecutive fragments of a frame as blocks, one section each.
 class BlockWriter {
  public:
-  // Appends to `writer`.
-  BlockWriter(BlockLayout layout, ByteWriter& writer) : layout_(layout), writer_(writer) {}
+  explicit BlockWriter(BlockScope scope) : scope_(scope) {}
 
-  // May hold `part` until the next call.
-  void add_part(BlockPart part);
+  // May hold `fragment` until the next call, if `layout` is kPairedFragments.
+  void add_fragment(BlockFragment fragment, BlockLayout layout);
 
-  // Encodes the part that is held, if any.
-  void encode_held_part();
+  // Returns the sections. They are valid while this object exists.
+  [[nodiscard]] ByteSpan finish_blocks();
 
  private:
-  BlockLayout layout_;
-  ByteWriter& writer_;
-  std::vector<BlockPart> parts_;
+  void encode_held_fragment();
+
+  BlockScope scope_;
+  ByteWriter writer_;
+  std::vector<BlockFragment> fragments_;
 };
 
 }  // namespace trafmat

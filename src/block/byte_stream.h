@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string_view>
 #include <utility>
 
@@ -114,6 +115,8 @@ class ByteReader {
     }
     return {};
   }
+
+  void skip_zeros() { bytes_ = {std::ranges::find_if(bytes_, std::identity()), bytes_.end()}; }
 
   Status expect_end() const {
     if (!bytes_.empty()) {

@@ -37,9 +37,15 @@ struct BatchEntry {
   bool operator==(const BatchEntry&) const = default;
 };
 
+enum class BlockScope : std::uint8_t {
+  kFrame,  // The block holds every packet of its range.
+  kPart,   // It holds those of one tile set; see block/frame_part.h.
+};
+
 struct BlockView {
   OffsetRange valid;  // Never empty, and crosses at most one multiple of 2^kBlockLevel.
   ByteSpan bytes;
+  BlockScope scope = BlockScope::kFrame;
 };
 
 // The tables of an encoded frame. `blocks` points into the parsed bytes, which must outlive it.
@@ -54,12 +60,14 @@ struct FrameView {
   StatusCounts status_counts{};     // Sums to sequences.size(); element 0 is valid.size().
   std::vector<BatchEntry> batches;  // Partitions `sequences`, in order.
   std::vector<std::uint64_t> boundary_sequences;  // As in RecordMetadata.
-  std::vector<BlockView> blocks;                  // Partitions `valid`, in order.
+  std::vector<BlockView> blocks;                  // Partitions `valid`, in order, unless is_split.
+  bool is_split = false;  // If so, `valid` is not empty, and the blocks are in the frame's parts.
 };
 
 // Checks every block: links are strictly increasing, counts are positive, and the counts of each
 // window of kMinLevel sum to its overlap with frame.valid. After success, decode_frame succeeds
-// for every permitted range. The caller compares key_fingerprint. Takes O(links) time.
+// for every permitted range. The caller compares key_fingerprint. Takes O(links) time. Like
+// decode_frame, it refuses a split frame.
 Status validate_frame(const FrameView& frame);
 
 // Returns one layer per window of kBlockLevel that overlaps `range`, in offset order. Their sum is

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "block/batch_digest.h"
-#include "block/frame_tables.h"
 #include "block/link_extraction.h"
 
 namespace trafmat {
@@ -17,20 +16,20 @@ constexpr std::size_t kMaxStepSize = LinkTable::kHeaderPrefetchDistance;
 constexpr Duration kTableEvictionTime = std::chrono::microseconds(200);
 constexpr std::size_t kMinReloadBatchSize = 1024;
 
-// With this capacity the output of backbone traffic is not copied as it grows.
-constexpr std::size_t kReservedBytesPerPacket = 2;
-
 }  // namespace
 
 FrameAssembler::FrameAssembler(const FrameBuilder& builder, FeedPosition position, Options options)
     : builder_(builder),
       options_(options),
-      part_begin_(position.valid_offset),
+      fragment_begin_(position.valid_offset),
       frame_{.key_fingerprint = builder.get_key_fingerprint(),
              .sequences = {position.sequence, position.sequence},
              .valid = {position.valid_offset, position.valid_offset}} {
   TRAFMAT_CHECK(options.max_header_count <= kMaxFrameHeaderCount, "frame header_count={}",
                 options.max_header_count);
+  if (options.eager_encoding) {
+    encoder_.emplace(*options.eager_encoding);
+  }
 }
 
 void FrameAssembler::add_batch(HeaderSpan batch) {
@@ -56,56 +55,56 @@ void FrameAssembler::add_batch(HeaderSpan batch) {
   last_batch_time_ = Clock::now();
 }
 
-SharedBytes FrameAssembler::finish_frame(BlockLayout layout) && {
+std::vector<SharedBytes> FrameAssembler::finish_frame(BlockLayout layout,
+                                                      const TileSplitter* splitter,
+                                                      std::size_t min_split_bytes) && {
   TRAFMAT_CHECK(!frame_.batches.empty());
-  if (part_begin_ < frame_.valid.end) {
-    complete_part();
+  if (fragment_begin_ < frame_.valid.end) {
+    complete_fragment();
   }
-  ByteWriter writer;
-  encode_frame_tables(frame_, writer);
-  writer.reserve_bytes(
-      output_.get_bytes().size() +
-      (counted_parts_.empty() ? 0 : kReservedBytesPerPacket * frame_.valid.size()));
-  writer.write_bytes(output_.get_bytes());
-  output_ = std::move(writer);
-  encode_counted_parts(layout);
-  return std::move(output_).take_bytes();
+  if (!encoder_) {
+    encoder_.emplace(FrameEncoding{layout, splitter, min_split_bytes});
+  }
+  encode_counted_fragments();
+  return std::move(*encoder_).finish_frame(std::move(frame_));
 }
 
 // `headers` fit into the open slice even if all are valid, so only the last can complete it.
 void FrameAssembler::add_headers(HeaderSpan headers) {
   const std::uint64_t slice_end = get_next_window_boundary(frame_.valid.end, kMinLevel);
-  const std::uint64_t part_end = get_next_window_boundary(frame_.valid.end, kBlockLevel);
+  const std::uint64_t fragment_end = get_next_window_boundary(frame_.valid.end, kBlockLevel);
   if (!table_) {
-    table_.emplace(
-        std::min(part_end - part_begin_, options_.max_header_count - frame_.sequences.size()));
+    table_.emplace(std::min(fragment_end - fragment_begin_,
+                            options_.max_header_count - frame_.sequences.size()));
   }
-  table_->add_headers(headers, get_slice_index({part_begin_, part_end}, frame_.valid.end),
+  table_->add_headers(headers, get_slice_index({fragment_begin_, fragment_end}, frame_.valid.end),
                       frame_.status_counts);
   frame_.sequences.end += headers.size();
   frame_.valid.end = frame_.valid.begin + frame_.status_counts[0];
   if (frame_.valid.end == slice_end) {
     frame_.boundary_sequences.push_back(frame_.sequences.end);
   }
-  if (frame_.valid.end == part_end) {
-    complete_part();
+  if (frame_.valid.end == fragment_end) {
+    complete_fragment();
   }
 }
 
-void FrameAssembler::complete_part() {
-  counted_parts_.push_back({{std::exchange(part_begin_, frame_.valid.end), frame_.valid.end},
-                            std::exchange(table_, std::nullopt).value().take_entries()});
-  if (options_.encodes_eagerly) {
-    encode_counted_parts(BlockLayout::kSingleParts);
-  }
+void FrameAssembler::complete_fragment() {
+  counted_fragments_.push_back(
+      {{std::exchange(fragment_begin_, frame_.valid.end), frame_.valid.end},
+       std::exchange(table_, std::nullopt).value().take_entries()});
+  encode_counted_fragments();
 }
 
-void FrameAssembler::encode_counted_parts(BlockLayout layout) {
-  BlockWriter writer(layout, output_);
-  for (const CountedPart& part : std::exchange(counted_parts_, {})) {
-    writer.add_part({part.valid, extract_links(part.entries, &builder_.get_crypto_pan())});
+// Does nothing until the encoding is known.
+void FrameAssembler::encode_counted_fragments() {
+  if (!encoder_) {
+    return;
   }
-  writer.encode_held_part();
+  for (const CountedFragment& fragment : std::exchange(counted_fragments_, {})) {
+    encoder_->add_fragment(
+        {fragment.valid, extract_links(fragment.entries, &builder_.get_crypto_pan())});
+  }
 }
 
 }  // namespace trafmat

@@ -5,9 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "block/block_writer.h"
-#include "block/byte_stream.h"
 #include "block/frame_builder.h"
+#include "block/frame_encoder.h"
 #include "block/link_table.h"
 #include "common/clock.h"
 
@@ -19,8 +18,9 @@ class FrameAssembler {
  public:
   struct Options {
     std::size_t max_header_count = kMaxFrameHeaderCount;
-    // If true, add_batch encodes each part of a block that it completes, which takes less memory.
-    bool encodes_eagerly = false;
+    // If set, add_batch encodes each fragment that it completes, which takes less memory, and
+    // finish_frame ignores its arguments.
+    std::optional<FrameEncoding> eager_encoding;
   };
 
   // `position` is that of the first header.
@@ -32,26 +32,34 @@ class FrameAssembler {
 
   [[nodiscard]] FeedPosition get_end() const { return {frame_.sequences.end, frame_.valid.end}; }
 
-  // Requires at least one batch. `layout` applies to the parts that are not yet encoded.
-  [[nodiscard]] SharedBytes finish_frame(BlockLayout layout) &&;
+  // Returns {tables, one part per tile set of `splitter`}, or the single unsplit frame; see
+  // FrameEncoding. Requires at least one batch.
+  [[nodiscard]] std::vector<SharedBytes> finish_frame(BlockLayout layout,
+                                                      const TileSplitter* splitter,
+                                                      std::size_t min_split_bytes) &&;
+
+  // Returns the unsplit frame.
+  [[nodiscard]] SharedBytes finish_frame(BlockLayout layout) && {
+    return std::move(*this).finish_frame(layout, nullptr, 0).front();
+  }
 
  private:
-  struct CountedPart {
+  struct CountedFragment {
     OffsetRange valid;
     EntryBuckets entries;
   };
 
   void add_headers(HeaderSpan headers);
-  void complete_part();
-  void encode_counted_parts(BlockLayout layout);
+  void complete_fragment();
+  void encode_counted_fragments();
 
   const FrameBuilder& builder_;
   Options options_;
-  std::uint64_t part_begin_;
+  std::uint64_t fragment_begin_;
   FrameView frame_;  // The tables of the headers added so far.
   std::optional<LinkTable> table_;
-  std::vector<CountedPart> counted_parts_;
-  ByteWriter output_;
+  std::vector<CountedFragment> counted_fragments_;
+  std::optional<FrameEncoder> encoder_;
   TimePoint last_batch_time_;
 };
 

@@ -16,16 +16,24 @@ FrameBuilder::~FrameBuilder() = default;
 
 SharedBytes FrameBuilder::build_frame(FeedPosition position,
                                       std::span<const HeaderSpan> batches) const {
+  return build_frame(position, batches, nullptr, 0).front();
+}
+
+std::vector<SharedBytes> FrameBuilder::build_frame(FeedPosition position,
+                                                   std::span<const HeaderSpan> batches,
+                                                   const TileSplitter* splitter,
+                                                   std::size_t min_split_bytes) const {
+  const FrameEncoding encoding{BlockLayout::kSingleFragments, splitter, min_split_bytes};
   std::size_t header_count = 0;
   for (const HeaderSpan batch : batches) {
     header_count += batch.size();
   }
   FrameAssembler assembler(*this, position,
-                           {.max_header_count = header_count, .encodes_eagerly = true});
+                           {.max_header_count = header_count, .eager_encoding = encoding});
   for (const HeaderSpan batch : batches) {
     assembler.add_batch(batch);
   }
-  return std::move(assembler).finish_frame(BlockLayout::kSingleParts);
+  return std::move(assembler).finish_frame(encoding.layout, splitter, min_split_bytes);
 }
 
 BatchDigest FrameBuilder::compute_batch_digest(HeaderSpan batch) const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "anonymize/crypto_pan.h"
 #include "anonymize/key.h"
@@ -15,6 +16,7 @@
 namespace trafmat {
 
 class BatchDigester;
+class TileSplitter;
 
 // The position of a header in its feed.
 struct FeedPosition {
@@ -37,6 +39,12 @@ class FrameBuilder {
   // kMaxBatchHeaderCount headers each, and at most kMaxFrameHeaderCount headers in total.
   [[nodiscard]] SharedBytes build_frame(FeedPosition position,
                                         std::span<const HeaderSpan> batches) const;
+
+  // As above, with the result of FrameAssembler::finish_frame.
+  [[nodiscard]] std::vector<SharedBytes> build_frame(FeedPosition position,
+                                                     std::span<const HeaderSpan> batches,
+                                                     const TileSplitter* splitter,
+                                                     std::size_t min_split_bytes) const;
 
   // Returns the digest that build_frame stores for `batch`.
   [[nodiscard]] BatchDigest compute_batch_digest(HeaderSpan batch) const;

@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <numeric>
 
+#include "block/frame_part.h"
 #include "block/slice.h"
+#include "common/tile_runs.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::uint8_t kFrameVersion = 2;
+constexpr std::uint8_t kSplitFrameVersion = 3;
+constexpr std::uint8_t kPartVersion = 1;
 
 // Leaves room for sums of offsets.
 constexpr std::uint64_t kMaxFirstSequence = std::uint64_t{1} << 63;
@@ -21,6 +25,14 @@ struct FrameHeader {
   std::uint32_t batch_count;
 };
 static_assert(sizeof(FrameHeader) == 56, "a layout change needs a new kFrameVersion");
+
+Status check_byte_count(std::string_view format_name, ByteSpan bytes) {
+  if (bytes.size() > kMaxFrameBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "{} byte_count={} must be at most {}",
+                      format_name, bytes.size(), kMaxFrameBytes);
+  }
+  return {};
+}
 
 Status parse_batches(ByteReader& reader, std::size_t batch_count, FrameView& frame) {
   if (batch_count == 0 || batch_count > kMaxFrameBatchCount) {
@@ -67,18 +79,19 @@ Status parse_boundaries(ByteReader& reader, FrameView& frame) {
   return {};
 }
 
-Status locate_blocks(ByteReader& reader, FrameView& frame) {
-  for (std::uint64_t begin = frame.valid.begin; begin < frame.valid.end;) {
+Status locate_blocks(ByteReader& reader, OffsetRange valid, BlockScope scope,
+                     std::vector<BlockView>& blocks) {
+  for (std::uint64_t begin = valid.begin; begin < valid.end;) {
     TRAFMAT_ASSIGN(const ByteSpan bytes, reader.read_section());
-    TRAFMAT_ASSIGN(const std::size_t part_count, ByteReader(bytes).read_value<std::uint8_t>());
-    const OffsetRange remaining{begin, frame.valid.end};
-    const std::size_t max_count = std::min(kMaxPartCount, get_part_count(remaining));
-    if (part_count == 0 || part_count > max_count) {
-      return make_error(ErrorCode::kInvalidArgument, "block part_count={} must be in [1, {}]",
-                        part_count, max_count);
+    TRAFMAT_ASSIGN(const std::size_t fragment_count, ByteReader(bytes).read_value<std::uint8_t>());
+    const OffsetRange remaining{begin, valid.end};
+    const std::size_t max_count = std::min(kMaxFragmentCount, get_fragment_count(remaining));
+    if (fragment_count == 0 || fragment_count > max_count) {
+      return make_error(ErrorCode::kInvalidArgument, "block fragment_count={} must be in [1, {}]",
+                        fragment_count, max_count);
     }
-    const std::uint64_t end = get_part_range(remaining, part_count - 1).end;
-    frame.blocks.push_back({{begin, end}, bytes});
+    const std::uint64_t end = get_fragment_range(remaining, fragment_count - 1).end;
+    blocks.push_back({{begin, end}, bytes, scope});
     begin = end;
   }
   return reader.expect_end();
@@ -92,7 +105,7 @@ void encode_frame_tables(const FrameView& frame, ByteWriter& writer) {
                      .first_valid_offset = frame.valid.begin,
                      .batch_count = static_cast<std::uint32_t>(frame.batches.size())};
   std::ranges::copy(frame.status_counts, header.status_counts.begin());
-  writer.write_value(kFrameVersion);
+  writer.write_value(frame.is_split ? kSplitFrameVersion : kFrameVersion);
   writer.write_value(header);
   for (const BatchEntry& batch : frame.batches) {
     writer.write_value<std::uint32_t>(batch.sequences.size());
@@ -104,12 +117,10 @@ void encode_frame_tables(const FrameView& frame, ByteWriter& writer) {
 }
 
 Result<FrameView> FrameView::parse(ByteSpan bytes) {
-  if (bytes.size() > kMaxFrameBytes) {
-    return make_error(ErrorCode::kInvalidArgument, "frame byte_count={} must be at most {}",
-                      bytes.size(), kMaxFrameBytes);
-  }
+  TRAFMAT_TRY(check_byte_count("frame", bytes));
   ByteReader reader(bytes);
-  TRAFMAT_TRY(reader.expect_version("frame", kFrameVersion));
+  const bool is_split = !bytes.empty() && bytes.front() == kSplitFrameVersion;
+  TRAFMAT_TRY(reader.expect_version("frame", is_split ? kSplitFrameVersion : kFrameVersion));
   TRAFMAT_ASSIGN(const FrameHeader header, reader.read_value<FrameHeader>());
   if (header.first_sequence > kMaxFirstSequence ||
       header.first_sequence < header.first_valid_offset) {
@@ -118,7 +129,7 @@ Result<FrameView> FrameView::parse(ByteSpan bytes) {
                       header.first_sequence, header.first_valid_offset);
   }
 
-  FrameView frame{.key_fingerprint = header.key_fingerprint};
+  FrameView frame{.key_fingerprint = header.key_fingerprint, .is_split = is_split};
   std::ranges::copy(header.status_counts, frame.status_counts.begin());
   const std::uint64_t header_count =
       std::reduce(frame.status_counts.begin(), frame.status_counts.end());
@@ -131,8 +142,44 @@ Result<FrameView> FrameView::parse(ByteSpan bytes) {
 
   TRAFMAT_TRY(parse_batches(reader, header.batch_count, frame));
   TRAFMAT_TRY(parse_boundaries(reader, frame));
-  TRAFMAT_TRY(locate_blocks(reader, frame));
+  if (is_split && frame.valid.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "a split frame must have a valid header");
+  }
+  TRAFMAT_TRY(is_split ? reader.expect_end()
+                       : locate_blocks(reader, frame.valid, BlockScope::kFrame, frame.blocks));
   return frame;
+}
+
+void encode_part_header(const FrameView& frame, const TileSet& tiles, ByteWriter& writer) {
+  writer.write_value(kPartVersion);
+  writer.write_value(frame.key_fingerprint);
+  writer.write_value<std::uint64_t>(frame.valid.begin);
+  writer.write_value<std::uint32_t>(frame.valid.size());
+  writer.write_section([&] { writer.write_bytes(as_byte_span(encode_tile_runs(tiles))); });
+}
+
+Result<PartView> PartView::parse(ByteSpan bytes) {
+  TRAFMAT_TRY(check_byte_count("part", bytes));
+  ByteReader reader(bytes);
+  TRAFMAT_TRY(reader.expect_version("part", kPartVersion));
+  PartView part;
+  TRAFMAT_ASSIGN(part.key_fingerprint, reader.read_value<KeyFingerprint>());
+  TRAFMAT_ASSIGN(const std::uint64_t first_offset, reader.read_value<std::uint64_t>());
+  TRAFMAT_ASSIGN(const std::uint32_t valid_count, reader.read_value<std::uint32_t>());
+  if (first_offset > kMaxFirstSequence || valid_count == 0 || valid_count > kMaxFrameHeaderCount) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "part first_valid_offset={} must be at most 2^63, and valid_count={} in [1, {}]",
+        first_offset, valid_count, kMaxFrameHeaderCount);
+  }
+  part.valid = {first_offset, first_offset + valid_count};
+  TRAFMAT_ASSIGN(const ByteSpan tile_runs, reader.read_section());
+  TRAFMAT_ASSIGN(part.tiles, decode_tile_runs(as_string_view(tile_runs)));
+  if (part.tiles.none()) {
+    return make_error(ErrorCode::kInvalidArgument, "a part must have a tile");
+  }
+  TRAFMAT_TRY(locate_blocks(reader, part.valid, BlockScope::kPart, part.blocks));
+  return part;
 }
 
 }  // namespace trafmat

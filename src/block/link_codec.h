@@ -11,7 +11,7 @@
 #include "common/result.h"
 #include "matrix/layer.h"
 
-// A link stream is the part that blocks and encoded layers share: a link count, a destination
+// A link stream is the structure that blocks and encoded layers share: a link count, a destination
 // dictionary, and the sorted keys in groups of columns. The caller's counts follow each group.
 namespace trafmat {
 

@@ -37,7 +37,7 @@ Task<Result<std::size_t>> FrameSender::send_group(BatchGroup group,
   if (!is_raw) {
     const bool is_backlogged = sent_count_ >= completed_count_ + kMinBacklogFrameCount;
     const BlockLayout layout =
-        is_backlogged ? BlockLayout::kPairedParts : BlockLayout::kSingleParts;
+        is_backlogged ? BlockLayout::kPairedFragments : BlockLayout::kSingleFragments;
     co_await context_.workers.run(Priority::kIngest, [&] {
       payload.attachments = {
           std::move(*std::exchange(group.assembler, nullptr)).finish_frame(layout)};

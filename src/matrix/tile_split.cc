@@ -89,7 +89,7 @@ class PartBuffers {
 
 }  // namespace
 
-TileSplitter::TileSplitter(std::span<const TileSet> parts) {
+TileSplitter::TileSplitter(std::span<const TileSet> parts) : parts_(parts.begin(), parts.end()) {
   TRAFMAT_CHECK(parts.size() <= kTileCount);
   part_by_tile_.fill(parts.size());
   for (std::size_t part = 0; part < parts.size(); ++part) {
@@ -153,6 +153,10 @@ void TileFilter::append_selected_links(LinkSpan links, LayerBuilder& builder) co
     }
     builder.commit_links(link_count);
   }
+}
+
+bool are_links_in_tiles(std::span<const LinkKey> keys, const TileSet& tiles) {
+  return std::ranges::all_of(keys, [&](LinkKey key) { return tiles[get_tile(key)]; });
 }
 
 LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles) {

@@ -23,10 +23,16 @@ class TileSplitter {
   // Aborts if two of `parts` intersect.
   explicit TileSplitter(std::span<const TileSet> parts);
 
+  [[nodiscard]] std::size_t get_part_count() const { return parts_.size(); }
+  [[nodiscard]] const TileSet& get_tiles(std::size_t part) const { return parts_[part]; }
+  // Returns get_part_count() if the link is in no part.
+  [[nodiscard]] std::size_t find_part(LinkKey key) const { return part_by_tile_[get_tile(key)]; }
+
   // Returns the restriction of `layer` to each part. Takes O(links + parts) time. Thread-safe.
   [[nodiscard]] std::vector<LayerPtr> split_layer(const Layer& layer) const;
 
  private:
+  std::vector<TileSet> parts_;
   std::vector<std::size_t> tile_counts_;                // One per part.
   std::array<std::uint16_t, kTileCount> part_by_tile_;  // The part count for a tile in no part.
 };
@@ -46,6 +52,8 @@ class TileFilter {
   std::size_t tile_count_;
   std::array<std::uint8_t, kTileCount> is_selected_;
 };
+
+[[nodiscard]] bool are_links_in_tiles(std::span<const LinkKey> keys, const TileSet& tiles);
 
 // Returns the restriction of `layer` to `tiles`. Takes O(links) time.
 [[nodiscard]] LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles);

@@ -39,7 +39,7 @@ inline SharedBytes build_paired_frame(const FrameBuilder& builder, FeedPosition 
   for (const HeaderSpan batch : batches) {
     assembler.add_batch(batch);
   }
-  return std::move(assembler).finish_frame(BlockLayout::kPairedParts);
+  return std::move(assembler).finish_frame(BlockLayout::kPairedFragments);
 }
 
 inline bool satisfies_layer_invariants(const Layer& layer) {

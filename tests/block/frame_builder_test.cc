@@ -120,8 +120,8 @@ TEST_P(FrameBuilderTest, SmallFramesAroundBoundariesMatchTheReference) {
 
 TEST_P(FrameBuilderTest, FrameOfThreeBlocksMatchesTheReference) {
   std::vector<PacketHeader> headers;
-  for (int part = 0; headers.size() < kBlockSize + 3 * kSliceSize; ++part) {
-    const auto shape = static_cast<TrafficShape>(part % kTrafficShapeCount);
+  for (int run = 0; headers.size() < kBlockSize + 3 * kSliceSize; ++run) {
+    const auto shape = static_cast<TrafficShape>(run % kTrafficShapeCount);
     std::ranges::copy(make_headers(shape, 1 + random_() % 30000, random_),
                       std::back_inserter(headers));
   }
@@ -130,9 +130,9 @@ TEST_P(FrameBuilderTest, FrameOfThreeBlocksMatchesTheReference) {
 }
 
 TEST_P(FrameBuilderTest, WindowsShareABlockOnlyIfTheyHaveCommonLinks) {
-  constexpr std::size_t kPartSize = kSliceSize + 20000;
-  constexpr std::uint64_t kOffset = kBlockSize - kPartSize;
-  auto headers = make_headers(TrafficShape::kHeavyTailed, 2 * kPartSize, random_);
+  constexpr std::size_t kFragmentSize = kSliceSize + 20000;
+  constexpr std::uint64_t kOffset = kBlockSize - kFragmentSize;
+  auto headers = make_headers(TrafficShape::kHeavyTailed, 2 * kFragmentSize, random_);
   for (PacketHeader& header : headers) {
     header.destination %= 5;
   }
@@ -141,7 +141,7 @@ TEST_P(FrameBuilderTest, WindowsShareABlockOnlyIfTheyHaveCommonLinks) {
         build_paired_frame(builder_, {kOffset, kOffset}, std::array{HeaderSpan(headers)});
     EXPECT_EQ(FrameView::parse(bytes.span())->blocks.size(), expected_block_count);
     check_round_trip(kOffset, headers, /*is_paired=*/true);
-    for (PacketHeader& header : std::span(headers).first(kPartSize)) {
+    for (PacketHeader& header : std::span(headers).first(kFragmentSize)) {
       header.destination += 5;
     }
   }

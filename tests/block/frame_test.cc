@@ -66,7 +66,7 @@ TEST_P(FrameTest, MutatedFramesNeverGiveWrongTotalsOrOrder) {
                            build_frame(kBlockSize - 400, headers)};
   std::copy_n(headers.begin(), 200, headers.end() - 200);
   originals.push_back(build_frame(kBlockSize - 400, headers));
-  ASSERT_EQ(FrameView::parse(originals.back().span())->blocks.size(), 1U);  // Of two parts.
+  ASSERT_EQ(FrameView::parse(originals.back().span())->blocks.size(), 1U);  // Of two fragments.
   for (const SharedBytes& original : originals) {
     int parsed_count = 0;
     for (int iteration = 0; iteration < 5000; ++iteration) {
@@ -94,11 +94,9 @@ TEST_P(FrameTest, ValidationRefusesWrongSliceCounts) {
     links.entries.slice_counts[0] = PackedSliceCounts{1} << 8 * single_packet_slice;
     links.counts[0] = 1;
     links.counts[1] = wide_count;
-    ByteWriter writer;
-    BlockWriter block_writer(BlockLayout::kSingleParts, writer);
-    block_writer.add_part({frame.valid, std::move(links)});
-    block_writer.encode_held_part();
-    frame.blocks[0].bytes = *ByteReader(writer.get_bytes()).read_section();
+    BlockWriter writer(BlockScope::kFrame);
+    writer.add_fragment({frame.valid, std::move(links)}, BlockLayout::kSingleFragments);
+    frame.blocks[0].bytes = *ByteReader(writer.finish_blocks()).read_section();
     return get_validation_error(frame);
   };
   EXPECT_EQ(validate_counts(0, kSliceSize + 1, {0, kSliceSize, 1}), "");
@@ -149,15 +147,15 @@ TEST(FrameTablesTest, ParseRefusesEveryTruncationAndOtherVersions) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_FALSE(FrameView::parse(bytes.span().first(size)).ok()) << "size=" << size;
   }
-  EXPECT_THAT(FrameView::parse(as_byte_span("\x03")).error().message, HasSubstr("version=3"));
+  EXPECT_THAT(FrameView::parse(as_byte_span("\x04")).error().message, HasSubstr("version=4"));
 }
 
-TEST(FrameTablesTest, ParseRefusesABlockWithMorePartsThanTheFrameHas) {
+TEST(FrameTablesTest, ParseRefusesABlockWithMoreFragmentsThanTheFrameHas) {
   const SharedBytes bytes = build_frame(0, std::vector<PacketHeader>(10));
   FrameView frame = *FrameView::parse(bytes.span());
-  for (const std::uint8_t part_count : {0, 2, 255}) {
-    frame.blocks[0].bytes = {&part_count, 1};
-    EXPECT_THAT(get_validation_error(frame), HasSubstr("part_count="));
+  for (const std::uint8_t fragment_count : {0, 2, 255}) {
+    frame.blocks[0].bytes = {&fragment_count, 1};
+    EXPECT_THAT(get_validation_error(frame), HasSubstr("fragment_count="));
   }
 }
 

@@ -29,7 +29,7 @@ std::vector<std::string> make_seed_inputs() {
   std::vector<std::string> frames;
   for (const std::size_t header_count : {1, 20, 600}) {
     std::vector<PacketHeader> headers = make_sample_headers(header_count);
-    // Only parts in which links repeat are paired.
+    // Only fragments in which links repeat are paired.
     std::fill_n(headers.begin(), header_count * 2 / 3, headers.back());
     for (const int level : {10, kMinLevel, kBlockLevel}) {
       const std::uint64_t offset = get_window_size(level) - header_count;
@@ -37,7 +37,7 @@ std::vector<std::string> make_seed_inputs() {
       assembler.add_batch(headers);
       assembler.add_batch(headers);
       frames.emplace_back(
-          as_string_view(std::move(assembler).finish_frame(BlockLayout::kPairedParts).span()));
+          as_string_view(std::move(assembler).finish_frame(BlockLayout::kPairedFragments).span()));
     }
   }
   return frames;

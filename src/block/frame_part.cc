@@ -1,0 +1,21 @@
+#include "block/frame_part.h"
+
+#include "block/block_reader.h"
+
+namespace trafmat {
+
+Result<DecodedPart> validate_and_decode_part(const PartView& part) {
+  DecodedPart decoded;
+  for (const BlockView& block : part.blocks) {
+    TRAFMAT_TRY(validate_and_decode_block(block, part.tiles, decoded));
+  }
+  return decoded;
+}
+
+Result<std::vector<LayerPtr>> decode_part(const PartView& part, OffsetRange range,
+                                          const TileSet& tiles) {
+  const bool needs_filter = (part.tiles & ~tiles).any();
+  return decode_blocks(part.blocks, range, needs_filter ? tiles : get_all_tiles());
+}
+
+}  // namespace trafmat
