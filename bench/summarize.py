@@ -45,7 +45,8 @@ def summarize_report(report: Row) -> dict[str, str]:
         "memory sum/max/spill/link/balance": format_rows(
             [report["node_memory"]], "sum_of_peaks_bytes", "max_peak_bytes", "peak_spilled_bytes",
             "peak_bytes_per_link", "peak_tile_max_over_mean"),
-        "disk": format_rows([report["disk"]], "peak_used_bytes", "bytes_per_packet_per_copy"),
+        "disk used/per packet/balance": format_rows(
+            [report["disk"]], "peak_used_bytes", "bytes_per_packet", "max_over_mean"),
         "crash ack/levels": format_rows(
             [report["crash"]] if "crash" in report else [],
             "acknowledgements_resumed_ms", "all_levels_recovered_ms"),

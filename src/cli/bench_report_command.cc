@@ -11,6 +11,7 @@ struct BenchReportOptions {
   std::string key_path;
   std::pair<std::size_t, std::size_t> share = {0, 1};  // The index and the count.
   std::string share_path;
+  int max_checked_level = kMaxLevel;
   ReportOutput output;
 };
 
@@ -27,7 +28,8 @@ Status report_records(const BenchReportOptions& options) {
   }
   TRAFMAT_ASSIGN(const Report report,
                  make_report(record, {key.bytes, options.output.checks_per_class_and_level,
-                                      make_terminal_callbacks(), share_index, share_count}));
+                                      make_terminal_callbacks(), share_index, share_count,
+                                      options.max_checked_level}));
   if (options.share_path.empty()) {
     return options.output.print_report(report);
   }
@@ -53,6 +55,10 @@ CommandAction configure_command(CLI::App& command) {
   command.add_option("--check-share", options->share, "Check only this share of the answers")
       ->type_name("INDEX COUNT")
       ->needs(record);
+  command
+      .add_option("--max-checked-level", options->max_checked_level,
+                  "Skip the oracle for larger windows, which makes the run not valid")
+      ->check(CLI::Range(kMinLevel, kMaxLevel));
   options->output.add_options(command);
   return [options] { return report_records(*options); };
 }

@@ -23,6 +23,9 @@ Status AnswerValidator::validate_answer(const SimulatedQuery& query,
   for (std::size_t position = 0; position < answer.cut.size(); ++position) {
     TRAFMAT_TRY(check_window(answer, position));
   }
+  if (!query.has_plain_metrics()) {
+    return {};
+  }
   if (answer.summary.valid_packets != count_packets(answer.cut)) {
     return make_error(ErrorCode::kCorrupt, "valid_packets={}, but the cut holds {}",
                       answer.summary.valid_packets, count_packets(answer.cut));

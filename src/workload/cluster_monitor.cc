@@ -3,10 +3,42 @@
 #include <boost/json/parse.hpp>
 
 #include "common/cpu_time.h"
+#include "common/file.h"
 
 namespace trafmat {
+namespace {
 
 namespace json = boost::json;
+
+// Returns the number that follows `label` in a file of /proc.
+std::optional<std::uint64_t> read_kernel_counter(const std::string& path, std::string_view label) {
+  const Result<std::string> text = read_file(path);
+  const std::size_t position = text ? text->find(label) : std::string::npos;
+  if (position == std::string::npos) {
+    return std::nullopt;
+  }
+  return std::stoull(text->substr(position + label.size()));
+}
+
+// Only the nodes of `trafmat up` have a pid, and they are on this machine.
+void add_kernel_counters(const ClusterFile& cluster, wire::ClusterSample& sample) {
+  if (cluster.nodes.front().pid == 0) {
+    return;
+  }
+  if (const auto byte_count = read_kernel_counter("/proc/net/dev", " lo:")) {
+    sample.set_loopback_bytes(*byte_count);
+  }
+  for (const ClusterFileNode& node : cluster.nodes) {
+    const auto byte_count =
+        read_kernel_counter(fmt::format("/proc/{}/io", node.pid), "\nwrite_bytes:");
+    if (byte_count && sample.nodes().contains(node.id)) {
+      (*sample.mutable_nodes()->at(node.id).mutable_fields())["storage_written_bytes"] =
+          static_cast<double>(*byte_count);
+    }
+  }
+}
+
+}  // namespace
 
 ClusterMonitor::ClusterMonitor(DriverState& state, std::optional<TlsContext> etcd_tls)
     : state_(state),
@@ -32,6 +64,7 @@ Task<> ClusterMonitor::sample_status() {
       }
     }
   }
+  add_kernel_counters(state_.access.get_cluster_file(), sample);
   for (const json::value& feed : status.at("feeds").as_array()) {
     if (const json::value* valid_end = feed.as_object().if_contains("valid_packets")) {
       valid_ends_.at(feed.at("feed").to_number<FeedId>()) = valid_end->to_number<std::uint64_t>();

@@ -11,11 +11,20 @@ namespace {
 constexpr double kBatchSeconds = 0.02;
 constexpr double kMaxMeanBatchSize = 125'000;
 
+TrafficGenerator make_generator(const wire::Scenario& scenario, FeedId feed) {
+  const wire::SimulatedFeed& entry = scenario.feeds(static_cast<int>(feed));
+  std::vector<ProfileChange> changes;
+  for (const wire::ProfileChange& change : entry.profile_changes()) {
+    changes.push_back({static_cast<std::uint64_t>(change.time() * entry.rate()),
+                       static_cast<TrafficProfile>(change.profile())});
+  }
+  return {scenario.seed(), feed, static_cast<TrafficProfile>(entry.profile()), std::move(changes)};
+}
+
 }  // namespace
 
 FeedSchedule::FeedSchedule(const wire::Scenario& scenario, FeedId feed)
-    : generator_(scenario.seed(), feed,
-                 static_cast<TrafficProfile>(scenario.feeds(feed).profile())),
+    : generator_(make_generator(scenario, feed)),
       rate_(scenario.feeds(feed).rate()),
       sequences_{scenario.feeds(feed).first_sequence(),
                  scenario.feeds(feed).first_sequence() +

@@ -92,9 +92,35 @@ void add_links(const auto& links, LinkCounts& counts) {
   }
 }
 
+// Returns `options` with filters of real addresses.
+QueryOptions reveal_filters(QueryOptions options, const KeyBytes& key) {
+  ReferenceCryptoPan anonymizer(key);
+  for (AddressFilter* filter : {&options.source_filter, &options.destination_filter}) {
+    for (std::vector<AddressPrefix>* prefixes : {&filter->included, &filter->excluded}) {
+      for (AddressPrefix& prefix : *prefixes) {
+        prefix.address = anonymizer.reveal_address(prefix.address);
+      }
+    }
+  }
+  return options;
+}
+
+// Returns the first address of the prefix that a link counts for in the rankings of `side`.
+std::uint32_t get_group(std::uint64_t link_key, Side side, const QueryOptions& options) {
+  return get_address(link_key, side) & get_prefix_mask(options.group_prefix_length);
+}
+
+bool is_link_selected(std::uint64_t link_key, const QueryOptions& options, const Pass& pass) {
+  return options.source_filter.accepts(get_address(link_key, kSource)) &&
+         options.destination_filter.accepts(get_address(link_key, kDestination)) &&
+         hash_to_range(get_group(link_key, pass.sides[0], options), 1, pass.count) == pass.index;
+}
+
 // Counts in a small direct-mapped table, so a link has one entry for each time that it was evicted.
 std::vector<LinkTotal> count_slice_links(const TrafficGenerator& generator, OffsetRange range,
-                                         const Pass& pass) {
+                                         const QueryOptions& options, const Pass& pass) {
+  const bool selects_all_links =
+      pass.count == 1 && options.source_filter.empty() && options.destination_filter.empty();
   constexpr std::uint64_t kStepSize = 1 << 14;
   std::vector<PacketHeader> headers;
   std::vector<std::uint64_t> keys(kStepSize);
@@ -109,10 +135,9 @@ std::vector<LinkTotal> count_slice_links(const TrafficGenerator& generator, Offs
     std::size_t key_count = 0;
     for (const PacketHeader& header : headers) {
       const std::uint64_t key = header.source | (std::uint64_t{header.destination} << 32);
-      const bool is_in_pass = pass.count == 1 || hash_to_range(get_address(key, pass.sides[0]), 1,
-                                                               pass.count) == pass.index;
+      const bool is_selected = selects_all_links || is_link_selected(key, options, pass);
       keys[key_count] = key;
-      key_count += header.status == 0 && is_in_pass ? 1 : 0;
+      key_count += header.status == 0 && is_selected ? 1 : 0;
     }
     auto evicted_end = evicted.begin();
     for (const std::uint64_t key : std::span(keys).first(key_count)) {
@@ -138,7 +163,8 @@ void keep_top_entries(Ranking& ranking, std::size_t top_count) {
 }
 
 // Ties are ordered by anonymized address, so every tie at the cutoff is anonymized.
-Ranking rank_addresses(Ranking candidates, std::size_t top_count, const KeyBytes& key) {
+Ranking rank_addresses(Ranking candidates, const QueryOptions& options, const KeyBytes& key) {
+  const std::size_t top_count = options.top_count;
   if (candidates.size() > top_count && top_count > 0) {
     const auto last = candidates.begin() + static_cast<std::ptrdiff_t>(top_count - 1);
     std::ranges::nth_element(candidates, last, std::greater(), &RankedAddress::value);
@@ -148,7 +174,8 @@ Ranking rank_addresses(Ranking candidates, std::size_t top_count, const KeyBytes
   }
   ReferenceCryptoPan anonymizer(key);
   for (RankedAddress& entry : candidates) {
-    entry.address = anonymizer.anonymize_address(entry.address);
+    entry.address =
+        anonymizer.anonymize_address(entry.address) & get_prefix_mask(options.group_prefix_length);
   }
   keep_top_entries(candidates, top_count);
   return candidates;
@@ -158,7 +185,7 @@ class CutSummarizer {
  public:
   CutSummarizer(const Oracle& oracle, const Cut& cut, const QueryOptions& options)
       : oracle_(oracle),
-        options_(options),
+        options_(reveal_filters(options, oracle.key)),
         bucket_count_(
             1 + static_cast<std::size_t>(std::sqrt(count_packets(cut) / kPacketsPerBucketPair))) {
     for (const auto& [feed, range] : cut) {
@@ -225,8 +252,8 @@ class CutSummarizer {
     std::vector<BucketedEntries<LinkTotal>> runs(slices.size());
     run_in_parallel(slices.size(), [&](std::size_t index) {
       const auto& [feed, range] = slices[index];
-      runs[index] = {count_slice_links(oracle_.generators.at(feed), range, pass), bucket_count_,
-                     make_link_total};
+      runs[index] = {count_slice_links(oracle_.generators.at(feed), range, options_, pass),
+                     bucket_count_, make_link_total};
     });
     std::atomic<std::uint64_t> entry_count = 0;
     run_in_parallel(bucket_count_, [&](std::size_t bucket) {
@@ -272,8 +299,9 @@ class CutSummarizer {
                                                               Side side) const {
     boost::unordered_flat_map<std::uint32_t, AddressTotal> totals(counts.size() / 2);
     for (const auto& [key, packet_count] : counts) {
-      AddressTotal& total = totals[get_address(key, side)];
-      total = {get_address(key, side), total.degree + 1, total.packet_count + packet_count};
+      const std::uint32_t group = get_group(key, side, options_);
+      AddressTotal& total = totals[group];
+      total = {group, total.degree + 1, total.packet_count + packet_count};
     }
     return {totals, bucket_count_, [](std::uint32_t, const AddressTotal& total) { return total; }};
   }
@@ -311,7 +339,7 @@ class CutSummarizer {
           candidates.push_back({address, total[metric]});
         }
       }
-      const Ranking top = rank_addresses(std::move(candidates), options_.top_count, oracle_.key);
+      const Ranking top = rank_addresses(std::move(candidates), options_, oracle_.key);
       const std::lock_guard lock(mutex_);
       rankings[metric]->insert(rankings[metric]->end(), top.begin(), top.end());
       keep_top_entries(*rankings[metric], options_.top_count);

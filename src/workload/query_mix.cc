@@ -7,9 +7,14 @@
 namespace trafmat {
 namespace {
 
-constexpr UnixMicros kHistoryMicros = 20'000'000;
-constexpr std::array<double, kQueryClassNames.size()> kClassPercentages = {55, 20, 14, 10, 1};
+constexpr UnixMicros kLookbackMicros = 20'000'000;
+constexpr std::array<double, kAnalystClassCount> kClassPercentages = {55, 20, 14, 10, 1};
 constexpr double kLongRankingProbability = 0.2;
+constexpr std::array<std::uint32_t, 3> kPrefixLengths = {32, 24, 16};
+
+bool is_investigator_class(QueryClass query_class) {
+  return static_cast<std::size_t>(query_class) >= kAnalystClassCount;
+}
 
 }  // namespace
 
@@ -20,6 +25,15 @@ void QueryMix::observe_sealed_ends(UnixMicros now, const std::vector<std::uint64
   }
 }
 
+void QueryMix::observe_rankings(const Summary& summary) {
+  top_sources_ = summary.top_sources;
+  top_destinations_ = summary.top_destinations;
+}
+
+QueryClass QueryMix::draw_investigator_class() {
+  return static_cast<QueryClass>(draw_integer(kAnalystClassCount, kQueryClassNames.size() - 1));
+}
+
 QueryClass QueryMix::draw_class() {
   return static_cast<QueryClass>(
       std::discrete_distribution<>(kClassPercentages.begin(), kClassPercentages.end())(random_));
@@ -27,18 +41,19 @@ QueryClass QueryMix::draw_class() {
 
 std::optional<SimulatedQuery> QueryMix::draw_query(QueryClass query_class, UnixMicros now,
                                                    std::optional<int> level) {
-  if (history_.empty()) {
+  const bool needs_prefix =
+      query_class == QueryClass::kFilter || query_class == QueryClass::kDrillDown;
+  if (history_.empty() || (needs_prefix && top_sources_.empty())) {
     return std::nullopt;
   }
-  while (history_.size() > 1 && history_[1].time <= now - kHistoryMicros) {
-    history_.pop_front();
-  }
   const int min_level = level.value_or(kMinLevel);
-  SimulatedQuery query{.selector = draw_selector(query_class)};
-  if (query_class == QueryClass::kSingleFeed) {
+  SimulatedQuery query{.query_class = query_class, .selector = draw_selector(query_class)};
+  if (query_class == QueryClass::kSingleFeed || query_class == QueryClass::kOldSingleFeed) {
     query.feeds = draw_feeds(1, min_level);
-  } else if (query_class == QueryClass::kFeedSubset) {
+  } else if (query_class == QueryClass::kFeedSubset || query_class == QueryClass::kOldFeedSubset) {
     query.feeds = draw_feeds(draw_integer(2, 8), min_level);
+  } else if (needs_prefix) {
+    draw_prefix(query);
   }
   const int max_level =
       std::min(static_cast<int>(std::bit_width(get_sealed_end(history_.back(), query))) - 1,
@@ -48,7 +63,7 @@ std::optional<SimulatedQuery> QueryMix::draw_query(QueryClass query_class, UnixM
   }
   query.level = static_cast<int>(draw_integer(min_level, max_level));
   if (query.selector == SimulatedSelector::kIndex) {
-    query.index = draw_index(query);
+    query.index = draw_index(query, now);
   } else if (query.selector == SimulatedSelector::kTime) {
     query.time = draw_time(query, now);
   }
@@ -84,7 +99,19 @@ SimulatedSelector QueryMix::draw_selector(QueryClass query_class) {
       return SimulatedSelector::kOpen;
     case QueryClass::kFeedSubset:
       return SimulatedSelector::kNow;
+    default:
+      return SimulatedSelector::kTime;
   }
+}
+
+void QueryMix::draw_prefix(SimulatedQuery& query) {
+  query.filter_parameter =
+      static_cast<FilterParameter>(draw_integer(0, kFilterParameterNames.size() - 1));
+  const bool is_source = query.filter_parameter == FilterParameter::kSources ||
+                         query.filter_parameter == FilterParameter::kExcludeSources;
+  const Ranking& ranking = is_source ? top_sources_ : top_destinations_;
+  query.prefix = {ranking[draw_integer(0, ranking.size() - 1)].address,
+                  kPrefixLengths[draw_integer(0, kPrefixLengths.size() - 1)]};
 }
 
 // At least one of the feeds has sealed `min_level`, if any feed has.
@@ -102,10 +129,12 @@ std::vector<FeedId> QueryMix::draw_feeds(std::size_t count, int min_level) {
 
 // Draws a window that sealed in the last 20 s, or the newest one if there is none. A merged query
 // takes the newest one only if there is no other.
-std::uint64_t QueryMix::draw_index(const SimulatedQuery& query) {
+std::uint64_t QueryMix::draw_index(const SimulatedQuery& query, UnixMicros now) {
+  const auto first_recent = std::ranges::upper_bound(history_.begin() + 1, history_.end(),
+                                                     now - kLookbackMicros, {}, &Observation::time);
   const std::uint64_t newest = (get_sealed_end(history_.back(), query) >> query.level) - 1;
   const std::uint64_t oldest =
-      std::min(newest, get_sealed_end(history_.front(), query) >> query.level);
+      std::min(newest, get_sealed_end(*std::prev(first_recent), query) >> query.level);
   return draw_integer(oldest, query.feeds.empty() && oldest < newest ? newest - 1 : newest);
 }
 
@@ -114,8 +143,8 @@ UnixMicros QueryMix::draw_time(const SimulatedQuery& query, UnixMicros now) {
       std::ranges::partition_point(history_, [&](const Observation& observation) {
         return get_sealed_end(observation, query) >> query.level == 0;
       });
-  return std::uniform_int_distribution(std::max(first_sealed->time, now - kHistoryMicros),
-                                       now)(random_);
+  const UnixMicros min_time = is_investigator_class(query.query_class) ? 0 : now - kLookbackMicros;
+  return std::uniform_int_distribution(std::max(first_sealed->time, min_time), now)(random_);
 }
 
 }  // namespace trafmat

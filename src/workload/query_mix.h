@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <random>
 #include <vector>
@@ -21,7 +20,11 @@ class QueryMix {
   // `sealed_ends` is indexed by feed and must not decrease between calls.
   void observe_sealed_ends(UnixMicros now, const std::vector<std::uint64_t>& sealed_ends);
 
+  // Filters and drill-downs are about the ranked addresses of the last observed summary.
+  void observe_rankings(const Summary& summary);
+
   [[nodiscard]] QueryClass draw_class();
+  [[nodiscard]] QueryClass draw_investigator_class();
 
   // Draws the level too, unless it is given. Returns nullopt if no such window is known.
   [[nodiscard]] std::optional<SimulatedQuery> draw_query(QueryClass query_class, UnixMicros now,
@@ -40,12 +43,15 @@ class QueryMix {
   std::uint64_t draw_integer(std::uint64_t minimum, std::uint64_t maximum);
   SimulatedSelector draw_selector(QueryClass query_class);
   std::vector<FeedId> draw_feeds(std::size_t count, int min_level);
-  std::uint64_t draw_index(const SimulatedQuery& query);
+  void draw_prefix(SimulatedQuery& query);
+  std::uint64_t draw_index(const SimulatedQuery& query, UnixMicros now);
   UnixMicros draw_time(const SimulatedQuery& query, UnixMicros now);
 
   std::mt19937_64 random_;
   bool has_uneven_rates_;
-  std::deque<Observation> history_;  // The last 20 s, preceded by at most one older entry.
+  std::vector<Observation> history_;
+  Ranking top_sources_;
+  Ranking top_destinations_;
 };
 
 }  // namespace trafmat

@@ -42,11 +42,13 @@ Task<Result<std::string>> QuerySession::fetch_body(std::string target) {
 Task<Result<ReceivedAnswer>> QuerySession::execute_query(SimulatedQuery query) {
   const ObservedOffsets observed_at_send = state_.validator.get_observed_offsets();
   TRAFMAT_CO_ASSIGN(std::string body, co_await fetch_body(query.format_target()));
-  Result<ParsedAnswer> answer = parse_answer(body);
-  const Status status =
-      answer ? state_.validator.validate_answer(query, observed_at_send, *answer) : answer.error();
+  Result<std::vector<ParsedAnswer>> answers = parse_answers(query.query_class, body);
+  Status status = answers ? Status() : answers.error();
+  for (std::size_t index = 0; status && index < answers->size(); ++index) {
+    status = state_.validator.validate_answer(query, observed_at_send, (*answers)[index]);
+  }
   if (status) {
-    co_return ReceivedAnswer{*std::move(answer), std::move(body)};
+    co_return ReceivedAnswer{*std::move(answers), std::move(body)};
   }
   if (state_.measurements.incorrect_answers_size() < kMaxRecordedIncorrectAnswers) {
     state_.measurements.add_incorrect_answers(

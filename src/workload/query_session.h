@@ -26,7 +26,7 @@ struct DriverState {
 };
 
 struct ReceivedAnswer {
-  ParsedAnswer parsed;
+  std::vector<ParsedAnswer> parsed;  // See parse_answers().
   std::string body;
 };
 

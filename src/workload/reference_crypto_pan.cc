@@ -33,6 +33,14 @@ std::uint32_t ReferenceCryptoPan::anonymize_address(std::uint32_t address) {
   return address ^ flipped_bits;
 }
 
+std::uint32_t ReferenceCryptoPan::reveal_address(std::uint32_t anonymized_address) {
+  std::uint32_t address = 0;
+  for (std::uint32_t bit = std::uint32_t{1} << 31; bit != 0; bit >>= 1) {
+    address |= (anonymize_address(address) ^ anonymized_address) & bit;
+  }
+  return address;
+}
+
 void ReferenceCryptoPan::encrypt_blocks(std::span<const AesBlock> input, AesBlock* output) {
   int length = static_cast<int>(input.size_bytes());
   TRAFMAT_CHECK(

@@ -19,6 +19,9 @@ class ReferenceCryptoPan {
 
   [[nodiscard]] std::uint32_t anonymize_address(std::uint32_t address);
 
+  // The inverse of anonymize_address(), at 32 times its cost.
+  [[nodiscard]] std::uint32_t reveal_address(std::uint32_t anonymized_address);
+
  private:
   using AesBlock = std::array<std::uint8_t, 16>;
 

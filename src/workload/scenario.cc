@@ -9,6 +9,7 @@
 
 #include "common/cut.h"
 #include "workload/feed_schedule.h"
+#include "workload/random_hash.h"
 
 namespace trafmat {
 namespace {
@@ -16,11 +17,15 @@ namespace {
 using enum TrafficProfile;
 
 constexpr double kReferenceRate = 200e6;
+constexpr double kExchangeRate = 2e9;
+constexpr double kExchangeSeconds = 120;
 constexpr double kUnevenRateSpread = 30;
 constexpr double kMinFeedRate = 1;
 constexpr double kMaxFeedRate = 1e10;
 constexpr double kHeadersPerValidPacket = 1.01;  // An upper bound.
 constexpr double kCrashLeadSeconds = 0.2;
+constexpr std::array kAttackProfiles = {kScan, kFlood, kChurn, kChurn};
+constexpr std::array kAttackTimes = {30.0, 75.0};  // At each, the attack takes other feeds.
 
 std::vector<ScenarioDefinition> list_definitions() {
   return {
@@ -51,11 +56,18 @@ std::vector<ScenarioDefinition> list_definitions() {
        .has_uneven_rates = true,
        .requires_flat_usage = true},
       {.name = "exchange",
-       .rate = 2e9,
+       .rate = kExchangeRate,
        .node_count = 64,
        .feed_count = 64,
-       .min_seconds = 120,
+       .min_seconds = kExchangeSeconds,
        .profiles = {kScan, kBackbone}},
+      {.name = "attack",
+       .rate = kExchangeRate,
+       .node_count = 64,
+       .feed_count = 64,
+       .min_seconds = kExchangeSeconds,
+       .has_attack = true},
+      {.name = "investigation", .rate = 100e6, .min_seconds = 240, .investigator_count = 10},
       {.name = "hot-row", .rate = 0.4 * kReferenceRate, .profiles = {kScan, kBackbone}},
       {.name = "hot-column", .rate = 0.4 * kReferenceRate, .profiles = {kFlood, kBackbone}},
       {.name = "simultaneous-seal",
@@ -95,6 +107,37 @@ double choose_crash_time(const wire::Scenario& scenario) {
   const double period = schedule.get_valid_arrival_time(get_window_size(kMaxLevel));
   const double seal_time = std::max(1.0, std::round(scenario.end_time() / 2 / period)) * period;
   return seal_time - std::min(kCrashLeadSeconds, period / 2);
+}
+
+// The seed selects the feeds. A run shorter than kExchangeSeconds has proportionally earlier times.
+Status add_attack(wire::Scenario& scenario) {
+  std::vector<FeedId> feeds(scenario.feeds_size());
+  if (feeds.size() <= kAttackTimes.size() * kAttackProfiles.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "feed_count={} must exceed the {} attacked feeds", feeds.size(),
+                      kAttackTimes.size() * kAttackProfiles.size());
+  }
+  std::iota(feeds.begin(), feeds.end(), 0);
+  std::ranges::sort(feeds, {},
+                    [&](FeedId feed) { return get_random_value(scenario.seed(), feed); });
+  const double time_scale = std::min(1.0, scenario.end_time() / kExchangeSeconds);
+  auto next_feed = feeds.begin();
+  for (std::size_t phase = 0; phase < kAttackTimes.size(); ++phase) {
+    for (const TrafficProfile profile : kAttackProfiles) {
+      wire::SimulatedFeed& feed = *scenario.mutable_feeds(static_cast<int>(*next_feed++));
+      const auto add_change = [&](double time, std::uint32_t new_profile) {
+        wire::ProfileChange& change = *feed.add_profile_changes();
+        change.set_time(time * time_scale);
+        change.set_profile(new_profile);
+      };
+      add_change(kAttackTimes[phase], static_cast<std::uint32_t>(profile));
+      if (phase + 1 < kAttackTimes.size()) {
+        add_change(kAttackTimes[phase + 1], feed.profile());
+      }
+    }
+  }
+  scenario.set_attack_time(kAttackTimes.front() * time_scale);
+  return {};
 }
 
 }  // namespace
@@ -141,6 +184,7 @@ Result<wire::Scenario> make_scenario(const ScenarioOptions& options) {
   scenario.set_queries_newest_only(
       apply_override("newest_only", std::optional(options.queries_newest_only), false));
   scenario.set_requires_flat_usage(definition.requires_flat_usage);
+  scenario.set_investigator_count(definition.investigator_count);
   const std::uint32_t feed_count =
       apply_override("feeds", options.feed_count, definition.feed_count);
   const double rate_spread = apply_override("rate_spread", options.rate_spread,
@@ -170,6 +214,9 @@ Result<wire::Scenario> make_scenario(const ScenarioOptions& options) {
   }
   if (definition.has_uneven_rates) {
     scenario.mutable_feeds(static_cast<int>(feed_count / 2))->set_end_time(scenario.end_time() / 2);
+  }
+  if (definition.has_attack) {
+    TRAFMAT_TRY(add_attack(scenario));
   }
   if (definition.crashes_node || options.crash_time) {
     scenario.set_crash_time(

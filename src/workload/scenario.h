@@ -32,6 +32,9 @@ struct ScenarioDefinition {
   bool has_uneven_rates = false;
   bool requires_flat_usage = false;
   bool crashes_node = false;
+  bool has_attack = false;
+  // Further analysts, who ask about any earlier time. If there are any, all traffic is retained.
+  std::uint32_t investigator_count = 0;
 };
 
 [[nodiscard]] std::vector<std::string> list_scenario_names();

@@ -82,7 +82,9 @@ class ScenarioRun {
                                 .settings = options_.settings,
                                 .executable = options_.executable,
                                 .is_cancelled = options_.callbacks.is_cancelled};
-    options.settings.emplace(options.settings.begin(), kRetentionSetting);
+    if (scenario_.investigator_count() == 0) {
+      options.settings.emplace(options.settings.begin(), kRetentionSetting);
+    }
     TRAFMAT_ASSIGN(cluster_, LocalCluster::start(std::move(options)));
     cluster_path_ = cluster_->get_cluster_file_path();
     return {};
@@ -100,6 +102,10 @@ class ScenarioRun {
     }
     for (FeedId feed = 0; feed < feeds.size(); ++feed) {
       const auto next_sequence = feeds[feed].at("next_sequence").to_number<std::uint64_t>();
+      if (next_sequence != 0 && scenario_.attack_time() != 0) {
+        return make_error(ErrorCode::kConflict, "feed={} must be empty for scenario={}", feed,
+                          scenario_.name());
+      }
       if (feeds[feed].at("valid_packets").to_number<std::uint64_t>() !=
           generators[feed].count_valid_headers(next_sequence)) {
         return make_error(ErrorCode::kConflict,

@@ -108,7 +108,7 @@ Task<> SealProbes::poll_by_time(int level) {
     co_await sleep_for(kTimePollInterval);
     const Result<ReceivedAnswer> answer =
         co_await session.execute_query({.selector = SimulatedSelector::kNow, .level = level});
-    for (const auto& [feed, range] : answer ? answer->parsed.cut : Cut()) {
+    for (const auto& [feed, range] : answer ? answer->parsed.front().cut : Cut()) {
       if (range.end >> level > probes[feed]->index()) {
         probes[feed]->set_answer_time(state_.clock.get_time());
         probes[feed] = &add_probe(level, range.end >> level, /*is_merged=*/true, {feed});

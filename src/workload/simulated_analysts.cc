@@ -6,6 +6,7 @@ namespace trafmat {
 namespace {
 
 constexpr double kQueriesPerSecond = 1;
+constexpr double kInvestigatorIntervalSeconds = 2;
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -22,19 +23,24 @@ void SimulatedAnalysts::start() {
   for (; running_count_ < state_.scenario.analyst_count(); ++running_count_) {
     spawn_task(state_.executor, run_analyst());
   }
+  for (std::size_t index = 0; index < state_.scenario.investigator_count(); ++index) {
+    ++running_count_;
+    spawn_task(state_.executor, run_investigator());
+  }
 }
 
 Task<> SimulatedAnalysts::complete_sample(std::vector<std::uint64_t> valid_ends, Duration timeout) {
   TimePoint deadline = Clock::now() + timeout;
   co_await poll_newest_windows(std::move(valid_ends), deadline);
   QuerySession session(state_);
-  for (std::size_t class_index = 0; class_index < kQueryClassNames.size(); ++class_index) {
+  const std::size_t class_count = count_query_classes(state_.scenario.investigator_count());
+  for (std::size_t class_index = 0; class_index < class_count; ++class_index) {
     const auto query_class = static_cast<QueryClass>(class_index);
     for (int level = kMinLevel; level <= kMaxLevel; ++level) {
       const std::optional<SimulatedQuery> query = draw_query(query_class, level);
       while (query && !reservoirs_.contains({query_class, level}) && Clock::now() < deadline) {
         if (const Result<ReceivedAnswer> answer = co_await session.execute_query(*query)) {
-          sample_answer(query_class, *query, answer->body);
+          sample_answer(*query, *answer);
           deadline = Clock::now() + timeout;
         } else {
           co_await sleep_for(kPollInterval);
@@ -71,26 +77,43 @@ Task<> SimulatedAnalysts::run_analyst() {
   co_await sleep_for(state_.clock.get_duration_until(0));
   for (double time = interval(random_); time < state_.scenario.end_time();
        time += interval(random_)) {
-    co_await sleep_for(state_.clock.get_duration_until(time));
-    const QueryClass query_class =
-        state_.scenario.queries_newest_only() ? QueryClass::kNewestMerged : mix_.draw_class();
-    if (const std::optional<SimulatedQuery> query = draw_query(query_class, std::nullopt)) {
-      // Added before sending, so that a query that is never answered counts as a miss.
-      wire::QueryMeasurement& measurement = *state_.measurements.add_queries();
-      measurement.set_query_class(static_cast<std::uint32_t>(query_class));
-      measurement.set_selector(static_cast<std::uint32_t>(query->selector));
-      measurement.set_level(query->level);
-      measurement.set_scheduled_time(time);
-      measurement.set_send_time(state_.clock.get_time());
-      measurement.set_response_time(state_.scenario.end_time());
-      measurement.set_error("no response");
-      record_response(query_class, *query, co_await session.execute_query(*query), measurement);
-    }
+    co_await measure_query(
+        session,
+        state_.scenario.queries_newest_only() ? QueryClass::kNewestMerged : mix_.draw_class(),
+        time);
   }
   --running_count_;
 }
 
-void SimulatedAnalysts::record_response(QueryClass query_class, const SimulatedQuery& query,
+Task<> SimulatedAnalysts::run_investigator() {
+  QuerySession session(state_);
+  for (double time = std::uniform_real_distribution(0.0, kInvestigatorIntervalSeconds)(random_);
+       time < state_.scenario.end_time(); time += kInvestigatorIntervalSeconds) {
+    co_await measure_query(session, mix_.draw_investigator_class(), time);
+  }
+  --running_count_;
+}
+
+Task<> SimulatedAnalysts::measure_query(QuerySession& session, QueryClass query_class,
+                                        double scheduled_time) {
+  co_await sleep_for(state_.clock.get_duration_until(scheduled_time));
+  const std::optional<SimulatedQuery> query = draw_query(query_class, std::nullopt);
+  if (!query) {
+    co_return;
+  }
+  // Added before sending, so that a query that is never answered counts as a miss.
+  wire::QueryMeasurement& measurement = *state_.measurements.add_queries();
+  measurement.set_query_class(static_cast<std::uint32_t>(query_class));
+  measurement.set_selector(static_cast<std::uint32_t>(query->selector));
+  measurement.set_level(query->level);
+  measurement.set_scheduled_time(scheduled_time);
+  measurement.set_send_time(state_.clock.get_time());
+  measurement.set_response_time(state_.scenario.end_time());
+  measurement.set_error("no response");
+  record_response(*query, co_await session.execute_query(*query), measurement);
+}
+
+void SimulatedAnalysts::record_response(const SimulatedQuery& query,
                                         const Result<ReceivedAnswer>& answer,
                                         wire::QueryMeasurement& measurement) {
   measurement.set_response_time(state_.clock.get_time());
@@ -99,19 +122,28 @@ void SimulatedAnalysts::record_response(QueryClass query_class, const SimulatedQ
     return;
   }
   measurement.clear_error();
-  measurement.set_unique_links(answer->parsed.summary.unique_links);
-  if (query_class == QueryClass::kSingleFeed) {
+  const ParsedAnswer& first = answer->parsed.front();
+  measurement.set_unique_links(first.summary.unique_links);
+  if (query.query_class != QueryClass::kWindowListing) {
+    for (const ParsedAnswer& parsed : answer->parsed) {
+      measurement.set_packet_count(measurement.packet_count() + count_packets(parsed.cut));
+    }
+  }
+  if (query.query_class == QueryClass::kSingleFeed) {
     measurement.set_feed(query.feeds.front());
-  } else if (query_class == QueryClass::kNewestMerged || query_class == QueryClass::kOpenMerged) {
-    const std::vector<std::uint64_t> ends = answer->parsed.get_valid_ends(state_.schedules.size());
+  } else if (query.query_class == QueryClass::kNewestMerged ||
+             query.query_class == QueryClass::kOpenMerged) {
+    const std::vector<std::uint64_t> ends = first.get_valid_ends(state_.schedules.size());
     measurement.mutable_valid_ends()->Assign(ends.begin(), ends.end());
   }
-  sample_answer(query_class, query, answer->body);
+  sample_answer(query, *answer);
 }
 
-void SimulatedAnalysts::sample_answer(QueryClass query_class, const SimulatedQuery& query,
-                                      const std::string& body) {
-  Reservoir& reservoir = reservoirs_[{query_class, query.level}];
+void SimulatedAnalysts::sample_answer(const SimulatedQuery& query, const ReceivedAnswer& answer) {
+  if (query.has_plain_metrics() && !answer.parsed.front().summary.top_sources.empty()) {
+    mix_.observe_rankings(answer.parsed.front().summary);
+  }
+  Reservoir& reservoir = reservoirs_[{query.query_class, query.level}];
   std::size_t slot = reservoir.offered_count++;
   if (slot < kMaxSampledAnswerCount) {
     reservoir.answers.push_back(state_.measurements.add_answers());
@@ -120,11 +152,15 @@ void SimulatedAnalysts::sample_answer(QueryClass query_class, const SimulatedQue
   }
   if (slot < kMaxSampledAnswerCount) {
     wire::SampledAnswer& sample = *reservoir.answers[slot];
-    sample.set_query_class(static_cast<std::uint32_t>(query_class));
+    sample.set_query_class(static_cast<std::uint32_t>(query.query_class));
     sample.set_level(query.level);
     sample.set_top_count(query.top_count);
     sample.set_target(query.format_target());
-    sample.set_body(body);
+    sample.set_body(answer.body);
+    wire::SimulatedFilter& filter = *sample.mutable_filter();
+    filter.set_parameter(static_cast<std::uint32_t>(query.filter_parameter));
+    filter.set_address(query.prefix.address);
+    filter.set_prefix_length(query.prefix.length);
   }
 }
 

@@ -19,7 +19,8 @@ class SimulatedAnalysts {
  public:
   explicit SimulatedAnalysts(DriverState& state);
 
-  // Each analyst sends queries with Poisson arrivals until the scenario's end_time.
+  // Until the scenario's end_time, each analyst sends queries with Poisson arrivals, and each
+  // investigator at a fixed interval.
   void start();
 
   [[nodiscard]] bool is_finished() const { return running_count_ == 0; }
@@ -37,9 +38,11 @@ class SimulatedAnalysts {
   std::optional<SimulatedQuery> draw_query(QueryClass query_class, std::optional<int> level);
   Task<> poll_newest_windows(std::vector<std::uint64_t> valid_ends, TimePoint deadline);
   Task<> run_analyst();
-  void record_response(QueryClass query_class, const SimulatedQuery& query,
-                       const Result<ReceivedAnswer>& answer, wire::QueryMeasurement& measurement);
-  void sample_answer(QueryClass query_class, const SimulatedQuery& query, const std::string& body);
+  Task<> run_investigator();
+  Task<> measure_query(QuerySession& session, QueryClass query_class, double scheduled_time);
+  void record_response(const SimulatedQuery& query, const Result<ReceivedAnswer>& answer,
+                       wire::QueryMeasurement& measurement);
+  void sample_answer(const SimulatedQuery& query, const ReceivedAnswer& answer);
 
   DriverState& state_;
   QueryMix mix_;

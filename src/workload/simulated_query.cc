@@ -6,6 +6,7 @@
 #include <boost/json/parse.hpp>
 #include <stdexcept>
 
+#include "common/prefix_text.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -39,11 +40,57 @@ Ranking get_ranking(const json::value& answer, std::string_view key) {
   return ranking;
 }
 
+void add_window(const json::value& window, ParsedAnswer& answer) {
+  answer.cut.push_back({window.at("feed").to_number<FeedId>(),
+                        {get_integer(window, "valid_begin"), get_integer(window, "valid_end")}});
+  answer.indices.push_back(get_integer(window, "index"));
+  answer.sequences.push_back(
+      {get_integer(window, "sequence_begin"), get_integer(window, "sequence_end")});
+}
+
+ParsedAnswer convert_answer(QueryClass query_class, const json::value& document) {
+  ParsedAnswer answer{.is_open = document.at("state") != "sealed",
+                      .level = document.at("level").to_number<int>()};
+  for (const json::value& window : document.at("windows").as_array()) {
+    add_window(window, answer);
+  }
+  if (query_class != QueryClass::kDrillDown) {
+    const bool is_grouped = query_class == QueryClass::kGrouping;
+    answer.summary = {
+        .valid_packets = get_integer(document, "valid_packets"),
+        .unique_links = get_integer(document, "unique_links"),
+        .max_link_packets = get_integer(document, "max_link_packets"),
+        .top_sources = get_ranking(document, "top_sources"),
+        .top_destinations = get_ranking(document, "top_destinations"),
+        .top_fan_out = get_ranking(document, is_grouped ? "top_source_links" : "top_fan_out"),
+        .top_fan_in = get_ranking(document, is_grouped ? "top_destination_links" : "top_fan_in")};
+  }
+  return answer;
+}
+
 }  // namespace
 
 std::string SimulatedQuery::format_target() const {
-  return fmt::format("/v1/query?level={}&{}&top={}{}{}", level, format_selector(*this), top_count,
-                     feeds.empty() ? "" : "&feeds=", fmt::join(feeds, ","));
+  const std::string parameters =
+      fmt::format("level={}&{}&top={}{}{}", level, format_selector(*this), top_count,
+                  feeds.empty() ? "" : "&feeds=", fmt::join(feeds, ","));
+  switch (query_class) {
+    case QueryClass::kFilter:
+      return fmt::format("/v1/query?{}&{}={}", parameters,
+                         kFilterParameterNames[static_cast<std::size_t>(filter_parameter)],
+                         format_prefix(prefix));
+    case QueryClass::kGrouping:
+      return fmt::format("/v1/query?{}&group={}", parameters, kGroupingPrefixLength);
+    case QueryClass::kDrillDown:
+      return fmt::format("/v1/drill-down?{}&address={}", parameters, format_prefix(prefix));
+    case QueryClass::kHistory:
+      return fmt::format("/v1/history?level={}&from={}&to={}&top={}", level,
+                         format_time(time - kHistoryRangeMicros), format_time(time), top_count);
+    case QueryClass::kWindowListing:
+      return fmt::format("/v1/windows?level={}&to={}", level, format_time(time));
+    default:
+      return "/v1/query?" + parameters;
+  }
 }
 
 std::vector<std::uint64_t> ParsedAnswer::get_valid_ends(std::size_t feed_count) const {
@@ -56,26 +103,28 @@ std::vector<std::uint64_t> ParsedAnswer::get_valid_ends(std::size_t feed_count) 
   return valid_ends;
 }
 
-Result<ParsedAnswer> parse_answer(std::string_view body) try {
+Result<std::vector<ParsedAnswer>> parse_answers(QueryClass query_class, std::string_view body) try {
   json::monotonic_resource memory;
   const json::value document = json::parse(body, &memory);
-  ParsedAnswer answer{.is_open = document.at("state") != "sealed",
-                      .level = document.at("level").to_number<int>(),
-                      .summary = {.valid_packets = get_integer(document, "valid_packets"),
-                                  .unique_links = get_integer(document, "unique_links"),
-                                  .max_link_packets = get_integer(document, "max_link_packets"),
-                                  .top_sources = get_ranking(document, "top_sources"),
-                                  .top_destinations = get_ranking(document, "top_destinations"),
-                                  .top_fan_out = get_ranking(document, "top_fan_out"),
-                                  .top_fan_in = get_ranking(document, "top_fan_in")}};
-  for (const json::value& window : document.at("windows").as_array()) {
-    answer.cut.push_back({window.at("feed").to_number<FeedId>(),
-                          {get_integer(window, "valid_begin"), get_integer(window, "valid_end")}});
-    answer.indices.push_back(get_integer(window, "index"));
-    answer.sequences.push_back(
-        {get_integer(window, "sequence_begin"), get_integer(window, "sequence_end")});
+  std::vector<ParsedAnswer> answers;
+  if (query_class == QueryClass::kHistory) {
+    for (const json::value& point : document.at("points").as_array()) {
+      answers.push_back(convert_answer(query_class, point));
+    }
+  } else if (query_class == QueryClass::kWindowListing) {
+    for (const json::value& feed : document.at("feeds").as_array()) {
+      for (const json::value& window : feed.at("windows").as_array()) {
+        answers.push_back({.level = document.at("level").to_number<int>()});
+        add_window(window, answers.back());
+      }
+    }
+  } else {
+    answers.push_back(convert_answer(query_class, document));
   }
-  return answer;
+  if (answers.empty()) {
+    throw std::invalid_argument("it has no window, although one had sealed");
+  }
+  return answers;
 } catch (const std::exception& exception) {
   return make_error(ErrorCode::kCorrupt, "malformed answer: {}", exception.what());
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,27 +18,66 @@ enum class QueryClass : std::uint8_t {
   kEarlierMerged,
   kSingleFeed,
   kOpenMerged,
-  kFeedSubset
+  kFeedSubset,
+  // The investigators' classes, each about any earlier time.
+  kOldSingleFeed,
+  kOldFeedSubset,
+  kFilter,
+  kGrouping,
+  kDrillDown,
+  kHistory,
+  kWindowListing
 };
 
-inline constexpr std::array<std::string_view, 5> kQueryClassNames = {
-    "newest_merged", "earlier_merged", "single_feed", "open_merged", "feed_subset"};
+inline constexpr std::array<std::string_view, 12> kQueryClassNames = {
+    "newest_merged", "earlier_merged",  "single_feed",     "open_merged",
+    "feed_subset",   "old_single_feed", "old_feed_subset", "filter",
+    "grouping",      "drill_down",      "history",         "window_listing"};
+
+inline constexpr auto kAnalystClassCount = static_cast<std::size_t>(QueryClass::kOldSingleFeed);
+
+// The number of classes that a scenario uses, counted from the first.
+[[nodiscard]] constexpr std::size_t count_query_classes(std::uint32_t investigator_count) {
+  return investigator_count == 0 ? kAnalystClassCount : kQueryClassNames.size();
+}
+
+inline constexpr std::uint32_t kGroupingPrefixLength = 24;
+inline constexpr UnixMicros kHistoryRangeMicros = 60'000'000;
+
+enum class FilterParameter : std::uint8_t {
+  kSources,
+  kDestinations,
+  kExcludeSources,
+  kExcludeDestinations
+};
+
+inline constexpr std::array<std::string_view, 4> kFilterParameterNames = {
+    "sources", "destinations", "exclude_sources", "exclude_destinations"};
 
 enum class SimulatedSelector : std::uint8_t { kIndex, kLatest, kOpen, kNow, kTime };
 
 inline constexpr std::array<std::string_view, 5> kSelectorNames = {
     "index=K", "index=latest", "index=open", "at=now", "at=TIME"};
 
-// One GET /v1/query with the default metrics.
+// One GET request with the default metrics.
 struct SimulatedQuery {
+  // Selects the endpoint and its parameters. The classes before kFilter make the same request.
+  QueryClass query_class = QueryClass::kNewestMerged;
   SimulatedSelector selector = SimulatedSelector::kNow;
   int level = kMinLevel;
   std::uint64_t index = 0;    // For kIndex.
   UnixMicros time = 0;        // For kTime.
   std::vector<FeedId> feeds;  // Increasing. Empty selects all.
   std::uint32_t top_count = kDefaultTopCount;
+  FilterParameter filter_parameter = FilterParameter::kSources;  // For kFilter.
+  AddressPrefix prefix;                                          // For kFilter and kDrillDown.
 
   [[nodiscard]] std::string format_target() const;
+
+  // Whether its answers have the metrics of all links of their cuts, by address.
+  [[nodiscard]] bool has_plain_metrics() const {
+    return query_class < QueryClass::kFilter || query_class == QueryClass::kHistory;
+  }
 };
 
 struct ParsedAnswer {
@@ -52,7 +92,9 @@ struct ParsedAnswer {
   [[nodiscard]] std::vector<std::uint64_t> get_valid_ends(std::size_t feed_count) const;
 };
 
-// Parses the body of a response with status 200.
-Result<ParsedAnswer> parse_answer(std::string_view body);
+// Parses the body of a response with status 200. A history has one answer per point, a window
+// listing one per window, and every other class exactly one. Those of a drill-down or a listing
+// have an empty summary.
+Result<std::vector<ParsedAnswer>> parse_answers(QueryClass query_class, std::string_view body);
 
 }  // namespace trafmat

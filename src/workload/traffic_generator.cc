@@ -52,10 +52,18 @@ Result<TrafficProfile> parse_traffic_profile(std::string_view name) {
   return static_cast<TrafficProfile>(match - kTrafficProfileNames.begin());
 }
 
-TrafficGenerator::TrafficGenerator(std::uint64_t seed, FeedId feed, TrafficProfile profile)
+TrafficGenerator::TrafficGenerator(std::uint64_t seed, FeedId feed, TrafficProfile initial_profile,
+                                   std::vector<ProfileChange> changes)
     : shared_key_(get_random_value(seed, 0)),
       feed_key_(get_random_value(seed, std::uint64_t{feed} + 1)),
-      profile_(profile) {}
+      initial_profile_(initial_profile),
+      changes_(std::move(changes)) {}
+
+TrafficProfile TrafficGenerator::get_profile(std::uint64_t sequence) const {
+  const auto next_change = std::ranges::upper_bound(
+      changes_, sequence - (sequence % kTrafficChunkSize), {}, &ProfileChange::first_sequence);
+  return next_change == changes_.begin() ? initial_profile_ : std::prev(next_change)->profile;
+}
 
 void TrafficGenerator::generate_headers(std::uint64_t first_sequence,
                                         std::span<PacketHeader> headers) const {
@@ -64,7 +72,7 @@ void TrafficGenerator::generate_headers(std::uint64_t first_sequence,
     const std::uint64_t chunk_index = sequence / kTrafficChunkSize;
     const std::size_t offset = sequence % kTrafficChunkSize;
     const std::size_t count = std::min(kTrafficChunkSize - offset, sequence_end - sequence);
-    const TrafficChunk chunk{shared_key_, feed_key_, chunk_index, profile_};
+    const TrafficChunk chunk{shared_key_, feed_key_, chunk_index, get_profile(sequence)};
     const std::span<PacketHeader> output = headers.subspan(sequence - first_sequence);
     if (count == kTrafficChunkSize) {
       generate_chunk_headers(chunk, output.first<kTrafficChunkSize>());

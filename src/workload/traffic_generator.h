@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "common/identifiers.h"
 #include "common/packet_header.h"
@@ -24,13 +25,23 @@ inline constexpr std::array<std::string_view, 4> kTrafficProfileNames = {"backbo
 [[nodiscard]] std::string_view get_profile_name(TrafficProfile profile);
 Result<TrafficProfile> parse_traffic_profile(std::string_view name);
 
+// Takes effect at the first multiple of 1,024 that is not below first_sequence.
+struct ProfileChange {
+  std::uint64_t first_sequence = 0;
+  TrafficProfile profile = TrafficProfile::kBackbone;
+};
+
 // The synthetic packet headers of one feed. Each header is a pure function of (seed, feed, profile,
 // sequence number) and is identical on every processor. Feeds with the same seed share their
 // destinations and about 10% of their links. 0.5% of the headers are invalid. Thread-safe.
 class TrafficGenerator {
  public:
+  // `changes` must be increasing by first_sequence.
   TrafficGenerator(std::uint64_t seed, FeedId feed,
-                   TrafficProfile profile = TrafficProfile::kBackbone);
+                   TrafficProfile initial_profile = TrafficProfile::kBackbone,
+                   std::vector<ProfileChange> changes = {});
+
+  [[nodiscard]] TrafficProfile get_profile(std::uint64_t sequence) const;
 
   // Fills `headers` starting at `first_sequence`. Takes O(headers.size() + 1024) time.
   void generate_headers(std::uint64_t first_sequence, std::span<PacketHeader> headers) const;
@@ -44,7 +55,8 @@ class TrafficGenerator {
  private:
   std::uint64_t shared_key_;
   std::uint64_t feed_key_;
-  TrafficProfile profile_;
+  TrafficProfile initial_profile_;
+  std::vector<ProfileChange> changes_;
 };
 
 }  // namespace trafmat

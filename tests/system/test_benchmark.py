@@ -7,6 +7,8 @@ import pytest
 from harness.processes import TIMEOUT_SECONDS, is_sanitizer_build, run_trafmat, start_trafmat
 
 REPORT_OPTIONS = ["--correctness-only", "--format", "json"]
+SMALL_CLUSTER_OPTIONS = ["--nodes", 3, "--memory-limit", "1GiB", "--analysts", 10,
+                         "--rate", "1M", "--duration", "6s"]
 
 
 def read_report(result):
@@ -15,9 +17,13 @@ def read_report(result):
     return report
 
 
-def run_smoke(tmp_path, *options):
+def run_scenario(name, tmp_path, *options):
     return read_report(
-        run_trafmat("bench", "smoke", "--data-dir", tmp_path / "bench", *REPORT_OPTIONS, *options))
+        run_trafmat("bench", name, "--data-dir", tmp_path / "bench", *REPORT_OPTIONS, *options))
+
+
+def run_smoke(tmp_path, *options):
+    return run_scenario("smoke", tmp_path, *options)
 
 
 def test_smoke_checks_every_class_to_level_22_and_removes_its_files(tmp_path):
@@ -26,7 +32,21 @@ def test_smoke_checks_every_class_to_level_22_and_removes_its_files(tmp_path):
     assert report["oracle"]["checked_answers"] == 30
     cpu_seconds = {row["processes"]: row["seconds"] for row in report["cpu"]}
     assert all(cpu_seconds[kind] > 0 for kind in ["collectors", "nodes", "etcd", "analysts"])
+    assert report["disk"]["bytes_per_packet"] > 0.5
+    assert report["network"]["bytes_per_packet"] > 0.5
     assert not list((tmp_path / "bench").iterdir())
+
+
+def test_answers_stay_exact_when_an_attack_begins_and_moves(tmp_path):
+    report = run_scenario("attack", tmp_path, *SMALL_CLUSTER_OPTIONS, "--feeds", 9)
+    assert len(report["attack"]["attacked_feeds"].split()) == 8
+    assert report["attack"]["unattacked_p99_during_ms"] > 0
+    assert report["oracle"]["checked_answers"] == 5 * 3
+
+
+def test_investigation_checks_every_class(tmp_path):
+    report = run_scenario("investigation", tmp_path, *SMALL_CLUSTER_OPTIONS, "--feeds", 3)
+    assert report["oracle"]["checked_answers"] == 12 * 4
 
 
 @pytest.mark.parametrize("transport", ["--raw=false", "--raw=true"])

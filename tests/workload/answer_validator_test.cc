@@ -94,7 +94,8 @@ TEST_F(AnswerValidatorTest, AcceptsConcurrentAnswersInEitherOrder) {
 
 TEST(ParseAnswerTest, RejectsMalformedBodies) {
   for (const char* body : {"", "[]", R"({"state": "sealed", "level": 17})"}) {
-    EXPECT_THAT(parse_answer(body).error().message, HasSubstr("malformed answer"));
+    EXPECT_THAT(parse_answers(QueryClass::kNewestMerged, body).error().message,
+                HasSubstr("malformed answer"));
   }
 }
 

@@ -33,7 +33,8 @@ Ranking rank_by_sorting(const std::map<std::uint32_t, std::uint64_t>& values,
 }
 
 // Reads every feed from its start and anonymizes every packet.
-Summary summarize_sequentially(const Oracle& oracle, const Cut& cut, std::size_t top_count) {
+Summary summarize_sequentially(const Oracle& oracle, const Cut& cut, const QueryOptions& options) {
+  const std::size_t top_count = options.top_count;
   ReferenceCryptoPan anonymizer(oracle.key);
   std::map<std::array<std::uint32_t, 2>, std::uint64_t> links;
   for (const auto& [feed, range] : cut) {
@@ -45,6 +46,10 @@ Summary summarize_sequentially(const Oracle& oracle, const Cut& cut, std::size_t
                anonymizer.anonymize_address(header.destination)}];
     }
   }
+  std::erase_if(links, [&](const auto& link) {
+    return !options.source_filter.accepts(link.first[0]) ||
+           !options.destination_filter.accepts(link.first[1]);
+  });
   Summary summary{.unique_links = links.size()};
   std::array<std::map<std::uint32_t, std::uint64_t>, 2> packets;
   std::array<std::map<std::uint32_t, std::uint64_t>, 2> degrees;
@@ -52,8 +57,9 @@ Summary summarize_sequentially(const Oracle& oracle, const Cut& cut, std::size_t
     summary.valid_packets += packet_count;
     summary.max_link_packets = std::max(summary.max_link_packets, packet_count);
     for (const int side : {0, 1}) {
-      packets[side][addresses[side]] += packet_count;
-      ++degrees[side][addresses[side]];
+      const std::uint32_t group = addresses[side] & get_prefix_mask(options.group_prefix_length);
+      packets[side][group] += packet_count;
+      ++degrees[side][group];
     }
   }
   summary.unique_sources = packets[0].size();
@@ -83,11 +89,27 @@ TEST_P(OracleTest, EqualsSequentialCountAtAnyMemoryLimit) {
   Oracle oracle{.generators = {{7, 0}, {7, 1}, {7, 2, TrafficProfile::kScan}},
                 .key = get_sample_key(),
                 .thread_count = 3};
-  const Summary expected = summarize_sequentially(oracle, GetParam(), 100);
   const QueryOptions options{.top_count = 100, .count_unique_addresses = true};
+  const Summary expected = summarize_sequentially(oracle, GetParam(), options);
   EXPECT_EQ(oracle.summarize_cut(GetParam(), options), expected);
   oracle.memory_limit_bytes = 2 << 20;
   EXPECT_EQ(oracle.summarize_cut(GetParam(), options), expected);
+}
+
+TEST(OracleOptionsTest, FiltersAndGroupsApplyToAnonymizedAddresses) {
+  Oracle oracle{.generators = {{7, 0}}, .key = get_sample_key(), .thread_count = 2};
+  const Cut cut = {{0, {0, 131'072}}};
+  const Summary plain = oracle.summarize_cut(cut, {});
+  const QueryOptions options{
+      .count_unique_addresses = true,
+      .group_prefix_length = 12,
+      .source_filter = {.excluded = {{plain.top_sources[0].address, 24}}},
+      .destination_filter = {.included = {{plain.top_destinations[0].address, 2}}}};
+  const Summary expected = summarize_sequentially(oracle, cut, options);
+  EXPECT_GT(expected.unique_links, 1000);
+  EXPECT_EQ(oracle.summarize_cut(cut, options), expected);
+  oracle.memory_limit_bytes = 64 << 10;
+  EXPECT_EQ(oracle.summarize_cut(cut, options), expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(Cuts, OracleTest,

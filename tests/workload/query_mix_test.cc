@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 namespace trafmat {
 namespace {
@@ -62,6 +63,23 @@ TEST(QueryMixTest, EarlierWindowsAreSealedAndAtMostTwentySecondsOld) {
     ASSERT_GE(time, query.level == 25 ? 32 * kSecond : kNow - (20 * kSecond));
     ASSERT_LE(time, kNow);
   }
+}
+
+TEST(QueryMixTest, InvestigatorsAskAboutAnyTimeSinceTheFirstSeal) {
+  constexpr int kDrawCount = 10'000;
+  QueryMix mix = make_steady_mix(/*has_uneven_rates=*/false);
+  EXPECT_FALSE(mix.draw_query(QueryClass::kDrillDown, kNow));
+  mix.observe_rankings({.top_sources = {{1, 1}}, .top_destinations = {{2, 1}}});
+  std::set<QueryClass> classes;
+  double mean_seconds = 0;
+  for (int draw = 0; draw < kDrawCount; ++draw) {
+    const SimulatedQuery query = mix.draw_query(mix.draw_investigator_class(), kNow, 24).value();
+    ASSERT_GE(query.time, 16 * kSecond);
+    classes.insert(query.query_class);
+    mean_seconds += static_cast<double>(query.time) / kSecond / kDrawCount;
+  }
+  EXPECT_EQ(classes.size(), 7);
+  EXPECT_NEAR(mean_seconds, (16 + 60) / 2.0, 1);
 }
 
 TEST(QueryMixTest, UnevenRatesSelectMergedWindowsByTime) {

@@ -2,10 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "common/summary_json.h"
 #include "support/test_utilities.h"
+#include "workload/answer_check.h"
 #include "workload/feed_schedule.h"
 #include "workload/oracle.h"
 #include "workload/run_record.h"
@@ -32,7 +34,7 @@ class ReportTest : public testing::Test {
     driver_.set_cpu_seconds(0.04);
     driver_.set_etcd_cpu_seconds(0.06);
     const std::string body = make_answer_body(/*seed=*/3);
-    for (std::uint32_t query_class = 0; query_class < kQueryClassNames.size(); ++query_class) {
+    for (std::uint32_t query_class = 0; query_class < kAnalystClassCount; ++query_class) {
       wire::SampledAnswer& answer = *driver_.add_answers();
       answer.set_query_class(query_class);
       answer.set_level(kMinLevel);
@@ -135,6 +137,46 @@ TEST_F(ReportTest, RefusalsAndDelayedSendsCountTowardQueryP99) {
   expect_valid_run();
   add_query(1, 1.5);
   expect_only_violation(kTiming, "class=newest_merged has p99=1.50 s");
+}
+
+TEST_F(ReportTest, InvestigatorsLargeRequestsHaveFiveSeconds) {
+  wire::QueryMeasurement& query = add_query(1, 4);
+  query.set_query_class(static_cast<std::uint32_t>(QueryClass::kHistory));
+  query.set_packet_count(1 << 30);
+  expect_only_violation(kTiming, "class=history has p99=4.00 s");
+  query.set_packet_count((1 << 30) + 1);
+  expect_valid_run();
+  query.set_response_time(7);
+  expect_only_violation(kTiming, "class=history_large has p99=6.00 s");
+}
+
+TEST_F(ReportTest, AttackComparesUnattackedFeedsBeforeAndDuring) {
+  record_.mutable_scenario()->set_attack_time(10);
+  record_.mutable_scenario()->mutable_feeds(1)->add_profile_changes()->set_time(10);
+  acknowledge_batches([](double time) { return time < 10 ? 0.1 : 0.15; });
+  for (double& time : *record_.mutable_collectors(1)->mutable_feeds(0)->mutable_times()) {
+    time += 1;
+  }
+  EXPECT_EQ(build_report().sections["attack"].at("unattacked_p99_rise_percent"), 50.0);
+}
+
+TEST_F(ReportTest, DrillDownIsComparedWithTheOracle) {
+  const Oracle oracle{{{3, 0}}};
+  const Summary summary = oracle.summarize_cut({{0, {0, 1000}}}, {});
+  boost::json::object body = boost::json::parse(make_answer_body(/*seed=*/3)).as_object();
+  for (const char* name : {"sent_packets", "received_packets"}) {
+    body[name] = 1000;
+  }
+  for (const char* name : {"sent_links", "received_links", "fan_out", "fan_in"}) {
+    body[name] = summary.unique_links;
+  }
+  body["feeds"] = boost::json::array{body};
+  wire::SampledAnswer sample;  // Of 0.0.0.0/0.
+  sample.set_query_class(static_cast<std::uint32_t>(QueryClass::kDrillDown));
+  sample.set_top_count(kDefaultTopCount);
+  sample.set_body(boost::json::serialize(body));
+  EXPECT_THAT(check_answer(oracle, sample).difference(),
+              testing::EndsWith(": fan_out differs; fan_in differs"));
 }
 
 TEST_F(ReportTest, ProbeIsTimedFromTheAcknowledgementOfItsLastPacket) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "support/test_utilities.h"
 #include "workload/feed_schedule.h"
 
@@ -55,7 +57,34 @@ TEST(ScenarioTest, CrashPrecedesASealOfTheLargestLevel) {
             schedule.count_valid_arrivals(scenario.crash_time() + 0.25) >> kMaxLevel);
 }
 
+TEST(ScenarioTest, AttackTakesFourFeedsAndThenFourOthers) {
+  using enum TrafficProfile;
+  const wire::Scenario scenario = *make_scenario({.name = "attack", .seed = 5});
+  std::set<FeedId> attacked_feeds;
+  const auto list_attack_profiles = [&](double time) {
+    std::vector<TrafficProfile> profiles;
+    for (FeedId feed = 0; feed < 64; ++feed) {
+      const TrafficProfile profile = FeedSchedule(scenario, feed)
+                                         .get_generator()
+                                         .get_profile(static_cast<std::uint64_t>(time * 31.25e6));
+      if (profile != kBackbone) {
+        profiles.push_back(profile);
+        attacked_feeds.insert(feed);
+      }
+    }
+    return profiles;
+  };
+  EXPECT_THAT(list_attack_profiles(29.99), ElementsAre());
+  for (const double time : {30.01, 74.99, 75.01, 119.0}) {
+    EXPECT_THAT(list_attack_profiles(time),
+                testing::UnorderedElementsAre(kScan, kFlood, kChurn, kChurn));
+    EXPECT_EQ(attacked_feeds.size(), time < 75 ? 4 : 8);
+  }
+}
+
 TEST(ScenarioTest, InvalidOptionsAreRefused) {
+  EXPECT_THAT(make_scenario({.name = "attack", .feed_count = 8}).error().message,
+              HasSubstr("feed_count=8"));
   EXPECT_THAT(make_scenario({.name = "other"}).error().message, HasSubstr("smoke, reference"));
   EXPECT_THAT(make_scenario({.name = "smoke", .rate = 0}).error().message, HasSubstr("rate=0"));
   EXPECT_THAT(make_scenario({.name = "crash", .duration_seconds = 1}).error().message,

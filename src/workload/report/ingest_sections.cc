@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <map>
 
 #include "workload/report/latency_sample.h"
@@ -16,6 +18,9 @@ struct BatchLatencies {
   std::map<std::string_view, LatencySample> groups;
   LatencySample early;  // From 10% to 60% of the run.
   LatencySample late;   // The last 10%.
+  // Of the feeds that are never attacked, without the first 10% of the run.
+  LatencySample before_attack;
+  LatencySample during_attack;
   double max_backlog_seconds = 0;
   double max_backlog_time = 0;
 };
@@ -27,14 +32,14 @@ bool is_near_seal(const FeedSchedule& schedule, double time) {
 
 void add_batch_latencies(const wire::Scenario& scenario, const AcknowledgementHistory& feed,
                          BatchLatencies& latencies) {
-  const std::string_view profile =
-      kTrafficProfileNames.at(scenario.feeds(feed.record.feed()).profile());
+  const bool is_attacked = !scenario.feeds(feed.record.feed()).profile_changes().empty();
   for (std::uint64_t index = 0; !feed.schedule.get_batch(index).empty(); ++index) {
     const OffsetRange batch = feed.schedule.get_batch(index);
     const double arrival_time = feed.schedule.get_arrival_time(batch.end);
     const double latency = feed.find_acknowledgement_time(batch.end) - arrival_time;
     latencies.groups["all"].add_latency(latency);
-    latencies.groups[profile].add_latency(latency);
+    latencies.groups[get_profile_name(feed.schedule.get_generator().get_profile(batch.begin))]
+        .add_latency(latency);
     latencies
         .groups[is_near_seal(feed.schedule, arrival_time) ? "near_level_27_seal" : "not_near_seal"]
         .add_latency(latency);
@@ -43,6 +48,10 @@ void add_batch_latencies(const wire::Scenario& scenario, const AcknowledgementHi
       latencies.late.add_latency(latency);
     } else if (progress >= 0.1 && progress < 0.6) {
       latencies.early.add_latency(latency);
+    }
+    if (scenario.attack_time() != 0 && !is_attacked && progress >= 0.1) {
+      (arrival_time < scenario.attack_time() ? latencies.before_attack : latencies.during_attack)
+          .add_latency(latency);
     }
     const double backlog_seconds =
         arrival_time + latency - feed.schedule.get_arrival_time(batch.begin);
@@ -69,6 +78,23 @@ void check_backlog(BatchLatencies& latencies, Report& report) {
         "the backlog is growing: the median acknowledgement latency rose from {:.2f} s to {:.2f} s",
         early_median, late_median);
   }
+}
+
+void add_attack_section(const wire::Scenario& scenario, BatchLatencies& latencies, Report& report) {
+  std::vector<std::string> attacks;
+  for (int feed = 0; feed < scenario.feeds_size(); ++feed) {
+    if (const auto& changes = scenario.feeds(feed).profile_changes(); !changes.empty()) {
+      attacks.push_back(fmt::format(
+          "{}:{}@{:.0f}s", feed, kTrafficProfileNames.at(changes[0].profile()), changes[0].time()));
+    }
+  }
+  const double p99_before = latencies.before_attack.compute_quantile(0.99);
+  const double p99_during = latencies.during_attack.compute_quantile(0.99);
+  report.sections["attack"] = {
+      {"attacked_feeds", fmt::to_string(fmt::join(attacks, " "))},
+      {"unattacked_p99_before_ms", round_for_report(1000 * p99_before)},
+      {"unattacked_p99_during_ms", round_for_report(1000 * p99_during)},
+      {"unattacked_p99_rise_percent", round_for_report(100 * (p99_during / p99_before - 1))}};
 }
 
 }  // namespace
@@ -113,6 +139,9 @@ void add_ingest_sections(const wire::RunRecord& record, const AcknowledgementHis
   boost::json::array& rows = report.sections["acknowledgement_latency"].emplace_array();
   for (auto& [group, sample] : latencies.groups) {
     rows.emplace_back(sample.summarize_quantiles({{"batches", group}}));
+  }
+  if (record.scenario().attack_time() != 0) {
+    add_attack_section(record.scenario(), latencies, report);
   }
 }
 

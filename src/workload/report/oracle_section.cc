@@ -2,50 +2,13 @@
 
 #include <random>
 
-#include "workload/oracle.h"
+#include "workload/answer_check.h"
 #include "workload/report/latency_sample.h"
 #include "workload/report/sections.h"
 #include "workload/simulated_query.h"
 
 namespace trafmat {
 namespace {
-
-std::vector<std::string> list_differences(const Summary& actual, const Summary& expected) {
-  std::vector<std::string> differences;
-  for (const auto& [name, field] : {std::pair{"valid_packets", &Summary::valid_packets},
-                                    {"unique_links", &Summary::unique_links},
-                                    {"max_link_packets", &Summary::max_link_packets}}) {
-    if (actual.*field != expected.*field) {
-      differences.push_back(
-          fmt::format("{}={}, expected {}", name, actual.*field, expected.*field));
-    }
-  }
-  for (const auto& [name, field] : {std::pair{"top_sources", &Summary::top_sources},
-                                    {"top_destinations", &Summary::top_destinations},
-                                    {"top_fan_out", &Summary::top_fan_out},
-                                    {"top_fan_in", &Summary::top_fan_in}}) {
-    if (actual.*field != expected.*field) {
-      differences.push_back(fmt::format(
-          "{} differs at index={}", name,
-          std::ranges::mismatch(actual.*field, expected.*field).in1 - (actual.*field).begin()));
-    }
-  }
-  return differences;
-}
-
-wire::OracleCheck check_answer(const Oracle& oracle, const wire::SampledAnswer& sample) {
-  const ParsedAnswer answer = parse_answer(sample.body()).value();  // It was parsed during the run.
-  const std::vector<std::string> differences = list_differences(
-      answer.summary, oracle.summarize_cut(answer.cut, {.top_count = sample.top_count()}));
-  wire::OracleCheck check;
-  check.set_query_class(sample.query_class());
-  check.set_level(sample.level());
-  if (!differences.empty()) {
-    check.set_difference(fmt::format("{} differs from the oracle: {}", sample.target(),
-                                     fmt::join(differences, "; ")));
-  }
-  return check;
-}
 
 bool has_check(const wire::RunRecord& record, std::size_t query_class, int level) {
   return std::ranges::any_of(record.checks(), [&](const wire::OracleCheck& check) {
@@ -101,10 +64,17 @@ Status add_oracle_section(const wire::RunRecord& record, const AcknowledgementHi
   const std::uint64_t queryable_end = find_queryable_end(record.scenario(), feeds);
   const TimePoint start = Clock::now();
   boost::json::value max_level;
+  const std::size_t class_count = count_query_classes(record.scenario().investigator_count());
   for (int level = kMinLevel; level <= kMaxLevel && queryable_end >> level != 0; ++level) {
+    if (level > options.max_checked_level) {
+      report.add_violation(ViolationKind::kConfiguration,
+                           "the oracle checked no answer above level={}",
+                           options.max_checked_level);
+      break;
+    }
     options.callbacks.report_progress(fmt::format("checking level {} against the oracle", level));
     max_level = level;
-    for (std::size_t query_class = 0; query_class < kQueryClassNames.size(); ++query_class) {
+    for (std::size_t query_class = 0; query_class < class_count; ++query_class) {
       const auto answers =
           choose_answers(record.driver(), query_class, level, options.checks_per_class_and_level);
       if (answers.empty()) {
@@ -113,8 +83,7 @@ Status add_oracle_section(const wire::RunRecord& record, const AcknowledgementHi
                              kQueryClassNames[query_class], level);
       }
       if (has_check(record, query_class, level) ||
-          (level * kQueryClassNames.size() + query_class) % options.share_count !=
-              options.share_index) {
+          (level * class_count + query_class) % options.share_count != options.share_index) {
         continue;
       }
       for (const wire::SampledAnswer* answer : answers) {

@@ -11,6 +11,9 @@ namespace {
 namespace json = boost::json;
 
 constexpr double kMaxQueryP99Seconds = 1;
+// An investigator's request about more packets is reported separately, with a higher limit.
+constexpr std::uint64_t kMaxSmallRequestPackets = std::uint64_t{1} << 30;
+constexpr double kMaxLargeRequestP99Seconds = 5;
 constexpr double kMaxSealSeconds = 5;
 constexpr double kMaxOpenStalenessSeconds = 10;
 
@@ -18,29 +21,41 @@ double get_latency(const wire::QueryMeasurement& query) {
   return query.error().empty() ? query.response_time() - query.scheduled_time() : kInfiniteLatency;
 }
 
-void add_latency_section(const wire::DriverMeasurements& driver, Report& report) {
-  json::array rows;
-  json::array refusals;
-  for (std::size_t query_class = 0; query_class < kQueryClassNames.size(); ++query_class) {
-    const std::string_view name = kQueryClassNames[query_class];
+void add_latency_section(const wire::RunRecord& record, Report& report) {
+  struct Group {
     LatencySample sample;
     std::size_t refused_count = 0;
-    for (const wire::QueryMeasurement& query : driver.queries()) {
-      if (query.query_class() != query_class) {
-        continue;
-      }
-      sample.add_latency(get_latency(query));
-      if (!query.error().empty() && refused_count++ == 0) {
-        refusals.push_back({{"class", name},
-                            {"time", round_for_report(query.response_time())},
-                            {"error", query.error()}});
-      }
+  };
+  std::map<std::pair<std::size_t, bool>, Group> groups;  // By class and is_large.
+  for (std::size_t query_class = 0;
+       query_class < count_query_classes(record.scenario().investigator_count()); ++query_class) {
+    groups[{query_class, false}] = {};
+  }
+  const auto format_name = [](std::size_t query_class, bool is_large) {
+    return fmt::format("{}{}", kQueryClassNames.at(query_class), is_large ? "_large" : "");
+  };
+  json::array refusals;
+  for (const wire::QueryMeasurement& query : record.driver().queries()) {
+    const bool is_large =
+        query.query_class() >= kAnalystClassCount && query.packet_count() > kMaxSmallRequestPackets;
+    Group& group = groups[{query.query_class(), is_large}];
+    group.sample.add_latency(get_latency(query));
+    if (!query.error().empty() && group.refused_count++ == 0) {
+      refusals.push_back({{"class", format_name(query.query_class(), is_large)},
+                          {"time", round_for_report(query.response_time())},
+                          {"error", query.error()}});
     }
-    rows.emplace_back(sample.summarize_quantiles({{"class", name}, {"refused", refused_count}}));
-    if (const double p99 = sample.compute_quantile(0.99); p99 >= kMaxQueryP99Seconds) {
+  }
+  json::array rows;
+  for (auto& [key, group] : groups) {
+    const std::string name = format_name(key.first, key.second);
+    const double limit = key.second ? kMaxLargeRequestP99Seconds : kMaxQueryP99Seconds;
+    rows.emplace_back(
+        group.sample.summarize_quantiles({{"class", name}, {"refused", group.refused_count}}));
+    if (const double p99 = group.sample.compute_quantile(0.99); p99 >= limit) {
       report.add_violation(ViolationKind::kTiming,
                            "query class={} has p99={:.2f} s with {} refusals; the limit is {} s",
-                           name, p99, refused_count, kMaxQueryP99Seconds);
+                           name, p99, group.refused_count, limit);
     }
   }
   report.sections["query_latency"] = std::move(rows);
@@ -175,7 +190,7 @@ void add_link_ratio_section(const wire::RunRecord& record, Report& report) {
   std::map<std::uint32_t, std::map<int, Totals>> totals;  // By profile, then level.
   for (const wire::QueryMeasurement& query : record.driver().queries()) {
     if (query.query_class() == static_cast<std::uint32_t>(QueryClass::kSingleFeed) &&
-        query.error().empty()) {
+        query.error().empty() && record.scenario().feeds(query.feed()).profile_changes().empty()) {
       Totals& entry = totals[record.scenario().feeds(query.feed()).profile()][query.level()];
       entry.link_count += static_cast<double>(query.unique_links());
       entry.packet_count += static_cast<double>(get_window_size(query.level()));
@@ -196,7 +211,7 @@ void add_link_ratio_section(const wire::RunRecord& record, Report& report) {
 
 void add_query_sections(const wire::RunRecord& record, const AcknowledgementHistories& feeds,
                         Report& report) {
-  add_latency_section(record.driver(), report);
+  add_latency_section(record, report);
   add_level_latency_section(record.driver(), report);
   add_slowest_query_section(record.driver(), report);
   add_probe_section(record.driver(), feeds, report);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/cut.h"
 #include "common/result.h"
 #include "protocol/workload.pb.h"
 #include "workload/reference_crypto_pan.h"
@@ -46,6 +47,7 @@ struct ReportOptions {
   // Divides the pairs of query class and level among machines.
   std::size_t share_index = 0;
   std::size_t share_count = 1;
+  int max_checked_level = kMaxLevel;
 };
 
 // Applies the validity conditions to a run and checks a random sample of its answers against the

@@ -156,15 +156,29 @@ void add_memory_section(const wire::RunRecord& record, Report& report) {
        round_for_report((sum_values(peaks) - idle_bytes) / static_cast<double>(max_link_count))}};
 }
 
+// The kernel's count also covers spill files and logs, but only nodes on this machine have it.
 void add_disk_section(const wire::RunRecord& record, Report& report) {
-  const double written_bytes =
-      sum_values(compute_counter_increases(record.driver(), "disk_written_bytes"));
-  const double copy_count = std::min(record.scenario().node_count(), kCopyCount);
+  NodeValues written_bytes = compute_counter_increases(record.driver(), "storage_written_bytes");
+  if (sum_values(written_bytes) == 0) {
+    written_bytes = compute_counter_increases(record.driver(), "disk_written_bytes");
+  }
   report.sections["disk"] = {
-      {"written_bytes", written_bytes},
+      {"written_bytes", sum_values(written_bytes)},
       {"peak_used_bytes", find_peak_total(record.driver(), "disk_used_bytes")},
-      {"bytes_per_packet_per_copy",
-       round_for_report(written_bytes / copy_count / static_cast<double>(report.packet_count))}};
+      {"bytes_per_packet",
+       round_for_report(sum_values(written_bytes) / static_cast<double>(report.packet_count))},
+      {"max_over_mean", compute_imbalance(written_bytes)}};
+}
+
+void add_network_section(const wire::DriverMeasurements& driver, Report& report) {
+  if (driver.samples(0).has_loopback_bytes()) {
+    const auto byte_count = static_cast<double>(driver.samples().rbegin()->loopback_bytes() -
+                                                driver.samples(0).loopback_bytes());
+    report.sections["network"] = {
+        {"loopback_bytes", byte_count},
+        {"bytes_per_packet",
+         round_for_report(byte_count / static_cast<double>(report.packet_count))}};
+  }
 }
 
 void add_growth_section(const wire::RunRecord& record, Report& report) {
@@ -200,6 +214,7 @@ void add_resource_sections(const wire::RunRecord& record, Report& report) {
   check_node_survival(record, report);
   add_memory_section(record, report);
   add_disk_section(record, report);
+  add_network_section(record.driver(), report);
   if (record.scenario().requires_flat_usage()) {
     add_growth_section(record, report);
   }
