@@ -1,4 +1,4 @@
-"""Reads a Linux machine's cumulative CPU and network counters."""
+"""Reads a Linux machine's cumulative CPU, network and disk counters."""
 
 import collections
 import contextlib
@@ -24,6 +24,17 @@ def read_host_counters() -> dict[str, float]:
         "sent_bytes": max((int(fields[9]) for fields in interfaces), default=0),
         "retransmissions": int(values[names.index("RetransSegs")]),
     }
+
+
+def read_storage_counters(pids: list[int]) -> dict[str, float]:
+    """Returns the bytes that the running processes among `pids` moved to and from disks."""
+    counters: dict[str, float] = {"write_bytes": 0, "read_bytes": 0}
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            fields = dict(line.split(": ")
+                          for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+            counters = {name: value + int(fields[name]) for name, value in counters.items()}
+    return counters
 
 
 def read_program_cpu_seconds() -> dict[str, float]:

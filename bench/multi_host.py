@@ -1,53 +1,63 @@
 #!/usr/bin/env python3
-"""Runs one host's part of the `exchange` scenario: its etcd member, node, collectors and analysts.
+"""Runs one host's part of a scenario: its etcd member, node, collectors, analysts and oracle.
 
-Start it on every host with the same arguments except --host. The hosts agree on the seed, the start
-time and the end through the cluster's etcd. docs/scaling.md has an example.
+Start it on every host with the same arguments except --host. The hosts agree on the seed and the
+start time, and exchange their results, through the cluster's etcd. The analyst host ends with all
+results in its output directory, and prints a summary. docs/scaling.md has an example.
 """
 
 import argparse
-import base64
 import contextlib
-import copy
 import datetime
-import http.client
 import json
 import os
 import random
 import ssl
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from host_usage import read_host_counters, read_program_cpu_seconds, subtract_counters
+from diagnose_run import format_diagnosis
+from etcd_store import EtcdStore, wait_for_value
+from host_sampler import HostSampler
+from https_client import HttpsClient
 
 STARTUP_TIMEOUT_SECONDS = 90
-START_DELAY_SECONDS = 4
-PLAN_KEY = b"trafmat-bench/plan"
-WARM_UP_PLAN_KEY = b"trafmat-bench/warm-up-plan"
-FINISHED_KEY = b"trafmat-bench/finished"
+START_DELAY_SECONDS = 3
+COLLECTOR_TIMEOUT_SECONDS = 70  # From the end of the analysts. A collector retries for 60 s.
+UPLOAD_TIMEOUT_SECONDS = 20
+ORACLE_TIMEOUT_SECONDS = 300
+SLOW_NODE_SECONDS = 35
+PROFILE_SECONDS = 5
 
 
 def parse_arguments() -> argparse.Namespace:
+    def split_list(text: str) -> list[str]:
+        return text.split(",")
+
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--host", required=True, help="this host, as named in `trafmat init`")
+    parser.add_argument("--host", required=True, help="this host's name")
     parser.add_argument("--site", required=True, type=Path, help="the output of `trafmat init`")
     parser.add_argument("--output-dir", required=True, type=Path, help="receives logs and records")
     parser.add_argument("--analyst-host", required=True, help="runs the analysts")
-    parser.add_argument(
-        "--collector-hosts", type=lambda text: text.split(","), metavar="LIST",
-        help="hosts that may run collectors; a feed prefers its leader's (default: all)")
-    parser.add_argument("--collector-memory", default="256MiB", metavar="SIZE",
-                        help="memory that this host's collectors touch before the traffic starts")
+    parser.add_argument("--collector-hosts", required=True, type=split_list, metavar="LIST",
+                        help="feed N is collected on host N modulo their number")
+    parser.add_argument("--scenario", default="exchange")
+    parser.add_argument("--max-checked-level", default=27, type=int, metavar="LEVEL",
+                        help="a lower level shortens the oracle, but the run is then not valid")
     parser.add_argument("--start-time", type=float, metavar="UNIX_SECONDS",
                         help="when the traffic starts (default: once the cluster is ready)")
+    parser.add_argument("--warm-up", metavar="DURATION", help="first send traffic for this long")
     parser.add_argument("--join-time", type=float, metavar="SECONDS",
                         help="start this host's node only that long after the traffic")
-    parser.add_argument("--warm-up", metavar="DURATION",
-                        help="first send traffic for this long, recorded in OUTPUT_DIR/warm-up")
+    parser.add_argument("--confine-time", type=float, metavar="SECONDS",
+                        help=f"then give this host's servers one core for {SLOW_NODE_SECONDS} s")
+    parser.add_argument("--profile-time", type=float, metavar="SECONDS",
+                        help=f"then profile this host with perf for {PROFILE_SECONDS} s")
     parser.add_argument("traffic_options", nargs="*", help="after --, such as --rate 1G")
     return parser.parse_args()
 
@@ -56,189 +66,229 @@ def get_host(address: str) -> str:
     return address.rpartition(":")[0]
 
 
-def wait_for_value(get_value: Callable[[], Any], description: str) -> Any:
-    deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
-    while not (value := get_value()):
-        if time.monotonic() > deadline:
-            sys.exit(f"{description} is missing after {STARTUP_TIMEOUT_SECONDS} s")
-        time.sleep(0.5)
-    return value
-
-
-class HttpsClient:
-    """Keeps a connection to one of `addresses`, and tries another after a failure."""
-
-    def __init__(self, addresses: list[str], context: ssl.SSLContext, headers: dict[str, str]):
-        self.connections = [http.client.HTTPSConnection(address, timeout=3, context=context)
-                            for address in addresses]
-        self.headers = headers
-
-    def fetch_body(self, path: str, body: str | None = None) -> str:
-        """Returns an empty string unless the status is 200."""
-        connection = self.connections[0]
-        try:
-            connection.request("GET" if body is None else "POST", path, body, self.headers)
-            response = connection.getresponse()
-            text = response.read().decode()
-            return text if response.status == 200 else ""
-        except (OSError, http.client.HTTPException):
-            connection.close()
-            random.shuffle(self.connections)
-            return ""
-
-
 class HostRun:
     def __init__(self, options: argparse.Namespace, cleanup: contextlib.ExitStack):
         self.options = options
         self.cleanup = cleanup
+        self.host: str = options.host
+        self.is_analyst_host = options.host == options.analyst_host
         self.site = options.site.resolve()
         self.output_directory = options.output_dir.resolve()
         cluster = json.loads((self.site / "collector/cluster.json").read_text())
         self.etcd_addresses = [member["client_address"] for member in cluster["etcd"]]
-        self.node_addresses = [node["http_address"] for node in cluster["nodes"]]
+        node_addresses = [node["http_address"] for node in cluster["nodes"]]
+        self.node_hosts = list(dict.fromkeys(map(get_host, node_addresses)))
         context = ssl.create_default_context(cafile=self.site / "collector/ca.pem")
         context.load_cert_chain(self.site / "node-0/node.pem", self.site / "node-0/node-key.pem")
         token = next(self.site.glob("tokens/analyst*.token")).read_text().strip()
         headers = {"Authorization": f"Bearer {token}"}
-        self.etcd = HttpsClient(self.etcd_addresses, context, {})
-        self.any_node = HttpsClient(self.node_addresses, context, headers)
+        self.store = EtcdStore(HttpsClient(self.etcd_addresses, context, {}))
+        self.any_node = HttpsClient(node_addresses, context, headers)
         self.local_nodes = {
             node: HttpsClient([address], context, headers)
-            for node, address in enumerate(self.node_addresses) if get_host(address) == options.host
-        }
+            for node, address in enumerate(node_addresses) if get_host(address) == self.host}
+        self.etcd_pids: list[int] = []
+        self.node_pids: list[int] = []
+        self.node_cleanup = cleanup.enter_context(contextlib.ExitStack())
 
-    def call_etcd(self, method: str, **fields: bytes) -> Any:
-        request = {name: base64.b64encode(value).decode() for name, value in fields.items()}
-        return json.loads(self.etcd.fetch_body(f"/v3/kv/{method}", json.dumps(request)) or "{}")
-
-    def publish_value(self, key: bytes, value: object) -> None:
-        wait_for_value(lambda: self.call_etcd("put", key=key, value=json.dumps(value).encode()),
-                       "a response from etcd")
-
-    def read_value(self, key: bytes) -> Any:
-        entries = self.call_etcd("range", key=key).get("kvs")
-        return entries and json.loads(base64.b64decode(entries[0]["value"]))
-
-    def start_process(self, name: str, *command: object,
-                      directory: Path | None = None) -> subprocess.Popen[bytes]:
+    def start_process(self, name: str, *command: object, directory: Path | None = None,
+                      cleanup: contextlib.ExitStack | None = None) -> subprocess.Popen[bytes]:
         with (self.output_directory / f"{name}.log").open("w") as log:
             process = subprocess.Popen([*map(str, command)], cwd=directory, stdout=log, stderr=log)
-        self.cleanup.enter_context(process)
-        self.cleanup.callback(process.kill)
+        (cleanup or self.cleanup).enter_context(process)
+        (cleanup or self.cleanup).callback(process.kill)
         return process
 
     def start_etcd_members(self) -> None:
         for member, address in enumerate(self.etcd_addresses):
-            if get_host(address) == self.options.host:
-                self.start_process(f"etcd-{member}", "sh", "-ac", ". ./etcd.env; exec etcd",
-                                   directory=self.site / f"etcd-{member}")
+            if get_host(address) == self.host:
+                self.etcd_pids.append(self.start_process(
+                    f"etcd-{member}", "sh", "-ac", ". ./etcd.env; exec etcd",
+                    directory=self.site / f"etcd-{member}").pid)
 
     def start_nodes(self) -> None:
         for node in self.local_nodes:
-            self.start_process(f"node-{node}", "trafmat", "node",
-                               "--config", self.site / f"node-{node}/node.toml")
+            self.node_pids.append(self.start_process(
+                f"node-{node}", "trafmat", "node", "--config", self.site / f"node-{node}/node.toml",
+                cleanup=self.node_cleanup).pid)
+
+    def confine_servers(self) -> None:
+        def set_affinity(processors: list[int]) -> None:
+            for pid in self.node_pids + self.etcd_pids:
+                subprocess.run(["taskset", "-apc", ",".join(map(str, processors)), str(pid)],
+                               check=True, capture_output=True)
+
+        all_processors = sorted(os.sched_getaffinity(0))
+        set_affinity(all_processors[-1:])
+        time.sleep(SLOW_NODE_SECONDS)
+        set_affinity(all_processors)
+
+    def record_profile(self) -> None:
+        self.start_process(f"perf-{self.host}", "perf", "record", "--all-cpus", "--freq", 499,
+                           "--no-buildid", "sleep", PROFILE_SECONDS,
+                           directory=self.output_directory)
+
+    def write_profile(self) -> None:
+        with (self.output_directory / f"profile-{self.host}.txt").open("w") as output:
+            for sort_key in ["comm", "sym"]:
+                subprocess.run(["perf", "report", "--stdio", "--quiet", "--percent-limit", "0.1",
+                                "--sort", sort_key], cwd=self.output_directory, stdout=output)
+
+    def wait_for_shared_value(self, name: str, timeout_seconds: float) -> Any:
+        def read_value() -> Any:
+            if not (value := self.store.read_value(name)):
+                if failure := self.store.read_value("failure"):
+                    sys.exit(failure)
+            return value
+
+        return wait_for_value(read_value, f"the analyst host's value {name!r}", timeout_seconds)
 
     def make_plan(self) -> dict[str, Any] | None:
         """Returns None until the cluster is ready."""
         status = json.loads(self.any_node.fetch_body("/v1/status") or "{}")
         if not status.get("healthy") or not self.any_node.fetch_body("/v1/ready"):
             return None
-        hosts = [get_host(self.node_addresses[feed["leader"]]) for feed in status["feeds"]]
-        allowed_hosts = self.options.collector_hosts or hosts
-        for feed, host in enumerate(hosts):
-            if host not in allowed_hosts:
-                # Feed 0 is the scan, which occupies its host.
-                hosts[feed] = min(allowed_hosts,
-                                  key=lambda name: (name == hosts[0], hosts.count(name)))
-        return {"seed": random.getrandbits(32), "collector_hosts": hosts,
+        return {"seed": random.getrandbits(32), "feed_count": len(status["feeds"]),
                 "start_time": self.options.start_time or time.time() + START_DELAY_SECONDS}
 
-    def start_load(self, plan: dict[str, Any]) -> list[subprocess.Popen[bytes]]:
-        host = self.options.host
+    def agree_on_plan(self, name: str) -> Any:
+        if self.is_analyst_host:
+            self.store.write_value(
+                name, wait_for_value(self.make_plan, "a healthy cluster", STARTUP_TIMEOUT_SECONDS))
+        return self.wait_for_shared_value(name, 2 * STARTUP_TIMEOUT_SECONDS)
+
+    def run_load(self, plan: dict[str, Any], traffic_options: list[str]) -> None:
+        """Runs this host's collectors and analysts, if it has any."""
         start_time = datetime.datetime.fromtimestamp(plan["start_time"], datetime.timezone.utc)
         common_options = [
             "--cluster", self.site / "collector/cluster.json", "--token-dir", self.site / "tokens",
-            "--feed-count", len(plan["collector_hosts"]), "--seed", plan["seed"],
-            "--start-time", start_time.isoformat(), *self.options.traffic_options]
-        processes = []
-        feeds = [str(feed) for feed, name in enumerate(plan["collector_hosts"]) if name == host]
+            "--feed-count", plan["feed_count"], "--seed", plan["seed"],
+            "--start-time", start_time.isoformat(), *traffic_options]
+        hosts = self.options.collector_hosts
+        feeds = [feed for feed in range(plan["feed_count"])
+                 if hosts[feed % len(hosts)] == self.host]
+        commands: dict[str, list[object]] = {}
         if feeds:
-            processes.append(self.start_process(
-                "collectors", "trafmat", "simulate", "--scenario", "exchange", *common_options,
-                "--feeds", ",".join(feeds), "--preallocated-memory", self.options.collector_memory,
-                "--record", self.output_directory / f"collectors-{host}.record"))
-        if host == self.options.analyst_host:
-            processes.append(self.start_process(
-                "analysts", "trafmat", "bench", "exchange", *common_options,
-                "--external-collectors", "--node-config", self.site / "node-0/node.toml",
-                "--record", self.output_directory / "analysts.record"))
-        return processes
-
-    def measure_usage(self, start_time: float, is_finished: Callable[[], bool]) -> None:
-        """Writes host-HOST.json for diagnose_run.py, with one sample for each second."""
-        time.sleep(max(0, start_time - time.time()))
-        initial_program_seconds = read_program_cpu_seconds()
-        counters = [read_host_counters()]
-        while not is_finished():
-            time.sleep(max(0, start_time + len(counters) - time.time()))
-            counters.append(read_host_counters())
-        (self.output_directory / f"host-{self.options.host}.json").write_text(json.dumps({
-            "host": self.options.host,
-            "core_count": os.cpu_count(),
-            "samples": [*map(subtract_counters, counters[1:], counters)],
-            "program_cpu_seconds":
-                subtract_counters(read_program_cpu_seconds(), initial_program_seconds),
-            "metrics": "".join(node.fetch_body("/metrics") for node in self.local_nodes.values()),
-        }))
-
-    def agree_on_plan(self, key: bytes) -> Any:
-        if self.options.host == self.options.analyst_host:
-            self.publish_value(key, wait_for_value(self.make_plan, "a healthy cluster"))
-        return wait_for_value(lambda: self.read_value(key), "the analyst host's plan")
+            commands[f"collectors-{self.host}"] = [
+                "simulate", "--scenario", self.options.scenario,
+                "--feeds", ",".join(map(str, feeds))]
+        if self.is_analyst_host:
+            commands["analysts"] = ["bench", self.options.scenario, "--external-collectors",
+                                    "--node-config", self.site / "node-0/node.toml"]
+        records = {name: self.output_directory / f"{name}.record" for name in commands}
+        for record in records.values():
+            record.unlink(missing_ok=True)
+        processes = {name: self.start_process(name, "trafmat", *command, *common_options,
+                                              "--record", records[name])
+                     for name, command in commands.items()}
+        for name, process in processes.items():
+            if process.wait() != 0 and not records[name].exists():
+                raise RuntimeError((self.output_directory / f"{name}.log").read_text()[-1000:])
 
     def run_warm_up(self) -> int:
         """Opens the cluster's connections. Returns the seed, which later traffic must continue."""
-        plan = self.agree_on_plan(WARM_UP_PLAN_KEY)
-        options = copy.copy(self.options)
-        options.output_dir = self.output_directory / "warm-up"
-        options.output_dir.mkdir(exist_ok=True)
+        plan = self.agree_on_plan("warm-up-plan")
         parser = argparse.ArgumentParser()
         parser.add_argument("--duration")
-        options.traffic_options = [*parser.parse_known_args(options.traffic_options)[1],
-                                   "--duration", options.warm_up]
-        for process in HostRun(options, self.cleanup).start_load(plan):
-            process.wait()
+        self.run_load(plan, [*parser.parse_known_args(self.options.traffic_options)[1],
+                             "--duration", self.options.warm_up])
         return int(plan["seed"])
 
+    def measure_scenario(self) -> None:
+        """Leaves this host's records in its output directory, and stops its nodes."""
+        continuation = {"seed": self.run_warm_up()} if self.options.warm_up else {}
+        plan = self.agree_on_plan("plan") | continuation
+        if self.store.read_value("load-finished"):
+            sys.exit("the data directories hold an earlier run; remove them on every host")
+        events: dict[Callable[[], None], float | None] = {
+            self.start_nodes: self.options.join_time,
+            self.confine_servers: self.options.confine_time,
+            self.record_profile: self.options.profile_time}
+        for action, seconds in events.items():
+            if seconds is not None:
+                timer = threading.Timer(plan["start_time"] + seconds - time.time(), action)
+                timer.daemon = True
+                timer.start()
+        sampler = HostSampler(plan["start_time"], [*self.local_nodes.values()], self.node_pids)
+        self.run_load(plan, self.options.traffic_options)
+        self.store.write_value(f"idle/{self.host}", True)
+        if self.is_analyst_host:
+            self.store.wait_for_hosts("idle", self.options.collector_hosts,
+                                      COLLECTOR_TIMEOUT_SECONDS)
+            self.store.write_value("load-finished", True)
+        while not self.store.read_value("load-finished"):
+            if failure := self.store.read_value("failure"):
+                sys.exit(failure)
+            time.sleep(1)
+        (self.output_directory / f"host-{self.host}.json").write_text(json.dumps(
+            {"host": self.host, "start_time": plan["start_time"], **sampler.finish_record()}))
+        if self.options.profile_time is not None:
+            self.write_profile()
+        self.store.upload_files(f"results/{self.host}", [
+            path for path in self.output_directory.iterdir() if not self.is_analyst_host
+            and path.suffix in (".record", ".json", ".log", ".txt")])
+        time.sleep(1.5)  # Until the other hosts have sampled a complete cluster for the last time.
+        self.node_cleanup.close()
+
+    def run_report_command(self, *arguments: object) -> int:
+        return self.start_process(
+            "report", "trafmat", "bench-report", "--key-file", self.site / "collector/key",
+            "--max-checked-level", self.options.max_checked_level, *arguments,
+            *self.output_directory.glob("*.record")).wait()
+
+    def download_from_hosts(self, stage: str, hosts: list[str], timeout: float) -> list[str]:
+        """Returns the hosts whose files arrived in time."""
+        responsive_hosts = self.store.wait_for_hosts(stage, hosts, timeout)
+        for host in responsive_hosts:
+            self.store.download_files(f"{stage}/{host}", self.output_directory)
+        return responsive_hosts
+
+    def check_share(self) -> None:
+        """Checks this host's share of the answers against the oracle."""
+        hosts = self.wait_for_shared_value("oracle-plan", ORACLE_TIMEOUT_SECONDS)["hosts"]
+        if self.host in hosts:
+            self.store.download_files("records", self.output_directory)
+            path = self.output_directory / f"checks-{self.host}.record"
+            self.run_report_command("--check-share", hosts.index(self.host), len(hosts),
+                                    "--record", path)
+            self.store.upload_files(f"checks/{self.host}", [path] if path.exists() else [])
+
+    def report_results(self) -> int:
+        """Checks here the answers that no other host did. Returns 0 for a valid run."""
+        all_hosts = list(dict.fromkeys(self.node_hosts + self.options.collector_hosts))
+        hosts = self.download_from_hosts("results", all_hosts, UPLOAD_TIMEOUT_SECONDS)
+        oracle_hosts = [host for host in hosts if host in self.node_hosts and host != self.host]
+        self.store.upload_files("records", self.output_directory.glob("*.record"))
+        self.store.write_value("oracle-plan", {"hosts": oracle_hosts})
+        self.download_from_hosts("checks", oracle_hosts, ORACLE_TIMEOUT_SECONDS)
+        self.store.write_value("finished", True)
+        report_path = self.output_directory / "report.json"
+        exit_code = self.run_report_command("--json", report_path)
+        if not report_path.exists():
+            sys.exit((self.output_directory / "report.log").read_text())
+        summary = format_diagnosis(self.output_directory)
+        (self.output_directory / "summary.txt").write_text(summary)
+        print(summary, end="")
+        return exit_code
+
     def run_scenario(self) -> int:
-        """Returns 0 if this host's collectors and analysts succeeded."""
-        self.output_directory.mkdir(parents=True, exist_ok=True)
+        self.output_directory.mkdir(parents=True)
         self.start_etcd_members()
         if self.options.join_time is None:
             self.start_nodes()
-        is_analyst_host = self.options.host == self.options.analyst_host
-        continuation = {"seed": self.run_warm_up()} if self.options.warm_up else {}
-        plan = self.agree_on_plan(PLAN_KEY) | continuation
-        if self.read_value(FINISHED_KEY):
-            sys.exit("the data directories hold an earlier run; remove them on every host")
-        processes = self.start_load(plan)
-        if self.options.join_time is not None:
-            time.sleep(max(0, plan["start_time"] + self.options.join_time - time.time()))
-            self.start_nodes()
-
-        def is_finished() -> bool:
-            if any(process.poll() is None for process in processes):
-                return False
-            # A host that was cut off may find etcd already stopped.
-            return is_analyst_host or "kvs" in wait_for_value(
-                lambda: self.call_etcd("range", key=FINISHED_KEY), "a response from etcd")
-
-        self.measure_usage(plan["start_time"], is_finished)
-        if is_analyst_host:
-            self.publish_value(FINISHED_KEY, True)
-        # Until the other hosts have read FINISHED_KEY and their metrics.
-        time.sleep(1.5 + len(self.node_addresses) / 100)
-        return int(any(process.returncode for process in processes))
+        try:
+            self.measure_scenario()
+            if self.is_analyst_host:
+                return self.report_results()
+        except (RuntimeError, TimeoutError) as error:
+            self.store.write_value("failure", f"{self.host}: {error}")
+            sys.exit(str(error))
+        if self.local_nodes:
+            self.check_share()
+        if self.etcd_pids:
+            self.wait_for_shared_value("finished", 2 * ORACLE_TIMEOUT_SECONDS)
+            time.sleep(1)  # Until the other members' hosts have read that value.
+        return 0
 
 
 if __name__ == "__main__":

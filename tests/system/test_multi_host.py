@@ -1,5 +1,6 @@
 """Runs the scripts for several machines on one, with TLS."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -8,24 +9,35 @@ import sys
 from harness.processes import BASE_PORT, BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat
 
 
-def run_script(name, *arguments):
+def start_script(name, *arguments):
     environment = os.environ | {"PATH": f"{os.path.dirname(BINARY)}:{os.environ['PATH']}"}
-    return subprocess.run(
-        [sys.executable, SOURCE_DIRECTORY / "bench" / name, *arguments], env=environment,
-        check=True, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_SECONDS).stdout
+    return subprocess.Popen([sys.executable, SOURCE_DIRECTORY / "bench" / name, *arguments],
+                            env=environment, stdout=subprocess.PIPE, text=True)
 
 
-def test_records_of_a_host_give_exact_answers_and_a_diagnosis(tmp_path):
-    site, results, host = tmp_path / "site", tmp_path / "results", "127.0.0.1"
+def read_output(process):
+    return process.communicate(timeout=TIMEOUT_SECONDS)[0]
+
+
+def test_records_of_several_hosts_give_exact_answers_and_a_diagnosis(tmp_path):
+    site, results, host = tmp_path / "site", tmp_path / "analysts", "127.0.0.1"
     run_trafmat("init", "--output-dir", site, "--hosts", ",".join([host] * 3), "--etcd-hosts", host,
                 "--listen-address", host, "--base-port", BASE_PORT, "--feeds", 3,
                 "--analysts", "analyst1,analyst2", "--data-dir", tmp_path / "data",
                 "--set", "memory_limit=1GiB", "--set", "preallocated_memory=64MiB")
-    run_script("multi_host.py", "--host", host, "--analyst-host", host, "--site", site,
-               "--output-dir", results, "--", "--rate", "300k", "--duration", "2s")
-    run_trafmat("bench-report", "--key-file", site / "collector/key", "--correctness-only",
-                "--json", results / "report.json", *results.glob("*.record"))
+    processes = [
+        start_script("multi_host.py", "--host", name, "--site", site, "--analyst-host", "analysts",
+                     "--collector-hosts", "collector,analysts", "--output-dir", tmp_path / name,
+                     "--", "--rate", "300k", "--duration", "2s")
+        for name in [host, "collector", "analysts"]]
+    *_, summary = map(read_output, processes)
 
-    diagnosis = run_script("diagnose_run.py", results / "report.json", *results.glob("host-*.json"))
-    assert diagnosis.splitlines()[1].split()[:3] == [host, "4096", "3"]
+    assert [process.returncode for process in processes[:2]] == [0, 0]
+    report = json.loads((results / "report.json").read_text())
+    assert report["oracle"]["checked_answers"] == 5
+    assert not [row for row in report["violations"] if row["kind"] == "correctness"]
+    assert (results / f"checks-{host}.record").exists()
+    assert [host, "4096", "3"] in [line.split()[:3] for line in summary.splitlines()]
+    series = read_output(start_script("diagnose_run.py", results, "--series", "^node_tiles$"))
+    assert series.split()[:3] == ["node_tiles", "sum:", "4096"]
     shutil.rmtree(tmp_path)
