@@ -145,7 +145,10 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
   const auto target_bytes = static_cast<std::int64_t>(memory_limit_bytes / 5 * 4);
   const auto purge_bytes = static_cast<std::int64_t>(
       memory_limit_bytes - std::max(memory_limit_bytes / 8, kMinHeadroomBytes));
-  set_decay_time(kNoDecay);
+  // One largest batch takes a small node from below `purge_bytes` to its limit between two polls.
+  const ssize_t usual_decay_ms =
+      memory_limit_bytes < 4 * kMinHeadroomBytes && preallocated_bytes == 0 ? 0 : kNoDecay;
+  set_decay_time(usual_decay_ms);
   std::chrono::milliseconds interval = kMaxPollInterval;
   bool is_near_limit = false;
   SurplusPurger surplus_purger;
@@ -154,7 +157,7 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
     std::int64_t resident_bytes = read_resident_bytes();
     if (resident_bytes > std::min(target_bytes, purge_bytes) || is_near_limit || !charges.empty()) {
       is_near_limit = resident_bytes > purge_bytes;
-      set_decay_time(is_near_limit ? 0 : kNoDecay);
+      set_decay_time(is_near_limit ? 0 : usual_decay_ms);
       resident_bytes = read_resident_bytes();
       const std::int64_t allocated_bytes = resident_bytes - read_freed_bytes();
       const std::size_t byte_count =
