@@ -76,10 +76,13 @@ Status HttpRouter::check_same_origin(const HttpRequestHead& head) const {
     return make_error(ErrorCode::kPermissionDenied,
                       "the Host header must be localhost or a loopback address");
   }
+  // A reverse proxy changes Host but not Origin. Browsers send Sec-Fetch-Site only to secure
+  // origins, and never let a page add Authorization to a request for another origin without CORS.
   const bool is_same_origin =
-      (head.origin.empty() ||
-       head.origin == fmt::format("{}://{}", has_tls_ ? "https" : "http", head.host)) &&
-      (head.fetch_site.empty() || head.fetch_site == "same-origin" || head.fetch_site == "none");
+      head.fetch_site.empty()
+          ? head.origin.empty() || head.authorization.starts_with("Bearer ") ||
+                head.origin == fmt::format("{}://{}", has_tls_ ? "https" : "http", head.host)
+          : head.fetch_site == "same-origin" || head.fetch_site == "none";
   if (!is_same_origin) {
     return make_error(ErrorCode::kPermissionDenied, "cross-origin requests are not allowed");
   }

@@ -77,6 +77,7 @@ class HttpSession {
     std::size_t request_bytes = 0;
     bool keep_alive = false;
     bool omits_body = false;
+    bool allows_chunks = true;  // False for HTTP/1.0.
   };
 
   Task<> read_requests() {
@@ -103,6 +104,8 @@ class HttpSession {
         response.result.set_value(status.error());
       }
       response.omits_body = parser.get().method() == http::verb::head;
+      response.allows_chunks = parser.get().version() >= 11;
+      response.keep_alive &= response.allows_chunks;
       keep_alive = response.keep_alive;
       pending_bytes_ += response.request_bytes;
       pending_.push_back(std::move(response));
@@ -245,24 +248,39 @@ class HttpSession {
       co_return co_await finish_write(http::async_write(stream_, message, kNoThrow));
     }
     message.content_length(boost::none);
-    message.chunked(true);
+    message.chunked(pending.allows_chunks);
     http::serializer<false, decltype(message)::body_type> serializer(message);
     co_return co_await finish_write(http::async_write_header(stream_, serializer, kNoThrow)) &&
-        (pending.omits_body || co_await write_chunks(response.body_stream));
+        (pending.omits_body ||
+         co_await write_streamed_body(response.body_stream, pending.allows_chunks));
   }
 
-  Task<bool> write_chunks(const HttpResponse::BodyStream& read_part) {
+  Task<bool> write_streamed_body(const HttpResponse::BodyStream& read_part, bool is_chunked) {
+    // Without chunks, closing the connection ends the body, so only a reset can tell a failure.
+    set_resets_on_close(!is_chunked);
     while (const Result<SharedBytes> part = co_await read_part()) {
       if (part->empty()) {
+        set_resets_on_close(false);
+        if (!is_chunked) {
+          co_return true;
+        }
         co_return co_await finish_write(
             asio::async_write(stream_, http::make_chunk_last(), kNoThrow));
       }
-      const auto chunk = http::make_chunk(asio::const_buffer(part->data(), part->size()));
-      if (!co_await finish_write(asio::async_write(stream_, chunk, kNoThrow))) {
+      const asio::const_buffer bytes(part->data(), part->size());
+      const auto chunk = http::make_chunk(bytes);
+      auto write = is_chunked ? asio::async_write(stream_, chunk, kNoThrow)
+                              : asio::async_write(stream_, bytes, kNoThrow);
+      if (!co_await finish_write(std::move(write))) {
         break;
       }
     }
     co_return false;
+  }
+
+  void set_resets_on_close(bool resets) {
+    boost::system::error_code ignored;
+    std::ignore = stream_.get_socket().set_option(asio::socket_base::linger(resets, 0), ignored);
   }
 
   Task<bool> finish_write(Task<std::tuple<boost::system::error_code, std::size_t>> write) {

@@ -3,6 +3,7 @@ import hashlib
 import ipaddress
 import json
 import resource
+import socket
 import subprocess
 from urllib.parse import urlencode
 
@@ -199,3 +200,24 @@ def test_analyze_writes_the_same_formats(tmp_path):
     assert (refusal.returncode, refusal.stdout) == (1, "")
     real = run_trafmat("analyze", *inputs, "--export", "csv", "--real-addresses").stdout
     assert "\n0.0.0.0,255.255.255.255," in real
+
+
+def test_http_1_0_export_has_no_chunks_and_ends_with_a_reset_if_it_fails(start_cluster):
+    cluster = start_cluster(node_count=1)
+    load_scan(cluster)
+    host, port = cluster.api.addresses[0].split(":")
+
+    def open_export(level):
+        with socket.create_connection((host, port), TIMEOUT_SECONDS) as connection:
+            connection.sendall(f"GET /v1/export?level={level}&index=0 HTTP/1.0\r\n\r\n".encode())
+            return connection.makefile("rb")
+
+    expected = request_export(cluster.api, level=17, index=0).body
+    with open_export(17) as response:
+        assert response.read().split(b"\r\n\r\n", 1)[1] == expected
+    with open_export(21) as response:
+        while response.readline() != b"source,destination,packets\n":
+            assert response.peek()
+        cluster.kill_node(0)
+        with pytest.raises(ConnectionResetError):
+            response.read()

@@ -156,3 +156,12 @@ def test_metrics_count_packets_and_cover_the_alert_rules(api):
     assert 'trafmat_feed_valid_packets{feed="0"} 1000\n' in metrics
     rules = (SOURCE_DIRECTORY / "packaging" / "alerts.yml").read_text()
     assert set(re.findall(r"trafmat_\w+", rules)) <= set(re.findall(r"trafmat_\w+", metrics))
+
+
+def test_console_works_behind_a_proxy_that_changes_the_host(api):
+    origin = {"Origin": "https://proxy.example.test"}
+    for headers, expected_status in [({"Sec-Fetch-Site": "same-origin"}, 200),
+                                     ({"Authorization": "Bearer invalid"}, 401),
+                                     ({"Authorization": "Basic YTpi"}, 403)]:
+        response = api.request_once("GET", "/v1/status", None, origin | headers)
+        assert response.status == expected_status
