@@ -1,5 +1,6 @@
 #include "common/cluster_file.h"
 
+#include <algorithm>
 #include <boost/json.hpp>
 
 #include "common/file.h"
@@ -18,7 +19,9 @@ T get_optional_field(const json::value& object, std::string_view key, const T& f
   return field != nullptr ? json::value_to<T>(*field) : fallback;
 }
 
-ClusterFile convert_document(const json::value& document, const std::filesystem::path& directory) {
+// Throws if the document is malformed, after setting `location` to the entry at fault.
+ClusterFile convert_document(const json::value& document, const std::filesystem::path& directory,
+                             std::string& location) {
   const auto get_path = [&](const json::value& object, std::string_view key) {
     const auto text = get_optional_field<std::string>(object, key);
     return text.empty() ? std::filesystem::path() : directory / text;
@@ -26,6 +29,7 @@ ClusterFile convert_document(const json::value& document, const std::filesystem:
   ClusterFile cluster{.key_file = get_path(document, "key_file"),
                       .ca_file = get_path(document, "ca_file")};
   for (const json::value& node : document.at("nodes").as_array()) {
+    location = fmt::format("nodes[{}]", cluster.nodes.size());
     cluster.nodes.push_back({.id = json::value_to<NodeId>(node.at("id")),
                              .pid = get_optional_field<int>(node, "pid"),
                              .http_address = json::value_to<std::string>(node.at("http_address")),
@@ -33,6 +37,7 @@ ClusterFile convert_document(const json::value& document, const std::filesystem:
                              .config_path = get_path(node, "config_path"),
                              .data_directory = get_path(node, "data_directory")});
   }
+  location = "etcd";
   for (const json::value& member : get_optional_field<json::array>(document, "etcd")) {
     cluster.etcd.push_back(
         {.pid = get_optional_field<int>(member, "pid"),
@@ -45,23 +50,35 @@ ClusterFile convert_document(const json::value& document, const std::filesystem:
 
 Result<ClusterFile> read_cluster_file(const std::filesystem::path& path) {
   TRAFMAT_ASSIGN(const std::string text, read_text_file(path));
+  json::error_code error;
+  json::stream_parser parser;
+  const std::size_t parsed_bytes = parser.write(text, error);
+  if (!error) {
+    parser.finish(error);
+  }
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a cluster file: line {}: {}",
+                      path.string(), 1 + std::ranges::count(text.substr(0, parsed_bytes), '\n'),
+                      error.message());
+  }
+  std::string location = "the top level";
   try {
-    const json::value document = json::parse(text);
+    const json::value document = parser.release();
     const int version = get_optional_field(document, "format_version", kFormatVersion);
     if (version != kFormatVersion) {
       return make_error(ErrorCode::kInvalidArgument, "{} has format_version={}, expected {}",
                         path.string(), version, kFormatVersion);
     }
-    ClusterFile cluster = convert_document(document, path.parent_path());
+    ClusterFile cluster = convert_document(document, path.parent_path(), location);
     if (cluster.nodes.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "{} lists no nodes", path.string());
     }
     return cluster;
   } catch (const std::exception&) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{} is not a cluster file: expected JSON with a list \"nodes\" of objects "
-                      "with id and http_address",
-                      path.string());
+                      "{} is not a cluster file: {} is malformed; expected a list \"nodes\" of "
+                      "objects with an integer id and an http_address",
+                      path.string(), location);
   }
 }
 

@@ -17,7 +17,7 @@ struct PortRange {
 // Returns kConflict if a process listens on the loopback `port`.
 Status check_port_is_free(std::uint16_t port);
 
-// Finds `port_count` unused ports below the kernel's default ephemeral range.
+// Finds `port_count` unused ports outside the kernel's ephemeral range, if that leaves room.
 Result<PortRange> reserve_port_range(std::size_t port_count);
 
 }  // namespace trafmat

@@ -85,10 +85,15 @@ Task<Result<Boundary>> LeaderServer::find_boundary(BoundaryKey key, LogTail tail
     co_return make_error(ErrorCode::kInvalidArgument, "valid_offset={} must be a multiple of 2^{}",
                          offset, kMinLevel);
   }
-  if (offset < tail.valid_floor || offset > tail.valid_end) {
-    co_return make_error(offset < tail.valid_floor ? ErrorCode::kExpired : ErrorCode::kUnavailable,
-                         "valid_offset={} is outside [{}, {}] of log {}", offset, tail.valid_floor,
-                         tail.valid_end, key.log);
+  if (offset < tail.valid_floor) {
+    co_return make_error(ErrorCode::kExpired,
+                         "the window has expired: retention deleted the packets of feed={} below "
+                         "valid_offset={}; `trafmat windows` lists those that remain",
+                         key.log, tail.valid_floor);
+  }
+  if (offset > tail.valid_end) {
+    co_return make_error(ErrorCode::kUnavailable, "valid_offset={} is outside [{}, {}] of log {}",
+                         offset, tail.valid_floor, tail.valid_end, key.log);
   }
   if (const std::optional<Boundary> recent = host_.find_recent_boundary(key)) {
     co_return *recent;
