@@ -711,6 +711,7 @@ components:
         rebuilding_tiles: {type: boolean}
         running_evaluations: {$ref: "#/components/schemas/Count"}
         queued_evaluations: {$ref: "#/components/schemas/Count"}
+        certificate_remaining_seconds: {type: integer}
         feed_lag_seconds: {type: object, additionalProperties: {type: number}}
     NodeStatus:
       type: object
@@ -762,6 +763,18 @@ components:
         healthy: {type: boolean}
         degraded_segments: {$ref: "#/components/schemas/Count"}
         repair_pending_bytes: {$ref: "#/components/schemas/Count"}
+        unreported_logs: {type: integer, description: Logs that the previous two totals omit.}
+        warnings: {type: array, items: {type: string}}
+        etcd:
+          type: array
+          items:
+            type: object
+            required: [etcd_address, problem]
+            properties:
+              etcd_address: {type: string}
+              problem: {$ref: "#/components/schemas/Problem"}
+              version: {type: string}
+              database_bytes: {$ref: "#/components/schemas/Count"}
         publisher: {$ref: "#/components/schemas/LogStatus"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         feeds: {type: array, items: {$ref: "#/components/schemas/FeedStatus"}}

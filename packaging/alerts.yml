@@ -15,7 +15,10 @@ groups:
         annotations:
           summary: "Feed {{ $labels.feed }} accepts no batches"
       - alert: TrafmatFeedSilent
-        expr: min by (feed) (trafmat_feed_idle_seconds and trafmat_feed_retired == 0) > 60
+        # A feed that never sent has no idle time.
+        expr: >-
+          min by (feed) (trafmat_feed_idle_seconds and trafmat_feed_retired == 0) > 60
+          or max by (feed) (trafmat_feed_seen_packets and trafmat_feed_retired == 0) == 0
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -56,6 +59,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, which failover needs"
+      - alert: TrafmatEtcdMemberFailed
+        expr: max by (member) (trafmat_etcd_problem) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The etcd member {{ $labels.member }} is down, without a leader or out of space"
+      - alert: TrafmatCertificateExpiring
+        expr: trafmat_node_certificate_remaining_seconds < 60 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 60 days"
       - alert: TrafmatRequestsRefused
         expr: sum(rate(trafmat_http_responses_total{code=~"429|5.."}[5m])) / sum(rate(trafmat_http_responses_total[5m])) > 0.01
         for: 5m

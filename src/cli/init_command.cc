@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "common/identifiers.h"
 #include "server/deployment.h"
+#include "server/port_layout.h"
 
 namespace trafmat {
 namespace {
@@ -20,7 +21,7 @@ struct InitCommand {
         ->delimiter(',');
     command.add_option("--feeds", options.feed_count, "Number of feeds; each gets a credential")
         ->check(CLI::Range(1U, kMaxFeedCount))
-        ->capture_default_str();
+        ->default_str("1");
     command.add_option("--analysts", options.analysts, "User names; each gets a credential")
         ->delimiter(',');
     command
@@ -29,21 +30,42 @@ struct InitCommand {
         ->type_name("FILE");
     command.add_option("--data-dir", options.data_directory, "Where each host stores its data")
         ->type_name("DIRECTORY")
-        ->capture_default_str();
+        ->default_str(kDefaultDataDirectory);
     command
         .add_option("--listen-address", options.listen_address, "The address that each host binds")
         ->check(CLI::ValidIPV4)
-        ->capture_default_str();
+        ->default_str(kDefaultListenAddress);
     command
         .add_option("--base-port", options.base_port,
                     "etcd uses this port and the next; nodes use them plus 100")
-        ->capture_default_str();
-    command.add_option("--set", options.settings, "A configuration setting for every node")
+        ->default_str(std::to_string(kDefaultBasePort));
+    command
+        .add_option("--set", options.settings,
+                    "A configuration setting for every node that this run writes")
         ->type_name("KEY=VALUE");
   }
 
+  void print_changes(const DeploymentChanges& changes) const {
+    fmt::print("Updated {}:\n", options.output_directory.string());
+    for (const NodeId node : changes.written_nodes) {
+      fmt::print("  node-{}/  copy to {} and run there: trafmat node --config node.toml\n", node,
+                 options.hosts[node]);
+    }
+    if (const auto member = changes.moved_etcd_member) {
+      fmt::print(
+          "  etcd-{}/  for {}, and each etcd.env and node.toml: follow \"Move an etcd member\" in "
+          "the runbook\n",
+          *member, options.etcd_hosts[*member]);
+    }
+    fmt::print("  client/cluster.json, collector/cluster.json  distribute when convenient\n");
+  }
+
   Status run() const {
-    TRAFMAT_TRY(write_deployment(options));
+    TRAFMAT_ASSIGN(const DeploymentChanges changes, write_deployment(options));
+    if (!changes.is_new) {
+      print_changes(changes);
+      return {};
+    }
     fmt::print(
         "Wrote {}:\n"
         "  etcd-N/     copy to etcd member N and run there: set -a; . ./etcd.env; etcd\n"
@@ -57,10 +79,11 @@ struct InitCommand {
 };
 
 const CommandRegistration kRegistration(
-    "init", {"Write the configuration, certificates and credentials of a multi-machine cluster",
-             "  trafmat init --output-dir site --hosts tm0,tm1,tm2 --feeds 64 --analysts ana,ben\n"
-             "  trafmat init --output-dir site --hosts tm0,tm1,tm2,tm3   # adds node 3",
-             &configure_command<InitCommand>});
+    "init",
+    {"Write the configuration, certificates and credentials of a multi-machine cluster",
+     "  trafmat init --output-dir site --hosts tm0,tm1,tm2 --feeds 64 --analysts ana,ben\n"
+     "  trafmat init --output-dir site --hosts tm0,tm1,tm2,tm3   # adds node 3, like node 0",
+     &configure_command<InitCommand>});
 
 }  // namespace
 }  // namespace trafmat

@@ -51,9 +51,16 @@ void print_status_tables(json::object status) {
              format_cell(status["cluster_id"]),
              status["healthy"].as_bool() ? "healthy" : "degraded",
              format_cell(status["degraded_segments"]), format_cell(status["repair_pending_bytes"]));
+  // Nodes of release 0.1.0 report neither field.
+  if (const json::array* warnings = status["warnings"].if_array()) {
+    for (const json::value& warning : *warnings) {
+      fmt::print("Warning: {}\n", format_cell(warning));
+    }
+    print_section(status["etcd"], {"etcd_address", "version", "database_bytes", "problem"});
+  }
   print_section(status["nodes"],
-                {"id", "http_address", "state", "safe_to_stop", "tiles", "resident_bytes",
-                 "disk_used_bytes", "disk_available_bytes", "problem"});
+                {"id", "http_address", "state", "version", "safe_to_stop", "tiles",
+                 "resident_bytes", "disk_used_bytes", "disk_available_bytes", "problem"});
   print_section(status["feeds"],
                 {"feed", "state", "leader", "seen_packets", "valid_packets", "skipped_packets",
                  "lag_seconds", "last_acknowledged", "problem"});

@@ -8,10 +8,15 @@
 #include "anonymize/key.h"
 #include "common/cluster_file.h"
 #include "common/file.h"
+#include "common/text.h"
+#include "rpc/address.h"
 #include "server/certificate_authority.h"
+#include "server/credential_table.h"
+#include "server/deployment_certificates.h"
 #include "server/etcd_settings.h"
 #include "server/initial_secrets.h"
 #include "server/node_config.h"
+#include "server/port_layout.h"
 
 namespace trafmat {
 namespace {
@@ -44,132 +49,299 @@ Status copy_to_directory(const Path& source, const Path& directory) {
                                static_cast<mode_t>(std::filesystem::status(source).permissions()));
 }
 
+template <typename... Args>
+Error refuse_option(fmt::format_string<Args...> format, Args&&... args) {
+  return make_error(ErrorCode::kInvalidArgument, format, std::forward<Args>(args)...);
+}
+
+std::string format_url(const std::string& host, int port) {
+  return fmt::format("https://{}:{}", host, port);
+}
+
+std::string format_peer_url(const HostPort& client_address) {
+  return format_url(client_address.host, client_address.port + 1);
+}
+
 class DeploymentWriter {
  public:
-  explicit DeploymentWriter(const DeploymentOptions& options)
-      : options_(options), root_(options.output_directory), ports_{options.base_port} {}
+  explicit DeploymentWriter(DeploymentOptions options) : options_(std::move(options)) {}
 
-  Status write_all_files() {
-    const bool exists = std::filesystem::exists(root_ / "client" / "cluster.json");
-    TRAFMAT_TRY(exists ? read_existing_deployment() : create_shared_files());
-    TRAFMAT_TRY(apply_settings(options_.settings, node_template_));
-    for (auto node = static_cast<NodeId>(cluster_.nodes.size()); node < options_.hosts.size();
-         ++node) {
-      TRAFMAT_TRY(write_node_directory(node));
-    }
+  Result<DeploymentChanges> write_all_files() {
+    changes_.is_new = !std::filesystem::exists(root_ / "client" / "cluster.json");
+    TRAFMAT_TRY(changes_.is_new ? create_deployment() : update_deployment());
     cluster_.ca_file = "ca.pem";
     cluster_.key_file = "key";
     TRAFMAT_TRY(copy_to_directory(authority_ / "key", root_ / "collector"));
     TRAFMAT_TRY(write_client_directory(root_ / "collector"));
     cluster_.key_file.clear();
-    return write_client_directory(root_ / "client");
+    TRAFMAT_TRY(write_client_directory(root_ / "client"));
+    return changes_;
   }
 
  private:
-  Status read_existing_deployment() {
+  Status create_deployment() {
+    NodeConfig config{.data_directory = Path(kDefaultDataDirectory) / "node-0",
+                      .key_file = "key",
+                      .credentials_file = "credentials.json",
+                      .listen_host = kDefaultListenAddress,
+                      .tls = get_tls_files("")};
+    config.cluster.etcd_tls = config.tls;
+    config.cluster.http_address =
+        fmt::format("{}:{}", options_.hosts[0], PortLayout().get_http_port(0));
+    config.cluster.initial_node_count = options_.hosts.size();
+    config.cluster.initial_feed_count = options_.feed_count.value_or(1);
+    config.cluster.weight = 0;  // Machines differ, so each node counts its processors.
+    TRAFMAT_TRY(inherit_host_options(config));
+    TRAFMAT_TRY(create_secrets(config.cluster.initial_feed_count));
+
+    if (options_.etcd_hosts.empty()) {
+      options_.etcd_hosts = options_.hosts;
+      options_.etcd_hosts.resize(get_etcd_member_count(options_.hosts.size()));
+    }
+    for (std::size_t index = 0; index < options_.etcd_hosts.size(); ++index) {
+      const std::size_t port =
+          ports_.get_etcd_client_port(get_index_on_host(options_.etcd_hosts, index));
+      etcd_addresses_.push_back({options_.etcd_hosts[index], static_cast<std::uint16_t>(port)});
+    }
+    for (std::size_t index = 0; index < etcd_addresses_.size(); ++index) {
+      TRAFMAT_TRY(write_etcd_directory(index));
+    }
+    return add_nodes(config);
+  }
+
+  Status update_deployment() {
     TRAFMAT_ASSIGN(cluster_, read_cluster_file(root_ / "client" / "cluster.json"));
+    for (const ClusterFileEtcdMember& member : cluster_.etcd) {
+      TRAFMAT_ASSIGN(etcd_addresses_.emplace_back(), parse_host_port(member.client_address));
+    }
+    TRAFMAT_ASSIGN(const NodeConfig config, read_unresolved_node_config(get_config_path(0)));
+    TRAFMAT_TRY(check_existing_hosts(config.cluster.initial_node_count));
+    TRAFMAT_TRY(check_creation_options(config.cluster.initial_feed_count));
+    TRAFMAT_TRY(find_moved_etcd_member());
+    const bool adds_nodes = options_.hosts.size() > cluster_.nodes.size();
+    if (!adds_nodes && !changes_.moved_etcd_member) {
+      return rewrite_added_nodes(config.cluster.initial_node_count);
+    }
+    if (!adds_nodes && !options_.settings.empty()) {
+      return refuse_option("--set applies only to added nodes; edit each node.toml instead");
+    }
+    TRAFMAT_TRY(inherit_host_options(config));
+    if (changes_.moved_etcd_member) {
+      TRAFMAT_TRY(move_etcd_member(*changes_.moved_etcd_member));
+    }
+    return adds_nodes ? add_nodes(config) : Status();
+  }
+
+  // Resolves the options that describe a host, from `config` where they are absent.
+  Status inherit_host_options(const NodeConfig& config) {
+    const NodeId node = config.cluster.node_id;
+    TRAFMAT_ASSIGN(const HostPort address, parse_host_port(config.cluster.http_address));
+    ports_.base_port = options_.base_port.value_or(
+        address.port - PortLayout::count_ports(get_index_on_host(options_.hosts, node)));
+    listen_address_ =
+        options_.listen_address.empty() ? config.listen_host : options_.listen_address;
+    data_directory_ = options_.data_directory.empty() ? config.data_directory.parent_path()
+                                                      : options_.data_directory;
+    if (options_.data_directory.empty() &&
+        config.data_directory.filename() != get_node_directory(node).filename()) {
+      return refuse_option("--data-dir is required, because node={} has data_directory={}", node,
+                           config.data_directory.string());
+    }
+    return ports_.check_capacity(1);
+  }
+
+  // An added node whose directory was deleted may get another host.
+  Status check_existing_hosts(NodeId initial_node_count) {
+    while (cluster_.nodes.size() > initial_node_count &&
+           !std::filesystem::exists(get_node_directory(cluster_.nodes.back().id))) {
+      cluster_.nodes.pop_back();
+    }
     for (const ClusterFileNode& node : cluster_.nodes) {
       if (node.id >= options_.hosts.size() ||
           !node.http_address.starts_with(options_.hosts[node.id] + ":")) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "{} already has node={} at {}; list the existing hosts first, in order",
-                          root_.string(), node.id, node.http_address);
+        return refuse_option(
+            "{} already has node={} at {}; list the existing hosts first, in order. To correct the "
+            "host of an added node that never started, delete its directory",
+            root_.string(), node.id, node.http_address);
       }
     }
-    if (cluster_.nodes.size() == options_.hosts.size()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} already holds this deployment; append a host to add a node",
-                        root_.string());
-    }
-    TRAFMAT_ASSIGN(node_template_, read_node_config(root_ / "node-0" / "node.toml"));
     return {};
   }
 
-  Status create_shared_files() {
-    TRAFMAT_TRY(make_directories(authority_));
+  // These options may be repeated, but only the running cluster can change what they set.
+  Status check_creation_options(std::uint32_t feed_count) const {
+    if (options_.feed_count.value_or(feed_count) != feed_count) {
+      return refuse_option("{} was created with --feeds={}; use `trafmat admin add-feed`",
+                           root_.string(), feed_count);
+    }
+    TRAFMAT_ASSIGN(const std::string text, read_text_file(authority_ / "credentials.json"));
+    TRAFMAT_ASSIGN(const CredentialTable table, CredentialTable::parse(text));
+    const std::vector<Principal> principals = table.list_principals();
+    for (const std::string& name : options_.analysts) {
+      if (std::ranges::count(principals, name, &Principal::name) == 0) {
+        return refuse_option(
+            "{} was created without analyst={}; use `trafmat admin add-credential`", root_.string(),
+            name);
+      }
+    }
+    return check_key_file();
+  }
+
+  Status check_key_file() const {
     if (!options_.key_file.empty()) {
+      TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(options_.key_file));
+      TRAFMAT_ASSIGN(const AnonymizationKey existing_key, load_key_file(authority_ / "key"));
+      if (key != existing_key) {
+        return refuse_option("--key-file={} differs from {}, which cannot change",
+                             options_.key_file.string(), (authority_ / "key").string());
+      }
+    }
+    return {};
+  }
+
+  Status create_secrets(std::uint32_t feed_count) const {
+    TRAFMAT_TRY(make_directories(authority_));
+    if (!options_.key_file.empty() && !std::filesystem::exists(authority_ / "key")) {
       TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(options_.key_file));
       TRAFMAT_TRY(create_key_file(authority_ / "key", key));
     }
     TRAFMAT_TRY(ensure_key_file(authority_ / "key"));
+    TRAFMAT_TRY(check_key_file());
 
     std::vector<Principal> principals;
-    principals.reserve(options_.feed_count + options_.analysts.size());
-    for (FeedId feed = 0; feed < options_.feed_count; ++feed) {
+    principals.reserve(feed_count + options_.analysts.size());
+    for (FeedId feed = 0; feed < feed_count; ++feed) {
       principals.push_back({.name = fmt::format("feed-{}", feed), .feeds = {feed}});
     }
     for (const std::string& name : options_.analysts) {
       principals.push_back({.name = name, .roles = {std::string(kAnalystRole)}});
     }
-    TRAFMAT_TRY(ensure_credentials(authority_ / "credentials.json", root_ / "tokens", principals));
-
-    node_template_.cluster.initial_node_count = options_.hosts.size();
-    node_template_.cluster.initial_feed_count = options_.feed_count;
-    node_template_.cluster.weight = 0;  // Machines differ, so each node counts its processors.
-    HostList etcd_hosts = options_.etcd_hosts;
-    if (etcd_hosts.empty()) {
-      etcd_hosts = options_.hosts;
-      etcd_hosts.resize(get_etcd_member_count(etcd_hosts.size()));
+    // A run that failed before it wrote a node may have had other options.
+    if (!std::filesystem::exists(get_config_path(0))) {
+      std::filesystem::remove(authority_ / "credentials.json");
     }
-    return write_etcd_directories(etcd_hosts);
+    return ensure_credentials(authority_ / "credentials.json", root_ / "tokens", principals);
   }
 
-  Status write_etcd_directories(const HostList& hosts) {
-    const auto format_url = [](const std::string& host, std::size_t port) {
-      return fmt::format("https://{}:{}", host, port);
-    };
-    EtcdMember member{.tls = get_tls_files("")};
+  Status find_moved_etcd_member() {
+    const HostList& hosts = options_.etcd_hosts;
     for (std::size_t index = 0; index < hosts.size(); ++index) {
-      member.peer_urls.push_back(
-          format_url(hosts[index], ports_.get_etcd_peer_port(get_index_on_host(hosts, index))));
-    }
-    for (; member.index < hosts.size(); ++member.index) {
-      const std::string& host = hosts[member.index];
-      const std::size_t index_on_host = get_index_on_host(hosts, member.index);
-      const std::size_t client_port = ports_.get_etcd_client_port(index_on_host);
-      const std::string name = fmt::format("etcd-{}", member.index);
-      member.data_directory = options_.data_directory / name;
-      member.client_url = format_url(host, client_port);
-      member.listen_client_url = format_url(options_.listen_address, client_port);
-      member.listen_peer_url =
-          format_url(options_.listen_address, ports_.get_etcd_peer_port(index_on_host));
-      std::string environment;
-      for (const auto& [flag, value] : get_etcd_flags(member)) {
-        environment += fmt::format("ETCD_{}='{}'\n",
-                                   absl::AsciiStrToUpper(absl::StrReplaceAll(flag, {{"-", "_"}})),
-                                   absl::StrReplaceAll(value, {{"'", R"('"'"')"}}));
+      if (hosts.size() == etcd_addresses_.size() && hosts[index] == etcd_addresses_[index].host) {
+        continue;
       }
-      // The JSON gateway connects to its own member over loopback.
-      TRAFMAT_TRY(issue_certificate(authority_, {host, "127.0.0.1"}, root_ / name));
-      TRAFMAT_TRY(write_file_atomically(root_ / name / "etcd.env", environment, 0644));
-      node_template_.cluster.etcd_endpoints.push_back(fmt::format("{}:{}", host, client_port));
-      cluster_.etcd.push_back({.client_address = node_template_.cluster.etcd_endpoints.back()});
+      if (hosts.size() != etcd_addresses_.size() || changes_.moved_etcd_member) {
+        return refuse_option(
+            "--etcd-hosts must list the {} members of {} in order, and may move one of them",
+            etcd_addresses_.size(), root_.string());
+      }
+      changes_.moved_etcd_member = index;
     }
     return {};
   }
 
-  Status write_node_directory(NodeId node) {
+  Status move_etcd_member(std::size_t moved_index) {
+    HostPort address{options_.etcd_hosts[moved_index],
+                     static_cast<std::uint16_t>(ports_.get_etcd_client_port(0))};
+    while (std::ranges::any_of(etcd_addresses_, [&](const HostPort& other) {
+      return other.host == address.host && other.port == address.port;
+    })) {
+      address.port += 2;
+    }
+    const HostPort old_address = std::exchange(etcd_addresses_[moved_index], address);
+    for (std::size_t index = 0; index < etcd_addresses_.size(); ++index) {
+      const Path path = get_etcd_directory(index) / "etcd.env";
+      TRAFMAT_ASSIGN(const std::string text, read_file(path));
+      TRAFMAT_TRY(write_file_atomically(
+          path,
+          absl::StrReplaceAll(text, {{format_peer_url(old_address), format_peer_url(address)}}),
+          0644));
+    }
+    for (const ClusterFileNode& node : cluster_.nodes) {
+      TRAFMAT_ASSIGN(NodeConfig config, read_unresolved_node_config(get_config_path(node.id)));
+      TRAFMAT_TRY(save_node_config(std::move(config)));
+    }
+    return write_etcd_directory(moved_index);
+  }
+
+  Status write_etcd_directory(std::size_t index) {
+    const HostPort& address = etcd_addresses_[index];
+    const Path directory = get_etcd_directory(index);
+    const std::string& listen_host = listen_address_.empty() ? address.host : listen_address_;
+    EtcdMember member{.index = index,
+                      .data_directory = data_directory_ / directory.filename(),
+                      .client_url = format_url(address.host, address.port),
+                      .listen_client_url = format_url(listen_host, address.port),
+                      .listen_peer_url = format_peer_url({listen_host, address.port}),
+                      .tls = get_tls_files("")};
+    std::ranges::transform(etcd_addresses_, std::back_inserter(member.peer_urls), format_peer_url);
+    std::string environment;
+    for (const auto& [flag, value] : get_etcd_flags(member)) {
+      environment += fmt::format("ETCD_{}='{}'\n",
+                                 absl::AsciiStrToUpper(absl::StrReplaceAll(flag, {{"-", "_"}})),
+                                 absl::StrReplaceAll(value, {{"'", R"('"'"')"}}));
+    }
+    cluster_.etcd.resize(etcd_addresses_.size());
+    cluster_.etcd[index].client_address = format_host_port(address);
+    TRAFMAT_TRY(issue_etcd_certificate(authority_, address.host, directory));
+    return write_file_atomically(directory / "etcd.env", environment, 0644);
+  }
+
+  Status add_nodes(const NodeConfig& config) {
+    const auto first_node = static_cast<NodeId>(cluster_.nodes.size());
+    for (NodeId node = first_node; node < options_.hosts.size(); ++node) {
+      TRAFMAT_TRY(write_node_directory(node, config));
+    }
+    return write_file_atomically(first_added_node_path_, fmt::format("{}\n", first_node), 0644);
+  }
+
+  Status rewrite_added_nodes(NodeId initial_node_count) {
+    auto node = static_cast<NodeId>(cluster_.nodes.size() - 1);
+    if (const Result<std::string> text = read_text_file(first_added_node_path_)) {
+      TRAFMAT_ASSIGN(node, parse_integer(first_added_node_path_.native(), *text));
+    }
+    if (node < initial_node_count || node >= cluster_.nodes.size()) {
+      return refuse_option(
+          "{} already holds this deployment. Append a host to add a node, edit node.toml to change "
+          "one, or select another --output-dir",
+          root_.string());
+    }
+    for (; node < cluster_.nodes.size(); ++node) {
+      TRAFMAT_ASSIGN(const NodeConfig config, read_unresolved_node_config(get_config_path(node)));
+      TRAFMAT_TRY(inherit_host_options(config));
+      TRAFMAT_TRY(write_node_directory(node, config));
+    }
+    return {};
+  }
+
+  Status write_node_directory(NodeId node, NodeConfig config) {
     const std::string& host = options_.hosts[node];
     const std::size_t index_on_host = get_index_on_host(options_.hosts, node);
-    const std::string name = fmt::format("node-{}", node);
+    const Path directory = get_node_directory(node);
     TRAFMAT_TRY(ports_.check_capacity(index_on_host + 1));
-    NodeConfig config = node_template_;
     config.cluster.node_id = node;
     config.cluster.http_address = fmt::format("{}:{}", host, ports_.get_http_port(index_on_host));
     config.cluster.rpc_address = fmt::format("{}:{}", host, ports_.get_rpc_port(index_on_host));
-    config.listen_host = options_.listen_address;
-    config.data_directory = options_.data_directory / name;
-    config.key_file = "key";
-    config.credentials_file = "credentials.json";
-    config.tls = config.cluster.etcd_tls = get_tls_files("");
-    cluster_.nodes.push_back({.id = node,
-                              .http_address = config.cluster.http_address,
-                              .rpc_address = config.cluster.rpc_address});
+    config.listen_host = listen_address_;
+    config.data_directory = data_directory_ / directory.filename();
+    TRAFMAT_TRY(apply_settings(options_.settings, config));
+    cluster_.nodes.resize(std::max<std::size_t>(cluster_.nodes.size(), node + 1));
+    cluster_.nodes[node] = {.id = node,
+                            .http_address = config.cluster.http_address,
+                            .rpc_address = config.cluster.rpc_address};
+    changes_.written_nodes.push_back(node);
 
-    TRAFMAT_TRY(issue_certificate(authority_, {host}, root_ / name));
-    TRAFMAT_TRY(copy_to_directory(authority_ / "key", root_ / name));
-    TRAFMAT_TRY(copy_to_directory(authority_ / "credentials.json", root_ / name));
-    return write_node_config(root_ / name / "node.toml", config, root_ / name);
+    TRAFMAT_TRY(issue_certificate(authority_, {host}, directory));
+    TRAFMAT_TRY(copy_to_directory(authority_ / "key", directory));
+    TRAFMAT_TRY(copy_to_directory(authority_ / "credentials.json", directory));
+    return save_node_config(std::move(config));
+  }
+
+  Status save_node_config(NodeConfig config) const {
+    config.cluster.etcd_endpoints.clear();
+    std::ranges::transform(etcd_addresses_, std::back_inserter(config.cluster.etcd_endpoints),
+                           format_host_port);
+    const NodeId node = config.cluster.node_id;
+    return write_node_config(get_config_path(node), std::move(config), get_node_directory(node));
   }
 
   Status write_client_directory(const Path& directory) const {
@@ -177,17 +349,31 @@ class DeploymentWriter {
     return write_cluster_file(directory / "cluster.json", cluster_);
   }
 
-  const DeploymentOptions& options_;
-  Path root_;
+  [[nodiscard]] Path get_etcd_directory(std::size_t index) const {
+    return root_ / fmt::format("etcd-{}", index);
+  }
+  [[nodiscard]] Path get_node_directory(NodeId node) const {
+    return root_ / fmt::format("node-{}", node);
+  }
+  [[nodiscard]] Path get_config_path(NodeId node) const {
+    return get_node_directory(node) / "node.toml";
+  }
+
+  DeploymentOptions options_;
+  Path root_ = options_.output_directory;
   Path authority_ = root_ / "authority";
+  Path first_added_node_path_ = authority_ / "first-added-node";  // Of the last run that added any.
   PortLayout ports_;
+  std::string listen_address_;
+  Path data_directory_;
+  std::vector<HostPort> etcd_addresses_;  // For clients. The next port is for peers.
   ClusterFile cluster_;
-  NodeConfig node_template_;
+  DeploymentChanges changes_;
 };
 
 }  // namespace
 
-Status write_deployment(const DeploymentOptions& options) {
+Result<DeploymentChanges> write_deployment(const DeploymentOptions& options) {
   if (options.hosts.empty() || options.hosts.size() > kMaxNodeCount) {
     return make_error(ErrorCode::kInvalidArgument, "host_count={} must be in [1, {}]",
                       options.hosts.size(), kMaxNodeCount);

@@ -133,7 +133,6 @@ Result<NodeConfig> LocalCluster::create_initial_config() const {
   config.cluster.initial_feed_count = std::max(options_.feed_count, 1U);
   // Without mutual TLS, etcd would accept requests from any web page in a local browser.
   config.cluster.etcd_tls = get_tls_files(config_directory);
-  TRAFMAT_TRY(issue_certificate(config_directory, {"127.0.0.1"}, config_directory));
   TRAFMAT_TRY(ensure_credentials(
       config.credentials_file, options_.directory / "tokens",
       {{.name = "reveal", .roles = {std::string(kAnalystRole), std::string(kRevealRole)}}}));
@@ -144,6 +143,11 @@ Status LocalCluster::load_node_configs() {
   NodeId existing_count = 0;
   while (std::filesystem::exists(get_config_path(existing_count))) {
     ++existing_count;
+  }
+  // Each start renews the certificate for etcd.
+  const Path config_directory = get_config_path(0).parent_path();
+  if (existing_count == 0 || std::filesystem::exists(config_directory / "ca-key.pem")) {
+    TRAFMAT_TRY(issue_certificate(config_directory, {"127.0.0.1"}, config_directory));
   }
   if (options_.node_count == 0) {
     options_.node_count = existing_count > 0 ? existing_count : 3;

@@ -16,8 +16,10 @@
 #include "log/replicated_log_service.h"
 #include "query/query_service.h"
 #include "rpc/address.h"
+#include "server/certificate_authority.h"
 #include "server/credential_store.h"
 #include "server/data_directory.h"
+#include "server/etcd_monitor.h"
 #include "server/http_server.h"
 #include "server/membership_recorder.h"
 #include "server/routes.h"
@@ -78,6 +80,16 @@ QueryConfig make_query_config(const NodeConfig& node_config) {
     config.publisher.idle_poll_interval = config.publisher.confirmation_interval;
   }
   return config;
+}
+
+std::optional<UnixMicros> find_certificate_expiry(const NodeConfig& config) {
+  std::optional<UnixMicros> earliest;
+  for (const TlsFiles& files : {config.tls, config.cluster.etcd_tls}) {
+    if (const Result<UnixMicros> expiry = read_certificate_expiry(files.certificate_file)) {
+      earliest = std::min(*expiry, earliest.value_or(*expiry));
+    }
+  }
+  return earliest;
 }
 
 std::string get_listen_address(const NodeConfig& config, const std::string& advertised_address) {
@@ -151,6 +163,8 @@ class Node::Services {
     cluster_config.expected_cluster_id = directory_.get_cluster_id();
     cluster_.emplace(context_, std::move(cluster_config), rpc_server_);
     TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->initialize(); }));
+    TRAFMAT_ASSIGN(const EtcdConfig etcd_config, create_etcd_config(config_.cluster));
+    etcd_monitor_.emplace(context_.runtime.get_next_executor(), etcd_config);
     credentials_.emplace(context_, *cluster_, metadata_disk_thread_,
                          directory_.get_credentials_file());
     TRAFMAT_TRY(retry_until_etcd_answers(
@@ -199,7 +213,8 @@ class Node::Services {
     audit_.emplace(*cluster_, metadata_disk_thread_, config_.data_directory / "audit.jsonl");
     membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
                         directory_.get_membership_file());
-    status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_});
+    status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_,
+                                  *etcd_monitor_, find_certificate_expiry(config_)});
   }
 
   void start_services() {
@@ -251,6 +266,7 @@ class Node::Services {
   std::optional<ExploreService> explore_;
   std::optional<AuditLog> audit_;
   std::optional<MembershipRecorder> membership_;
+  std::optional<EtcdMonitor> etcd_monitor_;
   std::optional<StatusService> status_;
   HttpRouter router_;
   std::optional<HttpServer> http_server_;

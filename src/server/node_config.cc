@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
+#include <cmath>
 #include <map>
 #include <sstream>
 #include <variant>
@@ -21,6 +23,8 @@ using FeedList = std::vector<FeedId>;
 using StringList = std::vector<std::string>;
 
 constexpr std::int64_t kFormatVersion = 1;
+constexpr auto kGeneratedKeys =
+    std::to_array<std::string_view>({"node_id", "http_address", "rpc_address", "etcd_endpoints"});
 
 struct IntegerField {
   std::uint32_t* value;
@@ -99,7 +103,7 @@ struct FieldParser {
   }
   template <typename Period>
   Status operator()(std::chrono::duration<std::int64_t, Period>* field) const {
-    TRAFMAT_ASSIGN(*field, parse_duration(key, text));
+    TRAFMAT_ASSIGN(*field, parse_duration(key, text == "0" ? "0s" : text));
     return {};
   }
   Status operator()(StringList* field) const {
@@ -160,16 +164,19 @@ Result<std::string> convert_to_text(std::string_view key, const toml::node& node
   if (node.is_integer()) {
     return std::to_string(node.as_integer()->get());
   }
-  if (node.is_array() && node.is_homogeneous(toml::node_type::string)) {
-    std::string text;
-    for (const toml::node& item : *node.as_array()) {
-      text += (text.empty() ? "" : ",") + item.as_string()->get();
+  if (node.is_floating_point()) {
+    const double number = node.as_floating_point()->get();
+    return number == std::floor(number) ? fmt::format("{:.0f}", number) : std::to_string(number);
+  }
+  if (const toml::array* items = node.as_array()) {
+    StringList texts;
+    for (const toml::node& item : *items) {
+      TRAFMAT_ASSIGN(texts.emplace_back(), convert_to_text(key, item));
     }
-    return text;
+    return fmt::format("{}", fmt::join(texts, ","));
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "configuration key \"{}\" must be a string, an integer or a list of strings",
-                    key);
+                    "configuration key \"{}\" must be a string, a number or a list", key);
 }
 
 Status validate_addresses(std::string_view key, const StringList& addresses, const TlsFiles& tls,
@@ -241,8 +248,11 @@ Result<NodeConfig> parse_settings(const std::string& text) {
   table.erase("format_version");
   NodeConfig config;
   for (const auto& [key, node] : table) {
-    TRAFMAT_ASSIGN(const std::string value, convert_to_text(key, node));
-    TRAFMAT_TRY(apply_setting(key, value, config));
+    const Result<std::string> value = convert_to_text(key, node);
+    if (const Status status = value ? apply_setting(key, *value, config) : value.error(); !status) {
+      return make_error(status.error().code, "line {}: {}", node.source().begin.line,
+                        status.error().message);
+    }
   }
   if (!table.contains("node_id")) {
     return make_error(ErrorCode::kInvalidArgument, "configuration key \"node_id\" is required");
@@ -250,22 +260,21 @@ Result<NodeConfig> parse_settings(const std::string& text) {
   return config;
 }
 
-Result<NodeConfig> parse_config(const std::string& text, const Path& directory) {
-  TRAFMAT_ASSIGN(NodeConfig config, parse_settings(text));
-  for (Path* field : get_path_fields(config)) {
-    *field = std::filesystem::weakly_canonical(directory / *field);
+}  // namespace
+
+Result<NodeConfig> read_unresolved_node_config(const Path& path) {
+  TRAFMAT_ASSIGN(const std::string text, read_file(path));
+  Result<NodeConfig> config = parse_settings(text);
+  if (const Status status = config ? validate_config(*config) : config.error(); !status) {
+    return make_error(status.error().code, "{}: {}", path.string(), status.error().message);
   }
-  TRAFMAT_TRY(validate_config(config));
   return config;
 }
 
-}  // namespace
-
 Result<NodeConfig> read_node_config(const Path& path) {
-  TRAFMAT_ASSIGN(const std::string text, read_file(path));
-  Result<NodeConfig> config = parse_config(text, path.parent_path());
-  if (!config) {
-    return make_error(config.error().code, "{}: {}", path.string(), config.error().message);
+  TRAFMAT_ASSIGN(NodeConfig config, read_unresolved_node_config(path));
+  for (Path* field : get_path_fields(config)) {
+    *field = std::filesystem::weakly_canonical(path.parent_path() / *field);
   }
   return config;
 }
@@ -300,8 +309,12 @@ Status apply_settings(const std::vector<std::string>& assignments, NodeConfig& c
       return make_error(ErrorCode::kInvalidArgument, "setting \"{}\" must have the form key=value",
                         assignment);
     }
-    TRAFMAT_TRY(
-        apply_setting(assignment.substr(0, separator), assignment.substr(separator + 1), config));
+    const std::string_view key = assignment.substr(0, separator);
+    if (std::ranges::count(kGeneratedKeys, key) > 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} follows from the hosts and ports, and cannot be set with --set", key);
+    }
+    TRAFMAT_TRY(apply_setting(key, assignment.substr(separator + 1), config));
   }
   return {};
 }

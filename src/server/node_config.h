@@ -40,6 +40,9 @@ struct NodeConfig {
 // Relative paths in the file are resolved against its directory.
 Result<NodeConfig> read_node_config(const std::filesystem::path& path);
 
+// Leaves paths as they are written, for the file of another machine.
+Result<NodeConfig> read_unresolved_node_config(const std::filesystem::path& path);
+
 // Writes the settings that differ from their defaults or, if `path` exists, changes only those that
 // differ from it, keeping its comments. Paths inside `root` are written relative to the file, so
 // that a copy of `root` never refers to the original.

@@ -6,11 +6,14 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/relay_groups.h"
+#include "common/future.h"
 #include "common/process.h"
 #include "log/log_service.h"
 #include "protocol/server.pb.h"
 #include "query/query_service.h"
 #include "server/cluster_status.h"
+#include "server/etcd_monitor.h"
+#include "server/status_warnings.h"
 #include "storage/segment_store.h"
 #include "tile/tile_service.h"
 
@@ -84,7 +87,7 @@ Task<json::object> StatusService::get_node_status() {
       feed_lags[std::to_string(feed.id)] = to_seconds(sources_.tiles.get_delivery_lag(feed.id));
     }
   }
-  co_return json::object{
+  json::object status{
       {"id", sources_.cluster.get_node_id()},
       {"version", TRAFMAT_VERSION},
       {"problem", convert_problem(read_usage ? replicas.problem : read_usage.error().message)},
@@ -114,6 +117,11 @@ Task<json::object> StatusService::get_node_status() {
       {"running_evaluations", queries.running_evaluation_count},
       {"queued_evaluations", queries.queued_evaluation_count},
       {"feed_lag_seconds", feed_lags}};
+  if (sources_.certificate_expiry) {
+    status["certificate_remaining_seconds"] =
+        (*sources_.certificate_expiry - get_unix_micros()) / 1'000'000;
+  }
+  co_return status;
 }
 
 // In a large cluster, only the publisher's node keeps a connection to every node.
@@ -136,6 +144,8 @@ Task<json::object> StatusService::collect_cluster_status() {
                                                    {.timeout = kNodeStatusTimeout}));
     }
   }
+  const auto etcd_members =
+      start_task(co_await asio::this_coro::executor, sources_.etcd.describe_members());
   const std::vector<LogStatus> logs = co_await sources_.logs.get_log_statuses();
   NodeReports reports;
   for (auto& [node, call] : calls) {
@@ -143,7 +153,12 @@ Task<json::object> StatusService::collect_cluster_status() {
     reports[node] = response ? json::parse(response->message.json()).as_object()
                              : json::object{{"problem", response.error().message}};
   }
-  co_return describe_cluster(sources_.cluster.get_cluster_id(), *placement, logs, reports);
+  json::object status =
+      describe_cluster(sources_.cluster.get_cluster_id(), *placement, logs, reports);
+  json::array etcd = co_await etcd_members.wait();
+  status["etcd"] = std::move(etcd);
+  append_status_warnings(status);
+  co_return status;
 }
 
 Task<std::string> StatusService::get_metrics_text() {
@@ -159,6 +174,13 @@ Task<std::string> StatusService::get_metrics_text() {
                            {{"feed", std::to_string(log.log)}}, snapshot);
     } else {
       export_status_fields(describe_log(log), "publisher", {}, snapshot);
+    }
+  }
+  // One node reports for the cluster, so that etcd is not asked once per node.
+  if (placement->publisher == sources_.cluster.get_node_id()) {
+    for (const json::value& member : co_await sources_.etcd.describe_members()) {
+      export_status_fields(member.as_object(), "etcd",
+                           {{"member", member.at("etcd_address").as_string().c_str()}}, snapshot);
     }
   }
   co_return sources_.context.metrics.serialize_text() + snapshot.serialize_text();

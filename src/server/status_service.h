@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <optional>
 #include <string>
 
 #include "common/identifiers.h"
@@ -9,6 +10,7 @@
 namespace trafmat {
 
 class ClusterView;
+class EtcdMonitor;
 class LogService;
 class QueryService;
 class SegmentStore;
@@ -21,6 +23,8 @@ struct StatusSources {
   LogService& logs;
   TileService& tiles;
   QueryService& queries;
+  EtcdMonitor& etcd;
+  std::optional<UnixMicros> certificate_expiry;  // The earliest of those that this node loaded.
 };
 
 // Collects the state of this node and of the cluster. Thread-safe.

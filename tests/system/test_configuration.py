@@ -24,6 +24,8 @@ etcd_endpoints = ["127.0.0.1:0"]
     ('memory_limit = "plenty"', "memory_limit=plenty"),
     ('http_address = "127.0.0.1:0"\nmemory_limit = "191MiB"', "must be at least 192"),
     ("memory_limit =", "line 6"),
+    ("weight = 1\nretention_age = 5", "line 7: retention_age=5 must be a duration"),
+    ("retention_age = 0\nretention_size = 1e12", '"http_address" is required'),
 ])
 def test_bad_configuration_names_the_cause(tmp_path, lines, expected_error):
     (tmp_path / "key").write_bytes(bytes(range(32)))
@@ -32,6 +34,16 @@ def test_bad_configuration_names_the_cause(tmp_path, lines, expected_error):
     result = run_trafmat("node", "--config", path, check=False)
     assert result.returncode == 1
     assert expected_error in result.stderr
+
+
+@pytest.mark.parametrize("text, expected_error", [
+    ('{"nodes": [\n{"id": 0,}\n]}', "line 2: "),
+    ('{"nodes": [{"id": 0, "http_address": "a:1"}, {"id": 1}]}', "nodes[1] is malformed"),
+])
+def test_bad_cluster_file_names_the_location(tmp_path, text, expected_error):
+    path = tmp_path / "cluster.json"
+    path.write_text(text)
+    assert expected_error in run_trafmat("status", "--cluster", path, check=False).stderr
 
 
 def test_directory_in_use_and_wrong_key_are_refused(start_cluster, tmp_path):

@@ -1,0 +1,67 @@
+"""Repeated runs of `trafmat init`, which start no process."""
+
+import tomllib
+
+import pytest
+from harness.processes import run_trafmat
+
+
+@pytest.fixture
+def site(tmp_path):
+    path = tmp_path / "site"
+    run_init(path, "a,b,c", "--base-port", 9000, "--data-dir", "/srv/tm", "--listen-address",
+             "127.0.0.1", "--feeds", 2, "--analysts", "ana", "--set", "retention_age=1h")
+    return path
+
+
+def run_init(site, hosts, *options, check=True):
+    return run_trafmat("init", "--output-dir", site, "--hosts", hosts, *options, check=check)
+
+
+def read_config(site, node_id):
+    return tomllib.loads((site / f"node-{node_id}" / "node.toml").read_text())
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_added_node_inherits_every_setting(site):
+    run_init(site, "a,b,c,d")
+    assert read_config(site, 3) == read_config(site, 0) | {
+        "node_id": 3, "http_address": "d:9100", "rpc_address": "d:9101",
+        "data_directory": "/srv/tm/node-3"}
+
+
+def test_corrected_run_changes_only_the_nodes_added_last(site):
+    run_init(site, "a,b,c,d")
+    run_init(site, "a,b,c,d,e,f", "--data-dir", "/wrong", "--set", "weight=7")
+    run_init(site, "a,b,c,d,e,f", "--data-dir", "/right")
+    configs = [read_config(site, node_id) for node_id in (3, 4, 5)]
+    assert [(config["data_directory"], config["weight"]) for config in configs] == [
+        ("/srv/tm/node-3", 0), ("/right/node-4", 7), ("/right/node-5", 7)]
+
+    assert "delete its directory" in run_init(site, "a,b,c,d,e,g", check=False).stderr
+    (site / "node-5").rename(site.parent / "removed")
+    run_init(site, "a,b,c,d,e,g")
+    assert read_config(site, 5)["http_address"] == "g:9100"
+
+
+def test_option_that_cannot_take_effect_is_refused_and_changes_nothing(site, tmp_path):
+    (tmp_path / "key").write_bytes(bytes(32))
+    files = read_files(site)
+    for hosts, option, value, expected_error in [
+            ("a,b,c,d", "--analysts", "ben", "add-credential"), ("a,b,c,d", "--feeds", 3, "add-feed"),
+            ("a,b,c,d", "--etcd-hosts", "a,d,e", "move one"), ("a,b,c,d", "--etcd-hosts", "a", "move one"),
+            ("a,b,c,d", "--key-file", tmp_path / "key", "cannot change"),
+            ("a,b,c,d", "--set", "http_address=d:1", "cannot be set"),
+            ("a,b,c", "--base-port", 8000, "already holds")]:
+        assert expected_error in run_init(site, hosts, option, value, check=False).stderr
+        assert read_files(site) == files
+
+
+def test_failed_first_run_can_be_corrected(tmp_path):
+    site = tmp_path / "site"
+    assert run_init(site, "a", "--set", "memory_limit=1MiB", check=False).returncode == 1
+    run_init(site, "a", "--analysts", "ana")
+    assert '"ana"' in (site / "node-0" / "credentials.json").read_text()
