@@ -3,7 +3,7 @@ info:
   title: trafmat HTTP API
   version: 0.1.0
   description: >-
-    Exact, anonymized traffic matrices. Every node serves every endpoint. A cut is one window of
+    Exact, anonymized traffic matrices. Every node serves every endpoint. A cut is one range of
     valid packets per feed. Addresses are pseudonyms unless stated otherwise. A cluster without TLS
     listens only on loopback and needs no token, except where an operation requires one.
 servers:
@@ -43,9 +43,11 @@ paths:
       operationId: queryCut
       summary: The totals and rankings of a cut
       parameters:
-        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/cut_level"
         - $ref: "#/components/parameters/index"
         - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/range_from"
+        - $ref: "#/components/parameters/range_to"
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/top"
         - $ref: "#/components/parameters/metrics"
@@ -113,9 +115,11 @@ paths:
       summary: The traffic of one address or prefix
       parameters:
         - {name: address, in: query, required: true, schema: {$ref: "#/components/schemas/Prefix"}, example: 128.0.0.0/1}
-        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/cut_level"
         - $ref: "#/components/parameters/index"
         - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/range_from"
+        - $ref: "#/components/parameters/range_to"
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/top"
       responses:
@@ -129,9 +133,11 @@ paths:
       operationId: getHeatMap
       summary: The traffic between the 16 subprefixes of two prefixes of length 0 to 28
       parameters:
-        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/cut_level"
         - $ref: "#/components/parameters/index"
         - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/range_from"
+        - $ref: "#/components/parameters/range_to"
         - $ref: "#/components/parameters/feeds"
         - {name: source, in: query, schema: {type: string, default: 0.0.0.0/0}}
         - {name: destination, in: query, schema: {type: string, default: 0.0.0.0/0}}
@@ -146,9 +152,11 @@ paths:
       operationId: exportLinks
       summary: The links of a cut, ordered by source and then by destination
       parameters:
-        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/cut_level"
         - $ref: "#/components/parameters/index"
         - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/range_from"
+        - $ref: "#/components/parameters/range_to"
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/sources"
         - $ref: "#/components/parameters/destinations"
@@ -166,7 +174,9 @@ paths:
           description: A chunked stream. After a failure it ends without its final chunk.
           headers:
             Trafmat-State: {required: true, schema: {type: string, enum: [sealed, open]}}
-            Trafmat-Level: {required: true, schema: {$ref: "#/components/schemas/Level"}}
+            Trafmat-Level: {description: Absent for a time range, schema: {$ref: "#/components/schemas/Level"}}
+            Trafmat-From: {description: Only for a time range, schema: {type: string, format: date-time}}
+            Trafmat-To: {description: Only for a time range, schema: {type: string, format: date-time}}
             Trafmat-Cut:
               description: FEED:VALID_BEGIN-VALID_END for each window, separated by commas
               required: true
@@ -413,6 +423,24 @@ components:
     feed: {name: feed, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}, example: 0}
     node: {name: node, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}, example: 3}
     level: {name: level, in: query, required: true, schema: {$ref: "#/components/schemas/Level"}, example: 17}
+    cut_level:
+      name: level
+      in: query
+      description: Required unless from selects a time range
+      schema: {$ref: "#/components/schemas/Level"}
+      example: 17
+    range_from:
+      name: from
+      in: query
+      description: Selects the frames that were accepted at or after this time. Excludes level, index and at.
+      schema: {$ref: "#/components/schemas/TimeParameter"}
+      example: -1h
+    range_to:
+      name: to
+      in: query
+      description: The end of the time range, which it excludes. Requires from.
+      schema: {$ref: "#/components/schemas/TimeParameter"}
+      example: now
     index:
       name: index
       in: query
@@ -509,7 +537,8 @@ components:
         duplicate: {type: boolean}
     Window:
       type: object
-      required: [feed, index, valid_begin, valid_end, sequence_begin, sequence_end, time_begin, time_end]
+      description: In a time range, it has no index and its ends are frame boundaries.
+      required: [feed, valid_begin, valid_end, sequence_begin, sequence_end, time_begin, time_end]
       properties:
         feed: {$ref: "#/components/schemas/Id"}
         index: {$ref: "#/components/schemas/Count"}
@@ -521,10 +550,13 @@ components:
         time_end: {type: string, format: date-time, nullable: true}
     Cut:
       type: object
-      required: [state, level, windows]
+      description: Has either level, or from and to.
+      required: [state, windows]
       properties:
         state: {type: string, enum: [sealed, open]}
         level: {$ref: "#/components/schemas/Level"}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
         windows: {type: array, items: {$ref: "#/components/schemas/Window"}}
         silent_feeds: {$ref: "#/components/schemas/IdList"}
         missing_feeds: {$ref: "#/components/schemas/IdList"}

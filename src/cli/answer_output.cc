@@ -79,8 +79,16 @@ void append_maxima_json(json::object& answer) {
   }
 }
 
+std::string describe_selection(const json::object& answer) {
+  const auto format_field = [&](const char* name) { return format_cell(answer.at(name)); };
+  return answer.contains("level")
+             ? fmt::format("Level {}, {}", format_field("level"), format_field("state"))
+             : fmt::format("From {} to {}, {}", format_field("from"), format_field("to"),
+                           format_field("state"));
+}
+
 void print_cut(const json::object& answer) {
-  fmt::print("Level {}, {}\n", format_cell(answer.at("level")), format_cell(answer.at("state")));
+  fmt::print("{}\n", describe_selection(answer));
   print_table(make_table(answer.at("windows")), OutputFormat::kTable);
   for (const auto& field : answer) {
     if (field.key().ends_with("_feeds") && !field.value().as_array().empty()) {

@@ -9,6 +9,9 @@ namespace trafmat {
 // Adds the first value of each ranking of `answer`, as max_fan_out and so on.
 void append_maxima_json(boost::json::object& answer);
 
+// Returns the level or time range of an answer, and its state, as a heading.
+[[nodiscard]] std::string describe_selection(const boost::json::object& answer);
+
 // Prints the state, level and windows of an answer, and the feeds that it names as missing or
 // silent.
 void print_cut(const boost::json::object& answer);

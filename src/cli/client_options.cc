@@ -65,12 +65,11 @@ CLI::Option* add_parameter_option(CLI::App& command, Parameters& parameters,
       description);
 }
 
-void add_window_options(CLI::App& command, Parameters& parameters) {
-  add_parameter_option(command, parameters, "level",
-                       "A window holds 2^LEVEL valid packets: 17 to 27")
-      ->type_name("LEVEL")
-      ->required();
+CLI::Option* add_window_options(CLI::App& command, Parameters& parameters) {
+  CLI::Option* level = add_parameter_option(command, parameters, "level",
+                                            "A window holds 2^LEVEL valid packets: 17 to 27");
   add_parameter_option(command, parameters, "feeds", "Feeds such as 0-3,7 (default: all)");
+  return level->type_name("LEVEL");
 }
 
 void add_selector_options(CLI::App& command, Parameters& parameters) {
@@ -79,6 +78,9 @@ void add_selector_options(CLI::App& command, Parameters& parameters) {
                        "A window index, one index per feed (4,9), latest or open");
   add_parameter_option(command, parameters, "at",
                        "Each feed's newest sealed window at: now (default), RFC 3339, or -1h");
+  add_parameter_option(command, parameters, "from",
+                       "Instead of --level, all packets since: RFC 3339, or relative such as -5m");
+  add_parameter_option(command, parameters, "to", "The end of that time range (default: now)");
 }
 
 void add_filter_options(CLI::App& command, Parameters& parameters) {

@@ -35,10 +35,10 @@ struct ClientOptions {
 CLI::Option* add_parameter_option(CLI::App& command, Parameters& parameters,
                                   const std::string& name, const std::string& description);
 
-// Adds --level and --feeds.
-void add_window_options(CLI::App& command, Parameters& parameters);
+// Adds --level, which it returns, and --feeds.
+CLI::Option* add_window_options(CLI::App& command, Parameters& parameters);
 
-// Adds --level, --feeds, --index and --at.
+// Adds --level, --feeds, --index, --at, --from and --to.
 void add_selector_options(CLI::App& command, Parameters& parameters);
 
 // Adds --sources, --destinations, --exclude-sources and --exclude-destinations.

@@ -51,20 +51,26 @@ json::object convert_feed_lists(const ResponseHeaders& headers) {
 }
 
 json::object convert_export_headers(const ResponseHeaders& headers) {
-  const auto level = json::parse(headers.at("trafmat-level")).to_number<int>();
+  json::object manifest{{"format_version", 1}, {"state", headers.at("trafmat-state")}};
+  if (headers.contains("trafmat-level")) {
+    manifest["level"] = std::stoi(headers.at("trafmat-level"));
+  } else {
+    manifest["from"] = headers.at("trafmat-from");
+    manifest["to"] = headers.at("trafmat-to");
+  }
   json::array windows;
   for (const auto entry : absl::StrSplit(headers.at("trafmat-cut"), ',', absl::SkipEmpty())) {
     const std::vector<std::string> fields = absl::StrSplit(entry, absl::ByAnyChar(":-"));
-    windows.emplace_back(json::object{{"feed", std::stoull(fields.at(0))},
-                                      {"index", std::stoull(fields.at(1)) >> level},
-                                      {"valid_begin", std::stoull(fields.at(1))},
-                                      {"valid_end", std::stoull(fields.at(2))}});
+    json::object window{{"feed", std::stoull(fields.at(0))}};
+    if (const json::value* level = manifest.if_contains("level")) {
+      window["index"] = std::stoull(fields.at(1)) >> level->as_int64();
+    }
+    window["valid_begin"] = std::stoull(fields.at(1));
+    window["valid_end"] = std::stoull(fields.at(2));
+    windows.emplace_back(std::move(window));
   }
-  json::object manifest{{"format_version", 1},
-                        {"state", headers.at("trafmat-state")},
-                        {"level", level},
-                        {"windows", windows},
-                        {"key_fingerprint", headers.at("trafmat-key-fingerprint")}};
+  manifest["windows"] = std::move(windows);
+  manifest["key_fingerprint"] = headers.at("trafmat-key-fingerprint");
   if (headers.contains("trafmat-links")) {
     manifest["valid_packets"] = std::stoull(headers.at("trafmat-packets"));
     manifest["unique_links"] = std::stoull(headers.at("trafmat-links"));
@@ -80,8 +86,8 @@ void print_export_summary(const ResponseHeaders& headers, std::uint64_t byte_cou
           ? fmt::format("{} links, {} packets, ", headers.at("trafmat-links"),
                         headers.at("trafmat-packets"))
           : "";
-  fmt::print(stderr, "exported {}{}\nlevel {}, {}; valid offsets by feed: {}\n", totals,
-             format_byte_size(byte_count), headers.at("trafmat-level"), headers.at("trafmat-state"),
+  fmt::print(stderr, "exported {}{}\n{}; valid offsets by feed: {}\n", totals,
+             format_byte_size(byte_count), describe_selection(convert_export_headers(headers)),
              headers.at("trafmat-cut"));
   for (const auto& list : convert_feed_lists(headers)) {
     fmt::print(stderr, "{}: {}\n", list.key_c_str(), format_cell(list.value()));
@@ -189,10 +195,10 @@ struct ExportCommand {
 
 const CommandRegistration kRegistration(
     "export",
-    {"Write the anonymized matrix of a window to a file",
+    {"Write the anonymized matrix of windows or a time range to a file",
      "  export TRAFMAT_CLUSTER=cluster.json\n"
      "  trafmat export --level 20 --index 5 > links.csv\n"
-     "  trafmat export --level 27 --sources 135.242.180.132 -o peers.csv\n"
+     "  trafmat export --from=-5m --sources 135.242.180.132 -o peers.csv\n"
      "  trafmat export --level 27 --at=-1h --format grb -o matrix.grb --manifest matrix.json\n"
      "  trafmat export --level 23 --feeds 0 --format tar --byte-order swapped -o challenge.tar",
      &configure_command<ExportCommand>});

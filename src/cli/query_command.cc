@@ -29,7 +29,8 @@ struct QueryCommand {
 
 const CommandRegistration kRegistration(
     "query",
-    {"Show top senders, fan-out, fan-in and unique links of a window",
+    {"Show top senders, fan-out, fan-in and unique links of windows or a time range",
+     "  trafmat query --cluster cluster.json --from=-5m\n"
      "  trafmat query --cluster cluster.json --level 23\n"
      "  trafmat query --cluster cluster.json --level 27 --at=-1h --group 24\n"
      "  trafmat query --cluster cluster.json --level 17 --index open --feeds 0 --format csv",

@@ -31,7 +31,7 @@ struct WindowsCommand {
 
   void add_options(CLI::App& command) {
     client.add_options(command);
-    add_window_options(command, request.parameters);
+    add_window_options(command, request.parameters)->required();
     for (const auto& [name, description] :
          {std::pair("limit", "The newest windows to list per feed (default: 10)"),
           {"before", "List only indexes below this one"},

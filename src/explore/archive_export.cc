@@ -41,15 +41,19 @@ std::string encode_tar_header(const std::string& name, std::size_t file_size) {
   return header;
 }
 
+// Members end at window boundaries, because the log can be read only to those and to frame ends.
 std::size_t count_members(OffsetRange range) {
-  return (range.size() + kArchiveMemberPacketCount - 1) / kArchiveMemberPacketCount;
+  return range.empty() ? 0
+                       : ((range.end - 1) / kArchiveMemberPacketCount) -
+                             (range.begin / kArchiveMemberPacketCount) + 1;
 }
 
 // Returns an empty cut if `cut` has no such member.
 Cut get_member_cut(const Cut& cut, std::size_t member_index) {
   for (const auto& [feed, range] : cut) {
     if (member_index < count_members(range)) {
-      const std::uint64_t begin = range.begin + member_index * kArchiveMemberPacketCount;
+      const std::uint64_t begin =
+          (range.begin / kArchiveMemberPacketCount + member_index) * kArchiveMemberPacketCount;
       return {{feed, intersect_ranges(range, {begin, begin + kArchiveMemberPacketCount})}};
     }
     member_index -= count_members(range);

@@ -137,8 +137,8 @@ ExploreService::~ExploreService() = default;
 
 Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters,
                                                             std::string analyst) {
-  TRAFMAT_CO_TRY(
-      check_parameter_names(parameters, {"level", "index", "at", "feeds", "address", "top"}));
+  TRAFMAT_CO_TRY(check_parameter_names(
+      parameters, {"level", "index", "at", "from", "to", "feeds", "address", "top"}));
   TRAFMAT_CO_ASSIGN(const std::string_view address, get_required_parameter(parameters, "address"));
   TRAFMAT_CO_ASSIGN(const AddressPrefix prefix, parse_prefix("address", address));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
@@ -154,8 +154,8 @@ Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameter
 
 Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
                                                           std::string analyst) {
-  TRAFMAT_CO_TRY(check_parameter_names(parameters,
-                                       {"level", "index", "at", "feeds", "source", "destination"}));
+  TRAFMAT_CO_TRY(check_parameter_names(
+      parameters, {"level", "index", "at", "from", "to", "feeds", "source", "destination"}));
   HeatMapQuery query;
   TRAFMAT_CO_ASSIGN(query.source, parse_heat_map_prefix(parameters, "source"));
   TRAFMAT_CO_ASSIGN(query.destination, parse_heat_map_prefix(parameters, "destination"));
@@ -172,7 +172,7 @@ Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
 Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters,
                                                          std::string analyst) {
   TRAFMAT_CO_TRY(check_parameter_names(
-      parameters, {"level", "index", "at", "feeds", "format", "byte_order", "sources",
+      parameters, {"level", "index", "at", "from", "to", "feeds", "format", "byte_order", "sources",
                    "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const ExportOptions options, parse_export_options(parameters));
   TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));

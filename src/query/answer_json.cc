@@ -22,10 +22,19 @@ json::object make_window_json(int level, const Window& window) {
 
 void append_cut_json(const ResolvedCut& cut, json::object& output) {
   output["state"] = cut.is_open ? "open" : "sealed";
-  output["level"] = cut.level;
+  if (cut.time_range) {
+    output["from"] = format_time(cut.time_range->from);
+    output["to"] = format_time(cut.time_range->to);
+  } else {
+    output["level"] = cut.level;
+  }
   json::array& windows = output["windows"].emplace_array();
   for (const Window& window : cut.windows) {
-    windows.push_back(make_window_json(cut.level, window));
+    json::object entry = make_window_json(cut.level, window);
+    if (cut.time_range) {
+      entry.stable_erase("index");
+    }
+    windows.push_back(std::move(entry));
   }
   if (cut.silent_feeds) {
     output["silent_feeds"] = json::array(cut.silent_feeds->begin(), cut.silent_feeds->end());

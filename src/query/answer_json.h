@@ -8,7 +8,8 @@ namespace trafmat {
 
 [[nodiscard]] boost::json::object make_window_json(int level, const Window& window);
 
-// Adds `state`, `level`, `windows` and, where they are set, `silent_feeds` and `missing_feeds`.
+// Adds `state`, `level` or `from` and `to`, `windows` and, where they are set, `silent_feeds` and
+// `missing_feeds`.
 void append_cut_json(const ResolvedCut& cut, boost::json::object& output);
 
 }  // namespace trafmat

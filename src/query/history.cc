@@ -15,14 +15,8 @@ constexpr std::int64_t kMaxStepCount = 500;
 constexpr std::size_t kConcurrentPointCount = 4;
 
 Result<std::vector<UnixMicros>> parse_sample_times(const Parameters& parameters, UnixMicros now) {
-  TRAFMAT_ASSIGN(const UnixMicros from,
-                 parse_time_parameter("from", get_parameter_or(parameters, "from", "-5m"), now));
-  TRAFMAT_ASSIGN(const UnixMicros to,
-                 parse_time_parameter("to", get_parameter_or(parameters, "to", "now"), now));
-  if (from < 0 || from > to) {
-    return make_error(ErrorCode::kInvalidArgument, "from={} must be between 1970 and to={}",
-                      format_time(from), format_time(to));
-  }
+  TRAFMAT_ASSIGN(const TimeRange range, parse_time_range(parameters, now));
+  const auto [from, to] = range;
   std::chrono::microseconds step(std::max<UnixMicros>((to - from) / kDefaultStepCount, 1000));
   if (parameters.contains("step")) {
     TRAFMAT_ASSIGN(step, parse_duration("step", parameters.at("step")));

@@ -109,20 +109,39 @@ Result<UnixMicros> parse_time_parameter(std::string_view name, std::string_view 
   return time;
 }
 
+Result<TimeRange> parse_time_range(const Parameters& parameters, UnixMicros now) {
+  TimeRange range;
+  TRAFMAT_ASSIGN(range.from,
+                 parse_time_parameter("from", get_parameter_or(parameters, "from", "-5m"), now));
+  TRAFMAT_ASSIGN(range.to,
+                 parse_time_parameter("to", get_parameter_or(parameters, "to", "now"), now));
+  if (range.from < 0 || range.from > range.to) {
+    return make_error(ErrorCode::kInvalidArgument, "from={} must be between 1970 and to={}",
+                      format_time(range.from), format_time(range.to));
+  }
+  return range;
+}
+
+Result<std::optional<std::vector<FeedId>>> parse_feeds(const Parameters& parameters) {
+  std::optional<std::vector<FeedId>> feeds;
+  if (const std::string_view text = get_parameter_or(parameters, "feeds", "all"); text != "all") {
+    TRAFMAT_ASSIGN(feeds, parse_feed_list(text));
+  }
+  return feeds;
+}
+
 Result<Selector> parse_selector(const Parameters& parameters, UnixMicros now) {
   Selector selector;
   TRAFMAT_ASSIGN(const std::string_view level, get_required_parameter(parameters, "level"));
   TRAFMAT_ASSIGN(selector.level, parse_integer("level", level, kMinLevel, kMaxLevel));
-  const std::string_view feed_list = get_parameter_or(parameters, "feeds", "all");
-  if (feed_list != "all") {
-    TRAFMAT_ASSIGN(selector.feeds, parse_feed_list(feed_list));
-  }
+  TRAFMAT_ASSIGN(selector.feeds, parse_feeds(parameters));
 
   if (parameters.contains("index")) {
     if (parameters.contains("at")) {
       return make_error(ErrorCode::kInvalidArgument, "index and at cannot be combined");
     }
-    TRAFMAT_TRY(parse_index(parameters.at("index"), feed_list, selector));
+    TRAFMAT_TRY(parse_index(parameters.at("index"), get_parameter_or(parameters, "feeds", "all"),
+                            selector));
   } else if (const std::string_view time = get_parameter_or(parameters, "at", "now");
              time != "now") {
     selector.kind = Selector::Kind::kTime;

@@ -9,6 +9,7 @@
 #include "common/cut.h"
 #include "common/parameters.h"
 #include "common/summary.h"
+#include "query/resolved_cut.h"
 
 // Parses the parameters of the query API. Each function ignores the parameters that it does not
 // name, and returns kInvalidArgument for a bad value.
@@ -30,6 +31,12 @@ struct Selector {
 
 // Reads `level`, `feeds`, `index` and `at`. Relative times count back from `now`.
 Result<Selector> parse_selector(const Parameters& parameters, UnixMicros now);
+
+// Reads `feeds`. Returns nullopt for `all`.
+Result<std::optional<std::vector<FeedId>>> parse_feeds(const Parameters& parameters);
+
+// Reads `from` and `to`, which default to `-5m` and `now`.
+Result<TimeRange> parse_time_range(const Parameters& parameters, UnixMicros now);
 
 // Reads `top`, `metrics`, `group`, `sources`, `destinations`, `exclude_sources` and
 // `exclude_destinations`.

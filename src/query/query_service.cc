@@ -1,6 +1,7 @@
 #include "query/query_service.h"
 
 #include <boost/json/serialize.hpp>
+#include <variant>
 
 #include "common/summary_json.h"
 #include "query/answer_json.h"
@@ -8,6 +9,7 @@
 #include "query/publisher.h"
 #include "query/selector_resolver.h"
 #include "query/summary_provider.h"
+#include "query/time_range.h"
 #include "query/window_list.h"
 #include "query/window_lookup.h"
 
@@ -26,6 +28,18 @@ std::string serialize_answer(const Answer& answer, const QueryOptions& options) 
   append_cut_json(answer.cut, output);
   append_summary_json(answer.summary->summary, options, output);
   return boost::json::serialize(output);
+}
+
+using CutSelector = std::variant<Selector, TimeRangeSelector>;
+
+Result<CutSelector> parse_cut_selector(const Parameters& parameters) {
+  CutSelector selector;
+  if (has_time_range(parameters)) {
+    TRAFMAT_ASSIGN(selector, parse_time_range_selector(parameters, get_unix_micros()));
+  } else {
+    TRAFMAT_ASSIGN(selector, parse_selector(parameters, get_unix_micros()));
+  }
+  return selector;
 }
 
 // Retention can overtake a frontier that lags, but never the next one.
@@ -56,6 +70,7 @@ class QueryService::State {
                                                                              std::move(current)));
                   }),
         resolver(config.frontier_timeout, cluster, logs, frontiers, publisher_log),
+        time_ranges(config.frontier_timeout, context.memory, cluster, logs, resolver),
         summaries(context, executor, config, cluster, logs, evaluator, publisher_log),
         publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries) {}
 
@@ -78,6 +93,28 @@ class QueryService::State {
     co_return Answer{selection.make_resolved_cut((*summary)->windows), *summary};
   }
 
+  Task<Result<Answer>> find_answer(TimeRangeSelector selector, QueryOptions options,
+                                   std::string analyst) {
+    Answer answer;
+    TRAFMAT_CO_ASSIGN(answer.cut, co_await time_ranges.resolve_range(std::move(selector)));
+    CutSummaryRequest request{answer.cut.get_cut(), std::move(options), std::move(analyst)};
+    TRAFMAT_CO_ASSIGN(answer.summary, co_await summaries.get_summary(std::move(request)));
+    co_return answer;
+  }
+
+  Task<Result<ResolvedCut>> resolve_cut(Selector selector) {
+    TRAFMAT_CO_ASSIGN(const Selection selection, co_await resolver.resolve_selector(selector));
+    Result<std::vector<Window>> windows = co_await look_up_windows(logs, selection.cut);
+    if (!windows) {
+      co_return convert_expiry(selector, windows.error());
+    }
+    co_return selection.make_resolved_cut(std::move(*windows));
+  }
+
+  Task<Result<ResolvedCut>> resolve_cut(TimeRangeSelector selector) {
+    return time_ranges.resolve_range(std::move(selector));
+  }
+
   ServiceContext& context;
   LogService& logs;
   Duration recheck_threshold;
@@ -85,6 +122,7 @@ class QueryService::State {
   PublisherLogReader publisher_log;
   FrontierClient frontiers;
   SelectorResolver resolver;
+  TimeRangeResolver time_ranges;
   SummaryProvider summaries;
   Publisher publisher;
 };
@@ -97,13 +135,15 @@ QueryService::~QueryService() = default;
 
 Task<Result<std::string>> QueryService::answer_query(Parameters parameters, std::string analyst) {
   TRAFMAT_CO_TRY(check_parameter_names(
-      parameters, {"level", "index", "at", "feeds", "top", "metrics", "group", "sources",
-                   "destinations", "exclude_sources", "exclude_destinations"}));
-  TRAFMAT_CO_ASSIGN(const Selector selector, parse_selector(parameters, get_unix_micros()));
+      parameters, {"level", "index", "at", "from", "to", "feeds", "top", "metrics", "group",
+                   "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+  TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
+  const auto find_answer = [&](const auto& value) {
+    return state_->find_answer(value, options, std::move(analyst));
+  };
   TRAFMAT_CO_ASSIGN(const Answer answer,
-                    co_await run_on(state_->executor,
-                                    state_->find_answer(selector, options, std::move(analyst))));
+                    co_await run_on(state_->executor, std::visit(find_answer, selector)));
   const auto serialize_body = [&] { return serialize_answer(answer, options); };
   if (options.top_count <= kStoredTopCount) {
     co_return serialize_body();
@@ -133,14 +173,9 @@ Task<Result<std::string>> QueryService::list_windows(Parameters parameters) {
 }
 
 Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
-  TRAFMAT_CO_ASSIGN(const Selector selector, parse_selector(parameters, get_unix_micros()));
-  TRAFMAT_CO_ASSIGN(const Selection selection,
-                    co_await run_on(state_->executor, state_->resolver.resolve_selector(selector)));
-  Result<std::vector<Window>> windows = co_await look_up_windows(state_->logs, selection.cut);
-  if (!windows) {
-    co_return convert_expiry(selector, windows.error());
-  }
-  co_return selection.make_resolved_cut(std::move(*windows));
+  TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
+  const auto resolve_selector = [this](const auto& value) { return state_->resolve_cut(value); };
+  co_return co_await run_on(state_->executor, std::visit(resolve_selector, selector));
 }
 
 Task<Status> QueryService::wait_for_feed_changes() {

@@ -40,8 +40,8 @@ class QueryService {
   Task<Result<std::string>> answer_history(Parameters parameters, std::string analyst);
   Task<Result<std::string>> list_windows(Parameters parameters);
 
-  // Resolves the parameters `level`, `index`, `at` and `feeds` as answer_query does, with the same
-  // errors, and ignores all others. query/answer_json.h serializes the result.
+  // Resolves the parameters `level`, `index`, `at`, `from`, `to` and `feeds` as answer_query does,
+  // with the same errors, and ignores all others. query/answer_json.h serializes the result.
   Task<Result<ResolvedCut>> resolve_cut(Parameters parameters);
 
   // Waits until `feeds=all` reflects the feeds that this node knows to be added or retired.

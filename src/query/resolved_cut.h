@@ -29,15 +29,24 @@ struct Window {
   return cut;
 }
 
+// A half-open range of wall-clock times.
+struct TimeRange {
+  UnixMicros from = 0;
+  UnixMicros to = 0;
+
+  bool operator==(const TimeRange&) const = default;
+};
+
 // What a selector resolved to.
 struct ResolvedCut {
-  int level = kMinLevel;
+  int level = kMinLevel;  // Unused if time_range is set.
   bool is_open = false;
   std::vector<Window> windows;  // In increasing feed order.
-  // Set for `at` and `index=open` only. `silent_feeds` are the selected feeds that committed no
-  // valid packet recently; `missing_feeds` are those that have no entry in `windows`.
+  // Not set for `index=K` and `index=latest`. `silent_feeds` are the selected feeds that committed
+  // no valid packet recently; `missing_feeds` are those that have no entry in `windows`.
   std::optional<std::vector<FeedId>> silent_feeds;
   std::optional<std::vector<FeedId>> missing_feeds;
+  std::optional<TimeRange> time_range;  // Set for `from` and `to`.
 
   [[nodiscard]] Cut get_cut() const { return make_cut(windows); }
 };

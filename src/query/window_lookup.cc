@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kTakeoverTimeout = std::chrono::milliseconds(1500);
 
+bool begins_at_boundary(OffsetRange range) {
+  return range.begin == align_to_window(range.begin, kMinLevel);
+}
+
 bool ends_at_boundary(OffsetRange range) {
   return !range.empty() && range.end == align_to_window(range.end, kMinLevel);
 }
@@ -15,7 +19,9 @@ Task<Result<std::vector<Window>>> read_windows(LogService& logs,
                                                const std::vector<FeedRange>& ranges) {
   std::vector<BoundaryKey> keys;
   for (const auto& [feed, range] : ranges) {
-    keys.push_back({feed, range.begin});
+    if (begins_at_boundary(range)) {
+      keys.push_back({feed, range.begin});
+    }
     if (ends_at_boundary(range)) {
       keys.push_back({feed, range.end});
     }
@@ -25,15 +31,16 @@ Task<Result<std::vector<Window>>> read_windows(LogService& logs,
   std::vector<Window> windows;
   auto next_boundary = boundaries.begin();
   for (const auto& [feed, range] : ranges) {
-    TRAFMAT_CO_ASSIGN(const Boundary first, *next_boundary++);
-    Window window{.feed = feed, .valid = range, .sequences = {.begin = first.sequence_end}};
-    if (!range.empty()) {
-      if (!first.time_after) {
+    Window window{.feed = feed, .valid = range};
+    if (begins_at_boundary(range)) {
+      TRAFMAT_CO_ASSIGN(const Boundary first, *next_boundary++);
+      if (!range.empty() && !first.time_after) {
         co_return make_error(ErrorCode::kUnavailable,
                              "the leader of feed={} has not reached valid_offset={}", feed,
                              range.begin);
       }
-      window.time_begin = *first.time_after;
+      window.sequences.begin = first.sequence_end;
+      window.time_begin = range.empty() ? 0 : *first.time_after;
     }
     if (ends_at_boundary(range)) {
       TRAFMAT_CO_ASSIGN(const Boundary last, *next_boundary++);

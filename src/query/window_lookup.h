@@ -7,8 +7,8 @@
 
 namespace trafmat {
 
-// Reads the sequence numbers and times of committed `ranges` from the feeds' logs. Each must begin
-// at a multiple of 2^kMinLevel. If it ends elsewhere, sequences.end and time_end are left 0.
+// Reads the sequence numbers and times of committed `ranges` from the feeds' logs. Those of an end
+// that is no multiple of 2^kMinLevel are left 0.
 Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges);
 
 }  // namespace trafmat

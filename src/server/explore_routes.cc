@@ -29,10 +29,15 @@ Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_finger
   response.headers = {
       {"Content-Disposition", fmt::format("attachment; filename=matrix.{}", format.name)},
       {"Trafmat-State", running.cut.is_open ? "open" : "sealed"},
-      {"Trafmat-Level", std::to_string(running.cut.level)},
       {"Trafmat-Cut", absl::StrJoin(running.cut.windows, ",", append_window_range)},
       {"Trafmat-Key-Fingerprint", fmt::format("{:016x}", key_fingerprint)},
       {"Trafmat-Estimated-Bytes", std::to_string(size.estimated_bytes)}};
+  if (const std::optional<TimeRange>& range = running.cut.time_range) {
+    response.headers["Trafmat-From"] = format_time(range->from);
+    response.headers["Trafmat-To"] = format_time(range->to);
+  } else {
+    response.headers["Trafmat-Level"] = std::to_string(running.cut.level);
+  }
   for (const auto& [name, feeds] : {std::pair("Trafmat-Missing-Feeds", running.cut.missing_feeds),
                                     {"Trafmat-Silent-Feeds", running.cut.silent_feeds}}) {
     if (feeds && !feeds->empty()) {

@@ -65,11 +65,9 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
   const TimePoint deadline = Clock::now() + config_.delivery_wait_timeout;
   std::vector<LayerKey> keys;
   for (const auto& [feed, range] : cut) {
-    if (feed >= kMaxFeedCount || range.begin > range.end ||
-        range.size() > get_window_size(kMaxLevel)) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "range [{}, {}) of feed={} is no part of a window", range.begin,
-                           range.end, feed);
+    if (feed >= kMaxFeedCount || range.begin > range.end) {
+      co_return make_error(ErrorCode::kInvalidArgument, "range [{}, {}) of feed={} is invalid",
+                           range.begin, range.end, feed);
     }
     keys.push_back({feed, range, tiles});
     while (is_delivery_pending(keys.back()) && Clock::now() < deadline) {

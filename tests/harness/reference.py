@@ -72,10 +72,12 @@ def select_cut(answer, headers_by_feed):
         headers = headers_by_feed[window["feed"]]
         sequences = np.flatnonzero(headers["status"] == 0)
         begin, end = window["valid_begin"], window["valid_end"]
-        assert begin == window["index"] << answer["level"]
-        assert window["sequence_begin"] == (sequences[begin - 1] + 1 if begin else 0)
+        if "level" in answer:
+            assert begin == window["index"] << answer["level"]
+            assert window["sequence_begin"] == (sequences[begin - 1] + 1 if begin else 0)
+        assert np.searchsorted(sequences, window["sequence_begin"]) == begin
         assert np.searchsorted(sequences, window["sequence_end"]) == end
-        if answer["state"] == "sealed":
+        if answer["state"] == "sealed" and "level" in answer:
             assert end - begin == 1 << answer["level"]
             assert window["sequence_end"] == sequences[end - 1] + 1
         parts.append(headers[sequences[begin:end]])

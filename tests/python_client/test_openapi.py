@@ -14,6 +14,7 @@ DOCUMENT_PATH = SOURCE_DIRECTORY / "docs" / "openapi.yaml"
 DOCUMENT = yaml.safe_load(DOCUMENT_PATH.read_text())
 OPENAPI_SCHEMA_PATH = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 METHODS = {"get", "post", "put", "delete", "patch"}
+REQUIRED_COMPANIONS = {"byte_order": {"format": "links"}, "to": {"from": "-1h"}}
 
 
 def resolve_references(value):
@@ -83,7 +84,7 @@ class OperationCaller:
         path, body = operation["path"], None
         for parameter in operation["parameters"]:
             name = parameter["name"]
-            if parameter.get("required"):
+            if parameter.get("required") or (name == "level" and "from" not in values):
                 values.setdefault(name, parameter["example"])
             if parameter["in"] == "path":
                 path = path.replace(f"{{{name}}}", str(values.pop(name)))
@@ -152,7 +153,7 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
             caller.check_status(200, operation_id)
             for parameter in operation["parameters"]:
                 for value in list_sample_values(parameter):
-                    context = {"format": "links"} if parameter["name"] == "byte_order" else {}
+                    context = REQUIRED_COMPANIONS.get(parameter["name"], {})
                     caller.check_status(200, operation_id, **context, **{parameter["name"]: value})
     assert caller.succeeded_ids == OPERATIONS.keys()
     assert caller.call_operation("getOpenApiDocument").body == DOCUMENT_PATH.read_bytes()

@@ -5,7 +5,7 @@ from typing import Literal, NotRequired, TypedDict
 
 class Window(TypedDict):
     feed: int
-    index: int
+    index: NotRequired[int]  # Absent in a time range.
     valid_begin: int
     valid_end: int
     sequence_begin: int
@@ -14,9 +14,12 @@ class Window(TypedDict):
     time_end: str | None
 
 
-class Cut(TypedDict):
+_OptionalTimeRange = TypedDict("_OptionalTimeRange", {"from": str, "to": str}, total=False)
+
+
+class Cut(_OptionalTimeRange):
     state: Literal["sealed", "open"]
-    level: int
+    level: NotRequired[int]  # A time range has `from` and `to` instead.
     windows: list[Window]
     silent_feeds: NotRequired[list[int]]
     missing_feeds: NotRequired[list[int]]

@@ -66,7 +66,7 @@ class Client:
                     **options: Unpack[MetricOptions]) -> list[HistoryPoint | ExpiredPoint]:
         """Returns the distinct answers of `at=TIME` for times from `start` to `end`."""
         history = self._transport.request_json("/v1/history", dict(
-            {"level": level, "feeds": feeds, "from": start, "to": end, "step": step}, **options))
+            {"level": level, "feeds": feeds, "start": start, "end": end, "step": step}, **options))
         return cast(list[HistoryPoint | ExpiredPoint], history["points"])
 
     def list_windows(self, *, level: int, feeds: int | Sequence[int] | str = "all",
@@ -75,7 +75,7 @@ class Client:
         """Returns each feed's range of sealed windows, and its newest `limit` windows."""
         listing = self._transport.request_json("/v1/windows", {
             "level": level, "feeds": feeds, "limit": limit, "before": before,
-            "from": start, "to": end})
+            "start": start, "end": end})
         return cast(list[FeedWindows], listing["feeds"])
 
     def get_drill_down(self, address: Prefix, *, top: int = 10,

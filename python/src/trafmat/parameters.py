@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from ipaddress import IPv4Address, IPv4Network, IPv6Network
-from typing import Literal, Required, TypeAlias, TypedDict
+from typing import Literal, TypeAlias, TypedDict
 from urllib.parse import quote, urlencode
 
 from .answers import Cut
@@ -12,11 +12,17 @@ Prefix: TypeAlias = str | IPv4Address | IPv4Network
 Time: TypeAlias = str | datetime | timedelta
 """A time in the API's syntax, a datetime with a time zone, or a negative offset from now."""
 
+_API_NAMES = {"start": "from", "end": "to"}  # `from` is a keyword of Python.
+
 
 class Selector(TypedDict, total=False):
-    level: Required[int]
+    """Either a `level` of windows, or the time range from `start` to `end`."""
+
+    level: int
     index: int | Sequence[int] | Literal["latest", "open"]
     at: Time
+    start: Time
+    end: Time
     feeds: int | Sequence[int] | str
 
 
@@ -42,12 +48,15 @@ class ExportParameters(Selector, Filters):
 
 
 def pin_cut(answer: Cut) -> Selector:
-    """Returns keyword arguments that select the same sealed windows as `answer`."""
+    """Returns keyword arguments that select the same sealed windows or time range as `answer`."""
+    feeds = [window["feed"] for window in answer["windows"]]
+    if "from" in answer:
+        return {"start": answer["from"], "end": answer["to"], "feeds": feeds or "all"}
     if answer["state"] != "sealed":
         raise ValueError(f"a cut with state={answer['state']} cannot be selected again")
     return {
         "level": answer["level"],
-        "feeds": [window["feed"] for window in answer["windows"]],
+        "feeds": feeds,
         "index": [window["index"] for window in answer["windows"]],
     }
 
@@ -66,7 +75,7 @@ def _format_value(name: str, value: object) -> str:
 
 def encode_parameters(parameters: Mapping[str, object]) -> str:
     """Omits None and empty exclusions. The server refuses any other empty list."""
-    pairs = [(name, _format_value(name, value))
+    pairs = [(_API_NAMES.get(name, name), _format_value(name, value))
              for name, value in parameters.items() if value is not None]
     pairs = [(name, text) for name, text in pairs if text or not name.startswith("exclude_")]
     return urlencode(pairs, safe=",/:", quote_via=quote)

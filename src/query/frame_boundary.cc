@@ -1,0 +1,32 @@
+#include "query/frame_boundary.h"
+
+namespace trafmat {
+
+Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
+                                                UnixMicros time) {
+  FrameBoundary boundary;
+  if (tail.sequence_end == 0 || tail.time < time) {
+    boundary.previous = {.sequences = {tail.sequence_end, tail.sequence_end},
+                         .valid = {tail.valid_end, tail.valid_end},
+                         .time = tail.time,
+                         .checkpoint = std::move(tail.checkpoint)};
+    co_return boundary;
+  }
+  if (Result<LogRecord> record = co_await logs.read_by_time(feed, time - 1)) {
+    boundary.previous = std::move(record->metadata);
+  } else if (record.error().code != ErrorCode::kNotFound) {
+    co_return record.error();
+  }
+  const std::uint64_t sequence = boundary.previous.sequences.end;
+  TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> next,
+                    co_await logs.read_by_sequence(feed, {sequence, sequence + 1}, 1));
+  boundary.next_time = next.front().metadata.time;
+  if (*boundary.next_time < time) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "a replaced leader of feed={} answered the search for time={}", feed,
+                         format_time(time));
+  }
+  co_return boundary;
+}
+
+}  // namespace trafmat

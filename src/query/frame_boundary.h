@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+
+#include "log/log_service.h"
+
+namespace trafmat {
+
+// The position in a feed's log that separates the frames before a time from the others.
+struct FrameBoundary {
+  // Of the last frame before it: the ends of the ranges, the time and the checkpoint. All are 0 or
+  // empty at the start of the log.
+  RecordMetadata previous;
+  // Of the first frame after it. Absent at the tail, where a later commit can still move it.
+  std::optional<UnixMicros> next_time;
+};
+
+// Considers the frames up to `tail`, a committed tail of `feed`. Returns kExpired if the boundary
+// is no longer stored.
+Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
+                                                UnixMicros time);
+
+}  // namespace trafmat

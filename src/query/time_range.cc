@@ -1,0 +1,148 @@
+#include "query/time_range.h"
+
+#include <algorithm>
+
+#include "common/retry.h"
+#include "query/frame_boundary.h"
+
+namespace trafmat {
+namespace {
+
+// A node holds its layers of the whole cut at once. Backbone traffic takes about one byte per
+// packet, and what does not fit is spilled.
+constexpr std::uint64_t kMaxPacketsPerMemoryByte = 2;
+// A node with 8 cores reads this many packets from the log within an evaluation's timeout.
+constexpr std::uint64_t kMaxPacketsPerNode = std::uint64_t{1} << 32;
+
+struct RangeWindow {
+  Window window;
+  bool is_final = false;  // The feed has committed a frame after the range.
+};
+
+Task<Error> explain_expiry(LogService& logs, FeedId feed, std::uint64_t valid_floor) {
+  std::vector<BoundaryKey> keys = {{feed, valid_floor}};
+  const Result<Boundary> floor = (co_await logs.find_boundaries(std::move(keys))).at(0);
+  co_return make_error(
+      ErrorCode::kExpired, "retention has deleted packets of feed={} in this time range{}", feed,
+      floor && floor->time_after ? "; from must be after " + format_time(*floor->time_after) : "");
+}
+
+Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tail,
+                                      TimeRange range) {
+  const Result<FrameBoundary> begin = co_await find_frame_boundary(logs, feed, tail, range.from);
+  if (begin ? begin->previous.valid.end < tail.valid_floor
+            : begin.error().code == ErrorCode::kExpired) {
+    co_return co_await explain_expiry(logs, feed, tail.valid_floor);
+  }
+  if (!begin) {
+    co_return begin.error();
+  }
+  TRAFMAT_CO_ASSIGN(const FrameBoundary end,
+                    co_await find_frame_boundary(logs, feed, tail, range.to));
+  Window window{.feed = feed,
+                .valid = {begin->previous.valid.end, end.previous.valid.end},
+                .sequences = {begin->previous.sequences.end, end.previous.sequences.end}};
+  if (!window.valid.empty()) {
+    window.time_begin = begin->next_time.value_or(0);
+    window.time_end = end.previous.time;
+  }
+  co_return RangeWindow{window, end.next_time.has_value()};
+}
+
+}  // namespace
+
+Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters, UnixMicros now) {
+  for (const char* name : {"level", "index", "at"}) {
+    if (parameters.contains(name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} selects windows and cannot be combined with from and to", name);
+    }
+  }
+  TRAFMAT_TRY(get_required_parameter(parameters, "from"));
+  TimeRangeSelector selector{.includes_tails = get_parameter_or(parameters, "to", "now") == "now"};
+  TRAFMAT_ASSIGN(selector.feeds, parse_feeds(parameters));
+  TRAFMAT_ASSIGN(selector.range, parse_time_range(parameters, now));
+  return selector;
+}
+
+Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector selector) {
+  TRAFMAT_CO_ASSIGN(const FeedSelection feeds, co_await select_feeds(selector));
+  TRAFMAT_CO_ASSIGN(ResolvedCut cut, co_await retry_attempt(timeout_, [&](TimePoint) {
+                      return read_cut(selector, feeds);
+                    }));
+  TRAFMAT_CO_TRY(check_packet_limit(count_packets(cut.get_cut())));
+  co_return cut;
+}
+
+Status TimeRangeResolver::check_packet_limit(std::uint64_t packet_count) const {
+  const std::uint64_t node_count = std::max<std::size_t>(cluster_.get_placement()->nodes.size(), 1);
+  const std::uint64_t max_packet_count =
+      node_count * std::min<std::uint64_t>(kMaxPacketsPerMemoryByte * memory_.get_limit_bytes(),
+                                           kMaxPacketsPerNode);
+  if (packet_count > max_packet_count) {
+    return make_error(ErrorCode::kTooLarge,
+                      "the time range has {} valid packets, but the limit of this cluster is {}; "
+                      "select a shorter range or fewer feeds",
+                      packet_count, max_packet_count);
+  }
+  return {};
+}
+
+// `all` does not change when feeds are added or retired after the range.
+Task<Result<TimeRangeResolver::FeedSelection>> TimeRangeResolver::select_feeds(
+    const TimeRangeSelector& selector) {
+  if (selector.feeds) {
+    TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist({.feeds = selector.feeds}));
+    co_return FeedSelection{*selector.feeds, *selector.feeds};
+  }
+  TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver_.wait_for_feed_changes());
+  Result<FrontierPtr> last =
+      co_await resolver_.resolve_time(std::min(selector.range.to, view.time));
+  if (!last && last.error().code != ErrorCode::kExpired) {
+    co_return last.error();
+  }
+  FeedSelection feeds{.required = (last ? *last : view.frontier)->get_active_feeds()};
+  for (const FeedFrontier& entry : view.frontier->feeds) {
+    feeds.candidates.push_back(entry.feed);
+  }
+  co_return feeds;
+}
+
+Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& selector,
+                                                      const FeedSelection& feeds) {
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(feeds.candidates, Consistency::kConfirmed);
+  TimeRange range = selector.range;
+  for (std::size_t index = 0; index < tails.size(); ++index) {
+    if (!tails[index]) {
+      co_return make_tail_error(feeds.candidates[index], tails[index].error());
+    }
+    if (selector.includes_tails) {
+      range.to = std::max(range.to, tails[index]->time + 1);
+    }
+  }
+  std::vector<Task<Result<RangeWindow>>> reads;
+  reads.reserve(tails.size());
+  for (std::size_t index = 0; index < tails.size(); ++index) {
+    reads.push_back(read_window(logs_, feeds.candidates[index], *tails[index], range));
+  }
+
+  ResolvedCut cut{.time_range = range};
+  cut.silent_feeds.emplace();
+  cut.missing_feeds.emplace();
+  for (Result<RangeWindow>& result : co_await gather_results(std::move(reads))) {
+    TRAFMAT_CO_ASSIGN(const RangeWindow entry, std::move(result));
+    const Window& window = entry.window;
+    if (window.sequences.empty() && !std::ranges::binary_search(feeds.required, window.feed)) {
+      continue;
+    }
+    cut.windows.push_back(window);
+    cut.is_open |= !entry.is_final;
+    if (window.valid.empty()) {
+      cut.silent_feeds->push_back(window.feed);
+    }
+  }
+  co_return cut;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/parameters.h"
+#include "query/resolved_cut.h"
+#include "query/selector_resolver.h"
+
+// The selector `from` and `to`: every frame that a feed's leader accepted in a time range.
+namespace trafmat {
+
+struct TimeRangeSelector {
+  std::optional<std::vector<FeedId>> feeds;  // Sorted and distinct. Absent for `all`.
+  TimeRange range;
+  // For `to=now`, which includes every acknowledged frame even if a leader's clock is ahead.
+  bool includes_tails = false;
+};
+
+[[nodiscard]] inline bool has_time_range(const Parameters& parameters) {
+  return parameters.contains("from") || parameters.contains("to");
+}
+
+// Reads `from`, `to` and `feeds`, and refuses `level`, `index` and `at`.
+Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters, UnixMicros now);
+
+// Use it from the executor of `resolver`.
+class TimeRangeResolver {
+ public:
+  // Transient failures are retried until `timeout`.
+  TimeRangeResolver(Duration timeout, const MemoryBudget& memory, ClusterView& cluster,
+                    LogService& logs, SelectorResolver& resolver)
+      : timeout_(timeout), memory_(memory), cluster_(cluster), logs_(logs), resolver_(resolver) {}
+
+  // The cut includes every frame of the range that was acknowledged before the call. Returns
+  // kExpired if a part of it is below a retention floor, and kTooLarge as check_packet_limit does.
+  Task<Result<ResolvedCut>> resolve_range(TimeRangeSelector selector);
+
+  // Returns kTooLarge if one request may not evaluate `packet_count` packets.
+  Status check_packet_limit(std::uint64_t packet_count) const;
+
+ private:
+  struct FeedSelection {
+    std::vector<FeedId> candidates;  // Sorted. Each is in the cut if it has a frame in the range.
+    std::vector<FeedId> required;    // Sorted. The candidates that are in the cut in any case.
+  };
+
+  Task<Result<FeedSelection>> select_feeds(const TimeRangeSelector& selector);
+  Task<Result<ResolvedCut>> read_cut(const TimeRangeSelector& selector, const FeedSelection& feeds);
+
+  Duration timeout_;
+  const MemoryBudget& memory_;
+  ClusterView& cluster_;
+  LogService& logs_;
+  SelectorResolver& resolver_;
+};
+
+}  // namespace trafmat
