@@ -535,8 +535,17 @@ components:
       properties:
         next_sequence: {$ref: "#/components/schemas/Count"}
         duplicate: {type: boolean}
+    Quality:
+      type: object
+      description: >
+        In every window that was stored after release 0.1.0, and in a cut that has loss or sampling.
+      properties:
+        lost_packets: {type: integer, format: int64, minimum: 0, nullable: true, description: Known loss in the unit of valid_packets. Null in a cut of mixed sampling rates.}
+        unknown_losses: {type: integer, format: int64, minimum: 0, description: Further losses whose size is unknown.}
+        sampling_rate: {type: integer, minimum: 1, nullable: true, description: Packets on the wire per counted packet. Null if that varies.}
     Window:
       type: object
+      allOf: [{$ref: "#/components/schemas/Quality"}]
       description: In a time range, it has no index and its ends are frame boundaries.
       required: [feed, valid_begin, valid_end, sequence_begin, sequence_end, time_begin, time_end]
       properties:
@@ -550,6 +559,7 @@ components:
         time_end: {type: string, format: date-time, nullable: true}
     Cut:
       type: object
+      allOf: [{$ref: "#/components/schemas/Quality"}]
       description: Has either level, or from and to.
       required: [state, windows]
       properties:
@@ -571,9 +581,10 @@ components:
       allOf: [{$ref: "#/components/schemas/Cut"}]
       required: [valid_packets, unique_links, max_link_packets, top_sources, top_destinations]
       properties:
-        valid_packets: {$ref: "#/components/schemas/Count"}
+        valid_packets: {type: integer, format: int64, minimum: 0, nullable: true, description: Null if sampling_rate is.}
+        represented_packets: {type: integer, format: int64, minimum: 0, description: valid_packets times a sampling_rate above 1.}
         unique_links: {$ref: "#/components/schemas/Count"}
-        max_link_packets: {$ref: "#/components/schemas/Count"}
+        max_link_packets: {type: integer, format: int64, minimum: 0, nullable: true, description: Null if sampling_rate is.}
         unique_sources: {$ref: "#/components/schemas/Count"}
         unique_destinations: {$ref: "#/components/schemas/Count"}
         top_sources: {$ref: "#/components/schemas/Ranking"}
@@ -782,6 +793,9 @@ components:
         seen_packets: {$ref: "#/components/schemas/Count"}
         valid_packets: {$ref: "#/components/schemas/Count"}
         skipped_packets: {$ref: "#/components/schemas/Count"}
+        lost_packets: {$ref: "#/components/schemas/Count"}
+        unknown_losses: {$ref: "#/components/schemas/Count"}
+        sampling_rate: {$ref: "#/components/schemas/Count"}
         skipped_by_reason: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
         retention_floor: {$ref: "#/components/schemas/Count"}
         last_acknowledged: {type: string, format: date-time}

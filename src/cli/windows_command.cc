@@ -20,7 +20,8 @@ void print_windows(const json::value& response, OutputFormat format) {
     windows.insert(windows.end(), feed_windows.begin(), feed_windows.end());
   }
   print_table(make_table(windows, {"feed", "index", "valid_begin", "valid_end", "sequence_begin",
-                                   "sequence_end", "time_begin", "time_end"}),
+                                   "sequence_end", "time_begin", "time_end", "lost_packets",
+                                   "unknown_losses", "sampling_rate"}),
               format);
 }
 

@@ -13,9 +13,6 @@ constexpr std::uint64_t kMaxInFlightFrameCount = 48;
 constexpr std::uint64_t kMaxRetriedFrameCount = 8;
 // One TCP connection between virtual machines can be slower than a feed of scan traffic.
 constexpr std::uint32_t kConnectionsPerFeed = 4;
-// This many unacknowledged frames indicate a slow disk or network, so bytes matter more than CPU
-// time.
-constexpr std::uint64_t kMinBacklogFrameCount = 2;
 
 Status check_decision(const wire::BatchDecision& decision, std::size_t batch_count) {
   if (decision.appended() || decision.duplicate_count() == batch_count) {
@@ -30,20 +27,9 @@ Status check_decision(const wire::BatchDecision& decision, std::size_t batch_cou
 
 }  // namespace
 
-Task<Result<std::size_t>> FrameSender::send_group(BatchGroup group,
+Task<Result<std::size_t>> FrameSender::send_group(EncodedGroup group,
                                                   LeaderChannel::RetryPredicate should_retry) {
-  const bool is_raw = group.assembler == nullptr;
-  RpcPayload payload{.attachments = std::move(group.raw_batches)};
-  if (!is_raw) {
-    const bool is_backlogged = sent_count_ >= completed_count_ + kMinBacklogFrameCount;
-    const BlockLayout layout =
-        is_backlogged ? BlockLayout::kPairedFragments : BlockLayout::kSingleFragments;
-    co_await context_.workers.run(Priority::kIngest, [&] {
-      payload.attachments = {
-          std::move(*std::exchange(group.assembler, nullptr)).finish_frame(layout)};
-    });
-  }
-  const std::size_t byte_count = payload.get_byte_count();
+  const std::size_t byte_count = RpcPayload{.attachments = group.attachments}.get_byte_count();
   while (!can_send(group.index, byte_count)) {
     co_await progressed_.wait();
   }
@@ -51,8 +37,7 @@ Task<Result<std::size_t>> FrameSender::send_group(BatchGroup group,
   in_flight_bytes_ += byte_count;
   progressed_.notify_all();
 
-  const Status status =
-      co_await append_group(group, is_raw, std::move(payload.attachments), should_retry);
+  const Status status = co_await append_group(group, should_retry);
   while (group.index != completed_count_) {
     co_await progressed_.wait();
   }
@@ -72,18 +57,18 @@ Task<> FrameSender::wait_for_window(std::uint64_t index) {
   }
 }
 
-Task<Status> FrameSender::append_group(const BatchGroup& group, bool is_raw,
-                                       Attachments attachments,
+Task<Status> FrameSender::append_group(EncodedGroup& group,
                                        const LeaderChannel::RetryPredicate& should_retry) {
   TRAFMAT_CO_TRY(status_);
   wire::AppendFrameRequest request = prototype_;
   request.set_follows_own_frame(group.index > 0);
   request.mutable_input()->set_cursor(group.input_cursor);
-  if (is_raw) {
+  *request.mutable_annotations() = group.annotations;
+  if (group.is_raw) {
     request.mutable_raw_position()->set_sequence(group.begin.sequence);
     request.mutable_raw_position()->set_valid_offset(group.begin.valid_offset);
   }
-  const CallOptions options{kLeaderCallTimeout, std::move(attachments),
+  const CallOptions options{kLeaderCallTimeout, std::move(group.attachments),
                             (request.feed() * kConnectionsPerFeed) +
                                 static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
   std::optional<std::uint64_t> awaited_index;  // Of the oldest frame when this one failed.

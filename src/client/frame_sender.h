@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "block/frame_assembler.h"
+#include "block/frame_builder.h"
 #include "common/notifier.h"
 #include "common/service_context.h"
 #include "ingest/leader_channel.h"
@@ -14,20 +14,21 @@
 
 namespace trafmat {
 
-// Consecutive batches that commit together.
-struct BatchGroup {
+// Consecutive batches that commit together, ready to be sent.
+struct EncodedGroup {
   std::uint64_t index = 0;  // Consecutive from 0 within a session.
   FeedPosition begin;
-  FeedPosition end;
   std::size_t batch_count = 0;
-  // One of the next two holds the batches.
-  std::unique_ptr<FrameAssembler> assembler;
-  std::vector<SharedBytes> raw_batches;
+  // If true, there is one attachment of raw headers per batch; otherwise they are a result of
+  // encode_frame().
+  bool is_raw = false;
+  Attachments attachments;
   std::string input_cursor;
+  wire::FrameAnnotations annotations;
 };
 
-// Delivers the groups of one session to the feed's leader. Frames are built in parallel and a
-// window of them is in flight. Each is retried independently; the leader restores their order.
+// Delivers the groups of one session to the feed's leader. A window of them is in flight.
+// Each is retried independently; the leader restores their order.
 // Confined to one executor.
 class FrameSender {
  public:
@@ -42,18 +43,17 @@ class FrameSender {
   // Returns the number of bytes sent, once the group and all earlier ones are acknowledged. Calls
   // complete in index order, and fail from the first failed one on. `should_retry` is consulted
   // only while the group is the oldest, because the others merely fail to follow it.
-  Task<Result<std::size_t>> send_group(BatchGroup group,
+  Task<Result<std::size_t>> send_group(EncodedGroup group,
                                        LeaderChannel::RetryPredicate should_retry);
 
   // Waits until the group with `index` would be within the window of frames.
   Task<> wait_for_window(std::uint64_t index);
 
  private:
-  Task<Status> append_group(const BatchGroup& group, bool is_raw, Attachments attachments,
-                            const LeaderChannel::RetryPredicate& should_retry);
+  Task<Status> append_group(EncodedGroup& group, const LeaderChannel::RetryPredicate& should_retry);
   [[nodiscard]] bool can_send(std::uint64_t index, std::size_t byte_count) const;
 
-  ServiceContext& context_;
+  [[maybe_unused]] ServiceContext& context_;
   std::unique_ptr<LeaderChannel> channel_;
   wire::AppendFrameRequest prototype_;
   std::size_t window_bytes_;

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "client/frame_encoder.h"
 #include "client/frame_sender.h"
 #include "ingest/batch_rules.h"
 #include "ingest/methods.h"
@@ -16,14 +17,31 @@ namespace {
 constexpr std::size_t kMaxGroupBatchCount = std::min(kMaxFrameBatchCount, kMaxRpcAttachmentCount);
 // After a pause, a burst of batches has this long to share a frame.
 constexpr Duration kMinBatchDelay = std::chrono::milliseconds(5);
+// This many unacknowledged frames indicate a slow disk or network, so bytes matter more than CPU
+// time.
+constexpr std::uint64_t kMinBacklogFrameCount = 2;
+
+// Consecutive batches that commit together.
+struct BatchGroup {
+  std::uint64_t index = 0;  // Consecutive from 0 within a session.
+  FeedPosition begin;
+  FeedPosition end;
+  std::size_t batch_count = 0;
+  // One of the next two holds the batches.
+  std::unique_ptr<FrameAssembler> assembler;
+  std::vector<SharedBytes> raw_batches;
+  std::string input_cursor;
+};
 
 // Buffers batches, groups them and accounts for their acknowledgements. The tasks that it starts
 // keep it alive.
 class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
  public:
-  BatchBuffer(Executor executor, FeedWriterConfig config, const FrameBuilder* builder,
-              std::unique_ptr<FrameSender> sender, FeedWriterStatus status)
-      : executor_(std::move(executor)),
+  BatchBuffer(WorkerPool& workers, Executor executor, FeedWriterConfig config,
+              const FrameBuilder* builder, std::unique_ptr<FrameSender> sender,
+              FeedWriterStatus status)
+      : workers_(workers),
+        executor_(std::move(executor)),
         config_(std::move(config)),
         builder_(builder),
         sender_(std::move(sender)),
@@ -183,10 +201,24 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
     const FeedPosition end = group.end;
     const std::uint64_t header_count = end.sequence - group.begin.sequence;
     const TimePoint close_time = Clock::now();
+    EncodedGroup encoded{.index = group.index,
+                         .begin = group.begin,
+                         .batch_count = group.batch_count,
+                         .is_raw = group.assembler == nullptr,
+                         .attachments = std::move(group.raw_batches),
+                         .input_cursor = std::move(group.input_cursor)};
+    if (group.assembler) {
+      const bool is_backlogged = outstanding_count_ >= kMinBacklogFrameCount;
+      encoded.attachments = co_await workers_.run(Priority::kIngest, [&] {
+        return encode_frame(std::move(group.assembler), is_backlogged);
+      });
+    }
+    ++outstanding_count_;
     const Result<std::size_t> byte_count =
-        co_await sender_->send_group(std::move(group), [&](const Error& error) {
+        co_await sender_->send_group(std::move(encoded), [&](const Error& error) {
           return record_retry(error, std::max(close_time, acknowledgement_time_));
         });
+    --outstanding_count_;
     if (!byte_count.ok()) {
       record_failure(byte_count.error());
       co_return;
@@ -229,6 +261,7 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
     status_changed_.notify_all();
   }
 
+  WorkerPool& workers_;
   Executor executor_;
   FeedWriterConfig config_;
   const FrameBuilder* builder_;  // If null, the leader builds the frames.
@@ -236,6 +269,7 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
 
   // Confined to executor_.
   std::unique_ptr<FrameSender> sender_;
+  std::uint64_t outstanding_count_ = 0;
   TimePoint acknowledgement_time_;
 
   mutable std::mutex mutex_;  // Guards the next six members.
@@ -304,7 +338,7 @@ Task<Result<std::unique_ptr<FeedWriter>>> open_session_writer(
                           .cursor_key = response.message.cursor_key()};
   const Executor executor = co_await asio::this_coro::executor;
   co_return std::make_unique<SessionWriter>(std::make_shared<BatchBuffer>(
-      executor, std::move(config), builder,
+      context.workers, executor, std::move(config), builder,
       std::make_unique<FrameSender>(context, std::move(channel), std::move(prototype),
                                     response.message.window_bytes()),
       std::move(status)));

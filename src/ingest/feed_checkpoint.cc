@@ -6,7 +6,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 1;
+constexpr std::uint32_t kCheckpointVersion = 2;
 constexpr int kStatusCount = static_cast<int>(kHeaderStatusNames.size());
 
 }  // namespace
@@ -14,14 +14,14 @@ constexpr int kStatusCount = static_cast<int>(kHeaderStatusNames.size());
 Result<wire::FeedCheckpoint> parse_feed_checkpoint(const std::string& checkpoint) {
   wire::FeedCheckpoint parsed;
   if (checkpoint.empty()) {
-    parsed.set_version(kCheckpointVersion);
     parsed.mutable_status_counts()->Resize(kStatusCount, 0);
-  } else if (!parsed.ParseFromString(checkpoint) || parsed.version() != kCheckpointVersion ||
-             parsed.status_counts_size() != kStatusCount) {
+  } else if (!parsed.ParseFromString(checkpoint) || parsed.version() == 0 ||
+             parsed.version() > kCheckpointVersion || parsed.status_counts_size() != kStatusCount) {
     return make_error(ErrorCode::kCorrupt,
-                      "feed checkpoint is malformed or has version={} instead of {}",
+                      "feed checkpoint is malformed or has version={} outside [1, {}]",
                       parsed.version(), kCheckpointVersion);
   }
+  parsed.set_version(kCheckpointVersion);
   return parsed;
 }
 

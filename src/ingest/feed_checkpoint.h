@@ -9,7 +9,7 @@
 namespace trafmat {
 
 // Parses the checkpoint of a feed's LogTail or record. An empty one is the state of an empty log.
-// Returns kCorrupt for malformed bytes or another version.
+// Returns kCorrupt for malformed bytes or a later version. Version 1 is upgraded.
 Result<wire::FeedCheckpoint> parse_feed_checkpoint(const std::string& checkpoint);
 
 // Returns the feed's header counts by status. They sum to the sequence end of the checkpoint's

@@ -86,6 +86,8 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   response.set_next_sequence(state_.get_end().sequence);
   response.set_next_valid_offset(state_.get_end().valid_offset);
   wire::FeedCheckpoint checkpoint = state_.get_checkpoint();
+  response.set_sampling_rate(checkpoint.totals().sampling_rate());
+  response.set_follows_live_input(checkpoint.is_from_live_input());
   state_changed_.notify_all();
 
   TRAFMAT_CO_TRY(co_await wait_for_commit());
@@ -122,7 +124,7 @@ Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFra
         }
         break;
       case FrameAction::kCompare:
-        co_return co_await check_batches(frame.batches);
+        co_return co_await compare_frame(frame, request.append_id());
       case FrameAction::kRefuseInterleaved:
         co_return co_await refuse_interleaved_frame();
     }
@@ -166,6 +168,19 @@ Task<Result<wire::BatchDecision>> FeedLeader::check_batches(std::span<const Batc
   TRAFMAT_CO_ASSIGN(const std::vector<BatchEntry> logged,
                     co_await read_batches(intersect_ranges(sequences, {0, end.sequence})));
   co_return co_await confirm_decision(compare_batches(batches, logged, end.sequence), end);
+}
+
+Task<Result<wire::BatchDecision>> FeedLeader::compare_frame(const FrameView& frame,
+                                                            std::uint64_t append_id) {
+  TRAFMAT_CO_ASSIGN(wire::BatchDecision decision, co_await check_batches(frame.batches));
+  if (append_id != 0 && decision.duplicate_count() == frame.batches.size()) {
+    TRAFMAT_CO_ASSIGN(const auto checkpoint, co_await read_checkpoint(frame.sequences.end));
+    if (checkpoint.append_id() == append_id) {
+      decision = make_decision({frame.sequences.end, frame.valid.end});
+      decision.set_appended(true);
+    }
+  }
+  co_return decision;
 }
 
 Task<> FeedLeader::wait_for_loss() {
@@ -234,6 +249,16 @@ Task<Result<std::vector<BatchEntry>>> FeedLeader::read_batches(OffsetRange seque
   co_return batches;
 }
 
+Task<Result<wire::FeedCheckpoint>> FeedLeader::read_checkpoint(std::uint64_t sequence_end) {
+  const OffsetRange last_sequence{sequence_end - 1, sequence_end};
+  const auto records = co_await logs_.read_by_sequence(writer_->get_log(), last_sequence, 1);
+  if (!records.ok()) {
+    // Retryable even after kExpired, because the next attempt sees the new floor.
+    co_return Error{ErrorCode::kUnavailable, records.error().message};
+  }
+  co_return parse_feed_checkpoint(records->front().metadata.checkpoint);
+}
+
 Task<Result<std::vector<std::string>>> FeedLeader::find_input_cursors(
     const wire::OpenSessionRequest& request, wire::FeedCheckpoint checkpoint) {
   CursorSearch search(request);
@@ -246,14 +271,8 @@ Task<Result<std::vector<std::string>>> FeedLeader::find_input_cursors(
       co_return search.get_cursors();
     }
     if (!input_checkpoints_.contains(sequence_end)) {
-      const OffsetRange last_sequence{sequence_end - 1, sequence_end};
-      const auto records = co_await logs_.read_by_sequence(writer_->get_log(), last_sequence, 1);
-      if (!records.ok()) {
-        // Retryable even after kExpired, because the next attempt sees the new floor.
-        co_return Error{ErrorCode::kUnavailable, records.error().message};
-      }
-      TRAFMAT_CO_ASSIGN(input_checkpoints_[sequence_end],
-                        parse_feed_checkpoint(records->front().metadata.checkpoint));
+      TRAFMAT_CO_ASSIGN(checkpoint, co_await read_checkpoint(sequence_end));
+      input_checkpoints_[sequence_end] = checkpoint;
     }
     checkpoint = input_checkpoints_.at(sequence_end);
   }

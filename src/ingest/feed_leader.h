@@ -44,12 +44,16 @@ class FeedLeader {
                           const SharedBytes& payload);
   Task<Result<wire::BatchDecision>> acknowledge_last_frame(const FrameView& frame,
                                                            const SharedBytes& payload);
+  // As check_batches, but see AppendFrameRequest::append_id.
+  Task<Result<wire::BatchDecision>> compare_frame(const FrameView& frame, std::uint64_t append_id);
   // Waits until the records accepted so far have committed.
   Task<Status> wait_for_commit();
   // `end` must be committed.
   Task<Result<wire::BatchDecision>> confirm_decision(BatchComparison comparison, FeedPosition end);
   Task<Result<wire::BatchDecision>> refuse_interleaved_frame();
   Task<Result<std::vector<BatchEntry>>> read_batches(OffsetRange sequences);
+  // Returns the checkpoint of the committed record that has the header at sequence_end - 1.
+  Task<Result<wire::FeedCheckpoint>> read_checkpoint(std::uint64_t sequence_end);
   Task<Result<std::vector<std::string>>> find_input_cursors(const wire::OpenSessionRequest& request,
                                                             wire::FeedCheckpoint checkpoint);
 

@@ -5,6 +5,7 @@
 
 #include "ingest/feed_checkpoint.h"
 #include "ingest/methods.h"
+#include "protocol/checkpoint_totals.h"
 
 namespace trafmat {
 namespace {
@@ -24,6 +25,43 @@ void record_input(const wire::InputProgress& input, std::uint64_t sequence_end,
     checkpoint.set_older_inputs_sequence_end(sequence_end);
   }
   *inputs.Add() = input;
+}
+
+Status check_losses(const wire::FrameAnnotations& annotations, OffsetRange valid) {
+  std::uint64_t previous_offset = 0;
+  for (const wire::LossEvent& event : annotations.losses()) {
+    if (event.valid_offset() < previous_offset || event.valid_offset() > valid.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "loss valid_offset={} must be in [{}, {}]",
+                        event.valid_offset(), previous_offset, valid.size());
+    }
+    previous_offset = event.valid_offset();
+  }
+  return {};
+}
+
+// `valid` is the range of the annotated frame.
+void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange valid,
+                        wire::FeedCheckpoint& checkpoint) {
+  FeedTotals totals = from_wire(checkpoint.totals());
+  auto& losses = *checkpoint.mutable_losses();
+  losses.Clear();
+  for (const wire::LossEvent& event : annotations.losses()) {
+    totals.loss += {event.packet_count(), event.unknown_loss_count()};
+    const std::uint64_t offset = align_to_window(valid.begin + event.valid_offset(), kMinLevel);
+    if (losses.empty() || losses.rbegin()->valid_offset() != offset) {
+      losses.Add()->set_valid_offset(offset);
+    }
+    wire::LossEvent& sum = *losses.rbegin();
+    sum.set_packet_count(sum.packet_count() + event.packet_count());
+    sum.set_unknown_loss_count(sum.unknown_loss_count() + event.unknown_loss_count());
+  }
+  const std::uint32_t rate = std::max(annotations.sampling_rate(), 1u);
+  if (rate != totals.sampling_rate && !valid.empty()) {
+    totals.sampling_rate = rate;
+    totals.sampling_begin = valid.begin;
+  }
+  *checkpoint.mutable_totals() = to_wire(totals);
+  checkpoint.set_is_from_live_input(annotations.is_live());
 }
 
 }  // namespace
@@ -73,6 +111,7 @@ Result<FrameAction> FeedState::classify_frame(const wire::AppendFrameRequest& re
     return make_error(ErrorCode::kInvalidArgument, "input exceeds {} aliases or {} cursor bytes",
                       kMaxInputAliasCount, kMaxInputCursorBytes);
   }
+  TRAFMAT_TRY(check_losses(request.annotations(), frame.valid));
   TRAFMAT_TRY(admit_session(request.session()));
   if (request.follows_own_frame() && frame.sequences.begin > end_.sequence) {
     return FrameAction::kWaitForPredecessor;
@@ -96,6 +135,8 @@ RecordMetadata FeedState::make_metadata(const wire::AppendFrameRequest& request,
   if (checkpoint.is_from_input()) {
     record_input(request.input(), end_.sequence, checkpoint);
   }
+  checkpoint.set_append_id(request.append_id());
+  record_annotations(request.annotations(), frame.valid, checkpoint);
   return {.sequences = frame.sequences,
           .valid = frame.valid,
           .time = std::max(time_, now),

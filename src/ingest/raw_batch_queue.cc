@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "common/random_id.h"
 #include "ingest/methods.h"
 #include "ingest/raw_frame.h"
 
@@ -100,6 +101,7 @@ Task<RpcResult<wire::BatchDecision>> RawBatchQueue::append_group(
   TRAFMAT_CO_ASSIGN(frame[0], co_await build_raw_frame(context_, builder_, position, group));
   wire::AppendFrameRequest request;
   request.set_feed(feed_);
+  request.set_append_id(generate_random_id());
   co_return co_await call_leader(kAppendFrameMethod, request, std::move(frame));
 }
 

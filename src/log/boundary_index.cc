@@ -1,5 +1,7 @@
 #include "log/boundary_index.h"
 
+#include "protocol/checkpoint_totals.h"
+
 namespace trafmat {
 
 void BoundaryIndex::add_record(const RecordMetadata& metadata) {
@@ -10,10 +12,15 @@ void BoundaryIndex::add_record(const RecordMetadata& metadata) {
     boundaries_.back().time_after = metadata.time;
   }
   last_index_ = metadata.valid.begin >> kMinLevel;
+  if (metadata.boundary_sequences.empty()) {
+    return;
+  }
+  const CheckpointTotals totals(metadata.checkpoint);
   for (const std::uint64_t sequence_end : metadata.boundary_sequences) {
     const bool has_next_packet = (++last_index_ << kMinLevel) < metadata.valid.end;
     boundaries_.push_back({sequence_end, metadata.time,
-                           has_next_packet ? std::optional(metadata.time) : std::nullopt});
+                           has_next_packet ? std::optional(metadata.time) : std::nullopt,
+                           totals.get_at_boundary(last_index_ << kMinLevel)});
     if (boundaries_.size() > kMaxBoundaryCount) {
       boundaries_.pop_front();
     }

@@ -7,6 +7,7 @@
 
 #include "common/clock.h"
 #include "common/cut.h"
+#include "common/feed_totals.h"
 #include "common/identifiers.h"
 
 // The values that LogService returns to readers.
@@ -44,6 +45,8 @@ struct Boundary {
   UnixMicros time_before = 0;
   // The time of the packet at valid_offset, if it is committed.
   std::optional<UnixMicros> time_after;
+  // Up to the packet at valid_offset - 1. Absent at offset 0 and in the records of release 0.1.0.
+  std::optional<FeedTotals> totals;
 
   bool operator==(const Boundary&) const = default;
 };

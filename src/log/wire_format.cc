@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/checkpoint_totals.h"
+
 namespace trafmat {
 
 namespace {
@@ -252,12 +254,16 @@ wire::log::Boundary to_wire(const Boundary& boundary) {
   if (boundary.time_after) {
     message.set_time_after(*boundary.time_after);
   }
+  if (boundary.totals) {
+    *message.mutable_totals() = to_wire(*boundary.totals);
+  }
   return message;
 }
 
 Boundary from_wire(const wire::log::Boundary& message) {
   return {message.sequence_end(), message.time_before(),
-          message.has_time_after() ? std::optional(message.time_after()) : std::nullopt};
+          message.has_time_after() ? std::optional(message.time_after()) : std::nullopt,
+          message.has_totals() ? std::optional(from_wire(message.totals())) : std::nullopt};
 }
 
 wire::log::LogStatus to_wire(const LogStatus& status) {

@@ -1,23 +1,46 @@
 #include "query/answer_json.h"
 
+#include <algorithm>
 #include <boost/json/value.hpp>
+
+#include "common/summary_json.h"
+#include "query/cut_quality.h"
 
 namespace trafmat {
 
 namespace json = boost::json;
 
+namespace {
+
+// Appends nothing for windows of release 0.1.0, whose answers must not change.
+void append_quality_json(std::span<const Window> windows, json::object& output) {
+  if (std::ranges::none_of(windows,
+                           [](const Window& window) { return window.end_totals.has_value(); })) {
+    return;
+  }
+  const PacketLoss loss = sum_loss(windows);
+  const std::optional<std::uint32_t> rate = find_common_sampling_rate(windows);
+  output["lost_packets"] = rate || windows.size() == 1 ? json::value(loss.packet_count) : nullptr;
+  output["unknown_losses"] = loss.unknown_loss_count;
+  output["sampling_rate"] = rate ? json::value(*rate) : nullptr;
+}
+
+}  // namespace
+
 json::object make_window_json(int level, const Window& window) {
   const auto convert_time = [&](UnixMicros time) {
     return window.valid.empty() ? json::value() : json::value(format_time(time));
   };
-  return {{"feed", window.feed},
-          {"index", window.valid.begin >> level},
-          {"valid_begin", window.valid.begin},
-          {"valid_end", window.valid.end},
-          {"sequence_begin", window.sequences.begin},
-          {"sequence_end", window.sequences.end},
-          {"time_begin", convert_time(window.time_begin)},
-          {"time_end", convert_time(window.time_end)}};
+  json::object output{{"feed", window.feed},
+                      {"index", window.valid.begin >> level},
+                      {"valid_begin", window.valid.begin},
+                      {"valid_end", window.valid.end},
+                      {"sequence_begin", window.sequences.begin},
+                      {"sequence_end", window.sequences.end},
+                      {"time_begin", convert_time(window.time_begin)},
+                      {"time_end", convert_time(window.time_end)}};
+  append_quality_json({&window, 1}, output);
+  return output;
 }
 
 void append_cut_json(const ResolvedCut& cut, json::object& output) {
@@ -36,11 +59,29 @@ void append_cut_json(const ResolvedCut& cut, json::object& output) {
     }
     windows.push_back(std::move(entry));
   }
+  if (!sum_loss(cut.windows).is_empty() || find_common_sampling_rate(cut.windows) != 1u) {
+    append_quality_json(cut.windows, output);
+  }
   if (cut.silent_feeds) {
     output["silent_feeds"] = json::array(cut.silent_feeds->begin(), cut.silent_feeds->end());
   }
   if (cut.missing_feeds) {
     output["missing_feeds"] = json::array(cut.missing_feeds->begin(), cut.missing_feeds->end());
+  }
+}
+
+void append_answer_json(const ResolvedCut& cut, const Summary& summary, const QueryOptions& options,
+                        json::object& output) {
+  append_cut_json(cut, output);
+  append_summary_json(summary, options, output);
+  const std::optional<std::uint32_t> rate = find_common_sampling_rate(cut.windows);
+  if (!rate) {
+    output["valid_packets"] = nullptr;
+    output["max_link_packets"] = nullptr;
+    output["top_sources"].emplace_array();
+    output["top_destinations"].emplace_array();
+  } else if (*rate > 1) {
+    output["represented_packets"] = summary.valid_packets * *rate;
   }
 }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/clock.h"
@@ -23,6 +24,7 @@ struct FeedPrefix {
   std::uint64_t valid_end = 0;
   std::uint64_t sequence_end = 0;
   UnixMicros time = 0;
+  std::optional<FeedTotals> totals;  // Absent if it is empty or ends in a record of release 0.1.0.
 
   bool operator==(const FeedPrefix&) const = default;
 };

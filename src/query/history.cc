@@ -3,7 +3,6 @@
 #include <boost/json/serialize.hpp>
 #include <span>
 
-#include "common/summary_json.h"
 #include "common/text.h"
 #include "query/answer_json.h"
 
@@ -112,8 +111,8 @@ std::string serialize_history(const HistoryRequest& request,
     boost::json::object entry;
     entry["time"] = format_time(point.selection.frontier->time);
     if (point.summary) {
-      append_cut_json(point.selection.make_resolved_cut(point.summary->windows), entry);
-      append_summary_json(point.summary->summary, request.options, entry);
+      append_answer_json(point.selection.make_resolved_cut(point.summary->windows),
+                         point.summary->summary, request.options, entry);
     } else {
       entry["error"] = get_error_name(ErrorCode::kExpired);
     }

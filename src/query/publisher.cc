@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "protocol/checkpoint_totals.h"
 #include "query/query_wire.h"
 
 namespace trafmat {
@@ -174,7 +175,8 @@ Task<> Publisher::poll_tails(SessionPtr session, TailPoll poll) {
   for (std::size_t index = 0; index < tails.size(); ++index) {
     std::optional<FeedPrefix> prefix;
     if (const Result<LogTail>& tail = tails[index]) {
-      prefix = {tail->valid_end, tail->sequence_end, tail->time};
+      prefix = {tail->valid_end, tail->sequence_end, tail->time,
+                CheckpointTotals(tail->checkpoint).get_at_end()};
     }
     state.complete_poll(poll.feeds[index], prefix);
   }

@@ -3,8 +3,8 @@
 #include <boost/json/serialize.hpp>
 #include <variant>
 
-#include "common/summary_json.h"
 #include "query/answer_json.h"
+#include "query/cut_quality.h"
 #include "query/history.h"
 #include "query/publisher.h"
 #include "query/selector_resolver.h"
@@ -25,8 +25,7 @@ struct Answer {
 
 std::string serialize_answer(const Answer& answer, const QueryOptions& options) {
   boost::json::object output;
-  append_cut_json(answer.cut, output);
-  append_summary_json(answer.summary->summary, options, output);
+  append_answer_json(answer.cut, answer.summary->summary, options, output);
   return boost::json::serialize(output);
 }
 
@@ -175,7 +174,10 @@ Task<Result<std::string>> QueryService::list_windows(Parameters parameters) {
 Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
   const auto resolve_selector = [this](const auto& value) { return state_->resolve_cut(value); };
-  co_return co_await run_on(state_->executor, std::visit(resolve_selector, selector));
+  TRAFMAT_CO_ASSIGN(ResolvedCut cut,
+                    co_await run_on(state_->executor, std::visit(resolve_selector, selector)));
+  TRAFMAT_CO_TRY(check_common_sampling_rate(cut.windows));
+  co_return cut;
 }
 
 Task<Status> QueryService::wait_for_feed_changes() {

@@ -42,6 +42,7 @@ class QueryService {
 
   // Resolves the parameters `level`, `index`, `at`, `from`, `to` and `feeds` as answer_query does,
   // with the same errors, and ignores all others. query/answer_json.h serializes the result.
+  // Refuses windows without a common sampling rate, because the callers add their packet counts.
   Task<Result<ResolvedCut>> resolve_cut(Parameters parameters);
 
   // Waits until `feeds=all` reflects the feeds that this node knows to be added or retired.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "evaluate/wire_format.h"
+#include "protocol/checkpoint_totals.h"
 #include "protocol/conversions.h"
 
 namespace trafmat {
@@ -46,6 +47,9 @@ wire::Frontier to_wire(const Frontier& frontier) {
     entry.set_open_valid_end(feed.open.valid_end);
     entry.set_open_sequence_end(feed.open.sequence_end);
     entry.set_open_time(feed.open.time);
+    if (feed.open.totals) {
+      *entry.mutable_open_totals() = to_wire(*feed.open.totals);
+    }
     entry.set_join_offset(static_cast<std::int64_t>(feed.join_offset));
     entry.set_final_offset(static_cast<std::int64_t>(feed.final_offset));
     entry.set_first_version(feed.first_version);
@@ -69,7 +73,9 @@ FrontierPtr from_wire(const wire::Frontier& message) {
     frontier.feeds.push_back(
         {.feed = entry.feed(),
          .sealed_end = entry.sealed_end(),
-         .open = {entry.open_valid_end(), entry.open_sequence_end(), entry.open_time()},
+         .open = {entry.open_valid_end(), entry.open_sequence_end(), entry.open_time(),
+                  entry.has_open_totals() ? std::optional(from_wire(entry.open_totals()))
+                                          : std::nullopt},
          .join_offset = static_cast<std::uint64_t>(entry.join_offset()),
          .final_offset = static_cast<std::uint64_t>(entry.final_offset()),
          .first_version = entry.first_version(),
@@ -88,6 +94,11 @@ wire::CutSummary to_wire(const CutSummary& value) {
     *entry.mutable_sequences() = to_wire(window.sequences);
     entry.set_time_begin(window.time_begin);
     entry.set_time_end(window.time_end);
+    entry.set_preceding_lost_packet_count(window.preceding_loss.packet_count);
+    entry.set_preceding_unknown_loss_count(window.preceding_loss.unknown_loss_count);
+    if (window.end_totals) {
+      *entry.mutable_end_totals() = to_wire(*window.end_totals);
+    }
   }
   const Summary& summary = value.summary;
   message.set_valid_packets(summary.valid_packets);
@@ -118,8 +129,14 @@ CutSummaryPtr from_wire(const wire::CutSummary& message) {
   }
   value.windows.reserve(message.windows_size());
   for (const wire::QueryWindow& entry : message.windows()) {
-    value.windows.push_back({entry.feed(), from_wire(entry.valid()), from_wire(entry.sequences()),
-                             entry.time_begin(), entry.time_end()});
+    value.windows.push_back(
+        {entry.feed(),
+         from_wire(entry.valid()),
+         from_wire(entry.sequences()),
+         entry.time_begin(),
+         entry.time_end(),
+         {entry.preceding_lost_packet_count(), entry.preceding_unknown_loss_count()},
+         entry.has_end_totals() ? std::optional(from_wire(entry.end_totals())) : std::nullopt});
   }
   return std::make_shared<const CutSummary>(std::move(value));
 }

@@ -6,6 +6,7 @@
 
 #include "common/clock.h"
 #include "common/cut.h"
+#include "common/feed_totals.h"
 
 namespace trafmat {
 
@@ -16,6 +17,10 @@ struct Window {
   OffsetRange sequences;
   UnixMicros time_begin = 0;  // The commit times of its first and last packet; 0 if it is empty.
   UnixMicros time_end = 0;
+  // The feed's loss before the window, and its totals at the window's end, which release 0.1.0 did
+  // not record. query/cut_quality.h interprets both.
+  PacketLoss preceding_loss;
+  std::optional<FeedTotals> end_totals;
 
   bool operator==(const Window&) const = default;
 };

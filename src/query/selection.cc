@@ -55,6 +55,7 @@ ResolvedCut Selection::make_resolved_cut(std::vector<Window> windows) const {
       const FeedPrefix& prefix = frontier->find_feed(window.feed)->open;
       window.sequences.end = prefix.sequence_end;
       window.time_end = window.valid.empty() ? 0 : prefix.time;
+      window.end_totals = prefix.sequence_end == 0 ? FeedTotals{} : prefix.totals;
     }
   }
   if (selector.kind == Kind::kIndex || selector.kind == Kind::kLatest) {

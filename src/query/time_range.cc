@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/retry.h"
+#include "protocol/checkpoint_totals.h"
 #include "query/frame_boundary.h"
 
 namespace trafmat {
@@ -42,6 +43,11 @@ Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tai
   Window window{.feed = feed,
                 .valid = {begin->previous.valid.end, end.previous.valid.end},
                 .sequences = {begin->previous.sequences.end, end.previous.sequences.end}};
+  window.preceding_loss =
+      CheckpointTotals(begin->previous.checkpoint).get_at_end().value_or(FeedTotals{}).loss;
+  window.end_totals = window.sequences.end == 0
+                          ? FeedTotals{}
+                          : CheckpointTotals(end.previous.checkpoint).get_at_end();
   if (!window.valid.empty()) {
     window.time_begin = begin->next_time.value_or(0);
     window.time_end = end.previous.time;

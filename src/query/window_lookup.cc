@@ -40,12 +40,14 @@ Task<Result<std::vector<Window>>> read_windows(LogService& logs,
                              range.begin);
       }
       window.sequences.begin = first.sequence_end;
+      window.preceding_loss = first.totals.value_or(FeedTotals{}).loss;
       window.time_begin = range.empty() ? 0 : *first.time_after;
     }
     if (ends_at_boundary(range)) {
       TRAFMAT_CO_ASSIGN(const Boundary last, *next_boundary++);
       window.sequences.end = last.sequence_end;
       window.time_end = last.time_before;
+      window.end_totals = last.totals;
     }
     windows.push_back(window);
   }

@@ -7,8 +7,8 @@
 
 namespace trafmat {
 
-// Reads the sequence numbers and times of committed `ranges` from the feeds' logs. Those of an end
-// that is no multiple of 2^kMinLevel are left 0.
+// Reads the sequence numbers, times and totals of committed `ranges` from the feeds' logs. Those of
+// an end that is no multiple of 2^kMinLevel are left unset.
 Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges);
 
 }  // namespace trafmat

@@ -5,6 +5,7 @@
 
 #include "common/packet_header.h"
 #include "ingest/feed_checkpoint.h"
+#include "protocol/checkpoint_totals.h"
 #include "query/query_config.h"
 
 namespace trafmat {
@@ -54,6 +55,10 @@ void append_packet_counts(const LogTail& tail, json::object& output) {
   output["seen_packets"] = tail.sequence_end;
   output["valid_packets"] = tail.valid_end;
   output["skipped_packets"] = tail.sequence_end - tail.valid_end;
+  const FeedTotals totals = CheckpointTotals(tail.checkpoint).get_at_end().value_or(FeedTotals{});
+  output["lost_packets"] = totals.loss.packet_count;
+  output["unknown_losses"] = totals.loss.unknown_loss_count;
+  output["sampling_rate"] = totals.sampling_rate;
   if (const Result<StatusCounts> counts = parse_status_counts(tail.checkpoint)) {
     json::object& reasons = output["skipped_by_reason"].emplace_object();
     for (std::size_t status = 1; status < counts->size(); ++status) {

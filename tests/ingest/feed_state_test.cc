@@ -3,6 +3,7 @@
 #include <random>
 
 #include "ingest/feed_checkpoint.h"
+#include "protocol/checkpoint_totals.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {
@@ -100,6 +101,52 @@ TEST_F(FeedStateTest, CountsAndTimeContinueAcrossLeaders) {
   EXPECT_EQ(log.back().time, 500);
   EXPECT_EQ(*parse_status_counts(log.back().checkpoint), (StatusCounts{18, 0, 2}));
   EXPECT_EQ(parse_status_counts("\x08\x02").error().code, ErrorCode::kCorrupt);
+}
+
+void add_loss(wire::AppendFrameRequest& request, std::uint64_t offset, PacketLoss loss) {
+  wire::LossEvent& event = *request.mutable_annotations()->add_losses();
+  event.set_valid_offset(offset);
+  event.set_packet_count(loss.packet_count);
+  event.set_unknown_loss_count(loss.unknown_loss_count);
+}
+
+TEST_F(FeedStateTest, LossIsCountedOnceAcrossRetriesAndLeaders) {
+  wire::AppendFrameRequest request;
+  add_loss(request, 9, {100, 1});
+  ASSERT_EQ(*offer_frame(request, 0), FrameAction::kAppend);
+  replace_leader();
+  ASSERT_EQ(*offer_frame(request, 0), FrameAction::kCompare);
+  ASSERT_OK(offer_frame({}, 1));
+  ASSERT_OK(offer_frame(request, 2));
+  EXPECT_EQ(CheckpointTotals(log.back().checkpoint).get_at_end()->loss, (PacketLoss{200, 2}));
+
+  add_loss(request, 10, {1, 0});
+  EXPECT_EQ(offer_frame(request, 3).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(FeedStateTest, LossBelongsToTheWindowOfTheNextValidPacket) {
+  constexpr std::uint64_t kSize = get_window_size(kMinLevel);
+  wire::AppendFrameRequest request;
+  add_loss(request, 0, {1, 0});
+  add_loss(request, kSize - 1, {2, 0});
+  add_loss(request, kSize, {4, 1});
+  add_loss(request, 2 * kSize, {8, 0});
+  const CheckpointTotals totals(
+      state.make_metadata(request, {.sequences = {0, 2 * kSize}, .valid = {0, 2 * kSize}}, 0)
+          .checkpoint);
+  EXPECT_EQ(totals.get_at_boundary(kSize)->loss, (PacketLoss{3, 0}));
+  EXPECT_EQ(totals.get_at_boundary(2 * kSize)->loss, (PacketLoss{7, 1}));
+  EXPECT_EQ(totals.get_at_end()->loss, (PacketLoss{15, 1}));
+}
+
+TEST_F(FeedStateTest, CheckpointRecordsWhereTheSamplingRateChanged) {
+  wire::AppendFrameRequest sampled;
+  sampled.mutable_annotations()->set_sampling_rate(512);
+  ASSERT_OK(offer_frame({}, 0));
+  ASSERT_OK(offer_frame(sampled, 1));
+  ASSERT_OK(offer_frame(sampled, 2));
+  EXPECT_EQ(CheckpointTotals(log.back().checkpoint).get_at_end(),
+            (FeedTotals{.sampling_rate = 512, .sampling_begin = 9}));
 }
 
 // Frames arrive in any order, any number of times, while sessions open and leaders fail with

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "ingest/ingest_cluster.h"
+#include "ingest/raw_frame.h"
 
 namespace trafmat {
 namespace {
@@ -53,6 +54,29 @@ TEST_F(RawBatchTest, DecisionsAreTheSameAfterLeaderCrash) {
   cluster.stop_node(leader);
   expect_decisions((leader + 1) % 3);
   expect_log_contents(200'000);
+}
+
+TEST_F(RawBatchTest, RetryOfAForwardingNodeIsNoDuplicate) {
+  const SharedBytes batch = make_batch({0, 100});
+  const SharedBytes frame = FrameBuilder(key).build_frame({}, std::array{as_header_span(batch)});
+  const NodeId first_leader = find_leader();
+  TestNode& node = cluster.get_node((first_leader + 1) % 3);
+  const auto is_appended = [&](std::uint64_t append_id) {
+    wire::AppendFrameRequest request;
+    request.set_append_id(append_id);
+    while (true) {
+      const auto response = node.run_blocking(
+          node.view.call(find_leader(), kAppendFrameMethod, request, {.attachments = {frame}}));
+      if (response.ok() || !is_retryable(response.error().code)) {
+        return response.value().message.appended();
+      }
+    }
+  };
+  ASSERT_TRUE(is_appended(7));
+  cluster.stop_node(first_leader);
+  EXPECT_TRUE(is_appended(7));
+  EXPECT_FALSE(is_appended(8));
+  expect_log_contents(100);
 }
 
 TEST_F(RawBatchTest, RefusalVoidsTheRestOfThePipeline) {

@@ -52,7 +52,7 @@ def make_strict_schema(schema):
             name: make_strict_schema(field) for name, field in schema["properties"].items()}
         for base in map(make_strict_schema, result.pop("allOf", [])):
             result["properties"] |= base["properties"]
-            result["required"] = result["required"] + base["required"]
+            result["required"] = result["required"] + base.get("required", [])
     return result
 
 

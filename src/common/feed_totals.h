@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/packet_loss.h"
+
+namespace trafmat {
+
+// The loss and the sampling of a feed from its beginning up to some valid offset.
+struct FeedTotals {
+  PacketLoss loss;  // Counted like valid packets: in samples if the feed is sampled.
+  // The number of packets on the wire that the last valid packet represents, and the valid offset
+  // from which on every packet represents that many.
+  std::uint32_t sampling_rate = 1;
+  std::uint64_t sampling_begin = 0;
+
+  bool operator==(const FeedTotals&) const = default;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/feed_totals.h"
+#include "protocol/ingest.pb.h"
+
+namespace trafmat {
+
+[[nodiscard]] wire::FeedTotals to_wire(const FeedTotals& totals);
+[[nodiscard]] FeedTotals from_wire(const wire::FeedTotals& message);
+
+// The totals in the checkpoint of one record of a feed's log. There are none in the records of
+// release 0.1.0, or in bytes that are not a feed checkpoint.
+class CheckpointTotals {
+ public:
+  explicit CheckpointTotals(const std::string& checkpoint);
+
+  // Includes the loss that follows the record's last valid packet.
+  [[nodiscard]] std::optional<FeedTotals> get_at_end() const;
+
+  // Requires that the record has the packet at valid_offset - 1, and that `valid_offset` is a
+  // multiple of 2^kMinLevel. Excludes the loss that follows that packet.
+  [[nodiscard]] std::optional<FeedTotals> get_at_boundary(std::uint64_t valid_offset) const;
+
+ private:
+  wire::FeedCheckpoint checkpoint_;
+};
+
+}  // namespace trafmat
