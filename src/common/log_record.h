@@ -21,6 +21,8 @@ struct RecordMetadata {
   std::vector<std::uint64_t> boundary_sequences;
   // The writer's state after this record, opaque to the log. A successor resumes from it.
   std::string checkpoint;
+  // The size of the data parts that the payload names. It counts toward retention_size.
+  std::uint64_t part_bytes = 0;
 
   bool operator==(const RecordMetadata&) const = default;
 };

@@ -14,6 +14,7 @@
 #include "explore/explore_service.h"
 #include "ingest/ingest_service.h"
 #include "log/replicated_log_service.h"
+#include "part/part_service.h"
 #include "query/query_service.h"
 #include "rpc/address.h"
 #include "server/certificate_authority.h"
@@ -198,11 +199,14 @@ class Node::Services {
     store_config.write_thread_count = std::min(store_config.write_thread_count, 2 * worker_count);
     store_config.read_thread_count = std::min(store_config.read_thread_count, worker_count);
     TRAFMAT_ASSIGN(store_, SegmentStore::open(std::move(store_config)));
+    TRAFMAT_ASSIGN(part_store_, context_.runtime.run_blocking(PartStore::open(
+                                    *store_, context_.runtime.get_next_executor())));
     return directory_.set_cluster_id(cluster_->get_cluster_id());
   }
 
   void create_services() {
     logs_ = make_log_service(context_, config_.log, *cluster_, *store_);
+    parts_.emplace(context_, config_.log, *cluster_, *logs_, *part_store_);
     tiles_.emplace(context_, TileConfig{.spill_directory = directory_.get_spill_directory()},
                    *cluster_, *logs_);
     ingest_.emplace(context_, key_, *cluster_, *logs_,
@@ -221,6 +225,7 @@ class Node::Services {
     rpc_server_.start();
     cluster_->start();
     logs_->start();
+    parts_->start();
     tiles_->start();
     evaluator_->start();
     membership_->start(context_.runtime.get_next_executor());
@@ -258,7 +263,9 @@ class Node::Services {
   std::optional<ClusterView> cluster_;
   std::optional<CredentialStore> credentials_;
   std::unique_ptr<SegmentStore> store_;
+  std::unique_ptr<PartStore> part_store_;
   std::unique_ptr<LogService> logs_;
+  std::optional<PartService> parts_;
   std::optional<TileService> tiles_;
   std::optional<IngestService> ingest_;
   std::unique_ptr<Evaluator> evaluator_;

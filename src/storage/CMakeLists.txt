@@ -1,1 +1,1 @@
-trafmat_add_library(storage trafmat_protocol PkgConfig::xxhash)
+trafmat_add_library(storage trafmat_protocol absl::btree PkgConfig::xxhash)

@@ -25,6 +25,8 @@ struct PartInfo {
   bool is_parity = false;
   // Repair wrote it, so the manifest may name another node.
   bool is_relocated = false;
+  // A committed manifest is known to name it. Kept in memory only, so false after a restart.
+  bool is_committed = false;
 
   bool operator==(const PartInfo&) const = default;
 };

@@ -14,7 +14,9 @@ namespace trafmat {
 namespace {
 
 constexpr std::string_view kMagic = "TRAFSEG\n";
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kSegmentFormatVersion = 1;
+// Release 0.1.0 cannot read parts, and this makes it refuse a directory that has any.
+constexpr std::uint32_t kPartFileFormatVersion = 2;
 // From this size, a payload starts on a page boundary so that it is written without a copy.
 constexpr std::size_t kMinAlignedPayloadBytes = 64 << 10;
 // Bounds the allocation that a corrupt length can cause.
@@ -33,6 +35,10 @@ static_assert(sizeof(EntryPrefix) == 32 && sizeof(SegmentIndexEntry) == 32 &&
 
 // A kLeadingRecord is the first of a write, so everything before it was already durable.
 enum class EntryKind : std::uint8_t { kHeader = 1, kLeadingRecord = 2, kRecord = 3, kFooter = 4 };
+
+std::uint32_t get_format_version(SegmentId id) {
+  return id.log == kPartLog ? kPartFileFormatVersion : kSegmentFormatVersion;
+}
 
 // The seed makes an entry invalid in any other file, at any other offset and as any other kind.
 std::uint64_t compute_entry_checksum(SegmentId id, EntryKind kind, std::uint64_t offset,
@@ -129,7 +135,7 @@ std::optional<SegmentId> parse_segment_name(std::string_view name) {
 void write_file_header(SegmentFileKey key, StoreIdentity identity, const std::string& log_header,
                        DirectWrite& output) {
   wire::SegmentFileHeader message;
-  message.set_format_version(kFormatVersion);
+  message.set_format_version(get_format_version(key.id));
   message.set_cluster_id(identity.cluster_id);
   message.set_key_fingerprint(identity.key_fingerprint);
   message.set_log_header(log_header);
@@ -147,9 +153,9 @@ Result<DecodedFileHeader> read_file_header(SegmentId id, DirectReader& input) {
   wire::SegmentFileHeader message;
   TRAFMAT_ASSIGN(const PayloadLocation payload,
                  read_entry({id}, {EntryKind::kHeader}, kMagic.size(), input, message));
-  if (message.format_version() != kFormatVersion) {
+  if (message.format_version() != get_format_version(id)) {
     return make_error(ErrorCode::kConflict, "format_version={} is not supported; expected {}",
-                      message.format_version(), kFormatVersion);
+                      message.format_version(), get_format_version(id));
   }
   return DecodedFileHeader{{message.cluster_id(), message.key_fingerprint()},
                            message.log_header(),

@@ -110,6 +110,18 @@ class SegmentStore::State {
     return entry == segments.end() ? nullptr : entry->second;
   }
 
+  std::vector<SegmentInfo> list_files(bool selects_part_files) {
+    const std::lock_guard lock(mutex);
+    std::vector<SegmentInfo> infos;
+    for (const auto& [id, segment] : segments) {
+      if (auto info =
+              (id.log == kPartLog) == selects_part_files ? segment->get_info() : std::nullopt) {
+        infos.push_back(std::move(*info));
+      }
+    }
+    return infos;
+  }
+
   // Queues `operation`, and afterwards forgets `segment` if it has no file.
   Future<Status> submit_operation(SegmentId id, LocalSegment& segment, SegmentOperation operation) {
     Future<Status> result;
@@ -229,16 +241,9 @@ Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
   co_return std::move(result.get_value());
 }
 
-std::vector<SegmentInfo> SegmentStore::list_segments() const {
-  const std::lock_guard lock(state_->mutex);
-  std::vector<SegmentInfo> infos;
-  for (const auto& [id, segment] : state_->segments) {
-    if (auto info = segment->get_info()) {
-      infos.push_back(std::move(*info));
-    }
-  }
-  return infos;
-}
+std::vector<SegmentInfo> SegmentStore::list_segments() const { return state_->list_files(false); }
+
+std::vector<SegmentInfo> SegmentStore::list_part_files() const { return state_->list_files(true); }
 
 std::optional<SegmentInfo> SegmentStore::find_segment(SegmentId id) const {
   const auto segment = state_->find_segment(id);
@@ -246,6 +251,14 @@ std::optional<SegmentInfo> SegmentStore::find_segment(SegmentId id) const {
 }
 
 StoreIdentity SegmentStore::get_identity() const { return state_->directory.get_config().identity; }
+
+const SegmentStoreConfig& SegmentStore::get_config() const {
+  return state_->directory.get_config();
+}
+
+bool SegmentStore::is_nearly_full() const { return state_->directory.is_nearly_full(); }
+
+Status SegmentStore::check_health() const { return state_->directory.check_health(); }
 
 bool SegmentStore::is_full() const { return state_->directory.get_status().is_full; }
 

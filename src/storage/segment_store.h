@@ -34,7 +34,7 @@ struct SegmentStoreConfig {
 };
 
 struct SegmentStoreStatus {
-  std::uint64_t segment_count = 0;
+  std::uint64_t segment_count = 0;    // Including part files.
   std::uint64_t file_bytes = 0;       // Including preallocated space and spare files.
   std::uint64_t available_bytes = 0;  // Free on the file system.
   std::uint64_t usable_bytes = 0;     // What the files can grow by until the store is full.
@@ -88,12 +88,18 @@ class SegmentStore {
   // unknown segment and kCorrupt for a checksum mismatch.
   Task<Result<std::vector<LogRecord>>> read_records(SegmentId id, SegmentReadRequest request);
 
-  // A segment is listed once its creation is durable. The list is sorted by id.
+  // A segment is listed once its creation is durable. The lists are sorted by id. The first has
+  // the segments of logs, and the second those of kPartLog.
   [[nodiscard]] std::vector<SegmentInfo> list_segments() const;
+  [[nodiscard]] std::vector<SegmentInfo> list_part_files() const;
   [[nodiscard]] std::optional<SegmentInfo> find_segment(SegmentId id) const;
 
   [[nodiscard]] StoreIdentity get_identity() const;
-  [[nodiscard]] bool is_full() const;  // One statvfs call.
+  [[nodiscard]] const SegmentStoreConfig& get_config() const;
+  [[nodiscard]] bool is_full() const;         // One statvfs call.
+  [[nodiscard]] bool is_nearly_full() const;  // See StoreDirectory::is_nearly_full.
+  // Returns the error that stopped writes, if any.
+  Status check_health() const;
   [[nodiscard]] SegmentStoreStatus get_status() const;
 
  private:

@@ -18,6 +18,9 @@ struct SegmentId {
   auto operator<=>(const SegmentId&) const = default;
 };
 
+// The segments of this id belong to the PartStore, not to a log.
+inline constexpr LogId kPartLog = 0xFFFFFFFE;
+
 // Stated by every segment file.
 struct StoreIdentity {
   std::uint64_t cluster_id = 0;

@@ -61,13 +61,13 @@ SharedBytes make_batch(OffsetRange sequences, std::uint64_t seed) {
 }
 
 IngestCluster::IngestCluster()
-    : cluster({.key_fingerprint = compute_key_fingerprint(key),
-               .create_services =
-                   [this](TestNode& node) {
-                     return std::make_shared<IngestNode>(node, key, has_credit);
-                   },
-               .start_services =
-                   [](TestNode& node) { node.get_services<IngestNode>().log.logs->start(); }}) {
+    : cluster(
+          {.key_fingerprint = compute_key_fingerprint(key),
+           .create_services =
+               [this](TestNode& node) {
+                 return std::make_shared<IngestNode>(node, key, has_credit);
+               },
+           .start_services = [](TestNode& node) { node.get_services<IngestNode>().log.start(); }}) {
   const PlacementPtr placement = cluster.wait_until_converged();
   for (const NodeInfo& node : placement->nodes) {
     cluster_file_.nodes.push_back({.id = node.id, .rpc_address = node.rpc_address});

@@ -20,7 +20,7 @@ TestClusterOptions make_cluster_options(const LogClusterOptions& options) {
   return {.node_count = options.node_count,
           .feed_count = options.feed_count,
           .create_services = create_services,
-          .start_services = [](TestNode& node) { node.get_services<LogNode>().logs->start(); }};
+          .start_services = [](TestNode& node) { node.get_services<LogNode>().start(); }};
 }
 
 }  // namespace
@@ -30,7 +30,15 @@ LogNode::LogNode(TestNode& node, const LogConfig& log_config, SegmentStoreConfig
   store_config.identity = {node.view.get_cluster_id(), node.view.get_config().key_fingerprint};
   store = SegmentStore::open(store_config).value();
   node.stop_disk_threads = [this] { store->stop(); };
+  part_store =
+      node.run_blocking(PartStore::open(*store, node.context.runtime.get_next_executor())).value();
   logs = make_log_service(node.context, log_config, node.view, *store);
+  parts = std::make_unique<PartService>(node.context, log_config, node.view, *logs, *part_store);
+}
+
+void LogNode::start() const {
+  logs->start();
+  parts->start();
 }
 
 LogCluster::LogCluster(const LogClusterOptions& options)

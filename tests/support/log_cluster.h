@@ -6,17 +6,22 @@
 #include <memory>
 
 #include "log/log_service.h"
+#include "part/part_service.h"
 #include "storage/segment_store.h"
 #include "support/test_cluster.h"
 
 namespace trafmat {
 
-// A node's segment store and its real LogService.
+// A node's stores and its real LogService and PartService.
 struct LogNode {
   LogNode(TestNode& node, const LogConfig& log_config, SegmentStoreConfig store_config = {});
 
+  void start() const;
+
   std::unique_ptr<SegmentStore> store;
+  std::unique_ptr<PartStore> part_store;
   std::unique_ptr<LogService> logs;
+  std::unique_ptr<PartService> parts;
 };
 
 struct LogClusterOptions {
@@ -27,7 +32,7 @@ struct LogClusterOptions {
   std::function<bool()> should_decline_copy;
 };
 
-// A TestCluster whose nodes run only the replicated log.
+// A TestCluster whose nodes run only the services of LogNode.
 class LogCluster : public TestCluster {
  public:
   explicit LogCluster(const LogClusterOptions& options);

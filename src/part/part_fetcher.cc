@@ -1,0 +1,185 @@
+#include "part/part_fetcher.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "block/parity.h"
+#include "part/part_wire.h"
+#include "storage/part_store.h"
+
+namespace trafmat {
+namespace {
+
+// Long, because a repeated read only adds load to a slow disk.
+constexpr Duration kReadTimeout = std::chrono::seconds(20);
+// Reconstruction reads k times the bytes, so it does not relieve a node that is merely busy. It
+// starts once the node has answered no read for kStallDelay, or this one for kMaxHedgeDelay.
+constexpr Duration kStallDelay = std::chrono::milliseconds(150);
+constexpr Duration kMaxHedgeDelay = std::chrono::seconds(5);
+
+}  // namespace
+
+// One part of the group.
+struct PartFetcher::Member {
+  enum class State : std::uint8_t { kIdle, kPending, kPresent, kMissing };
+
+  std::uint32_t index = 0;
+  State state = State::kIdle;
+  NodeId node = kNoNode;  // The node that is being asked, if any.
+  TimePoint start_time;
+  SharedBytes bytes;
+};
+
+struct PartFetcher::Read {
+  std::shared_ptr<const Manifest> manifest;
+  std::vector<Member> members;  // In the order of PartGrouping::list_members.
+  Member* target = nullptr;
+  std::optional<Error> expiry;
+  std::string failures;
+  Notifier changed;
+
+  [[nodiscard]] std::size_t count_members(Member::State state) const {
+    return std::ranges::count(members, state, &Member::state);
+  }
+  [[nodiscard]] std::size_t get_required_count() const { return members.size() - kParityPartCount; }
+};
+
+Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest> manifest,
+                                                  std::uint32_t index) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto read = std::make_shared<Read>();
+  read->manifest = manifest;
+  for (const std::uint32_t member :
+       manifest->grouping.list_members(manifest->grouping.get_group(index))) {
+    read->members.push_back({.index = member});
+  }
+  read->target = &*std::ranges::find(read->members, index, &Member::index);
+  while (read->target->state != Member::State::kPresent) {
+    if (read->count_members(Member::State::kPresent) >= read->get_required_count()) {
+      co_return co_await reconstruct_target(*read);
+    }
+    if (read->expiry) {
+      co_return *read->expiry;
+    }
+    if (read->count_members(Member::State::kPending) + read->count_members(Member::State::kIdle) ==
+        0) {
+      co_return make_error(ErrorCode::kUnavailable, "part {} is neither readable nor computable{}",
+                           format_part_id(manifest->get_part_id(index)), read->failures);
+    }
+    const std::uint64_t version = read->changed.get_version();
+    start_members(executor, read);
+    co_await read->changed.wait_for_change(version, Clock::now() + kStallDelay / 2);
+  }
+  co_return read->target->bytes;
+}
+
+void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<Read>& read) {
+  const auto start_member = [&](Member& member) {
+    member.state = Member::State::kPending;
+    member.start_time = Clock::now();
+    spawn_task(executor, fetch_member(read, member));
+  };
+  const auto is_expected = [this](const Member& member) {
+    return member.state == Member::State::kPresent ||
+           (member.state == Member::State::kPending && !is_overdue(member));
+  };
+  if (read->target->state == Member::State::kIdle) {
+    start_member(*read->target);
+  }
+  if (is_expected(*read->target)) {
+    return;
+  }
+  const PlacementPtr placement = cluster_.get_placement();
+  for (const bool accepts_any_node : {false, true}) {
+    for (Member& member : read->members) {
+      const NodeId node = read->manifest->parts[member.index].node;
+      if (member.state == Member::State::kIdle &&
+          (accepts_any_node || (placement->is_node_up(node) && !is_stalled(node))) &&
+          std::cmp_less(std::ranges::count_if(read->members, is_expected),
+                        read->get_required_count())) {
+        start_member(member);
+      }
+    }
+  }
+}
+
+bool PartFetcher::is_stalled(NodeId node) const {
+  const auto progress = progress_.find(node);
+  return progress != progress_.end() && progress->second.pending_count > 0 &&
+         Clock::now() - progress->second.time >= kStallDelay;
+}
+
+bool PartFetcher::is_overdue(const Member& member) const {
+  return is_stalled(member.node) || Clock::now() - member.start_time >= kMaxHedgeDelay;
+}
+
+Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
+  const NodeId home = read->manifest->parts[member.index].node;
+  bool is_present = co_await read_from_node(*read, member, home);
+  // A short wait suffices while reconstruction is the alternative.
+  for (const Duration max_delay : {kStallDelay, kMaxHedgeDelay}) {
+    const bool is_needed = max_delay == kStallDelay ||
+                           read->count_members(Member::State::kMissing) >= kParityPartCount;
+    if (!is_present && !read->expiry && is_needed) {
+      const PartId id = read->manifest->get_part_id(member.index);
+      for (const NodeId node : co_await locator_.find_holders(id, max_delay)) {
+        is_present = is_present || co_await read_from_node(*read, member, node);
+      }
+    }
+  }
+  member.state = is_present ? Member::State::kPresent : Member::State::kMissing;
+  read->changed.notify_all();
+}
+
+Task<bool> PartFetcher::read_from_node(Read& read, Member& member, NodeId node) {
+  wire::ReadPartRequest request;
+  *request.mutable_id() = to_wire(read.manifest->get_part_id(member.index));
+  request.set_valid_end(read.manifest->valid.end);
+  NodeProgress& progress = progress_[node];
+  if (progress.pending_count++ == 0) {
+    progress.time = Clock::now();
+  }
+  member.node = node;
+  auto response = co_await cluster_.call(node, kReadPartMethod, request, {.timeout = kReadTimeout});
+  member.node = kNoNode;
+  --progress.pending_count;
+  progress.time = Clock::now();
+
+  if (response && response->attachments.size() == 1 &&
+      matches_entry(response->attachments.front().span(), read.manifest->parts[member.index])) {
+    member.bytes = std::move(response->attachments.front());
+    co_return true;
+  }
+  const Error error = response ? Error{ErrorCode::kCorrupt, "checksum mismatch"} : response.error();
+  if (error.code == ErrorCode::kExpired) {
+    read.expiry = error;
+  } else if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout) {
+    cluster_.report_unresponsive(node);
+  }
+  read.failures += fmt::format("; node {}: {}", node, error.message);
+  co_return false;
+}
+
+Task<Result<SharedBytes>> PartFetcher::reconstruct_target(const Read& read) {
+  std::vector<SharedBytes> parts(read.members.size());
+  std::ranges::transform(read.members, parts.begin(), &Member::bytes);
+  const ManifestEntry& entry = read.manifest->parts[read.target->index];
+  const auto position = static_cast<std::size_t>(read.target - read.members.data());
+  co_return co_await workers_.run(Priority::kSeal, [&]() -> Result<SharedBytes> {
+    SharedBytes bytes = reconstruct_part(parts, position, entry.byte_count);
+    if (!matches_entry(bytes.span(), entry)) {
+      return make_error(ErrorCode::kUnavailable, "the computed part {} has a wrong checksum",
+                        format_part_id(read.manifest->get_part_id(read.target->index)));
+    }
+    return bytes;
+  });
+}
+
+bool matches_entry(ByteSpan part, const ManifestEntry& entry) {
+  return part.size() == entry.byte_count && compute_part_checksum(part) == entry.checksum;
+}
+
+}  // namespace trafmat

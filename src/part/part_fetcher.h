@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "cluster/cluster_view.h"
+#include "part/manifest.h"
+#include "part/part_locator.h"
+
+namespace trafmat {
+
+// Reads a part from the node that holds it. If none does, or that node has stopped answering, it
+// computes the part from the others of its group. Confined to one executor.
+class PartFetcher {
+ public:
+  PartFetcher(ClusterView& cluster, WorkerPool& workers) : cluster_(cluster), workers_(workers) {}
+
+  // Verifies the manifest's checksum. Fails with kExpired or kUnavailable.
+  Task<Result<SharedBytes>> fetch_part(std::shared_ptr<const Manifest> manifest,
+                                       std::uint32_t index);
+
+ private:
+  struct Member;
+  struct Read;
+
+  struct NodeProgress {
+    std::size_t pending_count = 0;
+    TimePoint time;  // Of its last answer, or of the request that ended an idle period.
+  };
+
+  // Starts enough requests that the read can complete without the members that are overdue.
+  void start_members(const Executor& executor, const std::shared_ptr<Read>& read);
+  [[nodiscard]] bool is_stalled(NodeId node) const;
+  [[nodiscard]] bool is_overdue(const Member& member) const;
+  Task<> fetch_member(std::shared_ptr<Read> read, Member& member);
+  Task<bool> read_from_node(Read& read, Member& member, NodeId node);
+  Task<Result<SharedBytes>> reconstruct_target(const Read& read);
+
+  ClusterView& cluster_;
+  WorkerPool& workers_;
+  PartLocator locator_{cluster_};
+  std::map<NodeId, NodeProgress> progress_;
+};
+
+// Whether `part` has the size and checksum that `entry` states.
+[[nodiscard]] bool matches_entry(ByteSpan part, const ManifestEntry& entry);
+
+}  // namespace trafmat

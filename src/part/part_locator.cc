@@ -1,0 +1,55 @@
+#include "part/part_locator.h"
+
+#include "part/part_wire.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kRoundLifetime = std::chrono::seconds(2);
+
+}  // namespace
+
+Task<std::vector<NodeId>> PartLocator::find_holders(PartId id, Duration max_delay) {
+  const Executor executor = co_await asio::this_coro::executor;
+  const TimePoint now = Clock::now();
+  std::erase_if(rounds_,
+                [&](const auto& entry) { return now - entry.second->start_time > kRoundLifetime; });
+  const FeedRange window{id.feed, get_window_range(kMaxLevel, id.valid_begin >> kMaxLevel)};
+  const auto [entry, is_new] = rounds_.try_emplace(window);
+  if (is_new) {
+    entry->second = std::make_shared<Round>();
+  }
+  const std::shared_ptr<Round> round = entry->second;
+  if (is_new) {
+    const std::vector<NodeId> nodes = cluster_.get_placement()->get_up_nodes();
+    round->start_time = now;
+    round->pending_count = nodes.size();
+    for (const NodeId node : nodes) {
+      spawn_task(executor, ask_node(round, node, window));
+    }
+  }
+  const TimePoint deadline = round->start_time + max_delay;
+  while (!round->holders.contains(id) && round->pending_count > 0 && Clock::now() < deadline) {
+    co_await round->changed.wait_until(deadline);
+  }
+  const auto holders = round->holders.find(id);
+  co_return holders == round->holders.end() ? std::vector<NodeId>{} : holders->second;
+}
+
+Task<> PartLocator::ask_node(std::shared_ptr<Round> round, NodeId node, FeedRange window) {
+  wire::LocatePartsRequest request;
+  request.set_feed(window.feed);
+  *request.mutable_valid() = to_wire(window.range);
+  const auto response = co_await cluster_.call(node, kLocatePartsMethod, request);
+  if (response) {
+    for (const wire::PartId& part : response->message.parts()) {
+      round->holders[from_wire(part)].push_back(node);
+    }
+  }
+  if (--round->pending_count == 0 || (response && response->message.parts_size() > 0)) {
+    round->changed.notify_all();
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "common/cut.h"
+#include "common/notifier.h"
+#include "storage/part_types.h"
+
+namespace trafmat {
+
+// Finds the nodes to which repair has relocated a part. One round of requests covers a level-27
+// window of a feed, and is reused briefly. Confined to one executor.
+class PartLocator {
+ public:
+  explicit PartLocator(ClusterView& cluster) : cluster_(cluster) {}
+
+  // Returns once some node has listed the part, all have answered, or `max_delay` has passed since
+  // they were asked. The result may be outdated.
+  Task<std::vector<NodeId>> find_holders(PartId id, Duration max_delay);
+
+ private:
+  struct Round {
+    TimePoint start_time;
+    std::size_t pending_count = 0;
+    std::map<PartId, std::vector<NodeId>> holders;
+    Notifier changed;
+  };
+
+  Task<> ask_node(std::shared_ptr<Round> round, NodeId node, FeedRange window);
+
+  ClusterView& cluster_;
+  std::map<FeedRange, std::shared_ptr<Round>> rounds_;
+};
+
+}  // namespace trafmat

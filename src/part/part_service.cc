@@ -1,0 +1,111 @@
+#include "part/part_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/single_flight.h"
+#include "part/part_cache.h"
+#include "part/part_fetcher.h"
+#include "part/part_wire.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kCacheShareDivisor = 8;
+
+}  // namespace
+
+class PartService::State {
+ public:
+  State(ServiceContext& context, const LogConfig& config, ClusterView& cluster, PartStore& parts)
+      : executor(context.runtime.get_next_executor()),
+        store(parts),
+        cache(context.memory, std::min(config.max_cache_bytes,
+                                       context.memory.get_limit_bytes() / kCacheShareDivisor)),
+        fetcher(cluster, context.workers) {}
+
+  Task<Result<SharedBytes>> read_local_part(PartId id) {
+    if (SharedBytes bytes = cache.find_part(id); !bytes.empty()) {
+      co_return bytes;
+    }
+    co_return co_await store.read_part(id);
+  }
+
+  Task<Result<SharedBytes>> fetch_part(std::shared_ptr<const Manifest> manifest,
+                                       std::uint32_t index) {
+    co_return co_await fetches.run_task(manifest->get_part_id(index),
+                                        fetcher.fetch_part(manifest, index));
+  }
+
+  Task<RpcResult<wire::ReadPartResponse>> serve_read(wire::ReadPartRequest request) {
+    const PartId id = from_wire(request.id());
+    Result<SharedBytes> bytes = co_await read_local_part(id);
+    if (bytes) {
+      co_return RpcResponse<wire::ReadPartResponse>({}, {std::move(*bytes)});
+    }
+    if (const std::uint64_t floor = store.get_floor(id.feed); request.valid_end() <= floor) {
+      co_return make_error(ErrorCode::kExpired, "part {} is below valid_floor={}",
+                           format_part_id(id), floor);
+    }
+    co_return bytes.error();
+  }
+
+  Task<RpcResult<wire::LocatePartsResponse>> serve_location(wire::LocatePartsRequest request) {
+    wire::LocatePartsResponse response;
+    for (const PartInfo& part : store.list_parts(request.feed(), from_wire(request.valid()))) {
+      if (part.is_relocated) {
+        *response.add_parts() = to_wire(part.id);
+      }
+    }
+    co_return response;
+  }
+
+  Executor executor;
+  PartStore& store;
+  PartCache cache;
+  // These two are confined to `executor`.
+  PartFetcher fetcher;
+  SingleFlight<PartId, Result<SharedBytes>> fetches;
+};
+
+PartService::PartService(ServiceContext& context, const LogConfig& config, ClusterView& cluster,
+                         LogService& /*logs*/, PartStore& store)
+    : state_(std::make_unique<State>(context, config, cluster, store)) {
+  RpcServer& server = cluster.get_rpc_server();
+  server.register_handler(kReadPartMethod, [this](RpcRequest<wire::ReadPartRequest> request) {
+    return state_->serve_read(std::move(request.message));
+  });
+  server.register_handler(kLocatePartsMethod, [this](RpcRequest<wire::LocatePartsRequest> request) {
+    return state_->serve_location(std::move(request.message));
+  });
+}
+
+PartService::~PartService() = default;
+
+void PartService::start() {}
+
+PartStore& PartService::get_store() { return state_->store; }
+
+Task<Result<SharedBytes>> PartService::read_part(std::shared_ptr<const Manifest> manifest,
+                                                 std::uint32_t index) {
+  const PartId id = manifest->get_part_id(index);
+  const ManifestEntry& entry = manifest->parts[index];
+  if (SharedBytes cached = state_->cache.find_part(id); matches_entry(cached.span(), entry)) {
+    co_return cached;
+  }
+  TRAFMAT_CO_ASSIGN(SharedBytes bytes,
+                    co_await run_on(state_->executor, state_->fetch_part(manifest, index)));
+  cache_part(id, bytes);
+  co_return bytes;
+}
+
+Task<Result<SharedBytes>> PartService::read_local_part(PartId id) {
+  return state_->read_local_part(id);
+}
+
+void PartService::cache_part(const PartId& id, SharedBytes bytes) {
+  state_->cache.insert_part(id, std::move(bytes));
+}
+
+}  // namespace trafmat

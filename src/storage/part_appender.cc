@@ -1,0 +1,97 @@
+#include "storage/part_appender.h"
+
+#include <utility>
+
+namespace trafmat {
+
+void PartAppender::append_part(Write write) {
+  std::unique_lock lock(mutex_);
+  queued_.push_back(std::move(write));
+  if (running_.empty()) {
+    start_write(std::move(lock));
+  }
+}
+
+void PartAppender::finish_file(PartFileNumber file) {
+  const std::lock_guard lock(mutex_);
+  should_close_ |= file_ == file;
+  if (should_close_ && running_.empty()) {
+    close_file();
+  }
+}
+
+bool PartAppender::is_appending_to(PartFileNumber file) const {
+  const std::lock_guard lock(mutex_);
+  return file_ == file;
+}
+
+void PartAppender::start_write(std::unique_lock<std::mutex> lock) {
+  if (!file_) {
+    file_ = prepared_file_ ? *std::exchange(prepared_file_, std::nullopt) : create_file();
+  }
+  running_.swap(queued_);
+  std::vector<LogRecord> records;
+  records.reserve(running_.size());
+  for (const Write& write : running_) {
+    const auto record = static_cast<std::uint32_t>(file_parts_.size() + records.size());
+    records.push_back(make_part_record(write.info, write.bytes, record));
+  }
+  const SegmentId id = make_part_file_id(*file_);
+  lock.unlock();
+  store_.append_records(id, std::move(records), use_reserve_,
+                        [this](const Status& status) { finish_write(status); });
+}
+
+void PartAppender::finish_write(const Status& status) {
+  Status result = status;
+  const bool lacks_file = !status && status.error().code == ErrorCode::kNotFound;
+  if (lacks_file) {
+    result = store_.check_health();
+    if (result) {
+      result = make_error(ErrorCode::kDiskFull, "the disk has no space for a part file");
+    }
+  }
+  std::uint64_t written_bytes = 0;
+  for (const Write& write : running_) {
+    if (result) {
+      write.callback(PartPosition{*file_, static_cast<std::uint32_t>(file_parts_.size())});
+      file_parts_.push_back(write.info);
+      written_bytes += write.bytes.size();
+    } else {
+      write.callback(result.error());
+    }
+  }
+
+  std::unique_lock lock(mutex_);
+  running_.clear();
+  file_bytes_ += written_bytes;
+  if (!prepared_file_ && file_bytes_ >= max_file_bytes_ / 2) {
+    prepared_file_ = create_file();
+  }
+  if (lacks_file || should_close_ || file_bytes_ >= max_file_bytes_) {
+    close_file();
+  }
+  if (!queued_.empty()) {
+    start_write(std::move(lock));
+  }
+}
+
+PartFileNumber PartAppender::create_file() {
+  const PartFileNumber file = next_file_++;
+  store_.create_segment(make_part_file_id(file), {}, max_file_bytes_);
+  return file;
+}
+
+void PartAppender::close_file() {
+  if (file_parts_.empty()) {
+    store_.remove_segment(make_part_file_id(*file_));
+  } else {
+    close_part_file(store_, *file_, file_parts_);
+  }
+  file_.reset();
+  file_parts_.clear();
+  file_bytes_ = 0;
+  should_close_ = false;
+}
+
+}  // namespace trafmat

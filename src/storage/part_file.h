@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/part_types.h"
+#include "storage/segment_store.h"
+
+// Stores parts and their retention floors in segments of kPartLog. See docs/segment-format.md.
+namespace trafmat {
+
+using PartFileNumber = std::uint32_t;
+using PartFloors = std::map<FeedId, std::uint64_t>;
+
+struct PartPosition {
+  PartFileNumber file = 0;
+  std::uint32_t record = 0;
+
+  bool operator==(const PartPosition&) const = default;
+};
+
+struct LocatedPart {
+  PartInfo info;
+  PartPosition position;
+};
+
+[[nodiscard]] constexpr SegmentId make_part_file_id(PartFileNumber file) {
+  return {kPartLog, 1, file};
+}
+
+[[nodiscard]] constexpr SegmentId make_floor_file_id(PartFileNumber file) {
+  return {kPartLog, 0, file};
+}
+
+[[nodiscard]] LogRecord make_part_record(const PartInfo& info, SharedBytes bytes,
+                                         std::uint32_t record);
+
+// Appends the directory of `parts`, which are all records of `file`, and closes it in the
+// background. If that fails, the file is scanned at the next start.
+void close_part_file(SegmentStore& store, PartFileNumber file, std::span<const PartInfo> parts);
+
+// Returns the parts of `file` whose descriptions are intact, and closes the file if it is open.
+Task<Result<std::vector<LocatedPart>>> load_part_file(SegmentStore& store, SegmentInfo file);
+
+// Returns `count` consecutive parts. Fails with kNotFound, kCorrupt or kIoError.
+Task<Result<std::vector<SharedBytes>>> read_part_records(SegmentStore& store, PartPosition first,
+                                                         std::uint32_t count);
+
+// Returns the highest floors that the floor files of `store` state.
+[[nodiscard]] PartFloors read_part_floors(const SegmentStore& store);
+[[nodiscard]] std::string encode_part_floors(const PartFloors& floors);
+
+}  // namespace trafmat

@@ -1,0 +1,400 @@
+#include "storage/part_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/compaction_policy.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kMaxFileBytes = std::uint64_t{64} << 20;
+constexpr std::uint64_t kMinFilesPerQuota = 32;
+// About a second of a slow disk. A writer sends a refused part to another node.
+constexpr std::uint64_t kMaxPendingBytes = std::uint64_t{64} << 20;
+constexpr std::uint64_t kMaxRunBytes = std::uint64_t{2} << 20;
+constexpr std::size_t kLoadBatchSize = 32;
+constexpr Duration kReclaimInterval = std::chrono::seconds(1);
+// Dead files that appear within this time share one floor file.
+constexpr Duration kReclaimDelay = std::chrono::milliseconds(100);
+
+std::uint64_t get_max_file_bytes(const SegmentStore& segments) {
+  return std::min(kMaxFileBytes, segments.get_config().quota_bytes / kMinFilesPerQuota);
+}
+
+DiskPressure get_disk_pressure(const SegmentStore& segments) {
+  if (segments.is_full()) {
+    return DiskPressure::kFull;
+  }
+  return segments.is_nearly_full() ? DiskPressure::kNearlyFull : DiskPressure::kNone;
+}
+
+Future<Status> make_ready_future(Status status) {
+  const Future<Status> result;
+  result.set_value(std::move(status));
+  return result;
+}
+
+std::uint64_t count_run_bytes(std::span<const LocatedPart> run) {
+  std::uint64_t byte_count = 0;
+  for (const LocatedPart& part : run) {
+    byte_count += part.info.byte_count;
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+std::string format_part_id(const PartId& id) {
+  return fmt::format("{}/{}/{:016x}/{}", id.feed, id.valid_begin, id.attempt, id.index);
+}
+
+PartStore::PartStore(SegmentStore& segments, Executor executor)
+    : segments_(segments),
+      executor_(std::move(executor)),
+      ingest_appender_(segments, next_file_, get_max_file_bytes(segments), /*use_reserve=*/false),
+      background_appender_(segments, next_file_, get_max_file_bytes(segments),
+                           /*use_reserve=*/true),
+      saved_floors_(read_part_floors(segments)) {}
+
+Task<Result<std::unique_ptr<PartStore>>> PartStore::open(SegmentStore& segments,
+                                                         Executor executor) {
+  std::unique_ptr<PartStore> store(new PartStore(segments, executor));
+  TRAFMAT_CO_TRY(co_await store->load_files());
+  spawn_task(executor, store->reclaim_space_continuously());
+  co_return store;
+}
+
+Task<Status> PartStore::load_files() {
+  for (const auto& [feed, floor] : saved_floors_) {
+    index_.raise_floor(feed, floor);
+  }
+  std::vector<SegmentInfo> files;
+  for (SegmentInfo& file : segments_.list_part_files()) {
+    const auto number = static_cast<PartFileNumber>(file.id.index);
+    next_file_ = std::max(next_file_.load(), number + 1);
+    if (file.id == make_floor_file_id(number)) {
+      floor_files_.push_back(file.id);
+    } else {
+      // The records after the damage are unreadable.
+      index_.add_file(number, file.is_damaged ? kMaxFileBytes : 0);
+      files.push_back(std::move(file));
+    }
+  }
+  for (std::size_t begin = 0; begin < files.size(); begin += kLoadBatchSize) {
+    std::vector<Task<Result<std::vector<LocatedPart>>>> loads;
+    for (std::size_t index = begin; index < std::min(files.size(), begin + kLoadBatchSize);
+         ++index) {
+      loads.push_back(load_part_file(segments_, files[index]));
+    }
+    for (const auto& parts : co_await gather_results(std::move(loads))) {
+      TRAFMAT_CO_TRY(parts.ok() ? Status{} : parts.error());
+      std::ranges::for_each(*parts, [this](const LocatedPart& part) { index_.add_part(part); });
+    }
+  }
+  co_return Status{};
+}
+
+Status PartStore::check_writable(const PartInfo& info, const SharedBytes& bytes) const {
+  if (!PartIndex::is_representable(info) || info.byte_count != bytes.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "part {} with valid_end={} and byte_count={} is malformed",
+                      format_part_id(info.id), info.valid_end, bytes.size());
+  }
+  if (info.is_relocated && segments_.is_full()) {
+    return make_error(ErrorCode::kDiskFull, "the disk is full");
+  }
+  return check_health();
+}
+
+Future<Status> PartStore::write_part(const PartInfo& info, SharedBytes bytes) {
+  if (Status status = check_writable(info, bytes); !status) {
+    return make_ready_future(std::move(status));
+  }
+  std::unique_lock lock(mutex_);
+  if (pending_writes_.contains(info.id) || index_.find_part(info.id)) {
+    lock.unlock();
+    return start_task(executor_, repeat_write(info, std::move(bytes)));
+  }
+  return start_write(info, std::move(bytes), std::move(lock));
+}
+
+// A committed manifest may name the stored part, so other bytes must never replace it.
+Task<Status> PartStore::repeat_write(PartInfo info, SharedBytes bytes) {
+  while (true) {
+    const Result<SharedBytes> stored = co_await read_part(info.id);
+    std::unique_lock lock(mutex_);
+    const std::optional<LocatedPart> existing = index_.find_part(info.id);
+    if (const auto pending = pending_writes_.find(info.id); pending != pending_writes_.end()) {
+      const Future<Status> result = pending->second;
+      lock.unlock();
+      co_await result.wait_until(TimePoint::max());
+    } else if (existing && !stored) {
+      if (stored.error().code != ErrorCode::kNotFound) {
+        co_return stored.error();
+      }
+    } else if (existing && (existing->info.valid_end != info.valid_end ||
+                            !std::ranges::equal(stored->span(), bytes.span()))) {
+      co_return make_error(ErrorCode::kConflict, "part {} exists with other contents",
+                           format_part_id(info.id));
+    } else if (existing && (existing->info.is_relocated || !info.is_relocated)) {
+      co_return Status{};
+    } else {
+      const Future<Status> result = start_write(info, std::move(bytes), std::move(lock));
+      co_return co_await result.wait();
+    }
+  }
+}
+
+Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
+                                      std::unique_lock<std::mutex> lock) {
+  if (const std::uint64_t floor = index_.get_floor(info.id.feed); info.valid_end <= floor) {
+    return make_ready_future(make_error(ErrorCode::kExpired, "part {} is below valid_floor={}",
+                                        format_part_id(info.id), floor));
+  }
+  if (pending_bytes_ >= kMaxPendingBytes) {
+    return make_ready_future(
+        make_error(ErrorCode::kOverloaded, "pending_bytes={} wait for the disk", pending_bytes_));
+  }
+  const Future<Status> result;
+  pending_writes_.emplace(info.id, result);
+  pending_bytes_ += info.byte_count;
+  lock.unlock();
+  const auto finish_write = [this, info, result](const Result<PartPosition>& position) {
+    {
+      const std::lock_guard guard(mutex_);
+      pending_writes_.erase(info.id);
+      pending_bytes_ -= info.byte_count;
+      if (position) {
+        index_.add_part({info, *position});
+      }
+    }
+    result.set_value(position ? Status{} : position.error());
+  };
+  (info.is_relocated ? background_appender_ : ingest_appender_)
+      .append_part({info, std::move(bytes), finish_write});
+  return result;
+}
+
+Task<Result<SharedBytes>> PartStore::read_part(PartId id) {
+  while (const std::optional<LocatedPart> part = find_part(id)) {
+    const auto records = co_await read_part_records(segments_, part->position, 1);
+    if (records) {
+      co_return records->front();
+    }
+    const std::lock_guard lock(mutex_);
+    if (const auto current = index_.find_part(id);
+        !current || current->position != part->position) {
+      continue;  // It was moved or removed during the read.
+    }
+    // kNotFound means that another program deleted the file.
+    const Error& error = records.error();
+    if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) {
+      co_return error;
+    }
+    index_.remove_part(id);
+    if (corrupt_counts_[id.feed]++ == 0) {
+      spdlog::warn("the local part {} is corrupt: {}", format_part_id(id), error.message);
+    }
+    co_return Error{ErrorCode::kCorrupt, error.message};
+  }
+  co_return make_error(ErrorCode::kNotFound, "no part {}", format_part_id(id));
+}
+
+std::optional<LocatedPart> PartStore::find_part(const PartId& id) const {
+  const std::lock_guard lock(mutex_);
+  return index_.find_part(id);
+}
+
+std::vector<PartInfo> PartStore::list_parts(FeedId feed, OffsetRange valid) const {
+  const std::lock_guard lock(mutex_);
+  return index_.list_parts(feed, valid);
+}
+
+std::vector<FeedId> PartStore::list_feeds() const {
+  const std::lock_guard lock(mutex_);
+  return index_.list_feeds();
+}
+
+void PartStore::mark_committed(const PartId& id) {
+  const std::lock_guard lock(mutex_);
+  index_.mark_committed(id);
+}
+
+void PartStore::remove_parts(std::span<const PartId> ids) {
+  const std::lock_guard lock(mutex_);
+  for (const PartId& id : ids) {
+    index_.remove_part(id);
+  }
+}
+
+void PartStore::raise_floor(FeedId feed, std::uint64_t valid_floor) {
+  {
+    const std::lock_guard lock(mutex_);
+    index_.raise_floor(feed, valid_floor);
+  }
+  parts_removed_.notify_all();
+}
+
+std::uint64_t PartStore::get_floor(FeedId feed) const {
+  const std::lock_guard lock(mutex_);
+  return index_.get_floor(feed);
+}
+
+std::uint64_t PartStore::get_corrupt_count(FeedId feed) const {
+  const std::lock_guard lock(mutex_);
+  const auto count = corrupt_counts_.find(feed);
+  return count == corrupt_counts_.end() ? 0 : count->second;
+}
+
+PartStoreStatus PartStore::get_status() const {
+  const std::lock_guard lock(mutex_);
+  PartStoreStatus status{.part_count = index_.get_part_count(),
+                         .part_bytes = index_.get_live_bytes(),
+                         .compacted_bytes = compacted_bytes_};
+  for (const auto& [feed, count] : corrupt_counts_) {
+    status.corrupt_part_count += count;
+  }
+  return status;
+}
+
+std::vector<PartFileUsage> PartStore::list_files() const {
+  const std::lock_guard lock(mutex_);
+  return index_.list_files();
+}
+
+std::vector<std::vector<LocatedPart>> PartStore::list_runs(PartFileNumber file) const {
+  std::vector<std::vector<LocatedPart>> runs;
+  std::uint64_t run_bytes = 0;
+  const std::lock_guard lock(mutex_);
+  for (const LocatedPart& part : index_.list_file_parts(file)) {
+    if (runs.empty() || run_bytes >= kMaxRunBytes ||
+        runs.back().back().position.record + 1 != part.position.record) {
+      runs.emplace_back();
+      run_bytes = 0;
+    }
+    runs.back().push_back(part);
+    run_bytes += part.info.byte_count;
+  }
+  return runs;
+}
+
+Task<std::vector<Result<SharedBytes>>> PartStore::read_run(std::span<const LocatedPart> run) {
+  const auto records = co_await read_part_records(segments_, run.front().position,
+                                                  static_cast<std::uint32_t>(run.size()));
+  std::vector<Result<SharedBytes>> parts;
+  for (std::size_t index = 0; index < run.size(); ++index) {
+    if (records) {
+      parts.emplace_back((*records)[index]);
+    } else {
+      parts.push_back(co_await read_part(run[index].info.id));
+    }
+  }
+  co_return parts;
+}
+
+Task<> PartStore::scrub_parts(std::function<Duration(std::uint64_t)> get_delay) {
+  for (const PartFileUsage& usage : list_files()) {
+    for (const std::vector<LocatedPart>& run : list_runs(usage.file)) {
+      co_await read_run(run);
+      co_await sleep_for(get_delay(count_run_bytes(run)));
+    }
+  }
+}
+
+Task<> PartStore::reclaim_space_continuously() {
+  CompactionPolicy policy;
+  while (true) {
+    const std::uint64_t version = parts_removed_.get_version();
+    const std::optional<PartFileNumber> file =
+        policy.select_file(list_files(), get_disk_pressure(segments_), Clock::now());
+    if (file && check_health() && co_await copy_live_parts(*file) && co_await remove_dead_files()) {
+      continue;
+    }
+    co_await parts_removed_.wait_for_change(version, Clock::now() + kReclaimInterval);
+    co_await sleep_for(kReclaimDelay);
+  }
+}
+
+Task<bool> PartStore::copy_live_parts(PartFileNumber file) {
+  ingest_appender_.finish_file(file);
+  background_appender_.finish_file(file);
+  std::vector<Future<Status>> writes;
+  std::uint64_t queued_bytes = 0;
+  const auto runs = list_runs(file);
+  for (const std::vector<LocatedPart>& run : runs) {
+    std::vector<Result<SharedBytes>> parts = co_await read_run(run);
+    for (std::size_t index = 0; index < run.size(); ++index) {
+      if (parts[index]) {
+        writes.push_back(copy_part(run[index], std::move(*parts[index])));
+      }
+    }
+    queued_bytes += count_run_bytes(run);
+    if (queued_bytes >= kMaxRunBytes || &run == &runs.back()) {
+      for (const Future<Status>& write : std::exchange(writes, {})) {
+        if (!co_await write.wait()) {
+          co_return false;
+        }
+      }
+      queued_bytes = 0;
+    }
+  }
+  co_return true;
+}
+
+Future<Status> PartStore::copy_part(const LocatedPart& part, SharedBytes bytes) {
+  const Future<Status> result;
+  const auto finish_copy = [this, part, result](const Result<PartPosition>& position) {
+    if (position) {
+      const std::lock_guard lock(mutex_);
+      index_.move_part({part.info, *position}, part.position);
+      compacted_bytes_ += part.info.byte_count;
+    }
+    result.set_value(position ? Status{} : position.error());
+  };
+  background_appender_.append_part({part.info, std::move(bytes), finish_copy});
+  return result;
+}
+
+Task<bool> PartStore::remove_dead_files() {
+  std::vector<PartFileNumber> files;
+  for (const auto& [file, live_bytes, dead_bytes] : list_files()) {
+    if (live_bytes == 0 && !ingest_appender_.is_appending_to(file) &&
+        !background_appender_.is_appending_to(file)) {
+      // Its last write may have completed after list_files().
+      const std::lock_guard lock(mutex_);
+      if (index_.try_remove_file(file)) {
+        files.push_back(file);
+      }
+    }
+  }
+  if (files.empty()) {
+    co_return false;
+  }
+  // A disk without space even for the floor file must still be able to free some.
+  const bool is_saved = (co_await save_floors()).ok();
+  for (const PartFileNumber file : files) {
+    co_await segments_.remove_segment(make_part_file_id(file)).wait_until(TimePoint::max());
+  }
+  co_return is_saved || (co_await save_floors()).ok();
+}
+
+// Rebuilding etcd needs the floors to tell expired parts from missing ones.
+Task<Status> PartStore::save_floors() {
+  std::unique_lock lock(mutex_);
+  PartFloors floors = index_.get_floors();
+  lock.unlock();
+  if (floors != saved_floors_) {
+    const SegmentId id = make_floor_file_id(next_file_++);
+    TRAFMAT_CO_TRY(co_await segments_.create_segment(id, encode_part_floors(floors)).wait());
+    for (const SegmentId older : std::exchange(floor_files_, {id})) {
+      segments_.remove_segment(older);
+    }
+    saved_floors_ = std::move(floors);
+  }
+  co_return Status{};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "common/future.h"
+#include "storage/part_appender.h"
+#include "storage/part_index.h"
+
+namespace trafmat {
+
+struct PartStoreStatus {
+  std::uint64_t part_count = 0;
+  std::uint64_t part_bytes = 0;
+  std::uint64_t corrupt_part_count = 0;  // This and compacted_bytes are totals since open().
+  std::uint64_t compacted_bytes = 0;
+};
+
+// One node's parts (docs/parts.md). They are kept in files of a SegmentStore, and so share its
+// quota, its reserve and its refusal to write after a disk error. Thread-safe.
+class PartStore {
+ public:
+  // Reads one directory per file. The result runs tasks on `executor` until that stops; stop it and
+  // `segments` before destroying the result.
+  static Task<Result<std::unique_ptr<PartStore>>> open(SegmentStore& segments, Executor executor);
+
+  // Succeeds once the part is durable. Concurrent writes of all feeds share one sequential write
+  // and one fdatasync. Idempotent, but fails with kConflict if the id names other bytes. Also fails
+  // with kInvalidArgument, kExpired below the floor, kDiskFull, kIoError, or kOverloaded if too
+  // much is queued.
+  Future<Status> write_part(const PartInfo& info, SharedBytes bytes);
+
+  // Verifies a checksum. Fails with kNotFound, kIoError, or kCorrupt, which also removes the part.
+  Task<Result<SharedBytes>> read_part(PartId id);
+
+  // Returns the durable parts whose frames intersect `valid`, sorted by id. Reads no file.
+  [[nodiscard]] std::vector<PartInfo> list_parts(FeedId feed, OffsetRange valid) const;
+  [[nodiscard]] std::vector<FeedId> list_feeds() const;  // Those with a part.
+
+  // Sets PartInfo::is_committed, if the part exists.
+  void mark_committed(const PartId& id);
+
+  // These two free the space in the background. Until then, a restart can restore the parts.
+  void remove_parts(std::span<const PartId> ids);
+  // Removes the parts that end at or below `valid_floor`. A floor never decreases.
+  void raise_floor(FeedId feed, std::uint64_t valid_floor);
+  [[nodiscard]] std::uint64_t get_floor(FeedId feed) const;
+
+  // The number of parts of `feed` that reads have found corrupt since open().
+  [[nodiscard]] std::uint64_t get_corrupt_count(FeedId feed) const;
+
+  // Reads every part once. After each read it waits for `get_delay(byte_count)`.
+  Task<> scrub_parts(std::function<Duration(std::uint64_t)> get_delay);
+
+  Status check_health() const { return segments_.check_health(); }
+  [[nodiscard]] PartStoreStatus get_status() const;
+
+ private:
+  PartStore(SegmentStore& segments, Executor executor);
+
+  Task<Status> load_files();
+  Status check_writable(const PartInfo& info, const SharedBytes& bytes) const;
+  Task<Status> repeat_write(PartInfo info, SharedBytes bytes);
+  // Requires a `lock` of mutex_, and that no write of the part is pending.
+  Future<Status> start_write(const PartInfo& info, SharedBytes bytes,
+                             std::unique_lock<std::mutex> lock);
+
+  [[nodiscard]] std::optional<LocatedPart> find_part(const PartId& id) const;
+  [[nodiscard]] std::vector<PartFileUsage> list_files() const;
+  // Returns the live parts of `file` in runs that each take one read.
+  [[nodiscard]] std::vector<std::vector<LocatedPart>> list_runs(PartFileNumber file) const;
+  Task<std::vector<Result<SharedBytes>>> read_run(std::span<const LocatedPart> run);
+
+  Task<> reclaim_space_continuously();
+  // Both return false if they should be tried again later.
+  Task<bool> copy_live_parts(PartFileNumber file);
+  Task<bool> remove_dead_files();
+  Future<Status> copy_part(const LocatedPart& part, SharedBytes bytes);
+  Task<Status> save_floors();
+
+  SegmentStore& segments_;
+  const Executor executor_;
+  std::atomic<PartFileNumber> next_file_ = 0;
+  PartAppender ingest_appender_;
+  // For relocated and compacted parts. They outlive new parts, so they get files of their own.
+  PartAppender background_appender_;
+  Notifier parts_removed_;
+  // These two are confined to executor_ after open().
+  PartFloors saved_floors_;
+  std::vector<SegmentId> floor_files_;
+
+  mutable std::mutex mutex_;
+  PartIndex index_;
+  std::map<PartId, Future<Status>> pending_writes_;
+  std::uint64_t pending_bytes_ = 0;
+  std::map<FeedId, std::uint64_t> corrupt_counts_;
+  std::uint64_t compacted_bytes_ = 0;
+};
+
+[[nodiscard]] std::string format_part_id(const PartId& id);
+
+}  // namespace trafmat
