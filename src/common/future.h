@@ -49,6 +49,13 @@ class Future {
   }
   Task<bool> wait_for(Duration timeout) const { return wait_until(Clock::now() + timeout); }
 
+  // As wait_until(), but also returns false once the caller's work is cancelled.
+  Task<bool> wait_unless_cancelled(TimePoint deadline = TimePoint::max()) const {
+    return [](Future self, TimePoint limit) -> Task<bool> {
+      co_return co_await self.state_->ready.wait_unless_cancelled(0, limit);
+    }(*this, deadline);
+  }
+
  private:
   struct State {
     std::atomic<bool> claimed = false;

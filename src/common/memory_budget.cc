@@ -6,13 +6,16 @@
 namespace trafmat {
 
 MemoryReservation::MemoryReservation(MemoryReservation&& other) noexcept
-    : budget_(other.budget_), byte_count_(std::exchange(other.byte_count_, 0)) {}
+    : budget_(other.budget_),
+      byte_count_(std::exchange(other.byte_count_, 0)),
+      is_for_read_(other.is_for_read_) {}
 
 MemoryReservation& MemoryReservation::operator=(MemoryReservation&& other) noexcept {
   if (this != &other) {
     shrink_to(0);
     budget_ = other.budget_;
     byte_count_ = std::exchange(other.byte_count_, 0);
+    is_for_read_ = other.is_for_read_;
   }
   return *this;
 }
@@ -21,6 +24,7 @@ MemoryReservation::~MemoryReservation() { shrink_to(0); }
 
 void MemoryReservation::shrink_to(std::size_t byte_count) {
   if (byte_count < byte_count_) {
+    budget_->read_bytes_ -= is_for_read_ ? byte_count_ - byte_count : 0;
     budget_->release_bytes(std::exchange(byte_count_, byte_count) - byte_count);
   }
 }
@@ -47,8 +51,17 @@ Task<Result<MemoryReservation>> MemoryBudget::reserve(std::size_t byte_count, Du
   // Memory can become reclaimable without being released, so the wait is also periodic.
   constexpr std::chrono::milliseconds kRetryInterval(20);
   const TimePoint deadline = Clock::now() + timeout;
+  const WorkAttributes work = get_work_attributes();
+  const bool is_for_read = is_read(work.priority) && work.principal != kSharedPrincipal;
+  const auto is_within_share = [&] {
+    const std::size_t read_bytes = read_bytes_.load();
+    return !is_for_read || read_bytes == 0 || read_bytes + byte_count <= limit_bytes_ / 2;
+  };
   while (true) {
-    if (auto reservation = try_reserve(byte_count)) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    if (auto reservation = is_within_share() ? try_reserve(byte_count) : std::nullopt) {
+      reservation->is_for_read_ = is_for_read;
+      read_bytes_ += is_for_read ? byte_count : 0;
       co_return std::move(*reservation);
     }
     if (byte_count > limit_bytes_ || Clock::now() >= deadline) {
@@ -60,7 +73,7 @@ Task<Result<MemoryReservation>> MemoryBudget::reserve(std::size_t byte_count, Du
     for (const TimePoint retry_time = std::min(deadline, Clock::now() + kRetryInterval);
          Clock::now() < retry_time;) {
       const std::uint64_t version = released_.get_version();
-      if (get_used_bytes() + byte_count <= limit_bytes_) {
+      if (is_within_share() && get_used_bytes() + byte_count <= limit_bytes_) {
         break;
       }
       co_await released_.wait_for_change(version, retry_time);

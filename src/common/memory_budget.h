@@ -33,6 +33,7 @@ class MemoryReservation {
 
   MemoryBudget* budget_ = nullptr;
   std::size_t byte_count_ = 0;
+  bool is_for_read_ = false;
 };
 
 // One node's account of the memory in buffers, layers, caches and queries. Thread-safe.
@@ -54,7 +55,8 @@ class MemoryBudget {
   [[nodiscard]] std::optional<MemoryReservation> try_reserve(std::size_t byte_count);
 
   // Waits until `byte_count` fits. Returns kOverloaded after `timeout`, or immediately if
-  // `byte_count` exceeds the limit.
+  // `byte_count` exceeds the limit, and kTimeout if the work is cancelled. While other reads hold
+  // memory from this function, the read of an analyst also leaves a share of the limit to ingest.
   Task<Result<MemoryReservation>> reserve(std::size_t byte_count, Duration timeout);
 
   // Charges memory that is already allocated, even past the limit, and reclaims the excess.
@@ -68,6 +70,7 @@ class MemoryBudget {
 
   const std::size_t limit_bytes_;
   std::atomic<std::size_t> used_bytes_ = 0;
+  std::atomic<std::size_t> read_bytes_ = 0;  // Reserved by reserve() for analysts.
   std::vector<Reclaimer> reclaimers_;
   Notifier released_;
 };

@@ -26,6 +26,9 @@ class Notifier {
   // Return true once get_version() differs from `version`, or false at `deadline`.
   Task<bool> wait_for_change(std::uint64_t version, TimePoint deadline = TimePoint::max());
 
+  // As wait_for_change(), but also returns false once the caller's work is cancelled.
+  Task<bool> wait_unless_cancelled(std::uint64_t version, TimePoint deadline = TimePoint::max());
+
   // Wait for the next notify_all(). Return false on timeout.
   Task<bool> wait() { return wait_for_change(get_version()); }
   Task<bool> wait_until(TimePoint deadline) { return wait_for_change(get_version(), deadline); }
@@ -37,7 +40,11 @@ class Notifier {
     Executor executor;
     std::shared_ptr<LoopMailbox> mailbox;  // Of the executor's thread, if it has one.
     std::weak_ptr<Waiter> waiter;
+
+    void wake_waiter() const;
   };
+
+  Task<bool> wait_for_wakeup(std::uint64_t version, TimePoint deadline, bool is_cancellable);
 
   std::mutex mutex_;
   std::atomic<std::uint64_t> version_ = 0;

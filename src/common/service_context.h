@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "common/evaluation_admission.h"
 #include "common/memory_budget.h"
 #include "common/metrics.h"
 #include "common/runtime.h"
@@ -20,6 +21,7 @@ struct ServiceContext {
   ServiceContext(std::size_t loop_count, std::size_t worker_count, std::size_t memory_limit_bytes,
                  int nice_increment = kWorkerNiceIncrement)
       : memory(memory_limit_bytes),
+        evaluations(memory_limit_bytes),
         runtime(loop_count, /*has_query_loop=*/loop_count > 1),
         workers(worker_count, "worker", nice_increment) {}
   ~ServiceContext() { stop(); }
@@ -32,6 +34,7 @@ struct ServiceContext {
 
   Metrics metrics;
   MemoryBudget memory;
+  EvaluationAdmission evaluations;
   Runtime runtime;
   WorkerPool workers;
 };

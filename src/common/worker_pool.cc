@@ -1,31 +1,29 @@
 #include "common/worker_pool.h"
 
 #include <pthread.h>
+#include <semaphore.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
+#include <list>
+#include <mutex>
+#include <thread>
 #include <tuple>
+#include <vector>
 
+#include "common/fair_queue.h"
 #include "common/future.h"
 
 namespace trafmat {
-
 namespace {
 
-constexpr std::size_t kQueryJobsPerTurn = 4;
+// Charged when a job starts, so that threads that become free together serve different classes.
+constexpr Duration kMinJobCost = std::chrono::microseconds(50);
+constexpr double kTypicalJobSeconds = 0.002;
 
 bool is_background(Priority priority) { return priority == Priority::kBackgroundQuery; }
-
-std::size_t get_queue_index(Priority priority) {
-  return static_cast<std::size_t>(std::min(priority, Priority::kUrgentQuery));
-}
-
-void post_wakeups(sem_t& wakeups, std::size_t count) {
-  for (std::size_t index = 0; index < count; ++index) {
-    sem_post(&wakeups);
-  }
-}
 
 Duration get_thread_cpu_time() {
   timespec time{};
@@ -33,64 +31,295 @@ Duration get_thread_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-}  // namespace
+// A mean of recent delays. It falls to zero without samples.
+class DelayAverage {
+ public:
+  void add_sample(Duration delay, TimePoint now) {
+    const double decay = get_decay(now);
+    seconds_ = seconds_ * decay + to_seconds(delay);
+    sample_count_ = sample_count_ * decay + 1;
+    time_ = now;
+  }
 
-struct WorkerPool::JobGroup {
-  JobGroup(Priority group_priority, std::size_t count, std::function<void(std::size_t)> body)
-      : priority(group_priority),
+  [[nodiscard]] Duration get_mean(TimePoint now) const {
+    const double decay = get_decay(now);
+    return std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(seconds_ * decay / std::max(sample_count_ * decay, 1.0)));
+  }
+
+ private:
+  [[nodiscard]] double get_decay(TimePoint now) const { return std::exp(-to_seconds(now - time_)); }
+
+  double seconds_ = 0;
+  double sample_count_ = 0;
+  TimePoint time_;
+};
+
+// The jobs of one call.
+struct JobGroup {
+  JobGroup(Priority priority, std::size_t count, std::function<void(std::size_t)> body)
+      : requested_priority(priority),
         function(std::move(body)),
         job_count(count),
         unfinished_count(count) {}
 
-  Priority priority;
-  std::function<void(std::size_t)> function;
-  std::size_t job_count;
-  std::size_t next_index = 0;  // Guarded by mutex_.
+  // Reads the context again, because a more urgent waiter may have joined it.
+  void update_attributes() {
+    const WorkAttributes attributes = context ? context->get_attributes() : WorkAttributes();
+    principal = attributes.principal;
+    priority = is_background(requested_priority) && !is_background(attributes.priority)
+                   ? Priority::kQuery
+                   : requested_priority;
+  }
+
+  const Priority requested_priority;
+  const WorkContextPtr context = get_work_context();
+  const std::function<void(std::size_t)> function;
+  const std::size_t job_count;
   std::atomic<std::size_t> unfinished_count;
   std::optional<Future<bool>> completion;
+
+  // Guarded by the pool's mutex.
+  Priority priority = Priority::kQuery;
+  PrincipalId principal = kSharedPrincipal;
+  std::size_t next_index = 0;
+  std::list<TimePoint>::iterator arrival;  // Until the first job starts.
+};
+
+struct Job {
+  std::shared_ptr<JobGroup> group;
+  std::size_t index = 0;
+  Priority priority = Priority::kQuery;
+  PrincipalId principal = kSharedPrincipal;
+  TimePoint start_time;
+  std::optional<Duration> queue_time;  // Only for the first job of a call.
+};
+
+}  // namespace
+
+class WorkerPool::State {
+ public:
+  State(std::size_t thread_count, const char* thread_name, int nice_increment)
+      : max_background_count_(static_cast<std::ptrdiff_t>(thread_count + 1) / 2) {
+    TRAFMAT_CHECK(thread_count > 0);
+    sem_init(&wakeups_, 0, 0);
+    for (std::size_t index = 0; index < thread_count; ++index) {
+      threads_.emplace_back([this, nice_increment] {
+        std::ignore = nice(nice_increment);  // On Linux this affects only the calling thread.
+        run_worker();
+      });
+      pthread_setname_np(threads_.back().native_handle(), thread_name);
+    }
+  }
+
+  ~State() {
+    stop();
+    sem_destroy(&wakeups_);
+  }
+
+  [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
+
+  [[nodiscard]] Duration get_cpu_time(Priority priority) {
+    const std::lock_guard lock(mutex_);
+    return get_statistics(std::min(priority, Priority::kQuery)).cpu_time;
+  }
+
+  [[nodiscard]] Duration get_busy_time() {
+    const std::lock_guard lock(mutex_);
+    count_jobs(Priority::kIngest, 0, Clock::now());
+    return busy_time_;
+  }
+
+  [[nodiscard]] Duration get_queueing_delay(Priority priority) {
+    const std::lock_guard lock(mutex_);
+    const TimePoint now = Clock::now();
+    const ClassStatistics& statistics = get_statistics(priority);
+    return std::max(statistics.delay.get_mean(now),
+                    now - (statistics.arrivals.empty() ? now : statistics.arrivals.front()));
+  }
+
+  void add_group(std::shared_ptr<JobGroup> group) {
+    group->update_attributes();
+    std::unique_lock lock(mutex_);
+    if (stopped_) {
+      return;
+    }
+    const TimePoint now = Clock::now();
+    const std::size_t wake_count = std::min(group->job_count, idle_count_);
+    idle_count_ -= wake_count;
+    count_jobs(group->requested_priority, static_cast<std::ptrdiff_t>(group->job_count), now);
+    std::list<TimePoint>& arrivals = get_statistics(group->requested_priority).arrivals;
+    group->arrival = arrivals.insert(arrivals.end(), now);
+    enqueue_group(std::move(group));
+    lock.unlock();
+    post_wakeups(wake_count);
+  }
+
+  void stop() {
+    decltype(queue_) discarded(kTypicalJobSeconds);
+    {
+      const std::lock_guard lock(mutex_);
+      if (std::exchange(stopped_, true)) {
+        return;
+      }
+      std::swap(discarded, queue_);
+    }
+    post_wakeups(threads_.size());
+    for (std::thread& thread : threads_) {
+      thread.join();
+    }
+  }
+
+ private:
+  struct ClassStatistics {
+    Duration cpu_time{};
+    DelayAverage delay;
+    std::list<TimePoint> arrivals;  // Of the calls that have not started.
+  };
+
+  void post_wakeups(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      sem_post(&wakeups_);
+    }
+  }
+
+  void run_worker() {
+    Duration accounted_time{};
+    std::unique_lock lock(mutex_);
+    while (!stopped_) {
+      std::optional<Job> job = take_job();
+      if (!job) {
+        ++idle_count_;
+        lock.unlock();
+        while (sem_wait(&wakeups_) != 0) {  // Fails only if a signal interrupts it.
+        }
+        lock.lock();
+        continue;
+      }
+      lock.unlock();
+      const Priority requested_priority = job->group->requested_priority;
+      run_job(std::move(job->group), job->index);
+      const Duration cpu_time = get_thread_cpu_time();
+      lock.lock();
+      finish_job(*job, requested_priority, cpu_time - std::exchange(accounted_time, cpu_time));
+    }
+  }
+
+  static void run_job(std::shared_ptr<JobGroup> group, std::size_t index) {
+    const WorkScope scope(group->context);
+    group->function(index);
+    if (--group->unfinished_count == 0 && group->completion) {
+      group->completion->set_value(true);
+    }
+    group.reset();
+  }
+
+  // The remaining functions require mutex_.
+
+  ClassStatistics& get_statistics(Priority priority) {
+    return statistics_[get_class_index(priority)];
+  }
+
+  void enqueue_group(std::shared_ptr<JobGroup> group) {
+    const Priority priority = group->priority;
+    const PrincipalId principal = group->principal;
+    if (priority == Priority::kUrgentQuery && group->next_index == 0) {
+      queue_.push_front(priority, principal, std::move(group));
+    } else {
+      queue_.push_back(priority, principal, std::move(group));
+    }
+  }
+
+  // The calls of a principal take turns. Background jobs occupy at most half of the threads, so
+  // that a burst of them leaves processors for messages and for jobs that arrive meanwhile.
+  std::optional<Job> take_job() {
+    const TimePoint now = Clock::now();
+    const std::optional<std::shared_ptr<JobGroup>> next = queue_.pop_item(
+        now, running_background_count_ < max_background_count_ ? Priority::kBackgroundQuery
+                                                               : Priority::kQuery);
+    if (!next) {
+      return std::nullopt;
+    }
+    JobGroup& group = **next;
+    Job job{*next, group.next_index++, group.priority, group.principal, now};
+    if (job.index == 0) {
+      job.queue_time = now - *group.arrival;
+      get_statistics(group.requested_priority).arrivals.erase(group.arrival);
+    }
+    if (group.next_index < group.job_count) {
+      group.update_attributes();
+      enqueue_group(*next);
+      // Threads that found only background jobs can run those of a call that has become urgent.
+      if (group.priority != job.priority) {
+        post_wakeups(std::exchange(idle_count_, 0));
+      }
+    }
+    queue_.charge_cost(job.priority, job.principal, to_seconds(kMinJobCost), now);
+    running_background_count_ += is_background(job.priority) ? 1 : 0;
+    return job;
+  }
+
+  void finish_job(const Job& job, Priority requested_priority, Duration cpu_time) {
+    const TimePoint now = Clock::now();
+    const Duration run_time = now - job.start_time;
+    running_background_count_ -= is_background(job.priority) ? 1 : 0;
+    count_jobs(requested_priority, -1, now);
+    queue_.charge_cost(job.priority, job.principal,
+                       to_seconds(std::max(run_time, kMinJobCost) - kMinJobCost), now);
+    get_statistics(std::min(job.priority, Priority::kQuery)).cpu_time += cpu_time;
+    if (job.queue_time) {
+      get_statistics(requested_priority)
+          .delay.add_sample(*job.queue_time + std::max(run_time, cpu_time) - cpu_time, now);
+    }
+  }
+
+  // Advances busy_time_, then adds `change` to the unfinished jobs of `priority`.
+  void count_jobs(Priority priority, std::ptrdiff_t change, TimePoint now) {
+    const std::ptrdiff_t thread_count = std::ssize(threads_);
+    const std::ptrdiff_t runnable_count =
+        unfinished_foreground_count_ +
+        std::min(unfinished_background_count_, max_background_count_);
+    busy_time_ += (now - std::exchange(count_time_, now)) * std::min(runnable_count, thread_count) /
+                  thread_count;
+    (is_background(priority) ? unfinished_background_count_ : unfinished_foreground_count_) +=
+        change;
+  }
+
+  std::mutex mutex_;
+  // Not a condition variable: before glibc 2.41, signalling one can wait for a preempted worker.
+  sem_t wakeups_{};
+  std::size_t idle_count_ = 0;  // Workers that wait for a wakeup that has not been posted.
+  FairQueue<std::shared_ptr<JobGroup>> queue_{kTypicalJobSeconds};
+  std::array<ClassStatistics, kWorkClassCount> statistics_;
+  std::ptrdiff_t unfinished_foreground_count_ = 0;
+  std::ptrdiff_t unfinished_background_count_ = 0;
+  std::ptrdiff_t running_background_count_ = 0;
+  const std::ptrdiff_t max_background_count_;
+  Duration busy_time_{};  // Up to count_time_.
+  TimePoint count_time_;
+  bool stopped_ = false;
+  std::vector<std::thread> threads_;
 };
 
 WorkerPool::WorkerPool(std::size_t thread_count, const char* thread_name, int nice_increment)
-    : max_background_count_(static_cast<std::ptrdiff_t>(thread_count + 1) / 2) {
-  TRAFMAT_CHECK(thread_count > 0);
-  sem_init(&wakeups_, 0, 0);
-  for (std::size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, nice_increment] {
-      std::ignore = nice(nice_increment);  // On Linux this affects only the calling thread.
-      run_worker();
-    });
-    pthread_setname_np(threads_.back().native_handle(), thread_name);
-  }
-}
+    : state_(std::make_unique<State>(thread_count, thread_name, nice_increment)) {}
 
-WorkerPool::~WorkerPool() {
-  stop();
-  sem_destroy(&wakeups_);
-}
+WorkerPool::~WorkerPool() { state_->stop(); }
+
+std::size_t WorkerPool::get_thread_count() const { return state_->get_thread_count(); }
 
 Duration WorkerPool::get_cpu_time(Priority priority) const {
-  const std::lock_guard lock(mutex_);
-  return cpu_times_[get_queue_index(priority)];
+  return state_->get_cpu_time(priority);
 }
 
-Duration WorkerPool::get_busy_time() {
-  const std::lock_guard lock(mutex_);
-  count_jobs(Priority::kIngest, 0);
-  return busy_time_;
-}
+Duration WorkerPool::get_busy_time() { return state_->get_busy_time(); }
 
-void WorkerPool::count_jobs(Priority priority, std::ptrdiff_t change) {
-  const TimePoint now = Clock::now();
-  const std::ptrdiff_t thread_count = std::ssize(threads_);
-  const std::ptrdiff_t runnable_count =
-      unfinished_foreground_count_ + std::min(unfinished_background_count_, max_background_count_);
-  busy_time_ += (now - std::exchange(count_time_, now)) * std::min(runnable_count, thread_count) /
-                thread_count;
-  (is_background(priority) ? unfinished_background_count_ : unfinished_foreground_count_) += change;
+Duration WorkerPool::get_queueing_delay(Priority priority) const {
+  return state_->get_queueing_delay(priority);
 }
 
 void WorkerPool::post(Priority priority, std::function<void()> job) {
-  enqueue_group(
+  state_->add_group(
       std::make_shared<JobGroup>(priority, 1, [body = std::move(job)](std::size_t) { body(); }));
 }
 
@@ -102,92 +331,10 @@ Task<> WorkerPool::run_parallel(Priority priority, std::size_t count,
   const Future<bool> completion;
   auto group = std::make_shared<JobGroup>(priority, count, std::ref(function));
   group->completion = completion;
-  enqueue_group(std::move(group));
+  state_->add_group(std::move(group));
   co_await completion.wait();
 }
 
-void WorkerPool::stop() {
-  decltype(queues_) discarded;
-  {
-    const std::lock_guard lock(mutex_);
-    if (std::exchange(stopped_, true)) {
-      return;
-    }
-    discarded.swap(queues_);
-  }
-  post_wakeups(wakeups_, threads_.size());
-  for (std::thread& thread : threads_) {
-    thread.join();
-  }
-}
-
-void WorkerPool::enqueue_group(std::shared_ptr<JobGroup> group) {
-  std::size_t wake_count = 0;
-  {
-    const std::lock_guard lock(mutex_);
-    if (stopped_) {
-      return;
-    }
-    wake_count = std::min(group->job_count, idle_count_);
-    idle_count_ -= wake_count;
-    count_jobs(group->priority, static_cast<std::ptrdiff_t>(group->job_count));
-    queues_[get_queue_index(group->priority)].push_back(std::move(group));
-  }
-  post_wakeups(wakeups_, wake_count);
-}
-
-bool WorkerPool::can_start_job(const JobGroup& group) const {
-  return !is_background(group.priority) || running_background_count_ < max_background_count_;
-}
-
-std::pair<std::shared_ptr<WorkerPool::JobGroup>, std::size_t> WorkerPool::take_job(
-    GroupQueue& queue) {
-  const bool is_turn = &queue != &queues_.back() || ++query_job_count_ % kQueryJobsPerTurn == 0;
-  const auto get_rank = [&](const std::shared_ptr<JobGroup>& group) {
-    const std::pair urgency(group->priority, group->job_count - group->next_index);
-    return std::pair(!can_start_job(*group), is_turn ? std::nullopt : std::optional(urgency));
-  };
-  const auto chosen = std::ranges::min_element(queue, {}, get_rank);
-  std::shared_ptr<JobGroup> group = std::move(*chosen);
-  queue.erase(chosen);
-  const std::size_t index = group->next_index++;
-  if (group->next_index < group->job_count) {
-    queue.push_back(group);
-  }
-  return {std::move(group), index};
-}
-
-void WorkerPool::run_worker() {
-  Duration accounted_time{};
-  std::unique_lock lock(mutex_);
-  while (!stopped_) {
-    auto* queue = std::ranges::find_if(queues_, [this](const GroupQueue& groups) {
-      return std::ranges::any_of(groups,
-                                 [this](const auto& group) { return can_start_job(*group); });
-    });
-    if (queue == queues_.end()) {
-      ++idle_count_;
-      lock.unlock();
-      while (sem_wait(&wakeups_) != 0) {  // Fails only if a signal interrupts it.
-      }
-      lock.lock();
-      continue;
-    }
-    auto [group, index] = take_job(*queue);
-    const Priority priority = group->priority;
-    running_background_count_ += is_background(priority) ? 1 : 0;
-    lock.unlock();
-    group->function(index);
-    if (--group->unfinished_count == 0 && group->completion) {
-      group->completion->set_value(true);
-    }
-    group.reset();
-    const Duration cpu_time = get_thread_cpu_time();
-    lock.lock();
-    running_background_count_ -= is_background(priority) ? 1 : 0;
-    count_jobs(priority, -1);
-    cpu_times_[queue - queues_.begin()] += cpu_time - std::exchange(accounted_time, cpu_time);
-  }
-}
+void WorkerPool::stop() { state_->stop(); }
 
 }  // namespace trafmat

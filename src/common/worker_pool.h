@@ -1,54 +1,43 @@
 #pragma once
 
-#include <semaphore.h>
-
 #include <array>
 #include <cstddef>
-#include <cstdint>
 #include <deque>
 #include <functional>
-#include <mutex>
+#include <memory>
 #include <optional>
 #include <thread>
 #include <type_traits>
 #include <utility>
-#include <vector>
 
 #include "common/async.h"
+#include "common/work_context.h"
 
 namespace trafmat {
 
-// In decreasing order of urgency.
-enum class Priority : std::uint8_t {
-  kIngest = 0,
-  kSeal = 1,
-  kUrgentQuery = 2,
-  kQuery = 3,
-  kBackgroundQuery = 4,
-};
-
-// Threads for CPU-bound work. Jobs are not preempted, so each should take a few milliseconds at
-// most. Callers bound the number of jobs that they have outstanding. Thread-safe.
-//
-// kIngest, kSeal and the query priorities have one queue each, served in that order. Calls in one
-// queue take turns. Between two turns of the query queue, a few jobs go to the call with the most
-// urgent priority and then the fewest remaining jobs, so short queries finish first and none
-// starves. Background queries occupy at most half of the threads, so that a burst of them leaves
-// processors for messages and for other jobs.
+// Threads for CPU-bound work, which a FairQueue shares between classes and principals. A job runs
+// in the work context of its caller, even if that is cancelled. Jobs are not preempted, so each
+// should take a few milliseconds at most. Callers bound the number of jobs that they have
+// outstanding. Thread-safe.
 class WorkerPool {
  public:
   explicit WorkerPool(std::size_t thread_count, const char* thread_name = "worker",
                       int nice_increment = 0);
   ~WorkerPool();
 
-  [[nodiscard]] std::size_t get_thread_count() const { return threads_.size(); }
+  [[nodiscard]] std::size_t get_thread_count() const;
 
-  // The CPU time that finished jobs in the queue of `priority` have used.
+  // The CPU time that finished jobs in the class of `priority` have used. All reads count as one.
   [[nodiscard]] Duration get_cpu_time(Priority priority) const;
 
   // The wall-clock time for which threads have had a job to run, averaged over the threads. Unlike
   // CPU time, it includes waiting for a processor.
   [[nodiscard]] Duration get_busy_time();
+
+  // The load signal: how long a call of this class has recently waited for a thread, plus how long
+  // its jobs waited for a processor. A mean over about the last second, but at least the age of the
+  // oldest call that has not started.
+  [[nodiscard]] Duration get_queueing_delay(Priority priority) const;
 
   void post(Priority priority, std::function<void()> job);
 
@@ -72,34 +61,9 @@ class WorkerPool {
   void stop();
 
  private:
-  struct JobGroup;
+  class State;
 
-  using GroupQueue = std::deque<std::shared_ptr<JobGroup>>;
-
-  void enqueue_group(std::shared_ptr<JobGroup> group);
-  // The next three functions require mutex_.
-  [[nodiscard]] bool can_start_job(const JobGroup& group) const;
-  // Returns the group and index of the next job of a queue in which one can start.
-  std::pair<std::shared_ptr<JobGroup>, std::size_t> take_job(GroupQueue& queue);
-  // Advances busy_time_, then adds `change` to the unfinished jobs of `priority`.
-  void count_jobs(Priority priority, std::ptrdiff_t change);
-  void run_worker();
-
-  mutable std::mutex mutex_;
-  // Not a condition variable: before glibc 2.41, signalling one can wait for a preempted worker.
-  sem_t wakeups_{};
-  std::size_t idle_count_ = 0;  // Workers that wait for a wakeup that has not been posted.
-  std::array<GroupQueue, 3> queues_;
-  std::size_t query_job_count_ = 0;
-  std::array<Duration, 3> cpu_times_{};
-  std::ptrdiff_t unfinished_foreground_count_ = 0;
-  std::ptrdiff_t unfinished_background_count_ = 0;
-  std::ptrdiff_t running_background_count_ = 0;
-  std::ptrdiff_t max_background_count_;
-  Duration busy_time_{};  // Up to count_time_.
-  TimePoint count_time_;
-  bool stopped_ = false;
-  std::vector<std::thread> threads_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace trafmat

@@ -59,7 +59,12 @@ TEST(WorkerPoolTest, JobsStartInPriorityOrder) {
   std::latch all_finished(3);
   std::vector<Priority> order;
   WorkerPool workers(1);
-  workers.post(Priority::kIngest, [&] { all_posted.wait(); });
+  std::latch started(1);
+  workers.post(Priority::kBackgroundQuery, [&] {
+    started.count_down();
+    all_posted.wait();
+  });
+  started.wait();
   for (const Priority priority : {Priority::kQuery, Priority::kSeal, Priority::kIngest}) {
     workers.post(priority, [&, priority] {
       order.push_back(priority);
@@ -71,23 +76,27 @@ TEST(WorkerPoolTest, JobsStartInPriorityOrder) {
   EXPECT_THAT(order, testing::ElementsAre(Priority::kIngest, Priority::kSeal, Priority::kQuery));
 }
 
-TEST(WorkerPoolTest, BackgroundQueryYieldsToQueriesWithoutStarving) {
-  constexpr int kQueryCount = 20;
-  std::latch all_posted(1);
-  std::latch all_finished(kQueryCount + 1);
-  std::vector<Priority> order;
+TEST(WorkerPoolTest, SaturatedIngestDoesNotStarveOtherClasses) {
+  std::atomic<int> read_count = 0;
   WorkerPool workers(1);
-  workers.post(Priority::kIngest, [&] { all_posted.wait(); });
-  for (int index = 0; index <= kQueryCount; ++index) {
-    const Priority priority = index == 0 ? Priority::kBackgroundQuery : Priority::kQuery;
-    workers.post(priority, [&, priority] {
-      order.push_back(priority);
-      all_finished.count_down();
-    });
+  std::function<void()> repeat_job = [&] { workers.post(Priority::kIngest, repeat_job); };
+  repeat_job();
+  repeat_job();
+  for (const Priority priority : {Priority::kSeal, Priority::kQuery, Priority::kBackgroundQuery}) {
+    workers.post(priority, [&] { ++read_count; });
   }
-  all_posted.count_down();
-  all_finished.wait();
-  EXPECT_EQ(std::ranges::find(order, Priority::kBackgroundQuery) - order.begin(), 3);
+  EXPECT_TRUE(wait_until([&] { return read_count == 3; }));
+  workers.stop();
+}
+
+TEST(WorkerPoolTest, QueueingDelayIncludesCallsThatHaveNotStarted) {
+  std::latch measured(1);
+  WorkerPool workers(1);
+  workers.post(Priority::kIngest, [&] { measured.wait(); });
+  workers.post(Priority::kSeal, [] {});
+  EXPECT_TRUE(wait_until([&] { return workers.get_queueing_delay(Priority::kSeal) > 20ms; }));
+  EXPECT_EQ(workers.get_queueing_delay(Priority::kQuery), Duration::zero());
+  measured.count_down();
 }
 
 TEST(WorkerPoolTest, BackgroundQueriesLeaveHalfOfTheThreadsFree) {

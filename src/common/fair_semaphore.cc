@@ -1,0 +1,185 @@
+#include "common/fair_semaphore.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <mutex>
+#include <unordered_map>
+#include <utility>
+
+#include "common/future.h"
+#include "common/usage_history.h"
+
+namespace trafmat {
+
+class FairSemaphore::State {
+ public:
+  struct Waiter {
+    PrincipalId principal = kSharedPrincipal;
+    std::uint64_t weight = 0;
+    Future<bool> wakeup;
+    bool is_granted = false;
+  };
+  using WaiterIterator = std::list<Waiter>::iterator;
+
+  State(std::string resource_name, std::uint64_t capacity)
+      : resource_name_(std::move(resource_name)), capacity_(capacity) {}
+
+  // Returns nullopt if `weight` was granted immediately.
+  Result<std::optional<WaiterIterator>> request_weight(PrincipalId principal,
+                                                       std::uint64_t weight) {
+    const std::lock_guard lock(mutex_);
+    if (can_grant(principal, weight, history_.get_usage(principal, Clock::now()))) {
+      grant_weight(principal, weight);
+      return std::nullopt;
+    }
+    const auto own_count =
+        static_cast<std::size_t>(std::ranges::count(waiters_, principal, &Waiter::principal));
+    if (waiters_.size() >= kMaxWaiterCount ||
+        (own_count >= kMaxWaitersPerPrincipal && principal != kSharedPrincipal)) {
+      return make_error(ErrorCode::kOverloaded,
+                        "too many requests wait for {}: {} of this client, {} in total",
+                        resource_name_, own_count, waiters_.size());
+    }
+    return waiters_.insert(waiters_.end(), {principal, weight});
+  }
+
+  // Returns whether the waiter was granted its weight.
+  bool remove_waiter(WaiterIterator waiter) {
+    const std::lock_guard lock(mutex_);
+    const bool is_granted = waiter->is_granted;
+    (is_granted ? granted_waiters_ : waiters_).erase(waiter);
+    return is_granted;
+  }
+
+  void change_weight(std::uint64_t old_weight, std::uint64_t new_weight) {
+    const std::lock_guard lock(mutex_);
+    used_weight_ = used_weight_ - old_weight + new_weight;
+    if (new_weight < old_weight) {
+      grant_waiters(Clock::now());
+    }
+  }
+
+  void release_weight(PrincipalId principal, std::uint64_t weight, TimePoint request_time) {
+    const std::lock_guard lock(mutex_);
+    const TimePoint now = Clock::now();
+    history_.add_usage(principal, to_seconds(now - request_time), now);
+    used_weight_ -= weight;
+    --permit_count_;
+    if (const auto entry = permit_counts_.find(principal); --entry->second == 0) {
+      permit_counts_.erase(entry);
+    }
+    grant_waiters(now);
+  }
+
+  [[nodiscard]] const std::string& get_resource_name() const { return resource_name_; }
+
+  [[nodiscard]] std::size_t get_permit_count() {
+    const std::lock_guard lock(mutex_);
+    return permit_count_;
+  }
+
+  [[nodiscard]] std::size_t get_waiter_count() {
+    const std::lock_guard lock(mutex_);
+    return waiters_.size();
+  }
+
+ private:
+  // The remaining functions require mutex_.
+
+  [[nodiscard]] bool holds_permit(PrincipalId principal) const {
+    return principal != kSharedPrincipal && permit_counts_.contains(principal);
+  }
+
+  [[nodiscard]] bool can_grant(PrincipalId principal, std::uint64_t weight, double usage) const {
+    const double busy_fraction =
+        holds_permit(principal) ? 1 : std::min(usage / UsageHistory::kDecaySeconds, 1.0);
+    return static_cast<double>(used_weight_ + 2 * std::min(weight, capacity_ / 4)) <=
+           static_cast<double>(capacity_) * (1 - busy_fraction / 2);
+  }
+
+  void grant_weight(PrincipalId principal, std::uint64_t weight) {
+    used_weight_ += weight;
+    ++permit_count_;
+    ++permit_counts_[principal];
+  }
+
+  void grant_waiters(TimePoint now) {
+    std::multimap<std::pair<bool, double>, WaiterIterator> candidates;
+    for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
+      if (const PrincipalId principal = waiter->principal;
+          can_grant(principal, waiter->weight, 0)) {
+        candidates.emplace(std::pair(holds_permit(principal), history_.get_usage(principal, now)),
+                           waiter);
+      }
+    }
+    for (const auto& [rank, waiter] : candidates) {
+      if (can_grant(waiter->principal, waiter->weight, rank.second)) {
+        grant_weight(waiter->principal, waiter->weight);
+        waiter->is_granted = true;
+        waiter->wakeup.set_value(true);
+        granted_waiters_.splice(granted_waiters_.end(), waiters_, waiter);
+      }
+    }
+  }
+
+  const std::string resource_name_;
+  const std::uint64_t capacity_;
+  std::mutex mutex_;
+  std::uint64_t used_weight_ = 0;
+  std::size_t permit_count_ = 0;
+  std::unordered_map<PrincipalId, std::size_t> permit_counts_;  // None is 0.
+  UsageHistory history_;                                        // In seconds.
+  std::list<Waiter> waiters_;
+  std::list<Waiter> granted_waiters_;  // Until they resume.
+};
+
+FairSemaphore::Permit& FairSemaphore::Permit::operator=(Permit&& other) noexcept {
+  const Permit previous(std::move(*this));
+  state_ = std::move(other.state_);
+  principal_ = other.principal_;
+  weight_ = other.weight_;
+  request_time_ = other.request_time_;
+  return *this;
+}
+
+FairSemaphore::Permit::~Permit() {
+  if (state_) {
+    state_->release_weight(principal_, weight_, request_time_);
+  }
+}
+
+void FairSemaphore::Permit::set_weight(std::uint64_t weight) {
+  if (state_) {
+    state_->change_weight(std::exchange(weight_, weight), weight);
+  }
+}
+
+FairSemaphore::FairSemaphore(std::string resource_name, std::uint64_t capacity)
+    : state_(std::make_shared<State>(std::move(resource_name), capacity)) {}
+
+Task<Result<FairSemaphore::Permit>> FairSemaphore::acquire_permit(std::uint64_t weight,
+                                                                  Duration timeout) {
+  TRAFMAT_CO_TRY(check_not_cancelled());
+  Permit permit;
+  permit.principal_ = get_work_attributes().principal;
+  permit.weight_ = weight;
+  permit.request_time_ = Clock::now();
+  TRAFMAT_CO_ASSIGN(const auto waiter, state_->request_weight(permit.principal_, weight));
+  if (waiter) {
+    co_await (*waiter)->wakeup.wait_unless_cancelled(permit.request_time_ + timeout);
+    if (!state_->remove_waiter(*waiter)) {
+      TRAFMAT_CO_TRY(check_not_cancelled());
+      co_return make_error(ErrorCode::kOverloaded, "the request waited {} s for {}",
+                           to_seconds(timeout), state_->get_resource_name());
+    }
+  }
+  permit.state_ = state_;
+  co_return permit;
+}
+
+std::size_t FairSemaphore::get_permit_count() const { return state_->get_permit_count(); }
+
+std::size_t FairSemaphore::get_waiter_count() const { return state_->get_waiter_count(); }
+
+}  // namespace trafmat
