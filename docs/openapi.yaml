@@ -284,6 +284,26 @@ paths:
       responses:
         "200": {description: Prometheus text format, content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/feeds:
+    get:
+      operationId: listFeeds
+      summary: The feeds and their names. Any credential may read them.
+      responses:
+        "200":
+          description: The feeds, by increasing id
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FeedList"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/feeds/{feed}/name:
+    put:
+      operationId: nameFeed
+      summary: Name or rename a feed. Needs the role operator.
+      parameters:
+        - $ref: "#/components/parameters/feed"
+        - {name: name, in: query, required: true, schema: {$ref: "#/components/schemas/FeedName"}, example: amsterdam}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/feeds/{feed}:
     parameters:
       - $ref: "#/components/parameters/feed"
@@ -420,7 +440,7 @@ components:
     token: {type: http, scheme: bearer, description: Needs the role analyst unless the operation names another.}
 
   parameters:
-    feed: {name: feed, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}, example: 0}
+    feed: {name: feed, in: path, required: true, schema: {oneOf: [{$ref: "#/components/schemas/Id"}, {$ref: "#/components/schemas/FeedName"}]}, example: 0}
     node: {name: node, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}, example: 3}
     level: {name: level, in: query, required: true, schema: {$ref: "#/components/schemas/Level"}, example: 17}
     cut_level:
@@ -458,7 +478,7 @@ components:
     feeds:
       name: feeds
       in: query
-      description: Numbers and ranges separated by commas, or all
+      description: Ids, ranges of ids and names separated by commas, or all
       schema: {type: string, default: all}
       example: 0-1
     top:
@@ -712,6 +732,21 @@ components:
         name: {type: string}
         roles: {type: array, items: {type: string, enum: [analyst, reveal, operator]}}
         feeds: {$ref: "#/components/schemas/IdList"}
+    FeedName: {type: string, pattern: '^[A-Za-z][A-Za-z0-9._-]{0,63}$'}
+    FeedList:
+      type: object
+      required: [feeds]
+      properties:
+        feeds:
+          type: array
+          items:
+            type: object
+            required: [feed, retired]
+            properties:
+              feed: {$ref: "#/components/schemas/Id"}
+              retired: {type: boolean}
+              name: {$ref: "#/components/schemas/FeedName"}
+              former_names: {type: array, items: {$ref: "#/components/schemas/FeedName"}}
     CredentialList:
       type: object
       required: [credentials]
@@ -787,6 +822,8 @@ components:
       required: [feed, state, retired]
       properties:
         feed: {$ref: "#/components/schemas/Id"}
+        name: {$ref: "#/components/schemas/FeedName"}
+        former_names: {type: array, items: {$ref: "#/components/schemas/FeedName"}}
         state: {type: string, enum: [active, silent, unavailable, retired]}
         retired: {type: boolean}
         next_sequence: {$ref: "#/components/schemas/Count"}

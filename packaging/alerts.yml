@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
       - alert: TrafmatFeedUnavailable
-        expr: min by (feed) (trafmat_feed_problem) == 1
+        expr: min by (feed, feed_name) (trafmat_feed_problem) == 1
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -17,14 +17,14 @@ groups:
       - alert: TrafmatFeedSilent
         # A feed that never sent has no idle time.
         expr: >-
-          min by (feed) (trafmat_feed_idle_seconds and trafmat_feed_retired == 0) > 60
-          or max by (feed) (trafmat_feed_seen_packets and trafmat_feed_retired == 0) == 0
+          min by (feed, feed_name) (trafmat_feed_idle_seconds and trafmat_feed_retired == 0) > 60
+          or max by (feed, feed_name) (trafmat_feed_seen_packets and trafmat_feed_retired == 0) == 0
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "Feed {{ $labels.feed }} sends no batches"
       - alert: TrafmatFeedLagging
-        expr: max by (feed) (trafmat_feed_lag_seconds) > 0.8
+        expr: max by (feed, feed_name) (trafmat_feed_lag_seconds) > 0.8
         for: 2m
         labels: { severity: warning }
         annotations:

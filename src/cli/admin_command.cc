@@ -21,6 +21,9 @@ constexpr auto kOperations = std::to_array<AdminOperation>({
     {"add-feed", "PUT", "/v1/feeds/*", "FEED", "Add a feed"},
     {"retire-feed", "DELETE", "/v1/feeds/*", "FEED",
      "Refuse a feed's batches permanently; its history stays"},
+    {"name-feed", "PUT", "/v1/feeds/*/name", "FEED",
+     "Name or rename a feed; its former names keep working"},
+    {"list-feeds", "GET", "/v1/feeds", nullptr, "List the feeds and their names"},
     {"drain-node", "PUT", "/v1/nodes/*/drain", "NODE",
      "Move a node's roles and copies to other nodes"},
     {"undrain-node", "DELETE", "/v1/nodes/*/drain", "NODE", "Return a draining node to service"},
@@ -50,6 +53,10 @@ struct AdminCommand {
         request.path = absl::StrReplaceAll(operation.path, {{"*", argument}});
       });
     }
+    command.get_subcommand("name-feed")
+        ->add_option_function<std::string>(
+            "NAME", [this](const std::string& name) { request.parameters["name"] = name; })
+        ->required();
     CLI::App& add_credential = *command.get_subcommand("add-credential");
     add_parameter_option(add_credential, request.parameters, "roles",
                          "Any of analyst,operator,reveal");
@@ -65,6 +72,9 @@ struct AdminCommand {
       fmt::print("{}\n", format_cell(*token));
     } else if (const auto* credentials = response.if_contains("credentials")) {
       print_table(make_table(*credentials, {"name", "roles", "feeds"}), OutputFormat::kTable);
+    } else if (const auto* feeds = response.if_contains("feeds")) {
+      print_table(make_table(*feeds, {"feed", "name", "retired", "former_names"}),
+                  OutputFormat::kTable);
     }
     return {};
   }
@@ -74,6 +84,7 @@ const CommandRegistration kRegistration(
     "admin", {"Manage the feeds, nodes and credentials of a running cluster",
               "  export TRAFMAT_CLUSTER=cluster.json TRAFMAT_TOKEN_FILE=tokens/operator.token\n"
               "  trafmat admin add-feed 64\n"
+              "  trafmat admin name-feed 64 amsterdam\n"
               "  trafmat admin add-credential feed-64 --feeds 64 > feed-64.token\n"
               "  trafmat admin drain-node 2",
               &configure_command<AdminCommand>});

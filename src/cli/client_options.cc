@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/json/parse.hpp>
 
+#include "cli/feed_names.h"
 #include "common/file.h"
 #include "common/text.h"
 
@@ -50,9 +51,13 @@ Status ClientOptions::print_response(const ApiRequest& request, OutputFormat for
   TRAFMAT_ASSIGN(const std::string body, send_request(request));
   if (format == OutputFormat::kJson) {
     fmt::print("{}\n", body);
-  } else {
-    print_tables(boost::json::parse(body), format);
+    return {};
   }
+  boost::json::value document = boost::json::parse(body);
+  if (format == OutputFormat::kTable) {
+    show_feed_names(*this, document);
+  }
+  print_tables(document, format);
   return {};
 }
 
@@ -68,7 +73,8 @@ CLI::Option* add_parameter_option(CLI::App& command, Parameters& parameters,
 CLI::Option* add_window_options(CLI::App& command, Parameters& parameters) {
   CLI::Option* level = add_parameter_option(command, parameters, "level",
                                             "A window holds 2^LEVEL valid packets: 17 to 27");
-  add_parameter_option(command, parameters, "feeds", "Feeds such as 0-3,7 (default: all)");
+  add_parameter_option(command, parameters, "feeds",
+                       "Feed ids or names, such as 0-3,amsterdam (default: all)");
   return level->type_name("LEVEL");
 }
 

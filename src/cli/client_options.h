@@ -26,7 +26,8 @@ struct ClientOptions {
   Result<std::unique_ptr<ApiClient>> create_client() const;
   Result<std::string> send_request(const ApiRequest& request) const;
 
-  // Sends `request`, and prints the response unchanged as JSON, or else with `print_tables`.
+  // Sends `request`, and prints the response unchanged as JSON, or else with `print_tables`. A
+  // table also shows the names of feeds.
   Status print_response(const ApiRequest& request, OutputFormat format,
                         const ResponsePrinter& print_tables) const;
 };

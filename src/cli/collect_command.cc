@@ -8,6 +8,7 @@
 #include "cli/answer_output.h"
 #include "cli/client_options.h"
 #include "cli/collect_progress.h"
+#include "cli/feed_names.h"
 #include "cli/input_options.h"
 #include "cli/termination_signals.h"
 #include "client/input_collector.h"
@@ -50,6 +51,7 @@ void monitor_collection(const InputCollector& collector, const std::future<Statu
 
 struct CollectCommand {
   ClientOptions client{.retry_timeout = "unlimited"};
+  std::string feed_text;
   FeedId feed = 0;
   std::string input_name;
   InputOptions input_options;
@@ -65,9 +67,9 @@ struct CollectCommand {
             "A file, - for standard input, a network interface, or udp://[ADDRESS]:PORT for sFlow")
         ->required();
     client.add_options(command);
-    command.add_option("--feed", feed, "The feed to write")
-        ->required()
-        ->check(CLI::Range(kMaxFeedCount - 1));
+    command.add_option("--feed", feed_text, "The id or name of the feed to write")
+        ->type_name("FEED")
+        ->required();
     input_options.add_options(command);
     command
         .add_option(
@@ -167,7 +169,8 @@ struct CollectCommand {
     return nodes;
   }
 
-  Status run() const {
+  Status run() {
+    TRAFMAT_ASSIGN(feed, resolve_feed(client, feed_text));
     TRAFMAT_ASSIGN(ClusterFile cluster, read_cluster_file(client.cluster_path));
     if (std::ranges::all_of(cluster.nodes, &std::string::empty, &ClusterFileNode::rpc_address)) {
       TRAFMAT_ASSIGN(cluster.nodes, fetch_rpc_addresses());

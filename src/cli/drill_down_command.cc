@@ -1,4 +1,4 @@
-#include <boost/json/parse.hpp>
+#include <boost/json/value.hpp>
 
 #include "cli/answer_output.h"
 #include "cli/client_options.h"
@@ -64,6 +64,14 @@ void print_drill_down_tables(const json::object& answer) {
   }
 }
 
+void print_drill_down(const json::value& answer, OutputFormat format) {
+  if (format == OutputFormat::kCsv) {
+    print_drill_down_csv(answer.as_object());
+  } else {
+    print_drill_down_tables(answer.as_object());
+  }
+}
+
 struct DrillDownCommand {
   ClientOptions client;
   ApiRequest request{.path = "/v1/drill-down"};
@@ -81,17 +89,7 @@ struct DrillDownCommand {
     add_format_option(command, format);
   }
 
-  Status run() const {
-    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
-    if (format == OutputFormat::kJson) {
-      fmt::print("{}\n", body);
-    } else if (format == OutputFormat::kCsv) {
-      print_drill_down_csv(json::parse(body).as_object());
-    } else {
-      print_drill_down_tables(json::parse(body).as_object());
-    }
-    return {};
-  }
+  Status run() const { return client.print_response(request, format, print_drill_down); }
 };
 
 const CommandRegistration kRegistration(

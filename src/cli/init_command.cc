@@ -22,6 +22,8 @@ struct InitCommand {
     command.add_option("--feeds", options.feed_count, "Number of feeds; each gets a credential")
         ->check(CLI::Range(1U, kMaxFeedCount))
         ->default_str("1");
+    command.add_option("--feed-names", options.feed_names, "Names of the feeds 0, 1 and so on")
+        ->delimiter(',');
     command.add_option("--analysts", options.analysts, "User names; each gets a credential")
         ->delimiter(',');
     command

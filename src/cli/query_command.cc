@@ -1,4 +1,4 @@
-#include <boost/json/parse.hpp>
+#include <boost/json/value.hpp>
 
 #include "cli/answer_output.h"
 #include "cli/client_options.h"
@@ -21,9 +21,9 @@ struct QueryCommand {
   }
 
   Status run() const {
-    TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
-    print_answer(boost::json::parse(body).as_object(), format);
-    return {};
+    return client.print_response(request, format, [](const auto& answer, OutputFormat selected) {
+      print_answer(answer.as_object(), selected);
+    });
   }
 };
 

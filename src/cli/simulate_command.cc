@@ -3,6 +3,7 @@
 #include "cli/allocator_monitor.h"
 #include "cli/scenario_options.h"
 #include "common/text.h"
+#include "server/feed_name_table.h"
 #include "workload/run_record.h"
 #include "workload/simulated_collectors.h"
 
@@ -23,10 +24,15 @@ struct SimulateOptions {
 
 Result<std::vector<FeedId>> select_feeds(const SimulateOptions& options,
                                          const ClusterAccess& access) {
-  if (!options.feed_list.empty()) {
-    return parse_id_list("--feeds", options.feed_list, kMaxFeedCount - 1);
+  if (auto ids = parse_id_list("--feeds", options.feed_list, kMaxFeedCount - 1)) {
+    return ids;
   }
   TRAFMAT_ASSIGN(const boost::json::value status, access.fetch_complete_status());
+  if (!options.feed_list.empty()) {
+    TRAFMAT_ASSIGN(const std::string id_list, FeedNameTable::from_listing(status.at("feeds"))
+                                                  .resolve_names("--feeds", options.feed_list));
+    return parse_id_list("--feeds", id_list, kMaxFeedCount - 1);
+  }
   std::vector<FeedId> feeds;
   for (const boost::json::value& feed : status.at("feeds").as_array()) {
     if (feed.at("state") != "retired") {

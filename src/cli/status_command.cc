@@ -61,9 +61,10 @@ void print_status_tables(json::object status) {
   print_section(status["nodes"],
                 {"id", "http_address", "state", "version", "safe_to_stop", "tiles",
                  "resident_bytes", "disk_used_bytes", "disk_available_bytes", "problem"});
-  print_section(status["feeds"], {"feed", "state", "leader", "seen_packets", "valid_packets",
-                                  "skipped_packets", "lost_packets", "unknown_losses",
-                                  "sampling_rate", "lag_seconds", "last_acknowledged", "problem"});
+  print_section(status["feeds"],
+                {"feed", "name", "state", "leader", "seen_packets", "valid_packets",
+                 "skipped_packets", "lost_packets", "unknown_losses", "sampling_rate",
+                 "lag_seconds", "last_acknowledged", "problem"});
   print_skip_reasons(status["feeds"].as_array());
 }
 

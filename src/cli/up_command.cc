@@ -27,6 +27,8 @@ struct UpCommand {
     command
         .add_option("--feeds", options.feed_count, "Number of feeds (default for a new cluster: 1)")
         ->check(CLI::Range(1U, kMaxFeedCount));
+    command.add_option("--feed-names", options.feed_names, "Names of the feeds 0, 1 and so on")
+        ->delimiter(',');
     command
         .add_option("--key-file", options.key_file,
                     "Anonymization key of 32 raw bytes (default: generated)")

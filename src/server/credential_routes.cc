@@ -3,8 +3,9 @@
 #include <boost/json/value_from.hpp>
 
 #include "common/text.h"
-#include "server/credential_store.h"
+#include "server/credential_table.h"
 #include "server/routes.h"
+#include "server/table_store.h"
 
 namespace trafmat {
 namespace {

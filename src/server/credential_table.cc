@@ -2,24 +2,16 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <google/protobuf/util/json_util.h>
 #include <openssl/rand.h>
-#include <openssl/sha.h>
 
 #include "common/text.h"
 #include "protocol/server.pb.h"
+#include "server/table_format.h"
 
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kMaxNameLength = 64;
-
-std::string compute_sha256(std::string_view text) {
-  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(as_byte_span(text).data(), text.size(), digest.data());
-  return format_hex(digest);
-}
 
 std::string generate_token() {
   std::array<std::uint8_t, kTokenLength / 2> bytes{};
@@ -55,16 +47,8 @@ Status validate_principal(const Principal& principal) {
 }  // namespace
 
 Result<CredentialTable> CredentialTable::parse(const std::string& text) {
-  wire::CredentialTable message;
-  if (!google::protobuf::util::JsonStringToMessage(text, &message).ok() ||
-      message.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kCorrupt, "not a credential table with format_version={}",
-                      kFormatVersion);
-  }
-  const std::string checksum = std::exchange(*message.mutable_sha256(), "");
-  if (checksum != compute_sha256(message.SerializeAsString())) {
-    return make_error(ErrorCode::kCorrupt, "the credential table does not match its sha256 field");
-  }
+  TRAFMAT_ASSIGN(const auto message,
+                 parse_table_message<wire::CredentialTable>(text, "credential table"));
   CredentialTable table;
   table.revision_ = message.revision();
   for (const wire::Credential& credential : message.credentials()) {
@@ -78,7 +62,6 @@ Result<CredentialTable> CredentialTable::parse(const std::string& text) {
 
 std::string CredentialTable::serialize() const {
   wire::CredentialTable message;
-  message.set_format_version(kFormatVersion);
   message.set_revision(revision_);
   for (const auto& [token_hash, principal] : principals_) {
     wire::Credential* credential = message.add_credentials();
@@ -87,12 +70,7 @@ std::string CredentialTable::serialize() const {
     credential->mutable_roles()->Add(principal.roles.begin(), principal.roles.end());
     credential->mutable_feeds()->Add(principal.feeds.begin(), principal.feeds.end());
   }
-  message.set_sha256(compute_sha256(message.SerializeAsString()));
-  google::protobuf::util::JsonPrintOptions options;
-  options.preserve_proto_field_names = true;
-  std::string text;
-  TRAFMAT_CHECK(google::protobuf::util::MessageToJsonString(message, &text, options).ok());
-  return text;
+  return serialize_table_message(std::move(message));
 }
 
 Result<std::string> CredentialTable::add_credential(const Principal& principal) {

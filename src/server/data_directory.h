@@ -22,6 +22,9 @@ class DataDirectory {
   [[nodiscard]] std::filesystem::path get_segment_directory() const { return path_ / "segments"; }
   [[nodiscard]] std::filesystem::path get_spill_directory() const { return path_ / "spill"; }
   [[nodiscard]] std::filesystem::path get_membership_file() const { return path_ / "membership"; }
+  [[nodiscard]] std::filesystem::path get_feed_names_file() const {
+    return path_ / "feed-names.json";
+  }
   [[nodiscard]] std::filesystem::path get_credentials_file() const {
     return path_ / "credentials.json";
   }

@@ -89,7 +89,9 @@ class DeploymentWriter {
     config.cluster.http_address =
         fmt::format("{}:{}", options_.hosts[0], PortLayout().get_http_port(0));
     config.cluster.initial_node_count = options_.hosts.size();
-    config.cluster.initial_feed_count = options_.feed_count.value_or(1);
+    config.cluster.initial_feed_count =
+        options_.feed_count.value_or(std::max<std::uint32_t>(options_.feed_names.size(), 1));
+    config.initial_feed_names = options_.feed_names;
     config.cluster.weight = 0;  // Machines differ, so each node counts its processors.
     TRAFMAT_TRY(inherit_host_options(config));
     TRAFMAT_TRY(create_secrets(config.cluster.initial_feed_count));
@@ -116,7 +118,7 @@ class DeploymentWriter {
     }
     TRAFMAT_ASSIGN(const NodeConfig config, read_unresolved_node_config(get_config_path(0)));
     TRAFMAT_TRY(check_existing_hosts(config.cluster.initial_node_count));
-    TRAFMAT_TRY(check_creation_options(config.cluster.initial_feed_count));
+    TRAFMAT_TRY(check_creation_options(config));
     TRAFMAT_TRY(find_moved_etcd_member());
     const bool adds_nodes = options_.hosts.size() > cluster_.nodes.size();
     if (!adds_nodes && !changes_.moved_etcd_member) {
@@ -169,7 +171,12 @@ class DeploymentWriter {
   }
 
   // These options may be repeated, but only the running cluster can change what they set.
-  Status check_creation_options(std::uint32_t feed_count) const {
+  Status check_creation_options(const NodeConfig& config) const {
+    if (!options_.feed_names.empty() && options_.feed_names != config.initial_feed_names) {
+      return refuse_option("{} was created with other --feed-names; use `trafmat admin name-feed`",
+                           root_.string());
+    }
+    const std::uint32_t feed_count = config.cluster.initial_feed_count;
     if (options_.feed_count.value_or(feed_count) != feed_count) {
       return refuse_option("{} was created with --feeds={}; use `trafmat admin add-feed`",
                            root_.string(), feed_count);

@@ -20,6 +20,7 @@ struct DeploymentOptions {
   std::vector<std::string> hosts;       // One node per entry, in id order. A host may repeat.
   std::vector<std::string> etcd_hosts;  // By default, the first one or three of `hosts`.
   std::optional<std::uint32_t> feed_count;
+  std::vector<std::string> feed_names;  // Of the feeds 0, 1 and so on.
   std::vector<std::string> analysts;
   std::filesystem::path key_file;        // By default, a key is generated.
   std::filesystem::path data_directory;  // On each host.

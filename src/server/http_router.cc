@@ -65,6 +65,9 @@ Result<RoutedRequest> HttpRouter::route_request(const HttpRequestHead& head) con
       TRAFMAT_ASSIGN(request.principal, authorize_request(route, head));
     }
     TRAFMAT_ASSIGN(request.parameters, decode_parameters(*url));
+    if (rewriter_ && route.authentication != Authentication::kNever) {
+      TRAFMAT_TRY(rewriter_(route, request));
+    }
     return RoutedRequest{&route, std::move(request)};
   }
   return make_error(ErrorCode::kNotFound, "no endpoint has this path and method={}", head.method);

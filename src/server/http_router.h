@@ -47,12 +47,15 @@ struct RoutedRequest {
 class HttpRouter {
  public:
   using Authenticator = std::function<Result<Principal>(std::string_view token)>;
+  // Runs after authorization. An Error refuses the request.
+  using RequestRewriter = std::function<Status(const HttpRoute&, HttpRequest&)>;
 
   HttpRouter(bool has_tls, Authenticator authenticator)
       : has_tls_(has_tls), authenticator_(std::move(authenticator)) {}
 
   // Add all routes, from one thread, and then call start(). Earlier requests get kUnavailable.
   void add_route(HttpRoute route) { routes_.push_back(std::move(route)); }
+  void set_request_rewriter(RequestRewriter rewriter) { rewriter_ = std::move(rewriter); }
   void start() { is_started_ = true; }
 
   Result<RoutedRequest> route_request(const HttpRequestHead& head) const;
@@ -63,6 +66,7 @@ class HttpRouter {
 
   bool has_tls_;
   Authenticator authenticator_;
+  RequestRewriter rewriter_;
   std::vector<HttpRoute> routes_;
   std::atomic<bool> is_started_ = false;
 };

@@ -12,6 +12,7 @@
 #include "rpc/http_connection.h"
 #include "server/certificate_authority.h"
 #include "server/etcd_settings.h"
+#include "server/feed_name_table.h"
 #include "server/initial_secrets.h"
 #include "server/port_layout.h"
 
@@ -64,6 +65,8 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(LocalClusterOptions op
   options.directory =
       std::filesystem::weakly_canonical(std::filesystem::absolute(options.directory));
   options.executable = std::filesystem::weakly_canonical(options.executable);
+  TRAFMAT_TRY(FeedNameTable::create_initial(options.feed_names));
+  options.feed_count = std::max<std::uint32_t>(options.feed_count, options.feed_names.size());
   auto cluster = std::make_unique<LocalCluster>(std::move(options));
   TRAFMAT_TRY(cluster->lock_directory());
   TRAFMAT_TRY(cluster->load_node_configs());
@@ -286,11 +289,16 @@ Status LocalCluster::wait_until_serving() {
        ++feed) {
     TRAFMAT_TRY(retry_request(first_node, "PUT", fmt::format("/v1/feeds/{}", feed)));
   }
+  for (FeedId feed = 0; feed < options_.feed_names.size(); ++feed) {
+    TRAFMAT_TRY(retry_request(
+        first_node, "PUT",
+        fmt::format("/v1/feeds/{}/name?name={}", feed, options_.feed_names[feed]), true));
+  }
   return retry_request(first_node, "GET", "/v1/ready");
 }
 
 Status LocalCluster::retry_request(const ClusterFileNode& node, const std::string& method,
-                                   const std::string& target) {
+                                   const std::string& target, bool requires_success) {
   const auto send_request = [&]() -> Task<Result<HttpClientResponse>> {
     HttpConnection connection(node.http_address);
     co_return co_await connection.execute_request({.method = method, .target = target}, 5s);
@@ -300,7 +308,10 @@ Status LocalCluster::retry_request(const ClusterFileNode& node, const std::strin
   while (true) {
     const Result<HttpClientResponse> response = runtime.run_blocking(send_request());
     if (response && response->status < 500) {
-      return {};
+      return response->status == 200 || !requires_success
+                 ? Status()
+                 : make_error(ErrorCode::kInvalidArgument, "{} {}: {}", method, target,
+                              response->body);
     }
     TRAFMAT_TRY(check_processes_running());
     if (options_.is_cancelled()) {

@@ -26,6 +26,7 @@ struct LocalClusterOptions {
   std::uint64_t memory_limit_bytes = 0;
   // Further settings for every node, each "key=value" as in the node's configuration file, such as
   // "retention_size=1GiB".
+  std::vector<std::string> feed_names;  // Of the feeds 0, 1 and so on, which are added if needed.
   std::vector<std::string> settings;
   std::filesystem::path executable = "/proc/self/exe";  // The trafmat binary.
   bool starts_nodes = true;  // If false, start() returns as soon as it has started etcd.
@@ -66,7 +67,7 @@ class LocalCluster {
   Status check_processes_running();
   Status wait_until_serving();
   Status retry_request(const ClusterFileNode& node, const std::string& method,
-                       const std::string& target);
+                       const std::string& target, bool requires_success = false);
 
   LocalClusterOptions options_;
   FileDescriptor directory_lock_;

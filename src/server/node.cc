@@ -18,13 +18,15 @@
 #include "query/query_service.h"
 #include "rpc/address.h"
 #include "server/certificate_authority.h"
-#include "server/credential_store.h"
+#include "server/credential_table.h"
 #include "server/data_directory.h"
 #include "server/etcd_monitor.h"
+#include "server/feed_name_table.h"
 #include "server/http_server.h"
 #include "server/membership_recorder.h"
 #include "server/routes.h"
 #include "server/status_service.h"
+#include "server/table_store.h"
 #include "storage/segment_store.h"
 #include "tile/tile_service.h"
 
@@ -93,6 +95,19 @@ std::optional<UnixMicros> find_certificate_expiry(const NodeConfig& config) {
   return earliest;
 }
 
+Result<CredentialTable> read_initial_credentials(const std::filesystem::path& path) {
+  if (path.empty()) {
+    return CredentialTable();
+  }
+  const Result<std::string> text = read_text_file(path);
+  Result<CredentialTable> table = text ? CredentialTable::parse(*text) : text.error();
+  if (!table) {
+    return make_error(ErrorCode::kInvalidArgument, "credentials_file={}: {}", path.string(),
+                      table.error().message);
+  }
+  return table;
+}
+
 std::string get_listen_address(const NodeConfig& config, const std::string& advertised_address) {
   return config.listen_host.empty()
              ? advertised_address
@@ -124,6 +139,9 @@ class Node::Services {
     if (credentials_) {
       credentials_->save_table();
     }
+    if (feed_names_) {
+      feed_names_->save_table();
+    }
   }
 
   Status start() {
@@ -147,6 +165,8 @@ class Node::Services {
     if (is_new) {
       TRAFMAT_TRY(
           retry_until_etcd_answers([this] { return credentials_->synchronize_after_join(); }));
+      TRAFMAT_TRY(
+          retry_until_etcd_answers([this] { return feed_names_->synchronize_after_join(); }));
     }
     add_routes();
     spdlog::info("node={} serves http_address={} (version " TRAFMAT_VERSION ")",
@@ -166,12 +186,20 @@ class Node::Services {
     TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->initialize(); }));
     TRAFMAT_ASSIGN(const EtcdConfig etcd_config, create_etcd_config(config_.cluster));
     etcd_monitor_.emplace(context_.runtime.get_next_executor(), etcd_config);
-    credentials_.emplace(context_, *cluster_, metadata_disk_thread_,
+    TRAFMAT_ASSIGN(const CredentialTable credentials,
+                   read_initial_credentials(config_.credentials_file));
+    credentials_.emplace(context_, *cluster_, metadata_disk_thread_, "credentials",
                          directory_.get_credentials_file());
-    TRAFMAT_TRY(retry_until_etcd_answers(
-        [this] { return credentials_->initialize(config_.credentials_file); }));
+    TRAFMAT_TRY(retry_until_etcd_answers([&] { return credentials_->initialize(credentials); }));
     // A credential can be revoked while the store opens.
     credentials_->start();
+
+    TRAFMAT_ASSIGN(const FeedNameTable names,
+                   FeedNameTable::create_initial(config_.initial_feed_names));
+    feed_names_.emplace(context_, *cluster_, metadata_disk_thread_, "feed_names",
+                        directory_.get_feed_names_file());
+    TRAFMAT_TRY(retry_until_etcd_answers([&] { return feed_names_->initialize(names); }));
+    feed_names_->start();
     return {};
   }
 
@@ -218,7 +246,7 @@ class Node::Services {
     membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
                         directory_.get_membership_file());
     status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_,
-                                  *etcd_monitor_, find_certificate_expiry(config_)});
+                                  *etcd_monitor_, *feed_names_, find_certificate_expiry(config_)});
   }
 
   void start_services() {
@@ -240,6 +268,7 @@ class Node::Services {
     add_status_routes(router_, *status_);
     add_membership_routes(router_, *cluster_, *logs_, *queries_);
     add_credential_routes(router_, *credentials_);
+    add_feed_name_routes(router_, *cluster_, *feed_names_);
     add_console_routes(router_);
     router_.start();
   }
@@ -262,6 +291,7 @@ class Node::Services {
   RpcServer rpc_server_;
   std::optional<ClusterView> cluster_;
   std::optional<CredentialStore> credentials_;
+  std::optional<FeedNameStore> feed_names_;
   std::unique_ptr<SegmentStore> store_;
   std::unique_ptr<PartStore> part_store_;
   std::unique_ptr<LogService> logs_;

@@ -13,6 +13,7 @@
 #include "common/file.h"
 #include "common/text.h"
 #include "rpc/address.h"
+#include "server/feed_name_table.h"
 #include "server/toml_editor.h"
 
 namespace trafmat {
@@ -23,8 +24,8 @@ using FeedList = std::vector<FeedId>;
 using StringList = std::vector<std::string>;
 
 constexpr std::int64_t kFormatVersion = 1;
-constexpr auto kGeneratedKeys =
-    std::to_array<std::string_view>({"node_id", "http_address", "rpc_address", "etcd_endpoints"});
+constexpr auto kGeneratedKeys = std::to_array<std::string_view>(
+    {"node_id", "http_address", "rpc_address", "etcd_endpoints", "initial_feed_names"});
 
 struct IntegerField {
   std::uint32_t* value;
@@ -43,6 +44,7 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"node_id", IntegerField{&cluster.node_id, 0, kMaxNodeCount - 1}},
       {"initial_node_count", IntegerField{&cluster.initial_node_count, 1, kMaxNodeCount}},
       {"initial_feed_count", IntegerField{&cluster.initial_feed_count, 1, kMaxFeedCount}},
+      {"initial_feed_names", &config.initial_feed_names},
       {"weight", IntegerField{&cluster.weight, 0, 100'000}},
       {"dedicated_feeds", &cluster.dedicated_feeds},
       {"preferred_feeds", &cluster.preferred_feeds},
@@ -214,6 +216,12 @@ Status validate_config(const NodeConfig& config) {
   TRAFMAT_TRY(validate_addresses("rpc_address", {cluster.rpc_address}, config.tls, ""));
   TRAFMAT_TRY(
       validate_addresses("etcd_endpoints", cluster.etcd_endpoints, cluster.etcd_tls, "etcd_"));
+  TRAFMAT_TRY(FeedNameTable::create_initial(config.initial_feed_names));
+  if (config.initial_feed_names.size() > cluster.initial_feed_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "initial_feed_names has {} entries, more than initial_feed_count={}",
+                      config.initial_feed_names.size(), cluster.initial_feed_count);
+  }
   if (config.preallocated_bytes > config.memory_limit_bytes / 4 * 3) {
     return make_error(ErrorCode::kInvalidArgument,
                       "preallocated_memory={} requires a memory_limit of at least 4/3 of that",
@@ -312,7 +320,7 @@ Status apply_settings(const std::vector<std::string>& assignments, NodeConfig& c
     const std::string_view key = assignment.substr(0, separator);
     if (std::ranges::count(kGeneratedKeys, key) > 0) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "{} follows from the hosts and ports, and cannot be set with --set", key);
+                        "{} follows from other options, and cannot be set with --set", key);
     }
     TRAFMAT_TRY(apply_setting(key, assignment.substr(separator + 1), config));
   }

@@ -23,6 +23,7 @@ struct NodeConfig {
   std::filesystem::path data_directory;
   std::filesystem::path key_file;
   std::filesystem::path credentials_file;
+  std::vector<std::string> initial_feed_names;
   std::string listen_host;  // If empty, the host of each advertised address.
   TlsFiles tls;
   // 0 derives each of these from the machine.

@@ -13,7 +13,9 @@
 #include "query/query_service.h"
 #include "server/cluster_status.h"
 #include "server/etcd_monitor.h"
+#include "server/feed_name_table.h"
 #include "server/status_warnings.h"
+#include "server/table_store.h"
 #include "storage/segment_store.h"
 #include "tile/tile_service.h"
 
@@ -157,6 +159,10 @@ Task<json::object> StatusService::collect_cluster_status() {
       describe_cluster(sources_.cluster.get_cluster_id(), *placement, logs, reports);
   json::array etcd = co_await etcd_members.wait();
   status["etcd"] = std::move(etcd);
+  const auto names = sources_.feed_names.get_table();
+  for (json::value& feed : status["feeds"].as_array()) {
+    names->append_names_json(feed.at("feed").to_number<FeedId>(), feed.as_object());
+  }
   append_status_warnings(status);
   co_return status;
 }
@@ -168,10 +174,14 @@ Task<std::string> StatusService::get_metrics_text() {
   export_status_fields(reports.begin()->second, "node", {}, snapshot);
   const std::vector<LogStatus> logs = co_await sources_.logs.get_local_log_statuses();
   const PlacementPtr placement = sources_.cluster.get_placement();
+  const auto names = sources_.feed_names.get_table();
   for (const LogStatus& log : logs) {
     if (const FeedInfo* feed = placement->find_feed(log.log)) {
-      export_status_fields(describe_feed(*feed, log, reports), "feed",
-                           {{"feed", std::to_string(log.log)}}, snapshot);
+      prometheus::Labels labels = {{"feed", std::to_string(log.log)}};
+      if (const std::string_view name = names->get_name(log.log); !name.empty()) {
+        labels["feed_name"] = name;
+      }
+      export_status_fields(describe_feed(*feed, log, reports), "feed", labels, snapshot);
     } else {
       export_status_fields(describe_log(log), "publisher", {}, snapshot);
     }

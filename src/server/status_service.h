@@ -11,9 +11,12 @@ namespace trafmat {
 
 class ClusterView;
 class EtcdMonitor;
+class FeedNameTable;
 class LogService;
 class QueryService;
 class SegmentStore;
+template <typename Table>
+class TableStore;
 class TileService;
 
 struct StatusSources {
@@ -24,6 +27,7 @@ struct StatusSources {
   TileService& tiles;
   QueryService& queries;
   EtcdMonitor& etcd;
+  TableStore<FeedNameTable>& feed_names;
   std::optional<UnixMicros> certificate_expiry;  // The earliest of those that this node loaded.
 };
 

@@ -119,7 +119,7 @@ def check_mutations(caller, cluster):
     token = caller.check_status(
         200, "addCredential", name="all", roles="analyst,reveal,operator", feeds=2).json["token"]
     cluster.api.headers = {"Authorization": f"Bearer {token}"}
-    for operation_id in ("addFeed", "sendBatch", "retireFeed"):
+    for operation_id in ("addFeed", "nameFeed", "sendBatch", "retireFeed"):
         caller.check_status(200, operation_id, feed=2)
     caller.check_status(403, "sendBatch")
     for operation_id in ("removeCredential", "revealPseudonyms", "anonymizeAddresses",

@@ -50,7 +50,8 @@ def test_every_csv_states_its_cut_and_the_absent_feeds(cluster):
 def test_ranked_prefix_is_revealed_as_a_prefix(cluster):
     rows = read_csv("query", "--level", 17, "--group", 24, "--top", 1)
     (prefix,) = [row["address"] for row in rows if row["metric"] == "top_sources"]
-    (mapping,) = read_csv("reveal", "--token-file", cluster.directory / "tokens/reveal.token", prefix)
+    token_file = cluster.directory / "tokens" / "reveal.token"
+    (mapping,) = read_csv("reveal", "--token-file", token_file, prefix)
     networks, counts = np.unique(cluster.headers["source"] >> 8, return_counts=True)
     assert mapping["address"] == f"{ipaddress.IPv4Address(int(networks[counts.argmax()]) << 8)}/24"
 

@@ -51,8 +51,10 @@ def test_option_that_cannot_take_effect_is_refused_and_changes_nothing(site, tmp
     (tmp_path / "key").write_bytes(bytes(32))
     files = read_files(site)
     for hosts, option, value, expected_error in [
-            ("a,b,c,d", "--analysts", "ben", "add-credential"), ("a,b,c,d", "--feeds", 3, "add-feed"),
-            ("a,b,c,d", "--etcd-hosts", "a,d,e", "move one"), ("a,b,c,d", "--etcd-hosts", "a", "move one"),
+            ("a,b,c,d", "--analysts", "ben", "add-credential"),
+            ("a,b,c,d", "--feeds", 3, "add-feed"),
+            ("a,b,c,d", "--etcd-hosts", "a,d,e", "move one"),
+            ("a,b,c,d", "--etcd-hosts", "a", "move one"),
             ("a,b,c,d", "--key-file", tmp_path / "key", "cannot change"),
             ("a,b,c,d", "--set", "http_address=d:1", "cannot be set"),
             ("a,b,c", "--base-port", 8000, "already holds")]:

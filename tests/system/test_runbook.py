@@ -137,5 +137,6 @@ def test_copy_of_the_stopped_nodes_restores_the_cluster(operator, tmp_path):
     for name in operator.processes:
         operator.start_process(name)
     operator.check_window()
-    operator.deployment.connect_as("feed-0").send_headers(0, make_headers(0, 150_000), begin=140_000)
+    collector = operator.deployment.connect_as("feed-0")
+    collector.send_headers(0, make_headers(0, 150_000), begin=140_000)
     operator.wait_until_healthy()

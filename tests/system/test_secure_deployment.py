@@ -23,11 +23,11 @@ class Deployment:
         self.site = directory / "site"
         self.processes = []
 
-    def write_files(self, node_count):
+    def write_files(self, node_count, *options):
         run_trafmat(
             "init", "--output-dir", self.site, "--hosts", ",".join(["127.0.0.1"] * node_count),
             "--listen-address", "127.0.0.1", "--base-port", BASE_PORT, "--feeds", 2,
-            "--analysts", "ana", "--data-dir", self.directory / "data")
+            "--analysts", "ana", "--data-dir", self.directory / "data", *options)
 
     def start_etcd(self, index):
         with open(self.directory / f"etcd-{index}.log", "ab") as log:
@@ -39,6 +39,12 @@ class Deployment:
         self.processes.append(start_trafmat(
             "node", "--config", self.site / f"node-{node_id}" / "node.toml",
             log_path=self.directory / f"node-{node_id}.log"))
+
+    def remove(self):
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        shutil.rmtree(self.directory / "data")
 
     def connect_as(self, name):
         nodes = json.loads((self.site / "client" / "cluster.json").read_text())["nodes"]
@@ -61,10 +67,7 @@ def deployment(tmp_path):
         deployment.start_etcd(index)
         deployment.start_node(index)
     yield deployment
-    for process in deployment.processes:
-        process.kill()
-        process.wait()
-    shutil.rmtree(tmp_path / "data")
+    deployment.remove()
 
 
 def check_access_rules(deployment):

@@ -10,7 +10,8 @@ from typing import Any, BinaryIO, Literal, Unpack, cast
 
 from .answers import DrillDown, ExpiredPoint, FeedWindows, HeatMap, HistoryPoint, QueryAnswer
 from .links import Links, parse_links
-from .parameters import ExportParameters, MetricOptions, Prefix, QueryParameters, Selector, Time
+from .parameters import (
+    ExportParameters, Feeds, MetricOptions, Prefix, QueryParameters, Selector, Time)
 from .sender import DEFAULT_BATCH_SIZE, BatchSender
 from .transport import Transport
 
@@ -61,7 +62,7 @@ class Client:
         """Returns the exact totals and rankings of a cut."""
         return cast(QueryAnswer, self._transport.request_json("/v1/query", parameters))
 
-    def get_history(self, *, level: int, feeds: int | Sequence[int] | str = "all",
+    def get_history(self, *, level: int, feeds: Feeds = "all",
                     start: Time = "-5m", end: Time = "now", step: str | timedelta | None = None,
                     **options: Unpack[MetricOptions]) -> list[HistoryPoint | ExpiredPoint]:
         """Returns the distinct answers of `at=TIME` for times from `start` to `end`."""
@@ -69,7 +70,7 @@ class Client:
             {"level": level, "feeds": feeds, "start": start, "end": end, "step": step}, **options))
         return cast(list[HistoryPoint | ExpiredPoint], history["points"])
 
-    def list_windows(self, *, level: int, feeds: int | Sequence[int] | str = "all",
+    def list_windows(self, *, level: int, feeds: Feeds = "all",
                      limit: int = 10, before: int | None = None, start: Time | None = None,
                      end: Time | None = None) -> list[FeedWindows]:
         """Returns each feed's range of sealed windows, and its newest `limit` windows."""
@@ -128,7 +129,12 @@ class Client:
         """Returns the state of the nodes and feeds."""
         return cast(dict[str, Any], self._transport.request_json("/v1/status", {}))
 
-    def create_sender(self, *, feed: int, first_sequence: int,
+    def get_feed_names(self) -> dict[int, str]:
+        """Returns the name of each feed that has one. Answers identify feeds only by id."""
+        listing = cast(dict[str, Any], self._transport.request_json("/v1/feeds", {}))
+        return {entry["feed"]: entry["name"] for entry in listing["feeds"] if "name" in entry}
+
+    def create_sender(self, *, feed: int | str, first_sequence: int,
                       batch_size: int = DEFAULT_BATCH_SIZE) -> BatchSender:
         """Returns a sender whose first header gets the sequence number `first_sequence`."""
         return BatchSender(self._transport, feed, first_sequence, batch_size)

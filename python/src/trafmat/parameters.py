@@ -9,6 +9,8 @@ from urllib.parse import quote, urlencode
 from .answers import Cut
 
 Prefix: TypeAlias = str | IPv4Address | IPv4Network
+Feeds: TypeAlias = int | str | Sequence[int | str]
+"""Ids or names of feeds, or text in the API's syntax, such as "0-3,amsterdam"."""
 Time: TypeAlias = str | datetime | timedelta
 """A time in the API's syntax, a datetime with a time zone, or a negative offset from now."""
 
@@ -23,7 +25,7 @@ class Selector(TypedDict, total=False):
     at: Time
     start: Time
     end: Time
-    feeds: int | Sequence[int] | str
+    feeds: Feeds
 
 
 class Filters(TypedDict, total=False):

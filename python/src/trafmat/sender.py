@@ -1,5 +1,7 @@
 """Exactly-once delivery of packet headers to a feed."""
 
+from urllib.parse import quote
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,12 +19,12 @@ class BatchSender:
     a new sender that repeats the same calls with the same first_sequence and batch_size.
     """
 
-    def __init__(self, transport: Transport, feed: int, first_sequence: int,
+    def __init__(self, transport: Transport, feed: int | str, first_sequence: int,
                  batch_size: int) -> None:
         if not 1 <= batch_size <= MAX_BATCH_SIZE:
             raise ValueError(f"batch_size={batch_size} must be in [1, {MAX_BATCH_SIZE}]")
         self._transport = transport
-        self._path = f"/v1/feeds/{feed:d}/batches"
+        self._path = f"/v1/feeds/{quote(str(feed), safe='')}/batches"
         self._batch_size = batch_size
         # One attribute, so that KeyboardInterrupt cannot separate the headers from their position.
         self._pending: tuple[int, NDArray[np.void]] = int(first_sequence), np.empty(0, HEADER_DTYPE)

@@ -5,29 +5,32 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <string>
 
 #include "cluster/cluster_view.h"
 #include "common/service_context.h"
-#include "server/credential_table.h"
 
 namespace trafmat {
 
-// Keeps one CredentialTable on all nodes. etcd orders the changes, and each node saves the newest
-// table in its data directory, so that revocations survive the loss of etcd's data. Thread-safe.
-class CredentialStore {
+// Keeps one Table on all nodes: a CredentialTable or a FeedNameTable. etcd orders the changes, and
+// each node saves the newest table in its data directory, so that they survive the loss of etcd's
+// data. Thread-safe.
+template <typename Table>
+class TableStore {
  public:
-  // Registers an RPC handler. `saved_file` is written on `disk_thread`.
-  CredentialStore(ServiceContext& context, ClusterView& cluster, WorkerPool& disk_thread,
-                  std::filesystem::path saved_file);
+  // Registers an RPC handler. `name` identifies the table in etcd and in messages. `saved_file` is
+  // written on `disk_thread`.
+  TableStore(ServiceContext& context, ClusterView& cluster, WorkerPool& disk_thread,
+             const std::string& name, std::filesystem::path saved_file);
 
-  // Adopts the newest of `initial_file` (optional), the saved file and etcd's table, and writes it
+  // Adopts the newest of `initial_table`, the saved file and etcd's table, and writes it
   // to etcd if that is behind. Call it again after a retryable error.
-  Task<Status> initialize(std::filesystem::path initial_file);
+  Task<Status> initialize(Table initial_table);
 
   // Polls etcd for the changes that this node has missed.
   void start();
 
-  [[nodiscard]] std::shared_ptr<const CredentialTable> get_table() const;
+  [[nodiscard]] std::shared_ptr<const Table> get_table() const;
 
   // Waits until the placement lists this node, and reads etcd again. No change is sent to a new
   // node before that, so it must not serve clients until this succeeds.
@@ -35,29 +38,32 @@ class CredentialStore {
 
   // Applies `change` atomically for the whole cluster. It may be called more than once.
   // Returns once every node has saved the new table or has had time to read it from etcd.
-  Task<Status> update_table(std::function<Status(CredentialTable&)> change);
+  Task<Status> update_table(std::function<Status(Table&)> change);
 
   // Saves the table unless it is saved already. Call it on the disk thread or after that stops.
   void save_table();
 
  private:
-  Task<Status> commit_change(std::function<Status(CredentialTable&)> change);
+  Task<Status> commit_change(std::function<Status(Table&)> change);
   Task<> broadcast_table();
   Task<Status> synchronize_table();
   [[nodiscard]] Duration get_poll_interval() const;
   Task<> poll_for_changes();
   Task<> synchronize_if_changed();
-  void adopt_if_newer(CredentialTable table);
+  void adopt_if_newer(Table table);
 
   ServiceContext& context_;
   ClusterView& cluster_;
   EtcdClient& etcd_;
   WorkerPool& disk_thread_;
+  std::string name_;
+  std::string etcd_key_ = "/trafmat/" + name_;
+  std::string adopt_method_name_ = name_ + ".adopt";
   std::filesystem::path saved_file_;
   std::atomic<EtcdRevision> known_revision_ = 0;
   mutable std::mutex table_mutex_;
-  std::shared_ptr<const CredentialTable> table_ = std::make_shared<CredentialTable>();
-  std::shared_ptr<const CredentialTable> saved_table_ = table_;  // Confined to save_table().
+  std::shared_ptr<const Table> table_ = std::make_shared<Table>();
+  std::shared_ptr<const Table> saved_table_ = table_;  // Confined to save_table().
 };
 
 }  // namespace trafmat

@@ -1,0 +1,149 @@
+#include "server/feed_name_table.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "protocol/server.pb.h"
+#include "server/table_format.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::size_t kMaxNameLength = 64;
+// Former names included. The table stays below etcd's limit of 1.5 MiB.
+constexpr std::size_t kMaxNameCount = 8192;
+
+}  // namespace
+
+bool is_feed_name(std::string_view text) {
+  return !text.empty() && absl::ascii_isalpha(text.front()) && text != "all";
+}
+
+Status validate_feed_name(std::string_view name) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
+           character == '-';
+  };
+  if (!is_feed_name(name) || name.size() > kMaxNameLength ||
+      !std::ranges::all_of(name, is_name_character)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name={} must have 1 to {} letters, digits or \"._-\", start with a letter, "
+                      "and not be \"all\"",
+                      name, kMaxNameLength);
+  }
+  return {};
+}
+
+Result<FeedNameTable> FeedNameTable::parse(const std::string& text) {
+  TRAFMAT_ASSIGN(const auto message,
+                 parse_table_message<wire::FeedNameTable>(text, "feed name table"));
+  FeedNameTable table;
+  table.revision_ = message.revision();
+  for (const wire::FeedName& entry : message.names()) {
+    table.feeds_[entry.name()] = entry.feed();
+    if (!entry.is_former()) {
+      table.current_names_[entry.feed()] = entry.name();
+    }
+  }
+  return table;
+}
+
+std::string FeedNameTable::serialize() const {
+  wire::FeedNameTable message;
+  message.set_revision(revision_);
+  for (const auto& [name, feed] : feeds_) {
+    wire::FeedName& entry = *message.add_names();
+    entry.set_name(name);
+    entry.set_feed(feed);
+    entry.set_is_former(get_name(feed) != name);
+  }
+  return serialize_table_message(std::move(message));
+}
+
+Result<FeedNameTable> FeedNameTable::create_initial(const std::vector<std::string>& names) {
+  FeedNameTable table;
+  for (FeedId feed = 0; feed < names.size(); ++feed) {
+    TRAFMAT_TRY(table.set_name(feed, names[feed]));
+  }
+  table.revision_ = names.empty() ? 0 : 1;  // Any change in a running cluster supersedes it.
+  return table;
+}
+
+FeedNameTable FeedNameTable::from_listing(const json::value& feeds) {
+  FeedNameTable table;
+  for (const json::value& entry : feeds.as_array()) {
+    const auto feed = entry.at("feed").to_number<FeedId>();
+    if (const json::value* name = entry.as_object().if_contains("name")) {
+      table.current_names_[feed] = name->as_string();
+      table.feeds_.emplace(name->as_string(), feed);
+    }
+    if (const json::value* names = entry.as_object().if_contains("former_names")) {
+      for (const json::value& name : names->as_array()) {
+        table.feeds_.emplace(name.as_string(), feed);
+      }
+    }
+  }
+  return table;
+}
+
+void FeedNameTable::append_names_json(FeedId feed, json::object& output) const {
+  const std::string_view current_name = get_name(feed);
+  if (current_name.empty()) {
+    return;
+  }
+  output["name"] = current_name;
+  json::array& former_names = output["former_names"].emplace_array();
+  for (const auto& [name, named_feed] : feeds_) {
+    if (named_feed == feed && name != current_name) {
+      former_names.emplace_back(name);
+    }
+  }
+}
+
+Status FeedNameTable::set_name(FeedId feed, const std::string& name) {
+  TRAFMAT_TRY(validate_feed_name(name));
+  const auto entry = feeds_.find(name);
+  if (entry == feeds_.end() && feeds_.size() >= kMaxNameCount) {
+    return make_error(ErrorCode::kTooLarge,
+                      "a cluster has at most {} current and former feed names", kMaxNameCount);
+  }
+  if (entry != feeds_.end() && get_name(entry->second) == name) {
+    return entry->second == feed
+               ? Status()
+               : make_error(ErrorCode::kConflict, "name={} belongs to feed={}; rename that first",
+                            name, entry->second);
+  }
+  feeds_[name] = feed;
+  current_names_[feed] = name;
+  ++revision_;
+  return {};
+}
+
+std::string_view FeedNameTable::get_name(FeedId feed) const {
+  const auto entry = current_names_.find(feed);
+  return entry == current_names_.end() ? std::string_view() : entry->second;
+}
+
+Result<std::string> FeedNameTable::resolve_names(std::string_view parameter_name,
+                                                 std::string_view list) const {
+  std::vector<std::string> items = absl::StrSplit(std::string(list), ',');
+  for (std::string& item : items) {
+    if (!is_feed_name(item)) {
+      continue;
+    }
+    const auto entry = feeds_.find(item);
+    if (entry == feeds_.end()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}={} is neither the id nor the name of a feed", parameter_name, item);
+    }
+    item = std::to_string(entry->second);
+  }
+  return absl::StrJoin(items, ",");
+}
+
+}  // namespace trafmat

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <google/protobuf/util/json_util.h>
+#include <openssl/sha.h>
+
+#include <array>
+#include <string>
+#include <utility>
+
+#include "common/text.h"
+
+// The stored form of a table: the JSON of a message that has the fields format_version and sha256.
+namespace trafmat {
+
+inline constexpr std::uint32_t kTableFormatVersion = 1;
+
+[[nodiscard]] inline std::string compute_sha256(std::string_view text) {
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(as_byte_span(text).data(), text.size(), digest.data());
+  return format_hex(digest);
+}
+
+template <typename Message>
+[[nodiscard]] std::string serialize_table_message(Message message) {
+  message.set_format_version(kTableFormatVersion);
+  message.set_sha256(compute_sha256(message.SerializeAsString()));
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string text;
+  TRAFMAT_CHECK(google::protobuf::util::MessageToJsonString(message, &text, options).ok());
+  return text;
+}
+
+template <typename Message>
+Result<Message> parse_table_message(const std::string& text, std::string_view description) {
+  Message message;
+  if (!google::protobuf::util::JsonStringToMessage(text, &message).ok() ||
+      message.format_version() != kTableFormatVersion) {
+    return make_error(ErrorCode::kCorrupt, "not a {} with format_version={}", description,
+                      kTableFormatVersion);
+  }
+  const std::string checksum = std::exchange(*message.mutable_sha256(), "");
+  if (checksum != compute_sha256(message.SerializeAsString())) {
+    return make_error(ErrorCode::kCorrupt, "the {} does not match its sha256 field", description);
+  }
+  return message;
+}
+
+}  // namespace trafmat
