@@ -51,6 +51,20 @@ Task<std::string> read_first_bytes(Stream& stream) {
   co_return bytes.substr(0, size);
 }
 
+// A compressed batch would be taken for headers.
+Status check_body_encoding(const http::fields& fields) {
+  for (const auto& [name, plain_value] : {std::pair(http::field::content_encoding, "identity"),
+                                          {http::field::transfer_encoding, "chunked"}}) {
+    if (const auto field = fields.find(name);
+        field != fields.end() &&
+        (fields.count(name) > 1 || !boost::beast::iequals(field->value(), plain_value))) {
+      return make_error(ErrorCode::kInvalidArgument, "the only supported {} is {}",
+                        std::string_view(field->name_string()), plain_value);
+    }
+  }
+  return {};
+}
+
 // Confined to the executor of its stream.
 class HttpSession {
  public:
@@ -124,14 +138,12 @@ class HttpSession {
                                              .fetch_site = header["Sec-Fetch-Site"],
                                              .authorization = header[http::field::authorization],
                                              .peer_address = peer_address_}));
+    if (const Status status = check_body_encoding(header); !status) {
+      response.keep_alive = false;  // The end of the body may be unknown.
+      co_return status;
+    }
     MemoryReservation reservation;
     if (!parser.is_done()) {
-      // A compressed batch would be taken for headers.
-      if (const auto encoding = header[http::field::content_encoding];
-          !encoding.empty() && !boost::beast::iequals(encoding, "identity")) {
-        co_return make_error(ErrorCode::kInvalidArgument,
-                             "a request body must have no Content-Encoding");
-      }
       const std::size_t max_body_bytes = routed.route->max_body_bytes;
       const std::uint64_t body_bytes = parser.content_length().value_or(max_body_bytes);
       if (body_bytes > max_body_bytes) {

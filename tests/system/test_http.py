@@ -66,6 +66,12 @@ def test_bad_requests_get_errors_and_change_nothing(api):
     assert exchange_bytes(api, b"\x16\x03\x01 not HTTP\r\n\r\n").startswith(b"HTTP/1.1 400")
     encoded = api.request_once("POST", BATCH_TARGET, bytes(9), {"Content-Encoding": "gzip"})
     assert encoded.status == 400
+    for fields in ["Transfer-Encoding: gzip, chunked",
+                   "Transfer-Encoding: gzip\r\nTransfer-Encoding: chunked",
+                   "Content-Encoding: identity\r\nContent-Encoding: gzip\r\n"
+                   "Transfer-Encoding: chunked"]:
+        request = f"POST {BATCH_TARGET} HTTP/1.1\r\n{fields}\r\n\r\n9\r\n{chr(0) * 9}\r\n0\r\n\r\n"
+        assert exchange_bytes(api, request.encode()).startswith(b"HTTP/1.1 400")
     truncated = f"POST {BATCH_TARGET} HTTP/1.1\r\nContent-Length: 18\r\n\r\n".encode() + bytes(9)
     assert exchange_bytes(api, truncated).startswith(b"HTTP/1.1 400")
     assert api.request("POST", BATCH_TARGET, bytes(9)).json["duplicate"] is False
