@@ -7,11 +7,13 @@
 #include <random>
 #include <vector>
 
-#include "block/block_writer.h"
 #include "block/frame_builder.h"
+#include "block/frame_encoder.h"
+#include "block/frame_part.h"
 #include "block/layer_codec.h"
 #include "block/link_extraction.h"
 #include "block/link_table.h"
+#include "block/parity.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {
@@ -134,6 +136,59 @@ void time_builder_stages(benchmark::State& state) {
   }
 }
 
+TileSplitter make_splitter(std::size_t part_count) {
+  std::vector<TileSet> parts(part_count);
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    parts[tile * part_count / kTileCount].set(tile);
+  }
+  return TileSplitter(parts);
+}
+
+// Returns the bytes of the parity parts, in groups of the largest size.
+std::size_t compute_all_parity(std::span<const SharedBytes> parts) {
+  std::size_t byte_count = 0;
+  for (std::size_t begin = 0; begin < parts.size(); begin += kMaxGroupDataPartCount) {
+    const std::size_t size = std::min(kMaxGroupDataPartCount, parts.size() - begin);
+    byte_count += kParityPartCount * compute_parity(parts.subspan(begin, size))[0].size();
+  }
+  return byte_count;
+}
+
+// The second argument is the part count. Counters are nanoseconds or bytes per valid packet.
+void time_split_frame(benchmark::State& state) {
+  const std::vector<PacketHeader> headers = make_headers(state);
+  const HeaderSpan batch = headers;
+  const TileSplitter splitter = make_splitter(state.range(1));
+  StageTimer timer(state, kBlockSize);
+  for (auto _ : state) {
+    const auto frame = get_builder().build_frame({}, {&batch, 1}, &splitter, 0);
+    const std::span parts = std::span(frame).subspan(1);
+    const auto time_stage = [&](const char* name, auto process_part) {
+      for (const SharedBytes& bytes : parts) {
+        process_part(bytes.span(), *PartView::parse(bytes.span()));
+      }
+      timer.finish_stage(name);
+    };
+    timer.finish_stage("build");
+    std::size_t byte_count = compute_all_parity(parts);
+    timer.finish_stage("parity");
+    time_stage("fingerprint", [&](ByteSpan bytes, const PartView&) {
+      benchmark::DoNotOptimize(compute_linear_fingerprint(bytes));
+      byte_count += bytes.size();
+    });
+    time_stage("validate", [](ByteSpan, const PartView& part) {
+      TRAFMAT_CHECK(validate_and_decode_part(part).ok());
+    });
+    time_stage("decode", [](ByteSpan, const PartView& part) {
+      TRAFMAT_CHECK(decode_part(part, part.valid).ok());
+    });
+    time_stage("decode_slice", [](ByteSpan, const PartView& part) {
+      TRAFMAT_CHECK(decode_part(part, get_window_range(kMinLevel, 1)).ok());
+    });
+    report_ratio(state, "bytes_with_parity", byte_count, kBlockSize);
+  }
+}
+
 // The second argument is the header count, or 0 for a whole block.
 void time_build_frame(benchmark::State& state) {
   const std::vector<PacketHeader> headers = make_headers(state);
@@ -196,6 +251,9 @@ BENCHMARK(time_build_frame)
     ->ArgsProduct({kShapeIndexes, {0}})
     ->ArgsProduct({{0}, {1, 100, 10000, 1 << 17}});
 BENCHMARK(time_build_frame)->Setup(build_prefix_table)->Args({0, 0})->Threads(8)->ThreadPerCpu();
+BENCHMARK(time_split_frame)
+    ->Setup(build_prefix_table)
+    ->ArgsProduct({{0, 1, 2, 3}, {1, 6, 32, 400}});
 BENCHMARK(time_codecs)->ArgsProduct({{0, 1, 2, 3, 4, 5}});
 BENCHMARK(time_crypto_pan)->DenseRange(0, get_supported_aes_targets().size() - 1);
 

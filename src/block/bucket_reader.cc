@@ -47,6 +47,12 @@ constexpr std::size_t kMaxL2PrefetchDistance = 48;
 
 }  // namespace
 
+BucketReader::BucketReader(const EntryBuckets& buckets) {
+  for (std::size_t index = 0; index < buckets.get_bucket_count(); ++index) {
+    bucket_sizes_.push_back(buckets.list_chunks(index, chunks_));
+  }
+}
+
 BucketReader::BucketReader(const EntryBuckets& buckets,
                            std::span<const std::uint32_t> bucket_indexes) {
   for (const std::uint32_t index : bucket_indexes) {

@@ -13,6 +13,8 @@ namespace trafmat {
 // Copies the entries of buckets into parallel arrays. Must not outlive the buckets.
 class BucketReader {
  public:
+  // Reads the buckets in the order of their indexes.
+  explicit BucketReader(const EntryBuckets& buckets);
   // Reads the buckets in the order of `bucket_indexes`.
   BucketReader(const EntryBuckets& buckets, std::span<const std::uint32_t> bucket_indexes);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 #include <utility>
 
 namespace trafmat {
@@ -14,11 +15,16 @@ constexpr std::size_t kMaxSlabBytes = std::size_t{256} << 10;
 }  // namespace
 
 EntryBuckets::EntryBuckets(std::size_t max_entry_count)
-    : index_bits_(std::min<int>(std::bit_width(max_entry_count / (2 * kMinEntriesPerBucket)),
-                                kMaxIndexBits)),
+    : EntryBuckets(
+          max_entry_count,
+          std::size_t{1} << std::min<int>(
+              std::bit_width(max_entry_count / (2 * kMinEntriesPerBucket)), kMaxIndexBits)) {}
+
+EntryBuckets::EntryBuckets(std::size_t max_entry_count, std::size_t bucket_count)
+    : index_bits_(std::bit_width(bucket_count) - 1),
       slab_bytes_(std::clamp(round_up(max_entry_count * sizeof(TableEntry), kChunkBytes),
                              ByteBuffer::kMinPageAlignedSize, kMaxSlabBytes)),
-      last_chunk_numbers_(std::size_t{1} << index_bits_),
+      last_chunk_numbers_(bucket_count),
       ends_(last_chunk_numbers_.size()) {
   std::ranges::generate(ends_, [&] { return allocate_chunk(); });
 }
@@ -39,6 +45,11 @@ void EntryBuckets::finish_chunk(std::size_t bucket_index) {
   last_chunk_numbers_[bucket_index] = full_chunks_.size();
 }
 
+std::size_t EntryBuckets::count_entries() const {
+  return std::transform_reduce(ends_.begin(), ends_.end(), full_chunks_.size() * kChunkCapacity,
+                               std::plus(), count_open_entries);
+}
+
 std::size_t EntryBuckets::list_chunks(std::size_t bucket_index, std::vector<Chunk>& chunks) const {
   std::size_t full_count = 0;
   for (std::uint32_t number = last_chunk_numbers_[bucket_index]; number != 0;
@@ -46,9 +57,9 @@ std::size_t EntryBuckets::list_chunks(std::size_t bucket_index, std::vector<Chun
     chunks.emplace_back(full_chunks_[number - 1].entries, kChunkCapacity);
     number = full_chunks_[number - 1].previous_number;
   }
+  std::ranges::reverse(std::span(chunks).last(full_count / kChunkCapacity));
   const TableEntry* const end = ends_[bucket_index];
-  const std::size_t open_count =
-      reinterpret_cast<std::uintptr_t>(end) % kChunkBytes / sizeof(TableEntry);
+  const std::size_t open_count = count_open_entries(end);
   if (open_count > 0) {
     chunks.emplace_back(end - open_count, end);
   }

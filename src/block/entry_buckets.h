@@ -24,8 +24,9 @@ class EntryBuckets {
   // Consecutive entries of one bucket, at the start of an array of kChunkCapacity.
   using Chunk = std::span<const TableEntry>;
 
-  // `max_entry_count` determines the number of buckets.
+  // `max_entry_count` determines the number of buckets, a power of two.
   explicit EntryBuckets(std::size_t max_entry_count);
+  EntryBuckets(std::size_t max_entry_count, std::size_t bucket_count);
 
   // Appends each entry to the bucket get_bucket_index(key). Inline, so that it is compiled for the
   // caller's SIMD target.
@@ -54,10 +55,13 @@ class EntryBuckets {
                    [shift = 32 - index_bits_](LinkKey key) { return key >> 32 >> shift; });
   }
 
-  // There are 2^get_index_bits() buckets.
+  [[nodiscard]] std::size_t get_bucket_count() const { return ends_.size(); }
+  [[nodiscard]] std::size_t count_entries() const;
+
+  // The base-2 logarithm of the bucket count, rounded down.
   [[nodiscard]] int get_index_bits() const { return index_bits_; }
 
-  // Appends the bucket's non-empty chunks to `chunks` and returns its entry count.
+  // Appends the bucket's non-empty chunks to `chunks`, in order, and returns its entry count.
   std::size_t list_chunks(std::size_t bucket_index, std::vector<Chunk>& chunks) const;
 
  private:
@@ -67,6 +71,10 @@ class EntryBuckets {
     const TableEntry* entries;
     std::uint32_t previous_number;  // Of the same bucket's previous chunk.
   };
+
+  static std::size_t count_open_entries(const TableEntry* end) {
+    return reinterpret_cast<std::uintptr_t>(end) % kChunkBytes / sizeof(TableEntry);
+  }
 
   // Returns an array that is aligned to kChunkBytes.
   TableEntry* allocate_chunk();

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "block/batch_digest.h"
-#include "block/link_extraction.h"
 
 namespace trafmat {
 namespace {
@@ -28,7 +27,7 @@ FrameAssembler::FrameAssembler(const FrameBuilder& builder, FeedPosition positio
   TRAFMAT_CHECK(options.max_header_count <= kMaxFrameHeaderCount, "frame header_count={}",
                 options.max_header_count);
   if (options.eager_encoding) {
-    encoder_.emplace(*options.eager_encoding);
+    encoder_.emplace(builder.get_crypto_pan(), *options.eager_encoding);
   }
 }
 
@@ -63,7 +62,7 @@ std::vector<SharedBytes> FrameAssembler::finish_frame(BlockLayout layout,
     complete_fragment();
   }
   if (!encoder_) {
-    encoder_.emplace(FrameEncoding{layout, splitter, min_split_bytes});
+    encoder_.emplace(builder_.get_crypto_pan(), FrameEncoding{layout, splitter, min_split_bytes});
   }
   encode_counted_fragments();
   return std::move(*encoder_).finish_frame(std::move(frame_));
@@ -101,9 +100,8 @@ void FrameAssembler::encode_counted_fragments() {
   if (!encoder_) {
     return;
   }
-  for (const CountedFragment& fragment : std::exchange(counted_fragments_, {})) {
-    encoder_->add_fragment(
-        {fragment.valid, extract_links(fragment.entries, &builder_.get_crypto_pan())});
+  for (CountedFragment& fragment : std::exchange(counted_fragments_, {})) {
+    encoder_->add_fragment(std::move(fragment));
   }
 }
 

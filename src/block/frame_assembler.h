@@ -44,11 +44,6 @@ class FrameAssembler {
   }
 
  private:
-  struct CountedFragment {
-    OffsetRange valid;
-    EntryBuckets entries;
-  };
-
   void add_headers(HeaderSpan headers);
   void complete_fragment();
   void encode_counted_fragments();

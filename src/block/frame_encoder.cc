@@ -3,13 +3,13 @@
 #include <utility>
 
 #include "block/frame_tables.h"
-#include "block/link_split.h"
+#include "block/part_extraction.h"
 
 namespace trafmat {
 namespace {
 
-// Backbone, churn and scan traffic all take 4 to 6 bytes per link.
-constexpr std::size_t kEstimatedBytesPerLink = 5;
+// An entry of layer 0 becomes about 2 bytes in backbone traffic, and 5 if no link repeats.
+constexpr std::size_t kEstimatedBytesPerEntry = 3;
 
 // Links that rarely repeat within a fragment are not expected in the next one.
 constexpr std::size_t kMinPairedPacketsPerLink = 2;
@@ -22,11 +22,11 @@ SharedBytes concatenate_bytes(ByteSpan header, ByteSpan blocks) {
 
 }  // namespace
 
-void FrameEncoder::add_fragment(BlockFragment fragment) {
-  link_count_ += fragment.links.entries.size;
+void FrameEncoder::add_fragment(CountedFragment fragment) {
+  entry_count_ += fragment.entries.count_entries();
   held_fragments_.push_back(std::move(fragment));
   is_split_ = encoding_.splitter != nullptr &&
-              link_count_ * kEstimatedBytesPerLink >= encoding_.min_split_bytes;
+              entry_count_ * kEstimatedBytesPerEntry >= encoding_.min_split_bytes;
   if (is_split_ || encoding_.splitter == nullptr) {
     encode_held_fragments();
   }
@@ -54,19 +54,24 @@ void FrameEncoder::encode_held_fragments() {
   while (writers_.size() < (is_split_ ? encoding_.splitter->get_part_count() : 1)) {
     writers_.emplace_back(is_split_ ? BlockScope::kPart : BlockScope::kFrame);
   }
-  for (BlockFragment& fragment : std::exchange(held_fragments_, {})) {
-    const bool repeats_links =
-        fragment.links.entries.size * kMinPairedPacketsPerLink <= fragment.valid.size();
-    const BlockLayout layout = repeats_links ? encoding_.layout : BlockLayout::kSingleFragments;
-    if (!is_split_) {
-      writers_.front().add_fragment(std::move(fragment), layout);
-      continue;
-    }
-    std::vector<BlockLinks> part_links = split_links(fragment.links, *encoding_.splitter);
-    for (std::size_t part = 0; part < writers_.size(); ++part) {
-      writers_[part].add_fragment({fragment.valid, std::move(part_links[part])}, layout);
+  for (const auto& [valid, entries] : std::exchange(held_fragments_, {})) {
+    if (is_split_) {
+      PartExtractor extractor(entries, &crypto_pan_, *encoding_.splitter);
+      const BlockLayout layout = choose_layout(valid, extractor.get_entry_count());
+      for (BlockWriter& writer : writers_) {
+        writer.add_fragment({valid, extractor.extract_next_part()}, layout);
+      }
+    } else {
+      BlockLinks links = extract_links(entries, &crypto_pan_);
+      const BlockLayout layout = choose_layout(valid, links.entries.size);
+      writers_.front().add_fragment({valid, std::move(links)}, layout);
     }
   }
+}
+
+BlockLayout FrameEncoder::choose_layout(OffsetRange fragment, std::size_t link_count) const {
+  return link_count * kMinPairedPacketsPerLink <= fragment.size() ? encoding_.layout
+                                                                  : BlockLayout::kSingleFragments;
 }
 
 }  // namespace trafmat

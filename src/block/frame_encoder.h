@@ -3,7 +3,9 @@
 #include <cstddef>
 #include <vector>
 
+#include "anonymize/crypto_pan.h"
 #include "block/block_writer.h"
+#include "block/entry_buckets.h"
 #include "block/frame.h"
 #include "matrix/tile_split.h"
 
@@ -13,16 +15,23 @@ struct FrameEncoding {
   BlockLayout layout = BlockLayout::kSingleFragments;
   // Null for an unsplit frame. Its tile sets must be non-empty and partition all tiles.
   const TileSplitter* splitter = nullptr;
-  // A frame that would have fewer bytes, as estimated from its link count, is not split.
+  // A frame that would have fewer bytes, as estimated within a factor of about 2, is not split.
   std::size_t min_split_bytes = 0;
 };
 
-// Encodes the consecutive fragments of one frame. Not thread-safe.
+// The output of a LinkTable for one fragment.
+struct CountedFragment {
+  OffsetRange valid;
+  EntryBuckets entries;
+};
+
+// Anonymizes and encodes the consecutive fragments of one frame. Not thread-safe.
 class FrameEncoder {
  public:
-  explicit FrameEncoder(FrameEncoding encoding) : encoding_(encoding) {}
+  FrameEncoder(const CryptoPan& crypto_pan, FrameEncoding encoding)
+      : crypto_pan_(crypto_pan), encoding_(encoding) {}
 
-  void add_fragment(BlockFragment fragment);
+  void add_fragment(CountedFragment fragment);
 
   // Returns the unsplit frame, or its tables followed by one part per tile set. The fragments must
   // cover tables.valid.
@@ -30,11 +39,13 @@ class FrameEncoder {
 
  private:
   void encode_held_fragments();
+  [[nodiscard]] BlockLayout choose_layout(OffsetRange fragment, std::size_t link_count) const;
 
+  const CryptoPan& crypto_pan_;
   FrameEncoding encoding_;
-  // Fragments are held until their links show that the frame is split, or until it ends.
-  std::vector<BlockFragment> held_fragments_;
-  std::size_t link_count_ = 0;
+  // Fragments are held until their entries show that the frame is split, or until it ends.
+  std::vector<CountedFragment> held_fragments_;
+  std::size_t entry_count_ = 0;
   bool is_split_ = false;
   std::vector<BlockWriter> writers_;  // One per part, or one for the unsplit frame.
 };

@@ -6,51 +6,83 @@
 
 #include "block/parity.h"
 
-namespace trafmat {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "block/linear_fingerprint.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace trafmat::HWY_NAMESPACE {
 namespace {
 
 constexpr std::size_t kDegree = sizeof(LinearFingerprint);
 constexpr std::array<std::size_t, 4> kLowerExponents = {0, 2, 6, 7};
-constexpr std::array<std::size_t, 3> kStrides = {64, 8, 1};
-constexpr std::size_t kStepSize = 8192;
 
-void add_bytes(const std::uint8_t* __restrict input, std::size_t byte_count,
-               std::uint8_t* __restrict output) {
-  for (std::size_t i = 0; i < byte_count; ++i) {
-    output[i] ^= input[i];
-  }
-}
-
-// Leaves the remainder modulo p(x^stride) in the first kDegree * stride `coefficients`.
-void reduce_polynomial(std::span<std::uint8_t> coefficients, std::size_t stride) {
-  const std::size_t degree = kDegree * stride;
-  const std::size_t max_term_count = degree - (kLowerExponents.back() * stride);
-  for (std::size_t end = coefficients.size(); end > degree;) {
-    const std::size_t term_count = std::min(end - degree, max_term_count);
-    end -= term_count;
-    for (const std::size_t exponent : kLowerExponents) {
-      add_bytes(&coefficients[end], term_count, &coefficients[end - degree + (exponent * stride)]);
+// Returns the remainder of `bytes` modulo p(x^s), where s is the size of Word.
+template <typename Word>
+std::array<Word, kDegree> compute_remainder(ByteSpan bytes) {
+  constexpr std::size_t kStepSize = 4 * kDegree;
+  // Long division from the highest word down. words[i] is a word of the quotient once it is
+  // complete, and the last kDegree words are those of the previous step.
+  std::array<Word, kStepSize + kDegree> words;
+  std::fill_n(words.begin(), kDegree, Word{});
+  const auto load_word = [&](std::size_t offset) HWY_ATTR {
+    Word word{};
+    if (offset + sizeof(Word) <= bytes.size()) [[likely]] {
+      std::memcpy(&word, &bytes[offset], sizeof(Word));
+    } else if (offset < bytes.size()) {
+      std::memcpy(&word, &bytes[offset], bytes.size() - offset);
+    }
+    return word;
+  };
+  std::size_t end = std::max(round_up(bytes.size(), sizeof(Word)) / sizeof(Word), kDegree);
+  while (end > kDegree) {
+    const std::size_t size = std::min(end - kDegree, kStepSize);
+    end -= size;
+    std::memmove(&words[size], words.data(), kDegree * sizeof(Word));
+    for (std::size_t i = size; i-- > 0;) {
+      Word word = load_word((end + i) * sizeof(Word));
+      HWY_UNROLL(4)
+      for (const std::size_t exponent : kLowerExponents) {
+        word ^= words[i + kDegree - exponent];
+      }
+      words[i] = word;
     }
   }
+  std::array<Word, kDegree> remainder;
+  for (std::size_t i = 0; i < kDegree; ++i) {
+    remainder[i] = load_word(i * sizeof(Word));
+    for (const std::size_t exponent : kLowerExponents) {
+      remainder[i] ^= i >= exponent ? words[i - exponent] : Word{};
+    }
+  }
+  return remainder;
+}
+
+template <typename Word>
+ByteSpan view_bytes(const std::array<Word, kDegree>& words) {
+  return {reinterpret_cast<const std::uint8_t*>(words.data()), sizeof(words)};
+}
+
+LinearFingerprint compute_fingerprint(ByteSpan part) {
+  constexpr std::size_t kVectorBytes = std::clamp<std::size_t>(HWY_MAX_BYTES, 16, 64);
+  using Vector [[gnu::vector_size(kVectorBytes)]] = std::uint64_t;
+  return compute_remainder<std::uint8_t>(
+      view_bytes(compute_remainder<std::uint64_t>(view_bytes(compute_remainder<Vector>(part)))));
 }
 
 }  // namespace
+}  // namespace trafmat::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace trafmat {
+
+HWY_EXPORT(compute_fingerprint);
 
 LinearFingerprint compute_linear_fingerprint(ByteSpan part) {
-  constexpr std::size_t kRemainderSize = kDegree * kStrides[0];
-  alignas(64) std::array<std::uint8_t, kStepSize + kRemainderSize> buffer;
-  std::fill_n(buffer.begin(), kRemainderSize, 0);
-  while (!part.empty()) {  // Horner's rule.
-    const ByteSpan step = part.subspan((part.size() - 1) / kStepSize * kStepSize);
-    std::memmove(&buffer[step.size()], buffer.data(), kRemainderSize);
-    std::ranges::copy(step, buffer.begin());
-    reduce_polynomial({buffer.data(), step.size() + kRemainderSize}, kStrides[0]);
-    part = part.first(part.size() - step.size());
-  }
-  for (std::size_t index = 1; index < kStrides.size(); ++index) {
-    reduce_polynomial({buffer.data(), kDegree * kStrides[index - 1]}, kStrides[index]);
-  }
-  return load_unaligned<LinearFingerprint>(buffer.data());
+  return HWY_DYNAMIC_DISPATCH(compute_fingerprint)(part);
 }
 
 }  // namespace trafmat
+#endif

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <numeric>
 #include <optional>
 #include <vector>
 
@@ -52,10 +51,10 @@ struct SortArrays {
   explicit SortArrays(std::size_t capacity)
       : entries(capacity), scratch(capacity), sorted(capacity) {}
 
-  // Appends the sums of `entries`, whose keys are in [min_key, max_key], to `links`.
-  void append_links(LinkKey min_key, LinkKey max_key, BlockLinks& links) {
+  // Passes on `entries`, whose keys are in [min_key, max_key].
+  void flush_entries(LinkKey min_key, LinkKey max_key, const EntryConsumer& consume) {
     sort_entries(entries, min_key, max_key, scratch, sorted);
-    combine_entries(sorted, links);
+    consume(sorted);
   }
 
   TableEntries entries;
@@ -63,21 +62,20 @@ struct SortArrays {
   TableEntries sorted;
 };
 
-// The state of one extract_links call.
+// The state of one stream_sorted_entries call.
 class LinkExtractor {
  public:
-  LinkExtractor(const EntryBuckets& buckets, const CryptoPan* crypto_pan)
+  LinkExtractor(const EntryBuckets& buckets, const CryptoPan* crypto_pan,
+                const EntryConsumer& consume)
       : key_span_(UINT64_MAX >> buckets.get_index_bits()),
         reader_(buckets, sort_prefixes(buckets.get_index_bits(), crypto_pan)),
-        entry_count_(
-            std::reduce(reader_.get_bucket_sizes().begin(), reader_.get_bucket_sizes().end())),
-        links_(entry_count_) {
+        consume_(consume) {
     if (crypto_pan != nullptr) {
-      cache_.emplace(*crypto_pan, entry_count_);
+      cache_.emplace(*crypto_pan, buckets.count_entries());
     }
   }
 
-  BlockLinks extract_links() && {
+  void stream_entries() {
     SortArrays arrays(std::min(std::ranges::max(reader_.get_bucket_sizes()), kMaxUndividedSize));
     LinkKey min_key = 0;
     for (const std::size_t size : reader_.get_bucket_sizes()) {
@@ -87,11 +85,10 @@ class LinkExtractor {
         reader_.read_entries(size, arrays.entries);
         merger_.merge_duplicates(arrays.entries);
         anonymize_keys({arrays.entries.keys.get(), arrays.entries.size});
-        arrays.append_links(min_key, min_key + key_span_, links_);
+        arrays.flush_entries(min_key, min_key + key_span_, consume_);
       }
       min_key += key_span_ + 1;
     }
-    return std::move(links_);
   }
 
  private:
@@ -134,7 +131,7 @@ class LinkExtractor {
       cells.append_entries({step.keys.get(), step.size}, step.slice_counts.get(), grid);
     }
 
-    BucketReader cell_reader(cells, sort_prefixes(cells.get_index_bits(), nullptr));
+    BucketReader cell_reader(cells);
     const std::span<const std::size_t> sizes = cell_reader.get_bucket_sizes();
     SortArrays arrays(std::ranges::max(sizes));
     DuplicateMerger merger;
@@ -143,23 +140,30 @@ class LinkExtractor {
           cell == grid(max_key) ? max_key : grid.low_key + ((cell + 1) << grid.shift) - 1;
       cell_reader.read_entries(sizes[cell], arrays.entries);
       merger.merge_duplicates(arrays.entries);
-      arrays.append_links(min_key, last_key, links_);
+      arrays.flush_entries(min_key, last_key, consume_);
       min_key = last_key + 1;
     }
   }
 
   LinkKey key_span_;  // A bucket's last key minus its first.
   BucketReader reader_;
-  std::size_t entry_count_;
-  BlockLinks links_;
+  const EntryConsumer& consume_;
   DuplicateMerger merger_;
   std::optional<PseudonymCache> cache_;
 };
 
 }  // namespace
 
+void stream_sorted_entries(const EntryBuckets& buckets, const CryptoPan* crypto_pan,
+                           const EntryConsumer& consume) {
+  LinkExtractor(buckets, crypto_pan, consume).stream_entries();
+}
+
 BlockLinks extract_links(const EntryBuckets& buckets, const CryptoPan* crypto_pan) {
-  return LinkExtractor(buckets, crypto_pan).extract_links();
+  BlockLinks links(buckets.count_entries());
+  stream_sorted_entries(buckets, crypto_pan,
+                        [&](TableEntries& sorted) { combine_entries(sorted, links); });
+  return links;
 }
 
 }  // namespace trafmat

@@ -2,8 +2,9 @@
 #include <array>
 #include <bit>
 
-#include "block/frame_encoder.h"
+#include "block/block_writer.h"
 #include "block/frame_part.h"
+#include "block/frame_tables.h"
 #include "matrix/layer_sum.h"
 
 namespace trafmat {
@@ -83,23 +84,27 @@ BlockLinks combine_slices(std::span<const LayerPtr> slices) {
 
 Result<SharedBytes> join_parts(std::span<const SharedBytes> tables_and_parts) {
   TRAFMAT_CHECK(!tables_and_parts.empty());
-  TRAFMAT_ASSIGN(const FrameView tables, FrameView::parse(tables_and_parts.front().span()));
+  TRAFMAT_ASSIGN(FrameView tables, FrameView::parse(tables_and_parts.front().span()));
   if (!tables.is_split) {
     return make_error(ErrorCode::kInvalidArgument, "the frame at first_sequence={} is not split",
                       tables.sequences.begin);
   }
   TRAFMAT_ASSIGN(const std::vector<PartView> parts,
                  validate_parts(tables, tables_and_parts.subspan(1)));
-  FrameEncoder encoder({});
+  BlockWriter block_writer(BlockScope::kFrame);
   for (std::size_t index = 0; index < get_fragment_count(tables.valid); ++index) {
     const OffsetRange fragment = get_fragment_range(tables.valid, index);
     std::vector<LayerPtr> slices(get_slice_count(fragment));
     for (std::size_t slice = 0; slice < slices.size(); ++slice) {
       TRAFMAT_ASSIGN(slices[slice], sum_slice(parts, get_slice_range(fragment, slice)));
     }
-    encoder.add_fragment({fragment, combine_slices(slices)});
+    block_writer.add_fragment({fragment, combine_slices(slices)}, BlockLayout::kSingleFragments);
   }
-  return std::move(encoder).finish_frame(tables).front();
+  tables.is_split = false;
+  ByteWriter writer;
+  encode_frame_tables(tables, writer);
+  writer.write_bytes(block_writer.finish_blocks());
+  return std::move(writer).take_bytes();
 }
 
 }  // namespace trafmat

@@ -11,6 +11,7 @@
 namespace trafmat {
 namespace {
 
+using TileWords = std::array<std::uint64_t, kTileCount / 64>;
 using PartTable = std::array<std::uint16_t, kTileCount>;
 
 // Up to this many tiles, copying their links singly is faster than a SIMD pass.
@@ -94,7 +95,7 @@ TileSplitter::TileSplitter(std::span<const TileSet> parts) : parts_(parts.begin(
   part_by_tile_.fill(parts.size());
   for (std::size_t part = 0; part < parts.size(); ++part) {
     tile_counts_.push_back(parts[part].count());
-    const auto words = std::bit_cast<std::array<std::uint64_t, kTileCount / 64>>(parts[part]);
+    const auto words = std::bit_cast<TileWords>(parts[part]);
     for (std::size_t index = 0; index < words.size(); ++index) {
       for (std::uint64_t word = words[index]; word != 0; word &= word - 1) {
         const std::size_t tile = 64 * index + std::countr_zero(word);
@@ -156,7 +157,13 @@ void TileFilter::append_selected_links(LinkSpan links, LayerBuilder& builder) co
 }
 
 bool are_links_in_tiles(std::span<const LinkKey> keys, const TileSet& tiles) {
-  return std::ranges::all_of(keys, [&](LinkKey key) { return tiles[get_tile(key)]; });
+  const auto words = std::bit_cast<TileWords>(tiles);
+  std::uint64_t is_present = 1;
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (const LinkKey key : keys) {
+    is_present &= words[get_tile(key) / 64] >> get_tile(key) % 64;
+  }
+  return is_present != 0;
 }
 
 LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles) {

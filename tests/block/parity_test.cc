@@ -6,6 +6,8 @@
 #include <random>
 #include <vector>
 
+#include "support/simd_targets.h"
+
 namespace trafmat {
 namespace {
 
@@ -65,7 +67,9 @@ TEST(ParityTest, EveryPartIsReconstructedAfterAnyTwoLosses) {
   }
 }
 
-TEST(ParityTest, FingerprintIsTheDocumentedRemainderAndIgnoresTrailingZeros) {
+class FingerprintTest : public SimdTargetTest {};
+
+TEST_P(FingerprintTest, FingerprintIsTheDocumentedRemainderAndIgnoresTrailingZeros) {
   std::mt19937 random(3);
   for (const std::size_t size : {0, 1, 32, 33, 257, 2048, 2049, 8191, 8192, 8193, 70001}) {
     Bytes bytes = make_random_bytes(size, random);
@@ -80,6 +84,8 @@ TEST(ParityTest, FingerprintIsTheDocumentedRemainderAndIgnoresTrailingZeros) {
     EXPECT_TRUE(std::ranges::equal(fingerprint, std::span(bytes).first(32))) << "size=" << size;
   }
 }
+
+INSTANTIATE_FOR_SIMD_TARGETS(FingerprintTest);
 
 TEST(ParityTest, FingerprintsExposeAChangedByteOfAnyPart) {
   std::mt19937 random(4);

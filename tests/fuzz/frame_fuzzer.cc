@@ -1,7 +1,4 @@
-#include <algorithm>
-#include <array>
-
-#include "block/frame_assembler.h"
+#include "fuzz/frame_samples.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/layer_samples.h"
 
@@ -25,20 +22,9 @@ void test_range(const FrameView& frame, bool is_valid, OffsetRange range) {
 }  // namespace
 
 std::vector<std::string> make_seed_inputs() {
-  const FrameBuilder builder({});
   std::vector<std::string> frames;
-  for (const std::size_t header_count : {1, 20, 600}) {
-    std::vector<PacketHeader> headers = make_sample_headers(header_count);
-    // Only fragments in which links repeat are paired.
-    std::fill_n(headers.begin(), header_count * 2 / 3, headers.back());
-    for (const int level : {10, kMinLevel, kBlockLevel}) {
-      const std::uint64_t offset = get_window_size(level) - header_count;
-      FrameAssembler assembler(builder, {offset + 5, offset}, {});
-      assembler.add_batch(headers);
-      assembler.add_batch(headers);
-      frames.emplace_back(
-          as_string_view(std::move(assembler).finish_frame(BlockLayout::kPairedFragments).span()));
-    }
+  for (const std::vector<SharedBytes>& frame : make_sample_frames(nullptr)) {
+    frames.emplace_back(as_string_view(frame.front().span()));
   }
   return frames;
 }
