@@ -6,7 +6,7 @@
 
 #include "anonymize/key.h"
 #include "client/collector_channel.h"
-#include "client/session_writer.h"
+#include "client/group_queue.h"
 
 namespace trafmat {
 namespace {
@@ -20,20 +20,21 @@ class RpcCollectorClient final : public CollectorClient {
         tls_(std::move(tls)),
         builder_(std::move(builder)) {}
 
-  Task<Result<std::unique_ptr<FeedWriter>>> open_feed_writer(FeedWriterConfig config,
-                                                             std::string token) override {
-    auto channel =
-        std::make_unique<CollectorChannel>(get_rpc_client(token), node_addresses_, config.feed);
-    return run_on(
-        context_.runtime.get_next_executor(),
-        open_session_writer(context_, builder_.get(), std::move(channel), std::move(config)));
+  Result<std::unique_ptr<SessionWriter>> start_feed_writer(FeedWriterConfig config,
+                                                           const std::string& token,
+                                                           const std::string& token_path) override {
+    auto channel = std::make_unique<CollectorChannel>(get_rpc_client(token, token_path),
+                                                      node_addresses_, config.feed);
+    return start_session_writer({context_, spool_thread_, builder_.get()}, std::move(channel),
+                                std::move(config));
   }
 
  private:
-  RpcClient& get_rpc_client(const std::string& token) {
+  RpcClient& get_rpc_client(const std::string& token, const std::string& token_path) {
     const std::lock_guard lock(mutex_);
     return clients_by_token_
-        .try_emplace(token, context_.runtime, RpcClientConfig{.tls = tls_, .token = token})
+        .try_emplace(token, context_.runtime,
+                     RpcClientConfig{.tls = tls_, .token = token, .token_path = token_path})
         .first->second;
   }
 
@@ -43,9 +44,17 @@ class RpcCollectorClient final : public CollectorClient {
   std::unique_ptr<FrameBuilder> builder_;  // Null without a key.
   std::mutex mutex_;
   std::map<std::string, RpcClient> clients_by_token_;
+  WorkerPool spool_thread_{1, "spool"};
 };
 
 }  // namespace
+
+Task<Result<std::unique_ptr<FeedWriter>>> CollectorClient::open_feed_writer(FeedWriterConfig config,
+                                                                            std::string token) {
+  TRAFMAT_CO_ASSIGN(auto writer, start_feed_writer(std::move(config), token, {}));
+  TRAFMAT_CO_TRY(co_await writer->wait_for_session(TimePoint::max()));
+  co_return std::unique_ptr<FeedWriter>(std::move(writer));
+}
 
 Result<std::unique_ptr<CollectorClient>> CollectorClient::create(ServiceContext& context,
                                                                  const ClusterFile& cluster) {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "client/feed_writer.h"
+#include "client/session_writer.h"
 #include "common/async.h"
 #include "common/cluster_file.h"
 #include "common/result.h"
@@ -24,8 +24,14 @@ class CollectorClient {
 
   // Opens a session that fences the feed's previous collector and continues where the log ends.
   // Retries for config.retry_timeout. `token` is the feed's credential, if the cluster needs one.
-  virtual Task<Result<std::unique_ptr<FeedWriter>>> open_feed_writer(FeedWriterConfig config,
-                                                                     std::string token = {}) = 0;
+  Task<Result<std::unique_ptr<FeedWriter>>> open_feed_writer(FeedWriterConfig config,
+                                                             std::string token = {});
+
+  // As open_feed_writer, but the session opens in the background while the writer buffers batches.
+  // If `token_path` is set, `token` is read from it again for each new connection. Blocks while it
+  // lists the spool.
+  virtual Result<std::unique_ptr<SessionWriter>> start_feed_writer(
+      FeedWriterConfig config, const std::string& token, const std::string& token_path) = 0;
 };
 
 }  // namespace trafmat

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -23,9 +24,17 @@ struct FeedWriterConfig {
   std::vector<std::uint64_t> input_aliases;
   // Whether to get the cursors of several inputs per alias, not only that of the newest.
   bool includes_replaced_inputs = false;
-  // The limit on headers that are submitted but not acknowledged. An empty buffer accepts any
-  // batch.
+  // Whether packets go uncounted while no collector runs, as on an interface.
+  bool is_live = false;
+  // The limits on headers that are submitted but not acknowledged, and on the memory that they take
+  // once they are encoded. An empty buffer accepts any batch.
   std::uint64_t max_buffered_headers = std::uint64_t{1} << 24;
+  std::uint64_t max_buffered_bytes = UINT64_MAX;
+  // If set, frames that are not acknowledged within spool_delay move to this directory, and those
+  // of earlier writers are sent first. Requires the key, and excludes input_aliases.
+  std::filesystem::path spool_directory;
+  std::uint64_t max_spool_bytes = UINT64_MAX;
+  Duration spool_delay = std::chrono::milliseconds(500);
   // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
   // number suffices after half of max_batch_delay, or at once if no frame is outstanding.
   int frame_level = 21;
@@ -41,16 +50,27 @@ struct FeedWriterConfig {
 };
 
 struct FeedWriterStatus {
-  // Where the feed ended when the writer was opened.
+  bool is_open = false;  // Whether the session has opened, which sets the next four fields.
+  // Where the feed ended at that time.
   std::uint64_t first_sequence = 0;
   std::uint64_t first_valid_offset = 0;
   // The last committed cursors of earlier inputs that share an alias, newest first.
   std::vector<std::string> input_cursors;
   // Cursors reach the log, so a content digest in one must be keyed with this secret.
   std::string cursor_key;
+  // Of the newest packets in the spool or else in the feed, before this writer's.
+  std::uint32_t earlier_sampling_rate = 1;
 
   std::uint64_t acknowledged_header_count = 0;
-  std::uint64_t buffered_header_count = 0;  // Submitted but not acknowledged.
+  std::uint64_t buffered_header_count = 0;  // Submitted or recovered, but not acknowledged.
+  std::uint64_t buffered_bytes = 0;         // Their memory.
+  std::uint64_t spooled_header_count = 0;   // Those of them that are in the spool.
+  std::uint64_t spooled_bytes = 0;
+  // Headers from an earlier writer's spool: those that are sent, and those that count as lost
+  // because the feed no longer ends where their frames begin.
+  std::uint64_t recovered_header_count = 0;
+  std::uint64_t unrecovered_header_count = 0;
+  std::optional<Error> spool_error;  // Set while the spool is full or cannot be written.
   std::uint64_t acknowledged_frame_bytes = 0;
   std::uint64_t retry_count = 0;
   std::optional<Error> retry_cause;  // Set from a retry until the next acknowledgement.

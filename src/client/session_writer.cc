@@ -5,13 +5,15 @@
 #include <utility>
 
 #include "client/frame_encoder.h"
-#include "client/frame_sender.h"
+#include "client/group_queue.h"
+#include "client/packed_headers.h"
 #include "ingest/batch_rules.h"
-#include "ingest/methods.h"
 #include "ingest/raw_frame.h"
 
 namespace trafmat {
 namespace {
+
+using Fields = WriterState::Fields;
 
 // Without a key, each batch is one RPC attachment.
 constexpr std::size_t kMaxGroupBatchCount = std::min(kMaxFrameBatchCount, kMaxRpcAttachmentCount);
@@ -19,64 +21,123 @@ constexpr std::size_t kMaxGroupBatchCount = std::min(kMaxFrameBatchCount, kMaxRp
 constexpr Duration kMinBatchDelay = std::chrono::milliseconds(5);
 // This many unacknowledged frames indicate a slow disk or network, so bytes matter more than CPU
 // time.
-constexpr std::uint64_t kMinBacklogFrameCount = 2;
+constexpr std::size_t kMinBacklogGroupCount = 2;
+// Behind this many groups, another could not be sent yet, so it grows until it is full.
+constexpr std::size_t kMaxTimedGroupCount = 48;
 
-// Consecutive batches that commit together.
-struct BatchGroup {
-  std::uint64_t index = 0;  // Consecutive from 0 within a session.
+// Consecutive batches that will commit together. Its positions are relative to the writer's origin.
+struct OpenGroup {
+  std::uint64_t index = 0;
   FeedPosition begin;
   FeedPosition end;
   std::size_t batch_count = 0;
-  // One of the next two holds the batches.
+  // The assembler holds the batches if the writer has the key and knew its origin at the first one.
   std::unique_ptr<FrameAssembler> assembler;
   std::vector<SharedBytes> raw_batches;
   std::string input_cursor;
+  wire::FrameAnnotations annotations;
+  bool has_dropped_batch = false;
+
+  [[nodiscard]] std::uint64_t get_header_count() const { return end.sequence - begin.sequence; }
+  [[nodiscard]] std::uint64_t get_valid_count() const {
+    return end.valid_offset - begin.valid_offset;
+  }
 };
 
-// Buffers batches, groups them and accounts for their acknowledgements. The tasks that it starts
-// keep it alive.
-class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
+// Collects batches in groups, encodes each group for the queue, and enforces the buffer's limits.
+// The tasks that it starts keep it alive.
+class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
  public:
-  BatchBuffer(WorkerPool& workers, Executor executor, FeedWriterConfig config,
-              const FrameBuilder* builder, std::unique_ptr<FrameSender> sender,
-              FeedWriterStatus status)
-      : workers_(workers),
+  BatchGrouper(WriterResources resources, Executor executor, std::shared_ptr<WriterState> state,
+               std::shared_ptr<GroupQueue> queue)
+      : resources_(resources),
         executor_(std::move(executor)),
-        config_(std::move(config)),
-        builder_(builder),
-        sender_(std::move(sender)),
-        status_(std::move(status)) {
-    open_group_.begin = open_group_.end = {status_.first_sequence, status_.first_valid_offset};
+        state_(std::move(state)),
+        config_(state_->get_config()),
+        queue_(std::move(queue)) {}
+
+  // `owner` holds batch.headers, or is null if they must be copied to be retained.
+  Status try_submit_batch(const AnnotatedBatch& batch, const SharedBytes* owner) {
+    if (auto failure = state_->access_fields([](const Fields& fields) { return fields.failure; })) {
+      return std::move(*failure);
+    }
+    if (!has_capacity(batch.headers.size())) {
+      return make_error(ErrorCode::kOverloaded, "the buffer of feed {} is full", config_.feed);
+    }
+    add_batch(batch, owner, /*is_dropped=*/false);
+    return {};
   }
 
-  Status try_submit_batch(const SharedBytes& headers, std::string_view input_cursor) {
-    TRAFMAT_ASSIGN(const std::size_t header_count, check_batch_size(0, headers.size()));
-    TRAFMAT_ASSIGN(const bool fits, has_capacity(header_count));
-    if (!fits) {
-      return make_error(ErrorCode::kOverloaded, "the buffer of feed {} is full ({} headers)",
-                        config_.feed, config_.max_buffered_headers);
+  bool drop_batch(AnnotatedBatch batch) {
+    PacketLoss loss = batch.following_loss;
+    loss.packet_count += batch.headers.size();
+    if (const std::lock_guard lock(mutex_); open_group_.batch_count > 0) {
+      append_loss(open_group_.get_valid_count(), loss += batch.preceding_loss,
+                  open_group_.annotations);
+      open_group_.has_dropped_batch = true;
+      return false;
     }
+    batch.headers = batch.headers.first(1);
+    batch.following_loss = loss - PacketLoss{1};
+    add_batch(batch, nullptr, /*is_dropped=*/true);
+    return true;
+  }
+
+  Task<Result<bool>> wait_for_capacity(std::uint64_t header_count, Duration stall_timeout) {
+    const auto get_deadline = [&] {
+      return stall_timeout == Duration::max() ? TimePoint::max()
+                                              : state_->access_fields([&](const Fields& fields) {
+                                                  return fields.progress_time + stall_timeout;
+                                                });
+    };
+    const auto is_ready = [&] { return check_capacity(header_count); };
+    while (Clock::now() < get_deadline()) {
+      TRAFMAT_CO_ASSIGN(const bool fits, co_await state_->wait_until(is_ready, get_deadline()));
+      if (fits) {
+        co_return true;
+      }
+    }
+    co_return false;
+  }
+
+ private:
+  void add_batch(const AnnotatedBatch& batch, const SharedBytes* owner, bool is_dropped) {
+    const std::size_t header_count = batch.headers.size();
+    std::optional<FeedPosition> origin;
+    const std::uint64_t buffered_count = state_->access_fields([&](Fields& fields) {
+      origin = fields.origin;
+      if (fields.is_open && fields.buffered_header_count == 0) {
+        fields.progress_time = Clock::now();
+      }
+      fields.buffered_bytes += batch.headers.size_bytes();
+      return fields.buffered_header_count += header_count;
+    });
 
     std::unique_lock lock(mutex_);
     is_submitting_ = true;
     lock.unlock();
-    const std::uint64_t valid_count = add_to_open_group(headers);
+    const std::uint64_t valid_count = store_headers(batch.headers, owner, origin);
     lock.lock();
     is_submitting_ = false;
-    status_.buffered_header_count += header_count;
-    ++open_group_.batch_count;
-    open_group_.end.sequence += header_count;
-    open_group_.end.valid_offset += valid_count;
-    open_group_.input_cursor = input_cursor;
-    const bool is_new = open_group_.batch_count == 1;
+    OpenGroup& group = open_group_;
+    append_loss(group.get_valid_count(), batch.preceding_loss, group.annotations);
+    group.end.sequence += header_count;
+    group.end.valid_offset += valid_count;
+    append_loss(group.get_valid_count(), batch.following_loss, group.annotations);
+    group.input_cursor = batch.input_cursor;
+    group.has_dropped_batch = is_dropped;
+    const bool is_new = ++group.batch_count == 1;
     if (is_new) {
       open_time_ = Clock::now();
+      group.annotations.set_sampling_rate(batch.sampling_rate);
+      group.annotations.set_is_live(config_.is_live);
     }
     const bool is_full =
-        std::exchange(is_close_requested_, false) || is_open_group_full(valid_count);
-    const std::uint64_t index = open_group_.index;
-    const bool was_idle = status_.buffered_header_count == header_count &&
-                          open_time_ >= close_time_ + config_.max_batch_delay;
+        std::exchange(is_close_requested_, false) ||
+        is_open_group_full(origin.value_or(FeedPosition{}), valid_count, buffered_count);
+    const std::uint64_t index = group.index;
+    const bool was_idle =
+        buffered_count == header_count && open_time_ >= close_time_ + config_.max_batch_delay;
     const Duration delay = was_idle ? kMinBatchDelay : config_.max_batch_delay;
     lock.unlock();
 
@@ -87,96 +148,105 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
         return self->close_group_after_delay(index, delay);
       });
     }
-    return {};
   }
 
-  Task<Status> wait_for_capacity(std::uint64_t header_count) {
-    while (true) {
-      const std::uint64_t version = status_changed_.get_version();
-      TRAFMAT_CO_ASSIGN(const bool fits, has_capacity(header_count));
-      if (fits) {
-        co_return Status{};
-      }
-      close_blocking_group(header_count);
-      co_await status_changed_.wait_for_change(version);
-    }
-  }
-
-  // Only an empty buffer has room for its whole capacity.
-  Task<Status> flush() { return wait_for_capacity(config_.max_buffered_headers); }
-
-  [[nodiscard]] FeedWriterStatus get_status() const {
-    const std::lock_guard lock(mutex_);
-    return status_;
-  }
-
-  void abandon_batches() {
-    record_failure(make_error(ErrorCode::kInternal, "the feed writer was destroyed"));
-    const std::lock_guard lock(callback_mutex_);
-    config_.on_acknowledged = nullptr;
-    config_.on_retry = nullptr;
-  }
-
- private:
   // Returns the number of valid `headers`. Requires is_submitting_.
-  std::uint64_t add_to_open_group(const SharedBytes& headers) {
-    if (builder_ == nullptr) {
-      return count_valid_headers(as_header_span(open_group_.raw_batches.emplace_back(headers)));
+  std::uint64_t store_headers(HeaderSpan headers, const SharedBytes* owner,
+                              std::optional<FeedPosition> origin) {
+    OpenGroup& group = open_group_;
+    if (group.batch_count == 0 && resources_.builder != nullptr && origin) {
+      group.assembler = std::make_unique<FrameAssembler>(
+          *resources_.builder,
+          FeedPosition{origin->sequence + group.begin.sequence,
+                       origin->valid_offset + group.begin.valid_offset},
+          FrameAssembler::Options{});
     }
-    std::unique_ptr<FrameAssembler>& assembler = open_group_.assembler;
-    if (!assembler) {
-      assembler =
-          std::make_unique<FrameAssembler>(*builder_, open_group_.begin, FrameAssembler::Options{});
+    if (group.assembler) {
+      const std::uint64_t valid_begin = group.assembler->get_end().valid_offset;
+      group.assembler->add_batch(headers);
+      return group.assembler->get_end().valid_offset - valid_begin;
     }
-    assembler->add_batch(as_header_span(headers));
-    return assembler->get_end().valid_offset - open_group_.end.valid_offset;
+    const ByteSpan bytes(reinterpret_cast<const std::uint8_t*>(headers.data()),
+                         headers.size_bytes());
+    group.raw_batches.push_back(owner != nullptr ? *owner : SharedBytes::copy_from(bytes));
+    return count_valid_headers(headers);
   }
 
-  [[nodiscard]] bool fits_beside(std::uint64_t header_count, std::uint64_t buffered_count) const {
-    const std::uint64_t limit = config_.max_buffered_headers;
-    return buffered_count == 0 || (header_count <= limit && buffered_count <= limit - header_count);
+  // A `header_count` of UINT64_MAX fits only into an empty buffer.
+  [[nodiscard]] bool fits_beside(std::uint64_t header_count, std::uint64_t buffered_count,
+                                 std::uint64_t buffered_bytes) const {
+    const auto get_room = [](std::uint64_t limit, std::uint64_t used) {
+      return limit - std::min(limit, used);
+    };
+    return buffered_count == 0 ||
+           (header_count <= get_room(config_.max_buffered_headers, buffered_count) &&
+            header_count <=
+                get_room(config_.max_buffered_bytes, buffered_bytes) / sizeof(PacketHeader)) ||
+           // The spool has taken everything.
+           (buffered_bytes == 0 && header_count <= kMaxBatchHeaderCount);
   }
 
-  Result<bool> has_capacity(std::uint64_t header_count) const {
-    const std::lock_guard lock(mutex_);
-    if (status_.failure) {
-      return *status_.failure;
+  [[nodiscard]] bool has_capacity(std::uint64_t header_count) const {
+    return state_->access_fields([&](const Fields& fields) {
+      return fits_beside(header_count, fields.buffered_header_count, fields.buffered_bytes);
+    });
+  }
+
+  // As has_capacity, but closes the open group if it alone leaves no room.
+  bool check_capacity(std::uint64_t header_count) {
+    if (has_capacity(header_count)) {
+      return true;
     }
-    return fits_beside(header_count, status_.buffered_header_count);
+    std::unique_lock lock(mutex_);
+    const std::uint64_t index = open_group_.index;
+    const std::uint64_t open_count = open_group_.get_header_count();
+    lock.unlock();
+    if (!fits_beside(header_count, open_count, open_count * sizeof(PacketHeader))) {
+      close_group(index);
+    }
+    return false;
   }
 
   // `valid_count` belongs to the newest batch. Requires mutex_.
-  [[nodiscard]] bool is_open_group_full(std::uint64_t valid_count) const {
-    const FeedPosition begin = open_group_.begin;
-    const FeedPosition end = open_group_.end;
+  [[nodiscard]] bool is_open_group_full(FeedPosition origin, std::uint64_t valid_count,
+                                        std::uint64_t buffered_count) const {
+    const std::uint64_t valid_end = origin.valid_offset + open_group_.end.valid_offset;
     const auto reaches_boundary = [&](int level) {
-      return align_to_window(end.valid_offset, level) > end.valid_offset - valid_count;
+      return align_to_window(valid_end, level) > valid_end - valid_count;
     };
     // Ending early at the smaller boundary keeps the timer from splitting a block. While earlier
     // frames are outstanding, a larger frame's smaller encoding matters more than latency.
-    const bool is_caught_up = status_.buffered_header_count == end.sequence - begin.sequence;
+    const bool is_caught_up = buffered_count == open_group_.get_header_count();
     return reaches_boundary(config_.frame_level) ||
            (reaches_boundary(config_.frame_level - 1) &&
             (is_caught_up || Clock::now() - open_time_ >= config_.max_batch_delay / 2)) ||
-           end.sequence - begin.sequence > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
+           open_group_.get_header_count() > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
            open_group_.batch_count == kMaxGroupBatchCount;
   }
 
-  // Closes the open group if it alone leaves no room for `header_count` headers.
-  void close_blocking_group(std::uint64_t header_count) {
+  // Whether the timer may close the group with `index`. Runs on executor_.
+  [[nodiscard]] bool is_due(std::uint64_t index) const {
     std::unique_lock lock(mutex_);
-    const std::uint64_t index = open_group_.index;
-    const std::uint64_t open_count = open_group_.end.sequence - open_group_.begin.sequence;
-    lock.unlock();
-    if (!fits_beside(header_count, open_count)) {
-      close_group(index);
+    if (open_group_.index != index) {
+      return true;
     }
+    const bool has_dropped_batch = open_group_.has_dropped_batch;
+    const std::uint64_t open_bytes = open_group_.get_header_count() * sizeof(PacketHeader);
+    lock.unlock();
+    // A group that accumulates drops stays open, because its successor would exceed the limit.
+    if (has_dropped_batch && state_->access_fields([&](const Fields& fields) {
+          return fields.buffered_bytes - open_bytes > config_.max_buffered_bytes;
+        })) {
+      return false;
+    }
+    return !config_.spool_directory.empty() || queue_->get_size() < kMaxTimedGroupCount;
   }
 
   Task<> close_group_after_delay(std::uint64_t index, Duration delay) {
     co_await sleep_for(delay);
-    co_await sender_->wait_for_window(index);
-    close_group(index);
+    if ((co_await state_->wait_until([&] { return is_due(index); })).ok()) {
+      close_group(index);
+    }
   }
 
   // Does nothing if the non-empty group with `index` is already closed.
@@ -189,159 +259,144 @@ class BatchBuffer : public std::enable_shared_from_this<BatchBuffer> {
       is_close_requested_ = true;
       return;
     }
-    BatchGroup group = std::exchange(open_group_, {index + 1, open_group_.end, open_group_.end});
+    OpenGroup group = std::exchange(open_group_, {index + 1, open_group_.end, open_group_.end});
     close_time_ = Clock::now();
     lock.unlock();
     spawn_task(executor_, [self = shared_from_this(), group = std::move(group)]() mutable {
-      return self->send_group(std::move(group));
+      return self->enqueue_group(std::move(group));
     });
   }
 
-  Task<> send_group(BatchGroup group) {
-    const FeedPosition end = group.end;
-    const std::uint64_t header_count = end.sequence - group.begin.sequence;
-    const TimePoint close_time = Clock::now();
-    EncodedGroup encoded{.index = group.index,
-                         .begin = group.begin,
-                         .batch_count = group.batch_count,
-                         .is_raw = group.assembler == nullptr,
-                         .attachments = std::move(group.raw_batches),
-                         .input_cursor = std::move(group.input_cursor)};
+  Task<> enqueue_group(OpenGroup group) {
+    QueuedGroup queued{.input_cursor = std::move(group.input_cursor), .close_time = Clock::now()};
+    wire::GroupDescriptor& descriptor = queued.descriptor;
+    descriptor.set_index(group.index);
+    descriptor.set_header_count(group.get_header_count());
+    descriptor.set_valid_count(group.get_valid_count());
+    descriptor.set_batch_count(group.batch_count);
+    *descriptor.mutable_annotations() = std::move(group.annotations);
+    co_await encode_group(group, queued);
+    for (const SharedBytes& attachment : queued.attachments) {
+      descriptor.add_attachment_sizes(attachment.size());
+    }
+    state_->access_fields([&](Fields& fields) {
+      fields.buffered_bytes += queued.get_byte_count();
+      fields.buffered_bytes -= group.get_header_count() * sizeof(PacketHeader);
+    });
+    queue_->add_group(std::move(queued));
+  }
+
+  // Sets the attachments, the form and the position of `queued`.
+  Task<> encode_group(OpenGroup& group, QueuedGroup& queued) {
+    WorkerPool& workers = resources_.context.workers;
+    wire::GroupDescriptor& descriptor = queued.descriptor;
     if (group.assembler) {
-      const bool is_backlogged = outstanding_count_ >= kMinBacklogFrameCount;
-      encoded.attachments = co_await workers_.run(Priority::kIngest, [&] {
+      const FeedPosition end = group.assembler->get_end();
+      descriptor.mutable_position()->set_sequence(end.sequence - group.get_header_count());
+      descriptor.mutable_position()->set_valid_offset(end.valid_offset - group.get_valid_count());
+      const bool is_backlogged = queue_->get_size() >= kMinBacklogGroupCount;
+      queued.attachments = co_await workers.run(Priority::kIngest, [&] {
         return encode_frame(std::move(group.assembler), is_backlogged);
       });
+    } else if (resources_.builder != nullptr) {
+      descriptor.set_form(wire::GroupDescriptor::PACKED);
+      queued.attachments = co_await workers.run(Priority::kIngest, [&] {
+        return pack_headers(std::exchange(group.raw_batches, {}),
+                            resources_.builder->get_crypto_pan());
+      });
+    } else {
+      descriptor.set_form(wire::GroupDescriptor::RAW);
+      queued.attachments = std::move(group.raw_batches);
     }
-    ++outstanding_count_;
-    const Result<std::size_t> byte_count =
-        co_await sender_->send_group(std::move(encoded), [&](const Error& error) {
-          return record_retry(error, std::max(close_time, acknowledgement_time_));
-        });
-    --outstanding_count_;
-    if (!byte_count.ok()) {
-      record_failure(byte_count.error());
-      co_return;
-    }
-    acknowledgement_time_ = Clock::now();
-    // The callback runs first, so that it has run when flush() returns.
-    if (const std::lock_guard lock(callback_mutex_); config_.on_acknowledged) {
-      config_.on_acknowledged(end.sequence, end.valid_offset);
-    }
-    {
-      const std::lock_guard lock(mutex_);
-      status_.acknowledged_header_count += header_count;
-      status_.acknowledged_frame_bytes += *byte_count;
-      status_.buffered_header_count -= header_count;
-      status_.retry_cause.reset();
-    }
-    status_changed_.notify_all();
   }
 
-  // Returns whether to retry.
-  bool record_retry(const Error& cause, TimePoint progress_time) {
-    if (const std::lock_guard lock(callback_mutex_); config_.on_retry) {
-      config_.on_retry(cause);
-    }
-    const std::lock_guard lock(mutex_);
-    ++status_.retry_count;
-    status_.retry_cause = cause;
-    return !status_.failure && Clock::now() - progress_time < config_.retry_timeout;
-  }
-
-  void record_failure(Error failure) {
-    if (is_retryable(failure.code)) {
-      // A submitter would take kOverloaded for a full buffer.
-      failure = make_error(ErrorCode::kTimeout, "no acknowledgement within {} s: {}",
-                           to_seconds(config_.retry_timeout), failure.message);
-    }
-    if (const std::lock_guard lock(mutex_); !status_.failure) {
-      status_.failure = std::move(failure);
-    }
-    status_changed_.notify_all();
-  }
-
-  WorkerPool& workers_;
+  WriterResources resources_;
   Executor executor_;
-  FeedWriterConfig config_;
-  const FrameBuilder* builder_;  // If null, the leader builds the frames.
-  std::mutex callback_mutex_;    // Guards the callbacks in config_.
+  std::shared_ptr<WriterState> state_;
+  const FeedWriterConfig& config_;
+  std::shared_ptr<GroupQueue> queue_;  // Confined to executor_.
 
-  // Confined to executor_.
-  std::unique_ptr<FrameSender> sender_;
-  std::uint64_t outstanding_count_ = 0;
-  TimePoint acknowledgement_time_;
-
-  mutable std::mutex mutex_;  // Guards the next six members.
-  FeedWriterStatus status_;
-  BatchGroup open_group_;
+  mutable std::mutex mutex_;  // Guards the next five members.
+  OpenGroup open_group_;
   TimePoint open_time_;                      // When open_group_ got its first batch.
   TimePoint close_time_ = TimePoint::min();  // Of the previous group.
   bool is_submitting_ = false;  // The submitter is adding to open_group_ without the lock.
   bool is_close_requested_ = false;
-  Notifier status_changed_;
 };
 
-// Ties the buffer's retries and callback to the lifetime of the caller's handle.
-class SessionWriter final : public FeedWriter {
+// Ties the background tasks and the callbacks to the lifetime of the caller's handle.
+class WriterHandle final : public SessionWriter {
  public:
-  explicit SessionWriter(std::shared_ptr<BatchBuffer> buffer) : buffer_(std::move(buffer)) {}
-  ~SessionWriter() override { buffer_->abandon_batches(); }
+  WriterHandle(std::shared_ptr<WriterState> state, std::shared_ptr<BatchGrouper> grouper)
+      : state_(std::move(state)), grouper_(std::move(grouper)) {}
+  ~WriterHandle() override {
+    state_->record_failure(make_error(ErrorCode::kInternal, "the feed writer was destroyed"));
+    state_->detach_callbacks();
+  }
 
   Status try_submit_batch(const SharedBytes& headers, std::string_view input_cursor) override {
-    return buffer_->try_submit_batch(headers, input_cursor);
+    TRAFMAT_TRY(check_batch_size(0, headers.size()));
+    return grouper_->try_submit_batch({as_header_span(headers), input_cursor}, &headers);
+  }
+  Status try_submit_annotated_batch(const AnnotatedBatch& batch) override {
+    TRAFMAT_TRY(check_batch_size(0, batch.headers.size_bytes()));
+    return grouper_->try_submit_batch(batch, nullptr);
+  }
+  bool drop_batch(const AnnotatedBatch& batch) override { return grouper_->drop_batch(batch); }
+
+  Task<Result<bool>> wait_for_session(TimePoint deadline) override {
+    return state_->wait_until(
+        [state = state_] {
+          return state->access_fields([](const Fields& fields) { return fields.is_open; });
+        },
+        deadline);
+  }
+  Task<Result<bool>> wait_for_capacity_unless_stalled(std::size_t header_count,
+                                                      Duration stall_timeout) override {
+    return grouper_->wait_for_capacity(header_count, stall_timeout);
   }
   Task<Status> wait_for_capacity(std::size_t header_count) override {
-    return buffer_->wait_for_capacity(header_count);
+    TRAFMAT_CO_TRY(co_await grouper_->wait_for_capacity(header_count, Duration::max()));
+    co_return Status{};
   }
-  Task<Status> flush() override { return buffer_->flush(); }
-  [[nodiscard]] FeedWriterStatus get_status() const override { return buffer_->get_status(); }
+  Task<Status> flush() override {
+    TRAFMAT_CO_TRY(co_await wait_for_capacity(SIZE_MAX));
+    // Even an empty input must not succeed on a feed that would refuse it.
+    TRAFMAT_CO_TRY(co_await wait_for_session(TimePoint::max()));
+    co_return Status{};
+  }
+
+  [[nodiscard]] FeedWriterStatus get_status() const override {
+    return state_->access_fields([](const FeedWriterStatus& status) { return status; });
+  }
 
  private:
-  std::shared_ptr<BatchBuffer> buffer_;
+  std::shared_ptr<WriterState> state_;
+  std::shared_ptr<BatchGrouper> grouper_;
 };
-
-Task<RpcResult<wire::OpenSessionResponse>> open_session(LeaderChannel& channel,
-                                                        const FrameBuilder* builder,
-                                                        const FeedWriterConfig& config) {
-  wire::OpenSessionRequest request;
-  request.set_feed(config.feed);
-  request.mutable_input_aliases()->Assign(config.input_aliases.begin(), config.input_aliases.end());
-  request.set_includes_replaced_inputs(config.includes_replaced_inputs);
-  if (builder != nullptr) {
-    request.set_key_fingerprint(builder->get_key_fingerprint());
-  }
-  return channel.call(kOpenSessionMethod, request, {.timeout = kLeaderCallTimeout},
-                      [start = Clock::now(), &config](const Error& cause) {
-                        if (config.on_retry) {
-                          config.on_retry(cause);
-                        }
-                        return Clock::now() - start < config.retry_timeout;
-                      });
-}
 
 }  // namespace
 
-Task<Result<std::unique_ptr<FeedWriter>>> open_session_writer(
-    ServiceContext& context, const FrameBuilder* builder, std::unique_ptr<LeaderChannel> channel,
-    FeedWriterConfig config) {
-  TRAFMAT_CO_ASSIGN(const auto response, co_await open_session(*channel, builder, config));
-  wire::AppendFrameRequest prototype;
-  prototype.set_feed(config.feed);
-  *prototype.mutable_session() = response.message.session();
-  prototype.mutable_input()->mutable_aliases()->Assign(config.input_aliases.begin(),
-                                                       config.input_aliases.end());
-  const auto& cursors = response.message.input_cursors();
-  FeedWriterStatus status{.first_sequence = response.message.next_sequence(),
-                          .first_valid_offset = response.message.next_valid_offset(),
-                          .input_cursors = {cursors.begin(), cursors.end()},
-                          .cursor_key = response.message.cursor_key()};
-  const Executor executor = co_await asio::this_coro::executor;
-  co_return std::make_unique<SessionWriter>(std::make_shared<BatchBuffer>(
-      context.workers, executor, std::move(config), builder,
-      std::make_unique<FrameSender>(context, std::move(channel), std::move(prototype),
-                                    response.message.window_bytes()),
-      std::move(status)));
+Result<std::unique_ptr<SessionWriter>> start_session_writer(WriterResources resources,
+                                                            std::unique_ptr<LeaderChannel> channel,
+                                                            FeedWriterConfig config) {
+  std::unique_ptr<Spool> spool;
+  std::vector<wire::GroupDescriptor> recovered;
+  if (!config.spool_directory.empty()) {
+    TRAFMAT_CHECK(resources.builder != nullptr && config.input_aliases.empty());
+    TRAFMAT_ASSIGN(spool, Spool::open(config.spool_directory, config.feed,
+                                      resources.builder->get_key_fingerprint()));
+    TRAFMAT_ASSIGN(recovered, spool->list_groups());
+  }
+  const Executor executor = resources.context.runtime.get_next_executor();
+  auto state = std::make_shared<WriterState>(std::move(config));
+  auto queue =
+      std::make_shared<GroupQueue>(resources, state, std::move(spool), std::move(recovered));
+  spawn_task(executor, [queue, channel = std::move(channel)]() mutable {
+    return queue->deliver_groups(std::move(channel));
+  });
+  auto grouper = std::make_shared<BatchGrouper>(resources, executor, state, std::move(queue));
+  return std::make_unique<WriterHandle>(std::move(state), std::move(grouper));
 }
 
 }  // namespace trafmat

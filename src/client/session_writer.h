@@ -1,18 +1,47 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
-#include "block/frame_builder.h"
 #include "client/feed_writer.h"
-#include "common/service_context.h"
-#include "ingest/leader_channel.h"
+#include "common/packet_header.h"
+#include "common/packet_loss.h"
 
 namespace trafmat {
 
-// Opens a collector session through `channel`. If `builder` is null, the writer sends raw batches.
-// The writer's background work runs on the executor of the returned task.
-Task<Result<std::unique_ptr<FeedWriter>>> open_session_writer(
-    ServiceContext& context, const FrameBuilder* builder, std::unique_ptr<LeaderChannel> channel,
-    FeedWriterConfig config);
+class LeaderChannel;
+struct WriterResources;
+
+// Headers with what the feed's log records about them.
+struct AnnotatedBatch {
+  std::span<const PacketHeader> headers;  // 1 to kMaxBatchHeaderCount.
+  std::string_view input_cursor;
+  PacketLoss preceding_loss;
+  PacketLoss following_loss;
+  std::uint32_t sampling_rate = 1;  // The same for all batches of a writer.
+};
+
+// A FeedWriter of the collector protocol. It accepts batches before its session has opened.
+class SessionWriter : public FeedWriter {
+ public:
+  // Returns false if the session has not opened by `deadline`, or the permanent failure.
+  virtual Task<Result<bool>> wait_for_session(TimePoint deadline) = 0;
+
+  // As try_submit_batch, but the headers' memory may be reused as soon as it returns.
+  virtual Status try_submit_annotated_batch(const AnnotatedBatch& batch) = 0;
+
+  // As wait_for_capacity, but returns false once nothing has been acknowledged for `stall_timeout`.
+  virtual Task<Result<bool>> wait_for_capacity_unless_stalled(std::size_t header_count,
+                                                              Duration stall_timeout) = 0;
+
+  // Records a batch that does not fit as lost. The loss commits even if no batch follows. A record
+  // of the log needs a header, so it may submit the first one; it returns whether it did.
+  virtual bool drop_batch(const AnnotatedBatch& batch) = 0;
+};
+
+// Opens a collector session through `channel` in the background.
+Result<std::unique_ptr<SessionWriter>> start_session_writer(WriterResources resources,
+                                                            std::unique_ptr<LeaderChannel> channel,
+                                                            FeedWriterConfig config);
 
 }  // namespace trafmat

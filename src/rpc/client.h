@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -18,7 +19,11 @@ namespace trafmat {
 
 struct RpcClientConfig {
   TlsContext tls;
-  std::string token;             // A collector's credential.
+  std::string token;  // A collector's credential.
+  // If set, each new connection reads the token from this file, and falls back to `token`. Once a
+  // server has accepted one, a refusal is kUnavailable, because the token may be in rotation.
+  std::string token_path;
+  std::shared_ptr<std::atomic<bool>> was_accepted = std::make_shared<std::atomic<bool>>();
   std::uint64_t cluster_id = 0;  // If not 0, servers of other clusters refuse the connection.
   Duration connect_timeout = std::chrono::seconds(3);
   // A call fails with kOverloaded while its connection has more unsent bytes than this.

@@ -4,6 +4,7 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
 
+#include "common/file.h"
 #include "rpc/wire_format.h"
 
 namespace trafmat {
@@ -47,11 +48,21 @@ Result<Caller> authenticate_caller(const Stream& stream, const RpcServerConfig& 
   return Error{ErrorCode::kUnauthenticated, "a node certificate or a collector token is required"};
 }
 
+std::string read_token(const RpcClientConfig& config) {
+  if (config.token_path.empty()) {
+    return config.token;
+  }
+  // The file is briefly absent or empty while it is rewritten.
+  const Result<std::string> token = read_text_file(config.token_path);
+  return token && !token->empty() ? *token : config.token;
+}
+
 }  // namespace
 
 Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, TrafficClass traffic_class,
                                                     const RpcClientConfig* config) {
-  TRAFMAT_CO_TRY(check_token_size(config->token.size()));
+  const std::string token = read_token(*config);
+  TRAFMAT_CO_TRY(check_token_size(token.size()));
   if (const auto entry = config->address_overrides.find(address);
       entry != config->address_overrides.end()) {
     address = entry->second;
@@ -64,10 +75,10 @@ Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, Traffic
   const StreamTimeout timeout(stream, deadline - Clock::now());
 
   const RpcHello hello{.traffic_class = traffic_class,
-                       .token_bytes = static_cast<std::uint16_t>(config->token.size()),
+                       .token_bytes = static_cast<std::uint16_t>(token.size()),
                        .cluster_id = config->cluster_id};
   const std::array<asio::const_buffer, 2> buffers = {asio::buffer(&hello, sizeof(hello)),
-                                                     asio::buffer(config->token)};
+                                                     asio::buffer(token)};
   boost::system::error_code error;  // After a failed write, the read fails too.
   co_await asio::async_write(stream, buffers, asio::redirect_error(asio::use_awaitable, error));
   const Result<Envelope> reply = co_await channel->receive_envelope();
@@ -77,9 +88,15 @@ Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, Traffic
                          "handshake with {}: {}", address, reply.error().message);
   }
   if (!reply->payload.ok()) {
-    co_return make_error(reply->payload.error().code, "{} refused the connection: {}", address,
-                         reply->payload.error().message);
+    const Error& refusal = reply->payload.error();
+    const bool may_be_rotated = refusal.code == ErrorCode::kUnauthenticated &&
+                                !config->token_path.empty() && *config->was_accepted;
+    co_return make_error(
+        may_be_rotated ? ErrorCode::kUnavailable : refusal.code, "{} refused the connection: {}{}",
+        address, refusal.message,
+        may_be_rotated ? "; waiting for a new token in " + config->token_path : "");
   }
+  *config->was_accepted = true;
   co_return channel;
 }
 

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/frame_sender.h"
+#include "client/spool.h"
+#include "client/writer_state.h"
+#include "common/packet_loss.h"
+
+namespace trafmat {
+
+// What the feed writers of one process share.
+struct WriterResources {
+  ServiceContext& context;
+  WorkerPool& spool_thread;
+  const FrameBuilder* builder;  // If null, the leader builds the frames.
+};
+
+// A group from its encoding until its acknowledgement.
+struct QueuedGroup {
+  wire::GroupDescriptor descriptor;
+  Attachments attachments;  // Empty once it is spooled.
+  std::string input_cursor;
+  TimePoint close_time;
+  bool is_spooled = false;
+  // Of a recovered group that must not be sent: it is committed already, or it counts as lost.
+  bool is_committed = false;
+  bool is_lost = false;
+
+  // What it is charged in memory or in the spool.
+  [[nodiscard]] std::uint64_t get_byte_count() const;
+};
+
+// Adds a loss at `valid_offset`, which must not precede the last one of `annotations`.
+void append_loss(std::uint64_t valid_offset, PacketLoss loss, wire::FrameAnnotations& annotations);
+
+// The encoded, unacknowledged groups of one writer. It opens the session, gives each group its
+// position in the feed, hands a window of them to a FrameSender, and moves those that wait too long
+// to the spool. The tasks that it starts keep it alive. Confined to one executor.
+class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
+ public:
+  // `spool` may be null. `recovered` are its groups, which precede all others.
+  GroupQueue(WriterResources resources, std::shared_ptr<WriterState> state,
+             std::unique_ptr<Spool> spool, std::vector<wire::GroupDescriptor> recovered);
+
+  // Runs until the writer fails or is destroyed.
+  Task<> deliver_groups(std::unique_ptr<LeaderChannel> channel);
+
+  // Calls may be out of the order of descriptor.index(). The caller has charged the group to the
+  // buffered headers and bytes.
+  void add_group(QueuedGroup group);
+
+  [[nodiscard]] std::size_t get_size() const { return groups_.size(); }
+
+ private:
+  using GroupPtr = std::shared_ptr<QueuedGroup>;
+
+  Task<Status> open_session(std::unique_ptr<LeaderChannel> channel);
+  // Decides which recovered groups are sent, and returns the feed's position after those.
+  FeedPosition classify_recovered_groups(const wire::OpenSessionResponse& session);
+  Task<Status> start_groups();
+  // Includes the loss of the groups that were skipped, and that of a restart.
+  wire::FrameAnnotations take_annotations(const wire::GroupDescriptor& descriptor);
+  Task<> send_group(std::uint64_t key, EncodedGroup encoded);
+  Task<Status> load_frame(const wire::GroupDescriptor& descriptor, EncodedGroup& encoded);
+  // Removes the groups up to `key`, which is acknowledged.
+  void complete_groups(std::uint64_t key, FeedPosition end, std::size_t sent_bytes);
+  Task<Status> spool_groups();
+  Task<Status> spool_group(std::uint64_t key, GroupPtr group);
+
+  WriterResources resources_;
+  std::shared_ptr<WriterState> state_;
+  std::unique_ptr<Spool> spool_;
+  std::unique_ptr<FrameSender> sender_;
+
+  // A group's key is its index, after those of the recovered groups.
+  std::map<std::uint64_t, GroupPtr> groups_;
+  std::uint64_t recovered_count_;
+  std::uint64_t completed_key_end_ = 0;
+
+  // The state after the groups that were given to the sender or skipped.
+  FeedPosition position_;
+  bool follows_live_input_ = false;
+  PacketLoss skipped_loss_;
+  std::uint64_t in_flight_bytes_ = 0;
+  std::uint64_t read_ahead_bytes_ = 0;  // The limit on in_flight_bytes_.
+};
+
+}  // namespace trafmat

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <utility>
+
+#include "block/frame_builder.h"
+#include "client/feed_writer.h"
+#include "common/notifier.h"
+
+namespace trafmat {
+
+// What the submitting thread of a feed writer shares with its background tasks. Thread-safe.
+class WriterState {
+ public:
+  struct Fields : FeedWriterStatus {
+    // Of this writer's first header, after any recovered ones. Set when the session opens.
+    std::optional<FeedPosition> origin;
+    // Of the last acknowledgement, or of the first submission to an empty buffer.
+    TimePoint progress_time = Clock::now();
+  };
+
+  explicit WriterState(FeedWriterConfig config) : config_(std::move(config)) {}
+
+  // The callbacks are only for this class to call.
+  [[nodiscard]] const FeedWriterConfig& get_config() const { return config_; }
+
+  // Returns function(fields), which it calls under the lock.
+  template <typename Function>
+  auto access_fields(Function function) {
+    const std::lock_guard lock(mutex_);
+    return function(fields_);
+  }
+
+  // Calls function(fields) under the lock, then wakes wait_until().
+  template <typename Function>
+  void update_fields(Function function) {
+    access_fields(std::move(function));
+    changed_.notify_all();
+  }
+
+  // Waits until `is_ready`, which is tested after each update, returns true. Returns false at
+  // `deadline`, or the permanent failure.
+  Task<Result<bool>> wait_until(std::function<bool()> is_ready,
+                                TimePoint deadline = TimePoint::max());
+
+  // Wakes wait_until() after a change that is not in the fields.
+  void notify_waiters() { changed_.notify_all(); }
+
+  void report_acknowledgement(FeedPosition end);
+  // Returns whether to retry.
+  bool record_retry(const Error& cause);
+  // The first failure is permanent.
+  void record_failure(Error failure);
+  // No callback runs after this returns.
+  void detach_callbacks();
+
+ private:
+  const FeedWriterConfig config_;
+  std::mutex callback_mutex_;  // Held during callbacks, and guards is_detached_.
+  bool is_detached_ = false;
+  std::mutex mutex_;
+  Fields fields_;
+  Notifier changed_;
+};
+
+}  // namespace trafmat
