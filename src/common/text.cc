@@ -8,7 +8,6 @@
 #include <array>
 #include <charconv>
 #include <cmath>
-#include <set>
 
 namespace trafmat {
 namespace {
@@ -51,7 +50,7 @@ Result<std::uint64_t> parse_integer(std::string_view name, std::string_view text
 
 Result<std::vector<std::uint32_t>> parse_id_list(std::string_view name, std::string_view text,
                                                  std::uint32_t maximum) {
-  std::set<std::uint32_t> ids;
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges;
   const std::vector<std::string> items = absl::StrSplit(std::string(text), ',');
   for (const std::string_view item : items) {
     const std::size_t dash = item.find('-');
@@ -61,11 +60,18 @@ Result<std::vector<std::uint32_t>> parse_id_list(std::string_view name, std::str
     if (dash != std::string_view::npos) {
       TRAFMAT_ASSIGN(last, parse_integer(name, item.substr(dash + 1), first, maximum));
     }
-    for (std::uint64_t id = first; id <= last; ++id) {
-      ids.insert(static_cast<std::uint32_t>(id));
+    ranges.emplace_back(first, last);
+  }
+  // Overlapping ranges cost no more than their union.
+  std::ranges::sort(ranges);
+  std::vector<std::uint32_t> ids;
+  std::uint64_t next_id = 0;
+  for (const auto& [first, last] : ranges) {
+    for (next_id = std::max(next_id, first); next_id <= last; ++next_id) {
+      ids.push_back(static_cast<std::uint32_t>(next_id));
     }
   }
-  return std::vector<std::uint32_t>(ids.begin(), ids.end());
+  return ids;
 }
 
 Result<std::uint64_t> parse_byte_size(std::string_view name, std::string_view text) {

@@ -59,6 +59,7 @@ class ClusterEvaluator final : public Evaluator {
   Task<Result<Evaluation>> evaluate_with_retries(EvaluationAttempt attempt,
                                                  JobContext job_context) {
     for (int attempt_count = 1;; ++attempt_count) {
+      TRAFMAT_CO_TRY(check_not_cancelled());
       const PlacementPtr placement = cluster_.get_placement();
       const PlacementPtr previous =
           attempt_count == 1 ? layers_.find_previous_owners(attempt.cut) : nullptr;

@@ -362,7 +362,8 @@ Task<Status> Shard::run_pass(Pass pass) {
   Status status;
   std::mutex mutex;
   const auto run_job = [&](std::size_t index) {
-    if (is_cancelled_) {
+    if (is_cancelled_ || !check_not_cancelled()) {
+      cancel_passes();
       return;
     }
     const MemoryReservation scratch = context_.memory.force_reserve(
@@ -389,6 +390,7 @@ Task<Status> Shard::run_pass(Pass pass) {
   });
   co_await context_.workers.run_parallel(context_.priority, job_count, run_job);
   if (status.ok() && is_cancelled_) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
     co_return make_error(ErrorCode::kUnavailable, "the evaluation was cancelled");
   }
   co_return status;

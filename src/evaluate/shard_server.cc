@@ -96,8 +96,9 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
     co_return make_error(ErrorCode::kUnavailable, "evaluation_id={:x} is in use", evaluation_id);
   }
   session_gauge_.Increment();
-  spawn_task(executor_, monitor_coordinator(evaluation_id, request.parent(), request.coordinator(),
-                                            session->closure));
+  spawn_task(co_await asio::this_coro::executor,
+             monitor_coordinator(evaluation_id, request.parent(), request.coordinator(),
+                                 session->closure));
 
   const Cut cut = from_wire(request.cut());
   const std::size_t scan_bytes =
@@ -145,8 +146,8 @@ Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
   TRAFMAT_CO_ASSIGN(const std::shared_ptr<Round> round, join_round(request));
   const bool is_relayed = !request.route().shard_nodes().empty();
   if (is_relayed && !round->relay_outbox) {
-    round->relay_outbox =
-        start_task(executor_, fetch_relayed_totals(cluster_, context_.memory, request));
+    round->relay_outbox = start_task(co_await asio::this_coro::executor,
+                                     fetch_relayed_totals(cluster_, context_.memory, request));
   }
   const FutureOutbox outbox = is_relayed ? *round->relay_outbox : round->shard_outbox;
   co_await outbox.wait_until(TimePoint::max());
@@ -211,7 +212,7 @@ Result<std::shared_ptr<ShardServer::Round>> ShardServer::join_round(
   round->index = request.round_index();
   TRAFMAT_ASSIGN(round->plan, decode_exchange_round(request.round()));
   session->round = round;
-  spawn_task(executor_, collect_round(session, round));
+  spawn_task(bind_work_context(executor_, get_work_context()), collect_round(session, round));
   return round;
 }
 
@@ -258,7 +259,7 @@ Task<> ShardServer::wait_for_older_exchanges(const Session& session) {
     }
     return exchanges;
   };
-  while (!can_start_round(session.exchange, list_older_exchanges())) {
+  while (!can_start_round(session.exchange, list_older_exchanges()) && check_not_cancelled()) {
     co_await sleep_for(kPollInterval);
   }
 }
@@ -273,7 +274,7 @@ Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& sessi
   while (true) {
     Result<MemoryReservation> reservation =
         co_await context_.memory.reserve(byte_count, kReclaimTimeout);
-    if (reservation.ok() || Clock::now() >= deadline) {
+    if (reservation.ok() || Clock::now() >= deadline || !check_not_cancelled()) {
       co_return reservation;
     }
     if (std::ranges::none_of(sessions_, is_older)) {
@@ -285,9 +286,12 @@ Task<Result<MemoryReservation>> ShardServer::reserve_memory(const Session& sessi
 Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId parent,
                                         NodeId coordinator, Future<bool> closure) {
   const TimePoint start_time = Clock::now();
-  while (!co_await closure.wait_for(get_probe_delay(Clock::now() - start_time))) {
-    const Result<bool> is_active =
-        co_await probe_evaluation(cluster_, parent, coordinator, evaluation_id);
+  while (!co_await closure.wait_unless_cancelled(Clock::now() +
+                                                 get_probe_delay(Clock::now() - start_time))) {
+    Result<bool> is_active = false;
+    if (check_not_cancelled()) {
+      is_active = co_await probe_evaluation(cluster_, parent, coordinator, evaluation_id);
+    }
     if (!is_active.ok() || !*is_active) {
       close_session(evaluation_id);
       co_return;

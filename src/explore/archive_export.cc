@@ -17,7 +17,6 @@ constexpr std::size_t kTarBlockSize = 512;
 // Bounds the layers, arrays and blob of a member in which every packet is a separate row.
 constexpr std::size_t kMemberMemoryBytes = 64 * kArchiveMemberPacketCount;
 constexpr std::size_t kMaxPipelineDepth = 16;
-constexpr Duration kMemoryTimeout = std::chrono::seconds(5);
 
 // A POSIX ustar header. The owner and time are 0, so that it is reproducible.
 std::string encode_tar_header(const std::string& name, std::size_t file_size) {
@@ -79,11 +78,11 @@ Task<Status> export_archive(LayerSource& source, Cut cut, LinkSelection selectio
   for (const FeedRange& entry : cut) {
     member_count += count_members(entry.range);
   }
-  const std::size_t depth =
+  const std::size_t max_depth =
       std::clamp<std::size_t>(context.memory.get_limit_bytes() / 16 / kMemberMemoryBytes, 1,
                               std::min(member_count, kMaxPipelineDepth));
-  TRAFMAT_CO_ASSIGN(const MemoryReservation buffers,
-                    co_await context.memory.reserve(depth * kMemberMemoryBytes, kMemoryTimeout));
+  TRAFMAT_CO_ASSIGN(PipelineDepth depth, co_await PipelineDepth::create_adaptive(
+                                             context.memory, kMemberMemoryBytes, max_depth));
 
   const auto read_member = [&](std::size_t index) -> Task<Result<SharedBytes>> {
     TRAFMAT_CO_ASSIGN(const std::vector<LayerPtr> layers,

@@ -87,8 +87,9 @@ Task<RpcResult<wire::DrillDownResponse>> scan_local_shard(wire::DrillDownRequest
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.shard().tiles()));
   const Cut cut = from_wire(request.shard().cut());
   std::vector<Layers> layers_by_feed;
+  PipelineDepth depth(choose_concurrent_feed_count(cut, tiles, context.memory));
   TRAFMAT_CO_TRY(co_await run_ordered_pipeline<Layers>(
-      cut.size(), choose_concurrent_feed_count(cut, tiles, context.memory),
+      cut.size(), depth,
       [&](std::size_t index) {
         return source.acquire_layers({cut[index]}, tiles, context.priority);
       },

@@ -12,7 +12,6 @@
 #include "explore/explore_json.h"
 #include "explore/export_server.h"
 #include "explore/matrix_export.h"
-#include "query/admission_queue.h"
 #include "query/answer_json.h"
 #include "query/query_request.h"
 #include "query/query_service.h"
@@ -30,6 +29,24 @@ Result<AddressPrefix> parse_heat_map_prefix(const Parameters& parameters, std::s
   return prefix;
 }
 
+// Holds an evaluation's permit while an export scans its cut. The rest of the export runs at the
+// client's pace, and holds only the memory of its response.
+class AdmittedSink final : public ExportSink {
+ public:
+  AdmittedSink(ExportSink& output, FairSemaphore::Permit permit)
+      : output_(output), permit_(std::move(permit)) {}
+
+  void set_size(const ExportSize& size) override {
+    permit_ = {};
+    output_.set_size(size);
+  }
+  Task<Status> write_part(SharedBytes part) override { return output_.write_part(std::move(part)); }
+
+ private:
+  ExportSink& output_;
+  FairSemaphore::Permit permit_;
+};
+
 }  // namespace
 
 struct ExploreService::State {
@@ -39,11 +56,8 @@ struct ExploreService::State {
         cluster(cluster_view),
         layers(layer_source),
         queries(query_service),
-        large_cut_packets(config.large_cut_packets),
-        queue_executor(context.runtime.get_next_executor()),
-        small_queue(config.small_admission),
-        large_queue(config.large_admission),
-        export_queue(config.export_admission),
+        admission(context.evaluations),
+        answer_executor(context.runtime.get_next_executor()),
         answers(context.memory, config.cache_fraction * context.memory.get_limit_bytes()),
         drill_downs(jobs, cluster, layers, evaluator),
         heat_maps(jobs, cluster, layers),
@@ -53,18 +67,10 @@ struct ExploreService::State {
             "explore_scan_seconds",
             "Duration of the drill-downs and heat maps that this node computed.")) {}
 
-  // Runs `task` on the caller's executor while holding a slot of `queue`.
-  template <typename T>
-  Task<Result<T>> run_admitted(AdmissionQueue& queue, const std::string& analyst,
-                               std::uint64_t cost, Task<Result<T>> task) {
-    TRAFMAT_CO_TRY(co_await run_on(queue_executor, queue.acquire_slot(analyst, cost)));
-    Result<T> result = co_await std::move(task);
-    co_await call_on(queue_executor, [&] { queue.release_slot(analyst); });
-    co_return result;
-  }
-
   template <typename QueryEvaluator, typename Query>
   Task<Result<SharedBytes>> compute_fields(QueryEvaluator& evaluator, const Query& query) {
+    TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
+                      co_await admission.admit_evaluation(count_packets(query.cut)));
     const TimePoint start_time = Clock::now();
     TRAFMAT_CO_ASSIGN(const auto result, co_await evaluator.evaluate_query(query));
     scan_latency.Observe(to_seconds(Clock::now() - start_time));
@@ -75,11 +81,9 @@ struct ExploreService::State {
   // `question` must determine `query`, apart from its cut.
   template <typename QueryEvaluator, typename Query>
   Task<Result<SharedBytes>> get_fields(QueryEvaluator& evaluator, const Query& query,
-                                       const std::string& question, const std::string& analyst) {
-    const std::uint64_t cost = count_packets(query.cut);
-    AdmissionQueue& queue = cost > large_cut_packets ? large_queue : small_queue;
-    auto task = run_admitted(queue, analyst, cost, compute_fields(evaluator, query));
-    return run_on(queue_executor, answers.get_answer({query.cut, question}, std::move(task)));
+                                       const std::string& question) {
+    return run_on(answer_executor,
+                  answers.get_answer({query.cut, question}, compute_fields(evaluator, query)));
   }
 
   Task<Status> export_summed_cut(const ResolvedCut& cut, const ExportOptions& options,
@@ -98,7 +102,11 @@ struct ExploreService::State {
     co_return status;
   }
 
-  Task<Status> export_cut(const ResolvedCut& cut, const ExportOptions& options, ExportSink& sink) {
+  Task<Status> export_cut(const ResolvedCut& cut, const ExportOptions& options,
+                          ExportSink& output) {
+    TRAFMAT_CO_ASSIGN(FairSemaphore::Permit permit,
+                      co_await admission.admit_evaluation(count_packets(cut.get_cut())));
+    AdmittedSink sink(output, std::move(permit));
     running_exports.Increment();
     Status status =
         co_await (options.format == ExportFormat::kTar
@@ -115,11 +123,8 @@ struct ExploreService::State {
   ClusterView& cluster;
   LayerSource& layers;
   QueryService& queries;
-  std::uint64_t large_cut_packets;
-  Executor queue_executor;  // Of the queues and `answers`.
-  AdmissionQueue small_queue;
-  AdmissionQueue large_queue;
-  AdmissionQueue export_queue;
+  EvaluationAdmission& admission;
+  Executor answer_executor;
   AnswerCache answers;
   DrillDownEvaluator drill_downs;
   HeatMapEvaluator heat_maps;
@@ -135,8 +140,7 @@ ExploreService::ExploreService(ServiceContext& context, const ExploreConfig& con
 
 ExploreService::~ExploreService() = default;
 
-Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters,
-                                                            std::string analyst) {
+Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameters) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "address", "top"}));
   TRAFMAT_CO_ASSIGN(const std::string_view address, get_required_parameter(parameters, "address"));
@@ -148,12 +152,11 @@ Task<Result<std::string>> ExploreService::answer_drill_down(Parameters parameter
   const std::string question =
       fmt::format("drill-down {} {}", format_prefix(prefix), query.top_count);
   TRAFMAT_CO_ASSIGN(const SharedBytes fields,
-                    co_await state_->get_fields(state_->drill_downs, query, question, analyst));
+                    co_await state_->get_fields(state_->drill_downs, query, question));
   co_return prepend_cut(cut, fields);
 }
 
-Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
-                                                          std::string analyst) {
+Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "source", "destination"}));
   HeatMapQuery query;
@@ -165,20 +168,18 @@ Task<Result<std::string>> ExploreService::answer_heat_map(Parameters parameters,
   const std::string question =
       fmt::format("heat-map {} {}", format_prefix(query.source), format_prefix(query.destination));
   TRAFMAT_CO_ASSIGN(const SharedBytes fields,
-                    co_await state_->get_fields(state_->heat_maps, query, question, analyst));
+                    co_await state_->get_fields(state_->heat_maps, query, question));
   co_return prepend_cut(cut, fields);
 }
 
-Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters,
-                                                         std::string analyst) {
+Task<Result<RunningExport>> ExploreService::start_export(Parameters parameters) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "format", "byte_order", "sources",
                    "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const ExportOptions options, parse_export_options(parameters));
   TRAFMAT_CO_ASSIGN(const ResolvedCut cut, co_await state_->queries.resolve_cut(parameters));
-  const auto run_export = [&state = *state_, cut, options, analyst](ExportSink& sink) {
-    return state.run_admitted(state.export_queue, analyst, count_packets(cut.get_cut()),
-                              state.export_cut(cut, options, sink));
+  const auto run_export = [&state = *state_, cut, options](ExportSink& sink) {
+    return state.export_cut(cut, options, sink);
   };
   TRAFMAT_CO_ASSIGN(ExportStream stream, co_await ExportStream::start_producer(run_export));
   co_return RunningExport{cut, options.format, std::move(stream)};

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <chrono>
-#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -9,7 +7,6 @@
 #include "common/service_context.h"
 #include "explore/export_format.h"
 #include "explore/export_stream.h"
-#include "query/query_config.h"
 #include "query/resolved_cut.h"
 
 namespace trafmat {
@@ -20,16 +17,8 @@ class LayerSource;
 class QueryService;
 
 struct ExploreConfig {
-  // Drill-downs and heat maps of larger cuts have their own queue, so small ones never wait.
-  std::uint64_t large_cut_packets = std::uint64_t{1} << 26;
-  AdmissionConfig small_admission = {.max_running_count = 8};
-  AdmissionConfig large_admission = {.max_running_count = 2,
-                                     .queue_timeout = std::chrono::seconds(15)};
-  // The share of the memory limit that caches their answers.
+  // The share of the memory limit that caches drill-downs and heat maps.
   double cache_fraction = 1.0 / 512;
-
-  AdmissionConfig export_admission = {.max_running_count = 3,
-                                      .queue_timeout = std::chrono::seconds(15)};
 };
 
 struct RunningExport {
@@ -39,7 +28,7 @@ struct RunningExport {
 };
 
 // Serves drill-downs, heat maps (docs/drill-down.md) and exports (docs/export.md) on any node.
-// Callable from any thread. `parameters` and `analyst` are as for QueryService.
+// Callable from any thread. `parameters` are as for QueryService.
 class ExploreService {
  public:
   // Registers RPC handlers. The references must outlive the service.
@@ -48,11 +37,11 @@ class ExploreService {
   ~ExploreService();
 
   // Return the JSON body of a 200 response.
-  Task<Result<std::string>> answer_drill_down(Parameters parameters, std::string analyst);
-  Task<Result<std::string>> answer_heat_map(Parameters parameters, std::string analyst);
+  Task<Result<std::string>> answer_drill_down(Parameters parameters);
+  Task<Result<std::string>> answer_heat_map(Parameters parameters);
 
   // Returns once the size of the export is known. Read the stream on the caller's executor.
-  Task<Result<RunningExport>> start_export(Parameters parameters, std::string analyst);
+  Task<Result<RunningExport>> start_export(Parameters parameters);
 
  private:
   struct State;

@@ -47,6 +47,7 @@ Task<RpcResult<wire::HeatMapResponse>> scan_layers(const Layers& layers, const H
   std::mutex mutex;
   HeatMap cells;
   const auto run_job = [&](std::size_t job_index) -> Result<std::uint64_t> {
+    TRAFMAT_TRY(check_not_cancelled());
     TRAFMAT_ASSIGN(const Layers slices, load_key_range(layers, ranges[job_index]));
     const MemoryReservation scratch =
         context.memory.force_reserve(count_stored_links(slices) * kScanBytesPerLink);

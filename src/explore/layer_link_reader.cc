@@ -109,6 +109,7 @@ class LayerLinkReader final : public LinkReader {
   template <typename T, typename Function>
   Task<Result<std::vector<T>>> map_jobs(std::span<const KeyRange> ranges, Function function) const {
     const auto run_job = [this, ranges, function](std::size_t index) -> Result<T> {
+      TRAFMAT_TRY(check_not_cancelled());
       TRAFMAT_ASSIGN(const Layers slices, load_key_range(layers_, ranges[index]));
       const MemoryReservation scratch =
           context_.memory.force_reserve(count_stored_links(slices) * kScanBytesPerLink);

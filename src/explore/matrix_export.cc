@@ -21,7 +21,6 @@ constexpr std::size_t kMinBufferedLinkCount = std::size_t{1} << 12;
 constexpr std::size_t kMaxBufferedLinkCount = std::size_t{3} << 20;
 constexpr std::size_t kMaxPageLinkCount = std::size_t{1} << 17;
 constexpr std::size_t kSamplesPerPage = 16;
-constexpr Duration kMemoryTimeout = std::chrono::seconds(5);
 
 // Returns consecutive ranges that cover the key space. If there are several, none is empty.
 std::vector<KeyRange> plan_pages(std::vector<LinkKey> sample_keys) {
@@ -46,15 +45,16 @@ class MatrixWriter {
         std::clamp(context_.memory.get_limit_bytes() / 16 / kMaxLinkRecordBytes,
                    kMinBufferedLinkCount, kMaxBufferedLinkCount);
     const std::size_t page_link_count = std::min(buffered_link_count / 2, kMaxPageLinkCount);
-    pipeline_depth_ = buffered_link_count / page_link_count;
     TRAFMAT_CO_ASSIGN(LinkIndex index,
                       co_await reader_.build_index(page_link_count / kSamplesPerPage));
     totals_ = index.totals;
     pages_ = co_await context_.workers.run(
         context_.priority, [&] { return plan_pages(std::move(index.sample_keys)); });
-    const std::size_t buffer_bytes =
-        std::min(buffered_link_count, totals_.link_count) * kMaxLinkRecordBytes;
-    TRAFMAT_CO_ASSIGN(buffers_, co_await context_.memory.reserve(buffer_bytes, kMemoryTimeout));
+    const std::size_t page_bytes =
+        std::min(page_link_count, totals_.link_count) * kMaxLinkRecordBytes;
+    TRAFMAT_CO_ASSIGN(pipeline_depth_,
+                      co_await PipelineDepth::create_adaptive(
+                          context_.memory, page_bytes, buffered_link_count / page_link_count));
     co_return Status{};
   }
 
@@ -147,8 +147,7 @@ class MatrixWriter {
   PageCache cache_;
   LinkTotals totals_;
   std::vector<KeyRange> pages_;
-  std::size_t pipeline_depth_ = 0;
-  MemoryReservation buffers_;
+  PipelineDepth pipeline_depth_{1};
 };
 
 }  // namespace

@@ -97,7 +97,8 @@ Task<Result<PrefixScan>> scan_prefix(std::vector<Layers> layers_by_feed, Address
   PerAxis<TrafficAccumulator> accumulators = {
       TrafficAccumulator(kSourceAxis, prefix, layers_by_feed.size(), top_link_count),
       TrafficAccumulator(kDestinationAxis, prefix, layers_by_feed.size(), top_link_count)};
-  const auto run_job = [&](std::size_t index) {
+  const auto run_job = [&](std::size_t index) -> Result<std::uint64_t> {
+    TRAFMAT_TRY(check_not_cancelled());
     const MemoryReservation scratch = context.memory.force_reserve(job_bytes);
     return scan_key_range(layers_by_feed, ranges[index], accumulators);
   };

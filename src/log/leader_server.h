@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "log/boundary_finder.h"
 #include "log/leader_client.h"
 #include "log/leader_host.h"
 #include "log/log_reader.h"
@@ -13,12 +16,15 @@ class LeaderServer {
   LeaderServer(const Executor& executor, RpcServer& server, LeaderHost& host, LogReader& reader);
 
  private:
+  using BoundaryQueries = std::multimap<std::uint64_t, wire::log::LeaderAnswer*>;  // By offset.
+
   Task<RpcResult<wire::log::LeaderResponse>> handle_request(wire::log::LeaderRequest request);
   Task<Status> answer_query(const wire::log::LeaderQuery& query, wire::log::LeaderAnswer& answer);
-  Task<Result<Boundary>> find_boundary(BoundaryKey key, LogTail tail);
+  // Answers them one after another, so a request of any size has one read per log in progress.
+  Task<Status> answer_boundary_queries(LogId log, BoundaryQueries queries);
 
   LeaderHost& host_;
-  LogReader& reader_;
+  BoundaryFinder boundaries_;
 };
 
 }  // namespace trafmat

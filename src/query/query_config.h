@@ -35,21 +35,9 @@ struct PublisherConfig {
   Duration silence_threshold = std::chrono::seconds(5);
 };
 
-struct AdmissionConfig {
-  std::size_t max_running_count = 1;
-  std::size_t max_queued_count = 1024;
-  std::size_t max_queued_per_analyst = 64;
-  Duration queue_timeout = std::chrono::seconds(5);
-};
-
 struct QueryConfig {
   PublisherConfig publisher;
 
-  // Small and large evaluations have separate queues, so small ones never wait for large ones.
-  std::uint64_t large_cut_packets = std::uint64_t{1} << 26;
-  AdmissionConfig small_admission = {.max_running_count = 8};
-  AdmissionConfig large_admission = {.max_running_count = 3,
-                                     .queue_timeout = std::chrono::seconds(15)};
   // A query is refused after this long. Its evaluation continues, and a retry finds the result.
   Duration small_cut_timeout = std::chrono::seconds(8);
   Duration large_cut_timeout = std::chrono::seconds(30);

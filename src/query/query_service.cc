@@ -166,7 +166,8 @@ Task<Result<std::string>> QueryService::list_windows(Parameters parameters) {
                     parse_window_list_request(parameters, get_unix_micros()));
   TRAFMAT_CO_ASSIGN(
       const std::vector<FeedWindows> feeds,
-      co_await run_on(state_->executor, collect_windows(request, state_->resolver, state_->logs)));
+      co_await run_on(state_->executor, collect_windows(request, state_->resolver, state_->logs,
+                                                        state_->context.evaluations)));
   co_return co_await state_->context.workers.run(
       Priority::kQuery, [&] { return serialize_window_list(request.selector.level, feeds); });
 }

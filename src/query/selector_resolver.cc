@@ -16,7 +16,9 @@ using Kind = Selector::Kind;
 constexpr UnixMicros kMaxClockSkewMicros = 2'000'000;
 
 SelectorDemand get_demand(const Selector& selector) {
-  const std::uint32_t bit = selector.feeds ? 1 : std::uint32_t{1} << selector.level;
+  // An open cut changes with every frontier, so the cost of its level must pace the frontier.
+  const bool is_paced = !selector.feeds || selector.kind == Kind::kOpen;
+  const std::uint32_t bit = is_paced ? std::uint32_t{1} << selector.level : 1;
   return {.now_levels = selector.kind == Kind::kNow ? bit : 0,
           .latest_levels = selector.kind == Kind::kLatest ? bit : 0,
           .open_levels = selector.kind == Kind::kOpen ? bit : 0};

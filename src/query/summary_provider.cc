@@ -24,10 +24,6 @@ constexpr std::size_t kMaxNarrowCutFeedCount = 8;
 constexpr std::uint64_t kMaxNarrowCutPackets = std::uint64_t{1} << 24;
 // The approximate cost of a full exchange of totals, relative to the default metrics.
 constexpr std::uint64_t kFullExchangeCostFactor = 8;
-// A shorter queue of evaluations is a burst that drains by itself.
-constexpr std::size_t kSaturatedQueueLength = 4;
-// For about this long after a failure, evaluations that wait for the rebuild would fill every slot.
-constexpr Duration kRebuildPeriod = std::chrono::seconds(4);
 constexpr Duration kLookupLeadTime = std::chrono::milliseconds(10);
 // A node that skips more versions has few analysts.
 constexpr std::uint64_t kMaxPrefetchedVersionCount = 4;
@@ -51,6 +47,16 @@ std::uint64_t estimate_cost(const CutSummaryRequest& request) {
   const bool is_full_exchange =
       request.options.count_unique_addresses || request.options.top_count > kStoredTopCount;
   return count_packets(request.cut) * (is_full_exchange ? kFullExchangeCostFactor : 1);
+}
+
+bool is_large(const CutSummaryRequest& request) {
+  return estimate_cost(request) > EvaluationAdmission::kLargeCostPackets;
+}
+
+// No analyst is charged for a cut that most of them wait for.
+WorkContextPtr choose_work_context(Requester requester) {
+  return requester == Requester::kAllAnalysts ? WorkContext::create({.priority = Priority::kQuery})
+                                              : get_work_context();
 }
 
 std::size_t count_entry_bytes(const QueryOptions& options, const CutSummary& value) {
@@ -101,13 +107,12 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
                                  Evaluator& evaluator, PublisherLogReader& publisher_log)
     : executor_(std::move(executor)),
       config_(config),
+      admission_(context.evaluations),
       cluster_(cluster),
       logs_(logs),
       evaluator_(evaluator),
       publisher_log_(publisher_log),
       cache_(context.memory, context.memory.get_limit_bytes() * config.cache_fraction),
-      small_queue_(config.small_admission),
-      large_queue_(config.large_admission),
       cache_hits_(context.metrics.get_counter("query_cache_hits_total",
                                               "Summaries found in this node's cache.")),
       stored_hits_(context.metrics.get_counter("query_stored_summary_reads_total",
@@ -116,14 +121,6 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
                                                "Evaluations that this node coordinated.")),
       evaluated_packets_(context.metrics.get_counter(
           "query_evaluated_packets_total", "Packets in the cuts that this node coordinated.")) {
-  cluster.subscribe(executor_, [this,
-                                up_count = std::size_t{0}](const PlacementPtr& placement) mutable {
-    const std::size_t previous_count = std::exchange(up_count, placement->get_up_nodes().size());
-    if (up_count < previous_count) {
-      small_queue_.add_slots_until(Clock::now() + kRebuildPeriod);
-      large_queue_.add_slots_until(Clock::now() + kRebuildPeriod);
-    }
-  });
   cluster.get_rpc_server().register_handler(
       kSummarizeCutMethod, executor_,
       [this](RpcRequest<wire::CutSummaryRequest> request) -> Task<RpcResult<wire::CutSummary>> {
@@ -138,13 +135,16 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest request) {
+  TRAFMAT_CO_TRY(check_not_cancelled());
   request.options.top_count = round_top_count(request);
   const Outcome outcome =
       share_request(forwarded_requests_, request, &SummaryProvider::ask_coordinator);
   const Duration timeout =
       is_large(request) ? config_.large_cut_timeout : config_.small_cut_timeout;
   // The publisher counts its unfinished evaluations, so it waits for their end.
-  if (request.requester != Requester::kPublisher && !co_await outcome.wait_for(timeout)) {
+  if (request.requester != Requester::kPublisher &&
+      !co_await outcome.wait_unless_cancelled(Clock::now() + timeout)) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
     co_return make_error(ErrorCode::kTimeout,
                          "the evaluation is still running after {} s; repeat the query",
                          to_seconds(timeout));
@@ -173,11 +173,9 @@ Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, Frontier
 }
 
 QueryStatus SummaryProvider::get_status() const {
-  return {
-      .running_evaluation_count =
-          small_queue_.get_running_count() + large_queue_.get_running_count(),
-      .queued_evaluation_count = small_queue_.get_queued_count() + large_queue_.get_queued_count(),
-      .cached_summary_bytes = cache_.get_byte_count()};
+  return {.running_evaluation_count = admission_.get_running_count(),
+          .queued_evaluation_count = admission_.get_queued_count(),
+          .cached_summary_bytes = cache_.get_byte_count()};
 }
 
 CutSummaryPtr SummaryProvider::find_cached_summary(Key key) {
@@ -205,6 +203,7 @@ SummaryProvider::Outcome SummaryProvider::share_request(
     outcome.set_value(std::move(cached));
     return outcome;
   }
+  const WorkScope scope(choose_work_context(request.requester));
   return pending.start_task(executor_, key, cache_result(key, (this->*produce)(request)));
 }
 
@@ -277,28 +276,19 @@ Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest 
 
 Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryRequest request) {
   if (request.requester == Requester::kPublisher) {
-    // The publisher has seconds and a query has milliseconds, so the publisher yields unless
-    // queries are saturating the workers.
-    const bool is_saturated =
-        small_queue_.get_queued_count() + large_queue_.get_queued_count() >= kSaturatedQueueLength;
-    co_return co_await evaluate_cut(
-        request.cut, request.options,
-        is_saturated ? Priority::kUrgentQuery : Priority::kBackgroundQuery);
+    // The evaluation becomes more urgent if an analyst joins it.
+    co_return co_await evaluate_cut(request.cut, request.options, Priority::kBackgroundQuery);
   }
-  AdmissionQueue& queue = is_large(request) ? large_queue_ : small_queue_;
-  const std::uint64_t cost = request.requester == Requester::kAnalyst ? estimate_cost(request) : 0;
-  TRAFMAT_CO_TRY(co_await queue.acquire_slot(request.analyst, cost));
-  Result<CutSummaryPtr> result =
-      co_await evaluate_cut(request.cut, request.options, Priority::kQuery);
-  queue.release_slot(request.analyst);
-  co_return result;
+  TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
+                    co_await admission_.admit_evaluation(estimate_cost(request)));
+  co_return co_await evaluate_cut(request.cut, request.options, Priority::kQuery);
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions options,
                                                           Priority priority) {
   // The lookup starts first because it detects an expired range at almost no cost. A slow one
   // overlaps with the evaluation.
-  const auto lookup = start_task(executor_, look_up_windows(logs_, cut));
+  const auto lookup = start_task(co_await asio::this_coro::executor, look_up_windows(logs_, cut));
   co_await lookup.wait_for(kLookupLeadTime);
   if (lookup.is_ready() && !lookup.get_value()) {
     co_return lookup.get_value().error();
@@ -316,10 +306,6 @@ Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions 
   TRAFMAT_CO_ASSIGN(value.windows, co_await lookup.wait());
   TRAFMAT_CO_ASSIGN(value.summary, std::move(summary));
   co_return std::make_shared<const CutSummary>(std::move(value));
-}
-
-bool SummaryProvider::is_large(const CutSummaryRequest& request) const {
-  return estimate_cost(request) > config_.large_cut_packets;
 }
 
 // Rendezvous hashing: a change of placement moves only the cuts of the nodes that it affects.

@@ -5,7 +5,6 @@
 #include "cluster/cluster_view.h"
 #include "common/single_flight.h"
 #include "evaluate/evaluator.h"
-#include "query/admission_queue.h"
 #include "query/cut_summary.h"
 #include "query/lru_cache.h"
 #include "query/publisher_log_reader.h"
@@ -50,12 +49,12 @@ class SummaryProvider {
   Task<Result<CutSummaryPtr>> load_or_evaluate(CutSummaryRequest request);
   Task<Result<CutSummaryPtr>> admit_and_evaluate(CutSummaryRequest request);
   Task<Result<CutSummaryPtr>> evaluate_cut(Cut cut, QueryOptions options, Priority priority);
-  [[nodiscard]] bool is_large(const CutSummaryRequest& request) const;
   [[nodiscard]] NodeId choose_coordinator(const CutSummaryRequest& request,
                                           NodeId excluded_node) const;
 
   Executor executor_;
   QueryConfig config_;
+  EvaluationAdmission& admission_;
   ClusterView& cluster_;
   LogService& logs_;
   Evaluator& evaluator_;
@@ -65,8 +64,6 @@ class SummaryProvider {
   // Separate, so that two nodes that each take the other for the coordinator do not deadlock.
   PendingRequests forwarded_requests_;
   PendingRequests coordinated_requests_;
-  AdmissionQueue small_queue_;
-  AdmissionQueue large_queue_;
 
   prometheus::Counter& cache_hits_;
   prometheus::Counter& stored_hits_;

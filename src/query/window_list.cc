@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/json/serialize.hpp>
+#include <span>
 
 #include "common/text.h"
 #include "query/answer_json.h"
@@ -11,6 +12,10 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxListedWindowCount = 10 * kMaxFeedCount;
+// A leader answers a lookup on the event loop that replicates its logs, so each must be short.
+constexpr std::size_t kMaxLookupWindowCount = 256;
+// Listing a window costs about as much as scanning this many packets.
+constexpr std::uint64_t kCostPacketsPerWindow = std::uint64_t{1} << 14;
 
 std::uint64_t count_published_windows(const Frontier& frontier, FeedId feed, int level) {
   const FeedFrontier* entry = frontier.find_feed(feed);
@@ -70,8 +75,8 @@ Result<WindowListRequest> parse_window_list_request(const Parameters& parameters
 }
 
 Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request,
-                                                       SelectorResolver& resolver,
-                                                       LogService& logs) {
+                                                       SelectorResolver& resolver, LogService& logs,
+                                                       EvaluationAdmission& admission) {
   TRAFMAT_CO_TRY(co_await resolver.check_feeds_exist(request.selector));
   TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver.wait_for_feed_changes());
   TRAFMAT_CO_ASSIGN(std::vector<FeedWindows> feeds,
@@ -96,10 +101,18 @@ Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request
       ranges.push_back({entry.feed, get_window_range(level, index)});
     }
   }
-  TRAFMAT_CO_ASSIGN(const std::vector<Window> windows,
-                    co_await look_up_windows(logs, std::move(ranges)));
-  for (const Window& window : windows) {
-    std::ranges::lower_bound(feeds, window.feed, {}, &FeedWindows::feed)->windows.push_back(window);
+  TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
+                    co_await admission.admit_evaluation(ranges.size() * kCostPacketsPerWindow));
+  for (std::span<const FeedRange> remaining = ranges; !remaining.empty();) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    const auto page = remaining.first(std::min(remaining.size(), kMaxLookupWindowCount));
+    remaining = remaining.subspan(page.size());
+    TRAFMAT_CO_ASSIGN(const std::vector<Window> windows,
+                      co_await look_up_windows(logs, {page.begin(), page.end()}));
+    for (const Window& window : windows) {
+      std::ranges::lower_bound(feeds, window.feed, {}, &FeedWindows::feed)
+          ->windows.push_back(window);
+    }
   }
   co_return feeds;
 }

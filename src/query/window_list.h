@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/evaluation_admission.h"
 #include "query/selector_resolver.h"
 
 // GET /v1/windows: the sealed windows that each feed's log still holds.
@@ -31,8 +32,8 @@ Result<WindowListRequest> parse_window_list_request(const Parameters& parameters
 
 // Await it on the executor of `resolver`.
 Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request,
-                                                       SelectorResolver& resolver,
-                                                       LogService& logs);
+                                                       SelectorResolver& resolver, LogService& logs,
+                                                       EvaluationAdmission& admission);
 
 [[nodiscard]] std::string serialize_window_list(int level, const std::vector<FeedWindows>& feeds);
 

@@ -171,6 +171,10 @@ void Stream::set_send_timeout(std::chrono::milliseconds timeout) {
   set_socket_option(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout.count()));
 }
 
+void Stream::set_max_unsent_bytes(std::size_t byte_count) {
+  set_socket_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(byte_count));
+}
+
 Task<> Stream::shut_down_sending() {
   if (tls_) {
     tls_->write_close_notify();

@@ -51,6 +51,9 @@ class Stream {
   // Fails the connection when the peer accepts no data for `timeout` (TCP_USER_TIMEOUT).
   void set_send_timeout(std::chrono::milliseconds timeout);
 
+  // Makes writes wait while the kernel holds `byte_count` bytes that it has not begun to send.
+  void set_max_unsent_bytes(std::size_t byte_count);
+
   // Sends the end of the stream (TLS close_notify, then FIN). Reading remains possible.
   Task<> shut_down_sending();
 

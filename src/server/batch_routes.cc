@@ -47,6 +47,7 @@ void add_batch_routes(HttpRouter& router, IngestService& ingest) {
                     .path = "/v1/feeds/*/batches",
                     .role = "",
                     .max_body_bytes = kMaxBatchHeaderCount * sizeof(PacketHeader),
+                    .priority = Priority::kIngest,
                     .handler = std::bind_front(post_batch, &ingest)});
 }
 

@@ -6,11 +6,10 @@
 namespace trafmat {
 namespace {
 
-using AnswerMethod = Task<Result<std::string>> (ExploreService::*)(Parameters, std::string);
+using AnswerMethod = Task<Result<std::string>> (ExploreService::*)(Parameters);
 
 Task<HttpResult> answer_request(ExploreService* explore, AnswerMethod method, HttpRequest request) {
-  TRAFMAT_CO_ASSIGN(std::string body,
-                    co_await (explore->*method)(request.parameters, request.principal.name));
+  TRAFMAT_CO_ASSIGN(std::string body, co_await (explore->*method)(request.parameters));
   co_return HttpResponse{.body = SharedBytes::from_string(std::move(body))};
 }
 
@@ -21,7 +20,7 @@ void append_window_range(std::string* text, const Window& window) {
 Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_fingerprint,
                                HttpRequest request) {
   TRAFMAT_CO_ASSIGN(const RunningExport running,
-                    co_await explore->start_export(request.parameters, request.principal.name));
+                    co_await explore->start_export(request.parameters));
   const ExportFormatInfo& format = get_format_info(running.format);
   const ExportSize& size = running.stream.get_size();
   HttpResponse response{.content_type = std::string(format.content_type),
@@ -61,8 +60,10 @@ void add_explore_routes(HttpRouter& router, ExploreService& explore,
   router.add_route(
       {.path = "/v1/heat-map",
        .handler = std::bind_front(answer_request, &explore, &ExploreService::answer_heat_map)});
-  router.add_route(
-      {.path = "/v1/export", .handler = std::bind_front(stream_export, &explore, key_fingerprint)});
+  router.add_route({.path = "/v1/export",
+                    .estimate_response_memory = estimate_large_response,
+                    .timeout = std::nullopt,
+                    .handler = std::bind_front(stream_export, &explore, key_fingerprint)});
 }
 
 }  // namespace trafmat

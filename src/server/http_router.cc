@@ -4,6 +4,8 @@
 #include <boost/url/parse.hpp>
 #include <optional>
 
+#include "common/summary.h"
+#include "common/text.h"
 #include "rpc/address.h"
 
 namespace trafmat {
@@ -43,6 +45,19 @@ bool is_loopback_host(std::string_view host) {
 }
 
 }  // namespace
+
+std::size_t estimate_ranking_response(const Parameters& parameters) {
+  constexpr std::size_t kFixedBytes = std::size_t{16} << 10;
+  constexpr std::size_t kBytesPerRank = 1024;  // Four entries, as a JSON tree and as text.
+  const auto top = parameters.find("top");
+  const Result<std::uint64_t> top_count =
+      top == parameters.end() ? 0 : parse_integer("top", top->second, 0, kMaxTopCount);
+  return kFixedBytes + (top_count ? *top_count * kBytesPerRank : 0);
+}
+
+std::size_t estimate_large_response(const Parameters& /*parameters*/) {
+  return std::size_t{12} << 20;
+}
 
 Result<RoutedRequest> HttpRouter::route_request(const HttpRequestHead& head) const {
   if (!is_started_) {

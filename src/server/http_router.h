@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,13 +18,23 @@ enum class Authentication : std::uint8_t {
   kAlways,
 };
 
+// These estimate the memory that a handler needs to build its response: from `top`, and for a
+// response whose size the parameters do not show.
+[[nodiscard]] std::size_t estimate_ranking_response(const Parameters& parameters);
+[[nodiscard]] std::size_t estimate_large_response(const Parameters& parameters);
+
 struct HttpRoute {
   std::string method = "GET";
   std::string path;  // At most one segment may be "*".
   Authentication authentication = Authentication::kWithTls;
   std::string_view role = kAnalystRole;  // Empty if the handler authorizes the request.
   std::size_t max_body_bytes = 0;
-  // Runs on the connection's event loop.
+  Priority priority = Priority::kQuery;
+  // A read waits until this much is free, and is charged its response until that is sent.
+  std::size_t (*estimate_response_memory)(const Parameters&) = estimate_ranking_response;
+  // Then the work of a GET is cancelled. Until then it outlives a 503, so that a retry finds it.
+  std::optional<Duration> timeout = std::chrono::seconds(60);
+  // Runs on the connection's event loop, in the request's work context.
   std::function<Task<HttpResult>(HttpRequest)> handler;
 };
 

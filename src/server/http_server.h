@@ -1,10 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "common/service_context.h"
 #include "rpc/listener.h"
+#include "server/http_connection_table.h"
 #include "server/http_router.h"
+#include "server/http_session.h"
 
 namespace trafmat {
 
@@ -22,13 +25,12 @@ class HttpServer {
 
  private:
   Task<> accept_connection(Stream stream);
-  Task<> serve_connection(Stream stream, std::string first_bytes);
+  Task<> serve_connection(std::shared_ptr<AcceptedConnection> connection, std::string first_bytes);
 
-  ServiceContext& context_;
-  const HttpRouter& router_;
+  HttpResources resources_;
   TlsContext tls_;
   Listener listener_;
-  prometheus::Gauge& connection_count_;
+  HttpConnectionTable connections_;
 };
 
 }  // namespace trafmat

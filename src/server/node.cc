@@ -71,11 +71,6 @@ std::size_t get_budget_bytes(std::uint64_t memory_limit_bytes) {
 
 QueryConfig make_query_config(const NodeConfig& node_config) {
   QueryConfig config;
-  // Evaluations that wait for memory evict each other's scans, time out and are repeated.
-  for (AdmissionConfig* admission : {&config.small_admission, &config.large_admission}) {
-    admission->max_running_count = std::min<std::size_t>(
-        admission->max_running_count, node_config.memory_limit_bytes / kMemoryBytesPerThread);
-  }
   // Each poll is one call per feed leader.
   if (std::min(node_config.cluster.initial_node_count, node_config.cluster.initial_feed_count) >
       kMaxDirectNodeCount) {

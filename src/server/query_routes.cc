@@ -16,11 +16,15 @@ void add_query_routes(HttpRouter& router, QueryService& queries) {
                       return respond_with_json(
                           queries.answer_query(request.parameters, request.principal.name));
                     }});
-  router.add_route({.path = "/v1/history", .handler = [&queries](const HttpRequest& request) {
+  router.add_route({.path = "/v1/history",
+                    .estimate_response_memory = estimate_large_response,
+                    .handler = [&queries](const HttpRequest& request) {
                       return respond_with_json(
                           queries.answer_history(request.parameters, request.principal.name));
                     }});
-  router.add_route({.path = "/v1/windows", .handler = [&queries](const HttpRequest& request) {
+  router.add_route({.path = "/v1/windows",
+                    .estimate_response_memory = estimate_large_response,
+                    .handler = [&queries](const HttpRequest& request) {
                       return respond_with_json(queries.list_windows(request.parameters));
                     }});
 }
