@@ -13,6 +13,15 @@ bool is_total(const json::key_value_pair& field) {
   return field.value().is_number() && field.key() != "level";
 }
 
+bool is_link_ranking(std::string_view name) {
+  return name.starts_with("top_fan_") || name.ends_with("_links");
+}
+
+// A cut of mixed sampling rates has no packet counts.
+bool is_withheld(const json::object& answer, std::string_view ranking_name) {
+  return !is_link_ranking(ranking_name) && answer.at("valid_packets").is_null();
+}
+
 void print_answer_csv(const json::object& answer) {
   Table table = {{"metric", "rank", "address", "value"}};
   for (const auto& field : answer) {
@@ -33,8 +42,12 @@ void print_answer_csv(const json::object& answer) {
 }
 
 void print_ranking(const json::object& answer, const json::key_value_pair& ranking) {
-  const bool counts_links =
-      ranking.key().starts_with("top_fan_") || ranking.key().ends_with("_links");
+  const bool counts_links = is_link_ranking(ranking.key());
+  if (is_withheld(answer, ranking.key())) {
+    fmt::print("\n{} and the packet totals are withheld, because the sampling rates differ\n",
+               std::string_view(ranking.key()));
+    return;
+  }
   const auto total = answer.at(counts_links ? "unique_links" : "valid_packets").to_number<double>();
   Table table = {{ranking.key(), counts_links ? "links" : "packets", "share"}};
   for (const json::value& entry : ranking.value().as_array()) {
@@ -74,7 +87,7 @@ void append_maxima_json(json::object& answer) {
     if (const json::value* field = answer.if_contains(ranking_name)) {
       const json::array& ranking = field->as_array();
       const auto maximum = ranking.empty() ? 0 : ranking[0].at("value").to_number<std::uint64_t>();
-      answer[name] = maximum;
+      answer[name] = is_withheld(answer, ranking_name) ? json::value() : json::value(maximum);
     }
   }
 }

@@ -72,6 +72,32 @@ class Browser:
     def enter_text(self, label, text):
         self.find_field(label).send_keys(Keys.CONTROL, "a", Keys.NULL, text, Keys.ENTER)
 
+    def press_keys(self, *keys):
+        self.driver.switch_to.active_element.send_keys(*keys)
+
+    def read_focus(self, name):
+        return self.driver.switch_to.active_element.get_attribute(name)
+
+    def refuse_requests(self, path, status=None, error=None):
+        """Answers the page's requests for `path` with a refusal, or stops doing so."""
+        self.driver.execute_script(
+            "const [path, status, error] = arguments;"
+            "window.originalFetch ??= fetch;"
+            "window.fetch = async (url, options) => status && url.startsWith(path)"
+            "    ? Response.json({error, message: 'refused by the test'}, {status})"
+            "    : originalFetch(url, options);", path, status, error)
+
+    def count_pixel_columns(self, selector, color):
+        """Returns the number of a canvas's columns, below its legend, that contain `color`."""
+        return self.driver.execute_script(
+            "const canvas = document.querySelector(arguments[0]), columns = new Set();"
+            "const {data} = canvas.getContext('2d').getImageData(0, 40, canvas.width, 1000);"
+            "for (let index = 0; index < data.length; index += 4)"
+            "  if (data[index + 3] > 128 && arguments[1].every("
+            "      (value, offset) => Math.abs(data[index + offset] - value) < 8))"
+            "    columns.add(index / 4 % canvas.width);"
+            "return columns.size;", selector, color)
+
     def check_log(self):
         """Fails after an uncaught exception or a violation of the Content-Security-Policy."""
         entries = self.driver.get_log("browser")

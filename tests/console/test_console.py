@@ -1,10 +1,7 @@
-import contextlib
 import re
 from urllib.parse import quote, urlsplit
 
 import numpy as np
-import pytest
-from console.browser import Browser
 from harness.processes import wait_until
 from harness.reference import compute_links, compute_metrics, make_headers
 from system.test_secure_deployment import deployment  # noqa: F401
@@ -14,17 +11,9 @@ RANKING_TITLES = {"top_sources": "Top sources", "top_destinations": "Top destina
                   "top_fan_out": "Fan-out", "top_fan_in": "Fan-in"}
 
 
-@pytest.fixture
-def browser():
-    browser = Browser()
-    with contextlib.ExitStack() as cleanup:
-        cleanup.callback(browser.driver.quit)
-        yield browser
-        browser.check_log()
-
-
-def send_window(api, feed, index):
-    headers = make_headers(100 * feed + index, WINDOW_SIZE, invalid_share=0)
+def send_window(api, feed, index, headers=None):
+    if headers is None:
+        headers = make_headers(100 * feed + index, WINDOW_SIZE, invalid_share=0)
     assert api.post_batch(feed, index * WINDOW_SIZE, headers).status == 200
     return headers
 
@@ -53,8 +42,8 @@ def test_selectors_choose_the_cut_and_urls_restore_it(start_cluster, browser):
     browser.open_console(cluster.api.addresses[0], "level=17")
     wait_for_metrics(browser, cluster.key, np.concatenate([first, other]))
     browser.wait_for_text("sealed", "[data-state=sealed]")
-    browser.wait_for_text("feeds without a sealed window: 2")
-    browser.wait_for_text("silent feeds: 0-")
+    browser.wait_for_text("no sealed window: feed #2")
+    browser.wait_for_text("silent: feeds #0, #1")
 
     second = send_window(cluster.api, 0, 1)
     newest = np.concatenate([second, other])
@@ -67,9 +56,9 @@ def test_selectors_choose_the_cut_and_urls_restore_it(start_cluster, browser):
     browser.open_console(cluster.api.addresses[2], urlsplit(browser.driver.current_url).fragment)
     wait_for_metrics(browser, cluster.key, newest, top=25)
 
-    browser.click_control("Feeds: all")
+    browser.click_control("Feeds: 0,1")
     browser.find_element(".feed-list label:nth-child(2) input").click()
-    assert browser.get_view()["feeds"] == "0,2"
+    assert browser.get_view()["feeds"] == "0"
     wait_for_metrics(browser, cluster.key, third, top=25)
     browser.select_option("Level", "18")
     wait_for_metrics(browser, cluster.key, np.concatenate([first, second]), top=25)
@@ -103,14 +92,15 @@ def test_addresses_filters_and_chart_points_lead_to_their_traffic(start_cluster,
     browser.click_control("Target networks")
     wait_for_statistic(browser, "Unique links", scanner["value"])
 
-    browser.driver.back()
-    browser.driver.back()
+    for _ in ["networks", "history", "drill-down"]:
+        browser.driver.back()
     wait_for_metrics(browser, cluster.key, headers)
     browser.click_control("Filters")
     browser.enter_text("Exclude sources", scanner["address"])
     wait_for_metrics(browser, cluster.key, headers[headers["source"] != 0])
 
-    browser.open_console(cluster.api.addresses[0], "level=17&group=8&compare=now")
+    send_window(cluster.api, 0, 1, headers)
+    browser.open_console(cluster.api.addresses[0], "level=17&group=8&index=1&compare=-1ms")
     packets_by_prefix = np.bincount(sources.astype(np.int64) >> 24, packets).astype(int)
     browser.wait_for_text("Change")
     prefix = f"{packets_by_prefix.argmax()}.0.0.0/8"
@@ -176,8 +166,6 @@ def test_failures_mark_health_and_stale_answers(start_cluster, browser):
 
 def test_markup_in_a_refusal_is_shown_as_text(start_cluster, browser):
     cluster = start_cluster(node_count=1)
-    browser.open_console(cluster.api.addresses[0])
-    browser.wait_for_text("404 not_sealed", "[role=alert]")
     browser.open_console(cluster.api.addresses[0], "at=" + quote("<mark>text</mark>"))
     browser.wait_for_text("400 invalid_argument: at=<mark>text</mark>", "[role=alert]")
     assert browser.read_attributes("mark") == []

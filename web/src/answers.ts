@@ -1,8 +1,15 @@
 // The fields of docs/openapi.yaml that the console reads.
 
-export interface FeedWindow {
+/** Null stands for mixed sampling rates. */
+export interface Quality {
+  lost_packets?: number | null;
+  unknown_losses?: number;
+  sampling_rate?: number | null;
+}
+
+export interface FeedWindow extends Quality {
   feed: number;
-  index: number;
+  index?: number;
   valid_begin: number;
   valid_end: number;
   sequence_begin: number;
@@ -11,9 +18,12 @@ export interface FeedWindow {
   time_end: string | null;
 }
 
-export interface Cut {
+/** Has either `level`, or `from` and `to`. */
+export interface Cut extends Quality {
   state: "sealed" | "open";
-  level: number;
+  level?: number;
+  from?: string;
+  to?: string;
   windows: FeedWindow[];
   silent_feeds?: number[];
   missing_feeds?: number[];
@@ -25,9 +35,10 @@ export interface RankedAddress {
 }
 
 export interface QueryAnswer extends Cut {
-  valid_packets: number;
+  valid_packets: number | null;
+  represented_packets?: number;
   unique_links: number;
-  max_link_packets: number;
+  max_link_packets: number | null;
   top_sources: RankedAddress[];
   top_destinations: RankedAddress[];
   top_fan_out?: RankedAddress[];
@@ -71,6 +82,7 @@ export interface NodeStatus {
   id: number;
   http_address: string;
   state: string;
+  version?: string;
   safe_to_stop: boolean;
   problem?: string | null;
   etcd_reachable?: boolean;
@@ -84,8 +96,10 @@ export interface NodeStatus {
   tile_memory_bytes?: number;
 }
 
-export interface FeedStatus {
+export interface FeedStatus extends Quality {
   feed: number;
+  name?: string;
+  former_names?: string[];
   state: string;
   leader: number | null;
   problem: string | null;
@@ -99,8 +113,18 @@ export interface FeedStatus {
   degraded_segments?: number;
 }
 
+export interface EtcdStatus {
+  etcd_address: string;
+  problem: string | null;
+  version?: string;
+  database_bytes?: number;
+}
+
 export interface ClusterStatus {
   healthy: boolean;
+  warnings: string[];
+  unreported_logs: number;
+  etcd: EtcdStatus[];
   degraded_segments: number;
   repair_pending_bytes: number;
   publisher: { problem?: string | null };

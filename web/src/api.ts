@@ -1,4 +1,6 @@
-import { getToken } from "./token";
+import { createSessionStore } from "./store";
+
+export const tokenStore = createSessionStore("token", "");
 
 export type Parameters = Record<string, string>;
 
@@ -24,7 +26,7 @@ export function encodeParameters(parameters: Parameters): string {
 
 /** `target` is relative to /v1/ of the node that served the page. Never rejects. */
 export async function callApi<T>(target: string, options: RequestInit): Promise<ApiResult<T>> {
-  const token = getToken();
+  const token = tokenStore.getValue();
   try {
     const response = await fetch(`v1/${target}`, {
       ...options,
@@ -39,8 +41,4 @@ export async function callApi<T>(target: string, options: RequestInit): Promise<
       error: { status: 0, error: "unreachable", message: `no response from ${location.host}` },
     };
   }
-}
-
-export function postJson<T>(target: string, body: object): Promise<ApiResult<T>> {
-  return callApi(target, { method: "POST", body: JSON.stringify(body) });
 }

@@ -1,39 +1,45 @@
 import { useState } from "react";
 import type { ClusterStatus } from "./answers";
+import { tokenStore } from "./api";
 import { AddressSearch } from "./components/address_search";
 import { Badge } from "./components/layout";
 import { TokenForm } from "./components/token_form";
+import { FeedContext } from "./feeds";
 import { DrillDownPage } from "./pages/drill_down_page";
 import { HealthPage } from "./pages/health_page";
 import { TrafficPage } from "./pages/traffic_page";
 import { getBackgroundIntervalMs, getLiveIntervalMs } from "./poll_policies";
-import { type Resource, useResource } from "./resource";
-import { setToken, useToken } from "./token";
+import { type Resource, failureCountStore, useResource } from "./resource";
 import { makeViewUrl, useView } from "./view";
 
-function getHealthLabel({ answer, error, isLate }: Resource<ClusterStatus>): string {
+function getHealthLabel(
+  { answer, error, isLate }: Resource<ClusterStatus>,
+  hasFailures: boolean,
+): string {
   if (!answer || error || isLate) return "unknown";
-  return answer.healthy ? "healthy" : "degraded";
+  if (!answer.healthy) return "degraded";
+  if (hasFailures) return "unknown";
+  return answer.warnings.length > 0 ? "warning" : "healthy";
 }
 
 function Page({ status }: { status: Resource<ClusterStatus> }) {
   const view = useView();
   if (view.page === "health") return <HealthPage status={status} />;
-  const feeds = status.answer?.feeds ?? [];
-  return view.address ? (
-    <DrillDownPage key={view.address} feeds={feeds} />
-  ) : (
-    <TrafficPage feeds={feeds} />
+  return (
+    <FeedContext.Provider value={status.answer?.feeds ?? []}>
+      {view.address ? <DrillDownPage key={view.address} /> : <TrafficPage />}
+    </FeedContext.Provider>
   );
 }
 
 function Session({ hasToken }: { hasToken: boolean }) {
   const view = useView();
   const isHealthPage = view.page === "health";
+  const hasFailures = failureCountStore.useValue() > 0;
   const status = useResource<ClusterStatus>(
     "status",
     {},
-    isHealthPage ? getLiveIntervalMs : getBackgroundIntervalMs,
+    isHealthPage || hasFailures ? getLiveIntervalMs : getBackgroundIntervalMs,
   );
   const [isSigningIn, setIsSigningIn] = useState(false);
   const isDenied = status.error?.status === 401 || status.error?.status === 403;
@@ -45,17 +51,17 @@ function Session({ hasToken }: { hasToken: boolean }) {
         </h1>
         <nav>
           <a
-            href={makeViewUrl(view, { page: "", address: "", pin: "" })}
+            href={makeViewUrl(view, { page: "", address: "", clicked: "" })}
             aria-current={!isHealthPage && "page"}
           >
             Traffic
           </a>
           <a href={makeViewUrl(view, { page: "health" })} aria-current={isHealthPage && "page"}>
-            Health <Badge state={getHealthLabel(status)} />
+            Health <Badge state={getHealthLabel(status, hasFailures)} />
           </a>
         </nav>
         {!isDenied && <AddressSearch />}
-        {hasToken && <button onClick={() => setToken("")}>Sign out</button>}
+        {hasToken && <button onClick={() => tokenStore.setValue("")}>Sign out</button>}
         {!hasToken && !isDenied && (
           <button onClick={() => setIsSigningIn(!isSigningIn)}>
             {isSigningIn ? "Cancel" : "Sign in"}
@@ -74,7 +80,7 @@ function Session({ hasToken }: { hasToken: boolean }) {
 }
 
 export function App() {
-  const token = useToken();
+  const token = tokenStore.useValue();
   // The key discards every answer that another credential obtained.
   return <Session key={token} hasToken={token !== ""} />;
 }

@@ -1,3 +1,5 @@
+import type { Quality } from "./answers";
+
 /** Shown for a value that the server could not obtain. */
 export const UNKNOWN_VALUE = "–";
 
@@ -12,8 +14,8 @@ const CHANGE_FORMAT = new Intl.NumberFormat("en-US", {
 });
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 
-export function formatInteger(value?: number): string {
-  return value === undefined ? UNKNOWN_VALUE : INTEGER_FORMAT.format(value);
+export function formatInteger(value?: number | null): string {
+  return value === undefined || value === null ? UNKNOWN_VALUE : INTEGER_FORMAT.format(value);
 }
 
 export function formatCompact(value: number): string {
@@ -26,6 +28,19 @@ export function formatShare(value: number, total: number): string {
 
 export function formatChange(value: number, baseline?: number): string {
   return baseline ? CHANGE_FORMAT.format(value / baseline - 1) : "new";
+}
+
+export function formatSamplingRate(rate?: number | null): string {
+  if (rate === undefined) return UNKNOWN_VALUE;
+  if (rate === null) return "mixed";
+  return rate === 1 ? "none" : `1:${rate}`;
+}
+
+/** Marks a count that omits losses of unknown size. */
+export function formatLoss({ lost_packets, unknown_losses }: Quality): string {
+  const count = formatInteger(lost_packets);
+  if (!unknown_losses) return count;
+  return lost_packets ? `over ${count}` : "an unknown number";
 }
 
 export function formatBytes(value?: number): string {

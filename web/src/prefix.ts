@@ -1,6 +1,9 @@
 // CIDR arithmetic for the heat map, whose axes split a prefix by its next SPLIT_BITS bits.
 
 const SPLIT_BITS = 4;
+const OCTET_PATTERN = "(25[0-5]|(2[0-4]|1[0-9]|[1-9]?)[0-9])";
+
+export const PREFIX_PATTERN = `(${OCTET_PATTERN}[.]){3}${OCTET_PATTERN}(/(3[0-2]|[12]?[0-9]))?`;
 
 function parsePrefix(text: string): { address: number; length: number } {
   const [quad = "", length = "32"] = text.split("/");

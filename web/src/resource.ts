@@ -1,10 +1,14 @@
 import { useEffect, useState } from "react";
 import { type ApiError, type Parameters, callApi, encodeParameters } from "./api";
+import { createStore } from "./store";
 
 const RETRY_INTERVAL_MS = 2000;
 const LATE_RESPONSE_MS = 5000;
 /** Repeating a request cannot change these HTTP statuses. */
 const FINAL_STATUSES = [400, 401, 403, 410, 413];
+
+/** The number of resources whose last request got no response or a server error. */
+export const failureCountStore = createStore(0);
 
 export interface ResourceState<T> {
   /** The last answer to the current request. It is stale if `error` or `isLate` is set. */
@@ -18,29 +22,35 @@ export interface Resource<T> extends ResourceState<T> {
   reload: () => void;
 }
 
+export function isRetried(error: ApiError): boolean {
+  return !FINAL_STATUSES.includes(error.status);
+}
+
 /** Returns the interval between the arrival of `answer` and the next request. */
 export type PollPolicy<T> = (answer: T) => number;
 
 /**
- * Gets an endpoint, and polls it while the tab is visible unless `getIntervalMs` is null. A change
- * of `parameters` discards the previous answer; null sends no request. `getIntervalMs` must have a
- * stable identity.
+ * Gets an endpoint, and polls it while the tab is visible unless `getIntervalMs` is null. Null
+ * `parameters` send no request. A change of `subject`, which defaults to the parameters, discards
+ * the previous answer. `getIntervalMs` must have a stable identity.
  */
 export function useResource<T>(
   path: string,
   parameters: Parameters | null,
   getIntervalMs: PollPolicy<T> | null,
+  subject?: string,
 ): Resource<T> {
   const target = parameters && `${path}?${encodeParameters(parameters)}`;
-  const [state, setState] = useState<ResourceState<T> & { target?: string }>({});
+  const key = target && (subject ?? target);
+  const [state, setState] = useState<ResourceState<T> & { key?: string }>({});
   const [reloadCount, setReloadCount] = useState(0);
 
   useEffect(() => {
-    if (target === null) return;
+    if (target === null || key === null) return;
     const controller = new AbortController();
     let timer: number | undefined;
     const updateState = (changes: ResourceState<T>) =>
-      setState((previous) => ({ ...(previous.target === target && previous), ...changes, target }));
+      setState((previous) => ({ ...(previous.key === key && previous), ...changes, key }));
     const scheduleRequest = (delayMs: number) => {
       timer = setTimeout(
         () => (document.hidden ? scheduleRequest(250) : void sendRequest()),
@@ -53,11 +63,11 @@ export function useResource<T>(
       clearTimeout(timer);
       if (controller.signal.aborted) return;
       if ("answer" in result) {
-        setState({ target, answer: result.answer, answerTimeMs: Date.now() });
+        setState({ key, answer: result.answer, answerTimeMs: Date.now() });
         if (getIntervalMs) scheduleRequest(getIntervalMs(result.answer));
       } else {
         updateState({ error: result.error, isLate: false });
-        if (!FINAL_STATUSES.includes(result.error.status)) scheduleRequest(RETRY_INTERVAL_MS);
+        if (isRetried(result.error)) scheduleRequest(RETRY_INTERVAL_MS);
       }
     };
     void sendRequest();
@@ -65,7 +75,17 @@ export function useResource<T>(
       controller.abort();
       clearTimeout(timer);
     };
-  }, [target, getIntervalMs, reloadCount]);
+  }, [target, key, getIntervalMs, reloadCount]);
 
-  return { ...(state.target === target && state), reload: () => setReloadCount(reloadCount + 1) };
+  const current = state.key === key ? state : {};
+  const isFailing = current.error && (current.error.status === 0 || current.error.status >= 500);
+  useEffect(() => {
+    if (!isFailing) return;
+    const addFailures = (count: number) =>
+      failureCountStore.setValue(failureCountStore.getValue() + count);
+    addFailures(1);
+    return () => addFailures(-1);
+  }, [isFailing]);
+
+  return { ...current, reload: () => setReloadCount(reloadCount + 1) };
 }

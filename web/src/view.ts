@@ -7,6 +7,8 @@ import { type Parameters, encodeParameters } from "./api";
 /** Rankings of the API's maximum length would block the page for seconds at each refresh. */
 const MAX_TOP_COUNT = 100;
 
+export const MIN_LEVEL = 17;
+
 const DEFAULT_VIEW = {
   page: "traffic",
   address: "",
@@ -14,8 +16,14 @@ const DEFAULT_VIEW = {
   feeds: "",
   index: "",
   at: "",
-  /** FEED:INDEX pairs that override `feeds`, `index` and `at`. */
+  /** With `to`, a time range that overrides `level`, `index` and `at`. */
+  from: "",
+  to: "",
+  /** FEED:INDEX pairs or FROM/TO, which override the selection above. */
   pin: "",
+  /** The same, for the cut in which `address` was clicked. It ends with the drill-down. */
+  clicked: "",
+  history: "",
   top: "10",
   group: "32",
   compare: "",
@@ -30,6 +38,9 @@ const DEFAULT_VIEW = {
 };
 
 export type View = typeof DEFAULT_VIEW;
+
+export const UNPIN = { pin: "", clicked: "" };
+export const NO_SELECTOR = { ...UNPIN, index: "", at: "", from: "", to: "" };
 
 function parseView(fragment: string): View {
   const parameters = new URLSearchParams(fragment.slice(1));
@@ -54,27 +65,37 @@ export function makeViewUrl(view: View, changes: Partial<View>): string {
   const entries = Object.entries({ ...view, ...changes }).filter(
     ([name, value]) => value !== DEFAULT_VIEW[name as keyof View],
   );
-  return `#${encodeParameters(Object.fromEntries(entries))}`;
+  // A browser scrolls to the top for an empty fragment.
+  return `#${encodeParameters(Object.fromEntries(entries)) || "page=traffic"}`;
 }
 
 export function changeView(changes: Partial<View>): void {
   location.hash = makeViewUrl(parseView(location.hash), changes);
 }
 
-/** Returns the `pin` that selects `cut` again. An open cut cannot be pinned. */
+/** Returns the `pin` that selects `cut` again. Open windows cannot be pinned. */
 export function makePin(cut: Cut): string {
+  if (cut.from && cut.to) return `${cut.from}/${cut.to}`;
   return cut.state === "sealed"
-    ? cut.windows.map(({ feed, index }) => `${feed}:${index}`).join()
+    ? cut.windows.map(({ feed, index }) => [feed, index].join(":")).join()
     : "";
 }
 
-export function makeDrillDownUrl(view: View, address: string, cut: Cut): string {
-  return makeViewUrl(view, { address, pin: makePin(cut) });
+export function getPin({ address, clicked, pin }: View): string {
+  return (address && clicked) || pin;
 }
 
-export function getCutParameters({ level, feeds, index, at, pin }: View): Parameters {
-  if (!pin) return { level, feeds, index, at };
-  return { level, feeds: pin.replace(/:\d+/g, ""), index: pin.replace(/\d+:/g, "") };
+export function makeDrillDownUrl(view: View, address: string, cut: Cut): string {
+  return makeViewUrl(view, { address, clicked: makePin(cut) });
+}
+
+export function getCutParameters(view: View): Parameters {
+  const { level, feeds, index, at } = view;
+  const pin = getPin(view);
+  if (pin && !pin.includes("/"))
+    return { level, feeds: pin.replace(/:\d+/g, ""), index: pin.replace(/\d+:/g, "") };
+  const [from = "", to = ""] = pin ? pin.split("/") : [view.from, view.to];
+  return from ? { feeds, from, to } : { level, feeds, index, at };
 }
 
 export function getFilterParameters(view: View): Parameters {
@@ -82,7 +103,30 @@ export function getFilterParameters(view: View): Parameters {
   return { sources, destinations, exclude_sources, exclude_destinations };
 }
 
+/** Returns what selects the end of the cut: an index, a time, or nothing for the present. */
+function getEndSelector(view: View): string {
+  const { index = "", at = "", to = "" } = getCutParameters(view);
+  return index || at || to;
+}
+
 /** Whether the selected cut advances with time. */
-export function isLive({ pin, index, at }: View): boolean {
-  return !/^\d/.test(pin || index || at);
+export function isLive(view: View): boolean {
+  return !/^\d/.test(getEndSelector(view));
+}
+
+/** Returns how far a live view is behind the present, such as 1h, or nothing. */
+export function getDelay(view: View): string {
+  return /^-(.+)/.exec(getEndSelector(view))?.[1] ?? "";
+}
+
+/** Returns the changes that make the view follow the present, with the same kind of cut. */
+export function getLiveChanges({ index, from, to }: View): Partial<View> {
+  const duration = from.startsWith("-") && (!to || to === "now") ? from : "-5m";
+  return {
+    ...UNPIN,
+    at: "",
+    to: "",
+    index: /^\d/.test(index) ? "" : index,
+    from: from && duration,
+  };
 }

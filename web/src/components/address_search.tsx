@@ -1,39 +1,37 @@
 import { type FormEvent, useState } from "react";
-import type { Mappings } from "../answers";
-import { type ApiError, postJson } from "../api";
-import { changeView } from "../view";
+import { useMapping } from "../mapping";
+import { PREFIX_PATTERN } from "../prefix";
+import { createSessionStore } from "../store";
+import { changeView, getLiveChanges, useView } from "../view";
 import { ErrorNotice } from "./resource_view";
 
-/** Opens a drill-down. A real address is sent only in a request body, never in the URL. */
+// If a sign-in or a reload reset it, the next real address would be put in the URL.
+const kindStore = createSessionStore("address_kind", "pseudonym");
+
+/** Opens a live drill-down. A real address is sent only in a request body, never in the URL. */
 export function AddressSearch() {
-  const [kind, setKind] = useState("pseudonym");
+  const view = useView();
+  const kind = kindStore.useValue();
   const [text, setText] = useState("");
-  const [error, setError] = useState<ApiError>();
+  const { mapAddress, error, clearError } = useMapping("anonymize");
 
   const changeText = (value: string) => {
     setText(value.trim());
-    setError(undefined);
-  };
-  const openDrillDown = (pseudonym: string) => {
-    changeView({ page: "", address: pseudonym });
-    changeText("");
+    clearError();
   };
   const submitSearch = async (event: FormEvent) => {
     event.preventDefault();
-    if (kind === "pseudonym") {
-      openDrillDown(text);
-      return;
-    }
-    const result = await postJson<Mappings>("anonymize", { addresses: [text] });
-    if ("error" in result) setError(result.error);
-    else openDrillDown(result.answer.mappings[0].pseudonym);
+    const address = kind === "pseudonym" ? text : (await mapAddress(text))?.pseudonym;
+    if (!address) return;
+    changeView({ ...getLiveChanges(view), page: "", address });
+    changeText("");
   };
   return (
     <form role="search" onSubmit={(event) => void submitSearch(event)}>
       <select
         aria-label="Kind of address"
         value={kind}
-        onChange={(event) => setKind(event.target.value)}
+        onChange={(event) => kindStore.setValue(event.target.value)}
       >
         <option value="pseudonym">Pseudonym</option>
         <option value="real">Real address</option>
@@ -45,6 +43,8 @@ export function AddressSearch() {
         autoComplete="off"
         spellCheck={false}
         required
+        pattern={PREFIX_PATTERN}
+        title="An IPv4 address or a CIDR prefix"
         value={text}
         onChange={(event) => changeText(event.target.value)}
       />

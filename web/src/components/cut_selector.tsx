@@ -1,50 +1,63 @@
 import type { FeedStatus } from "../answers";
+import { formatFeed, selectFeeds, useFeeds } from "../feeds";
 import { formatCompact, formatIdList } from "../format";
-import { type View, changeView, useView } from "../view";
+import {
+  MIN_LEVEL,
+  NO_SELECTOR,
+  UNPIN,
+  type View,
+  changeView,
+  getCutParameters,
+  getDelay,
+  getLiveChanges,
+  getPin,
+  isLive,
+  useView,
+} from "../view";
 import { Badge } from "./layout";
 import { Menu } from "./menu";
-import { type Options, Select, SelectField, TextField } from "./view_fields";
-
-const UNPIN = { pin: "" };
+import { type Options, Select, SelectField, TextField, TimeField } from "./view_fields";
 
 const LEVELS: Options = Array.from({ length: 11 }, (_, offset) => {
-  const level = 17 + offset;
+  const level = MIN_LEVEL + offset;
   return [`${level}`, `${level} · ${formatCompact(2 ** level)} packets`];
 });
 
-const SELECTORS: Record<string, { label: string; index: string; at: string }> = {
-  now: { label: "Newest of each feed", index: "", at: "" },
-  latest: { label: "Latest common index", index: "latest", at: "" },
-  open: { label: "Open windows", index: "open", at: "" },
-  time: { label: "At a time", index: "", at: "-1m" },
-  index: { label: "By index", index: "0", at: "" },
+const SELECTORS: Record<string, { label: string; changes?: Partial<View> }> = {
+  now: { label: "Newest of each feed" },
+  latest: { label: "Latest common index", changes: { index: "latest" } },
+  open: { label: "Open windows", changes: { index: "open" } },
+  time: { label: "At a time", changes: { at: "-1m" } },
+  index: { label: "By index", changes: { index: "0" } },
+  range: { label: "Time range", changes: { from: "-5m" } },
 };
 
-function getSelectorName({ index, at, pin }: View): string {
-  if (pin) return "Pinned";
+function getSelectorName(view: View): string {
+  const { index, at, from } = view;
+  if (getPin(view)) return "Pinned";
+  if (from) return "range";
   if (index) return index === "latest" || index === "open" ? index : "index";
   return at ? "time" : "now";
 }
 
-function isFeedSelected(feedList: string, { feed, state }: FeedStatus): boolean {
-  if (feedList === "" || feedList === "all") return state !== "retired";
-  return feedList.split(",").some((range) => {
-    const bounds = range.split("-").map(Number);
-    return Math.min(...bounds) <= feed && feed <= Math.max(...bounds);
-  });
-}
-
-function FeedSelector({ feeds }: { feeds: FeedStatus[] }) {
-  const view = useView();
-  const selectedFeeds = feeds.filter((feed) => isFeedSelected(view.feeds, feed));
+function FeedSelector() {
+  const feeds = useFeeds();
+  // A pin has its own feeds.
+  const { feeds: feedList = "" } = getCutParameters(useView());
+  const selectedFeeds = selectFeeds(feeds, feedList);
   const toggleFeed = (toggled: FeedStatus) => {
     const remaining = feeds.filter((feed) => selectedFeeds.includes(feed) !== (feed === toggled));
     changeView({ ...UNPIN, feeds: formatIdList(remaining.map(({ feed }) => feed)) });
   };
   return (
-    <Menu label={`Feeds: ${view.feeds || "all"}`} isHighlighted={view.feeds !== ""}>
+    <Menu label={`Feeds: ${feedList || "all"}`} isHighlighted={feedList !== ""}>
       <div className="toolbar">
-        <TextField label="Feed list" name="feeds" otherChanges={UNPIN} placeholder="0-3,7" />
+        <TextField
+          label="Feed list"
+          name="feeds"
+          otherChanges={UNPIN}
+          placeholder="0-3,amsterdam"
+        />
         <button onClick={() => changeView({ ...UNPIN, feeds: "" })}>Select all</button>
       </div>
       <div className="feed-list">
@@ -56,7 +69,7 @@ function FeedSelector({ feeds }: { feeds: FeedStatus[] }) {
               disabled={selectedFeeds.length === 1 && selectedFeeds[0] === feed}
               onChange={() => toggleFeed(feed)}
             />
-            {feed.feed} <Badge state={feed.state} />
+            {formatFeed(feeds, feed.feed)} <Badge state={feed.state} />
           </label>
         ))}
       </div>
@@ -64,26 +77,37 @@ function FeedSelector({ feeds }: { feeds: FeedStatus[] }) {
   );
 }
 
-export function CutSelector({ feeds }: { feeds: FeedStatus[] }) {
-  const selectorName = getSelectorName(useView());
+export function CutSelector() {
+  const view = useView();
+  const selectorName = getSelectorName(view);
   return (
     <>
-      <SelectField label="Level" name="level" otherChanges={UNPIN} options={LEVELS} />
+      {!getCutParameters(view).from && (
+        <SelectField label="Level" name="level" otherChanges={UNPIN} options={LEVELS} />
+      )}
       <Select
         label="Windows"
         value={selectorName}
         options={Object.entries(SELECTORS).map(([name, { label }]) => [name, label])}
-        onSelect={(name) =>
-          changeView({ ...UNPIN, index: SELECTORS[name]?.index, at: SELECTORS[name]?.at })
-        }
+        onSelect={(name) => changeView({ ...NO_SELECTOR, ...SELECTORS[name]?.changes })}
       />
-      {selectorName === "time" && (
-        <TextField label="Time" name="at" otherChanges={UNPIN} placeholder="-1h or RFC 3339" />
+      {selectorName === "time" && <TimeField label="Time" name="at" />}
+      {selectorName === "range" && (
+        <>
+          <TimeField label="From" name="from" />
+          <TimeField label="To" name="to" placeholder="now" />
+        </>
       )}
       {selectorName === "index" && (
-        <TextField label="Index" name="index" otherChanges={UNPIN} placeholder="5 or 5,9,7" />
+        <TextField label="Index" name="index" placeholder="5 or 5,9,7" />
       )}
-      <FeedSelector feeds={feeds} />
+      {getPin(view) && <button onClick={() => changeView(UNPIN)}>Unpin</button>}
+      {(!isLive(view) || getDelay(view)) && (
+        <button className="primary" onClick={() => changeView(getLiveChanges(view))}>
+          Back to live
+        </button>
+      )}
+      <FeedSelector />
     </>
   );
 }

@@ -1,15 +1,27 @@
 import type { ReactNode } from "react";
 import type { Cut, FeedWindow } from "../answers";
-import { formatIdList, formatInteger, formatTime } from "../format";
-import { type View, changeView, isLive, makePin, useView } from "../view";
+import type { Parameters } from "../api";
+import { formatTimeSpan, getExplicitParameters, getFeeds } from "../cut";
+import { describeFeeds, useFeeds } from "../feeds";
+import {
+  UNKNOWN_VALUE,
+  formatInteger,
+  formatLoss,
+  formatSamplingRate,
+  formatTime,
+} from "../format";
+import { type View, changeView, getDelay, isLive, makePin, useView } from "../view";
+import { FeedLabel } from "./feed_label";
 import { Badge, type Column, Table } from "./layout";
 
 const formatRange = (begin: number, end: number) => `[${begin}, ${end})`;
 
 const WINDOW_COLUMNS: Column<FeedWindow>[] = [
-  { title: "Feed", renderCell: (row) => row.feed },
-  { title: "Index", renderCell: (row) => row.index },
+  { title: "Feed", isText: true, renderCell: (row) => <FeedLabel feed={row.feed} /> },
+  { title: "Index", renderCell: (row) => row.index ?? UNKNOWN_VALUE },
   { title: "Valid packets", renderCell: (row) => formatInteger(row.valid_end - row.valid_begin) },
+  { title: "Lost packets", renderCell: formatLoss },
+  { title: "Sampling", renderCell: (row) => formatSamplingRate(row.sampling_rate) },
   { title: "Valid offsets", renderCell: (row) => formatRange(row.valid_begin, row.valid_end) },
   {
     title: "Sequence numbers",
@@ -19,26 +31,65 @@ const WINDOW_COLUMNS: Column<FeedWindow>[] = [
   { title: "Last packet (UTC)", renderCell: (row) => formatTime(row.time_end) },
 ];
 
-export function formatTimeSpan({ windows }: Cut): string {
-  const times = windows
-    .flatMap((window) => [window.time_begin, window.time_end])
-    .filter((time) => time !== null)
-    .sort();
-  if (times.length === 0) return "no packets";
-  const [begin, end] = [formatTime(times[0]), formatTime(times.at(-1))];
-  return `${begin} to ${end.replace(begin.slice(0, "YYYY-MM-DD ".length), "")} UTC`;
-}
-
 function describeSelector(view: View): string {
   if (!isLive(view)) return "fixed";
-  return view.at.startsWith("-") ? `delayed by ${view.at.slice(1)}` : "live";
+  return getDelay(view) ? `delayed by ${getDelay(view)}` : "live";
+}
+
+function formatExportCommand(parameters: Parameters): string {
+  const quoteWord = (word: string) =>
+    /^[\w.,:/-]+$/.test(word) ? word : `'${word.replaceAll("'", `'"'"'`)}'`;
+  const options = Object.entries(parameters)
+    .filter(([, value]) => value !== "")
+    .map(([name, value]) => `--${name.replace("_", "-")} ${quoteWord(value)}`);
+  return ["trafmat export", ...options].join(" ");
+}
+
+/** Names whatever the counts of `cut` omit. */
+function CoverageBadges({ cut }: { cut: Cut }) {
+  const feeds = useFeeds();
+  const {
+    silent_feeds: silentFeeds = [],
+    missing_feeds: missingFeeds = [],
+    sampling_rate: rate = 1,
+  } = cut;
+  const lossyFeeds = getFeeds({
+    windows: cut.windows.filter((window) => window.lost_packets || window.unknown_losses),
+  });
+  return (
+    <>
+      {silentFeeds.length > 0 && (
+        <Badge state="silent">silent: {describeFeeds(feeds, silentFeeds)}</Badge>
+      )}
+      {missingFeeds.length > 0 && (
+        <Badge state="missing">no sealed window: {describeFeeds(feeds, missingFeeds)}</Badge>
+      )}
+      {lossyFeeds.length > 0 && (
+        <Badge state="lost">
+          lost packets{rate !== null && `: ${formatLoss(cut)}`} in{" "}
+          {describeFeeds(feeds, lossyFeeds)}
+        </Badge>
+      )}
+      {rate !== 1 && <Badge state="sampled">sampling: {formatSamplingRate(rate)}</Badge>}
+    </>
+  );
+}
+
+interface CutSummaryProps {
+  cut: Cut;
+  /** The filters of each export that is needed for the links of the view. */
+  exportFilters: Parameters[];
+  children: ReactNode;
 }
 
 /** States which packets an answer covers, beside `children`. */
-export function CutSummary({ cut, children }: { cut: Cut; children: ReactNode }) {
+export function CutSummary({ cut, exportFilters, children }: CutSummaryProps) {
   const view = useView();
-  const { silent_feeds: silentFeeds = [], missing_feeds: missingFeeds = [] } = cut;
-  const feedList = formatIdList(cut.windows.map((window) => window.feed));
+  const feeds = useFeeds();
+  const selector = getExplicitParameters(cut);
+  const commands = selector
+    ? exportFilters.map((filters) => formatExportCommand({ ...selector, ...filters }))
+    : [];
   return (
     <section className="panel summary" aria-label="Cut">
       {children}
@@ -46,16 +97,8 @@ export function CutSummary({ cut, children }: { cut: Cut; children: ReactNode })
         <div className="toolbar">
           <Badge state={cut.state} />
           <Badge state={describeSelector(view)} />
-          {silentFeeds.length > 0 && (
-            <Badge state="silent">silent feeds: {formatIdList(silentFeeds)}</Badge>
-          )}
-          {missingFeeds.length > 0 && (
-            <Badge state="missing">
-              feeds without a sealed window: {formatIdList(missingFeeds)}
-            </Badge>
-          )}
-          {view.pin && <button onClick={() => changeView({ pin: "" })}>Unpin</button>}
-          {isLive(view) && cut.state === "sealed" && (
+          <CoverageBadges cut={cut} />
+          {isLive(view) && selector && (
             <button onClick={() => changeView({ pin: makePin(cut) })}>Pin</button>
           )}
         </div>
@@ -63,15 +106,15 @@ export function CutSummary({ cut, children }: { cut: Cut; children: ReactNode })
       </div>
       <details>
         <summary>
-          Level-{cut.level} windows of feeds {feedList}
+          {cut.level ? `Level-${cut.level} windows` : "Ranges"} of{" "}
+          {describeFeeds(feeds, getFeeds(cut))}
         </summary>
         <Table columns={WINDOW_COLUMNS} rows={cut.windows} getKey={(window) => window.feed} />
-        {cut.state === "sealed" && (
-          <code className="command">
-            trafmat export --level {cut.level} --feeds {feedList} --index{" "}
-            {cut.windows.map((window) => window.index).join()}
+        {commands.map((command) => (
+          <code key={command} className="command">
+            {command}
           </code>
-        )}
+        ))}
       </details>
     </section>
   );

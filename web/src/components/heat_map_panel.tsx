@@ -1,4 +1,5 @@
 import type { HeatMap } from "../answers";
+import { formatTimeSpan } from "../cut";
 import { formatInteger } from "../format";
 import { getScanIntervalMs } from "../poll_policies";
 import { canSplitPrefix, getParentPrefix, getSubprefix } from "../prefix";
@@ -12,7 +13,7 @@ import {
   makeViewUrl,
   useView,
 } from "../view";
-import { formatTimeSpan } from "./cut_summary";
+import { moveFocusInTable } from "./arrow_keys";
 import { Panel } from "./layout";
 import { ResourceView } from "./resource_view";
 import { type Options, SelectField } from "./view_fields";
@@ -38,8 +39,11 @@ function HeatMapGrid({ map }: { map: HeatMap }) {
   if (values.length === 0) return <p className="placeholder">No links between these prefixes</p>;
   const [minimum, maximum] = [Math.min(...values), Math.max(...values)];
 
-  const renderPrefix = (prefix: string) => (
-    <a href={makeDrillDownUrl(view, prefix, map)}>{prefix}</a>
+  // The table has one tab stop. The arrow keys reach its other links.
+  const renderPrefix = (prefix: string, isTabStop = false) => (
+    <a href={makeDrillDownUrl(view, prefix, map)} tabIndex={isTabStop ? 0 : -1}>
+      {prefix}
+    </a>
   );
   const renderCell = (value: number, row: number, column: number) => {
     const [source, destination] = [
@@ -54,6 +58,7 @@ function HeatMapGrid({ map }: { map: HeatMap }) {
     return (
       <a
         href={url}
+        tabIndex={-1}
         title={`${source} → ${destination}: ${counts}`}
         style={{ background: getCellColor(value, minimum, maximum) }}
       />
@@ -61,11 +66,11 @@ function HeatMapGrid({ map }: { map: HeatMap }) {
   };
   return (
     <>
-      <table className="heat-map">
+      <table className="heat-map" onKeyDown={moveFocusInTable}>
         <tbody>
           {rows.map((cells, row) => (
             <tr key={row}>
-              <th scope="row">{renderPrefix(getSubprefix(map.source, row))}</th>
+              <th scope="row">{renderPrefix(getSubprefix(map.source, row), row === 0)}</th>
               {cells.map((value, column) => (
                 <td key={column}>{value > 0 && renderCell(value, row, column)}</td>
               ))}

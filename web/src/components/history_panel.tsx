@@ -1,12 +1,17 @@
-import type { History, QueryAnswer } from "../answers";
+import type { Cut, History, QueryAnswer } from "../answers";
 import type { Parameters } from "../api";
+import { type ChartRange, getChartRange } from "../chart_range";
+import { getFeeds } from "../cut";
+import { describeFeeds, useFeeds } from "../feeds";
 import { getHistoryIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
-import { changeView, useView } from "../view";
+import { NO_SELECTOR, changeView, useView } from "../view";
 import { Panel } from "./layout";
 import { ResourceView } from "./resource_view";
 import { type Series, TimeChart } from "./time_chart";
 import { type Options, SelectField } from "./view_fields";
+
+const STEP_COUNT = 60;
 
 const RANGES: Options = [
   ["1m", "1 minute"],
@@ -29,7 +34,11 @@ const UNIQUE_LINKS = {
 
 export const VOLUME_METRICS = [
   UNIQUE_LINKS,
-  { label: "Packets", color: "#1f9e89", getValue: (answer: QueryAnswer) => answer.valid_packets },
+  {
+    label: "Packets",
+    color: "#1f9e89",
+    getValue: (answer: QueryAnswer) => answer.valid_packets ?? NaN,
+  },
 ];
 
 export const LINK_METRICS = [
@@ -46,49 +55,90 @@ export const LINK_METRICS = [
   },
 ];
 
-function HistoryChart({ points, metrics }: History & { metrics: Metric[] }) {
+/** Returns the interval from which the absence of points means an interruption of the traffic. */
+function getMaxGapMs(timesMs: number[], stepMs: number): number {
+  const intervalsMs = timesMs
+    .slice(1)
+    .map((timeMs, index) => timeMs - (timesMs[index] ?? timeMs))
+    .sort((left, right) => left - right);
+  const usualMs = intervalsMs.length > 1 ? intervalsMs[(intervalsMs.length - 1) >> 1] : 0;
+  return 2.5 * Math.max(usualMs ?? 0, stepMs);
+}
+
+function HistoryChart({
+  points,
+  metrics,
+  range,
+}: History & { metrics: Metric[]; range: ChartRange }) {
+  const feeds = useFeeds();
   if (points.length === 0)
     return <p className="placeholder">No sealed window in this time range</p>;
+  const findCaveat = (cut: Cut) => {
+    const silentFeeds = getFeeds(cut).filter((feed) => cut.silent_feeds?.includes(feed));
+    if (silentFeeds.length > 0)
+      return `Counts an old window of the silent ${describeFeeds(feeds, silentFeeds)}.`;
+    return cut.lost_packets || cut.unknown_losses ? "Packets were lost." : undefined;
+  };
+  const chartPoints = points.map((point) => ({
+    timeMs: Date.parse(point.time),
+    caveat: "error" in point ? undefined : findCaveat(point),
+  }));
   const expiredCount = points.filter((point) => "error" in point).length;
+  const [beginMs, endMs] = range.spanMs;
   return (
     <>
       <TimeChart
-        timesMs={points.map((point) => Date.parse(point.time))}
+        {...range}
+        points={chartPoints}
+        maxGapMs={getMaxGapMs(
+          chartPoints.map(({ timeMs }) => timeMs),
+          (endMs - beginMs) / STEP_COUNT,
+        )}
         series={metrics.map(({ label, color, getValue }) => ({
           label,
           color,
           values: points.map((point) => ("error" in point ? NaN : getValue(point))),
         }))}
-        onSelect={(index) => changeView({ at: points[index]?.time ?? "", index: "", pin: "" })}
+        onSelect={(index) => changeView({ ...NO_SELECTOR, at: points[index]?.time ?? "" })}
       />
       <small>
-        Each point is one sealed cut; click to open it. Times are UTC.
+        Each point is one sealed cut; click to open it. Windows between the points are not shown.
+        Times are UTC.
+        {chartPoints.some(({ caveat }) => caveat) &&
+          " Hollow points lost packets, or count an old window of a silent feed."}
         {expiredCount > 0 && ` Expired points: ${expiredCount}.`}
       </small>
     </>
   );
 }
 
-/** Charts the links that pass `filters`, for the view's level and feeds. */
-export function HistoryPanel({
-  title,
-  filters,
-  metrics,
-}: {
+export function RangeField() {
+  return <SelectField label="Span" name="range" options={RANGES} />;
+}
+
+interface HistoryPanelProps {
   title: string;
+  /** The cut that the page shows. */
+  cut?: Cut;
   metrics: Metric[];
   filters: Parameters;
-}) {
-  const { level, feeds, range } = useView();
+}
+
+/** Charts the links that pass `filters`, for the view's level and feeds. */
+export function HistoryPanel({ title, cut, filters, metrics }: HistoryPanelProps) {
+  const view = useView();
+  const range = getChartRange(view, cut);
+  const subject = { level: view.level, feeds: view.feeds, ...filters };
   const history = useResource<History>(
     "history",
-    { level, feeds, from: `-${range}`, ...filters },
+    { ...subject, ...range.parameters },
     getHistoryIntervalMs,
+    JSON.stringify([subject, view.range]),
   );
   return (
-    <Panel title={title} controls={<SelectField label="Last" name="range" options={RANGES} />}>
+    <Panel title={title} subtitle={`level ${view.level}`} controls={<RangeField />}>
       <ResourceView resource={history}>
-        {({ points }) => <HistoryChart points={points} metrics={metrics} />}
+        {({ points }) => <HistoryChart points={points} metrics={metrics} range={range} />}
       </ResourceView>
     </Panel>
   );

@@ -1,21 +1,23 @@
 import type { ReactNode } from "react";
 import type { ApiError } from "../api";
 import { formatTime } from "../format";
-import type { ResourceState } from "../resource";
+import { type ResourceState, isRetried } from "../resource";
 
 const ERROR_TITLES: Record<string, string> = {
-  not_sealed: "Not sealed yet. Select a lower level or the open windows.",
   expired: "These windows have expired.",
-  overloaded: "The cluster is overloaded. Retrying.",
-  unavailable: "The cluster cannot answer completely. Retrying.",
-  unreachable: "This node does not respond. Retrying; any other node also serves the console.",
+  overloaded: "The cluster is overloaded.",
+  unavailable: "The cluster cannot answer completely.",
+  unreachable: "This node does not respond. Any other node also serves the console.",
   unauthenticated: "Sign in with a valid token.",
 };
 
-export function ErrorNotice({ error }: { error: ApiError }) {
+export function ErrorNotice({ error, isRetrying }: { error: ApiError; isRetrying?: boolean }) {
   return (
     <p className="notice" role="alert">
-      <strong>{ERROR_TITLES[error.error] ?? "The request was refused."}</strong>
+      <strong>
+        {ERROR_TITLES[error.error] ?? "The request was refused."}
+        {isRetrying && " Retrying."}
+      </strong>
       <code>
         {error.status || ""} {error.error}: {error.message}
       </code>
@@ -26,16 +28,20 @@ export function ErrorNotice({ error }: { error: ApiError }) {
 /** Renders the answer of `resource`, and marks it if it is no longer current. */
 export function ResourceView<T>({
   resource,
+  notSealed = <p className="placeholder">No sealed window</p>,
   children,
 }: {
   resource: ResourceState<T>;
+  /** Shown while the selected windows do not exist, which is no failure. */
+  notSealed?: ReactNode;
   children: (answer: T) => ReactNode;
 }) {
   const { answer, answerTimeMs, error, isLate } = resource;
+  if (error?.error === "not_sealed") return notSealed;
   const isStale = answer !== undefined && (error !== undefined || isLate);
   return (
     <>
-      {error && <ErrorNotice error={error} />}
+      {error && <ErrorNotice error={error} isRetrying={isRetried(error)} />}
       {!error && answer === undefined && (
         <p className="placeholder" aria-busy>
           Loading…

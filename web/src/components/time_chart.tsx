@@ -1,7 +1,8 @@
 import {
+  type ActiveElement,
   Chart,
+  type ChartDataset,
   type ChartOptions,
-  Filler,
   Legend,
   LineController,
   LineElement,
@@ -9,13 +10,14 @@ import {
   PointElement,
   Tooltip,
 } from "chart.js";
-import { useEffect, useRef } from "react";
+import { type KeyboardEvent, useEffect, useRef, useState } from "react";
 import { formatCompact, formatInteger, formatTime } from "../format";
 
-Chart.register(Filler, Legend, LineController, LineElement, LinearScale, PointElement, Tooltip);
+Chart.register(Legend, LineController, LineElement, LinearScale, PointElement, Tooltip);
 // These colors are legible in both color schemes.
 Chart.defaults.color = "#7a8594";
 Chart.defaults.borderColor = "#7a859430";
+const MARKER_COLOR = "#7a8594a0";
 
 const MAX_TICK_COUNT = 8;
 const DAY_MS = 86_400_000;
@@ -29,11 +31,36 @@ export interface Series {
   values: number[];
 }
 
-interface TimeChartProps {
-  timesMs: number[];
-  series: Series[];
-  onSelect: (index: number) => void;
+export interface ChartPoint {
+  timeMs: number;
+  /** A point with a caveat is hollow, and no line touches it. */
+  caveat?: string;
 }
+
+interface TimeChartProps {
+  points: ChartPoint[];
+  series: Series[];
+  /** The time axis covers at least this. */
+  spanMs: [begin: number, end: number];
+  selectedTimeMs?: number;
+  /** No line joins two points that are further apart. */
+  maxGapMs?: number;
+  onSelect: (index: number, seriesIndex: number) => void;
+}
+
+interface Cursor {
+  index: number;
+  seriesIndex: number;
+}
+
+const CURSOR_STEPS: Record<string, [index: number, seriesIndex: number]> = {
+  ArrowLeft: [-1, 0],
+  ArrowRight: [1, 0],
+  ArrowUp: [0, -1],
+  ArrowDown: [0, 1],
+  Home: [-Infinity, 0],
+  End: [Infinity, 0],
+};
 
 /** Returns up to MAX_TICK_COUNT round times. */
 function makeTimeTicks(beginMs: number, endMs: number): { value: number }[] {
@@ -52,13 +79,16 @@ function formatTick(timeMs: number): string | undefined {
   return timeMs % DAY_MS === 0 ? date : timeOfDay;
 }
 
-function makeOptions({ timesMs, series, onSelect }: TimeChartProps): ChartOptions<"line"> {
+function makeOptions({ points, series, spanMs, onSelect }: TimeChartProps): ChartOptions<"line"> {
+  const timesMs = [...spanMs, ...points.map(({ timeMs }) => timeMs)];
   return {
     animation: false,
     maintainAspectRatio: false,
     interaction: { mode: "index", intersect: false },
-    onClick: (_, [element]) => {
-      if (element) onSelect(element.index);
+    onClick: ({ y }, elements) => {
+      const getDistance = ({ element }: ActiveElement) => Math.abs(element.y - (y ?? 0));
+      const [nearest] = [...elements].sort((left, right) => getDistance(left) - getDistance(right));
+      if (nearest) onSelect(nearest.index, nearest.datasetIndex);
     },
     scales: {
       x: {
@@ -89,15 +119,61 @@ function makeOptions({ timesMs, series, onSelect }: TimeChartProps): ChartOption
         callbacks: {
           title: ([item]) => `${formatTime(item?.parsed.x)} UTC`,
           label: (item) => `${item.dataset.label ?? ""}: ${formatInteger(item.parsed.y)}`,
+          footer: ([item]) => points[item?.dataIndex ?? 0]?.caveat ?? "",
         },
       },
     },
   };
 }
 
+function makeDataset(
+  { points, maxGapMs = Infinity }: TimeChartProps,
+  { label, color, values }: Series,
+): ChartDataset<"line"> {
+  const isJoined = (index: number) => {
+    const [left, right] = points.slice(index, index + 2);
+    return left && right && !left.caveat && !right.caveat && right.timeMs - left.timeMs <= maxGapMs;
+  };
+  return {
+    label,
+    data: points.map(({ timeMs }, index) => ({ x: timeMs, y: values[index] ?? NaN })),
+    borderColor: color,
+    backgroundColor: `${color}20`,
+    segment: { borderColor: ({ p0DataIndex }) => (isJoined(p0DataIndex) ? color : "transparent") },
+    pointBackgroundColor: points.map(({ caveat }) => (caveat ? "transparent" : color)),
+    pointRadius: points.map(({ caveat }) => (caveat ? 3 : 2)),
+    pointBorderWidth: 1,
+    borderWidth: 2,
+  };
+}
+
+function drawTimeMarker({ ctx, chartArea, scales }: Chart, timeMs?: number): void {
+  const x = timeMs && scales.x?.getPixelForValue(timeMs);
+  if (!x) return;
+  ctx.save();
+  ctx.fillStyle = MARKER_COLOR;
+  ctx.fillRect(x - 1, chartArea.top, 2, chartArea.height);
+  ctx.restore();
+}
+
+function describeCursor(
+  { points, series }: TimeChartProps,
+  { index, seriesIndex }: Cursor,
+): string {
+  const { label = "", values = [] } = series[seriesIndex] ?? {};
+  const value = values[index];
+  const text = Number.isFinite(value) ? formatInteger(value) : "no value";
+  return `${label}: ${text} at ${formatTime(points[index]?.timeMs)} UTC. ${points[index]?.caveat ?? ""}`;
+}
+
 export function TimeChart(props: TimeChartProps) {
+  const { points, series, selectedTimeMs, onSelect } = props;
   const canvas = useRef<HTMLCanvasElement>(null);
   const chart = useRef<Chart<"line">>();
+  const markerTimeMs = useRef<number>();
+  // The point that the keyboard has selected.
+  const [cursor, setCursor] = useState<Cursor>();
+  const lastPoint = { index: points.length - 1, seriesIndex: 0 };
 
   useEffect(() => {
     if (!canvas.current) return;
@@ -105,6 +181,12 @@ export function TimeChart(props: TimeChartProps) {
       type: "line",
       data: { datasets: [] },
       options: { maintainAspectRatio: false },
+      plugins: [
+        {
+          id: "marker",
+          beforeDatasetsDraw: (drawn) => drawTimeMarker(drawn, markerTimeMs.current),
+        },
+      ],
     });
     return () => chart.current?.destroy();
   }, []);
@@ -114,27 +196,39 @@ export function TimeChart(props: TimeChartProps) {
     const { datasets } = chart.current.data;
     chart.current.options = makeOptions(props);
     // Reusing the dataset objects keeps a series hidden that the user hid in the legend.
-    chart.current.data.datasets = props.series.map(({ label, color, values }, seriesIndex) =>
-      Object.assign(datasets[seriesIndex] ?? {}, {
-        label,
-        data: props.timesMs.map((x, index) => ({ x, y: values[index] ?? NaN })),
-        borderColor: color,
-        backgroundColor: `${color}20`,
-        pointBackgroundColor: color,
-        borderWidth: 2,
-        pointRadius: 1.5,
-        fill: seriesIndex === 0,
-      }),
+    chart.current.data.datasets = props.series.map((entry, seriesIndex) =>
+      Object.assign(datasets[seriesIndex] ?? {}, makeDataset(props, entry)),
     );
+    markerTimeMs.current = props.points[cursor?.index ?? -1]?.timeMs ?? props.selectedTimeMs;
     chart.current.update();
-  }, [props]);
+  }, [props, cursor]);
 
-  const description = props.series.map(
-    ({ label, values }) => `${label}: ${formatInteger(values.at(-1))} at the last point`,
-  );
+  const handleKey = (event: KeyboardEvent) => {
+    const { index, seriesIndex } = cursor ?? lastPoint;
+    if (event.key === "Enter") onSelect(index, seriesIndex);
+    const step = CURSOR_STEPS[event.key];
+    if (!step) return;
+    event.preventDefault();
+    const clampIndex = (value: number, count: number) => Math.max(0, Math.min(value, count - 1));
+    setCursor({
+      index: clampIndex(index + step[0], points.length),
+      seriesIndex: clampIndex(seriesIndex + step[1], series.length),
+    });
+  };
+  const marker = selectedTimeMs ? `${formatTime(selectedTimeMs)} UTC is marked.` : "";
   return (
-    <div className="chart">
-      <canvas ref={canvas} role="img" aria-label={description.join("; ")} />
-    </div>
+    <>
+      <div className="chart">
+        <canvas
+          ref={canvas}
+          role="application"
+          aria-label={`${describeCursor(props, lastPoint)}${marker} Arrow keys select a point, and Enter opens it.`}
+          tabIndex={0}
+          onKeyDown={handleKey}
+          onBlur={() => setCursor(undefined)}
+        />
+      </div>
+      <small aria-live="polite">{cursor && describeCursor(props, cursor)}</small>
+    </>
   );
 }

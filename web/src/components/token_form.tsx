@@ -1,6 +1,5 @@
 import { type FormEvent, useState } from "react";
-import type { ApiError } from "../api";
-import { setToken } from "../token";
+import { type ApiError, tokenStore } from "../api";
 import { Panel } from "./layout";
 import { ErrorNotice } from "./resource_view";
 
@@ -8,7 +7,7 @@ export function TokenForm({ error }: { error?: ApiError }) {
   const [text, setText] = useState("");
   const submitToken = (event: FormEvent) => {
     event.preventDefault();
-    setToken(text);
+    tokenStore.setValue(text);
   };
   return (
     <form className="token-form" onSubmit={submitToken}>

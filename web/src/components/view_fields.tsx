@@ -1,5 +1,7 @@
 // Form controls that edit one field of the view.
 
+import { useState } from "react";
+import { normalizeTime } from "../time";
 import { type View, changeView, useView } from "../view";
 
 interface FieldProps {
@@ -62,27 +64,42 @@ export function TextField({
   name,
   otherChanges,
   placeholder,
-}: FieldProps & { placeholder: string }) {
+  size = 16,
+  normalizeText = (text) => text.replace(/\s*,\s*/g, ","),
+}: FieldProps & { placeholder: string; size?: number; normalizeText?: (text: string) => string }) {
   const value = useView()[name];
-  const applyText = (text: string) => {
-    if (text !== value)
-      changeView({ ...otherChanges, [name]: text.trim().replace(/\s*,\s*/g, ",") });
+  const [draft, setDraft] = useState<string>();
+  const applyDraft = () => {
+    if (draft !== undefined && draft !== value)
+      changeView({ ...otherChanges, [name]: normalizeText(draft.trim()) });
+    setDraft(undefined);
   };
   return (
     <label className="field">
       <span>{label}</span>
       <input
-        key={value}
-        defaultValue={value}
+        value={draft ?? value}
         placeholder={placeholder}
-        size={name === "at" ? 28 : 16}
+        size={size}
         autoComplete="off"
         spellCheck={false}
-        onBlur={(event) => applyText(event.target.value)}
+        onChange={(event) => setDraft(event.target.value)}
+        onBlur={applyDraft}
         onKeyDown={(event) => {
-          if (event.key === "Enter") applyText(event.currentTarget.value);
+          if (event.key === "Enter") applyDraft();
         }}
       />
     </label>
+  );
+}
+
+export function TimeField(props: FieldProps & { placeholder?: string }) {
+  return (
+    <TextField
+      placeholder="-1h or 2027-01-08 12:00"
+      size={26}
+      normalizeText={normalizeTime}
+      {...props}
+    />
   );
 }

@@ -1,19 +1,21 @@
-import { useState } from "react";
-import type { DrillDown, FeedStatus } from "../answers";
+import type { DrillDown } from "../answers";
 import { CutSelector } from "../components/cut_selector";
 import { CutSummary } from "../components/cut_summary";
+import { FeedLabel } from "../components/feed_label";
 import { HistoryPanel, VOLUME_METRICS } from "../components/history_panel";
 import { type Column, Panel, Statistic, Table } from "../components/layout";
+import { NotSealedNotice } from "../components/not_sealed_notice";
 import { RankingPanel, TopCountField } from "../components/ranking_panel";
 import { ResourceView } from "../components/resource_view";
 import { RevealButton } from "../components/reveal_button";
 import { formatInteger } from "../format";
 import { getScanIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
-import { changeView, getCutParameters, isLive, useView } from "../view";
+import { changeView, getCutParameters, getPin, isLive, useView } from "../view";
 
 const NETWORK_RANKINGS = {
   address: "",
+  clicked: "",
   group: "16",
   sources: "",
   destinations: "",
@@ -22,7 +24,7 @@ const NETWORK_RANKINGS = {
 };
 
 const FEED_COLUMNS: Column<DrillDown["feeds"][number]>[] = [
-  { title: "Feed", isText: true, renderCell: (row) => row.feed },
+  { title: "Feed", isText: true, renderCell: (row) => <FeedLabel feed={row.feed} /> },
   { title: "Sent packets", renderCell: (row) => formatInteger(row.sent_packets) },
   { title: "Sent links", renderCell: (row) => formatInteger(row.sent_links) },
   { title: "Received packets", renderCell: (row) => formatInteger(row.received_packets) },
@@ -30,9 +32,10 @@ const FEED_COLUMNS: Column<DrillDown["feeds"][number]>[] = [
 ];
 
 function Peers({ answer }: { answer: DrillDown }) {
+  const { address } = useView();
   return (
     <>
-      <CutSummary cut={answer}>
+      <CutSummary cut={answer} exportFilters={[{ sources: address }, { destinations: address }]}>
         <Statistic label="Sent packets" value={formatInteger(answer.sent_packets)} />
         <Statistic label="Fan-out" value={formatInteger(answer.fan_out)} />
         <Statistic label="Received packets" value={formatInteger(answer.received_packets)} />
@@ -63,7 +66,7 @@ function Peers({ answer }: { answer: DrillDown }) {
   );
 }
 
-export function DrillDownPage({ feeds }: { feeds: FeedStatus[] }) {
+export function DrillDownPage() {
   const view = useView();
   const { address, top } = view;
   const drillDown = useResource<DrillDown>(
@@ -72,39 +75,43 @@ export function DrillDownPage({ feeds }: { feeds: FeedStatus[] }) {
     isLive(view) ? getScanIntervalMs : null,
   );
   // A filtered history costs one evaluation per point, so it is loaded on request.
-  const [isHistoryShown, setIsHistoryShown] = useState(false);
+  const isHistoryShown = view.history !== "";
+  const networkRankings = { ...NETWORK_RANKINGS, pin: getPin(view) };
   return (
     <>
       <div className="toolbar">
-        <CutSelector feeds={feeds} />
+        <CutSelector />
         <TopCountField />
       </div>
       <div className="toolbar">
         <h2 className="address-title">
           <small>Pseudonym</small> <code>{address}</code>
         </h2>
-
-        <button onClick={() => setIsHistoryShown(!isHistoryShown)}>
+        <button onClick={() => changeView({ history: isHistoryShown ? "" : "shown" })}>
           {isHistoryShown ? "Hide history" : "Show history"}
         </button>
-        <button onClick={() => changeView({ ...NETWORK_RANKINGS, sources: address })}>
+        <button onClick={() => changeView({ ...networkRankings, sources: address })}>
           Target networks
         </button>
-        <button onClick={() => changeView({ ...NETWORK_RANKINGS, destinations: address })}>
+        <button onClick={() => changeView({ ...networkRankings, destinations: address })}>
           Source networks
         </button>
         <RevealButton pseudonym={address} />
       </div>
-      <ResourceView resource={drillDown}>{(answer) => <Peers answer={answer} />}</ResourceView>
+      <ResourceView resource={drillDown} notSealed={<NotSealedNotice />}>
+        {(answer) => <Peers answer={answer} />}
+      </ResourceView>
       {isHistoryShown && (
         <div className="columns">
           <HistoryPanel
             title="Sent over time"
+            cut={drillDown.answer}
             metrics={VOLUME_METRICS}
             filters={{ sources: address }}
           />
           <HistoryPanel
             title="Received over time"
+            cut={drillDown.answer}
             metrics={VOLUME_METRICS}
             filters={{ destinations: address }}
           />

@@ -1,8 +1,16 @@
 import { useState } from "react";
-import type { ClusterStatus, FeedStatus, NodeStatus } from "../answers";
+import type { ClusterStatus, EtcdStatus, FeedStatus, NodeStatus } from "../answers";
 import { Badge, type Column, Panel, Statistic, Table } from "../components/layout";
 import { ResourceView } from "../components/resource_view";
-import { UNKNOWN_VALUE, formatBytes, formatInteger, formatTime } from "../format";
+import { formatFeed } from "../feeds";
+import {
+  UNKNOWN_VALUE,
+  formatBytes,
+  formatInteger,
+  formatLoss,
+  formatSamplingRate,
+  formatTime,
+} from "../format";
 import type { ResourceState } from "../resource";
 
 function describeNodeProblems(node: NodeStatus): string {
@@ -27,6 +35,7 @@ const NODE_COLUMNS: Column<NodeStatus>[] = [
   { title: "Node", isText: true, renderCell: (node) => node.id },
   { title: "State", isText: true, renderCell: (node) => <Badge state={node.state} /> },
   { title: "Address", isText: true, renderCell: (node) => node.http_address },
+  { title: "Version", isText: true, renderCell: (node) => node.version ?? UNKNOWN_VALUE },
   { title: "Safe to stop", isText: true, renderCell: (node) => (node.safe_to_stop ? "yes" : "no") },
   { title: "Resident memory", renderCell: (node) => formatBytes(node.resident_bytes) },
   { title: "Tiles", renderCell: (node) => formatInteger(node.tiles) },
@@ -37,7 +46,7 @@ const NODE_COLUMNS: Column<NodeStatus>[] = [
 ];
 
 const FEED_COLUMNS: Column<FeedStatus & { packetRate?: number }>[] = [
-  { title: "Feed", isText: true, renderCell: (feed) => feed.feed },
+  { title: "Feed", isText: true, renderCell: (feed) => formatFeed([feed], feed.feed) },
   { title: "State", isText: true, renderCell: (feed) => <Badge state={feed.state} /> },
   { title: "Packets/s", renderCell: (feed) => formatInteger(feed.packetRate) },
   { title: "Valid packets", renderCell: (feed) => formatInteger(feed.valid_packets) },
@@ -47,6 +56,8 @@ const FEED_COLUMNS: Column<FeedStatus & { packetRate?: number }>[] = [
       <abbr title={describeSkippedPackets(feed)}>{formatInteger(feed.skipped_packets)}</abbr>
     ),
   },
+  { title: "Lost", renderCell: formatLoss },
+  { title: "Sampling", renderCell: (feed) => formatSamplingRate(feed.sampling_rate) },
   { title: "Last batch (UTC)", renderCell: (feed) => formatTime(feed.last_acknowledged) },
   { title: "Lag (s)", renderCell: (feed) => feed.lag_seconds?.toFixed(1) ?? UNKNOWN_VALUE },
   { title: "Leader", renderCell: (feed) => feed.leader ?? UNKNOWN_VALUE },
@@ -54,6 +65,13 @@ const FEED_COLUMNS: Column<FeedStatus & { packetRate?: number }>[] = [
   { title: "Stored", renderCell: (feed) => formatBytes(feed.stored_bytes) },
   { title: "Degraded segments", renderCell: (feed) => formatInteger(feed.degraded_segments) },
   { title: "Problem", isText: true, renderCell: (feed) => feed.problem },
+];
+
+const ETCD_COLUMNS: Column<EtcdStatus>[] = [
+  { title: "Address", isText: true, renderCell: (member) => member.etcd_address },
+  { title: "Version", isText: true, renderCell: (member) => member.version ?? UNKNOWN_VALUE },
+  { title: "Database", renderCell: (member) => formatBytes(member.database_bytes) },
+  { title: "Problem", isText: true, renderCell: (member) => member.problem },
 ];
 
 interface StatusSample {
@@ -83,20 +101,37 @@ function formatStateCount(members: { state: string }[], state: string): string {
 function Health(sample: StatusSample) {
   const { status } = sample;
   const feeds = useFeedRates(sample);
+  const note = status.unreported_logs > 0 ? "or more" : undefined;
   return (
     <>
       <section className="panel summary" aria-label="Cluster">
         <Statistic label="Nodes up" value={formatStateCount(status.nodes, "up")} />
         <Statistic label="Active feeds" value={formatStateCount(feeds, "active")} />
-        <Statistic label="Degraded segments" value={formatInteger(status.degraded_segments)} />
-        <Statistic label="Pending repair" value={formatBytes(status.repair_pending_bytes)} />
+        <Statistic
+          label="Degraded segments"
+          value={formatInteger(status.degraded_segments)}
+          note={note}
+        />
+        <Statistic
+          label="Pending repair"
+          value={formatBytes(status.repair_pending_bytes)}
+          note={note}
+        />
       </section>
       {status.publisher.problem && <p className="notice">Publisher: {status.publisher.problem}</p>}
+      {status.warnings.map((warning) => (
+        <p key={warning} className="notice">
+          Warning: {warning}
+        </p>
+      ))}
       <Panel title="Feeds">
         <Table columns={FEED_COLUMNS} rows={feeds} getKey={(feed) => feed.feed} />
       </Panel>
       <Panel title="Nodes">
         <Table columns={NODE_COLUMNS} rows={status.nodes} getKey={(node) => node.id} />
+      </Panel>
+      <Panel title="etcd">
+        <Table columns={ETCD_COLUMNS} rows={status.etcd} getKey={(member) => member.etcd_address} />
       </Panel>
     </>
   );

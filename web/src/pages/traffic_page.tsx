@@ -1,15 +1,18 @@
-import type { FeedStatus, QueryAnswer } from "../answers";
+import type { QueryAnswer } from "../answers";
+import { BASELINE_TOP_COUNT, type Baseline, useBaseline } from "../baseline";
 import { CutSelector } from "../components/cut_selector";
-import { CutSummary, formatTimeSpan } from "../components/cut_summary";
+import { CutSummary } from "../components/cut_summary";
 import { HeatMapPanel } from "../components/heat_map_panel";
 import { HistoryPanel, LINK_METRICS } from "../components/history_panel";
 import { Statistic } from "../components/layout";
 import { Menu } from "../components/menu";
+import { NotSealedNotice } from "../components/not_sealed_notice";
 import { RankingPanel, TopCountField } from "../components/ranking_panel";
 import { ResourceView } from "../components/resource_view";
 import { type Options, SelectField, TextField } from "../components/view_fields";
-import { formatChange, formatIdList, formatInteger } from "../format";
-import { getBackgroundIntervalMs, getLiveIntervalMs } from "../poll_policies";
+import { formatTimeSpan } from "../cut";
+import { formatChange, formatCompact, formatInteger } from "../format";
+import { getQueryIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
 import { getCutParameters, getFilterParameters, isLive, useView } from "../view";
 
@@ -21,10 +24,10 @@ const GROUPS: Options = [
 ];
 const BASELINES: Options = [
   ["", "None"],
-  ["-1m", "1 minute ago"],
-  ["-15m", "15 minutes ago"],
-  ["-1h", "1 hour ago"],
-  ["-1d", "1 day ago"],
+  ["-1m", "1 minute earlier"],
+  ["-15m", "15 minutes earlier"],
+  ["-1h", "1 hour earlier"],
+  ["-1d", "1 day earlier"],
 ];
 
 const TOTALS = [
@@ -75,75 +78,102 @@ function FilterMenu() {
   );
 }
 
+function BaselineSummary({ baseline }: { baseline: Baseline }) {
+  return (
+    <section className="toolbar" aria-label="Baseline">
+      <strong>Baseline</strong>
+      {baseline.obstacle ?? (
+        <ResourceView resource={baseline} notSealed="No window had been sealed then.">
+          {(cut) =>
+            `${formatTimeSpan(cut)}. "new" marks an entry outside its top ${BASELINE_TOP_COUNT}.`
+          }
+        </ResourceView>
+      )}
+    </section>
+  );
+}
+
 function Metrics({ answer, baseline }: { answer: QueryAnswer; baseline?: QueryAnswer }) {
+  const { valid_packets: packetCount, represented_packets: representedCount } = answer;
+  const totals = { Packets: packetCount, Links: answer.unique_links };
   return (
     <>
-      <CutSummary cut={answer}>
+      <CutSummary cut={answer} exportFilters={[getFilterParameters(useView())]}>
         {TOTALS.map(([name, label]) => (
           <Statistic
             key={name}
             label={label}
             value={formatInteger(answer[name])}
-            note={baseline && formatChange(answer[name], baseline[name])}
+            note={
+              baseline && answer[name] !== null
+                ? formatChange(answer[name], baseline[name] ?? 0)
+                : undefined
+            }
           />
         ))}
+        {representedCount !== undefined && (
+          <Statistic label="Represented packets" value={formatCompact(representedCount)} />
+        )}
       </CutSummary>
+      {packetCount === null && (
+        <p className="notice" role="status">
+          Packet counts are withheld, because samples of different rates cannot be added. Select
+          feeds with one sampling rate.
+        </p>
+      )}
       <div className="columns rankings">
-        {RANKINGS.filter(({ name }) => name in answer).map(({ name, title, subtitle, unit }) => (
-          <RankingPanel
-            key={name}
-            title={title}
-            subtitle={subtitle}
-            valueTitle={unit}
-            cut={answer}
-            entries={answer[name] ?? []}
-            total={unit === "Packets" ? answer.valid_packets : answer.unique_links}
-            baseline={baseline?.[name]}
-          />
-        ))}
+        {RANKINGS.filter(({ name, unit }) => name in answer && totals[unit] !== null).map(
+          ({ name, title, subtitle, unit }) => (
+            <RankingPanel
+              key={name}
+              title={title}
+              subtitle={subtitle}
+              valueTitle={unit}
+              cut={answer}
+              entries={answer[name] ?? []}
+              total={totals[unit] ?? 0}
+              baseline={baseline?.[name]}
+            />
+          ),
+        )}
       </div>
     </>
   );
 }
 
-export function TrafficPage({ feeds }: { feeds: FeedStatus[] }) {
+export function TrafficPage() {
   const view = useView();
   const filters = getFilterParameters(view);
-  const parameters = { ...getCutParameters(view), ...filters, group: view.group, top: view.top };
+  const options = { ...filters, group: view.group };
   const query = useResource<QueryAnswer>(
     "query",
-    parameters,
-    isLive(view) ? getLiveIntervalMs : null,
+    { ...getCutParameters(view), ...options, top: view.top },
+    isLive(view) ? getQueryIntervalMs : null,
   );
-  const baseline = useResource<QueryAnswer>(
-    "query",
-    view.compare ? { ...parameters, index: "", at: view.compare, top: "100" } : null,
-    getBackgroundIntervalMs,
-  );
+  const baseline = useBaseline(query.answer, options);
+  const isComparable = !baseline.obstacle && !baseline.error;
   return (
     <>
       <div className="toolbar">
-        <CutSelector feeds={feeds} />
+        <CutSelector />
         <FilterMenu />
         <SelectField label="Group by" name="group" options={GROUPS} />
         <TopCountField />
         <SelectField label="Compare with" name="compare" options={BASELINES} />
       </div>
-      {view.compare && (
-        <section className="toolbar" aria-label="Baseline">
-          <strong>Baseline</strong>
-          <ResourceView resource={baseline}>
-            {(cut) =>
-              `${formatTimeSpan(cut)}, feeds ${formatIdList(cut.windows.map(({ feed }) => feed))}. "new" marks an entry outside its top 100.`
-            }
-          </ResourceView>
-        </section>
-      )}
-      <ResourceView resource={query}>
-        {(answer) => <Metrics answer={answer} baseline={baseline.answer} />}
+      {view.compare && query.answer && <BaselineSummary baseline={baseline} />}
+      <ResourceView resource={query} notSealed={<NotSealedNotice />}>
+        {(answer) => (
+          <Metrics answer={answer} baseline={isComparable ? baseline.answer : undefined} />
+        )}
       </ResourceView>
       <div className="columns">
-        <HistoryPanel title="Unique links over time" filters={filters} metrics={LINK_METRICS} />
+        <HistoryPanel
+          title="Unique links over time"
+          cut={query.answer}
+          filters={filters}
+          metrics={LINK_METRICS}
+        />
         <HeatMapPanel />
       </div>
     </>

@@ -1,0 +1,38 @@
+// The time range of the charts, which surrounds the shown cut.
+
+import type { Cut } from "./answers";
+import type { Parameters } from "./api";
+import { getEndTimeMs } from "./cut";
+import { encodeTime, parseDurationMs } from "./time";
+import { type View, getCutParameters, getDelay, isLive } from "./view";
+
+export interface ChartRange {
+  /** The `from` and `to` of a history. */
+  parameters: Parameters;
+  spanMs: [begin: number, end: number];
+  selectedTimeMs?: number;
+}
+
+/** Returns when a fixed view ends, which is also known if its windows are absent. */
+function getFixedTimeMs(view: View, cut?: Cut): number | undefined {
+  const { at = "", to = "" } = getCutParameters(view);
+  return Date.parse(at || to) || (cut && getEndTimeMs(cut));
+}
+
+export function getChartRange(view: View, cut?: Cut): ChartRange {
+  const nowMs = Date.now();
+  const rangeMs = parseDurationMs(view.range);
+  const delayMs = parseDurationMs(getDelay(view));
+  const selectedTimeMs = isLive(view) ? nowMs - delayMs || undefined : getFixedTimeMs(view, cut);
+  const endMs = Math.min((selectedTimeMs ?? nowMs) + rangeMs / 2, nowMs);
+  const spanMs: ChartRange["spanMs"] = [endMs - rangeMs, endMs];
+  if (!(endMs < nowMs)) return { parameters: { from: `-${view.range}` }, spanMs, selectedTimeMs };
+  // A delayed view gets relative times, so that its requests stay the same.
+  const encodeEnd = (timeMs: number) =>
+    isLive(view) ? `-${Math.round(nowMs - timeMs)}ms` : encodeTime(timeMs);
+  return {
+    parameters: { from: encodeEnd(spanMs[0]), to: encodeEnd(endMs) },
+    spanMs,
+    selectedTimeMs,
+  };
+}
