@@ -56,3 +56,13 @@ the noise, so `np.unique` stays. Callers who need no labels can use the arrays o
 
 The sender requires `first_sequence`. Defaulting to the end of the log would count a file twice when
 a crashed script is run again.
+
+## Gaps and baselines
+
+A history omits a step in which no window was sealed, so an outage and a slow feed look alike. Breaking the
+line at every omitted step would leave a slow feed without a line. It breaks at 2.5 times the median interval
+instead. Dropping the points that count a silent feed's last window would empty the chart for as long as any
+feed is silent, so they are hollow and unconnected.
+
+An open window has no comparable baseline: unique links do not scale with the packet count, and the feeds'
+open windows span different times. The console says so, and offers time ranges, which it shifts exactly.

@@ -1,3 +1,7 @@
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <iostream>
@@ -10,6 +14,17 @@ namespace trafmat {
 namespace {
 
 namespace json = boost::json;
+
+// Omits a UTF-8 byte order mark.
+Result<std::string> read_standard_input() {
+  constexpr std::size_t kMaxBytes = 1 << 20;
+  std::string text(kMaxBytes + 1, '\0');
+  text.resize(std::cin.read(text.data(), std::ssize(text)).gcount());
+  if (text.size() > kMaxBytes) {
+    return make_error(ErrorCode::kTooLarge, "standard input exceeds max_bytes={}", kMaxBytes);
+  }
+  return std::string(absl::StripPrefix(text, "\xEF\xBB\xBF"));
+}
 
 // `trafmat anonymize` if kHasRealInput, and `trafmat reveal` otherwise.
 template <bool kHasRealInput>
@@ -26,9 +41,13 @@ struct MappingCommand {
   }
 
   Status run() const {
-    json::array inputs(arguments.begin(), arguments.end());
-    for (std::string word; arguments.empty() && std::cin >> word;) {
-      inputs.emplace_back(word);
+    std::string text = absl::StrJoin(arguments, " ");
+    if (arguments.empty()) {
+      TRAFMAT_ASSIGN(text, read_standard_input());
+    }
+    json::array inputs;
+    for (const auto word : absl::StrSplit(text, absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty())) {
+      inputs.emplace_back(std::string(word));
     }
     const json::object document{{kHasRealInput ? "addresses" : "pseudonyms", inputs}};
     TRAFMAT_ASSIGN(const std::string body,

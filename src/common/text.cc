@@ -1,6 +1,5 @@
 #include "common/text.h"
 
-#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
@@ -8,6 +7,8 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+
+#include "common/list_text.h"
 
 namespace trafmat {
 namespace {
@@ -51,7 +52,7 @@ Result<std::uint64_t> parse_integer(std::string_view name, std::string_view text
 Result<std::vector<std::uint32_t>> parse_id_list(std::string_view name, std::string_view text,
                                                  std::uint32_t maximum) {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges;
-  const std::vector<std::string> items = absl::StrSplit(std::string(text), ',');
+  const std::vector<std::string> items = split_list(text);
   for (const std::string_view item : items) {
     const std::size_t dash = item.find('-');
     TRAFMAT_ASSIGN(const std::uint64_t first,

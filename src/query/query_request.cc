@@ -1,19 +1,14 @@
 #include "query/query_request.h"
 
-#include <absl/strings/str_split.h>
-
 #include <map>
 #include <string>
 
+#include "common/list_text.h"
 #include "common/prefix_text.h"
 #include "common/text.h"
 
 namespace trafmat {
 namespace {
-
-std::vector<std::string> split_list(std::string_view text) {
-  return absl::StrSplit(std::string(text), ',');
-}
 
 Result<std::vector<FeedId>> parse_feed_list(std::string_view text) {
   return parse_id_list("feeds", text, kMaxFeedCount - 1);
@@ -78,7 +73,8 @@ Result<std::vector<AddressPrefix>> parse_prefixes(const Parameters& parameters,
                       items.size(), kMaxFilterPrefixCount);
   }
   for (const std::string& item : items) {
-    TRAFMAT_ASSIGN(prefixes.emplace_back(), parse_prefix(name, item));
+    const std::string item_name = fmt::format("{}[{}]", name, prefixes.size());
+    TRAFMAT_ASSIGN(prefixes.emplace_back(), parse_prefix(item_name, item));
   }
   return prefixes;
 }

@@ -1,7 +1,6 @@
-#include <absl/strings/str_split.h>
-
 #include <boost/json/value_from.hpp>
 
+#include "common/list_text.h"
 #include "common/text.h"
 #include "server/credential_table.h"
 #include "server/routes.h"
@@ -26,7 +25,8 @@ Task<HttpResult> list_credentials(CredentialStore* store, HttpRequest request) {
 Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {"roles", "feeds"}));
   Principal principal{.name = request.path_argument,
-                      .roles = absl::StrSplit(request.parameters["roles"], ',', absl::SkipEmpty())};
+                      .roles = split_list(request.parameters["roles"])};
+  std::erase(principal.roles, "");
   if (request.parameters.contains("feeds")) {
     TRAFMAT_CO_ASSIGN(principal.feeds,
                       parse_id_list("feeds", request.parameters["feeds"], kMaxFeedCount - 1));

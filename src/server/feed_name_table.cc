@@ -2,10 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
+#include "common/list_text.h"
 #include "protocol/server.pb.h"
 #include "server/table_format.h"
 
@@ -131,7 +131,7 @@ std::string_view FeedNameTable::get_name(FeedId feed) const {
 
 Result<std::string> FeedNameTable::resolve_names(std::string_view parameter_name,
                                                  std::string_view list) const {
-  std::vector<std::string> items = absl::StrSplit(std::string(list), ',');
+  std::vector<std::string> items = split_list(list);
   for (std::string& item : items) {
     if (!is_feed_name(item)) {
       continue;

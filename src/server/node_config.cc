@@ -1,6 +1,5 @@
 #include "server/node_config.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -11,6 +10,7 @@
 #include <variant>
 
 #include "common/file.h"
+#include "common/list_text.h"
 #include "common/text.h"
 #include "rpc/address.h"
 #include "server/feed_name_table.h"
@@ -109,7 +109,8 @@ struct FieldParser {
     return {};
   }
   Status operator()(StringList* field) const {
-    *field = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
+    *field = split_list(text);
+    std::erase(*field, "");
     return {};
   }
   Status operator()(FeedList* field) const {

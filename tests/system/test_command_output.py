@@ -112,3 +112,14 @@ def test_processes_are_not_dumpable():
         group = os.stat(f"/proc/{process.pid}/status").st_gid
         process.kill()
     assert group == 0
+
+
+def test_lists_may_have_spaces_and_a_bad_entry_is_named(cluster):
+    query = ["query", "--level", 17, "--index", 0, "--feeds", " 0, 0"]
+    assert read_csv(*query, "--sources", "0.0.0.0/1, 128.0.0.0/1") == read_csv(*query)
+    refusal = run_trafmat(*query, "--sources", "1.2.3.4,198.51.100.256", check=False).stderr
+    assert "sources[1]" in refusal and "198.51" not in refusal
+    output = run_trafmat("anonymize", "--token-file", cluster.directory / "tokens" / "reveal.token",
+                         "--format", "csv", input="\ufeff198.18.0.1\r\n198.18.0.2, 198.18.0.3\r\n")
+    assert [row["address"] for row in csv.DictReader(output.stdout.splitlines())] == [
+        "198.18.0.1", "198.18.0.2", "198.18.0.3"]
