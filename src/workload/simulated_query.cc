@@ -7,7 +7,6 @@
 #include <stdexcept>
 
 #include "common/prefix_text.h"
-#include "common/text.h"
 
 namespace trafmat {
 namespace {
@@ -31,11 +30,11 @@ std::uint64_t get_integer(const json::value& object, std::string_view key) {
 Ranking get_ranking(const json::value& answer, std::string_view key) {
   Ranking ranking;
   for (const json::value& entry : answer.at(key).as_array()) {
-    const Result<std::uint32_t> address = parse_address(key, entry.at("address").as_string());
-    if (!address) {
-      throw std::invalid_argument(address.error().message);
+    const Result<AddressPrefix> prefix = parse_prefix(key, entry.at("address").as_string());
+    if (!prefix) {
+      throw std::invalid_argument(prefix.error().message);
     }
-    ranking.push_back({*address, get_integer(entry, "value")});
+    ranking.push_back({prefix->address, get_integer(entry, "value")});
   }
   return ranking;
 }
