@@ -39,8 +39,7 @@ void RecordCache::insert_record(LogId log, const LogRecord& record, Source sourc
     return;
   }
   const std::lock_guard lock(mutex_);
-  const auto [position, is_new] =
-      entries_.insert({log, record, std::move(*reservation), Clock::now()});
+  const auto [position, is_new] = entries_.insert({log, record, std::move(*reservation)});
   if (is_new) {
     const bool uses_small_queue = source == Source::kRead || is_dense(record);
     Queue& queue = uses_small_queue ? small_queue_ : main_queue_;
@@ -49,11 +48,6 @@ void RecordCache::insert_record(LogId log, const LogRecord& record, Source sourc
     shrink_queue(small_queue_, max_bytes_ / 8);
     shrink_queue(main_queue_, max_bytes_ - small_queue_.byte_count);
   }
-}
-
-void RecordCache::expire_records(TimePoint time) {
-  const std::lock_guard lock(mutex_);
-  shrink_queue(main_queue_, max_bytes_ / 8, time);
 }
 
 std::vector<LogRecord> RecordCache::find_records(LogId log, SegmentReadRequest query) const {
@@ -78,8 +72,8 @@ std::size_t RecordCache::get_byte_count() const {
   return main_queue_.byte_count + small_queue_.byte_count;
 }
 
-void RecordCache::shrink_queue(Queue& queue, std::size_t byte_count, TimePoint inserted_before) {
-  while (queue.byte_count > byte_count && queue.entries.front()->insertion_time < inserted_before) {
+void RecordCache::shrink_queue(Queue& queue, std::size_t byte_count) {
+  while (queue.byte_count > byte_count) {
     queue.byte_count -= queue.entries.front()->reservation.size();
     entries_.erase(queue.entries.front());
     queue.entries.pop_front();

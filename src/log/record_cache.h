@@ -27,10 +27,6 @@ class RecordCache {
   // `record` must be committed.
   void insert_record(LogId log, const LogRecord& record, Source source = Source::kCommit);
 
-  // Evicts the records that were inserted before `time`, until an eighth of `max_bytes` remains.
-  // That part serves slow feeds, whose open windows are read repeatedly.
-  void expire_records(TimePoint time);
-
   // Returns the cached prefix, possibly empty, of the records that a range query selects.
   [[nodiscard]] std::vector<LogRecord> find_records(LogId log, SegmentReadRequest query) const;
 
@@ -41,7 +37,6 @@ class RecordCache {
     LogId log;
     LogRecord record;
     MemoryReservation reservation;
-    TimePoint insertion_time;
   };
 
   struct Lookup {
@@ -71,8 +66,7 @@ class RecordCache {
   };
 
   // Requires mutex_.
-  void shrink_queue(Queue& queue, std::size_t byte_count,
-                    TimePoint inserted_before = TimePoint::max());
+  void shrink_queue(Queue& queue, std::size_t byte_count);
 
   MemoryBudget& memory_;
   const std::size_t max_bytes_;

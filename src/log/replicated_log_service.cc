@@ -17,15 +17,6 @@ using wire::log::LeaderAnswer;
 using wire::log::LeaderQuery;
 
 constexpr std::size_t kMemoryShareDivisor = 16;
-// Queries below level 20 read records, so these stay as long as the cached layers do.
-constexpr Duration kCachedRecordLifetime = std::chrono::seconds(24);
-
-Task<> expire_records_periodically(RecordCache& cache) {
-  while (true) {
-    co_await sleep_for(std::chrono::seconds(1));
-    cache.expire_records(Clock::now() - kCachedRecordLifetime);
-  }
-}
 
 // Converts one field of each answer.
 template <typename Value, typename Message>
@@ -90,7 +81,6 @@ class ReplicatedLogService final : public LogService {
     cluster_.subscribe(
         executor_, [this](PlacementPtr placement) { host_.set_placement(std::move(placement)); });
     scrubber_.start(executor_);
-    spawn_task(executor_, expire_records_periodically(cache_));
   }
 
   [[nodiscard]] std::shared_ptr<LogWriter> find_writer(LogId log) const override {

@@ -13,9 +13,9 @@ Hierarchy::Hierarchy(std::vector<int> levels) : levels_(std::move(levels)) {
   TRAFMAT_CHECK(std::ranges::adjacent_find(levels_, std::greater_equal()) == levels_.end());
 }
 
-void Hierarchy::insert_layer(OffsetRange range, LayerPtr layer, TimePoint expiry_time) {
+void Hierarchy::insert_layer(OffsetRange range, LayerPtr layer, TimePoint use_time) {
   TRAFMAT_CHECK(range.begin < range.end && layer != nullptr);
-  entries_[range] = {std::move(layer), expiry_time};
+  entries_[range] = {std::move(layer), use_time};
 }
 
 LayerPtr Hierarchy::erase_layer(OffsetRange range) {
@@ -23,14 +23,14 @@ LayerPtr Hierarchy::erase_layer(OffsetRange range) {
   return node ? std::move(node.mapped().layer) : nullptr;
 }
 
-std::vector<Hierarchy::Segment> Hierarchy::cover_range(OffsetRange range, TimePoint expiry_time) {
+std::vector<Hierarchy::Segment> Hierarchy::cover_range(OffsetRange range, TimePoint use_time) {
   std::vector<Segment> segments;
   while (!range.empty()) {
     // Entries are ordered by begin, then by end, so the longest fit precedes the upper bound.
     const auto bound = entries_.upper_bound(range);
     if (bound != entries_.begin() && std::prev(bound)->first.begin == range.begin) {
       const auto entry = std::prev(bound);
-      entry->second.expiry_time = std::max(entry->second.expiry_time, expiry_time);
+      entry->second.use_time = std::max(entry->second.use_time, use_time);
       segments.push_back({entry->first, entry->second.layer});
     } else {
       if (segments.empty() || segments.back().layer) {
@@ -45,12 +45,12 @@ std::vector<Hierarchy::Segment> Hierarchy::cover_range(OffsetRange range, TimePo
   return segments;
 }
 
-std::optional<Hierarchy::Merge> Hierarchy::plan_merge(OffsetRange range, TimePoint expiry_time) {
+std::optional<Hierarchy::Merge> Hierarchy::plan_merge(OffsetRange range, TimePoint use_time) {
   const std::optional<OffsetRange> window = find_parent_window(range);
   if (!window || is_superseded(range)) {
     return std::nullopt;
   }
-  std::vector<Segment> inputs = cover_range(*window, expiry_time);
+  std::vector<Segment> inputs = cover_range(*window, use_time);
   if (std::ranges::any_of(inputs, [](const Segment& input) { return !input.layer; })) {
     return std::nullopt;
   }

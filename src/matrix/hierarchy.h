@@ -14,13 +14,13 @@ namespace trafmat {
 // fill a window of one of the hierarchy's levels, their sum becomes a layer of that level, which
 // supersedes them and may fill a window of the next level.
 //
-// The caller computes the sums, and erases layers that are superseded or expired.
+// The caller computes the sums, and erases layers that it no longer needs.
 // Accepts packed layers. Not thread-safe.
 class Hierarchy {
  public:
   struct Entry {
     LayerPtr layer;
-    TimePoint expiry_time;
+    TimePoint use_time;  // The latest.
   };
 
   // A part of a range: a held layer, or a gap if `layer` is null.
@@ -38,17 +38,17 @@ class Hierarchy {
   explicit Hierarchy(std::vector<int> levels);
 
   // Adds or replaces the layer of `range`.
-  void insert_layer(OffsetRange range, LayerPtr layer, TimePoint expiry_time);
+  void insert_layer(OffsetRange range, LayerPtr layer, TimePoint use_time);
   // Returns the erased layer, or null.
   LayerPtr erase_layer(OffsetRange range);
 
-  // Partitions `range`, taking the longest layer that fits at each offset, and extends the life
-  // of these layers to `expiry_time`. Takes O(log(entries)) time per segment.
-  [[nodiscard]] std::vector<Segment> cover_range(OffsetRange range, TimePoint expiry_time);
+  // Partitions `range`, taking the longest layer that fits at each offset, and records that
+  // these layers were used at `use_time`. Takes O(log(entries)) time per segment.
+  [[nodiscard]] std::vector<Segment> cover_range(OffsetRange range, TimePoint use_time);
 
   // Returns the merge that produces the parent window of `range`, if smaller layers fill that
   // window and no layer holds it yet.
-  [[nodiscard]] std::optional<Merge> plan_merge(OffsetRange range, TimePoint expiry_time);
+  [[nodiscard]] std::optional<Merge> plan_merge(OffsetRange range, TimePoint use_time);
 
   // Returns the smallest window of the hierarchy's levels that strictly contains `range`.
   [[nodiscard]] std::optional<OffsetRange> find_parent_window(OffsetRange range) const;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstddef>
-#include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -17,8 +17,8 @@ struct CachedWindow {
   SharedBytes encoded_layer;
 };
 
-// Keeps recent split windows as they arrived, at about a third of their decoded size, for queries
-// below the first cascade level. Evicts in arrival order. Thread-safe.
+// Keeps split windows as they arrived, at about a third of their decoded size, for queries
+// below the first cascade level. Evicts the least recently used first. Thread-safe.
 class DeliveryCache {
  public:
   // Registers a reclaimer with `budget`.
@@ -30,9 +30,10 @@ class DeliveryCache {
                      bool is_high_cardinality = false);
 
   // Returns no tiles if the window is not cached.
-  [[nodiscard]] CachedWindow find_window(FeedId feed, OffsetRange range) const;
+  [[nodiscard]] CachedWindow find_window(FeedId feed, OffsetRange range);
 
-  void evict_windows_before(TimePoint arrival_time) { evict_windows(0, arrival_time); }
+  // Erases the windows of `feed` that begin before `valid_offset`.
+  void erase_windows_before(FeedId feed, std::uint64_t valid_offset);
 
   [[nodiscard]] std::size_t get_memory_bytes() const;
 
@@ -40,21 +41,23 @@ class DeliveryCache {
   struct Entry {
     std::shared_ptr<const TileSet> tiles;
     SharedBytes encoded_layer;
-    TimePoint arrival_time;
     MemoryReservation reservation;
     std::size_t high_cardinality_bytes = 0;
+    std::list<FeedRange>::iterator use_position;
   };
   using EntryMap = std::map<FeedRange, Entry>;
 
-  // Evicts at least `byte_count` bytes, any excess, and the windows older than `arrival_time`.
-  void evict_windows(std::size_t byte_count, TimePoint arrival_time = TimePoint::min());
+  // Evicts at least `byte_count` bytes, and any excess.
+  void evict_windows(std::size_t byte_count);
+  // Requires mutex_. Returns the next entry.
+  EntryMap::iterator erase_entry(EntryMap::iterator entry);
 
   MemoryBudget& budget_;
   const std::size_t limit_bytes_;
 
   mutable std::mutex mutex_;
   EntryMap entries_;
-  std::deque<EntryMap::iterator> arrival_order_;
+  std::list<FeedRange> use_order_;  // Least recent first.
   std::shared_ptr<const TileSet> newest_tiles_;
   std::size_t memory_bytes_ = 0;
   std::size_t high_cardinality_bytes_ = 0;  // Part of memory_bytes_.

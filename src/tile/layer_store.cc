@@ -1,11 +1,11 @@
 #include "tile/layer_store.h"
 
 #include <algorithm>
-#include <bit>
-#include <functional>
 #include <iterator>
 #include <ranges>
 #include <utility>
+
+#include "matrix/packed_links.h"
 
 namespace trafmat {
 namespace {
@@ -13,12 +13,25 @@ namespace {
 // An eviction scans every layer, so it releases at least this share of the limit.
 constexpr std::size_t kEvictionBatchDivisor = 32;
 
-constexpr Duration kReuseTimeout = std::chrono::seconds(5);
+// trim_cache() scans every layer too, so it waits for a proportional number of insertions.
+constexpr std::size_t kMaxVisitsPerInsertion = 64;
+// Old windows leave this share of the budget free, so that a burst of work seldom has to reclaim.
+constexpr std::size_t kHeadroomDivisor = 4;
+
+constexpr std::size_t kEntryOverheadBytes = 256;
+constexpr std::size_t kPackedBytesPerLink = 5;
+// A rebuild decodes windows of kSplitLevel, which have about this many more links than their sum.
+constexpr double kRepeatedLinksPerPacket = 0.08;
+
+bool has_layer_in_range(const Hierarchy& hierarchy, OffsetRange range) {
+  const auto entry = hierarchy.get_entries().lower_bound({range.begin, 0});
+  return entry != hierarchy.get_entries().end() && entry->first.begin < range.end;
+}
 
 // Replaces the parts of cover.gaps that `hierarchy`, whose layers have `held_tiles`, can supply
 // with layers of at least `min_range_size` packets.
 void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarchy,
-               std::uint64_t min_range_size, TimePoint expiry_time) {
+               std::uint64_t min_range_size, TimePoint use_time) {
   for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
     const TileSet common_tiles = gap.tiles & held_tiles;
     if (common_tiles.none()) {
@@ -27,7 +40,7 @@ void fill_gaps(LayerCover& cover, const TileSet& held_tiles, Hierarchy& hierarch
     }
     const bool needs_filter = common_tiles != held_tiles;
     const bool is_partial = common_tiles != gap.tiles;
-    for (Hierarchy::Segment& segment : hierarchy.cover_range(gap.range, expiry_time)) {
+    for (Hierarchy::Segment& segment : hierarchy.cover_range(gap.range, use_time)) {
       if (!segment.layer || segment.range.size() < min_range_size) {
         append_key(cover.gaps, {gap.feed, segment.range, gap.tiles});
         continue;
@@ -78,9 +91,11 @@ LayerPtr charge_layer(MemoryBudget& budget, LayerPtr layer) {
 struct LayerStore::EvictionCandidate {
   Hierarchy* hierarchy = nullptr;
   OffsetRange range;
-  TimePoint expiry_time;
-  bool is_newest = false;  // Serves the newest window of some level, however long ago it sealed.
-  std::size_t superseded_bytes = 0;  // Its size, if a larger layer includes it.
+  std::size_t byte_count = 0;  // In memory or in a spill file.
+  double value = 0;
+  bool is_old = false;        // Begins before its feed's newest sealed window of kMaxLevel.
+  bool is_newest = false;     // Serves the newest window of some level, however long ago it sealed.
+  bool is_redundant = false;  // Superseded, or old and spilled.
 };
 
 LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
@@ -90,12 +105,11 @@ LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
 
 void LayerStore::set_owned_tiles(const TileSet& tiles) {
   const std::lock_guard lock(mutex_);
-  const TimePoint expiry_time = Clock::now() + config_.cache_timeout;
   for (auto& [id, feed] : feeds_) {
     for (Partition& partition : feed.partitions) {
       if ((partition.tiles & owned_tiles_).any()) {
         std::ignore = partition.hierarchy.cover_range(
-            {get_newest_window_begin(feed.valid_end, kMaxLevel), feed.valid_end}, expiry_time);
+            {get_newest_window_begin(feed.valid_end, kMaxLevel), feed.valid_end}, Clock::now());
       }
     }
   }
@@ -131,16 +145,13 @@ LayerPtr LayerStore::insert_layer(const LayerKey& key, LayerPtr layer) {
       hierarchy = &feed.partitions.back().hierarchy;
     }
     replaced = remove_layer(*hierarchy, key.range);
-    const bool duplicates_links =
-        has_high_cardinality(key, *layer) && hierarchy->is_superseded(key.range);
-    hierarchy->insert_layer(
-        key.range, layer,
-        duplicates_links ? get_reuse_expiry_time() : Clock::now() + config_.cache_timeout);
+    hierarchy->insert_layer(key.range, layer, Clock::now());
+    ++insertions_since_trim_;
     ++layer_count_;
     memory_bytes_ += layer->get_memory_bytes();
   }
-  if (const std::size_t memory_bytes = memory_bytes_; memory_bytes > config_.limit_bytes) {
-    evict_bytes(memory_bytes - config_.limit_bytes);
+  if (const std::size_t excess_bytes = get_excess_bytes(); excess_bytes != 0) {
+    evict_bytes(excess_bytes);
   }
   return layer;
 }
@@ -159,18 +170,21 @@ LayerCover LayerStore::find_cover(const LayerKey& key) {
     return cover;
   }
   cover.gaps.push_back(key);
-  const TimePoint expiry_time = get_reuse_expiry_time();
+  const TimePoint use_time = Clock::now();
   const std::lock_guard lock(mutex_);
   // An equal tile set needs no other, and a subset needs no filter.
   std::multimap<int, Partition*> partitions_by_cost;
   for (Partition& partition : feeds_[key.feed].partitions) {
+    if (!has_layer_in_range(partition.hierarchy, key.range)) {
+      continue;
+    }
     const int cost =
         (partition.tiles == key.tiles ? 0 : 1) + (is_subset(partition.tiles, key.tiles) ? 0 : 1);
     partitions_by_cost.emplace(cost, &partition);
   }
   const auto fill_from_partitions = [&](std::uint64_t min_range_size) {
     for (const auto& [cost, partition] : partitions_by_cost) {
-      fill_gaps(cover, partition->tiles, partition->hierarchy, min_range_size, expiry_time);
+      fill_gaps(cover, partition->tiles, partition->hierarchy, min_range_size, use_time);
     }
   };
   // Large layers come first: a small layer of one partition would split the range into gaps that
@@ -200,7 +214,7 @@ LayerPtr LayerStore::find_layer(const LayerKey& key) {
   if (hierarchy == nullptr || !hierarchy->get_entries().contains(key.range)) {
     return nullptr;
   }
-  return hierarchy->cover_range(key.range, get_reuse_expiry_time()).front().layer;
+  return hierarchy->cover_range(key.range, Clock::now()).front().layer;
 }
 
 std::optional<KeyedLayer> LayerStore::find_superset(const LayerKey& key) {
@@ -208,7 +222,7 @@ std::optional<KeyedLayer> LayerStore::find_superset(const LayerKey& key) {
   for (auto& [tiles, hierarchy] : feeds_[key.feed].partitions) {
     if (hierarchy.get_entries().contains(key.range) && is_subset(key.tiles, tiles)) {
       return KeyedLayer{{key.feed, key.range, tiles},
-                        hierarchy.cover_range(key.range, get_reuse_expiry_time()).front().layer};
+                        hierarchy.cover_range(key.range, Clock::now()).front().layer};
     }
   }
   return std::nullopt;
@@ -220,7 +234,7 @@ std::optional<Hierarchy::Merge> LayerStore::plan_merge(const LayerKey& key) {
   if (hierarchy == nullptr || !is_subset(key.tiles, owned_tiles_ | planned_tiles_)) {
     return std::nullopt;
   }
-  return hierarchy->plan_merge(key.range, get_reuse_expiry_time());
+  return hierarchy->plan_merge(key.range, Clock::now());
 }
 
 std::vector<LayerKey> LayerStore::list_foreign_keys() {
@@ -241,46 +255,53 @@ std::vector<LayerKey> LayerStore::list_foreign_keys() {
   return keys;
 }
 
-void LayerStore::evict_expired_layers(TimePoint now) {
+void LayerStore::erase_layers_before(FeedId feed, std::uint64_t valid_offset) {
   std::vector<LayerPtr> removed;
   const std::lock_guard lock(mutex_);
-  std::vector<EvictionCandidate> candidates = list_evictable_layers();
-  std::erase_if(candidates, std::mem_fn(&EvictionCandidate::is_newest));
-  std::ranges::sort(candidates, std::greater(), &EvictionCandidate::expiry_time);
-  std::size_t superseded_bytes = 0;
-  for (const EvictionCandidate& candidate : candidates) {
-    superseded_bytes += candidate.superseded_bytes;
-    if (candidate.expiry_time <= now ||
-        (candidate.superseded_bytes > 0 && superseded_bytes > config_.max_superseded_bytes)) {
-      removed.push_back(remove_layer(*candidate.hierarchy, candidate.range));
+  for (auto& [tiles, hierarchy] : feeds_[feed].partitions) {
+    const auto& entries = hierarchy.get_entries();
+    while (!entries.empty() && entries.begin()->first.end <= valid_offset) {
+      removed.push_back(remove_layer(hierarchy, entries.begin()->first));
     }
   }
-  for (auto& [id, feed] : feeds_) {
-    std::erase_if(feed.partitions, [](const Partition& partition) {
-      return partition.hierarchy.get_entries().empty();
-    });
+}
+
+void LayerStore::trim_cache() {
+  const auto lacks_headroom = [&] {
+    return budget_.get_used_bytes() >
+           budget_.get_limit_bytes() - budget_.get_limit_bytes() / kHeadroomDivisor;
+  };
+  if (insertions_since_trim_ <= layer_count_ / kMaxVisitsPerInsertion) {
+    return;
+  }
+  insertions_since_trim_ = 0;
+  const std::lock_guard eviction_lock(eviction_mutex_);
+  const std::vector<EvictionCandidate> candidates = list_candidates_by_value();
+  std::size_t redundant_bytes = 0;
+  for (const EvictionCandidate& candidate : std::views::reverse(candidates)) {
+    if (candidate.is_redundant && !candidate.is_newest) {
+      redundant_bytes += candidate.byte_count;
+      if (redundant_bytes > config_.max_superseded_bytes) {
+        evict_layer(candidate);
+      }
+    }
+  }
+  for (const EvictionCandidate& candidate : candidates) {
+    if (candidate.is_old && lacks_headroom()) {
+      evict_layer(candidate);
+    }
   }
 }
 
 void LayerStore::evict_bytes(std::size_t byte_count) {
   byte_count = std::max(byte_count, config_.limit_bytes / kEvictionBatchDivisor);
-  std::vector<LayerPtr> removed;
-  const std::lock_guard lock(mutex_);
-  std::vector<EvictionCandidate> candidates = list_evictable_layers();
-  const TimePoint newest_expiry_time = Clock::now() + config_.cache_timeout;
-  std::ranges::sort(candidates, {}, [&](const EvictionCandidate& candidate) {
-    // Larger windows take longer to rebuild, so their age counts for less.
-    const Duration age = newest_expiry_time - candidate.expiry_time;
-    return std::pair(
-        candidate.is_newest,
-        -age / static_cast<int>(1 + std::bit_width(candidate.range.size() >> kSplitLevel)));
-  });
-  for (const EvictionCandidate& candidate : candidates) {
-    removed.push_back(remove_layer(*candidate.hierarchy, candidate.range));
-    if (removed.back()->get_memory_bytes() >= byte_count) {
+  const std::lock_guard eviction_lock(eviction_mutex_);
+  std::size_t released_bytes = 0;
+  for (const EvictionCandidate& candidate : list_candidates_by_value()) {
+    released_bytes += evict_layer(candidate);
+    if (released_bytes >= byte_count) {
       break;
     }
-    byte_count -= removed.back()->get_memory_bytes();
   }
 }
 
@@ -300,7 +321,7 @@ std::optional<KeyedLayer> LayerStore::find_largest_layer() const {
 }
 
 Hierarchy* LayerStore::find_hierarchy(const LayerKey& key) {
-  std::vector<Partition>& partitions = feeds_[key.feed].partitions;
+  std::list<Partition>& partitions = feeds_[key.feed].partitions;
   const auto partition = std::ranges::find(partitions, key.tiles, &Partition::tiles);
   return partition == partitions.end() ? nullptr : &partition->hierarchy;
 }
@@ -325,37 +346,69 @@ bool LayerStore::is_required(const Feed& feed, const Partition& partition,
          !(owned->hierarchy.is_superseded(range) || owned->hierarchy.get_entries().contains(range));
 }
 
-TimePoint LayerStore::get_reuse_expiry_time() const {
-  return Clock::now() + std::min(kReuseTimeout, config_.cache_timeout);
-}
-
-std::vector<LayerStore::EvictionCandidate> LayerStore::list_evictable_layers() {
-  std::vector<EvictionCandidate> candidates;
-  for (auto& [id, feed] : feeds_) {
-    const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
-    for (Partition& partition : feed.partitions) {
-      auto& [tiles, hierarchy] = partition;
-      const bool has_owned_tiles = (tiles & owned_tiles_).any();
-      for (const auto& [range, entry] : hierarchy.get_entries()) {
-        if (entry.layer.use_count() > 1) {
-          continue;
-        }
-        EvictionCandidate candidate{&hierarchy, range, entry.expiry_time};
-        if (has_owned_tiles && range.begin >= required_begin) {
-          if (is_required(feed, partition, range)) {
-            continue;
-          }
-          const std::optional<OffsetRange> parent = hierarchy.find_parent_window(range);
-          candidate.is_newest = parent && parent->end + parent->size() / 2 > feed.valid_end;
-        }
-        if (has_owned_tiles && hierarchy.is_superseded(range)) {
-          candidate.superseded_bytes = entry.layer->get_memory_bytes();
-        }
-        candidates.push_back(candidate);
+void LayerStore::append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const {
+  const TimePoint now = Clock::now();
+  const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
+  for (Partition& partition : feed.partitions) {
+    auto& [tiles, hierarchy] = partition;
+    const bool has_owned_tiles = (tiles & owned_tiles_).any();
+    const double tile_share = static_cast<double>(tiles.count()) / kTileCount;
+    for (const auto& [range, entry] : hierarchy.get_entries()) {
+      if (entry.layer.use_count() > 1 || is_required(feed, partition, range)) {
+        continue;
       }
+      const Layer& layer = *entry.layer;
+      EvictionCandidate candidate{
+          .hierarchy = &hierarchy,
+          .range = range,
+          .byte_count =
+              std::max(layer.get_memory_bytes(), layer.get_link_count() * kPackedBytesPerLink) +
+              kEntryOverheadBytes,
+          .is_old = range.begin < required_begin};
+      candidate.is_redundant = (has_owned_tiles && hierarchy.is_superseded(range)) ||
+                               (candidate.is_old && is_spilled(entry.layer));
+      if (has_owned_tiles && !candidate.is_old) {
+        const std::optional<OffsetRange> parent = hierarchy.find_parent_window(range);
+        candidate.is_newest = parent && parent->end + parent->size() / 2 > feed.valid_end;
+      }
+      const double rebuilt_link_count =
+          static_cast<double>(layer.get_link_count()) +
+          kRepeatedLinksPerPacket * tile_share * static_cast<double>(range.size());
+      candidate.value = rebuilt_link_count / static_cast<double>(candidate.byte_count) /
+                        to_seconds(now - entry.use_time + Duration(1));
+      candidates.push_back(candidate);
     }
   }
+}
+
+std::vector<LayerStore::EvictionCandidate> LayerStore::list_candidates_by_value() {
+  std::vector<EvictionCandidate> candidates;
+  std::unique_lock lock(mutex_);
+  for (auto& [id, feed] : feeds_) {
+    feed.partitions.remove_if(
+        [](const Partition& partition) { return partition.hierarchy.get_entries().empty(); });
+    append_candidates(feed, candidates);
+    // Deliveries and queries proceed between feeds. No feed is ever erased.
+    lock.unlock();
+    lock.lock();
+  }
+  lock.unlock();
+  std::ranges::sort(candidates, {}, [](const EvictionCandidate& candidate) {
+    return std::pair(candidate.is_newest, candidate.value);
+  });
   return candidates;
+}
+
+std::size_t LayerStore::evict_layer(const EvictionCandidate& candidate) {
+  LayerPtr removed;
+  const std::lock_guard lock(mutex_);
+  removed = remove_layer(*candidate.hierarchy, candidate.range);
+  return removed ? removed->get_memory_bytes() + kEntryOverheadBytes : 0;
+}
+
+std::size_t LayerStore::get_excess_bytes() const {
+  const std::size_t byte_count = memory_bytes_ + layer_count_ * kEntryOverheadBytes;
+  return byte_count - std::min(byte_count, config_.limit_bytes);
 }
 
 }  // namespace trafmat

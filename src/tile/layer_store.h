@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <list>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -20,7 +21,6 @@ namespace trafmat {
 struct LayerStoreConfig {
   std::vector<int> cascade_levels;
   std::size_t limit_bytes = 0;
-  Duration cache_timeout{};
   std::size_t max_superseded_bytes = SIZE_MAX;
 };
 
@@ -34,14 +34,15 @@ struct LayerCover {
 // The layers on one node: a Hierarchy for each feed and tile set. Thread-safe; performs no I/O.
 //
 // A layer is *required* if it has owned tiles, is not superseded, and lies in its feed's open or
-// newest sealed window of kMaxLevel. Any other layer is evicted, unless it is referenced elsewhere,
-// when memory is short, or when it is older than config.cache_timeout and was not just used.
+// newest sealed window of kMaxLevel. Any other layer stays until its memory is needed. Those that
+// are not referenced elsewhere are then evicted by value: the cost of rebuilding a layer, divided
+// by its size and by the time since its last use.
 class LayerStore {
  public:
   // Registers a reclaimer with `budget`.
   LayerStore(MemoryBudget& budget, LayerStoreConfig config);
 
-  // Layers that were required stay cached for config.cache_timeout.
+  // Layers that were required count as just used.
   void set_owned_tiles(const TileSet& tiles);
   void set_planned_tiles(const TileSet& tiles);
   [[nodiscard]] TileSet get_owned_tiles() const;
@@ -66,8 +67,13 @@ class LayerStore {
   // Returns the keys of the required layers whose tiles are not exactly the owned ones.
   [[nodiscard]] std::vector<LayerKey> list_foreign_keys();
 
-  // Also evicts the oldest superseded layers beyond config.max_superseded_bytes.
-  void evict_expired_layers(TimePoint now);
+  // Erases the layers of `feed` that end at or before `valid_offset`.
+  void erase_layers_before(FeedId feed, std::uint64_t valid_offset);
+
+  // Call it periodically. Superseded layers and the spill files of old windows together keep at
+  // most config.max_superseded_bytes. Old windows also go while less than a quarter of the budget
+  // is free.
+  void trim_cache();
   // Evicts about `byte_count` bytes, or everything evictable.
   void evict_bytes(std::size_t byte_count);
 
@@ -84,8 +90,8 @@ class LayerStore {
     Hierarchy hierarchy;
   };
   struct Feed {
-    std::vector<Partition> partitions;
-    std::uint64_t valid_end = 0;  // The largest end of any layer so far.
+    std::list<Partition> partitions;  // Erasing one also requires eviction_mutex_.
+    std::uint64_t valid_end = 0;      // The largest end of any layer so far.
   };
   struct EvictionCandidate;
 
@@ -94,21 +100,26 @@ class LayerStore {
   [[nodiscard]] LayerPtr remove_layer(Hierarchy& hierarchy, OffsetRange range);
   [[nodiscard]] bool is_required(const Feed& feed, const Partition& partition,
                                  OffsetRange range) const;
+  void append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const;
 
-  [[nodiscard]] std::vector<EvictionCandidate> list_evictable_layers();
+  // These require eviction_mutex_, and hold mutex_ only briefly.
+  [[nodiscard]] std::vector<EvictionCandidate> list_candidates_by_value();
+  // Returns the bytes that it released.
+  std::size_t evict_layer(const EvictionCandidate& candidate);
 
-  // Returns the time until which a layer that is used now stays cached.
-  [[nodiscard]] TimePoint get_reuse_expiry_time() const;
+  [[nodiscard]] std::size_t get_excess_bytes() const;
 
   MemoryBudget& budget_;
   const LayerStoreConfig config_;
 
+  std::mutex eviction_mutex_;  // Taken before mutex_.
   mutable std::mutex mutex_;
   TileSet owned_tiles_;
   TileSet planned_tiles_;
   std::map<FeedId, Feed> feeds_;
   std::atomic<std::size_t> layer_count_ = 0;
   std::atomic<std::size_t> memory_bytes_ = 0;
+  std::atomic<std::size_t> insertions_since_trim_ = 0;
 };
 
 }  // namespace trafmat

@@ -5,7 +5,7 @@
 namespace trafmat {
 namespace {
 
-// The layer of a forgotten scan stays cached until it expires.
+// The layer of a forgotten scan stays cached until its memory is needed.
 constexpr std::size_t kMaxServedScanCount = 512;
 
 }  // namespace

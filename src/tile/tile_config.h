@@ -33,16 +33,10 @@ struct TileConfig {
   // See LoadShedder. Below 1, so that the remaining deliveries keep measuring the pressure.
   double max_shed_share = 0.9;
 
-  // An evictable layer is dropped this long after it was stored, unless it is still in use.
-  Duration layer_cache_timeout = std::chrono::seconds(24);
-  Duration scan_cache_timeout = std::chrono::seconds(1);
-  // Large scans and those of moved tiles stay longer, because owners load at different speeds.
-  Duration rebuild_cache_timeout = std::chrono::minutes(2);
   // The receiver of planned tiles waits this long for a window to stop being required, instead of
   // copying it.
   Duration turnover_timeout = std::chrono::seconds(15);
-  // For this long after tiles move, older windows are evaluated by their previous owners. At most
-  // layer_cache_timeout.
+  // For this long after tiles move, older windows are evaluated by their previous owners.
   Duration previous_owner_timeout = std::chrono::seconds(24);
 
   // In a larger cluster, a delivery passes through a relay unless it has more than these bytes for

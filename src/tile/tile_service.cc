@@ -10,24 +10,30 @@
 #include "tile/log_scanner.h"
 #include "tile/move_preparer.h"
 #include "tile/placement_history.h"
+#include "tile/retention_watcher.h"
 #include "tile/tile_owner.h"
 
 namespace trafmat {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+// Only the newest cuts of open windows use the tails again.
+constexpr std::size_t kMaxTailCacheBytes = std::size_t{32} << 20;
 
-// The cache must hold a scan, or each owner's request would repeat it.
+// The cache must hold a scan, or each owner's request would repeat it. Concurrent evaluations share
+// its layers, and few are used again later, so a large cache would gain nothing.
 std::size_t get_scan_cache_bytes(const TileConfig& config, const MemoryBudget& budget) {
   constexpr std::size_t kMinBytes = std::size_t{14} << 20;
-  return std::max(kMinBytes, get_memory_share(budget, config.scan_cache_fraction));
+  constexpr std::size_t kMaxBytes = std::size_t{128} << 20;
+  return std::clamp(get_memory_share(budget, config.scan_cache_fraction), kMinBytes, kMaxBytes);
 }
 
 // The cache must hold the scans between the fastest and the slowest owner of a rebuild.
 std::size_t get_rebuild_cache_bytes(const TileConfig& config, const MemoryBudget& budget) {
   constexpr std::size_t kPreferredBytes = std::size_t{128} << 20;
-  return std::max(get_scan_cache_bytes(config, budget),
-                  std::min(kPreferredBytes, get_memory_share(budget, config.scan_memory_fraction)));
+  return std::max(
+      {get_scan_cache_bytes(config, budget), get_memory_share(budget, config.scan_cache_fraction),
+       std::min(kPreferredBytes, get_memory_share(budget, config.scan_memory_fraction))});
 }
 
 // Frames and jobs need some memory however small the limit is, so a small node spills sooner.
@@ -46,21 +52,24 @@ struct TileService::Components {
         cluster(cluster_view),
         config(std::move(tile_config)),
         executor(context.runtime.get_next_executor()),
-        scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory),
-                                    .cache_timeout = config.scan_cache_timeout}),
+        scan_cache(context.memory, {.limit_bytes = get_scan_cache_bytes(config, context.memory)}),
         rebuild_cache(context.memory,
-                      {.limit_bytes = get_rebuild_cache_bytes(config, context.memory),
-                       .cache_timeout = config.rebuild_cache_timeout}),
+                      {.limit_bytes = get_rebuild_cache_bytes(config, context.memory)}),
         tails(context.memory,
-              {.limit_bytes = get_memory_share(context.memory, config.scan_cache_fraction),
-               .cache_timeout = config.scan_cache_timeout}),
+              {.limit_bytes = std::min(get_memory_share(context.memory, config.scan_cache_fraction),
+                                       kMaxTailCacheBytes)}),
         deliveries(context.memory,
                    get_memory_share(context.memory, config.delivery_cache_fraction)),
         store(context.memory, {.cascade_levels = config.cascade_levels,
                                .limit_bytes = get_store_limit_bytes(config, context.memory),
-                               .cache_timeout = config.layer_cache_timeout,
                                .max_superseded_bytes = get_memory_share(
                                    context.memory, config.superseded_layer_fraction)}),
+        retention(
+            cluster.get_node_id(),
+            [&log](std::vector<LogId> feeds) {
+              return log.get_tails(std::move(feeds), Consistency::kCommitted);
+            },
+            store, deliveries),
         distributor(context, config, cluster, log, scan_cache, shedder),
         scanner(context, config, cluster.get_rpc_server(), log, scan_cache, rebuild_cache),
         handoff_server(context, config, cluster.get_rpc_server(), store, deliveries),
@@ -84,6 +93,14 @@ struct TileService::Components {
     preparer.apply_placement(*placement);
   }
 
+  // Apart from run_maintenance(), because it waits for other nodes.
+  Task<> watch_retention() {
+    while (true) {
+      co_await sleep_for(kMaintenanceInterval);
+      co_await retention.erase_expired_windows(owner.list_required_ranges());
+    }
+  }
+
   Task<> run_maintenance() {
     prometheus::Gauge& memory_bytes =
         context.metrics.get_gauge("tile_memory_bytes", "Memory of the layers on this node.");
@@ -105,11 +122,9 @@ struct TileService::Components {
         moves.extend_period(Clock::now());
       }
       co_await context.workers.run(Priority::kSeal, [this] {
-        scan_cache.evict_expired_layers(Clock::now());
-        rebuild_cache.evict_expired_layers(Clock::now());
-        tails.evict_expired_layers(Clock::now());
-        deliveries.evict_windows_before(Clock::now() - config.layer_cache_timeout);
-        store.evict_expired_layers(Clock::now());
+        for (LayerStore* cache : {&scan_cache, &rebuild_cache, &tails, &store}) {
+          cache->trim_cache();
+        }
       });
       memory_bytes.Set(static_cast<double>(get_memory_bytes()));
       spilled_bytes.Set(static_cast<double>(compactor.get_spilled_bytes()));
@@ -127,6 +142,7 @@ struct TileService::Components {
   LayerStore tails;
   DeliveryCache deliveries;
   LayerStore store;
+  RetentionWatcher retention;
   LoadShedder shedder{config.max_shed_share};
   Distributor distributor;
   LogScanner scanner;
@@ -153,6 +169,7 @@ void TileService::start() {
   components_->cluster.subscribe(components_->executor,
                                  std::bind_front(&Components::apply_placement, components_.get()));
   spawn_task(components_->executor, components_->run_maintenance());
+  spawn_task(components_->executor, components_->watch_retention());
 }
 
 Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers(Cut cut, TileSet tiles,

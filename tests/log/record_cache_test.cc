@@ -53,22 +53,6 @@ TEST(RecordCacheTest, ReadRecordsEvictOnlyEachOther) {
   EXPECT_EQ(count_cached(cache, 1, {380, 400}), 2u);
 }
 
-TEST(RecordCacheTest, OldRecordsExpireDownToAnEighthOfTheLimit) {
-  MemoryBudget memory(1 << 20);
-  RecordCache cache(memory, 8 * 25'000);
-  const TimePoint start_time = Clock::now();
-  for (const LogRecord& record : kPattern.make_records(0, 5)) {
-    cache.insert_record(0, record);
-  }
-
-  cache.expire_records(start_time);
-  EXPECT_EQ(count_cached(cache, 0, {0, 50}), 5u);
-
-  cache.expire_records(TimePoint::max());
-  EXPECT_EQ(count_cached(cache, 0, {20, 50}), 0u);
-  EXPECT_EQ(count_cached(cache, 0, {30, 50}), 2u);
-}
-
 TEST(RecordCacheTest, OldestRecordsYieldToSizeLimitAndMemoryPressure) {
   MemoryBudget memory(100'000);
   RecordCache cache(memory, 35'000);

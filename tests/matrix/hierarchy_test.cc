@@ -11,7 +11,7 @@
 namespace trafmat {
 namespace {
 
-constexpr TimePoint kExpiryTime;
+constexpr TimePoint kUseTime;
 constexpr std::size_t kKeyCount = 7;
 
 // The packet at each offset has the key offset % kKeyCount.
@@ -46,15 +46,15 @@ TEST(HierarchyTest, CascadeInAnyArrivalOrderHoldsEachPacketOnce) {
   Hierarchy hierarchy({2, 4, 6});
   for (const std::uint64_t offset : offsets) {
     OffsetRange range{offset, offset + 1};
-    hierarchy.insert_layer(range, make_packet_layer(offset), kExpiryTime);
-    while (const auto merge = hierarchy.plan_merge(range, kExpiryTime)) {
+    hierarchy.insert_layer(range, make_packet_layer(offset), kUseTime);
+    while (const auto merge = hierarchy.plan_merge(range, kUseTime)) {
       std::vector<LayerPtr> inputs;
       inputs.reserve(merge->inputs.size());
       for (const Hierarchy::Segment& input : merge->inputs) {
         inputs.push_back(hierarchy.erase_layer(input.range));
       }
       range = merge->window;
-      hierarchy.insert_layer(range, sum_layers(inputs), kExpiryTime);
+      hierarchy.insert_layer(range, sum_layers(inputs), kUseTime);
     }
   }
   std::vector<OffsetRange> ranges;
@@ -74,11 +74,11 @@ TEST(HierarchyTest, CoverPartitionsAnyRangeAndLeavesNoLayerInsideAGap) {
   for (int trial = 0; trial < 2000; ++trial) {
     Hierarchy hierarchy({});
     for (int index = 0; index < trial % 20; ++index) {
-      hierarchy.insert_layer(draw_range(10), make_packet_layer(0), kExpiryTime);
+      hierarchy.insert_layer(draw_range(10), make_packet_layer(0), kUseTime);
     }
     const OffsetRange range = draw_range(40);
     std::uint64_t offset = range.begin;
-    for (const Hierarchy::Segment& segment : hierarchy.cover_range(range, kExpiryTime)) {
+    for (const Hierarchy::Segment& segment : hierarchy.cover_range(range, kUseTime)) {
       ASSERT_EQ(segment.range.begin, offset);
       ASSERT_GT(segment.range.end, offset);
       offset = segment.range.end;
@@ -96,13 +96,13 @@ TEST(HierarchyTest, CoverPartitionsAnyRangeAndLeavesNoLayerInsideAGap) {
 
 TEST(HierarchyTest, AnyAncestorSupersedesALayerAndPreventsItsMerge) {
   Hierarchy hierarchy({1, 3});
-  hierarchy.insert_layer({0, 1}, make_packet_layer(0), kExpiryTime);
-  hierarchy.insert_layer({1, 2}, make_packet_layer(1), kExpiryTime);
-  EXPECT_TRUE(hierarchy.plan_merge({1, 2}, kExpiryTime));
-  hierarchy.insert_layer({0, 8}, make_packet_layer(0), kExpiryTime);
+  hierarchy.insert_layer({0, 1}, make_packet_layer(0), kUseTime);
+  hierarchy.insert_layer({1, 2}, make_packet_layer(1), kUseTime);
+  EXPECT_TRUE(hierarchy.plan_merge({1, 2}, kUseTime));
+  hierarchy.insert_layer({0, 8}, make_packet_layer(0), kUseTime);
   EXPECT_TRUE(hierarchy.is_superseded({1, 2}));
   EXPECT_FALSE(hierarchy.is_superseded({0, 8}));
-  EXPECT_FALSE(hierarchy.plan_merge({1, 2}, kExpiryTime));
+  EXPECT_FALSE(hierarchy.plan_merge({1, 2}, kUseTime));
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ class CompactorTest : public testing::Test {
 
   ServiceContext context_{1, 2, std::size_t{1} << 30};
   const Executor executor_ = context_.runtime.get_next_executor();
-  LayerStore store_{context_.memory, {{22, 25}, std::size_t{1} << 29, std::chrono::hours(1)}};
+  LayerStore store_{context_.memory, {{22, 25}, std::size_t{1} << 29}};
   Compactor compactor_{context_, {}, executor_, store_};
 };
 

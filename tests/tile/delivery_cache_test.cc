@@ -5,7 +5,7 @@
 namespace trafmat {
 namespace {
 
-TEST(DeliveryCacheTest, RecordsTilesAndEvictsTheOldestWindowsFirst) {
+TEST(DeliveryCacheTest, RecordsTilesAndEvictsTheLeastRecentlyUsedWindowsFirst) {
   constexpr std::size_t kWindowBytes = 10000;
   MemoryBudget budget(10 * kWindowBytes);
   DeliveryCache cache(budget, 4 * kWindowBytes);
@@ -21,10 +21,13 @@ TEST(DeliveryCacheTest, RecordsTilesAndEvictsTheOldestWindowsFirst) {
   EXPECT_EQ(find_window(1).tiles, TileSet(0b101));
 
   EXPECT_TRUE(budget.try_reserve(7 * kWindowBytes));
-  EXPECT_TRUE(find_window(1).tiles.none());
-  EXPECT_TRUE(find_window(2).tiles.any());
+  EXPECT_TRUE(find_window(1).tiles.any());
+  EXPECT_TRUE(find_window(2).tiles.none());
 
-  cache.evict_windows_before(TimePoint::max());
+  cache.erase_windows_before(0, get_window_range(kSplitLevel, 3).begin);
+  EXPECT_TRUE(find_window(1).tiles.none());
+  EXPECT_TRUE(find_window(3).tiles.any());
+  cache.erase_windows_before(0, UINT64_MAX);
   EXPECT_EQ(budget.get_used_bytes(), 0U);
 }
 

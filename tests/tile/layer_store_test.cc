@@ -6,7 +6,6 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kLimitBytes = std::size_t{1} << 20;
-constexpr std::chrono::hours kCacheTimeout(1);
 
 LayerPtr make_sized_layer(std::size_t link_count) {
   LayerBuilder builder(link_count);
@@ -30,7 +29,7 @@ class LayerStoreTest : public testing::Test {
   bool holds_layer(const LayerKey& key) { return store_.find_layer(key) != nullptr; }
 
   MemoryBudget budget_{kLimitBytes};
-  LayerStore store_{budget_, {{23, 27}, kLimitBytes, kCacheTimeout}};
+  LayerStore store_{budget_, {{23, 27}, kLimitBytes}};
 };
 
 TEST_F(LayerStoreTest, CoverCombinesSubsetsSupersetsAndGaps) {
@@ -68,9 +67,7 @@ TEST_F(LayerStoreTest, SmallLayerDoesNotHideLargeLayersOfOtherTileSets) {
 }
 
 TEST_F(LayerStoreTest, OldestSupersededLayersBeyondTheirLimitAreEvicted) {
-  LayerStore store(
-      budget_,
-      {{23, 27}, kLimitBytes, kCacheTimeout, 2 * make_sized_layer(100)->get_memory_bytes()});
+  LayerStore store(budget_, {{23, 27}, kLimitBytes, 3 * make_sized_layer(100)->get_memory_bytes()});
   store.set_owned_tiles(0b0011);
   const std::vector<LayerKey> kept = {make_key(23, 1), make_key(23, 2), make_key(27, 0),
                                       make_key(27, 3)};
@@ -80,32 +77,52 @@ TEST_F(LayerStoreTest, OldestSupersededLayersBeyondTheirLimitAreEvicted) {
     store.insert_layer(key, make_sized_layer(100));
   }
 
-  store.evict_expired_layers(Clock::now());
+  store.trim_cache();
   EXPECT_EQ(store.find_layer(make_key(23, 0)), nullptr);
   EXPECT_EQ(store.get_layer_count(), kept.size() + 1);
 }
 
-TEST_F(LayerStoreTest, ExpiryKeepsRequiredNewestAndPinnedLayers) {
+TEST_F(LayerStoreTest, OldWindowsStayUntilTheBudgetLacksHeadroom) {
   const LayerPtr pinned = insert_layer(make_key(27, 0));
   const std::vector<LayerKey> kept = {make_key(27, 2), make_key(23, 47), make_key(23, 48),
                                       make_key(20, 391), make_key(20, 392)};
-  const std::vector<LayerKey> expired = {make_key(27, 1), make_key(20, 383),
-                                         make_key(20, 392, 0b1100)};
-  for (const auto& keys : {kept, expired}) {
+  const std::vector<LayerKey> old = {make_key(27, 1), make_key(20, 3), make_key(20, 4, 0b1100)};
+  for (const auto& keys : {kept, old}) {
     for (const LayerKey& key : keys) {
       insert_layer(key);
     }
   }
-  store_.evict_expired_layers(Clock::now());
-  EXPECT_EQ(store_.get_layer_count(), 1 + kept.size() + expired.size());
+  store_.trim_cache();
+  EXPECT_EQ(store_.get_layer_count(), 1 + kept.size() + old.size());
 
-  store_.evict_expired_layers(Clock::now() + kCacheTimeout);
+  const MemoryReservation work = budget_.force_reserve(kLimitBytes * 3 / 4);
+  insert_layer(kept.back());
+  store_.trim_cache();
   EXPECT_EQ(store_.get_layer_count(), 1 + kept.size());
   EXPECT_TRUE(holds_layer(make_key(27, 0)));
   for (const LayerKey& key : kept) {
     EXPECT_TRUE(holds_layer(key)) << key.range.begin;
   }
-  EXPECT_EQ(budget_.get_used_bytes(), store_.get_memory_bytes());
+  EXPECT_EQ(budget_.get_used_bytes(), work.size() + store_.get_memory_bytes());
+}
+
+TEST_F(LayerStoreTest, LeastRecentlyUsedOfEqualLayersIsEvicted) {
+  insert_layer(make_key(27, 9));
+  insert_layer(make_key(23, 0), 30000);
+  insert_layer(make_key(23, 1), 30000);
+  EXPECT_TRUE(holds_layer(make_key(23, 0)));
+  insert_layer(make_key(23, 2), 30000);
+  EXPECT_TRUE(holds_layer(make_key(23, 0)));
+  EXPECT_FALSE(holds_layer(make_key(23, 1)));
+}
+
+TEST_F(LayerStoreTest, LayersBelowAnOffsetAreErasedForEveryTileSet) {
+  for (const LayerKey& key : {make_key(27, 0), make_key(23, 15, 0b1100), make_key(23, 16)}) {
+    insert_layer(key);
+  }
+  store_.erase_layers_before(0, get_window_size(27));
+  EXPECT_EQ(store_.get_layer_count(), 1);
+  EXPECT_TRUE(holds_layer(make_key(23, 16)));
 }
 
 TEST_F(LayerStoreTest, BudgetReclaimsSupersededButNotRequiredLayers) {

@@ -42,8 +42,6 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
         .delivery_cache_fraction =
             options.caches_deliveries ? TileConfig().delivery_cache_fraction : 0,
         .max_shed_share = 0,
-        .layer_cache_timeout = std::chrono::minutes(10),
-        .scan_cache_timeout = std::chrono::minutes(1),
         .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
         .relayed_bytes_per_node = UINT32_MAX,
         .owner_response_timeout = std::chrono::seconds(8),
