@@ -5,6 +5,7 @@
 #include "cli/export_options.h"
 #include "cli/input_export.h"
 #include "cli/input_options.h"
+#include "cli/resampling_output.h"
 #include "cli/secret_files.h"
 #include "client/input_matrix.h"
 #include "common/service_context.h"
@@ -108,6 +109,8 @@ struct AnalyzeCommand {
 
     boost::json::object report{{"anonymized", crypto_pan != nullptr}};
     append_status_counts_json(matrix.status_counts, report);
+    append_resampling_json(matrix.resampling, report);
+    print_resampling_warnings(matrix.resampling);
     append_summary_json(summary, query, report);
     append_maxima_json(report);
     boost::json::array& input_reports = report["inputs"].emplace_array();

@@ -10,6 +10,7 @@
 #include "cli/collect_progress.h"
 #include "cli/feed_names.h"
 #include "cli/input_options.h"
+#include "cli/resampling_output.h"
 #include "cli/termination_signals.h"
 #include "client/input_collector.h"
 #include "common/text.h"
@@ -21,10 +22,15 @@ constexpr Duration kMonitorInterval = std::chrono::milliseconds(50);
 // After a termination signal, how long buffered headers have to be acknowledged.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 
+std::string describe_spool(const CollectionStatus& status) {
+  const std::uint64_t count = status.writer.spooled_header_count;
+  return count > 0 ? fmt::format("; {} are in the spool for the next run", count) : "";
+}
+
 // The collecting thread is blocked in a retry loop, so it cannot be joined.
 [[noreturn]] void exit_without_acknowledgement(const CollectionStatus& status) {
-  fmt::print(stderr, "trafmat collect: interrupted with {} headers unacknowledged\n",
-             status.writer.buffered_header_count);
+  fmt::print(stderr, "trafmat collect: interrupted with {} headers unacknowledged{}\n",
+             status.writer.buffered_header_count, describe_spool(status));
   std::_Exit(1);
 }
 
@@ -43,6 +49,7 @@ void monitor_collection(const InputCollector& collector, const std::future<Statu
     }
     if (Clock::now() >= deadline) {
       progress.clear_line();
+      progress.print_warnings(status);
       exit_without_acknowledgement(status);
     }
   }
@@ -57,6 +64,10 @@ struct CollectCommand {
   InputOptions input_options;
   std::string key_path;
   std::string buffer_size;
+  std::string spool_directory;
+  std::string spool_size = "16GiB";
+  std::uint32_t sampling_rate = 0;
+  int fenced_exit_status = 1;
   std::vector<std::string> sflow_senders;
   OutputFormat format = OutputFormat::kTable;
 
@@ -79,13 +90,33 @@ struct CollectCommand {
     command
         .add_option(
             "--buffer-size", buffer_size,
-            "Limit on unacknowledged headers (default: 128MiB for a file, otherwise 576MiB)")
+            "Memory for unacknowledged frames (default: 128MiB for a file, otherwise 576MiB)")
         ->type_name("SIZE");
+    command
+        .add_option(
+            "--spool-dir", spool_directory,
+            "Keep anonymized frames here during an outage and across restarts; not used for a file")
+        ->type_name("DIRECTORY");
+    command.add_option("--spool-size", spool_size, "Limit on the spool")
+        ->type_name("SIZE")
+        ->capture_default_str()
+        ->needs("--spool-dir");
+    command
+        .add_option("--sampling-rate", sampling_rate,
+                    "Packets on the wire per counted packet, to which all samples are converted "
+                    "(default: the lowest of the feed and the first samples)")
+        ->check(CLI::Range(1u, UINT32_MAX));
     command
         .add_option("--sflow-sender", sflow_senders,
                     "Accept UDP datagrams from this address; repeatable, and required off loopback")
         ->type_name("ADDRESS")
         ->allow_extra_args(false);
+    command
+        .add_option("--fenced-exit-status", fenced_exit_status,
+                    "Exit status after a newer collector has taken the feed, so that a supervisor "
+                    "can tell not to restart this one")
+        ->check(CLI::Range(1, 125))
+        ->capture_default_str();
     add_format_option(command, format);
   }
 
@@ -98,13 +129,14 @@ struct CollectCommand {
   }
 
   Result<FeedWriterConfig> make_writer_config(const Input& input) const {
-    FeedWriterConfig config{.feed = feed};
-    // 576 MiB is 2^26 headers, two seconds of the fastest feed. A file can simply wait.
+    FeedWriterConfig config{
+        .feed = feed, .max_buffered_headers = UINT64_MAX, .spool_directory = spool_directory};
+    // 576 MiB holds 25 s of backbone traffic at the fastest feed's rate. A file can simply wait.
     const std::string default_size = input.kind == InputKind::kFile ? "128MiB" : "576MiB";
     TRAFMAT_ASSIGN(
-        const std::uint64_t buffer_bytes,
+        config.max_buffered_bytes,
         parse_byte_size("--buffer-size", buffer_size.empty() ? default_size : buffer_size));
-    config.max_buffered_headers = buffer_bytes / sizeof(PacketHeader);
+    TRAFMAT_ASSIGN(config.max_spool_bytes, parse_byte_size("--spool-size", spool_size));
     TRAFMAT_ASSIGN(config.retry_timeout, client.parse_retry_timeout());
     return config;
   }
@@ -116,34 +148,49 @@ struct CollectCommand {
         {"next_sequence", status.writer.first_sequence + status.writer.acknowledged_header_count},
         {"resumed_packets", status.resumed_header_count}};
     append_status_counts_json(status.status_counts, report);
+    append_resampling_json(status.resampling, report);
+    if (const std::uint64_t lost_count = status.resampling.loss.packet_count +
+                                         status.dropped_header_count +
+                                         status.writer.unrecovered_header_count;
+        lost_count > 0) {
+      report["lost_packets"] = lost_count;
+    }
+    if (!spool_directory.empty()) {
+      report["recovered_packets"] = status.writer.recovered_header_count;
+    }
     if (status.input.kernel_drop_count) {
       report["kernel_drops"] = *status.input.kernel_drop_count;
     }
     report["inputs"].emplace_array().emplace_back(convert_input_statistics(input, status.input));
-    print_input_warnings(input, status.input);
     print_answer(report, format);
     if (format == OutputFormat::kTable) {
       print_input_details(report);
     }
   }
 
-  Status collect_input(ServiceContext& context, CollectorClient& collector_client) const {
+  Status collect_input(ServiceContext& context, CollectorClient& collector_client,
+                       bool has_key) const {
     TRAFMAT_ASSIGN(const Input input, resolve_input());
     TRAFMAT_ASSIGN(FeedWriterConfig config, make_writer_config(input));
-    std::string token;
+    if (!has_key && !std::exchange(config.spool_directory, {}).empty()) {
+      fmt::print(stderr,
+                 "warning: nothing is spooled without the key, because real addresses must not "
+                 "reach a disk\n");
+    }
+    InputCollector::Token token{.path = client.token_path};
     if (!client.token_path.empty()) {
-      TRAFMAT_ASSIGN(token, read_text_file(client.token_path));
+      TRAFMAT_ASSIGN(token.value, read_text_file(client.token_path));
     }
     CollectProgress progress(input);
     config.on_retry = [&](const Error& cause) { progress.report_retry(cause); };
     StopFlag stop = false;
-    InputCollector collector(context.runtime, collector_client, input, stop);
-    std::future<Status> result = std::async(std::launch::async, [&] {
-      return collector.collect_input(std::move(config), std::move(token));
-    });
+    InputCollector collector(context.runtime, collector_client, input, stop, sampling_rate);
+    std::future<Status> result = std::async(
+        std::launch::async, [&] { return collector.collect_input(std::move(config), token); });
     monitor_collection(collector, result, progress, stop);
 
     Status status = result.get();
+    progress.print_warnings(collector.get_status());
     // An input that is cut off by the signal can seem truncated.
     if (stop && !input.is_live() &&
         (status.ok() || status.error().code == ErrorCode::kInvalidArgument) &&
@@ -151,9 +198,10 @@ struct CollectCommand {
       status = make_error(ErrorCode::kUnavailable, "interrupted before the end of the input");
     }
     if (!status.ok()) {
-      return make_error(status.error().code, "{}; {} headers were acknowledged",
+      return make_error(status.error().code, "{}; {} headers were acknowledged{}",
                         status.error().message,
-                        collector.get_status().writer.acknowledged_header_count);
+                        collector.get_status().writer.acknowledged_header_count,
+                        describe_spool(collector.get_status()));
     }
     print_report(input, collector.get_status());
     return {};
@@ -182,8 +230,12 @@ struct CollectCommand {
     retain_freed_memory();
     ServiceContext context(1, input_options.thread_count, SIZE_MAX, kCollectorNiceIncrement);
     TRAFMAT_ASSIGN(const auto collector_client, CollectorClient::create(context, cluster));
-    Status status = collect_input(context, *collector_client);
+    Status status = collect_input(context, *collector_client, !cluster.key_file.empty());
     context.stop();
+    if (!status && status.error().code == ErrorCode::kFenced) {
+      fmt::print(stderr, "trafmat collect: {}\n", status.error().message);
+      std::_Exit(fenced_exit_status);
+    }
     return status;
   }
 };

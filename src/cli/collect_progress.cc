@@ -5,13 +5,33 @@
 #include <chrono>
 #include <utility>
 
-#include "cli/input_options.h"
+#include "cli/resampling_output.h"
 
 namespace trafmat {
 namespace {
 
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(500);
 constexpr Duration kLineInterval = std::chrono::seconds(10);
+
+std::vector<std::string> describe_problems(const CollectionStatus& status) {
+  std::vector<std::string> problems = describe_losses(status.input);
+  if (status.dropped_header_count > 0) {
+    problems.push_back(
+        fmt::format("{} packets were lost while the buffer was full", status.dropped_header_count));
+  }
+  if (status.writer.unrecovered_header_count > 0) {
+    problems.push_back(fmt::format(
+        "{} spooled packets were lost, because the feed does not end where their frames begin",
+        status.writer.unrecovered_header_count));
+  }
+  if (status.writer.spool_error) {
+    problems.push_back("cannot spool: " + status.writer.spool_error->message);
+  }
+  if (const auto thinning = describe_thinning(status.resampling)) {
+    problems.push_back(*thinning + "; --sampling-rate sets a lower one");
+  }
+  return problems;
+}
 
 }  // namespace
 
@@ -20,30 +40,39 @@ CollectProgress::CollectProgress(const Input& input)
 
 void CollectProgress::report_status(const CollectionStatus& status) {
   const std::lock_guard lock(mutex_);
-  if (status.is_started && input_.kind != InputKind::kFile &&
+  if (status.writer.is_open && input_.kind != InputKind::kFile &&
       !std::exchange(is_start_reported_, true)) {
     fmt::print(stderr, "collecting {} from sequence {}\n", input_.get_display_name(),
                status.writer.first_sequence);
   }
   const TimePoint now = Clock::now();
-  if (!status.is_started ||
-      now < status_time_ + (is_terminal_ ? kRefreshInterval : kLineInterval)) {
+  if (now < status_time_ + (is_terminal_ ? kRefreshInterval : kLineInterval)) {
     return;
   }
   clear_line();
-  if (auto losses = describe_losses(status.input);
-      losses != reported_losses_ && now >= next_loss_report_time_) {
-    print_input_warnings(input_, status.input);
-    reported_losses_ = std::move(losses);
+  if (auto warnings = describe_problems(status);
+      warnings != reported_losses_ && now >= next_loss_report_time_) {
+    print_warnings(status);
+    reported_losses_ = std::move(warnings);
     next_loss_report_time_ = now + kLineInterval;
   }
   const std::uint64_t count = status.writer.acknowledged_header_count;
   const double rate = static_cast<double>(count - std::exchange(acknowledged_count_, count)) /
                       to_seconds(now - std::exchange(status_time_, now));
   fmt::print(
-      stderr, "{}{} packets acknowledged ({:.0f}/s), {} pending{}",
+      stderr, "{}{} packets acknowledged ({:.0f}/s), {} pending{}{}",
       status.input.progress ? fmt::format("{:.0f}% read, ", 100 * *status.input.progress) : "",
-      count, rate, status.writer.buffered_header_count, is_terminal_ ? "" : "\n");
+      count, rate, status.writer.buffered_header_count,
+      status.writer.spooled_header_count > 0
+          ? fmt::format(" ({} spooled)", status.writer.spooled_header_count)
+          : "",
+      is_terminal_ ? "" : "\n");
+}
+
+void CollectProgress::print_warnings(const CollectionStatus& status) const {
+  for (const std::string& problem : describe_problems(status)) {
+    fmt::print(stderr, "warning: {}: {}\n", input_.get_display_name(), problem);
+  }
 }
 
 void CollectProgress::report_retry(const Error& cause) {

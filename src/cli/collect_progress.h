@@ -17,6 +17,9 @@ class CollectProgress {
 
   void report_status(const CollectionStatus& status);
   void report_retry(const Error& cause);
+  // Prints each kind of loss or problem in `status`.
+  void print_warnings(const CollectionStatus& status) const;
+
   void clear_line() const;
 
  private:

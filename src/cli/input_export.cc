@@ -48,7 +48,7 @@ class ArchiveWriter {
     const StopFlag stop = false;
     TRAFMAT_ASSIGN(const auto source, input.open_source(stop, ChecksumOrder::kBeforeHeaders));
     while (true) {
-      TRAFMAT_ASSIGN(const HeaderSpan headers, source->read_headers());
+      TRAFMAT_ASSIGN(const HeaderSpan headers, reader_.read_headers(*source));
       if (headers.empty()) {
         print_input_warnings(input, source->get_statistics());
         return {};
@@ -98,6 +98,7 @@ class ArchiveWriter {
   const LinkSelection& selection_;
   std::size_t thread_count_;
   ExportOutput& output_;
+  ResamplingReader reader_;
   std::vector<PacketHeader> member_headers_;
   std::size_t member_count_ = 0;
   std::deque<std::future<SharedBytes>> pending_members_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
-#include "capture/status_counts.h"
+#include "client/batch_submitter.h"
 
 namespace trafmat {
 namespace {
@@ -11,8 +11,8 @@ namespace {
 // Reading a live source's statistics takes system calls.
 constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
 
-// Reading a capture evicts layer 0 from the cache, so each batch should pay for reloading it.
-constexpr std::size_t kMinFileBatchHeaderCount = 24576;
+// A stream waits this long for its session, so that a refusal consumes none of it.
+constexpr Duration kStreamSessionTimeout = std::chrono::seconds(1);
 
 std::span<const PacketHeader> take_prefix(std::span<const PacketHeader>& headers,
                                           std::uint64_t max_count) {
@@ -23,7 +23,7 @@ std::span<const PacketHeader> take_prefix(std::span<const PacketHeader>& headers
 
 }  // namespace
 
-Status InputCollector::collect_input(FeedWriterConfig config, std::string token) {
+Status InputCollector::collect_input(FeedWriterConfig config, const Token& token) {
   // Opening the writer fences the feed's collector, so an unusable input must fail before that.
   // Only a stream cannot be checked without waiting for its data.
   if (input_.kind == InputKind::kFile) {
@@ -35,7 +35,7 @@ Status InputCollector::collect_input(FeedWriterConfig config, std::string token)
   } else if (input_.is_live()) {
     TRAFMAT_TRY(open_source());
   }
-  TRAFMAT_TRY(open_writer(std::move(config), std::move(token)));
+  TRAFMAT_TRY(open_writer(std::move(config), token));
   if (input_.kind == InputKind::kFile) {
     TRAFMAT_TRY(skip_committed_prefix());
   }
@@ -49,7 +49,6 @@ CollectionStatus InputCollector::get_status() const {
   const std::lock_guard lock(mutex_);
   CollectionStatus status = status_;
   if (writer_) {
-    status.is_started = true;
     status.writer = writer_->get_status();
   }
   return status;
@@ -57,16 +56,28 @@ CollectionStatus InputCollector::get_status() const {
 
 Status InputCollector::open_source() {
   pending_headers_ = {};
+  pending_loss_ = {};
   source_.reset();
   TRAFMAT_ASSIGN(source_, input_.open_source(stop_, ChecksumOrder::kBeforeHeaders));
   return {};
 }
 
-Status InputCollector::open_writer(FeedWriterConfig config, std::string token) {
-  TRAFMAT_ASSIGN(auto writer, runtime_.run_blocking(
-                                  client_.open_feed_writer(std::move(config), std::move(token))));
-  const std::lock_guard lock(mutex_);
-  writer_ = std::move(writer);
+Status InputCollector::open_writer(FeedWriterConfig config, const Token& token) {
+  const bool is_resumable = !config.input_aliases.empty();
+  if (is_resumable) {
+    config.spool_directory.clear();
+  }
+  config.is_live = input_.is_live();
+  TRAFMAT_ASSIGN(auto writer,
+                 client_.start_feed_writer(std::move(config), token.value, token.path));
+  {
+    const std::lock_guard lock(mutex_);
+    writer_ = std::move(writer);
+  }
+  if (!input_.is_live()) {
+    TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_session(
+        is_resumable ? TimePoint::max() : Clock::now() + kStreamSessionTimeout)));
+  }
   return {};
 }
 
@@ -121,6 +132,7 @@ Result<bool> InputCollector::skip_headers(InputCursor& cursor, std::uint64_t hea
   if (stop_) {
     return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
   }
+  pending_loss_ = {};
   cursor.advance_past(take_prefix(pending_headers_, header_count - cursor.get_header_count()));
   return has_more;
 }
@@ -130,7 +142,9 @@ Result<bool> InputCollector::fetch_headers() {
     TRAFMAT_TRY(open_source());
   }
   if (pending_headers_.empty()) {
-    TRAFMAT_ASSIGN(pending_headers_, source_->read_headers());
+    const auto headers = source_->read_headers();
+    pending_loss_ += source_->take_loss();
+    TRAFMAT_ASSIGN(pending_headers_, headers);
   }
   if (Clock::now() >= statistics_time_ + kStatisticsInterval) {
     update_input_statistics();
@@ -139,38 +153,36 @@ Result<bool> InputCollector::fetch_headers() {
 }
 
 Status InputCollector::submit_remaining_headers() {
-  const std::size_t min_batch_size = input_.is_regular_file() ? kMinFileBatchHeaderCount : 1;
-  std::vector<PacketHeader> batch;
-  while (true) {
-    const Result<bool> has_more = fetch_headers();
-    const auto headers = take_prefix(pending_headers_, kMaxBatchHeaderCount - batch.size());
-    batch.insert(batch.end(), headers.begin(), headers.end());
-    if (batch.size() >= (headers.empty() ? 1 : min_batch_size)) {
-      TRAFMAT_TRY(submit_batch(batch));
-      batch.clear();
-    }
-    if (headers.empty()) {
-      return has_more.ok() ? Status{} : has_more.error();
-    }
-  }
-}
-
-Status InputCollector::submit_batch(std::span<const PacketHeader> headers) {
-  std::string cursor;
+  BatchSubmitter::Options options{input_.is_live(), input_.is_regular_file()};
   if (cursor_) {
-    cursor_->advance_past(headers);
-    cursor = cursor_->serialize();
+    options.advance_cursor = [this](std::span<const PacketHeader> headers) {
+      cursor_->advance_past(headers);
+      return cursor_->serialize();
+    };
   }
-  const ByteSpan bytes(reinterpret_cast<const std::uint8_t*>(headers.data()), headers.size_bytes());
-  const SharedBytes batch =
-      writer_->retains_batches() ? SharedBytes::copy_from(bytes) : SharedBytes(nullptr, bytes);
-  if (!writer_->try_submit_batch(batch, cursor).ok()) {
-    TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_capacity(headers.size())));
-    TRAFMAT_TRY(writer_->try_submit_batch(batch, cursor));
+  BatchSubmitter submitter(runtime_, *writer_, resampler_, std::move(options));
+  for (bool has_new_headers = false;; has_new_headers = true) {
+    const Result<bool> has_more = fetch_headers();
+    const auto headers = std::exchange(pending_headers_, {});
+    const auto rates =
+        headers.empty() ? std::span<const std::uint32_t>() : source_->get_sampling_rates();
+    PacketLoss loss = std::exchange(pending_loss_, {});
+    if (headers.empty() && !has_new_headers && cursor_ && cursor_->get_header_count() > 0) {
+      loss = {};  // The file's last batch has committed it.
+    }
+    Status status =
+        submitter.add_read(headers, rates.last(std::min(rates.size(), headers.size())), loss);
+    if (status && headers.empty()) {
+      status = submitter.finish_input();
+    }
+    const std::lock_guard lock(mutex_);
+    status_.status_counts = submitter.get_status_counts();
+    status_.dropped_header_count = submitter.get_dropped_count();
+    status_.resampling = resampler_.get_statistics();
+    if (!status || headers.empty()) {
+      return status && !has_more ? has_more.error() : status;
+    }
   }
-  const std::lock_guard lock(mutex_);
-  add_status_counts(headers, status_.status_counts);
-  return {};
 }
 
 void InputCollector::update_input_statistics() {

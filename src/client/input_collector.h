@@ -9,17 +9,19 @@
 #include <vector>
 
 #include "capture/input.h"
+#include "capture/resampler.h"
 #include "client/collector_client.h"
 #include "client/input_cursor.h"
 
 namespace trafmat {
 
 struct CollectionStatus {
-  bool is_started = false;  // Whether the session is open.
   // Leading headers of the file that an earlier run had committed.
   std::uint64_t resumed_header_count = 0;
-  StatusCounts status_counts{};  // Of the headers that this run has submitted.
+  StatusCounts status_counts{};            // Of the headers that this run has submitted.
+  std::uint64_t dropped_header_count = 0;  // Of a live input, while the buffer was full.
   InputStatistics input;
+  ResamplingStatistics resampling;
   FeedWriterStatus writer;
 };
 
@@ -27,20 +29,32 @@ struct CollectionStatus {
 // after that prefix; any other input is appended.
 class InputCollector {
  public:
-  // Setting `stop` ends the input early. The references must outlive this object.
-  InputCollector(Runtime& runtime, CollectorClient& client, Input input, const StopFlag& stop)
-      : runtime_(runtime), client_(client), input_(std::move(input)), stop_(stop) {}
+  // The feed's credential, and the file that it is read from again. Both may be empty.
+  struct Token {
+    std::string value;
+    std::string path;
+  };
+
+  // Setting `stop` ends the input early. `sampling_rate` is as for Resampler. The references must
+  // outlive this object.
+  InputCollector(Runtime& runtime, CollectorClient& client, Input input, const StopFlag& stop,
+                 std::uint32_t sampling_rate = 0)
+      : runtime_(runtime),
+        client_(client),
+        input_(std::move(input)),
+        stop_(stop),
+        resampler_(sampling_rate) {}
 
   // Blocks until the input has ended and is acknowledged. After a read error, it still waits for
   // the acknowledgement of the preceding headers. Call it once.
-  Status collect_input(FeedWriterConfig config, std::string token);
+  Status collect_input(FeedWriterConfig config, const Token& token);
 
   // Thread-safe.
   [[nodiscard]] CollectionStatus get_status() const;
 
  private:
   Status open_source();
-  Status open_writer(FeedWriterConfig config, std::string token);
+  Status open_writer(FeedWriterConfig config, const Token& token);
   Status skip_committed_prefix();
   // Returns the header count of the last of the serialized `candidates` that is a position in the
   // file, or 0. Reads the file at least that far. Returns kConflict if the file has shrunk.
@@ -51,22 +65,23 @@ class InputCollector {
   // Refills an empty pending_headers_. Returns false at the end of the input.
   Result<bool> fetch_headers();
   Status submit_remaining_headers();
-  Status submit_batch(std::span<const PacketHeader> headers);
   void update_input_statistics();
 
   Runtime& runtime_;
   CollectorClient& client_;
   Input input_;
   const StopFlag& stop_;
+  Resampler resampler_;
 
   std::unique_ptr<HeaderSource> source_;
   std::span<const PacketHeader> pending_headers_;  // Read but not yet submitted or skipped.
+  PacketLoss pending_loss_;                        // Precedes pending_headers_.
   std::optional<InputCursor> cursor_;              // Set for a file.
   TimePoint statistics_time_;
 
   mutable std::mutex mutex_;  // Guards status_ and the assignment of writer_.
   CollectionStatus status_;
-  std::unique_ptr<FeedWriter> writer_;
+  std::unique_ptr<SessionWriter> writer_;
 };
 
 }  // namespace trafmat

@@ -30,6 +30,7 @@ class MatrixBuilder {
 
   Result<InputMatrix> finish_matrix() {
     TRAFMAT_TRY(read_status_);
+    matrix_.resampling = reader_.get_statistics();
     for (const auto& [range, entry] : hierarchy_.get_entries()) {
       matrix_.layers.push_back(entry.layer);
     }
@@ -53,7 +54,7 @@ class MatrixBuilder {
       TRAFMAT_ASSIGN(source_, inputs_.front().open_source(stop_, ChecksumOrder::kAfterHeaders));
     }
     if (pending_headers_.empty()) {
-      TRAFMAT_ASSIGN(pending_headers_, source_->read_headers());
+      TRAFMAT_ASSIGN(pending_headers_, reader_.read_headers(*source_));
       add_status_counts(pending_headers_, matrix_.status_counts);
     }
     if (pending_headers_.empty()) {
@@ -89,6 +90,7 @@ class MatrixBuilder {
   std::mutex input_mutex_;         // Guards the members up to matrix_.
   std::span<const Input> inputs_;  // Those not yet read to their end.
   std::unique_ptr<HeaderSource> source_;
+  ResamplingReader reader_;
   HeaderSpan pending_headers_;
   std::uint64_t block_count_ = 0;
   Status read_status_;

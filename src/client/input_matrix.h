@@ -6,6 +6,7 @@
 
 #include "anonymize/crypto_pan.h"
 #include "capture/input.h"
+#include "capture/resampler.h"
 #include "matrix/layer.h"
 
 namespace trafmat {
@@ -13,6 +14,7 @@ namespace trafmat {
 struct InputMatrix {
   std::vector<LayerPtr> layers;  // Their sum is the matrix of the valid headers.
   StatusCounts status_counts{};
+  ResamplingStatistics resampling;
   std::vector<InputStatistics> statistics;  // One per input.
 };
 

@@ -3,6 +3,7 @@
 #include "capture/status_counts.h"
 #include "ingest/feed_checkpoint.h"
 #include "ingest/raw_frame.h"
+#include "protocol/checkpoint_totals.h"
 #include "support/log_cluster.h"
 #include "workload/traffic_generator.h"
 
@@ -79,15 +80,29 @@ std::unique_ptr<RawBatchPipeline> IngestCluster::make_pipeline(NodeId node) {
   return cluster.get_node(node).get_services<IngestNode>().ingest.make_raw_pipeline();
 }
 
-Result<std::unique_ptr<FeedWriter>> IngestCluster::open_writer(const AnonymizationKey* writer_key,
-                                                               FeedWriterConfig config) {
+Result<CollectorClient*> IngestCluster::add_client(const AnonymizationKey* writer_key) {
   ClusterFile file = cluster_file_;
   if (writer_key != nullptr) {
     file.key_file = directory_.get_path() / std::to_string(clients_.size());
     TRAFMAT_TRY(create_key_file(file.key_file, *writer_key));
   }
   TRAFMAT_ASSIGN(clients_.emplace_back(), CollectorClient::create(context, file));
-  return context.runtime.run_blocking(clients_.back()->open_feed_writer(std::move(config)));
+  return clients_.back().get();
+}
+
+Result<std::unique_ptr<FeedWriter>> IngestCluster::open_writer(const AnonymizationKey* writer_key,
+                                                               FeedWriterConfig config) {
+  TRAFMAT_ASSIGN(CollectorClient* const client, add_client(writer_key));
+  return context.runtime.run_blocking(client->open_feed_writer(std::move(config)));
+}
+
+Result<std::unique_ptr<SessionWriter>> IngestCluster::start_writer(FeedWriterConfig config) {
+  TRAFMAT_ASSIGN(CollectorClient* const client, add_client(&key));
+  return client->start_feed_writer(std::move(config), {}, {});
+}
+
+FeedTotals IngestCluster::read_totals() {
+  return CheckpointTotals(read_log().value().back().metadata.checkpoint).get_at_end().value();
 }
 
 void IngestCluster::expect_log_contents(std::uint64_t header_count) {

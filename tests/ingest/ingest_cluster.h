@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/collector_client.h"
+#include "common/feed_totals.h"
 #include "ingest/ingest_service.h"
 #include "support/test_cluster.h"
 #include "support/test_utilities.h"
@@ -28,6 +29,11 @@ class IngestCluster : public testing::Test {
   Result<std::unique_ptr<FeedWriter>> open_writer(const AnonymizationKey* writer_key,
                                                   FeedWriterConfig config = {});
 
+  Result<std::unique_ptr<SessionWriter>> start_writer(FeedWriterConfig config);
+
+  // Of the feed's last record.
+  [[nodiscard]] FeedTotals read_totals();
+
   // Expects the log to hold exactly the first `header_count` headers of stream 1.
   void expect_log_contents(std::uint64_t header_count);
 
@@ -38,6 +44,7 @@ class IngestCluster : public testing::Test {
 
  private:
   Result<std::vector<LogRecord>> read_log();
+  Result<CollectorClient*> add_client(const AnonymizationKey* writer_key);
 
   TemporaryDirectory directory_;
   ClusterFile cluster_file_;

@@ -9,7 +9,8 @@ import subprocess
 import numpy as np
 import pytest
 from harness.api import Api
-from harness.processes import BASE_PORT, run_trafmat, start_trafmat, wait_until
+from harness.processes import (
+    BASE_PORT, BINARY, TIMEOUT_SECONDS, run_trafmat, start_trafmat, wait_until)
 from harness.reference import check_answer, make_headers
 
 BATCH_TARGET = "/v1/feeds/1/batches?first_sequence=0"
@@ -115,6 +116,34 @@ def test_cluster_with_tls_grows_and_enforces_credentials(deployment, tmp_path):
     wait_until(lambda: [node["state"] for node in api.get_status()["nodes"]] == ["up"] * 4)
     key = (deployment.site / "authority" / "key").read_bytes()
     check_answer(api.query(level=20, index=0, feeds=2), key, {2: headers})
+
+
+def test_collector_continues_with_a_rotated_token(deployment):
+    token_path = deployment.site / "tokens" / "feed-0.token"
+    api = deployment.connect_as("operator")
+    headers = make_headers(1, 20)
+    with subprocess.Popen(
+            [BINARY, "collect", "--cluster", deployment.site / "collector" / "cluster.json",
+             "--token-file", token_path, "--feed", "0", "--input-format", "hdr", "-"],
+            stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as collector:
+        try:
+            collector.stdin.write(headers[:10].tobytes())
+            wait_until(lambda: api.get_status()["feeds"][0].get("seen_packets") == 10)
+            old_api = deployment.connect_as("feed-0")
+            deployment.run_as("operator", "admin", "remove-credential", "feed-0")
+            token = deployment.run_as(
+                "operator", "admin", "add-credential", "feed-0", "--feeds", 0).stdout
+            for address in list(old_api.addresses):
+                old_api.addresses = [address]
+                wait_until(lambda: old_api.request("GET", "/v1/node").status == 401)
+            collector.stdin.write(headers[10:].tobytes())
+            collector.stdin.close()
+            assert any(b"waiting for a new token" in line for line in collector.stderr)
+            token_path.write_text(token)
+            assert collector.wait(TIMEOUT_SECONDS) == 0
+        finally:
+            collector.kill()
+    assert api.get_status()["feeds"][0]["seen_packets"] == 20
 
 
 def test_credential_change_is_saved_and_reaches_a_node_without_peers(deployment):

@@ -1,0 +1,36 @@
+#include "cli/resampling_output.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/value.hpp>
+
+namespace trafmat {
+
+void append_resampling_json(const ResamplingStatistics& statistics, boost::json::object& output) {
+  if (!statistics.loss.is_empty()) {
+    output["lost_packets"] = statistics.loss.packet_count;
+    output["unknown_losses"] = statistics.loss.unknown_loss_count;
+  }
+  if (statistics.is_sampled) {
+    output["sampling_rate"] = statistics.sampling_rate;
+    output["represented_packets"] = statistics.represented_packet_count;
+    output["resampled_samples"] =
+        statistics.thinned_sample_count + statistics.repeated_sample_count;
+  }
+}
+
+std::optional<std::string> describe_thinning(const ResamplingStatistics& statistics) {
+  if (statistics.thinned_sample_count == 0) {
+    return std::nullopt;
+  }
+  return fmt::format("{} samples were thinned to the sampling rate of 1:{}",
+                     statistics.thinned_sample_count, statistics.sampling_rate);
+}
+
+void print_resampling_warnings(const ResamplingStatistics& statistics) {
+  if (const auto thinning = describe_thinning(statistics)) {
+    fmt::print(stderr, "warning: {}\n", *thinning);
+  }
+}
+
+}  // namespace trafmat

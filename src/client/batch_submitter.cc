@@ -1,0 +1,109 @@
+#include "client/batch_submitter.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "capture/status_counts.h"
+
+namespace trafmat {
+namespace {
+
+// Reading a capture evicts layer 0 from the cache, so each batch should pay for reloading it.
+constexpr std::size_t kMinFileBatchHeaderCount = 24576;
+static_assert(kMinFileBatchHeaderCount + Resampler::kMaxOutputCount <= kMaxBatchHeaderCount);
+// The cluster counts as unavailable after this long without an answer. Until then the kernel
+// buffers a live input; afterward it is drained, because only this process counts drops exactly.
+constexpr Duration kStallTimeout = std::chrono::seconds(1);
+// Every record of the log has a header, so this one carries a loss that no packet follows.
+constexpr PacketHeader kLossMarker{.status = static_cast<std::uint8_t>(HeaderStatus::kOther)};
+
+}  // namespace
+
+Status BatchSubmitter::add_read(std::span<const PacketHeader> headers,
+                                std::span<const std::uint32_t> rates, PacketLoss preceding_loss) {
+  resampler_.add_loss(preceding_loss);
+  if (!headers.empty() && !resampler_.has_rate()) {
+    TRAFMAT_TRY(choose_sampling_rate(rates));
+  }
+  while (!headers.empty()) {
+    const Resampler::Step step = resampler_.resample(headers, rates);
+    const auto consumed = headers.first(step.consumed_count);
+    TRAFMAT_TRY(add_headers(step.headers,
+                            options_.advance_cursor ? options_.advance_cursor(consumed) : ""));
+    headers = headers.subspan(step.consumed_count);
+    rates = rates.subspan(std::min(step.consumed_count, rates.size()));
+  }
+  return {};
+}
+
+Status BatchSubmitter::finish_input() {
+  following_loss_ += resampler_.take_loss();
+  if (held_headers_.empty() && !following_loss_.is_empty()) {
+    held_headers_.push_back(kLossMarker);
+  }
+  return submit_held_batch();
+}
+
+Status BatchSubmitter::choose_sampling_rate(std::span<const std::uint32_t> rates) {
+  if (!rates.empty()) {
+    TRAFMAT_TRY(runtime_.run_blocking(writer_.wait_for_session(Clock::now() + kStallTimeout)));
+  }
+  resampler_.choose_rate(rates, writer_.get_status().earlier_sampling_rate);
+  return {};
+}
+
+Status BatchSubmitter::add_headers(std::span<const PacketHeader> headers, std::string cursor) {
+  if (headers.empty()) {
+    if (!held_headers_.empty()) {  // Its cursor passes the thinned headers, and hence their loss.
+      following_loss_ += resampler_.take_loss();
+      cursor_ = std::move(cursor);
+    }
+    return {};
+  }
+  const PacketLoss loss = resampler_.take_loss();
+  if (!loss.is_empty() || !following_loss_.is_empty() ||
+      held_headers_.size() >= kMinFileBatchHeaderCount) {
+    TRAFMAT_TRY(submit_held_batch());
+  }
+  preceding_loss_ += loss;
+  cursor_ = std::move(cursor);
+  if (!options_.is_regular_file) {
+    return submit_batch(headers);
+  }
+  // The last batch is still held at the end, so that it can carry a final loss.
+  held_headers_.insert(held_headers_.end(), headers.begin(), headers.end());
+  return {};
+}
+
+Status BatchSubmitter::submit_held_batch() {
+  if (!held_headers_.empty()) {
+    TRAFMAT_TRY(submit_batch(held_headers_));
+    held_headers_.clear();
+  }
+  return {};
+}
+
+Status BatchSubmitter::submit_batch(std::span<const PacketHeader> headers) {
+  const AnnotatedBatch batch{headers, cursor_, std::exchange(preceding_loss_, {}),
+                             std::exchange(following_loss_, {}),
+                             resampler_.get_statistics().sampling_rate};
+  const Duration stall_timeout = options_.is_live ? kStallTimeout : Duration::max();
+  for (Status status; !(status = writer_.try_submit_annotated_batch(batch));) {
+    if (status.error().code != ErrorCode::kOverloaded) {
+      return status;
+    }
+    TRAFMAT_ASSIGN(const bool fits, runtime_.run_blocking(writer_.wait_for_capacity_unless_stalled(
+                                        headers.size(), stall_timeout)));
+    if (!fits) {
+      const std::size_t kept_count = writer_.drop_batch(batch) ? 1 : 0;
+      dropped_count_ += headers.size() - kept_count;
+      headers = headers.first(kept_count);
+      break;
+    }
+  }
+  add_status_counts(headers, status_counts_);
+  return {};
+}
+
+}  // namespace trafmat

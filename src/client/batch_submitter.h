@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "capture/resampler.h"
+#include "client/session_writer.h"
+#include "common/runtime.h"
+
+namespace trafmat {
+
+// Turns the reads of one input into the annotated batches of a writer. Every call blocks while the
+// writer's buffer is full, except that a live input is dropped, and counted as lost, while the
+// cluster acknowledges nothing. Not thread-safe.
+class BatchSubmitter {
+ public:
+  // Is given consecutive headers of the input, and returns the cursor after them.
+  using CursorFunction = std::function<std::string(std::span<const PacketHeader>)>;
+
+  struct Options {
+    bool is_live = false;
+    bool is_regular_file = false;   // Its reads do not wait, so a batch may wait for the next one.
+    CursorFunction advance_cursor;  // Empty if the input cannot be resumed.
+  };
+
+  // The references must outlive this object.
+  BatchSubmitter(Runtime& runtime, SessionWriter& writer, Resampler& resampler, Options options)
+      : runtime_(runtime), writer_(writer), resampler_(resampler), options_(std::move(options)) {}
+
+  // The arguments are the results of one read of a HeaderSource. `headers` may be empty.
+  Status add_read(std::span<const PacketHeader> headers, std::span<const std::uint32_t> rates,
+                  PacketLoss preceding_loss);
+
+  // Submits the held batch and the loss that follows it.
+  Status finish_input();
+
+  // Of the submitted headers.
+  [[nodiscard]] const StatusCounts& get_status_counts() const { return status_counts_; }
+  // The headers that the buffer had no room for.
+  [[nodiscard]] std::uint64_t get_dropped_count() const { return dropped_count_; }
+
+ private:
+  Status choose_sampling_rate(std::span<const std::uint32_t> rates);
+  // `cursor` follows the `headers`, which may be empty.
+  Status add_headers(std::span<const PacketHeader> headers, std::string cursor);
+  Status submit_held_batch();
+  Status submit_batch(std::span<const PacketHeader> headers);
+
+  Runtime& runtime_;
+  SessionWriter& writer_;
+  Resampler& resampler_;
+  Options options_;
+
+  std::vector<PacketHeader> held_headers_;
+  // Of the next submitted batch.
+  std::string cursor_;
+  PacketLoss preceding_loss_;
+  PacketLoss following_loss_;
+
+  StatusCounts status_counts_{};
+  std::uint64_t dropped_count_ = 0;
+};
+
+}  // namespace trafmat
