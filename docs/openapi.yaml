@@ -65,9 +65,19 @@ paths:
   /v1/history:
     get:
       operationId: getHistory
-      summary: The answers of at=TIME at regular times, by default for the last 5 minutes
+      summary: The answers of at=TIME at regular times and the peaks between them, by default for the last 5 minutes
       parameters:
-        - $ref: "#/components/parameters/level"
+        - name: level
+          in: query
+          description: Without it, the points have only their steps' peaks.
+          schema: {$ref: "#/components/schemas/Level"}
+          example: 17
+        - name: peaks
+          in: query
+          description: >-
+            The cuts of the peaks. intervals, the default where it applies, are stored for every 5 s of all feeds without
+            group or a filter. windows evaluates every window of the level, at most 8,192.
+          schema: {type: string, enum: [intervals, windows]}
         - $ref: "#/components/parameters/feeds"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -88,6 +98,34 @@ paths:
           description: One point per distinct cut
           content:
             application/json: {schema: {$ref: "#/components/schemas/History"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/follow:
+    get:
+      operationId: followWindows
+      summary: Wait for the sealed windows after a cursor
+      parameters:
+        - $ref: "#/components/parameters/level"
+        - $ref: "#/components/parameters/feeds"
+        - name: cursor
+          in: query
+          description: From an earlier response. Without it, the response has only the cursor of from, or of the current time.
+          schema: {type: string, pattern: '^\d+(,\d+:\d+)*$'}
+          example: "17,0:0"
+        - $ref: "#/components/parameters/from"
+        - {name: wait, in: query, description: "A duration of at most 30s", schema: {type: string, default: 20s}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 256, default: 256}}
+        - {name: top, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
+        - {name: metrics, in: query, schema: {type: string, enum: [default, all, none], default: default}}
+        - $ref: "#/components/parameters/group"
+        - $ref: "#/components/parameters/sources"
+        - $ref: "#/components/parameters/destinations"
+        - $ref: "#/components/parameters/exclude_sources"
+        - $ref: "#/components/parameters/exclude_destinations"
+      responses:
+        "200":
+          description: One answer per window; none if wait has passed
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FollowedWindows"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/windows:
     get:
@@ -613,26 +651,93 @@ components:
         top_fan_in: {$ref: "#/components/schemas/Ranking"}
         top_source_links: {$ref: "#/components/schemas/Ranking"}
         top_destination_links: {$ref: "#/components/schemas/Ranking"}
+    Peak:
+      type: object
+      nullable: true
+      required: [value, from, to]
+      properties:
+        address: {$ref: "#/components/schemas/Prefix"}
+        value: {$ref: "#/components/schemas/Count"}
+        sampling_rate: {type: integer, minimum: 2}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        feed: {$ref: "#/components/schemas/Id"}
+        index: {$ref: "#/components/schemas/Count"}
+    Step:
+      type: object
+      required: [from, to, peak_cuts, skipped_peak_cuts, peaks]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        skipped_windows: {type: integer, format: int64, description: Sealed during the step but not in the point's own cut}
+        peak_cuts: {type: integer, format: int64, description: The intervals or windows that peaks covers}
+        skipped_peak_cuts: {type: integer, format: int64, description: Those that it omits}
+        peaks:
+          type: object
+          nullable: true
+          properties:
+            valid_packets: {$ref: "#/components/schemas/Peak"}
+            unique_links: {$ref: "#/components/schemas/Peak"}
+            max_link_packets: {$ref: "#/components/schemas/Peak"}
+            max_source_packets: {$ref: "#/components/schemas/Peak"}
+            max_destination_packets: {$ref: "#/components/schemas/Peak"}
+            max_fan_out: {$ref: "#/components/schemas/Peak"}
+            max_fan_in: {$ref: "#/components/schemas/Peak"}
+            max_source_links: {$ref: "#/components/schemas/Peak"}
+            max_destination_links: {$ref: "#/components/schemas/Peak"}
+    StepPoint:
+      type: object
+      required: [time, step]
+      properties:
+        time: {type: string, format: date-time}
+        step: {$ref: "#/components/schemas/Step"}
     HistoryPoint:
       type: object
-      allOf: [{$ref: "#/components/schemas/QueryAnswer"}]
+      allOf: [{$ref: "#/components/schemas/QueryAnswer"}, {$ref: "#/components/schemas/StepPoint"}]
       required: [time]
-      properties:
-        time: {type: string, format: date-time}
+      properties: {}
     ExpiredPoint:
       type: object
-      required: [time, error]
+      allOf: [{$ref: "#/components/schemas/StepPoint"}]
+      required: [error]
       properties:
-        time: {type: string, format: date-time}
         error: {type: string, enum: [expired]}
     History:
       type: object
-      required: [level, points]
+      required: [points]
       properties:
         level: {$ref: "#/components/schemas/Level"}
+        peaks_from: {type: string, format: date-time, description: The start of the oldest stored interval}
+        peaks_to: {type: string, format: date-time, description: The end of the newest stored interval}
         points:
           type: array
-          items: {oneOf: [{$ref: "#/components/schemas/HistoryPoint"}, {$ref: "#/components/schemas/ExpiredPoint"}]}
+          items:
+            anyOf:
+              - $ref: "#/components/schemas/HistoryPoint"
+              - $ref: "#/components/schemas/ExpiredPoint"
+              - $ref: "#/components/schemas/StepPoint"
+    FollowedAnswer:
+      type: object
+      allOf: [{$ref: "#/components/schemas/QueryAnswer"}]
+      required: [cursor]
+      properties:
+        cursor: {type: string, description: Resumes after this window}
+    FollowedCut:
+      type: object
+      description: For metrics=none
+      allOf: [{$ref: "#/components/schemas/Cut"}]
+      required: [cursor]
+      properties:
+        cursor: {type: string}
+    FollowedWindows:
+      type: object
+      required: [level, cursor, answers]
+      properties:
+        level: {$ref: "#/components/schemas/Level"}
+        cursor: {type: string, description: For the next request}
+        answers:
+          type: array
+          items: {anyOf: [{$ref: "#/components/schemas/FollowedAnswer"}, {$ref: "#/components/schemas/FollowedCut"}]}
     FeedWindows:
       type: object
       required: [feed, retired, index_begin, index_end, windows]

@@ -2,7 +2,7 @@ install(TARGETS trafmat)
 install(FILES trafmat-collect@.service trafmat-etcd.service trafmat-node.service
         DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME trafmat.conf)
-install(FILES alerts.yml collector.env node.toml DESTINATION share/doc/trafmat/examples)
+install(FILES alerts.yml collector.env grafana-dashboard.json node.toml DESTINATION share/doc/trafmat/examples)
 install(FILES ../LICENSE DESTINATION share/doc/trafmat RENAME copyright)
 install(FILES ../CHANGELOG.md DESTINATION share/doc/trafmat)
 install(DIRECTORY ../docs/ DESTINATION share/doc/trafmat)

@@ -29,6 +29,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Tile owners slow down feed {{ $labels.feed }}"
+      - alert: TrafmatPacketsLost
+        # The series moves with the feed's leader, so increase() would miss a loss in a failover.
+        expr: >-
+          max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses)
+          > min by (feed, feed_name) (min_over_time(trafmat_feed_lost_packets[10m]) + min_over_time(trafmat_feed_unknown_losses[10m]))
+        labels: { severity: critical }
+        annotations:
+          summary: "Feed {{ $labels.feed }} lost packets in the last 10 minutes"
       - alert: TrafmatSegmentsDegraded
         expr: sum({__name__=~"trafmat_(feed|publisher)_degraded_segments"}) > 0
         for: 15m
@@ -76,3 +84,45 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "More than 1% of requests are refused"
+      - alert: TrafmatPeaksSkipped
+        expr: max(trafmat_traffic_skipped_intervals) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster skips intervals, so the traffic alerts can miss an incident"
+  # Each gauge is a peak over the 5-second intervals of the last minute, so scrape at least once a
+  # minute. An incident is 4 times the median of the last day, or half of all links.
+  - name: trafmat-traffic
+    rules:
+      # Times without traffic are not part of the medians.
+      - record: trafmat:unique_links:peak
+        expr: max(trafmat_traffic_unique_links) > 0
+      - record: trafmat:fan_out:peak
+        expr: max(trafmat_traffic_max_fan_out) > 0
+      - record: trafmat:fan_in:peak
+        expr: max(trafmat_traffic_max_fan_in) > 0
+      - record: trafmat:destination_packets:peak
+        expr: max(trafmat_traffic_max_destination_packets) > 0
+      - alert: TrafmatScanner
+        expr: >-
+          trafmat:fan_out:peak > 10000 and (
+          trafmat:fan_out:peak > 4 * quantile_over_time(0.5, trafmat:fan_out:peak[1d])
+          or trafmat:fan_out:peak > trafmat:unique_links:peak / 2)
+        labels: { severity: warning }
+        annotations:
+          summary: "One source reached {{ $value | humanize }} destinations in 5 s; trafmat history names it"
+      - alert: TrafmatFlood
+        expr: >-
+          trafmat:fan_in:peak > 10000 and (
+          trafmat:fan_in:peak > 4 * quantile_over_time(0.5, trafmat:fan_in:peak[1d])
+          or trafmat:fan_in:peak > trafmat:unique_links:peak / 2)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize }} sources reached one destination in 5 s; trafmat history names it"
+      - alert: TrafmatPacketFlood
+        expr: >-
+          trafmat:destination_packets:peak > 1e6
+          > 4 * quantile_over_time(0.5, trafmat:destination_packets:peak[1d])
+        labels: { severity: warning }
+        annotations:
+          summary: "One destination received {{ $value | humanize }} packets in 5 s; trafmat history names it"

@@ -1,6 +1,7 @@
 #include "query/answer_json.h"
 
 #include <algorithm>
+#include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
 #include "common/summary_json.h"
@@ -83,6 +84,19 @@ void append_answer_json(const ResolvedCut& cut, const Summary& summary, const Qu
   } else if (*rate > 1) {
     output["represented_packets"] = summary.valid_packets * *rate;
   }
+}
+
+std::string serialize_with_array(json::object fields, std::string_view name, std::size_t item_count,
+                                 const std::function<json::object(std::size_t)>& make_item) {
+  constexpr std::string_view kSuffix = "]}";
+  fields[name].emplace_array();
+  std::string text = json::serialize(fields);
+  text.resize(text.size() - kSuffix.size());
+  for (std::size_t index = 0; index < item_count; ++index) {
+    text += index == 0 ? "" : ",";
+    text += json::serialize(make_item(index));
+  }
+  return text += kSuffix;
 }
 
 }  // namespace trafmat

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <functional>
+#include <string>
 
 #include "common/summary.h"
 #include "query/resolved_cut.h"
@@ -17,5 +19,11 @@ void append_cut_json(const ResolvedCut& cut, boost::json::object& output);
 // are null and the packet rankings are empty.
 void append_answer_json(const ResolvedCut& cut, const Summary& summary, const QueryOptions& options,
                         boost::json::object& output);
+
+// Serializes `fields` followed by the array `name` of make_item(0) to make_item(item_count - 1). It
+// holds one item at a time, because a JSON tree is several times larger than its text.
+[[nodiscard]] std::string serialize_with_array(
+    boost::json::object fields, std::string_view name, std::size_t item_count,
+    const std::function<boost::json::object(std::size_t)>& make_item);
 
 }  // namespace trafmat

@@ -1,5 +1,7 @@
 #include "query/frame_boundary.h"
 
+#include "protocol/checkpoint_totals.h"
+
 namespace trafmat {
 
 Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
@@ -27,6 +29,22 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
                          format_time(time));
   }
   co_return boundary;
+}
+
+Window make_window(FeedId feed, const FrameBoundary& begin, const FrameBoundary& end) {
+  Window window{.feed = feed,
+                .valid = {begin.previous.valid.end, end.previous.valid.end},
+                .sequences = {begin.previous.sequences.end, end.previous.sequences.end}};
+  window.preceding_loss =
+      CheckpointTotals(begin.previous.checkpoint).get_at_end().value_or(FeedTotals{}).loss;
+  window.end_totals = window.sequences.end == 0
+                          ? FeedTotals{}
+                          : CheckpointTotals(end.previous.checkpoint).get_at_end();
+  if (!window.valid.empty()) {
+    window.time_begin = begin.next_time.value_or(0);
+    window.time_end = end.previous.time;
+  }
+  return window;
 }
 
 }  // namespace trafmat

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "log/log_service.h"
+#include "query/resolved_cut.h"
 
 namespace trafmat {
 
@@ -19,5 +20,8 @@ struct FrameBoundary {
 // is no longer stored.
 Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
                                                 UnixMicros time);
+
+// Describes the frames from `begin` to `end`.
+[[nodiscard]] Window make_window(FeedId feed, const FrameBoundary& begin, const FrameBoundary& end);
 
 }  // namespace trafmat

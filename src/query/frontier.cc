@@ -14,6 +14,11 @@ FeedFrontier* Frontier::find_feed(FeedId feed) {
   return const_cast<FeedFrontier*>(std::as_const(*this).find_feed(feed));
 }
 
+std::uint64_t Frontier::count_sealed_windows(FeedId feed, int level) const {
+  const FeedFrontier* entry = find_feed(feed);
+  return entry == nullptr ? 0 : entry->sealed_end >> level;
+}
+
 bool Frontier::has_undecided_feed() const {
   return std::ranges::any_of(feeds, &FeedFrontier::is_undecided);
 }

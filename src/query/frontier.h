@@ -10,6 +10,7 @@
 #include "common/clock.h"
 #include "common/cut.h"
 #include "query/cut_summary.h"
+#include "query/peak_index.h"
 
 namespace trafmat {
 
@@ -61,10 +62,14 @@ struct Frontier {
   std::array<std::uint64_t, kStoredLevelCount> archived_window_counts = {};
   // The last record with a summary of `at=now` over all feeds, or 0.
   std::array<std::uint64_t, kStoredLevelCount> now_summary_versions = {};
+  std::uint64_t peak_index_version = 0;  // The last record with a PeakIndex, or 0.
 
   // Return null for an unknown feed.
   [[nodiscard]] const FeedFrontier* find_feed(FeedId feed) const;
   [[nodiscard]] FeedFrontier* find_feed(FeedId feed);
+
+  // Returns 0 for an unknown feed.
+  [[nodiscard]] std::uint64_t count_sealed_windows(FeedId feed, int level) const;
 
   [[nodiscard]] bool has_undecided_feed() const;
 
@@ -91,6 +96,7 @@ using FrontierPtr = std::shared_ptr<const Frontier>;
 struct PublisherRecord {
   FrontierPtr frontier;
   std::vector<CutSummaryPtr> summaries;
+  PeakIndex peak_index;  // Empty unless frontier->peak_index_version is this record's.
 };
 
 // The publisher's reply to a query that needs the current frontier.
@@ -108,11 +114,14 @@ struct SelectorDemand {
   std::uint32_t now_levels = 0;
   std::uint32_t latest_levels = 0;
   std::uint32_t open_levels = 0;
+  // Bit L is set if a query is waiting because a first window of level L is not yet published.
+  std::uint32_t blocked_levels = 0;
 
   SelectorDemand& operator|=(const SelectorDemand& other) {
     now_levels |= other.now_levels;
     latest_levels |= other.latest_levels;
     open_levels |= other.open_levels;
+    blocked_levels |= other.blocked_levels;
     return *this;
   }
   bool operator==(const SelectorDemand&) const = default;

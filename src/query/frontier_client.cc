@@ -6,6 +6,7 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -28,6 +29,29 @@ Task<Result<FrontierView>> FrontierClient::confirm_frontier(SelectorDemand deman
       is_answered ? outcome.get_value().error().message : "the publisher did not respond");
 }
 
+Task<> FrontierClient::wait_for_publication(std::uint64_t version, TimePoint deadline) {
+  if (last_view_.frontier->version != version) {
+    co_return;
+  }
+  if (!publication_ || publication_->is_ready()) {
+    publication_ = start_task(executor_, request_publication(version));
+  }
+  co_await publication_->wait_unless_cancelled(deadline);
+}
+
+Task<Status> FrontierClient::request_publication(std::uint64_t version) {
+  wire::WaitForPublicationRequest request;
+  request.set_known_version(version);
+  const auto response =
+      co_await cluster_.call(cluster_.get_placement()->publisher, kWaitForPublicationMethod,
+                             request, {.timeout = kPublicationWaitTimeout + kRequestTimeout});
+  if (!response) {
+    co_await sleep_for(kRetryDelay);
+    co_return response.error();
+  }
+  co_return Status{};
+}
+
 Task<> FrontierClient::send_batches() {
   while (const std::optional<Batch> batch = std::exchange(next_batch_, std::nullopt)) {
     batch->outcome.set_value(co_await refresh_view(batch->demand));
@@ -45,6 +69,7 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
   request.set_now_levels(demand.now_levels);
   request.set_latest_levels(demand.latest_levels);
   request.set_open_levels(demand.open_levels);
+  request.set_blocked_levels(demand.blocked_levels);
   TRAFMAT_CO_ASSIGN(const auto response,
                     co_await cluster_.call(publisher, kConfirmFrontierMethod, request,
                                            {.timeout = kRequestTimeout}));

@@ -28,6 +28,10 @@ class FrontierClient {
   // kUnavailable if the request fails or `deadline` passes.
   Task<Result<FrontierView>> confirm_frontier(SelectorDemand demand, TimePoint deadline);
 
+  // Returns once the publisher's frontier may differ from `version`, and by `deadline`. It can also
+  // return without a change. All callers share one request.
+  Task<> wait_for_publication(std::uint64_t version, TimePoint deadline);
+
   // The last confirmed view, however old. Initially its frontier has no feeds.
   [[nodiscard]] const FrontierView& get_last_view() const { return last_view_; }
 
@@ -38,6 +42,7 @@ class FrontierClient {
   };
 
   Task<> send_batches();
+  Task<Status> request_publication(std::uint64_t version);
   Task<Status> refresh_view(SelectorDemand demand);
 
   Executor executor_;
@@ -46,6 +51,7 @@ class FrontierClient {
   Listener on_new_frontier_;
   FrontierView last_view_{.frontier = std::make_shared<const Frontier>()};
   std::optional<Batch> next_batch_;
+  std::optional<Future<Status>> publication_;
   bool is_sending_ = false;
 };
 

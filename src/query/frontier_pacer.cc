@@ -34,6 +34,11 @@ std::pair<int, int> get_highest_levels(const Frontier& frontier) {
   return {std::bit_width(sealed_end), std::bit_width(frontier.get_merged_end())};
 }
 
+// Bit L is set if a feed of `valid_end` packets has a sealed window of level L.
+std::uint64_t get_sealed_level_mask(std::uint64_t valid_end) {
+  return valid_end == 0 ? 0 : UINT64_MAX >> std::countl_zero(valid_end);
+}
+
 }  // namespace
 
 FrontierPacer::FrontierPacer(FrontierKind kind, const PublisherConfig& config)
@@ -44,8 +49,11 @@ FrontierPacer::FrontierPacer(FrontierKind kind, const PublisherConfig& config)
 void FrontierPacer::update_lag(const Frontier& published, const ObservedTails& tails,
                                bool has_demand) {
   lag_begin_ = TimePoint::max();
+  std::uint64_t unpublished_levels = 0;
   for (const FeedFrontier& entry : published.feeds) {
     const ObservedTail& tail = tails.at(entry.feed);
+    unpublished_levels |=
+        get_sealed_level_mask(tail.prefix.valid_end) & ~get_sealed_level_mask(entry.sealed_end);
     TimePoint& current_time =
         current_times_.try_emplace(entry.feed, TimePoint::min()).first->second;
     if (!is_behind(entry, tail.prefix)) {
@@ -56,6 +64,7 @@ void FrontierPacer::update_lag(const Frontier& published, const ObservedTails& t
       current_time = TimePoint::min();
     }
   }
+  blocked_levels_ &= unpublished_levels;
 }
 
 std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& published,
@@ -68,7 +77,8 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
   Frontier next = published;
   advance_offsets(tails, next);
   // Queries for the first window of a level have no earlier answer, so they wait for it.
-  const bool has_new_level = get_highest_levels(next) != get_highest_levels(published);
+  const bool has_new_level =
+      blocked_levels_ != 0 || get_highest_levels(next) != get_highest_levels(published);
   if (now < std::min(next_start_time_, lag_begin_ + limits_.evaluation) && !has_new_level) {
     return std::nullopt;
   }
@@ -98,24 +108,21 @@ void FrontierPacer::complete_round(std::uint64_t id, std::vector<CutSummaryPtr> 
   next_start_time_ =
       std::min(std::max(next_start_time_, start_time - config_.evaluation_share_period) + cost,
                start_time + limits_.evaluation);
-  if (candidate_ && candidate_->round_id == id) {
-    candidate_->summaries = std::move(summaries);
-  }
+  round_summaries_.insert(round_summaries_.end(), summaries.begin(), summaries.end());
 }
 
 bool FrontierPacer::write_candidate(TimePoint now, Frontier& next,
                                     std::vector<CutSummaryPtr>& stored) {
   if (!candidate_) {
-    return false;
+    return store_now_summaries(next, stored);
   }
-  const bool is_overdue = is_lagging() && lag_begin_ + limits_.publication <= now;
+  const bool is_overdue =
+      blocked_levels_ != 0 || (is_lagging() && lag_begin_ + limits_.publication <= now);
   if (running_rounds_.contains(candidate_->round_id) && !is_overdue) {
     return false;
   }
   advance_offsets(candidate_->tails, next);
-  if (kind_ == FrontierKind::kSealed) {
-    store_now_summaries(next, stored);
-  }
+  store_now_summaries(next, stored);
   candidate_->is_written = true;
   return true;
 }
@@ -180,17 +187,23 @@ std::vector<Cut> FrontierPacer::list_cuts(const Frontier& frontier, SelectorDema
   return cuts;
 }
 
-void FrontierPacer::store_now_summaries(Frontier& next, std::vector<CutSummaryPtr>& stored) {
+bool FrontierPacer::store_now_summaries(Frontier& next, std::vector<CutSummaryPtr>& stored) {
+  const std::vector<CutSummaryPtr> summaries = std::exchange(round_summaries_, {});
+  if (kind_ != FrontierKind::kSealed || summaries.empty()) {
+    return false;
+  }
+  const std::size_t initial_count = stored.size();
   const std::vector<FeedId> feeds = next.get_active_feeds();
   for (int index = 0; index < kStoredLevelCount; ++index) {
     Cut cut = next.get_now_cut(kMinStoredLevel + index, feeds);
-    CutSummaryPtr summary = find_cut_summary(candidate_->summaries, cut);
+    CutSummaryPtr summary = find_cut_summary(summaries, cut);
     if (summary && cut != stored_now_cuts_[index]) {
       stored.push_back(std::move(summary));
       next.now_summary_versions[index] = next.version;
       stored_now_cuts_[index] = std::move(cut);
     }
   }
+  return stored.size() > initial_count;
 }
 
 }  // namespace trafmat

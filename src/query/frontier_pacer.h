@@ -31,6 +31,10 @@ class FrontierPacer {
   // and is stale as soon as it lags at all.
   void update_lag(const Frontier& published, const ObservedTails& tails, bool has_demand);
 
+  // Queries are waiting for a first window of the levels in `level_mask`. While the next
+  // update_lag finds one that is sealed but not published, candidates wait for nothing.
+  void report_blocked_levels(std::uint32_t level_mask) { blocked_levels_ |= level_mask; }
+
   // Starts a candidate at `tails` if one is due. Returns its round, unless it needs no evaluation.
   [[nodiscard]] std::optional<EvaluationRound> start_candidate(const Frontier& published,
                                                                const ObservedTails& tails,
@@ -41,7 +45,8 @@ class FrontierPacer {
   void complete_round(std::uint64_t id, std::vector<CutSummaryPtr> summaries, TimePoint now);
 
   // If the candidate is ready, adds its offsets to `next` and the summaries to store to `stored`.
-  // Returns whether it did.
+  // Also stores the summaries of a round that ended after its candidate was published. Returns
+  // whether it changed `next`.
   bool write_candidate(TimePoint now, Frontier& next, std::vector<CutSummaryPtr>& stored);
 
   // Call when a record takes effect.
@@ -54,7 +59,6 @@ class FrontierPacer {
   struct Candidate {
     std::uint64_t round_id = 0;
     ObservedTails tails;
-    std::vector<CutSummaryPtr> summaries;
     bool is_written = false;
   };
 
@@ -66,7 +70,7 @@ class FrontierPacer {
   [[nodiscard]] bool is_behind(const FeedFrontier& published, const FeedPrefix& tail) const;
   void advance_offsets(const ObservedTails& tails, Frontier& frontier) const;
   [[nodiscard]] std::vector<Cut> list_cuts(const Frontier& frontier, SelectorDemand demand) const;
-  void store_now_summaries(Frontier& next, std::vector<CutSummaryPtr>& stored);
+  bool store_now_summaries(Frontier& next, std::vector<CutSummaryPtr>& stored);
 
   FrontierKind kind_;
   PublisherConfig config_;
@@ -76,6 +80,8 @@ class FrontierPacer {
   TimePoint lag_begin_ = TimePoint::max();  // The minimum over the feeds that are behind.
   TimePoint next_start_time_ = TimePoint::min();
   std::optional<Candidate> candidate_;
+  std::vector<CutSummaryPtr> round_summaries_;
+  std::uint32_t blocked_levels_ = 0;
   std::uint64_t last_round_id_ = 0;
   std::map<std::uint64_t, RunningRound> running_rounds_;
   std::vector<Cut> last_round_cuts_;

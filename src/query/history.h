@@ -1,36 +1,64 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "query/selector_resolver.h"
+#include "query/history_request.h"
+#include "query/peak_index.h"
 #include "query/summary_provider.h"
+#include "query/time_range.h"
 
-// GET /v1/history: the answers of `at=TIME` at regular times.
+// GET /v1/history: the answers of `at=TIME` at regular times, and the peaks between them.
 namespace trafmat {
 
-struct HistoryRequest {
-  Selector selector;
-  QueryOptions options;
-  std::vector<UnixMicros> times;  // Increasing.
-};
-
+// Consecutive steps that end with the same cut are one point.
 struct HistoryPoint {
-  Selection selection;
+  TimeRange step;
+  Peaks peaks;
+  // The rest is unset without a level.
+  std::optional<Selection> selection;
   CutSummaryPtr summary;  // Null if the cut has expired.
+  Cut sealed_ranges;      // The windows that were published during the step.
 };
 
-// The times are `to` and the multiples of the step in [`from`, `to`), so that repeating a request
-// with relative times asks for mostly the same cuts.
-Result<HistoryRequest> parse_history_request(const Parameters& parameters, UnixMicros now);
+struct History {
+  std::vector<HistoryPoint> points;
+  std::optional<TimeRange> recorded_peaks;  // See StepPeaks::recorded.
+};
 
-// Returns one point per distinct cut. Await it on the executor of `resolver` and `summaries`.
-Task<Result<std::vector<HistoryPoint>>> collect_history(HistoryRequest request, std::string analyst,
-                                                        SelectorResolver& resolver,
-                                                        SummaryProvider& summaries);
+// Use it from the executor of its arguments.
+class HistoryReader {
+ public:
+  HistoryReader(EvaluationAdmission& admission, SelectorResolver& resolver,
+                TimeRangeResolver& time_ranges, PublisherLogReader& publisher_log,
+                SummaryProvider& summaries)
+      : admission_(admission),
+        resolver_(resolver),
+        time_ranges_(time_ranges),
+        publisher_log_(publisher_log),
+        summaries_(summaries) {}
 
-[[nodiscard]] std::string serialize_history(const HistoryRequest& request,
-                                            const std::vector<HistoryPoint>& points);
+  Task<Result<History>> read_history(HistoryRequest request, std::string analyst);
+
+ private:
+  using Points = std::vector<HistoryPoint>;
+
+  Task<Result<Points>> select_points(const HistoryRequest& request, const FrontierView& view);
+  Task<Status> summarize_points(const HistoryRequest& request, const std::string& analyst,
+                                Points& points);
+  Task<Status> add_interval_peaks(const Frontier& frontier, History& history);
+  Task<Status> add_window_peaks(const HistoryRequest& request, const std::string& analyst,
+                                Points& points);
+
+  EvaluationAdmission& admission_;
+  SelectorResolver& resolver_;
+  TimeRangeResolver& time_ranges_;
+  PublisherLogReader& publisher_log_;
+  SummaryProvider& summaries_;
+};
+
+[[nodiscard]] std::string serialize_history(const HistoryRequest& request, const History& history);
 
 }  // namespace trafmat

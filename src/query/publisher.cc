@@ -4,7 +4,9 @@
 
 #include <map>
 
+#include "common/retry.h"
 #include "protocol/checkpoint_totals.h"
+#include "query/peak_recorder.h"
 #include "query/query_wire.h"
 
 namespace trafmat {
@@ -12,6 +14,7 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kCommitWaitTimeout = std::chrono::seconds(1);
+constexpr UnixMicros kUnindexedMicros = 60'000'000;
 
 PublisherTime read_clocks() { return {Clock::now(), get_unix_micros()}; }
 
@@ -79,18 +82,38 @@ Publisher::Publisher(ServiceContext& context, Executor executor, const Publisher
           -> Task<RpcResult<wire::ConfirmFrontierResponse>> {
         const wire::ConfirmFrontierRequest& message = request.message;
         const SelectorDemand demand{message.now_levels(), message.latest_levels(),
-                                    message.open_levels()};
+                                    message.open_levels(), message.blocked_levels()};
         TRAFMAT_CO_ASSIGN(const FrontierView view, co_await confirm_view(demand));
         co_return encode_view(view, message.known_version());
       });
+  cluster.get_rpc_server().register_handler(
+      kWaitForPublicationMethod, executor_,
+      [this](RpcRequest<wire::WaitForPublicationRequest> request)
+          -> Task<RpcResult<wire::WaitForPublicationResponse>> {
+        TRAFMAT_CO_TRY(co_await wait_for_publication(request.message.known_version()));
+        co_return wire::WaitForPublicationResponse();
+      });
+}
+
+Result<Publisher::SessionPtr> Publisher::get_session() const {
+  if (!session_) {
+    return make_error(ErrorCode::kNotLeader, "node={} is not the publisher",
+                      cluster_.get_node_id());
+  }
+  return session_;
+}
+
+Task<Status> Publisher::wait_for_publication(std::uint64_t known_version) {
+  TRAFMAT_CO_ASSIGN(const SessionPtr session, get_session());
+  const TimePoint deadline = Clock::now() + kPublicationWaitTimeout;
+  while (session->get_current_state().get_published_version() == known_version &&
+         co_await session->actions_started.wait_until(deadline)) {
+  }
+  co_return Status{};
 }
 
 Task<Result<FrontierView>> Publisher::confirm_view(SelectorDemand demand) {
-  const SessionPtr session = session_;
-  if (!session) {
-    co_return make_error(ErrorCode::kNotLeader, "node={} is not the publisher",
-                         cluster_.get_node_id());
-  }
+  TRAFMAT_CO_ASSIGN(const SessionPtr session, get_session());
   if (session->get_current_state().record_demand(demand)) {
     session->input_received.notify_all();
   }
@@ -117,6 +140,7 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
                writer->get_epoch());
   const auto session = std::make_shared<Session>(writer, config_, published);
   session_ = session;
+  spawn_task(executor_, record_peaks(session, published));
   while (!session->has_ended()) {
     const std::uint64_t input_version = session->input_received.get_version();
     PublisherState& state = session->get_current_state();
@@ -206,6 +230,26 @@ Task<> Publisher::evaluate_window(SessionPtr session, ArchiveEvaluation evaluati
   const Result<CutSummaryPtr> result = co_await summaries_.get_summary(
       {.cut = std::move(evaluation.cut), .requester = Requester::kPublisher});
   session->prepare_input().complete_archive_evaluation(evaluation.level, result);
+}
+
+Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
+  const Result<PeakIndexPtr> stored = co_await retry_with_backoff(
+      kCommitWaitTimeout,
+      [&] { return publisher_log_.read_peak_index(published->peak_index_version); },
+      [&](const Error&, Duration) { return !session->has_ended(); });
+  // The index starts anew once retention has deleted it.
+  PeakIndex index = stored ? **stored : PeakIndex();
+  // Without an index, the packets of the last frontier may still be in no interval.
+  const UnixMicros start_time = !index.empty()            ? index.back().time.to
+                                : published->version == 0 ? get_unix_micros()
+                                                          : published->time - kUnindexedMicros;
+  session->state.set_peak_index(std::move(index));
+  PeakRecorder recorder(config_.peak_interval, start_time, cluster_, logs_, summaries_);
+  while (!session->has_ended()) {
+    if (const std::optional<PeakSpan> interval = co_await recorder.evaluate_next_interval()) {
+      session->prepare_input().add_peak_interval(*interval);
+    }
+  }
 }
 
 Task<> Publisher::append_record(SessionPtr session, PublisherRecord record) {

@@ -11,7 +11,7 @@
 namespace trafmat {
 
 // Runs a PublisherState during each epoch in which this node leads kPublisherLog, and answers
-// kConfirmFrontierMethod. Use it from `executor`.
+// kConfirmFrontierMethod and kWaitForPublicationMethod. Use it from `executor`.
 class Publisher {
  public:
   Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
@@ -24,13 +24,16 @@ class Publisher {
   struct Session;
   using SessionPtr = std::shared_ptr<Session>;
 
+  [[nodiscard]] Result<SessionPtr> get_session() const;
   Task<Result<FrontierView>> confirm_view(SelectorDemand demand);
+  Task<Status> wait_for_publication(std::uint64_t known_version);
   Task<> run_epoch(std::shared_ptr<LogWriter> writer);
   Task<FrontierPtr> load_last_frontier(std::shared_ptr<LogWriter> writer);
   void start_actions(const SessionPtr& session, PublisherActions actions);
   Task<> poll_tails(SessionPtr session, TailPoll poll);
   Task<> evaluate_round(SessionPtr session, EvaluationRound round);
   Task<> evaluate_window(SessionPtr session, ArchiveEvaluation evaluation);
+  Task<> record_peaks(SessionPtr session, FrontierPtr published);
   Task<> append_record(SessionPtr session, PublisherRecord record);
 
   Executor executor_;

@@ -40,6 +40,25 @@ Task<Result<CutSummaryPtr>> PublisherLogReader::find_summary(Cut cut, StoredSumm
   co_return co_await read_summary(version, std::move(cut));
 }
 
+Task<Result<PeakIndexPtr>> PublisherLogReader::read_peak_index(std::uint64_t version) {
+  if (version == 0) {
+    co_return std::make_shared<const PeakIndex>();
+  }
+  if (PeakIndexPtr cached = peak_indexes_.find_value(version)) {
+    co_return cached;
+  }
+  TRAFMAT_CO_ASSIGN(PublisherRecord record, co_await read_record(version, true));
+  const auto index = std::make_shared<const PeakIndex>(std::move(record.peak_index));
+  peak_indexes_.insert_value(version, index, index->capacity() * sizeof(PeakSpan));
+  co_return index;
+}
+
+Task<Result<StepPeaks>> PublisherLogReader::read_step_peaks(const Frontier& frontier,
+                                                            std::vector<UnixMicros> times) {
+  return collect_step_peaks(std::bind_front(&PublisherLogReader::read_peak_index, this),
+                            frontier.peak_index_version, std::move(times));
+}
+
 Task<Result<CutSummaryPtr>> PublisherLogReader::read_summary(std::uint64_t version, Cut cut) {
   if (version == 0) {
     co_return nullptr;
@@ -49,10 +68,10 @@ Task<Result<CutSummaryPtr>> PublisherLogReader::read_summary(std::uint64_t versi
 }
 
 Task<Result<PublisherRecord>> PublisherLogReader::read_record(std::uint64_t version,
-                                                              bool with_summaries) {
+                                                              bool is_complete) {
   TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
                     co_await logs_.read_by_sequence(kPublisherLog, {version - 1, version}, 1));
-  co_return decode_publisher_record(records.at(0), with_summaries);
+  co_return decode_publisher_record(records.at(0), is_complete);
 }
 
 // `predicate` is monotone and holds for `matching_version`. Expired records count as not matching.

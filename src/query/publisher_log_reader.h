@@ -14,7 +14,7 @@ namespace trafmat {
 class PublisherLogReader {
  public:
   PublisherLogReader(LogService& logs, MemoryBudget& memory, std::size_t cache_bytes)
-      : logs_(logs), frontiers_(memory, cache_bytes) {}
+      : logs_(logs), frontiers_(memory, cache_bytes), peak_indexes_(memory, cache_bytes) {}
 
   void cache_frontier(const FrontierPtr& frontier);
 
@@ -28,8 +28,14 @@ class PublisherLogReader {
   // Returns null if no summary of `cut` is stored where `hint` says.
   Task<Result<CutSummaryPtr>> find_summary(Cut cut, StoredSummaryHint hint);
 
+  // `version` is a peak_index_version or a children_version. The index of 0 is empty.
+  Task<Result<PeakIndexPtr>> read_peak_index(std::uint64_t version);
+
+  // As collect_step_peaks, for the intervals that `frontier` has. `frontier` need not outlive it.
+  Task<Result<StepPeaks>> read_step_peaks(const Frontier& frontier, std::vector<UnixMicros> times);
+
   // `version` must be committed and not 0. Bypasses the cache.
-  Task<Result<PublisherRecord>> read_record(std::uint64_t version, bool with_summaries);
+  Task<Result<PublisherRecord>> read_record(std::uint64_t version, bool is_complete);
 
  private:
   using Predicate = std::function<bool(const Frontier&)>;
@@ -41,6 +47,7 @@ class PublisherLogReader {
 
   LogService& logs_;
   LruCache<std::uint64_t, FrontierPtr> frontiers_;
+  LruCache<std::uint64_t, PeakIndexPtr> peak_indexes_;
 };
 
 }  // namespace trafmat

@@ -41,9 +41,11 @@ void PublisherState::advance_time(PublisherTime now) {
 }
 
 bool PublisherState::record_demand(SelectorDemand demand) {
+  const std::uint32_t blocked_levels = std::exchange(demand.blocked_levels, 0);
+  sealed_pacer_.report_blocked_levels(blocked_levels);
   const SelectorDemand previous = get_demand();
   demands_[0] |= demand;
-  return get_demand() != previous;
+  return blocked_levels != 0 || get_demand() != previous;
 }
 
 void PublisherState::complete_poll(FeedId feed, std::optional<FeedPrefix> prefix) {
@@ -135,13 +137,15 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   Frontier next = *published_;
   ++next.version;
   std::vector<CutSummaryPtr> summaries;
+  PeakIndex peak_index;
   bool is_needed = published_->version == 0;
   is_needed |= sealed_pacer_.write_candidate(now_.monotonic, next, summaries);
   is_needed |= open_pacer_.write_candidate(now_.monotonic, next, summaries);
   decide_membership(next);
-  // Summaries and silence share the sealed frontier's next record if there will be one.
+  // Summaries, peaks and silence share the sealed frontier's next record if there will be one.
   if (is_needed || !sealed_pacer_.is_lagging()) {
-    is_needed |= archiver_.has_summaries();
+    is_needed |= archiver_.has_summaries() || !new_peak_intervals_.empty();
+    peak_index = write_peak_intervals(next);
     archiver_.write_summaries(next, summaries);
     update_silence(next);
   }
@@ -157,7 +161,17 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   pending_ = PendingRecord{.frontier = std::make_shared<const Frontier>(std::move(next)),
                            .append_time = now_.monotonic,
                            .activation_time = get_activation_time(time, now_)};
-  return PublisherRecord{pending_->frontier, std::move(summaries)};
+  return PublisherRecord{pending_->frontier, std::move(summaries), std::move(peak_index)};
+}
+
+PeakIndex PublisherState::write_peak_intervals(Frontier& next) {
+  if (new_peak_intervals_.empty()) {
+    return {};
+  }
+  peak_index_ = append_peak_intervals(std::move(peak_index_),
+                                      std::exchange(next.peak_index_version, next.version),
+                                      std::exchange(new_peak_intervals_, {}));
+  return peak_index_;
 }
 
 void PublisherState::decide_membership(Frontier& next) const {

@@ -50,9 +50,16 @@ class PublisherState {
   void complete_archive_evaluation(int level, const Result<CutSummaryPtr>& result);
   void confirm_commit();
 
+  // `index` is that of the published frontier. Call it once, before add_peak_interval.
+  void set_peak_index(PeakIndex index) { peak_index_ = std::move(index); }
+  // Stores `interval` in a coming record.
+  void add_peak_interval(const PeakSpan& interval) { new_peak_intervals_.push_back(interval); }
+
   // Call after any input, and at get_wakeup_time().
   [[nodiscard]] PublisherActions take_actions();
   [[nodiscard]] TimePoint get_wakeup_time() const;
+
+  [[nodiscard]] std::uint64_t get_published_version() const { return published_->version; }
 
   // Returns nullopt while the frontier in effect is uncommitted or unknown. A view may answer a
   // query only if the epoch was confirmed after the query arrived.
@@ -70,6 +77,7 @@ class PublisherState {
   void activate_due_record();
   void update_lag();
   [[nodiscard]] std::optional<PublisherRecord> build_record();
+  [[nodiscard]] PeakIndex write_peak_intervals(Frontier& next);
   void decide_membership(Frontier& next) const;
   void announce_membership(Frontier& next);
   void update_silence(Frontier& next) const;
@@ -90,6 +98,8 @@ class PublisherState {
   FrontierPacer sealed_pacer_;
   FrontierPacer open_pacer_;
   WindowArchiver archiver_;
+  PeakIndex peak_index_;
+  std::vector<PeakSpan> new_peak_intervals_;
 };
 
 }  // namespace trafmat

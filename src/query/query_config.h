@@ -33,6 +33,8 @@ struct PublisherConfig {
   Duration confirmation_interval = std::chrono::milliseconds(250);
   // A feed that commits no valid packet for this long is reported as silent.
   Duration silence_threshold = std::chrono::seconds(5);
+  // The packets of all feeds are evaluated once per interval of this length, for their peaks.
+  Duration peak_interval = std::chrono::seconds(5);
 };
 
 struct QueryConfig {

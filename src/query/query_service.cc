@@ -5,11 +5,13 @@
 
 #include "query/answer_json.h"
 #include "query/cut_quality.h"
+#include "query/follow.h"
 #include "query/history.h"
 #include "query/publisher.h"
 #include "query/selector_resolver.h"
 #include "query/summary_provider.h"
 #include "query/time_range.h"
+#include "query/traffic_metrics.h"
 #include "query/window_list.h"
 #include "query/window_lookup.h"
 
@@ -69,8 +71,10 @@ class QueryService::State {
                                                                              std::move(current)));
                   }),
         resolver(config.frontier_timeout, cluster, logs, frontiers, publisher_log),
-        time_ranges(config.frontier_timeout, context.memory, cluster, logs, resolver),
+        time_ranges(config.frontier_timeout, context, cluster, logs, resolver),
         summaries(context, executor, config, cluster, logs, evaluator, publisher_log),
+        history(context.evaluations, resolver, time_ranges, publisher_log, summaries),
+        follower(context.evaluations, logs, frontiers, resolver, summaries),
         publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries) {}
 
   Task<Result<Answer>> find_answer(Selector selector, QueryOptions options, std::string analyst) {
@@ -123,6 +127,8 @@ class QueryService::State {
   SelectorResolver resolver;
   TimeRangeResolver time_ranges;
   SummaryProvider summaries;
+  HistoryReader history;
+  WindowFollower follower;
   Publisher publisher;
 };
 
@@ -154,11 +160,20 @@ Task<Result<std::string>> QueryService::answer_history(Parameters parameters, st
   TRAFMAT_CO_ASSIGN(const HistoryRequest request,
                     parse_history_request(parameters, get_unix_micros()));
   TRAFMAT_CO_ASSIGN(
-      const std::vector<HistoryPoint> points,
-      co_await run_on(state_->executor, collect_history(request, std::move(analyst),
-                                                        state_->resolver, state_->summaries)));
+      const History history,
+      co_await run_on(state_->executor, state_->history.read_history(request, std::move(analyst))));
   co_return co_await state_->context.workers.run(
-      Priority::kQuery, [&] { return serialize_history(request, points); });
+      Priority::kQuery, [&] { return serialize_history(request, history); });
+}
+
+Task<Result<std::string>> QueryService::follow_windows(Parameters parameters, std::string analyst) {
+  TRAFMAT_CO_ASSIGN(const FollowRequest request,
+                    parse_follow_request(parameters, get_unix_micros()));
+  TRAFMAT_CO_ASSIGN(const FollowedWindows followed,
+                    co_await run_on(state_->executor,
+                                    state_->follower.follow_windows(request, std::move(analyst))));
+  co_return co_await state_->context.workers.run(
+      Priority::kQuery, [&] { return serialize_followed_windows(request, followed); });
 }
 
 Task<Result<std::string>> QueryService::list_windows(Parameters parameters) {
@@ -192,6 +207,11 @@ Task<QueryStatus> QueryService::get_status() {
     status.is_publisher = state_->publisher.is_active();
     return status;
   });
+}
+
+Task<> QueryService::export_metrics(Metrics& metrics) {
+  return run_on(state_->executor,
+                export_traffic_metrics(state_->frontiers, state_->publisher_log, metrics));
 }
 
 }  // namespace trafmat

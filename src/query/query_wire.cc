@@ -34,12 +34,50 @@ std::array<std::uint64_t, kStoredLevelCount> decode_level_values(
   return values;
 }
 
+std::string encode_peak_span(const PeakSpan& span) {
+  wire::PeakSpan message;
+  message.set_from(span.time.from);
+  message.set_to(span.time.to);
+  message.set_height(span.height);
+  message.set_children_version(span.children_version);
+  message.set_cut_count(span.peaks.cut_count);
+  message.set_skipped_cut_count(span.peaks.skipped_cut_count);
+  for (const Peak& peak : span.peaks.values) {
+    wire::Peak& entry = *message.add_peaks();
+    if (peak.value != 0) {
+      entry.set_value(peak.value);
+      entry.set_sampling_rate(peak.sampling_rate);
+      entry.set_address(peak.address);
+      entry.set_from_offset(peak.time.from - span.time.from);
+      entry.set_duration(peak.time.to - peak.time.from);
+    }
+  }
+  return message.SerializeAsString();
+}
+
+PeakSpan decode_peak_span(const wire::PeakSpan& message) {
+  PeakSpan span{.time = {message.from(), message.to()},
+                .height = message.height(),
+                .children_version = message.children_version(),
+                .peaks = {.cut_count = message.cut_count(),
+                          .skipped_cut_count = message.skipped_cut_count()}};
+  for (int index = 0; index < std::min<int>(message.peaks_size(), kPeakMetrics.size()); ++index) {
+    if (const wire::Peak& entry = message.peaks(index); entry.value() != 0) {
+      const UnixMicros from = span.time.from + entry.from_offset();
+      span.peaks.values[index] = {
+          entry.value(), entry.sampling_rate(), entry.address(), {from, from + entry.duration()}};
+    }
+  }
+  return span;
+}
+
 }  // namespace
 
 wire::Frontier to_wire(const Frontier& frontier) {
   wire::Frontier message;
   message.set_version(frontier.version);
   message.set_time(frontier.time);
+  message.set_peak_index_version(frontier.peak_index_version);
   for (const FeedFrontier& feed : frontier.feeds) {
     wire::FeedFrontier& entry = *message.add_feeds();
     entry.set_feed(feed.feed);
@@ -67,7 +105,8 @@ FrontierPtr from_wire(const wire::Frontier& message) {
   Frontier frontier{.version = message.version(),
                     .time = message.time(),
                     .archived_window_counts = decode_level_values(message.archived_window_counts()),
-                    .now_summary_versions = decode_level_values(message.now_summary_versions())};
+                    .now_summary_versions = decode_level_values(message.now_summary_versions()),
+                    .peak_index_version = message.peak_index_version()};
   frontier.feeds.reserve(message.feeds_size());
   for (const wire::FeedFrontier& entry : message.feeds()) {
     frontier.feeds.push_back(
@@ -169,11 +208,14 @@ LogRecord encode_publisher_record(const PublisherRecord& record) {
   for (const CutSummaryPtr& summary : record.summaries) {
     message.add_summaries(to_wire(*summary).SerializeAsString());
   }
+  for (const PeakSpan& span : record.peak_index) {
+    message.add_peak_index(encode_peak_span(span));
+  }
   return {{.sequences = {frontier.version - 1, frontier.version}, .time = frontier.time},
           SharedBytes::from_string(message.SerializeAsString())};
 }
 
-Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool with_summaries) {
+Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool is_complete) {
   const auto make_format_error = [&] {
     return make_error(ErrorCode::kCorrupt,
                       "publisher record at sequence={} is not in format_version={}",
@@ -185,13 +227,20 @@ Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool wi
     return make_format_error();
   }
   PublisherRecord decoded{.frontier = from_wire(message.frontier())};
-  if (with_summaries) {
+  if (is_complete) {
     for (const std::string& bytes : message.summaries()) {
       wire::CutSummary summary;
       if (!summary.ParseFromString(bytes)) {
         return make_format_error();
       }
       decoded.summaries.push_back(from_wire(summary));
+    }
+    for (const std::string& bytes : message.peak_index()) {
+      wire::PeakSpan span;
+      if (!span.ParseFromString(bytes)) {
+        return make_format_error();
+      }
+      decoded.peak_index.push_back(decode_peak_span(span));
     }
   }
   return decoded;

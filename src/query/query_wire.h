@@ -12,6 +12,9 @@ namespace trafmat {
 
 inline constexpr RpcMethod<wire::ConfirmFrontierRequest, wire::ConfirmFrontierResponse>
     kConfirmFrontierMethod{"query.confirm_frontier"};
+inline constexpr RpcMethod<wire::WaitForPublicationRequest, wire::WaitForPublicationResponse>
+    kWaitForPublicationMethod{"query.wait_for_publication"};
+inline constexpr Duration kPublicationWaitTimeout = std::chrono::seconds(1);
 inline constexpr RpcMethod<wire::CutSummaryRequest, wire::CutSummary> kSummarizeCutMethod{
     "query.summarize_cut"};
 
@@ -25,7 +28,8 @@ inline constexpr RpcMethod<wire::CutSummaryRequest, wire::CutSummary> kSummarize
 Result<CutSummaryRequest> from_wire(const wire::CutSummaryRequest& message);
 
 [[nodiscard]] LogRecord encode_publisher_record(const PublisherRecord& record);
-// Returns kCorrupt for a malformed payload or an unknown format version.
-Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool with_summaries);
+// Returns kCorrupt for a malformed payload or an unknown format version. Decodes only the frontier
+// unless `is_complete`.
+Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool is_complete);
 
 }  // namespace trafmat

@@ -116,14 +116,14 @@ Task<Result<Selection>> SelectorResolver::resolve_live(const Selector& selector,
   TRAFMAT_CO_TRY(check_freshness(selector, view));
   Cut cut = select_cut(selector, *view.frontier);
   if (cut.empty() && selector.kind != Kind::kOpen) {
-    co_return co_await explain_missing_window(selector, view.frontier);
+    co_return co_await explain_missing_window(selector, view.frontier, deadline);
   }
   co_return Selection{selector, std::move(cut), view.frontier};
 }
 
 // The frontier lags the logs, so only their tails can prove that no window has sealed.
-Task<Error> SelectorResolver::explain_missing_window(const Selector& selector,
-                                                     FrontierPtr frontier) {
+Task<Error> SelectorResolver::explain_missing_window(const Selector& selector, FrontierPtr frontier,
+                                                     TimePoint deadline) {
   const std::vector<FeedId> feeds = get_selected_feeds(selector, *frontier);
   const std::vector<Result<LogTail>> tails =
       co_await logs_.get_tails(feeds, Consistency::kConfirmed);
@@ -142,6 +142,8 @@ Task<Error> SelectorResolver::explain_missing_window(const Selector& selector,
     co_return make_membership_error();
   }
   if (!select_cut(selector, committed).empty()) {
+    const SelectorDemand demand{.blocked_levels = std::uint32_t{1} << selector.level};
+    std::ignore = co_await frontiers_.confirm_frontier(demand, deadline);
     co_return make_error(ErrorCode::kUnavailable,
                          "the first window of level={} is sealed but not yet published",
                          selector.level);

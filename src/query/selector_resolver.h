@@ -36,7 +36,8 @@ class SelectorResolver {
 
  private:
   Task<Result<Selection>> resolve_live(const Selector& selector, TimePoint deadline);
-  Task<Error> explain_missing_window(const Selector& selector, FrontierPtr frontier);
+  Task<Error> explain_missing_window(const Selector& selector, FrontierPtr frontier,
+                                     TimePoint deadline);
   Task<Result<Selection>> resolve_past(const Selector& selector);
   Task<Result<FrontierPtr>> find_frontier(UnixMicros time, TimePoint deadline);
   Task<Result<Selection>> resolve_merged_index(const Selector& selector, TimePoint deadline);

@@ -31,6 +31,9 @@ constexpr std::uint64_t kMaxPrefetchedVersionCount = 4;
 // Requests share evaluations by rounding the ranking length up to a power of 10. Only an ad hoc cut
 // gets fewer than kStoredTopCount: it is rarely requested twice, and costs less that way.
 std::uint32_t round_top_count(const CutSummaryRequest& request) {
+  if (request.requester == Requester::kPublisher) {
+    return request.options.top_count;
+  }
   // The publisher may be evaluating the same cut.
   const bool may_be_stored = request.cut.size() > kMaxNarrowCutFeedCount &&
                              request.cut.front().range.size() >= get_window_size(kMinStoredLevel);

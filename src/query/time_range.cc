@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/evaluation_admission.h"
 #include "common/retry.h"
-#include "protocol/checkpoint_totals.h"
 #include "query/frame_boundary.h"
 
 namespace trafmat {
@@ -14,6 +14,8 @@ namespace {
 constexpr std::uint64_t kMaxPacketsPerMemoryByte = 2;
 // A node with 8 cores reads this many packets from the log within an evaluation's timeout.
 constexpr std::uint64_t kMaxPacketsPerNode = std::uint64_t{1} << 32;
+// Finding a feed's two frame boundaries costs about as much as scanning this many packets.
+constexpr std::uint64_t kCostPacketsPerFeed = std::uint64_t{1} << 16;
 
 struct RangeWindow {
   Window window;
@@ -40,19 +42,7 @@ Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tai
   }
   TRAFMAT_CO_ASSIGN(const FrameBoundary end,
                     co_await find_frame_boundary(logs, feed, tail, range.to));
-  Window window{.feed = feed,
-                .valid = {begin->previous.valid.end, end.previous.valid.end},
-                .sequences = {begin->previous.sequences.end, end.previous.sequences.end}};
-  window.preceding_loss =
-      CheckpointTotals(begin->previous.checkpoint).get_at_end().value_or(FeedTotals{}).loss;
-  window.end_totals = window.sequences.end == 0
-                          ? FeedTotals{}
-                          : CheckpointTotals(end.previous.checkpoint).get_at_end();
-  if (!window.valid.empty()) {
-    window.time_begin = begin->next_time.value_or(0);
-    window.time_end = end.previous.time;
-  }
-  co_return RangeWindow{window, end.next_time.has_value()};
+  co_return RangeWindow{make_window(feed, *begin, end), end.next_time.has_value()};
 }
 
 }  // namespace
@@ -73,6 +63,9 @@ Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters
 
 Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector selector) {
   TRAFMAT_CO_ASSIGN(const FeedSelection feeds, co_await select_feeds(selector));
+  TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
+                    co_await context_.evaluations.admit_evaluation(feeds.candidates.size() *
+                                                                   kCostPacketsPerFeed));
   TRAFMAT_CO_ASSIGN(ResolvedCut cut, co_await retry_attempt(timeout_, [&](TimePoint) {
                       return read_cut(selector, feeds);
                     }));
@@ -83,8 +76,9 @@ Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector sel
 Status TimeRangeResolver::check_packet_limit(std::uint64_t packet_count) const {
   const std::uint64_t node_count = std::max<std::size_t>(cluster_.get_placement()->nodes.size(), 1);
   const std::uint64_t max_packet_count =
-      node_count * std::min<std::uint64_t>(kMaxPacketsPerMemoryByte * memory_.get_limit_bytes(),
-                                           kMaxPacketsPerNode);
+      node_count *
+      std::min<std::uint64_t>(kMaxPacketsPerMemoryByte * context_.memory.get_limit_bytes(),
+                              kMaxPacketsPerNode);
   if (packet_count > max_packet_count) {
     return make_error(ErrorCode::kTooLarge,
                       "the time range has {} valid packets, but the limit of this cluster is {}; "

@@ -29,9 +29,9 @@ Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters
 class TimeRangeResolver {
  public:
   // Transient failures are retried until `timeout`.
-  TimeRangeResolver(Duration timeout, const MemoryBudget& memory, ClusterView& cluster,
+  TimeRangeResolver(Duration timeout, ServiceContext& context, ClusterView& cluster,
                     LogService& logs, SelectorResolver& resolver)
-      : timeout_(timeout), memory_(memory), cluster_(cluster), logs_(logs), resolver_(resolver) {}
+      : timeout_(timeout), context_(context), cluster_(cluster), logs_(logs), resolver_(resolver) {}
 
   // The cut includes every frame of the range that was acknowledged before the call. Returns
   // kExpired if a part of it is below a retention floor, and kTooLarge as check_packet_limit does.
@@ -50,7 +50,7 @@ class TimeRangeResolver {
   Task<Result<ResolvedCut>> read_cut(const TimeRangeSelector& selector, const FeedSelection& feeds);
 
   Duration timeout_;
-  const MemoryBudget& memory_;
+  ServiceContext& context_;
   ClusterView& cluster_;
   LogService& logs_;
   SelectorResolver& resolver_;

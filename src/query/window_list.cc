@@ -17,11 +17,6 @@ constexpr std::size_t kMaxLookupWindowCount = 256;
 // Listing a window costs about as much as scanning this many packets.
 constexpr std::uint64_t kCostPacketsPerWindow = std::uint64_t{1} << 14;
 
-std::uint64_t count_published_windows(const Frontier& frontier, FeedId feed, int level) {
-  const FeedFrontier* entry = frontier.find_feed(feed);
-  return entry == nullptr ? 0 : entry->sealed_end >> level;
-}
-
 // Returns the selected feeds, retired ones included, without their windows.
 Task<Result<std::vector<FeedWindows>>> list_feeds(const Selector& selector,
                                                   const Frontier& frontier, LogService& logs) {
@@ -74,6 +69,23 @@ Result<WindowListRequest> parse_window_list_request(const Parameters& parameters
   return request;
 }
 
+Task<Result<std::vector<Window>>> look_up_listed_windows(LogService& logs,
+                                                         EvaluationAdmission& admission,
+                                                         std::vector<FeedRange> ranges) {
+  TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
+                    co_await admission.admit_evaluation(ranges.size() * kCostPacketsPerWindow));
+  std::vector<Window> windows;
+  for (std::span<const FeedRange> remaining = ranges; !remaining.empty();) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    const auto page = remaining.first(std::min(remaining.size(), kMaxLookupWindowCount));
+    remaining = remaining.subspan(page.size());
+    TRAFMAT_CO_ASSIGN(const std::vector<Window> page_windows,
+                      co_await look_up_windows(logs, {page.begin(), page.end()}));
+    windows.insert(windows.end(), page_windows.begin(), page_windows.end());
+  }
+  co_return windows;
+}
+
 Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request,
                                                        SelectorResolver& resolver, LogService& logs,
                                                        EvaluationAdmission& admission) {
@@ -92,27 +104,19 @@ Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request
   std::vector<FeedRange> ranges;
   for (const FeedWindows& entry : feeds) {
     const OffsetRange requested = {
-        first ? count_published_windows(*first, entry.feed, level) : 0,
+        first ? first->count_sealed_windows(entry.feed, level) : 0,
         std::min(request.before_index,
-                 last ? count_published_windows(*last, entry.feed, level) : UINT64_MAX)};
+                 last ? last->count_sealed_windows(entry.feed, level) : UINT64_MAX)};
     const OffsetRange indexes = intersect_ranges(entry.indexes, requested);
     for (auto index = indexes.end - std::min(request.limit, indexes.size()); index < indexes.end;
          ++index) {
       ranges.push_back({entry.feed, get_window_range(level, index)});
     }
   }
-  TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
-                    co_await admission.admit_evaluation(ranges.size() * kCostPacketsPerWindow));
-  for (std::span<const FeedRange> remaining = ranges; !remaining.empty();) {
-    TRAFMAT_CO_TRY(check_not_cancelled());
-    const auto page = remaining.first(std::min(remaining.size(), kMaxLookupWindowCount));
-    remaining = remaining.subspan(page.size());
-    TRAFMAT_CO_ASSIGN(const std::vector<Window> windows,
-                      co_await look_up_windows(logs, {page.begin(), page.end()}));
-    for (const Window& window : windows) {
-      std::ranges::lower_bound(feeds, window.feed, {}, &FeedWindows::feed)
-          ->windows.push_back(window);
-    }
+  TRAFMAT_CO_ASSIGN(const std::vector<Window> windows,
+                    co_await look_up_listed_windows(logs, admission, std::move(ranges)));
+  for (const Window& window : windows) {
+    std::ranges::lower_bound(feeds, window.feed, {}, &FeedWindows::feed)->windows.push_back(window);
   }
   co_return feeds;
 }

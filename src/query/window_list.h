@@ -30,6 +30,11 @@ struct FeedWindows {
 
 Result<WindowListRequest> parse_window_list_request(const Parameters& parameters, UnixMicros now);
 
+// As look_up_windows, for any number of `ranges`, under admission control.
+Task<Result<std::vector<Window>>> look_up_listed_windows(LogService& logs,
+                                                         EvaluationAdmission& admission,
+                                                         std::vector<FeedRange> ranges);
+
 // Await it on the executor of `resolver`.
 Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request,
                                                        SelectorResolver& resolver, LogService& logs,

@@ -22,6 +22,11 @@ void add_query_routes(HttpRouter& router, QueryService& queries) {
                       return respond_with_json(
                           queries.answer_history(request.parameters, request.principal.name));
                     }});
+  // A waiting follower must not hold the memory of a large response.
+  router.add_route({.path = "/v1/follow", .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(
+                          queries.follow_windows(request.parameters, request.principal.name));
+                    }});
   router.add_route({.path = "/v1/windows",
                     .estimate_response_memory = estimate_large_response,
                     .handler = [&queries](const HttpRequest& request) {

@@ -193,6 +193,7 @@ Task<std::string> StatusService::get_metrics_text() {
                            {{"member", member.at("etcd_address").as_string().c_str()}}, snapshot);
     }
   }
+  co_await sources_.queries.export_metrics(snapshot);
   co_return sources_.context.metrics.serialize_text() + snapshot.serialize_text();
 }
 

@@ -39,3 +39,59 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: 3 segments have too few copies }
+  - name: A loss raises an alert, also during a change of leader, and an old loss does not
+    interval: 1m
+    input_series:
+      - { series: 'trafmat_feed_lost_packets{feed="0",instance="a"}', values: 7x4 stale }
+      - { series: 'trafmat_feed_unknown_losses{feed="0",instance="a"}', values: 0x4 stale }
+      - { series: 'trafmat_feed_lost_packets{feed="0",instance="b"}', values: _x5 7x20 }
+      - { series: 'trafmat_feed_unknown_losses{feed="0",instance="b"}', values: _x5 1x20 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: TrafmatPacketsLost, exp_alerts: [] }
+      - eval_time: 6m
+        alertname: TrafmatPacketsLost
+        exp_alerts:
+          - exp_labels: { feed: "0", severity: critical }
+            exp_annotations: { summary: Feed 0 lost packets in the last 10 minutes }
+      - { eval_time: 20m, alertname: TrafmatPacketsLost, exp_alerts: [] }
+  - name: One minute far above the median raises an alert, and the start of usual traffic does not
+    interval: 1m
+    input_series:
+      - { series: 'trafmat_traffic_unique_links{instance="a"}', values: 0x29 9000000x30 }
+      - { series: 'trafmat_traffic_max_fan_out{instance="a"}', values: 0x29 50000x9 300000 50000x19 }
+      - { series: 'trafmat_traffic_max_fan_out{instance="b"}', values: 0x29 50000x9 300000 50000x19 }
+      - { series: 'trafmat_traffic_max_fan_in{instance="a"}', values: 0x29 80000x9 150000 80000x3 900000x5 }
+      - { series: 'trafmat_traffic_max_destination_packets{instance="a"}', values: 0x29 2000000x14 9000000x5 }
+    alert_rule_test:
+      - { eval_time: 31m, alertname: TrafmatScanner, exp_alerts: [] }
+      - eval_time: 40m
+        alertname: TrafmatScanner
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: One source reached 300k destinations in 5 s; trafmat history names it }
+      - { eval_time: 41m, alertname: TrafmatScanner, exp_alerts: [] }
+      - { eval_time: 40m, alertname: TrafmatFlood, exp_alerts: [] }
+      - { eval_time: 40m, alertname: TrafmatPacketFlood, exp_alerts: [] }
+      - eval_time: 46m
+        alertname: TrafmatFlood
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: 900k sources reached one destination in 5 s; trafmat history names it }
+      - eval_time: 46m
+        alertname: TrafmatPacketFlood
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: One destination received 9M packets in 5 s; trafmat history names it }
+  - name: A scan that dominates the traffic needs no history, and a small fan-in is no flood
+    interval: 1m
+    input_series:
+      - { series: trafmat_traffic_unique_links, values: 30000x5 }
+      - { series: trafmat_traffic_max_fan_out, values: 20000x5 }
+      - { series: trafmat_traffic_max_fan_in, values: 10x4 9000 }
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: TrafmatScanner
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: One source reached 20k destinations in 5 s; trafmat history names it }
+      - { eval_time: 5m, alertname: TrafmatFlood, exp_alerts: [] }

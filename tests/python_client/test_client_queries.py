@@ -88,7 +88,13 @@ def test_links_convert_to_frames_matrices_and_files(cluster, client, tmp_path):
         assert np.array_equal([parse_labels(sources)[entries.row],
                                parse_labels(destinations)[entries.col], entries.data], expected)
 
-    client.export_file(tmp_path / "links.mtx", format="mtx", level=18, index=0)
+    (tmp_path / "links.mtx").touch(0o600)
+    client.export_file(tmp_path / "links.mtx", level=18, index=0)
+    assert (tmp_path / "links.mtx").stat().st_mode & 0o777 == 0o600
+    (tmp_path / "key").write_bytes(bytes(32))
+    for name, format in [("key", "csv"), ("a.csv.gz", "csv"), ("a.mtx", "csv"), ("a.xlsx", None)]:
+        with pytest.raises(ValueError, match=name):
+            client.export_file(tmp_path / name, format=format, level=18, index=0)
     assert np.array_equal(READERS["mtx"]((tmp_path / "links.mtx").read_bytes()).T, expected)
     empty = client.read_links(level=17, exclude_sources="0.0.0.0/0")
     assert (len(empty.to_dataframe()), empty.to_sparse().packets.shape) == (0, (0, 0))

@@ -44,8 +44,8 @@ def make_strict_schema(schema):
         result["type"] = [schema["type"], "null"]
     if "items" in schema:
         result["items"] = make_strict_schema(schema["items"])
-    if "oneOf" in schema:
-        result["oneOf"] = list(map(make_strict_schema, schema["oneOf"]))
+    for keyword in {"oneOf", "anyOf"} & schema.keys():
+        result[keyword] = list(map(make_strict_schema, schema[keyword]))
     if "properties" in schema:
         result["additionalProperties"] = False
         result["properties"] = {
@@ -155,5 +155,7 @@ def test_server_implements_exactly_the_documented_operations(start_cluster):
                 for value in list_sample_values(parameter):
                     context = REQUIRED_COMPANIONS.get(parameter["name"], {})
                     caller.check_status(200, operation_id, **context, **{parameter["name"]: value})
+    caller.check_status(200, "followWindows", cursor="17", metrics="none")
+    wait_until(lambda: "peaks_to" in caller.call_operation("getHistory", **{"from": "-1h"}).json)
     assert caller.succeeded_ids == OPERATIONS.keys()
     assert caller.call_operation("getOpenApiDocument").body == DOCUMENT_PATH.read_bytes()

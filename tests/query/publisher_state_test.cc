@@ -78,6 +78,21 @@ TEST_F(PublisherStateTest, OpenFrontierIsWrittenOnlyOnDemand) {
   EXPECT_THAT(simulation_.get_last_view().stale_open_feeds, IsEmpty());
 }
 
+TEST_F(PublisherStateTest, FirstWindowThatAQueryWaitsForIsPublishedWithoutPacingOrEvaluation) {
+  simulation_.conditions.evaluation_delay = 3s;
+  for (FeedId feed = 3; feed < 8; ++feed) {
+    simulation_.add_feed(0);
+    simulation_.run_for(7300ms);
+    simulation_.set_rate(feed, 2e7);
+    simulation_.run_for(10ms);
+    simulation_.conditions.demand.blocked_levels = 1 << kMinLevel;
+    simulation_.run_for(150ms);
+    EXPECT_GT(get_frontier().count_sealed_windows(feed, kMinLevel), 0U);
+    EXPECT_LE(simulation_.run_for(10s).record_count, 30U);
+    simulation_.conditions.demand.blocked_levels = 0;
+  }
+}
+
 TEST_F(PublisherStateTest, UnreachableFeedBecomesStaleAndDelaysNoOther) {
   simulation_.conditions.unreachable_feed = 1;
   simulation_.run_for(11s);

@@ -22,7 +22,8 @@ struct QueryNode : LogNode {
 }  // namespace
 
 Task<Result<Summary>> FakeEvaluator::evaluate(Cut cut, QueryOptions options, Priority) {
-  ++call_count;
+  // The publisher's intervals end at times that no test controls.
+  call_count += options.top_count == 1 ? 0 : 1;
   while (is_paused) {
     co_await sleep_for(std::chrono::milliseconds(1));
   }
@@ -116,6 +117,7 @@ Result<std::string> QueryCluster::send_request(const std::string& target) {
   return nodes.get_node(node).run_blocking(
       target.starts_with("query")     ? service.answer_query(parameters, "analyst")
       : target.starts_with("history") ? service.answer_history(parameters, "analyst")
+      : target.starts_with("follow")  ? service.follow_windows(parameters, "analyst")
                                       : service.list_windows(parameters));
 }
 

@@ -15,7 +15,7 @@ class FakeEvaluator final : public Evaluator {
  public:
   Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override;
 
-  std::atomic<int> call_count = 0;
+  std::atomic<int> call_count = 0;  // Without the intervals of the peaks.
   std::atomic<bool> is_paused = false;
   std::atomic<bool> is_failing = false;
 };

@@ -83,10 +83,11 @@ TEST(QueryRequestTest, BadOptionIsRefusedWithoutRepeatingAnAddress) {
   }
 }
 
-TEST(QueryRequestTest, HistorySamplesMultiplesOfTheStepAndTheEnd) {
+TEST(QueryRequestTest, HistoryStepsEndAtMultiplesOfTheStepAndAtTheEnd) {
   const auto request =
       parse_history_request({{"level", "20"}, {"from", "-2s"}, {"step", "1s"}}, kNow);
-  EXPECT_THAT(request->times, ElementsAre(kNow - 1'500'000, kNow - 500'000, kNow));
+  EXPECT_THAT(request->times,
+              ElementsAre(kNow - 2'000'000, kNow - 1'500'000, kNow - 500'000, kNow));
   EXPECT_FALSE(parse_history_request({{"level", "20"}, {"from", "-1h"}, {"step", "1s"}}, kNow));
   EXPECT_FALSE(parse_history_request({{"level", "20"}, {"step", "0s"}}, kNow));
   EXPECT_FALSE(parse_history_request({{"level", "20"}, {"from", "-1h"}, {"to", "-2h"}}, kNow));

@@ -294,6 +294,7 @@ TEST(QueryServiceTest, HistoryAndWindowListFollowThePublishedFrontiers) {
   for (json::value point : points) {
     const std::string time(point.at("time").as_string());
     point.as_object().erase("time");
+    point.as_object().erase("step");
     EXPECT_EQ(point, cluster.get_answer("query?level=17&top=1&at=" + time));
   }
 
@@ -307,6 +308,108 @@ TEST(QueryServiceTest, HistoryAndWindowListFollowThePublishedFrontiers) {
             R"({"level":18,"feeds":[)"
             R"({"feed":0,"retired":false,"index_begin":0,"index_end":3,"windows":[]},)"
             R"({"feed":1,"retired":false,"index_begin":0,"index_end":0,"windows":[]}]})");
+}
+
+TEST(QueryServiceTest, FirstWindowOfASlowFeedIsSelectedWhileThePublisherCannotEvaluate) {
+  QueryCluster cluster({.feed_count = 2}, {.publisher = {.sealed_lag = {1h, 1h, 1h}}});
+  cluster.append_packets(0, 8 * kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:7"));
+  cluster.evaluator.is_paused = true;
+  cluster.append_packets(0, kWindow);
+  cluster.append_packets(1, kWindow);
+  const Result<ResolvedCut> cut = cluster.nodes.get_node(0).run_blocking(
+      cluster.get_service(0).resolve_cut({{"level", "17"}, {"feeds", "1"}}));
+  cluster.evaluator.is_paused = false;
+  ASSERT_OK(cut);
+  EXPECT_EQ(cut->get_cut(), (Cut{{1, {0, kWindow}}}));
+}
+
+TEST(QueryServiceTest, TimeRangeAboveThePacketLimitIsRefusedWithoutAnEvaluation) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.evaluator.is_failing = true;
+  for (int index = 0; index <= 32; ++index) {
+    cluster.append_packets(0, get_window_size(kMaxLevel));
+  }
+  const Error error = cluster.send_request("query?from=-1h").error();
+  EXPECT_EQ(error.code, ErrorCode::kTooLarge);
+  EXPECT_THAT(error.message,
+              testing::ContainsRegex("has 4429185024 valid packets.*limit.* is [0-9]+"));
+  EXPECT_EQ(
+      cluster.retry_request("history?level=17&peaks=windows&to=2200-01-01T00:00:00Z").error().code,
+      ErrorCode::kTooLarge);
+}
+
+TEST(QueryServiceTest, ExpiredPacketsAreRefusedInsteadOfOmitted) {
+  QueryCluster cluster(
+      {.node_count = 1,
+       .log = {.feed_retention = {.max_bytes = 1}, .retention_delay = 0s, .segment_bytes = 1}});
+  ASSERT_TRUE(wait_until([&] {
+    cluster.append_packets(0, get_window_size(kMaxLevel));
+    return cluster.wait_for_writer(0)->get_tail().valid_floor > 0;
+  }));
+  for (const char* target :
+       {"query?from=-1h", "follow?level=20&cursor=20", "follow?level=20&cursor=20&metrics=none"}) {
+    EXPECT_EQ(cluster.get_windows(target), "expired") << target;
+  }
+}
+
+TEST(QueryServiceTest, PeaksCoverEveryPacketOnceAcrossAPublisherFailover) {
+  QueryCluster cluster({.feed_count = 2}, {.publisher = {.peak_interval = 200ms}});
+  std::uint64_t packet_count = 0;
+  const auto has_covered_every_packet = [&] {
+    std::uint64_t covered_count = 0;
+    const json::value history = cluster.get_answer("history?from=-100s&step=200ms");
+    for (const json::value& point : history.at("points").as_array()) {
+      if (const json::value& peak = point.at_pointer("/step/peaks/valid_packets");
+          !peak.is_null()) {
+        covered_count += peak.at("value").as_int64();
+      }
+    }
+    return covered_count == packet_count;
+  };
+  for (int round = 0; round < 4; ++round) {
+    if (round == 3) {
+      cluster.nodes.stop_node(cluster.nodes.wait_until_converged()->publisher);
+    }
+    for (FeedId feed = 0; feed < 2; ++feed) {
+      cluster.append_packets(feed, 1000 + round);
+      packet_count += 1000 + round;
+    }
+    ASSERT_TRUE(wait_until(has_covered_every_packet));
+  }
+}
+
+TEST(QueryServiceTest, FollowerGetsEveryWindowOnceAndNoFeedStarves) {
+  QueryCluster cluster({.feed_count = 2});
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  std::string cursor(cluster.get_answer("follow?level=17").at("cursor").as_string());
+  EXPECT_EQ(cursor, "17,0:1,1:0");
+  const auto follow_window = [&] {
+    json::value response;
+    do {
+      response = cluster.get_answer("follow?level=17&limit=1&cursor=" + cursor);
+    } while (response.at("answers").as_array().empty());
+    cursor = response.at("cursor").as_string();
+    EXPECT_EQ(response.at_pointer("/answers/0/cursor"), response.at("cursor"));
+    return format_windows(response.at_pointer("/answers/0"));
+  };
+  auto waiting = std::async(std::launch::async, follow_window);
+  cluster.append_packets(1, kWindow);
+  EXPECT_EQ(waiting.get(), "1:0");
+
+  cluster.add_feed(2);
+  cluster.append_packets(0, 9 * kWindow);
+  cluster.append_packets(2, 2 * kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:9 1:0 2:1"));
+  cluster.nodes.stop_node(cluster.nodes.wait_until_converged()->publisher);
+  for (const char* expected : {"0:1", "2:0", "0:2", "2:1", "0:3"}) {
+    EXPECT_EQ(follow_window(), expected);
+  }
+  for (const char* suffix : {"cursor=18", "cursor=17,0:11", "cursor=17,0", "cursor=17,0:1,0:2",
+                             "cursor=", "wait=31s", "top=101", "at=now"}) {
+    EXPECT_EQ(cluster.get_windows(std::string("follow?level=17&") + suffix), "invalid_argument");
+  }
 }
 
 }  // namespace

@@ -156,12 +156,13 @@ def test_page_from_another_origin_can_neither_write_nor_read(api):
     assert status["feeds"][0]["seen_packets"] == 0
 
 
-def test_metrics_count_packets_and_cover_the_alert_rules(api):
+def test_metrics_count_packets_and_cover_the_alert_rules_and_dashboard(api):
     api.send_headers(0, make_headers(1, 1000, invalid_share=0))
     metrics = api.request("GET", "/metrics").body.decode()
     assert 'trafmat_feed_valid_packets{feed="0"} 1000\n' in metrics
-    rules = (SOURCE_DIRECTORY / "packaging" / "alerts.yml").read_text()
-    assert set(re.findall(r"trafmat_\w+", rules)) <= set(re.findall(r"trafmat_\w+", metrics))
+    for name in ("alerts.yml", "grafana-dashboard.json"):
+        text = (SOURCE_DIRECTORY / "packaging" / name).read_text()
+        assert set(re.findall(r"trafmat_\w+", text)) <= set(re.findall(r"trafmat_\w+", metrics))
 
 
 def test_console_works_behind_a_proxy_that_changes_the_host(api):

@@ -1,7 +1,7 @@
 """Queries a trafmat cluster, reads its matrices and sends it packet headers."""
 
 from .client import Client
-from .dataframes import make_history_frame, make_ranking_frame, make_window_frame
+from .dataframes import make_history_frame, make_peak_frame, make_ranking_frame, make_window_frame
 from .errors import (
     AccessError,
     BatchRefusedError,
@@ -11,6 +11,7 @@ from .errors import (
     TrafmatError,
     UnavailableError,
 )
+from .follower import WindowFollower
 from .headers import HEADER_DTYPE, make_headers
 from .links import LabeledMatrix, Links
 from .parameters import pin_cut
@@ -29,8 +30,10 @@ __all__ = [
     "NotSealedError",
     "TrafmatError",
     "UnavailableError",
+    "WindowFollower",
     "make_headers",
     "make_history_frame",
+    "make_peak_frame",
     "make_ranking_frame",
     "make_window_frame",
     "pin_cut",

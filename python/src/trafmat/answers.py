@@ -3,7 +3,15 @@
 from typing import Literal, NotRequired, TypedDict
 
 
-class Window(TypedDict):
+class Quality(TypedDict, total=False):
+    """In each window, except those of release 0.1.0, and in a cut that has loss or sampling."""
+
+    lost_packets: int | None
+    unknown_losses: int
+    sampling_rate: int | None  # None if it varies. Packet counts of the cut are then None too.
+
+
+class Window(Quality):
     feed: int
     index: NotRequired[int]  # Absent in a time range.
     valid_begin: int
@@ -14,10 +22,11 @@ class Window(TypedDict):
     time_end: str | None
 
 
+_TimeRange = TypedDict("_TimeRange", {"from": str, "to": str})
 _OptionalTimeRange = TypedDict("_OptionalTimeRange", {"from": str, "to": str}, total=False)
 
 
-class Cut(_OptionalTimeRange):
+class Cut(_OptionalTimeRange, Quality):
     state: Literal["sealed", "open"]
     level: NotRequired[int]  # A time range has `from` and `to` instead.
     windows: list[Window]
@@ -37,6 +46,7 @@ class RankedAddress(TypedDict):
 
 class QueryAnswer(CutTotals):
     max_link_packets: int
+    represented_packets: NotRequired[int]
     unique_sources: NotRequired[int]
     unique_destinations: NotRequired[int]
     top_sources: list[RankedAddress]
@@ -48,12 +58,40 @@ class QueryAnswer(CutTotals):
     top_destination_links: NotRequired[list[RankedAddress]]
 
 
-class HistoryPoint(QueryAnswer):
-    time: str
+class FollowedAnswer(QueryAnswer):
+    """Of one window. With metrics="none", it has only `cursor` and the fields of Cut."""
+
+    cursor: str
 
 
-class ExpiredPoint(TypedDict):
+class Peak(_TimeRange):
+    value: int
+    address: NotRequired[str]
+    sampling_rate: NotRequired[int]
+    # With peaks="windows":
+    feed: NotRequired[int]
+    index: NotRequired[int]
+
+
+class Step(_TimeRange):
+    skipped_windows: NotRequired[int]
+    peak_cuts: int
+    skipped_peak_cuts: int
+    peaks: dict[str, Peak | None] | None
+
+
+class StepPoint(TypedDict):
+    """A point of a history without a level."""
+
     time: str
+    step: Step
+
+
+class HistoryPoint(StepPoint, QueryAnswer):
+    pass
+
+
+class ExpiredPoint(StepPoint):
     error: Literal["expired"]
 
 

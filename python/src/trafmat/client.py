@@ -8,12 +8,19 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, Unpack, cast
 
-from .answers import DrillDown, ExpiredPoint, FeedWindows, HeatMap, HistoryPoint, QueryAnswer
+from .answers import (
+    DrillDown, ExpiredPoint, FeedWindows, HeatMap, HistoryPoint, QueryAnswer, StepPoint)
+from .follower import WindowFollower
 from .links import Links, parse_links
+from .output_files import replace_file, select_export_format
 from .parameters import (
-    ExportParameters, Feeds, MetricOptions, Prefix, QueryParameters, Selector, Time)
+    ExportParameters, Feeds, Filters, MetricOptions, Prefix, QueryParameters, Selector, Time)
 from .sender import DEFAULT_BATCH_SIZE, BatchSender
 from .transport import Transport
+
+ExportFormat = Literal["csv", "table", "json", "mtx", "grb", "links", "tar"]
+
+_MAX_FOLLOW_WAIT_SECONDS = 20
 
 
 class Client:
@@ -30,6 +37,8 @@ class Client:
         self._transport = Transport(
             [urls] if isinstance(urls, str) else urls, token and token.strip(),
             str(ca_file) if ca_file else None, response_timeout, retry_timeout)
+        self._follow_timeout = timedelta(
+            seconds=min(response_timeout / 2, _MAX_FOLLOW_WAIT_SECONDS))
 
     @classmethod
     def from_cluster_file(cls, path: str | Path | None = None,
@@ -64,11 +73,28 @@ class Client:
 
     def get_history(self, *, level: int, feeds: Feeds = "all",
                     start: Time = "-5m", end: Time = "now", step: str | timedelta | None = None,
+                    peaks: Literal["intervals", "windows"] | None = None,
                     **options: Unpack[MetricOptions]) -> list[HistoryPoint | ExpiredPoint]:
         """Returns the distinct answers of `at=TIME` for times from `start` to `end`."""
         history = self._transport.request_json("/v1/history", dict(
-            {"level": level, "feeds": feeds, "start": start, "end": end, "step": step}, **options))
+            options, level=level, feeds=feeds, start=start, end=end, step=step, peaks=peaks))
         return cast(list[HistoryPoint | ExpiredPoint], history["points"])
+
+    def get_peaks(self, *, start: Time = "-5m", end: Time = "now",
+                  step: str | timedelta | None = None) -> list[StepPoint]:
+        """Returns each step's stored peaks over the 5-second intervals of all feeds."""
+        history = self._transport.request_json(
+            "/v1/history", {"start": start, "end": end, "step": step})
+        return cast(list[StepPoint], history["points"])
+
+    def follow_windows(self, *, level: int, feeds: Feeds = "all",
+                       cursor: str | None = None, start: Time | None = None, top: int = 10,
+                       metrics: Literal["default", "all", "none"] = "default", group: int = 32,
+                       **filters: Unpack[Filters]) -> WindowFollower:
+        """Returns the windows that seal after `cursor`, or else after `start` or this call."""
+        return WindowFollower(self._transport, dict(
+            filters, level=level, feeds=feeds, cursor=cursor, start=start, top=top,
+            metrics=metrics, group=group, wait=self._follow_timeout))
 
     def list_windows(self, *, level: int, feeds: Feeds = "all",
                      limit: int = 10, before: int | None = None, start: Time | None = None,
@@ -97,25 +123,22 @@ class Client:
             "/v1/export", dict(parameters, format="links", byte_order="numeric"), None, parse_links)
 
     def export_file(self, path: str | Path, *,
-                    format: Literal["csv", "table", "json", "mtx", "grb", "links", "tar"] = "csv",
+                    format: ExportFormat | None = None,
                     byte_order: Literal["numeric", "swapped"] | None = None,
                     **parameters: Unpack[ExportParameters]) -> None:
-        """Streams a cut to `path`, which is replaced only by a complete export."""
-        if Path(path).exists() and not Path(path).is_file():
-            raise ValueError(f"path={path} must be a regular file")
-        partial_path = Path(f"{path}.partial")
+        """Streams a cut to `path`, which is replaced only by a complete export.
 
-        def write_file(body: BinaryIO) -> None:
-            with partial_path.open("wb") as file:
+        `format` defaults to the extension of `path`.
+        """
+        request = dict(
+            parameters, format=select_export_format(Path(path), format), byte_order=byte_order)
+        with replace_file(Path(path)) as file:
+            def write_body(body: BinaryIO) -> None:
+                file.seek(0)
+                file.truncate()
                 shutil.copyfileobj(body, file)
 
-        try:
-            self._transport.send_request(
-                "/v1/export", dict(parameters, format=format, byte_order=byte_order), None,
-                write_file)
-            partial_path.replace(path)
-        finally:
-            partial_path.unlink(missing_ok=True)
+            self._transport.send_request("/v1/export", request, None, write_body)
 
     def reveal_pseudonyms(self, pseudonyms: Iterable[Prefix]) -> list[str]:
         """Returns the real addresses of 1 to 1,000 pseudonyms. The cluster audits the request."""

@@ -3,7 +3,17 @@
 from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
-from .answers import Cut, DrillDown, ExpiredPoint, FeedWindows, HistoryPoint, QueryAnswer, Window
+from .answers import (
+    Cut,
+    DrillDown,
+    ExpiredPoint,
+    FeedWindows,
+    HistoryPoint,
+    Quality,
+    QueryAnswer,
+    StepPoint,
+    Window,
+)
 
 if TYPE_CHECKING:
     import pandas
@@ -22,7 +32,7 @@ def _make_frame(rows: Iterable[Mapping[str, object]], columns: Iterable[str]) ->
     import pandas
 
     frame = pandas.DataFrame(list(rows), columns=list(columns))
-    for name in frame.columns.intersection(["time", "time_begin", "time_end"]):
+    for name in frame.columns.intersection(["time", "time_begin", "time_end", "from", "to"]):
         frame[name] = pandas.to_datetime(frame[name], utc=True)
     return frame
 
@@ -37,12 +47,16 @@ def make_ranking_frame(answer: QueryAnswer | DrillDown) -> "pandas.DataFrame":
 
 def make_window_frame(answer: Cut | FeedWindows) -> "pandas.DataFrame":
     """Returns one row per window."""
-    return _make_frame(answer["windows"], Window.__annotations__)
+    return _make_frame(answer["windows"], sorted(
+        Window.__annotations__, key=Quality.__annotations__.__contains__))
 
 
 def _add_maxima(point: Mapping[str, Any]) -> Mapping[str, object]:
-    return {**point, **{maximum: point[name][0]["value"] if point[name] else 0
-                        for name, maximum in _MAXIMUM_BY_RANKING.items() if name in point}}
+    # Mixed sampling rates also leave a ranking empty.
+    empty_maximum = None if point.get("unique_links") else 0
+    return {**point, "skipped_windows": point.get("step", {}).get("skipped_windows"),
+            **{maximum: point[name][0]["value"] if point[name] else empty_maximum
+               for name, maximum in _MAXIMUM_BY_RANKING.items() if name in point}}
 
 
 def make_history_frame(points: Sequence[HistoryPoint | ExpiredPoint]) -> "pandas.DataFrame":
@@ -51,4 +65,13 @@ def make_history_frame(points: Sequence[HistoryPoint | ExpiredPoint]) -> "pandas
                *_MAXIMUM_BY_RANKING.values()]
     if any("unique_sources" in point for point in points):
         columns += ["unique_sources", "unique_destinations"]
+    columns += [*Quality.__annotations__, "skipped_windows"]
     return _make_frame(map(_add_maxima, points), columns).set_index("time").astype("Int64")
+
+
+def make_peak_frame(points: Iterable[StepPoint]) -> "pandas.DataFrame":
+    """Returns each step's peaks, indexed by metric and the time of the point."""
+    rows = ({"metric": metric, "time": point["time"], **peak}
+            for point in points for metric, peak in (point["step"]["peaks"] or {}).items() if peak)
+    columns = ["metric", "time", "value", "address", "from", "to", "feed", "index", "sampling_rate"]
+    return _make_frame(rows, columns).set_index(["metric", "time"]).sort_index()

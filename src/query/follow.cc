@@ -1,0 +1,169 @@
+#include "query/follow.h"
+
+#include <algorithm>
+#include <boost/json/value.hpp>
+
+#include "query/answer_json.h"
+#include "query/summary_batch.h"
+#include "query/window_list.h"
+
+namespace trafmat {
+namespace {
+
+// Bounds the time to a response, and the work that is lost with it.
+constexpr std::uint64_t kMaxEvaluatedPackets = 2 * get_window_size(kMaxLevel);
+
+// Adds the selected feeds that `cursor` lacks, and returns all selected feeds.
+Result<std::vector<FeedId>> extend_cursor(const Selector& selector, const Frontier& frontier,
+                                          FollowCursor& cursor) {
+  std::vector<FeedId> feeds;
+  for (const FeedFrontier& entry : frontier.feeds) {
+    if (!selector.feeds || std::ranges::binary_search(*selector.feeds, entry.feed)) {
+      feeds.push_back(entry.feed);
+      cursor.try_emplace(entry.feed, 0);
+    }
+  }
+  for (const auto& [feed, index] : cursor) {
+    if (const std::uint64_t count = frontier.count_sealed_windows(feed, selector.level);
+        index > count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cursor continues feed={} at index={}, but it has only {} windows", feed,
+                        index, count);
+    }
+  }
+  return feeds;
+}
+
+// Takes the feeds' next windows in rotation. The first feed depends on the cursor, so that no feed
+// starves while `limit` is below their number.
+std::vector<FeedRange> select_windows(const FollowRequest& request, const Frontier& frontier,
+                                      std::vector<FeedId> feeds, FollowCursor cursor) {
+  const int level = request.selector.level;
+  const std::size_t limit =
+      request.options ? std::min<std::size_t>(request.limit, kMaxEvaluatedPackets >> level)
+                      : request.limit;
+  const auto erase_finished_feeds = [&] {
+    std::erase_if(feeds, [&](FeedId feed) {
+      return cursor.at(feed) == frontier.count_sealed_windows(feed, level);
+    });
+  };
+  erase_finished_feeds();
+  if (feeds.empty()) {
+    return {};
+  }
+  std::uint64_t index_sum = 0;
+  for (const auto& [feed, index] : cursor) {
+    index_sum += index;
+  }
+  std::ranges::rotate(feeds, feeds.begin() + static_cast<std::ptrdiff_t>(index_sum % feeds.size()));
+  std::vector<FeedRange> windows;
+  for (; !feeds.empty() && windows.size() < limit; erase_finished_feeds()) {
+    for (const FeedId feed :
+         std::span(feeds).first(std::min(feeds.size(), limit - windows.size()))) {
+      windows.push_back({feed, get_window_range(level, cursor.at(feed)++)});
+    }
+  }
+  return windows;
+}
+
+}  // namespace
+
+Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest request,
+                                                             std::string analyst) {
+  const TimePoint deadline = Clock::now() + request.wait_timeout;
+  TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist(request.selector));
+  TRAFMAT_CO_ASSIGN(FrontierView view, co_await resolver_.wait_for_feed_changes());
+  FollowedWindows followed;
+  TRAFMAT_CO_ASSIGN(followed.cursor, co_await find_start(request, view));
+  if (!request.cursor) {
+    co_return followed;
+  }
+  while (true) {
+    TRAFMAT_CO_ASSIGN(std::vector<FeedId> feeds,
+                      extend_cursor(request.selector, *view.frontier, followed.cursor));
+    const std::vector<FeedRange> windows =
+        select_windows(request, *view.frontier, std::move(feeds), followed.cursor);
+    if (!windows.empty()) {
+      TRAFMAT_CO_ASSIGN(followed.windows, co_await describe_windows(request, windows, analyst));
+      co_return followed;
+    }
+    if (Clock::now() >= deadline) {
+      co_return followed;
+    }
+    co_await frontiers_.wait_for_publication(view.frontier->version, deadline);
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    TRAFMAT_CO_ASSIGN(view, co_await resolver_.wait_for_feed_changes());
+  }
+}
+
+Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& request,
+                                                      const FrontierView& view) {
+  if (request.cursor) {
+    co_return *request.cursor;
+  }
+  TRAFMAT_CO_ASSIGN(const FrontierPtr start, co_await resolver_.resolve_time(std::min(
+                                                 request.from.value_or(view.time), view.time)));
+  FollowCursor cursor;
+  TRAFMAT_CO_ASSIGN(const std::vector<FeedId> feeds,
+                    extend_cursor(request.selector, *view.frontier, cursor));
+  for (const FeedId feed : feeds) {
+    cursor[feed] = std::min(start->count_sealed_windows(feed, request.selector.level),
+                            view.frontier->count_sealed_windows(feed, request.selector.level));
+  }
+  co_return cursor;
+}
+
+Task<Result<std::vector<CutSummaryPtr>>> WindowFollower::describe_windows(
+    const FollowRequest& request, const std::vector<FeedRange>& windows,
+    const std::string& analyst) {
+  std::vector<CutSummaryPtr> summaries;
+  if (!request.options) {
+    TRAFMAT_CO_ASSIGN(const std::vector<Window> descriptions,
+                      co_await look_up_listed_windows(logs_, admission_, windows));
+    for (const Window& window : descriptions) {
+      summaries.push_back(std::make_shared<const CutSummary>(CutSummary{.windows = {window}}));
+    }
+    co_return summaries;
+  }
+  std::vector<CutSummaryRequest> requests;
+  requests.reserve(windows.size());
+  for (const FeedRange& window : windows) {
+    requests.push_back({{window}, *request.options, analyst});
+  }
+  TRAFMAT_CO_ASSIGN(summaries, co_await summarize_cuts(summaries_, std::move(requests)));
+  if (const auto expired = std::ranges::find(summaries, nullptr); expired != summaries.end()) {
+    const FeedRange& window = windows[expired - summaries.begin()];
+    co_return make_error(ErrorCode::kExpired,
+                         "retention has deleted the window index={} of feed={}, which follows "
+                         "cursor",
+                         window.range.begin >> request.selector.level, window.feed);
+  }
+  co_return summaries;
+}
+
+std::string serialize_followed_windows(const FollowRequest& request,
+                                       const FollowedWindows& followed) {
+  const int level = request.selector.level;
+  FollowCursor last_cursor = followed.cursor;
+  for (const CutSummaryPtr& entry : followed.windows) {
+    ++last_cursor.at(entry->windows.front().feed);
+  }
+  FollowCursor cursor = followed.cursor;
+  const auto make_answer = [&](std::size_t index) {
+    const CutSummary& entry = *followed.windows[index];
+    const ResolvedCut cut{.level = level, .windows = entry.windows};
+    boost::json::object answer;
+    if (request.options) {
+      append_answer_json(cut, entry.summary, *request.options, answer);
+    } else {
+      append_cut_json(cut, answer);
+    }
+    ++cursor.at(entry.windows.front().feed);
+    answer["cursor"] = format_cursor(level, cursor);
+    return answer;
+  };
+  return serialize_with_array({{"level", level}, {"cursor", format_cursor(level, last_cursor)}},
+                              "answers", followed.windows.size(), make_answer);
+}
+
+}  // namespace trafmat

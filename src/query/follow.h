@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "query/follow_request.h"
+#include "query/selector_resolver.h"
+#include "query/summary_provider.h"
+
+// GET /v1/follow: a long poll for the sealed windows after a cursor.
+namespace trafmat {
+
+struct FollowedWindows {
+  FollowCursor cursor;  // Before the first of `windows`. It has every selected feed.
+  // Each describes one window. Those of one feed are consecutive. Without request.options, their
+  // summaries are empty.
+  std::vector<CutSummaryPtr> windows;
+};
+
+// Use it from the executor of its arguments.
+class WindowFollower {
+ public:
+  WindowFollower(EvaluationAdmission& admission, LogService& logs, FrontierClient& frontiers,
+                 SelectorResolver& resolver, SummaryProvider& summaries)
+      : admission_(admission),
+        logs_(logs),
+        frontiers_(frontiers),
+        resolver_(resolver),
+        summaries_(summaries) {}
+
+  // Waits up to request.wait_timeout for a window. Returns kExpired instead of skipping one.
+  Task<Result<FollowedWindows>> follow_windows(FollowRequest request, std::string analyst);
+
+ private:
+  Task<Result<FollowCursor>> find_start(const FollowRequest& request, const FrontierView& view);
+  Task<Result<std::vector<CutSummaryPtr>>> describe_windows(const FollowRequest& request,
+                                                            const std::vector<FeedRange>& windows,
+                                                            const std::string& analyst);
+
+  EvaluationAdmission& admission_;
+  LogService& logs_;
+  FrontierClient& frontiers_;
+  SelectorResolver& resolver_;
+  SummaryProvider& summaries_;
+};
+
+[[nodiscard]] std::string serialize_followed_windows(const FollowRequest& request,
+                                                     const FollowedWindows& followed);
+
+}  // namespace trafmat

@@ -1,0 +1,80 @@
+#include "query/follow_request.h"
+
+#include <absl/strings/str_split.h>
+
+#include <utility>
+#include <vector>
+
+#include "common/text.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kMaxLimit = 256;
+constexpr Duration kMaxWaitTimeout = std::chrono::seconds(30);
+
+Result<FollowCursor> parse_cursor(const std::string& text, int level) {
+  const std::vector<std::string> items = absl::StrSplit(text, ',');
+  if (items.front() != std::to_string(level)) {
+    return make_error(ErrorCode::kInvalidArgument, "cursor must begin with level={}", level);
+  }
+  FollowCursor cursor;
+  for (const std::string& item : std::span(items).subspan(1)) {
+    const std::pair<std::string, std::string> fields =
+        absl::StrSplit(item, absl::MaxSplits(':', 1));
+    TRAFMAT_ASSIGN(const FeedId feed,
+                   parse_integer("a feed of cursor", fields.first, 0, kMaxFeedCount - 1));
+    TRAFMAT_ASSIGN(const std::uint64_t index, parse_integer("an index of cursor", fields.second));
+    if (!cursor.emplace(feed, index).second) {
+      return make_error(ErrorCode::kInvalidArgument, "cursor names feed={} twice", feed);
+    }
+  }
+  return cursor;
+}
+
+Result<std::optional<QueryOptions>> parse_follow_options(Parameters parameters) {
+  const bool has_metrics = get_parameter_or(parameters, "metrics", "default") != "none";
+  if (!has_metrics) {
+    parameters.erase("metrics");
+  }
+  TRAFMAT_TRY(parse_integer("top", get_parameter_or(parameters, "top", "1"), 1, kStoredTopCount));
+  TRAFMAT_ASSIGN(const QueryOptions options, parse_query_options(parameters));
+  return has_metrics ? std::optional(options) : std::nullopt;
+}
+
+}  // namespace
+
+std::string format_cursor(int level, const FollowCursor& cursor) {
+  std::string text = std::to_string(level);
+  for (const auto& [feed, index] : cursor) {
+    fmt::format_to(std::back_inserter(text), ",{}:{}", feed, index);
+  }
+  return text;
+}
+
+Result<FollowRequest> parse_follow_request(const Parameters& parameters, UnixMicros now) {
+  TRAFMAT_TRY(check_parameter_names(
+      parameters, {"level", "feeds", "cursor", "from", "wait", "limit", "top", "metrics", "group",
+                   "sources", "destinations", "exclude_sources", "exclude_destinations"}));
+  FollowRequest request;
+  TRAFMAT_ASSIGN(request.selector, parse_selector(parameters, now));
+  if (parameters.contains("cursor")) {
+    TRAFMAT_ASSIGN(request.cursor, parse_cursor(parameters.at("cursor"), request.selector.level));
+  } else if (parameters.contains("from")) {
+    TRAFMAT_ASSIGN(request.from, parse_time_parameter("from", parameters.at("from"), now));
+  }
+  TRAFMAT_ASSIGN(
+      request.limit,
+      parse_integer("limit", get_parameter_or(parameters, "limit", std::to_string(kMaxLimit)), 1,
+                    kMaxLimit));
+  const std::string_view wait = get_parameter_or(parameters, "wait", "20s");
+  TRAFMAT_ASSIGN(request.wait_timeout, parse_duration("wait", wait));
+  if (request.wait_timeout > kMaxWaitTimeout) {
+    return make_error(ErrorCode::kInvalidArgument, "wait={} exceeds the limit of {}s", wait,
+                      to_seconds(kMaxWaitTimeout));
+  }
+  TRAFMAT_ASSIGN(request.options, parse_follow_options(parameters));
+  return request;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "query/query_request.h"
+
+namespace trafmat {
+
+// The index of the next window of each feed. A feed that it omits continues at index 0.
+using FollowCursor = std::map<FeedId, std::uint64_t>;
+
+// Returns "LEVEL,FEED:INDEX,FEED:INDEX,...".
+[[nodiscard]] std::string format_cursor(int level, const FollowCursor& cursor);
+
+struct FollowRequest {
+  Selector selector;
+  std::optional<QueryOptions> options;  // Absent for `metrics=none`.
+  // Without a cursor, a request only returns that of `from`, or else of the current time. So no
+  // retry of a request that waits can move the start.
+  std::optional<FollowCursor> cursor;
+  std::optional<UnixMicros> from;
+  Duration wait_timeout{};
+  std::size_t limit = 0;
+};
+
+Result<FollowRequest> parse_follow_request(const Parameters& parameters, UnixMicros now);
+
+}  // namespace trafmat

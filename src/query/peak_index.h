@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/async.h"
+#include "common/result.h"
+#include "query/peaks.h"
+
+// The stored peaks of all intervals: a forest whose leaves are the intervals that had packets. A
+// record of the publisher's log holds the roots at its time, so the children of a node are found
+// in the last record before they were merged.
+namespace trafmat {
+
+inline constexpr std::size_t kPeakIndexFanOut = 16;
+
+struct PeakSpan {
+  TimeRange time;
+  std::uint32_t height = 0;
+  std::uint64_t children_version = 0;  // Of a record whose roots partition it. 0 for a leaf.
+  Peaks peaks;
+
+  bool operator==(const PeakSpan&) const = default;
+};
+
+// The roots, in order of time. Their number is O(log intervals).
+using PeakIndex = std::vector<PeakSpan>;
+using PeakIndexPtr = std::shared_ptr<const PeakIndex>;
+
+// Returns `index`, which the record `version` holds, extended by the later leaves `intervals`.
+[[nodiscard]] PeakIndex append_peak_intervals(PeakIndex index, std::uint64_t version,
+                                              const std::vector<PeakSpan>& intervals);
+
+struct StepPeaks {
+  std::vector<Peaks> steps;
+  // From the oldest interval that is still stored to the newest. Absent if there is none.
+  std::optional<TimeRange> recorded;
+};
+
+using PeakIndexReader = std::function<Task<Result<PeakIndexPtr>>(std::uint64_t version)>;
+
+// Step i is [times[i], times[i + 1]), and has the intervals that begin in it. The first step also
+// has the interval that contains times[0]. Reads O(steps * log intervals) records at most.
+Task<Result<StepPeaks>> collect_step_peaks(PeakIndexReader read_index, std::uint64_t version,
+                                           std::vector<UnixMicros> times);
+
+}  // namespace trafmat

@@ -1,0 +1,129 @@
+#include "query/peak_recorder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/retry.h"
+#include "query/window_archiver.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kMicrosecond = std::chrono::microseconds(1);
+// An interval is evaluated this fraction of its length after its end, when its frames have
+// committed and their layers are merged.
+constexpr int kDelayDivisor = 5;
+
+}  // namespace
+
+PeakRecorder::PeakRecorder(Duration interval, UnixMicros start_time, ClusterView& cluster,
+                           LogService& logs, SummaryProvider& summaries)
+    : interval_(interval),
+      interval_micros_(interval / kMicrosecond),
+      next_time_(start_time - (start_time % interval_micros_)),
+      cluster_(cluster),
+      logs_(logs),
+      summaries_(summaries) {}
+
+Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
+  const TimeRange time{next_time_, next_time_ + interval_micros_};
+  const UnixMicros settled_time = get_unix_micros() - (interval_micros_ / kDelayDivisor);
+  if (settled_time < time.to) {
+    co_await sleep_for(std::min((time.to - settled_time) * kMicrosecond, interval_));
+    co_return std::nullopt;
+  }
+
+  Interval interval{.time = time, .earliest_time = time.from, .next_frame_time = settled_time};
+  std::vector<FeedId> remaining_feeds;
+  for (const PlacementPtr placement = cluster_.get_placement();
+       const FeedInfo& feed : placement->feeds) {
+    remaining_feeds.push_back(feed.id);
+    std::optional<UnixMicros>& pending_time = cursors_[feed.id].pending_time;
+    pending_time = pending_time.value_or(time.from);
+  }
+  // A feed that stays unreachable keeps its cursor, and does not delay the next interval.
+  std::ignore = co_await retry_attempt(
+      interval_ / 2, [&](TimePoint) { return add_feeds(remaining_feeds, interval); });
+  next_time_ =
+      std::max(time.to, interval.next_frame_time - (interval.next_frame_time % interval_micros_));
+  if (interval.windows.empty() && !interval.has_expired_packets) {
+    co_return std::nullopt;
+  }
+  std::ranges::sort(interval.windows, {}, &Window::feed);
+
+  // Reading every packet from the log would only add to the load that has delayed the recorder.
+  const bool is_late = settled_time >= time.to + interval_micros_;
+  PeakSpan span{.time = time, .peaks = {.skipped_cut_count = 1}};
+  if (!interval.has_expired_packets && !(is_late && interval.is_overtaken)) {
+    span.peaks = co_await evaluate_interval(interval);
+  }
+  co_return span;
+}
+
+Task<Status> PeakRecorder::add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval) {
+  const std::vector<FeedId> feeds = std::exchange(remaining_feeds, {});
+  std::vector<Result<LogTail>> tails = co_await logs_.get_tails(feeds, Consistency::kCommitted);
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(feeds.size());
+  for (std::size_t index = 0; index < feeds.size(); ++index) {
+    tasks.push_back(add_feed(feeds[index], std::move(tails[index]), interval));
+  }
+  const std::vector<Status> outcomes = co_await gather_results(std::move(tasks));
+  Status status;
+  for (std::size_t index = 0; index < feeds.size(); ++index) {
+    if (outcomes[index]) {
+      continue;
+    }
+    if (outcomes[index].error().code == ErrorCode::kExpired) {
+      interval.has_expired_packets = true;
+      cursors_[feeds[index]] = {};
+    } else {
+      remaining_feeds.push_back(feeds[index]);
+      status = outcomes[index];
+    }
+  }
+  co_return status;
+}
+
+Task<Status> PeakRecorder::add_feed(FeedId feed, Result<LogTail> tail, Interval& interval) {
+  if (!tail) {
+    co_return tail.error();
+  }
+  Cursor& cursor = cursors_.at(feed);
+  if (!cursor.boundary) {
+    TRAFMAT_CO_ASSIGN(cursor.boundary,
+                      co_await find_frame_boundary(logs_, feed, *tail, *cursor.pending_time));
+  }
+  TRAFMAT_CO_ASSIGN(FrameBoundary end,
+                    co_await find_frame_boundary(logs_, feed, *tail, interval.time.to));
+  if (end.previous.valid.end > cursor.boundary->previous.valid.end) {
+    interval.windows.push_back(make_window(feed, *cursor.boundary, end));
+    interval.earliest_time = std::min(interval.earliest_time, *cursor.pending_time);
+    interval.is_overtaken |=
+        tail->valid_end > end.previous.valid.end + WindowArchiver::kMaxLeadPackets;
+  }
+  interval.next_frame_time =
+      std::min(interval.next_frame_time, end.next_time.value_or(interval.next_frame_time));
+  if (end.previous.sequences.end >= cursor.boundary->previous.sequences.end) {
+    cursor = {.boundary = std::move(end)};
+  }
+  co_return Status{};
+}
+
+Task<Peaks> PeakRecorder::evaluate_interval(const Interval& interval) {
+  const CutSummaryRequest request{.cut = make_cut(interval.windows),
+                                  .options = {.top_count = 1},
+                                  .requester = Requester::kPublisher};
+  const Result<CutSummaryPtr> summary = co_await retry_attempt(
+      2 * interval_, [&](TimePoint) { return summaries_.get_summary(request); });
+  if (!summary) {
+    spdlog::info("skipped the peaks of the interval from={}: {}", format_time(interval.time.from),
+                 summary.error().message);
+    co_return Peaks{.skipped_cut_count = 1};
+  }
+  co_return make_peaks(interval.windows, (*summary)->summary,
+                       {.time = {interval.earliest_time, interval.time.to}});
+}
+
+}  // namespace trafmat

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "query/frame_boundary.h"
+#include "query/peak_index.h"
+#include "query/summary_provider.h"
+
+namespace trafmat {
+
+// Evaluates the frames of all feeds once, in consecutive intervals of the clock. A frame that
+// commits after its interval was evaluated belongs to the next one. Use it from the executor of
+// `summaries`.
+class PeakRecorder {
+ public:
+  // The first interval is the one that contains `start_time`.
+  PeakRecorder(Duration interval, UnixMicros start_time, ClusterView& cluster, LogService& logs,
+               SummaryProvider& summaries);
+
+  // Waits until the next interval has ended and returns its leaf, or nullopt if it has no valid
+  // packet. Also returns nullopt after it has waited for the length of an interval.
+  Task<std::optional<PeakSpan>> evaluate_next_interval();
+
+ private:
+  // How far a feed was evaluated.
+  struct Cursor {
+    std::optional<UnixMicros>
+        pending_time;  // The start of the oldest interval that lacks the feed.
+    std::optional<FrameBoundary> boundary;
+  };
+
+  struct Interval {
+    TimeRange time;
+    UnixMicros earliest_time = 0;  // Before time.from if a feed's earlier frames are included.
+    UnixMicros next_frame_time = 0;
+    std::vector<Window> windows;
+    bool has_expired_packets = false;
+    bool is_overtaken = false;  // Its layers may have been evicted.
+  };
+
+  Task<Status> add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval);
+  Task<Status> add_feed(FeedId feed, Result<LogTail> tail, Interval& interval);
+  Task<Peaks> evaluate_interval(const Interval& interval);
+
+  Duration interval_;
+  UnixMicros interval_micros_;
+  UnixMicros next_time_;
+  ClusterView& cluster_;
+  LogService& logs_;
+  SummaryProvider& summaries_;
+  std::map<FeedId, Cursor> cursors_;
+};
+
+}  // namespace trafmat
