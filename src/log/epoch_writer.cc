@@ -25,6 +25,11 @@ LogTail EpochWriter::get_tail() const {
   return tail_;
 }
 
+std::uint64_t EpochWriter::get_appended_end() const {
+  const std::lock_guard lock(mutex_);
+  return appended_end_;
+}
+
 Result<Future<Status>> EpochWriter::append(LogRecord record) {
   const std::lock_guard lock(mutex_);
   TRAFMAT_TRY(admission_);
@@ -34,6 +39,7 @@ Result<Future<Status>> EpochWriter::append(LogRecord record) {
   }
   pending_.push_back({.byte_count = SegmentExtent::estimate_record_bytes(record)});
   pending_bytes_ += pending_.back().byte_count;
+  appended_end_ = record.metadata.valid.end;
   queue_.push_back(std::move(record));
   if (queue_.size() == 1) {
     asio::post(executor_, [self = shared_from_this()] { self->flush_queue(); });

@@ -24,6 +24,9 @@ class EpochWriter final : public LogWriter, public std::enable_shared_from_this<
   Task<Status> confirm_leadership() override;
   [[nodiscard]] Future<Error> get_loss() const override { return loss_; }
 
+  // The valid offset after the last record that append() has accepted, or else that of the tail.
+  [[nodiscard]] std::uint64_t get_appended_end() const;
+
   // The remaining methods run on the executor.
 
   // Publishes the Leader's tail and whether its disks are full.
@@ -50,6 +53,7 @@ class EpochWriter final : public LogWriter, public std::enable_shared_from_this<
 
   mutable std::mutex mutex_;
   LogTail tail_;
+  std::uint64_t appended_end_ = tail_.valid_end;
   Status admission_;
   std::vector<LogRecord> queue_;  // Not yet passed to the Leader.
   std::deque<PendingAppend> pending_;

@@ -167,6 +167,25 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
   return matches;
 }
 
+Result<std::optional<OffsetRange>> Leader::find_part_segment(std::uint64_t valid_offset) const {
+  TRAFMAT_TRY(check_chain_loaded());
+  const std::deque<StoredSegment>& closed = chain_->get_closed_segments();
+  for (auto segment = std::ranges::partition_point(
+           closed,
+           [&](const StoredSegment& entry) { return entry.extent.valid.end <= valid_offset; });
+       segment != closed.end(); ++segment) {
+    if (segment->extent.part_bytes > 0) {
+      return segment->extent.valid;
+    }
+  }
+  for (const SegmentProgress& segment : replicator_->get_segments()) {
+    if (segment.committed.part_bytes > 0 && segment.committed.valid.end > valid_offset) {
+      return segment.committed.valid;
+    }
+  }
+  return std::nullopt;
+}
+
 // The claim makes every later metadata change of the previous leader fail, so the open segments
 // that it lists are all that need a fence.
 void Leader::claim_epoch(VersionedHead head) {
@@ -276,7 +295,7 @@ void Leader::stop_leading(const Error& reason) {
 std::uint64_t Leader::get_stored_bytes() const {
   std::uint64_t byte_count = chain_->get_closed_bytes();
   for (const SegmentProgress& segment : replicator_->get_segments()) {
-    byte_count += segment.committed.byte_count;
+    byte_count += segment.committed.get_stored_bytes();
   }
   return byte_count;
 }

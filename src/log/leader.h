@@ -63,6 +63,10 @@ class Leader {
   Result<std::vector<StoredSegment>> find_segments(const SegmentReadRequest& query,
                                                    std::size_t limit) const;
 
+  // Returns the committed valid offsets of the first segment that names parts and ends after
+  // `valid_offset`, or nullopt. Fails with kUnavailable until the whole chain is loaded.
+  Result<std::optional<OffsetRange>> find_part_segment(std::uint64_t valid_offset) const;
+
  private:
   void claim_epoch(VersionedHead head);
   void start_writing(const RecoveredTail& tail);

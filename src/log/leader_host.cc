@@ -60,6 +60,9 @@ void LeaderHost::set_placement(PlacementPtr placement) {
       logs_.erase(entry);
     } else if (entry->second.leader) {
       entry->second.leader->set_placement(placement_);
+      if (entry->second.extension) {
+        entry->second.extension->set_placement(placement_);
+      }
     } else {
       start_leader(log);  // The change may have removed the cause of the last failure.
     }
@@ -87,11 +90,20 @@ Result<Leader*> LeaderHost::find_leader(LogId log) {
   return state.leader.get();
 }
 
+LogStatus LeaderHost::get_status(LogId log) const {
+  const AssignedLog& state = logs_.at(log);
+  LogStatus status = state.leader->get_status();
+  if (state.extension) {
+    state.extension->add_status(status);
+  }
+  return status;
+}
+
 std::vector<LogStatus> LeaderHost::get_statuses() const {
   std::vector<LogStatus> statuses;
   for (const auto& [log, state] : logs_) {
     if (state.leader && state.leader->is_ready()) {
-      statuses.push_back(state.leader->get_status());
+      statuses.push_back(get_status(log));
     }
   }
   return statuses;
@@ -128,6 +140,10 @@ void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
   state.restart_delay = {};
   state.writer =
       std::make_shared<EpochWriter>(executor_, log, *state.leader, config_.max_pending_bytes);
+  if (extension_factory_ && log != kPublisherLog) {
+    state.extension =
+        extension_factory_({executor_, *state.leader, *state.writer, repair_limiter_, placement_});
+  }
   spdlog::info("leading log {}: epoch={} sequence_end={} takeover_seconds={:.3f}",
                format_log_id(log), state.writer->get_epoch(), state.writer->get_tail().sequence_end,
                to_seconds(Clock::now() - state.start_time));
@@ -143,6 +159,9 @@ void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
 void LeaderHost::handle_commit(LogId log, AssignedLog& state, const LogRecord& record) {
   state.boundaries.add_record(record.metadata);
   state.writer->refresh_state();
+  if (state.extension) {
+    state.extension->handle_commit(record);
+  }
   for (const LogService::CommitListener& listener : commit_listeners_) {
     listener(log, state.writer->get_epoch(), record);
   }
@@ -154,6 +173,7 @@ void LeaderHost::stop_leader(LogId log, AssignedLog& state, const Error& reason)
     spdlog::log(reason.code == ErrorCode::kNotLeader ? spdlog::level::info : spdlog::level::warn,
                 "not leading log {}: {}", format_log_id(log), reason.message);
   }
+  state.extension.reset();
   if (const std::shared_ptr<EpochWriter> writer = std::exchange(state.writer, nullptr)) {
     writer->end_epoch(reason);
     const std::lock_guard lock(writers_mutex_);

@@ -25,6 +25,9 @@ class LeaderHost {
 
   void add_writer_listener(LogService::WriterListener listener);
   void add_commit_listener(LogService::CommitListener listener);
+  void set_extension_factory(LeaderExtensionFactory factory) {
+    extension_factory_ = std::move(factory);
+  }
 
   void set_placement(PlacementPtr placement);
 
@@ -33,6 +36,8 @@ class LeaderHost {
   // Returns the ready Leader of `log`, valid until the caller suspends, or kUnavailable.
   Result<Leader*> find_leader(LogId log);
 
+  // `log` must have a ready Leader.
+  [[nodiscard]] LogStatus get_status(LogId log) const;
   // Of the ready Leaders.
   [[nodiscard]] std::vector<LogStatus> get_statuses() const;
 
@@ -41,8 +46,9 @@ class LeaderHost {
 
  private:
   struct AssignedLog {
-    std::unique_ptr<Leader> leader;       // Null between attempts.
-    std::shared_ptr<EpochWriter> writer;  // Set while the leader is ready.
+    std::unique_ptr<Leader> leader;              // Null between attempts.
+    std::shared_ptr<EpochWriter> writer;         // Set while the leader is ready.
+    std::unique_ptr<LeaderExtension> extension;  // Likewise, for a feed.
     BoundaryIndex boundaries;
     std::string problem;  // Why the previous Leader stopped.
     TimePoint start_time;
@@ -62,6 +68,7 @@ class LeaderHost {
   PlacementPtr placement_;
   std::vector<LogService::WriterListener> writer_listeners_;
   std::vector<LogService::CommitListener> commit_listeners_;
+  LeaderExtensionFactory extension_factory_;
   std::map<LogId, AssignedLog> logs_;
 
   mutable std::mutex writers_mutex_;

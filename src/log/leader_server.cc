@@ -72,7 +72,7 @@ Task<Status> LeaderServer::answer_query(const LeaderQuery& query, wire::log::Lea
       break;
     }
     case LeaderQuery::kStatus:
-      *answer.mutable_status() = to_wire(leader->get_status());
+      *answer.mutable_status() = to_wire(host_.get_status(query.log()));
       break;
     case LeaderQuery::kAuditNode:
       co_return leader->request_audit(query.audit_node());

@@ -9,6 +9,7 @@
 #include "common/log_record.h"
 #include "common/result.h"
 #include "common/service_context.h"
+#include "log/leader_extension.h"
 #include "log/log_config.h"
 #include "log/log_types.h"
 #include "log/log_writer.h"
@@ -37,6 +38,8 @@ class LogService {
   // each record that the writer commits, in order, before the record's future completes.
   virtual void add_writer_listener(WriterListener listener) = 0;
   virtual void add_commit_listener(CommitListener listener) = 0;
+  // Each later takeover of a feed calls `factory`.
+  virtual void set_leader_extension(const LeaderExtensionFactory& /*factory*/) {}
   // Gets each record that a leader appends to a copy on this node, possibly more than once. The
   // record may never commit.
   virtual void add_append_listener(const AppendListener& /*listener*/) {}

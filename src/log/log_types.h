@@ -64,7 +64,7 @@ struct LogStatus {
   std::string problem;  // Why the log accepts no records; empty if it does.
   LogTail tail;
   std::uint64_t pending_bytes = 0;  // Appended but not committed.
-  std::uint64_t stored_bytes = 0;   // Of one copy.
+  std::uint64_t stored_bytes = 0;   // Of one copy, with the data parts that it names.
   std::uint64_t segment_count = 0;
   std::uint64_t degraded_segment_count = 0;     // With fewer reachable copies than required.
   std::uint64_t unavailable_segment_count = 0;  // With no reachable intact copy.

@@ -42,8 +42,11 @@ struct SegmentExtent {
   UnixMicros first_time = 0;
   UnixMicros last_time = 0;
   std::uint64_t byte_count = 0;
+  std::uint64_t part_bytes = 0;  // The sum of RecordMetadata::part_bytes.
 
   [[nodiscard]] bool empty() const { return sequences.empty(); }
+  // The size that the limits on segments and retention apply to.
+  [[nodiscard]] std::uint64_t get_stored_bytes() const { return byte_count + part_bytes; }
 
   void add_record(const LogRecord& record) {
     const RecordMetadata& metadata = record.metadata;
@@ -56,6 +59,7 @@ struct SegmentExtent {
     valid.end = metadata.valid.end;
     last_time = metadata.time;
     byte_count += estimate_record_bytes(record);
+    part_bytes += metadata.part_bytes;
   }
 
   // Approximates the size of `record` on disk and in memory.

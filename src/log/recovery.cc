@@ -19,7 +19,7 @@ namespace trafmat {
 
 namespace {
 
-constexpr std::uint32_t kInventoryVersion = 3;
+constexpr std::uint32_t kInventoryVersion = 4;
 constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
 constexpr UnixMicros kForcedTakeoverMicros = 60'000'000;
 
@@ -135,8 +135,12 @@ Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segmen
   TRAFMAT_ASSIGN(const auto store,
                  SegmentStore::open({.directory = segment_directory,
                                      .identity = {.key_fingerprint = key_fingerprint}}));
-  return DiskInventory{node, store->get_identity(), list_stored_copies(*store),
-                       read_retired_feeds(*store), read_membership(membership_file)};
+  return DiskInventory{node,
+                       store->get_identity(),
+                       list_stored_copies(*store),
+                       read_retired_feeds(*store),
+                       read_membership(membership_file),
+                       read_part_floors(*store)};
 }
 
 Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory) {
@@ -153,6 +157,7 @@ Status write_inventory(const std::filesystem::path& path, const DiskInventory& i
   if (inventory.membership) {
     *message.mutable_membership() = to_wire(*inventory.membership);
   }
+  message.mutable_part_floors()->insert(inventory.part_floors.begin(), inventory.part_floors.end());
   message.set_copy_count(inventory.copies.size());
   return write_file_atomically(path, message.SerializeAsString());
 }
@@ -171,6 +176,7 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
     inventory.copies.push_back(from_wire(copy));
   }
   inventory.retired_feeds.assign(message.retired_feeds().begin(), message.retired_feeds().end());
+  inventory.part_floors.insert(message.part_floors().begin(), message.part_floors().end());
   if (message.has_membership()) {
     inventory.membership = from_wire(message.membership());
   }
@@ -204,6 +210,15 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
                       range.begin, range.end, format_log_id(log)));
     }
     plan.logs[log] = std::move(reconstructed.metadata);
+  }
+  // Parts are deleted at the valid floor, which can be past the start of the oldest segment.
+  for (const DiskInventory& inventory : inventories) {
+    for (const auto& [feed, floor] : inventory.part_floors) {
+      const auto log = plan.logs.find(feed);
+      if (log != plan.logs.end() && floor <= log->second.head.last_closed_record.valid.end) {
+        log->second.head.valid_floor = std::max(log->second.head.valid_floor, floor);
+      }
+    }
   }
   return plan;
 }

@@ -10,6 +10,7 @@
 #include "cluster/cluster_record.h"
 #include "log/replica_messages.h"
 #include "log/saved_membership.h"
+#include "storage/part_file.h"
 
 // Operator procedures for faults that the cluster cannot resolve by itself.
 namespace trafmat {
@@ -21,6 +22,7 @@ struct DiskInventory {
   std::vector<CopyState> copies;
   std::vector<FeedId> retired_feeds;  // According to the newest stored record of the publisher.
   std::optional<SavedMembership> membership;
+  PartFloors part_floors;
 };
 
 // Returns kConflict if the node is running or its files were written with another key.

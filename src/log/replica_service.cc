@@ -61,7 +61,7 @@ std::vector<CopyState> list_stored_copies(const SegmentStore& store) {
     const bool is_header_valid = header.ParseFromString(info.header);
     copies.push_back({.id = info.id,
                       .extent = {info.sequences, info.valid, info.first_time, info.last_record.time,
-                                 info.byte_count},
+                                 info.byte_count, info.part_bytes},
                       .last_record = info.last_record,
                       .is_closed = info.is_closed,
                       .is_corrupt = info.is_damaged || !is_header_valid,

@@ -77,6 +77,10 @@ class ReplicatedLogService final : public LogService {
     replica_.set_copy_policy(should_decline);
   }
 
+  void set_leader_extension(const LeaderExtensionFactory& factory) override {
+    host_.set_extension_factory(factory);
+  }
+
   void start() override {
     cluster_.subscribe(
         executor_, [this](PlacementPtr placement) { host_.set_placement(std::move(placement)); });

@@ -16,7 +16,7 @@ std::size_t count_oversized_segments(const RetentionInput& input) {
   std::uint64_t byte_count = input.stored_bytes;
   while (input.limits.max_bytes != 0 && byte_count > input.limits.max_bytes &&
          count < input.closed_segments.size()) {
-    byte_count -= input.closed_segments[count++].extent.byte_count;
+    byte_count -= input.closed_segments[count++].extent.get_stored_bytes();
   }
   return count;
 }

@@ -83,7 +83,7 @@ void SegmentChain::prepend_segments(std::vector<StoredSegment> segments,
   for (; !segments.empty() && segments.back().extent.sequences.end == expected_end;
        segments.pop_back()) {
     expected_end = segments.back().extent.sequences.begin;
-    closed_bytes_ += segments.back().extent.byte_count;
+    closed_bytes_ += segments.back().extent.get_stored_bytes();
     closed_.push_front(std::move(segments.back()));
   }
   if (!segments.empty() || (sequence_begin == unloaded_.begin && expected_end != sequence_begin)) {
@@ -156,7 +156,7 @@ void SegmentChain::apply_update(std::int64_t revision) {
     if (position == closed_.end()) {
       TRAFMAT_CHECK(closed_.empty() ||
                     closed_.back().extent.sequences.end == segment.extent.sequences.begin);
-      closed_bytes_ += segment.extent.byte_count;
+      closed_bytes_ += segment.extent.get_stored_bytes();
       closed_.push_back(std::move(segment));
     } else {
       TRAFMAT_CHECK(position->id == segment.id && position->extent == segment.extent);
@@ -164,7 +164,7 @@ void SegmentChain::apply_update(std::int64_t revision) {
     }
   }
   while (!closed_.empty() && closed_.front().extent.sequences.begin < head_.sequence_floor) {
-    closed_bytes_ -= closed_.front().extent.byte_count;
+    closed_bytes_ -= closed_.front().extent.get_stored_bytes();
     closed_.pop_front();
   }
   const std::function<void()> on_applied = std::move(changes_.front().on_applied);

@@ -81,7 +81,7 @@ bool SegmentRoller::should_roll() const {
 // Retention deletes whole segments, so a segment of useful size ends at an eighth of a limit.
 bool SegmentRoller::is_segment_full(const SegmentProgress& segment) const {
   const RetentionLimits limits = context_.get_retention_limits();
-  const std::uint64_t byte_count = segment.committed.byte_count;
+  const std::uint64_t byte_count = segment.committed.get_stored_bytes();
   const Duration age = limits.max_age == Duration::zero() || segment.committed.empty()
                            ? Duration::zero()
                            : context_.environment.get_time() - segment.start_time;

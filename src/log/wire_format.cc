@@ -34,6 +34,7 @@ wire::log::RecordMetadata to_wire(const RecordMetadata& metadata) {
   message.mutable_boundary_sequences()->Add(metadata.boundary_sequences.begin(),
                                             metadata.boundary_sequences.end());
   message.set_checkpoint(metadata.checkpoint);
+  message.set_part_bytes(metadata.part_bytes);
   return message;
 }
 
@@ -43,7 +44,8 @@ RecordMetadata from_wire(const wire::log::RecordMetadata& message) {
           .time = message.time(),
           .boundary_sequences = {message.boundary_sequences().begin(),
                                  message.boundary_sequences().end()},
-          .checkpoint = message.checkpoint()};
+          .checkpoint = message.checkpoint(),
+          .part_bytes = message.part_bytes()};
 }
 
 wire::log::SegmentExtent to_wire(const SegmentExtent& extent) {
@@ -53,6 +55,7 @@ wire::log::SegmentExtent to_wire(const SegmentExtent& extent) {
   message.set_first_time(extent.first_time);
   message.set_last_time(extent.last_time);
   message.set_byte_count(extent.byte_count);
+  message.set_part_bytes(extent.part_bytes);
   return message;
 }
 
@@ -61,7 +64,8 @@ SegmentExtent from_wire(const wire::log::SegmentExtent& message) {
           .valid = trafmat::from_wire(message.valid()),
           .first_time = message.first_time(),
           .last_time = message.last_time(),
-          .byte_count = message.byte_count()};
+          .byte_count = message.byte_count(),
+          .part_bytes = message.part_bytes()};
 }
 
 wire::log::Member to_wire(Member member) {

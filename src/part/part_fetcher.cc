@@ -38,6 +38,7 @@ struct PartFetcher::Read {
   std::vector<Member> members;  // In the order of PartGrouping::list_members.
   Member* target = nullptr;
   std::optional<Error> expiry;
+  std::optional<TimePoint> retry_time;  // When the first attempt failed.
   std::string failures;
   Notifier changed;
 
@@ -63,6 +64,15 @@ Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest
     }
     if (read->expiry) {
       co_return *read->expiry;
+    }
+    if (read->target->state == Member::State::kMissing &&
+        read->count_members(Member::State::kMissing) > kParityPartCount && !read->retry_time) {
+      read->retry_time = Clock::now();
+      read->failures.clear();
+      for (Member& member : read->members) {
+        member.state =
+            member.state == Member::State::kMissing ? Member::State::kIdle : member.state;
+      }
     }
     if (read->count_members(Member::State::kPending) + read->count_members(Member::State::kIdle) ==
         0) {
@@ -119,15 +129,14 @@ bool PartFetcher::is_overdue(const Member& member) const {
 Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
   const NodeId home = read->manifest->parts[member.index].node;
   bool is_present = co_await read_from_node(*read, member, home);
-  // A short wait suffices while reconstruction is the alternative.
-  for (const Duration max_delay : {kStallDelay, kMaxHedgeDelay}) {
-    const bool is_needed = max_delay == kStallDelay ||
-                           read->count_members(Member::State::kMissing) >= kParityPartCount;
-    if (!is_present && !read->expiry && is_needed) {
-      const PartId id = read->manifest->get_part_id(member.index);
-      for (const NodeId node : co_await locator_.find_holders(id, max_delay)) {
-        is_present = is_present || co_await read_from_node(*read, member, node);
-      }
+  if (!is_present && !read->expiry) {
+    const PartId id = read->manifest->get_part_id(member.index);
+    // A short wait and old answers suffice while reconstruction is the alternative.
+    const std::vector<NodeId> holders =
+        co_await locator_.find_holders(id, read->retry_time.value_or(TimePoint::min()),
+                                       read->retry_time ? kMaxHedgeDelay : kStallDelay);
+    for (const NodeId node : holders) {
+      is_present = is_present || co_await read_from_node(*read, member, node);
     }
   }
   member.state = is_present ? Member::State::kPresent : Member::State::kMissing;

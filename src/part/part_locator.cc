@@ -10,18 +10,16 @@ constexpr Duration kRoundLifetime = std::chrono::seconds(2);
 
 }  // namespace
 
-Task<std::vector<NodeId>> PartLocator::find_holders(PartId id, Duration max_delay) {
+Task<std::vector<NodeId>> PartLocator::find_holders(PartId id, TimePoint min_time,
+                                                    Duration max_delay) {
   const Executor executor = co_await asio::this_coro::executor;
   const TimePoint now = Clock::now();
   std::erase_if(rounds_,
                 [&](const auto& entry) { return now - entry.second->start_time > kRoundLifetime; });
   const FeedRange window{id.feed, get_window_range(kMaxLevel, id.valid_begin >> kMaxLevel)};
-  const auto [entry, is_new] = rounds_.try_emplace(window);
-  if (is_new) {
-    entry->second = std::make_shared<Round>();
-  }
-  const std::shared_ptr<Round> round = entry->second;
-  if (is_new) {
+  std::shared_ptr<Round> round = rounds_[window];
+  if (!round || round->start_time < min_time) {
+    round = rounds_[window] = std::make_shared<Round>();
     const std::vector<NodeId> nodes = cluster_.get_placement()->get_up_nodes();
     round->start_time = now;
     round->pending_count = nodes.size();

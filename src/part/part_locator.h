@@ -20,8 +20,8 @@ class PartLocator {
   explicit PartLocator(ClusterView& cluster) : cluster_(cluster) {}
 
   // Returns once some node has listed the part, all have answered, or `max_delay` has passed since
-  // they were asked. The result may be outdated.
-  Task<std::vector<NodeId>> find_holders(PartId id, Duration max_delay);
+  // they were asked. That was not before `min_time`.
+  Task<std::vector<NodeId>> find_holders(PartId id, TimePoint min_time, Duration max_delay);
 
  private:
   struct Round {

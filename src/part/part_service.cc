@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "common/single_flight.h"
+#include "log/rate_limiter.h"
+#include "part/cluster_audit.h"
 #include "part/part_cache.h"
 #include "part/part_fetcher.h"
 #include "part/part_wire.h"
@@ -18,11 +20,15 @@ constexpr std::size_t kCacheShareDivisor = 8;
 
 class PartService::State {
  public:
-  State(ServiceContext& context, const LogConfig& config, ClusterView& cluster, PartStore& parts)
+  State(ServiceContext& context, const LogConfig& config, ClusterView& cluster, LogService& logs,
+        PartStore& parts)
       : executor(context.runtime.get_next_executor()),
         store(parts),
         cache(context.memory, std::min(config.max_cache_bytes,
                                        context.memory.get_limit_bytes() / kCacheShareDivisor)),
+        audit(config, cluster, logs, parts),
+        scrub_interval(config.scrub_interval),
+        scrub_limiter(config.scrub_bytes_per_second),
         fetcher(cluster, context.workers) {}
 
   Task<Result<SharedBytes>> read_local_part(PartId id) {
@@ -61,17 +67,52 @@ class PartService::State {
     co_return response;
   }
 
+  Task<RpcResult<wire::PartAcknowledgement>> serve_repair(
+      RpcRequest<wire::RepairPartRequest> request) {
+    const std::uint32_t index = request.message.index();
+    TRAFMAT_CO_ASSIGN(
+        Manifest parsed,
+        parse_manifest_record(request.attachments.empty() ? ByteSpan{}
+                                                          : request.attachments.front().span()));
+    const auto manifest = std::make_shared<const Manifest>(std::move(parsed));
+    if (index >= manifest->parts.size()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "index={} must be below part_count={}",
+                           index, manifest->parts.size());
+    }
+    TRAFMAT_CO_ASSIGN(SharedBytes bytes, co_await fetch_part(manifest, index));
+    const PartInfo info{.id = manifest->get_part_id(index),
+                        .valid_end = manifest->valid.end,
+                        .byte_count = manifest->parts[index].byte_count,
+                        .is_parity = manifest->grouping.is_parity(index),
+                        .is_relocated = true,
+                        .is_committed = true};
+    TRAFMAT_CO_TRY(co_await store.write_part(info, std::move(bytes)).wait());
+    co_return wire::PartAcknowledgement();
+  }
+
+  Task<> scrub_periodically() {
+    while (true) {
+      co_await store.scrub_parts([this](std::uint64_t byte_count) {
+        return scrub_limiter.charge_bytes(byte_count, Clock::now());
+      });
+      co_await sleep_for(scrub_interval);
+    }
+  }
+
   Executor executor;
   PartStore& store;
   PartCache cache;
-  // These two are confined to `executor`.
+  ClusterAudit audit;
+  // The rest is confined to `executor`.
+  Duration scrub_interval;
+  RateLimiter scrub_limiter;
   PartFetcher fetcher;
   SingleFlight<PartId, Result<SharedBytes>> fetches;
 };
 
 PartService::PartService(ServiceContext& context, const LogConfig& config, ClusterView& cluster,
-                         LogService& /*logs*/, PartStore& store)
-    : state_(std::make_unique<State>(context, config, cluster, store)) {
+                         LogService& logs, PartStore& store)
+    : state_(std::make_unique<State>(context, config, cluster, logs, store)) {
   RpcServer& server = cluster.get_rpc_server();
   server.register_handler(kReadPartMethod, [this](RpcRequest<wire::ReadPartRequest> request) {
     return state_->serve_read(std::move(request.message));
@@ -79,11 +120,18 @@ PartService::PartService(ServiceContext& context, const LogConfig& config, Clust
   server.register_handler(kLocatePartsMethod, [this](RpcRequest<wire::LocatePartsRequest> request) {
     return state_->serve_location(std::move(request.message));
   });
+  server.register_handler(kRepairPartMethod, state_->executor,
+                          [this](RpcRequest<wire::RepairPartRequest> request) {
+                            return state_->serve_repair(std::move(request));
+                          });
 }
 
 PartService::~PartService() = default;
 
-void PartService::start() {}
+void PartService::start() {
+  state_->audit.start(state_->executor);
+  spawn_task(state_->executor, state_->scrub_periodically());
+}
 
 PartStore& PartService::get_store() { return state_->store; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "part/audit_messages.h"
 #include "protocol/part_storage.pb.h"
 #include "rpc/method.h"
 #include "storage/part_types.h"
@@ -11,8 +12,19 @@ inline constexpr RpcMethod<wire::ReadPartRequest, wire::ReadPartResponse> kReadP
     "part.read", TrafficClass::kBulk};
 inline constexpr RpcMethod<wire::LocatePartsRequest, wire::LocatePartsResponse> kLocatePartsMethod{
     "part.locate"};
+inline constexpr RpcMethod<wire::AuditPartsRequest, wire::AuditPartsResponse> kAuditPartsMethod{
+    "part.audit"};
+inline constexpr RpcMethod<wire::RequestAuditRequest, wire::PartAcknowledgement>
+    kRequestAuditMethod{"part.request_audit"};
+inline constexpr RpcMethod<wire::RepairPartRequest, wire::PartAcknowledgement> kRepairPartMethod{
+    "part.repair"};
 
 [[nodiscard]] wire::PartId to_wire(const PartId& id);
 [[nodiscard]] PartId from_wire(const wire::PartId& message);
+
+[[nodiscard]] wire::AuditPartsRequest to_wire(const AuditRequest& request);
+[[nodiscard]] AuditRequest from_wire(const wire::AuditPartsRequest& message);
+[[nodiscard]] wire::AuditPartsResponse to_wire(const AuditResponse& response);
+[[nodiscard]] AuditResponse from_wire(const wire::AuditPartsResponse& message);
 
 }  // namespace trafmat

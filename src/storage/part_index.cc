@@ -157,6 +157,13 @@ std::vector<FeedId> PartIndex::list_feeds() const {
   return feeds;
 }
 
+std::uint64_t PartIndex::get_oldest_offset(FeedId feed) const {
+  const auto state = feeds_.find(feed);
+  return state == feeds_.end() || state->second.entries.empty()
+             ? UINT64_MAX
+             : state->second.entries.begin()->valid_begin;
+}
+
 std::uint64_t PartIndex::get_floor(FeedId feed) const {
   const auto floor = floors_.find(feed);
   return floor == floors_.end() ? 0 : floor->second;

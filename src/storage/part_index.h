@@ -48,6 +48,8 @@ class PartIndex {
   [[nodiscard]] std::vector<PartFileUsage> list_files() const;
   [[nodiscard]] std::vector<FeedId> list_feeds() const;  // Those with a part.
 
+  // The lowest valid_begin of the parts of `feed`, or UINT64_MAX.
+  [[nodiscard]] std::uint64_t get_oldest_offset(FeedId feed) const;
   [[nodiscard]] std::uint64_t get_floor(FeedId feed) const;
   [[nodiscard]] const PartFloors& get_floors() const { return floors_; }
   [[nodiscard]] std::uint64_t get_part_count() const { return part_count_; }

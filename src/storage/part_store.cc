@@ -169,6 +169,8 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
       pending_bytes_ -= info.byte_count;
       if (position) {
         index_.add_part({info, *position});
+        std::uint64_t& oldest = summaries_[info.id.feed].oldest_written_offset;
+        oldest = info.is_relocated ? oldest : std::min(oldest, info.id.valid_begin);
       }
     }
     result.set_value(position ? Status{} : position.error());
@@ -195,7 +197,7 @@ Task<Result<SharedBytes>> PartStore::read_part(PartId id) {
       co_return error;
     }
     index_.remove_part(id);
-    if (corrupt_counts_[id.feed]++ == 0) {
+    if (summaries_[id.feed].corrupt_count++ == 0) {
       spdlog::warn("the local part {} is corrupt: {}", format_part_id(id), error.message);
     }
     co_return Error{ErrorCode::kCorrupt, error.message};
@@ -231,11 +233,12 @@ void PartStore::remove_parts(std::span<const PartId> ids) {
 }
 
 void PartStore::raise_floor(FeedId feed, std::uint64_t valid_floor) {
-  {
-    const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  if (valid_floor > index_.get_floor(feed)) {
     index_.raise_floor(feed, valid_floor);
+    lock.unlock();
+    parts_removed_.notify_all();
   }
-  parts_removed_.notify_all();
 }
 
 std::uint64_t PartStore::get_floor(FeedId feed) const {
@@ -243,10 +246,15 @@ std::uint64_t PartStore::get_floor(FeedId feed) const {
   return index_.get_floor(feed);
 }
 
-std::uint64_t PartStore::get_corrupt_count(FeedId feed) const {
+InventorySummary PartStore::take_summary(FeedId feed) {
+  const SegmentStoreStatus disk = segments_.get_status();
   const std::lock_guard lock(mutex_);
-  const auto count = corrupt_counts_.find(feed);
-  return count == corrupt_counts_.end() ? 0 : count->second;
+  InventorySummary& summary = summaries_[feed];
+  return {.corrupt_count = summary.corrupt_count,
+          .has_failed_disk = !disk.failure.empty(),
+          .is_full = disk.is_full,
+          .oldest_offset = index_.get_oldest_offset(feed),
+          .oldest_written_offset = std::exchange(summary.oldest_written_offset, UINT64_MAX)};
 }
 
 PartStoreStatus PartStore::get_status() const {
@@ -254,8 +262,8 @@ PartStoreStatus PartStore::get_status() const {
   PartStoreStatus status{.part_count = index_.get_part_count(),
                          .part_bytes = index_.get_live_bytes(),
                          .compacted_bytes = compacted_bytes_};
-  for (const auto& [feed, count] : corrupt_counts_) {
-    status.corrupt_part_count += count;
+  for (const auto& [feed, summary] : summaries_) {
+    status.corrupt_part_count += summary.corrupt_count;
   }
   return status;
 }

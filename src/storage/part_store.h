@@ -12,6 +12,7 @@
 #include "common/future.h"
 #include "storage/part_appender.h"
 #include "storage/part_index.h"
+#include "storage/part_inventory.h"
 
 namespace trafmat {
 
@@ -24,7 +25,7 @@ struct PartStoreStatus {
 
 // One node's parts (docs/parts.md). They are kept in files of a SegmentStore, and so share its
 // quota, its reserve and its refusal to write after a disk error. Thread-safe.
-class PartStore {
+class PartStore final : public PartInventory {
  public:
   // Reads one directory per file. The result runs tasks on `executor` until that stops; stop it and
   // `segments` before destroying the result.
@@ -39,21 +40,15 @@ class PartStore {
   // Verifies a checksum. Fails with kNotFound, kIoError, or kCorrupt, which also removes the part.
   Task<Result<SharedBytes>> read_part(PartId id);
 
-  // Returns the durable parts whose frames intersect `valid`, sorted by id. Reads no file.
-  [[nodiscard]] std::vector<PartInfo> list_parts(FeedId feed, OffsetRange valid) const;
-  [[nodiscard]] std::vector<FeedId> list_feeds() const;  // Those with a part.
+  [[nodiscard]] std::vector<PartInfo> list_parts(FeedId feed, OffsetRange valid) const override;
+  [[nodiscard]] std::vector<FeedId> list_feeds() const override;
+  [[nodiscard]] InventorySummary take_summary(FeedId feed) override;
+  void remove_parts(std::span<const PartId> ids) override;
+  void raise_floor(FeedId feed, std::uint64_t valid_floor) override;
 
+  [[nodiscard]] std::uint64_t get_floor(FeedId feed) const;
   // Sets PartInfo::is_committed, if the part exists.
   void mark_committed(const PartId& id);
-
-  // These two free the space in the background. Until then, a restart can restore the parts.
-  void remove_parts(std::span<const PartId> ids);
-  // Removes the parts that end at or below `valid_floor`. A floor never decreases.
-  void raise_floor(FeedId feed, std::uint64_t valid_floor);
-  [[nodiscard]] std::uint64_t get_floor(FeedId feed) const;
-
-  // The number of parts of `feed` that reads have found corrupt since open().
-  [[nodiscard]] std::uint64_t get_corrupt_count(FeedId feed) const;
 
   // Reads every part once. After each read it waits for `get_delay(byte_count)`.
   Task<> scrub_parts(std::function<Duration(std::uint64_t)> get_delay);
@@ -99,7 +94,7 @@ class PartStore {
   PartIndex index_;
   std::map<PartId, Future<Status>> pending_writes_;
   std::uint64_t pending_bytes_ = 0;
-  std::map<FeedId, std::uint64_t> corrupt_counts_;
+  std::map<FeedId, InventorySummary> summaries_;  // Only corrupt_count and oldest_written_offset.
   std::uint64_t compacted_bytes_ = 0;
 };
 

@@ -102,6 +102,7 @@ wire::SegmentFileRecord encode_metadata(const RecordMetadata& metadata) {
   message.mutable_boundary_sequences()->Assign(metadata.boundary_sequences.begin(),
                                                metadata.boundary_sequences.end());
   message.set_checkpoint(metadata.checkpoint);
+  message.set_part_bytes(metadata.part_bytes);
   return message;
 }
 
@@ -112,7 +113,8 @@ RecordMetadata decode_metadata(const wire::SegmentFileRecord& message) {
       .time = message.time(),
       .boundary_sequences = {message.boundary_sequences().begin(),
                              message.boundary_sequences().end()},
-      .checkpoint = message.checkpoint()};
+      .checkpoint = message.checkpoint(),
+      .part_bytes = message.part_bytes()};
 }
 
 }  // namespace
@@ -215,6 +217,7 @@ Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectR
 void write_footer(const SegmentIndex& index, DirectWrite& output) {
   wire::SegmentFileFooter message;
   message.set_records_end(index.records_end);
+  message.set_part_bytes(index.info.part_bytes);
   *message.mutable_last_record() = encode_metadata(index.info.last_record);
   message.set_index_entries(index.entries.data(), index.entries.size() * sizeof(SegmentIndexEntry));
 
@@ -243,6 +246,7 @@ Status read_footer(std::uint64_t file_size, DirectReader& input, SegmentIndex& i
     info.valid = {index.entries[0].valid_begin, info.last_record.valid.end};
     info.first_time = index.entries[0].time;
     info.byte_count = message.records_end() - index.records_end;
+    info.part_bytes = message.part_bytes();
     index.records_end = message.records_end();
   }
   info.is_closed = true;

@@ -46,6 +46,7 @@ void SegmentIndex::add_record(const RecordMetadata& metadata, std::uint64_t reco
   info.valid.end = metadata.valid.end;
   info.last_record = metadata;
   info.byte_count += record_end - records_end;
+  info.part_bytes += metadata.part_bytes;
   records_end = record_end;
 }
 

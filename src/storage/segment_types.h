@@ -38,6 +38,7 @@ struct SegmentInfo {
   UnixMicros first_time = 0;
   RecordMetadata last_record;
   std::uint64_t byte_count = 0;  // Of the records in the file. Equal in equal copies.
+  std::uint64_t part_bytes = 0;  // The sum of RecordMetadata::part_bytes.
   bool is_closed = false;
   // Loading found a corrupt file header or a corrupt record that was once durable. The records
   // before it are readable. Of the write operations, only remove_segment succeeds.

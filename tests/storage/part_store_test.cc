@@ -186,7 +186,7 @@ TEST_F(PartStoreTest, ScrubRemovesOnlyTheCorruptPartWhichCanBeWrittenAgain) {
   write_frames(1, {0, 60});
   corrupt_first_file(20'000);
   runtime_->run_blocking(store_->scrub_parts([](std::uint64_t) { return Duration::zero(); }));
-  EXPECT_EQ(store_->get_corrupt_count(0), 1U);
+  EXPECT_EQ(store_->take_summary(0).corrupt_count, 1U);
   EXPECT_EQ(verify_parts(0), 59U);
   write_frames(1, {0, 1});
   EXPECT_EQ(verify_parts(0), 60U);

@@ -1,0 +1,189 @@
+#include "part/cluster_audit.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "log/cluster_environment.h"
+#include "log/epoch_writer.h"
+#include "log/task_callback.h"
+#include "part/part_auditor.h"
+#include "part/part_wire.h"
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kAuditTimeout = std::chrono::seconds(5);
+constexpr Duration kRepairTimeout = std::chrono::seconds(30);
+constexpr Duration kRequestCheckInterval = std::chrono::seconds(1);
+// A batch is planned on the log's event loop, so it has only a few thousand parts.
+constexpr std::size_t kMaxBatchManifestBytes = std::size_t{128} << 10;
+// Bounds the frames that a batch reads between its manifests.
+constexpr std::size_t kMaxBatchReadBytes = std::size_t{32} << 20;
+
+// `segment` is the first with parts that ends after range.begin.
+Task<Result<ManifestBatch>> read_batch(LogService& logs, FeedId feed, OffsetRange range,
+                                       Result<std::optional<OffsetRange>> segment) {
+  if (!segment) {
+    co_return segment.error();
+  }
+  const OffsetRange selected = intersect_ranges(range, segment->value_or(OffsetRange{}));
+  if (selected.empty()) {
+    co_return ManifestBatch{.range = range};
+  }
+  ManifestBatch batch{.range = {range.begin, selected.begin}, .segment_begin = (*segment)->begin};
+  std::size_t manifest_bytes = 0;
+  std::size_t read_bytes = 0;
+  while (batch.range.end < selected.end && manifest_bytes < kMaxBatchManifestBytes &&
+         read_bytes < kMaxBatchReadBytes) {
+    TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                      co_await logs.read_by_valid_offset(feed, {batch.range.end, selected.end},
+                                                         kMaxBatchManifestBytes));
+    for (const auto& [metadata, payload] : records) {
+      if (is_manifest_record(payload.span())) {
+        TRAFMAT_CO_ASSIGN(Manifest manifest, parse_manifest_record(payload.span()));
+        batch.manifests.push_back(std::make_shared<const Manifest>(std::move(manifest)));
+        manifest_bytes += payload.size();
+      }
+      read_bytes += payload.size();
+      batch.range.end = std::min(metadata.valid.end, selected.end);
+    }
+  }
+  co_return batch;
+}
+
+}  // namespace
+
+// Connects a PartAuditor to the cluster, on the event loop of the feed's Leader.
+class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvironment {
+ public:
+  FeedAudit(ClusterAudit& owner, const LeaderAccess& access)
+      : owner_(owner),
+        access_(access),
+        feed_(access.writer.get_log()),
+        cluster_environment_(access.executor, owner.cluster_),
+        scope_(cluster_environment_),
+        auditor_(feed_, access.writer.get_epoch(), owner.config_, access.placement, *this,
+                 access.repair_limiter) {
+    check_audit_requests();
+  }
+
+  void set_placement(PlacementPtr placement) override {
+    auditor_.set_placement(std::move(placement));
+  }
+
+  void handle_commit(const LogRecord& record) override {
+    if (is_manifest_record(record.payload.span())) {
+      if (const Result<Manifest> manifest = parse_manifest_record(record.payload.span())) {
+        auditor_.add_manifest(*manifest);
+      }
+    }
+  }
+
+  void add_status(LogStatus& status) const override { auditor_.add_status(status); }
+
+ private:
+  void check_audit_requests() {
+    if (owner_.audit_requests_[feed_].exchange(false)) {
+      return auditor_.activate();
+    }
+    schedule_callback(kRequestCheckInterval, [this] { check_audit_requests(); });
+  }
+
+  template <typename T, typename Callback>
+  void run_task(Task<T> task, Callback done) {
+    spawn_with_callback(access_.executor, std::move(task), scope_.guard_callback(std::move(done)));
+  }
+
+  [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
+
+  void schedule_callback(Duration delay, std::function<void()> callback) override {
+    scope_.schedule_callback(delay, std::move(callback));
+  }
+
+  [[nodiscard]] LogExtent get_extent() const override {
+    const LogTail tail = access_.leader.get_tail();
+    return {tail.valid_floor, tail.valid_end, access_.writer.get_appended_end()};
+  }
+
+  void read_manifests(OffsetRange range, std::function<void(Result<ManifestBatch>)> done) override {
+    run_task(read_batch(owner_.logs_, feed_, range, access_.leader.find_part_segment(range.begin)),
+             std::move(done));
+  }
+
+  void call_holder(NodeId node, AuditRequest request,
+                   std::function<void(Result<AuditResponse>)> done) override {
+    run_task(
+        owner_.cluster_.call(node, kAuditPartsMethod, to_wire(request), {.timeout = kAuditTimeout}),
+        [done = std::move(done)](const RpcResult<wire::AuditPartsResponse>& response) {
+          done(response ? Result<AuditResponse>(from_wire(response->message)) : response.error());
+        });
+  }
+
+  void repair_part(const PartRepair& repair, std::function<void(Status)> done) override {
+    wire::RepairPartRequest request;
+    request.set_index(repair.index);
+    run_task(owner_.cluster_.call(repair.target, kRepairPartMethod, request,
+                                  {.timeout = kRepairTimeout,
+                                   .attachments = {encode_manifest_record(*repair.manifest, {})}}),
+             [done = std::move(done)](const auto& response) {
+               done(response ? Status{} : response.error());
+             });
+  }
+
+  ClusterAudit& owner_;
+  const LeaderAccess access_;
+  const FeedId feed_;
+  ClusterEnvironment cluster_environment_;
+  ScopedEnvironment scope_;
+  PartAuditor auditor_;
+};
+
+ClusterAudit::ClusterAudit(const LogConfig& config, ClusterView& cluster, LogService& logs,
+                           PartInventory& inventory)
+    : config_(config),
+      cluster_(cluster),
+      logs_(logs),
+      holder_(cluster.get_incarnation(), inventory) {
+  logs.set_leader_extension(
+      [this](const LeaderAccess& access) { return std::make_unique<FeedAudit>(*this, access); });
+  cluster.get_rpc_server().register_handler(
+      kAuditPartsMethod,
+      [this](
+          RpcRequest<wire::AuditPartsRequest> call) -> Task<RpcResult<wire::AuditPartsResponse>> {
+        const std::lock_guard lock(holder_mutex_);
+        TRAFMAT_CO_ASSIGN(const AuditResponse response,
+                          holder_.handle_request(from_wire(call.message)));
+        co_return to_wire(response);
+      });
+  cluster.get_rpc_server().register_handler(kRequestAuditMethod,
+                                            [this](RpcRequest<wire::RequestAuditRequest> call)
+                                                -> Task<RpcResult<wire::PartAcknowledgement>> {
+                                              if (call.message.feed() < kMaxFeedCount) {
+                                                audit_requests_[call.message.feed()] = true;
+                                              }
+                                              co_return wire::PartAcknowledgement();
+                                            });
+}
+
+void ClusterAudit::start(const Executor& executor) {
+  spawn_task(executor, request_audits_periodically());
+}
+
+Task<> ClusterAudit::request_audits_periodically() {
+  while (true) {
+    co_await sleep_for(2 * get_poll_interval(*cluster_.get_placement()));
+    std::unique_lock lock(holder_mutex_);
+    const std::vector<FeedId> feeds = holder_.take_unaudited_feeds();
+    lock.unlock();
+    const PlacementPtr placement = cluster_.get_placement();
+    for (const FeedId feed : feeds) {
+      wire::RequestAuditRequest request;
+      request.set_feed(feed);
+      // The request is repeated until the leader audits this node.
+      std::ignore = cluster_.call(placement->get_log_leader(feed), kRequestAuditMethod, request);
+    }
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "cluster/cluster_view.h"
+#include "log/log_service.h"
+#include "part/part_holder.h"
+
+namespace trafmat {
+
+// Runs a PartAuditor for each feed that this node leads, and serves the requests of all auditors
+// with this node's PartHolder. Thread-safe.
+class ClusterAudit {
+ public:
+  // Registers RPC handlers and the leader extension of `logs`.
+  ClusterAudit(const LogConfig& config, ClusterView& cluster, LogService& logs,
+               PartInventory& inventory);
+
+  void start(const Executor& executor);
+
+ private:
+  class FeedAudit;
+
+  Task<> request_audits_periodically();
+
+  const LogConfig config_;
+  ClusterView& cluster_;
+  LogService& logs_;
+  std::mutex holder_mutex_;
+  PartHolder holder_;
+  // By feed: whether a holder has asked for an audit since the feed's auditor last looked.
+  std::array<std::atomic<bool>, kMaxFeedCount> audit_requests_{};
+};
+
+}  // namespace trafmat

@@ -1,0 +1,265 @@
+#include "part/part_auditor.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
+// Finding the most endangered groups comes first, but must not starve repair.
+constexpr std::size_t kMaxConsecutiveSurveyCount = 64;
+constexpr std::uint64_t kMaxVisitRepairBytes = std::uint64_t{64} << 20;
+constexpr std::size_t kRepairConcurrency = 16;
+
+void merge_nodes(std::set<NodeId> nodes, std::vector<NodeId>& output) {
+  nodes.insert(output.begin(), output.end());
+  output.assign(nodes.begin(), nodes.end());
+}
+
+// Returns the first repairs of the most endangered groups.
+std::deque<PartRepair> select_repairs(std::vector<PartRepair> repairs) {
+  const int tolerance = std::ranges::min(repairs, {}, &PartRepair::tolerance).tolerance;
+  std::deque<PartRepair> selected;
+  std::uint64_t byte_count = 0;
+  for (PartRepair& repair : repairs) {
+    if (repair.tolerance == tolerance && byte_count < kMaxVisitRepairBytes) {
+      byte_count += repair.read_bytes;
+      selected.push_back(std::move(repair));
+    }
+  }
+  return selected;
+}
+
+}  // namespace
+
+PartAuditor::PartAuditor(FeedId feed, Epoch epoch, const LogConfig& config, PlacementPtr placement,
+                         AuditEnvironment& environment, RateLimiter& repair_limiter)
+    : config_(config),
+      environment_(environment),
+      repair_limiter_(repair_limiter),
+      holders_(feed, epoch, config, environment,
+               {.on_change = [this](bool affects_settled) { handle_change(affects_settled); },
+                .on_stray_parts = [this](std::uint64_t offset) { handle_stray_parts(offset); },
+                .get_settled_end = [this] { return get_settled_end(); }}) {
+  holders_.set_placement(std::move(placement));
+  handle_change(/*affects_settled=*/true);
+  run_periodic_checks();
+}
+
+void PartAuditor::add_manifest(const Manifest& manifest) {
+  for (const ManifestEntry& part : manifest.parts) {
+    if (manifest.valid.begin >= in_flight_end_ &&
+        holders_.get_role(part.node) == HolderRole::kPermanent) {
+      holders_.add_storing_node(part.node, manifest.valid.end);
+    } else {
+      ledger_.mark_unverified(manifest.valid);
+    }
+  }
+  activate();
+}
+
+void PartAuditor::activate() {
+  if (phase_ != Phase::kDormant) {
+    return;
+  }
+  phase_ = Phase::kAdopting;
+  holders_.adopt_checkpoint([this](std::uint64_t valid_end) {
+    phase_ = Phase::kActive;
+    ledger_.clear_range({0, valid_end});
+    start_visit();
+  });
+}
+
+void PartAuditor::add_status(LogStatus& status) const {
+  std::set<NodeId> storing_nodes = holders_.list_storing_nodes();
+  std::set<NodeId> critical_nodes;
+  std::set<std::uint64_t> degraded_segments;
+  std::set<std::uint64_t> unavailable_segments;
+  for (const auto& [begin, range] : ledger_.get_unsettled_ranges()) {
+    const GroupHealth& health = range.health;
+    storing_nodes.insert(health.storing_nodes.begin(), health.storing_nodes.end());
+    critical_nodes.insert(health.critical_nodes.begin(), health.critical_nodes.end());
+    status.repair_pending_bytes += health.missing_bytes;
+    if (health.tolerance < holders_.get_required_tolerance()) {
+      degraded_segments.insert(range.segment_begin);
+    }
+    if (health.is_unavailable) {
+      unavailable_segments.insert(range.segment_begin);
+    }
+  }
+  // Until a range has been examined, any node may hold a part that it depends on.
+  const bool is_unknown =
+      ledger_.has_unverified_range() ||
+      (phase_ != Phase::kDormant && environment_.get_extent().committed_end < in_flight_end_);
+  if (is_unknown) {
+    for (const NodeInfo& node : holders_.get_placement().nodes) {
+      storing_nodes.insert(node.id);
+    }
+    critical_nodes = storing_nodes;
+  }
+  const std::uint64_t min_degraded_count =
+      is_unknown || holders_.count_absent_storing_nodes() > 0 ? 1 : 0;
+  // A segment may be degraded both as a file and through its parts.
+  status.degraded_segment_count = std::max(
+      {status.degraded_segment_count, std::uint64_t{degraded_segments.size()}, min_degraded_count});
+  status.unavailable_segment_count =
+      std::max<std::uint64_t>(status.unavailable_segment_count, unavailable_segments.size());
+  status.repaired_bytes += repaired_bytes_;
+  merge_nodes(std::move(storing_nodes), status.storing_nodes);
+  merge_nodes(std::move(critical_nodes), status.critical_nodes);
+}
+
+void PartAuditor::run_periodic_checks() {
+  const LogExtent extent = environment_.get_extent();
+  if (environment_.get_time() >= tail_time_) {
+    tail_time_ = environment_.get_time() + get_poll_interval(holders_.get_placement());
+    ledger_.mark_due({tail_begin_, next_tail_begin_});
+    tail_begin_ = std::max(tail_begin_, std::exchange(next_tail_begin_, extent.committed_end));
+  }
+  start_visit();
+  holders_.check_nodes(/*should_poll=*/phase_ == Phase::kActive);
+  environment_.schedule_callback(kCheckInterval, [this] { run_periodic_checks(); });
+}
+
+void PartAuditor::handle_change(bool affects_settled) {
+  const LogExtent extent = environment_.get_extent();
+  in_flight_end_ = extent.appended_end;
+  ledger_.mark_unsettled_unverified();
+  if (affects_settled) {
+    ledger_.mark_unverified({extent.floor, extent.committed_end});
+    tail_begin_ = std::max(tail_begin_, extent.committed_end);
+  }
+  if (visit_) {
+    visit_->is_outdated = true;
+  }
+}
+
+void PartAuditor::handle_stray_parts(std::uint64_t valid_offset) {
+  ledger_.mark_due({std::max(valid_offset, environment_.get_extent().floor), tail_begin_});
+  if (visit_ && valid_offset < visit_->range.end) {
+    visit_->is_outdated = true;
+  }
+}
+
+std::uint64_t PartAuditor::get_settled_end() const {
+  const bool is_visiting = visit_ && !visit_->range.empty();
+  return std::min(
+      {tail_begin_, ledger_.get_first_offset(), is_visiting ? visit_->range.begin : UINT64_MAX});
+}
+
+void PartAuditor::start_visit() {
+  const LogExtent extent = environment_.get_extent();
+  ledger_.clear_range({0, extent.floor});
+  if (visit_ || phase_ == Phase::kAdopting) {
+    return;
+  }
+  const auto due = ledger_.find_due_range(scan_position_, extent.committed_end);
+  const auto urgent = !due || consecutive_survey_count_ >= kMaxConsecutiveSurveyCount
+                          ? ledger_.find_urgent_range(environment_.get_time())
+                          : std::nullopt;
+  if (!due && !urgent) {
+    consecutive_survey_count_ = 0;
+    return;
+  }
+  consecutive_survey_count_ = urgent ? 0 : consecutive_survey_count_ + 1;
+  visit_ = Visit{.should_repair = urgent.has_value()};
+  environment_.read_manifests(urgent ? *urgent : *due, [this](Result<ManifestBatch> batch) {
+    batch ? handle_batch(std::move(*batch)) : visit_.reset();
+  });
+}
+
+void PartAuditor::handle_batch(ManifestBatch batch) {
+  if (phase_ != Phase::kActive) {
+    visit_.reset();
+    if (!batch.manifests.empty()) {
+      return activate();
+    }
+    ledger_.clear_range(batch.range);
+    return start_visit();
+  }
+  const OffsetRange range = batch.range;
+  visit_->range = range;
+  visit_->is_outdated = false;
+  holders_.list_parts(range, [this, batch = std::move(batch)](const auto& listings) {
+    handle_listings(batch, listings);
+  });
+}
+
+void PartAuditor::handle_listings(ManifestBatch batch,
+                                  const std::map<NodeId, HolderListing>& listings) {
+  const OffsetRange range = batch.range;
+  const std::uint64_t floor = environment_.get_extent().floor;
+  std::erase_if(batch.manifests,
+                [&](const ManifestPtr& manifest) { return manifest->valid.end <= floor; });
+  RepairPlan plan = plan_repairs(batch.manifests, listings, holders_.get_required_tolerance());
+
+  ledger_.clear_range(range);
+  if (!visit_->should_repair) {
+    scan_position_ = range.end;
+  }
+  for (const NodeId node : plan.settled_nodes) {
+    holders_.add_storing_node(node, batch.manifests.back()->valid.end);
+  }
+  if (!plan.health.is_settled) {
+    // Otherwise only a change of some node allows progress, and that makes the range due.
+    TimePoint repair_time = TimePoint::max();
+    if (!plan.repairs.empty()) {
+      repair_time = environment_.get_time();
+    } else if (holders_.lacks_target()) {
+      repair_time = environment_.get_time() + config_.exclusion_period;
+    }
+    ledger_.add_unsettled_range(range.begin,
+                                {range.end, batch.segment_begin, plan.health, repair_time});
+  }
+  if (visit_->is_outdated || std::ranges::any_of(listings, [this](const auto& entry) {
+        return entry.second.role != holders_.get_role(entry.first);
+      })) {
+    plan.health.is_settled ? ledger_.mark_due(range) : ledger_.mark_unverified(range);
+  }
+
+  visit_->pending_count = 1 + plan.removals.size();
+  for (auto& [node, parts] : plan.removals) {
+    holders_.remove_parts(node, std::move(parts), [this] { finish_operation(); });
+  }
+  if (visit_->should_repair && !plan.repairs.empty()) {
+    visit_->repairs = select_repairs(std::move(plan.repairs));
+    for (std::size_t count = 0; count < kRepairConcurrency; ++count) {
+      start_repair();
+    }
+  }
+  finish_operation();
+}
+
+void PartAuditor::start_repair() {
+  if (visit_->repairs.empty()) {
+    return;
+  }
+  const PartRepair repair = std::move(visit_->repairs.front());
+  visit_->repairs.pop_front();
+  ++visit_->pending_count;
+  const auto handle_result = [this, repair](const Status& status) {
+    if (status) {
+      repaired_bytes_ += repair.manifest->parts[repair.index].byte_count;
+    } else if (repair.manifest->valid.end > environment_.get_extent().floor) {
+      holders_.exclude_target(repair.target);
+      std::erase_if(visit_->repairs,
+                    [&](const PartRepair& other) { return other.target == repair.target; });
+    }
+    start_repair();
+    finish_operation();
+  };
+  environment_.schedule_callback(
+      repair_limiter_.charge_bytes(repair.read_bytes, environment_.get_time()),
+      [this, repair, handle_result] { environment_.repair_part(repair, handle_result); });
+}
+
+void PartAuditor::finish_operation() {
+  if (--visit_->pending_count == 0) {
+    visit_.reset();
+    start_visit();
+  }
+}
+
+}  // namespace trafmat
