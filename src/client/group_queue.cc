@@ -19,6 +19,7 @@ constexpr std::uint64_t kGroupOverheadBytes = 2048;
 // The sender holds its groups in memory even if they are spooled. This is the leader's usual
 // window, and as much again that is being loaded.
 constexpr std::uint64_t kMinReadAheadBytes = std::uint64_t{48} << 20;
+constexpr std::uint64_t kMaxStartedGroupCount = 64;
 constexpr Duration kSpoolRetryInterval = std::chrono::seconds(1);
 
 // Cursors compare like the groups' order.
@@ -191,8 +192,10 @@ FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionRespon
 Task<Status> GroupQueue::start_groups() {
   const Executor executor = co_await asio::this_coro::executor;
   for (std::uint64_t key = 0, sent_count = 0;; ++key) {
-    TRAFMAT_CO_TRY(co_await state_->wait_until(
-        [&] { return groups_.contains(key) && in_flight_bytes_ < read_ahead_bytes_; }));
+    TRAFMAT_CO_TRY(co_await state_->wait_until([&] {
+      return groups_.contains(key) && in_flight_bytes_ < read_ahead_bytes_ &&
+             sent_count < acknowledged_count_ + kMaxStartedGroupCount;
+    }));
     const GroupPtr group = groups_.at(key);
     const Descriptor& descriptor = group->descriptor;
     if (group->is_committed) {
@@ -210,7 +213,6 @@ Task<Status> GroupQueue::start_groups() {
       skipped_loss_ += compute_group_loss(descriptor);
       continue;
     }
-    co_await sender_->wait_for_window(sent_count);
     EncodedGroup encoded{
         .index = sent_count++,
         .begin = std::exchange(position_, advance_position(position_, descriptor)),
@@ -241,6 +243,12 @@ Task<> GroupQueue::send_group(std::uint64_t key, EncodedGroup encoded) {
     state_->record_failure(status.error());
     co_return;
   }
+  // The sender would wait forever for a predecessor that cannot be loaded.
+  if (!co_await state_->wait_until([&] { return loaded_count_ == encoded.index; })) {
+    co_return;
+  }
+  ++loaded_count_;
+  state_->notify_waiters();
   const Result<std::size_t> sent_bytes = co_await sender_->send_group(
       std::move(encoded), [this](const Error& cause) { return state_->record_retry(cause); });
   if (sent_bytes) {
@@ -272,6 +280,7 @@ Task<Status> GroupQueue::load_frame(const Descriptor& descriptor, EncodedGroup& 
 void GroupQueue::complete_groups(std::uint64_t key, FeedPosition end, std::size_t sent_bytes) {
   const GroupPtr group = groups_.at(key);
   completed_key_end_ = key + 1;
+  ++acknowledged_count_;
   in_flight_bytes_ -= group->get_byte_count();
   for (; !groups_.empty() && groups_.begin()->first <= key; groups_.erase(groups_.begin())) {
     if (const QueuedGroup& first = *groups_.begin()->second; first.is_spooled) {

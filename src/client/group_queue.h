@@ -80,6 +80,9 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   std::map<std::uint64_t, GroupPtr> groups_;
   std::uint64_t recovered_count_;
   std::uint64_t completed_key_end_ = 0;
+  // Of the groups that are sent, which excludes skipped ones.
+  std::uint64_t loaded_count_ = 0;
+  std::uint64_t acknowledged_count_ = 0;
 
   // The state after the groups that were given to the sender or skipped.
   FeedPosition position_;

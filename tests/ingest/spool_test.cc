@@ -1,0 +1,128 @@
+#include <set>
+
+#include "common/file.h"
+#include "ingest/ingest_cluster.h"
+#include "ingest/raw_frame.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kBatchSize = 5000;
+
+struct SpoolTest : IngestCluster {
+  // Each batch becomes one frame, which is spooled unless it is acknowledged at once.
+  std::unique_ptr<SessionWriter> start_spooling_writer(FeedWriterConfig config = {}) {
+    config.frame_level = 1;
+    config.spool_directory = spool.get_path();
+    config.spool_delay = {};
+    Result<std::unique_ptr<SessionWriter>> writer;
+    // A destroyed writer holds the lock until its calls have ended.
+    EXPECT_TRUE(wait_until([&] { return (writer = start_writer(config)).ok(); }));
+    EXPECT_OK(context.runtime.run_blocking((*writer)->wait_for_session(TimePoint::max())));
+    return std::move(*writer);
+  }
+
+  static void submit_batches(SessionWriter& writer, OffsetRange indexes) {
+    for (std::uint64_t index = indexes.begin; index < indexes.end; ++index) {
+      ASSERT_OK(
+          writer.try_submit_batch(make_batch({index * kBatchSize, (index + 1) * kBatchSize})));
+    }
+  }
+
+  // Leaves that many unacknowledged frames in the spool, and returns their files in order.
+  std::vector<std::filesystem::path> abandon_batches(std::uint64_t batch_count) {
+    has_credit = false;
+    const auto writer = start_spooling_writer();
+    submit_batches(*writer, {0, batch_count});
+    EXPECT_TRUE(wait_until(
+        [&] { return writer->get_status().spooled_header_count == batch_count * kBatchSize; }));
+    EXPECT_EQ(writer->get_status().buffered_bytes, 0u);
+    return list_group_files();
+  }
+
+  [[nodiscard]] std::vector<std::filesystem::path> list_group_files() const {
+    std::set<std::filesystem::path> paths;
+    for (const auto& entry : std::filesystem::directory_iterator(spool.get_path())) {
+      if (entry.path().extension() == ".group") {
+        paths.insert(entry.path());
+      }
+    }
+    return {paths.begin(), paths.end()};
+  }
+
+  Status flush_writer(FeedWriter& writer) { return context.runtime.run_blocking(writer.flush()); }
+
+  TemporaryDirectory spool;
+};
+
+TEST_F(SpoolTest, SuccessorSendsSpooledFramesBeforeItsOwn) {
+  abandon_batches(60);  // Exceeds the window of frames in flight.
+  const auto writer = start_spooling_writer();
+  submit_batches(*writer, {60, 70});
+  has_credit = true;
+  ASSERT_OK(flush_writer(*writer));
+  expect_log_contents(70 * kBatchSize);
+  EXPECT_EQ(writer->get_status().spooled_bytes, 0u);
+  EXPECT_TRUE(wait_until([&] { return list_group_files().empty(); }));
+}
+
+TEST_F(SpoolTest, FramesBeyondTheLimitStayInMemory) {
+  has_credit = false;
+  const auto writer = start_spooling_writer({.max_spool_bytes = 100'000});
+  submit_batches(*writer, {0, 40});
+  ASSERT_TRUE(wait_until([&] { return writer->get_status().spool_error.has_value(); }));
+  EXPECT_GT(writer->get_status().spooled_bytes, 0u);
+  EXPECT_LE(writer->get_status().spooled_bytes, 100'000u);
+  has_credit = true;
+  ASSERT_OK(flush_writer(*writer));
+  expect_log_contents(40 * kBatchSize);
+}
+
+TEST_F(SpoolTest, DamagedFrameIsNeverSentAndCountsAsLost) {
+  const std::filesystem::path damaged = abandon_batches(3).at(0);
+  std::string contents = read_file(damaged).value();
+  contents.back() ^= 1;
+  ASSERT_OK(write_file_atomically(damaged, contents));
+  EXPECT_EQ(flush_writer(*start_spooling_writer()).error().code, ErrorCode::kCorrupt);
+
+  const auto writer = start_spooling_writer();
+  has_credit = true;
+  submit_batches(*writer, {0, 1});
+  ASSERT_OK(flush_writer(*writer));
+  expect_log_contents(kBatchSize);
+  EXPECT_EQ(read_totals().loss, (PacketLoss{2 * kBatchSize, 1}));
+}
+
+TEST_F(SpoolTest, BufferIsChargedTheEncodedSize) {
+  constexpr std::size_t kHeaderCount = 1 << 17;
+  const std::vector<PacketHeader> headers(kHeaderCount, {1, 2, 0});
+  has_credit = false;
+  const auto writer = start_writer({.max_buffered_bytes = 2 * kHeaderCount * sizeof(PacketHeader),
+                                    .frame_level = 17})
+                          .value();
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_OK(context.runtime.run_blocking(writer->wait_for_capacity(kHeaderCount)));
+    ASSERT_OK(writer->try_submit_annotated_batch({headers}));
+  }
+  EXPECT_EQ(writer->get_status().buffered_header_count, 30 * kHeaderCount);
+}
+
+TEST_F(SpoolTest, DroppedBatchesCommitAsLossThroughALeaderCrash) {
+  has_credit = false;
+  const auto writer = start_writer({.max_buffered_bytes = 1}).value();
+  submit_batches(*writer, {0, 1});
+  const SharedBytes dropped = make_batch({kBatchSize, 2 * kBatchSize});
+  std::uint64_t kept_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    kept_count +=
+        writer->drop_batch({.headers = as_header_span(dropped), .preceding_loss = {1, 1}});
+  }
+  cluster.stop_node(find_leader());
+  has_credit = true;
+  ASSERT_OK(flush_writer(*writer));
+  EXPECT_LE(kept_count, 2u);
+  EXPECT_EQ(read_totals().loss, (PacketLoss{(1000 * (kBatchSize + 1)) - kept_count, 1000}));
+}
+
+}  // namespace
+}  // namespace trafmat
