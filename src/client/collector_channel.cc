@@ -32,6 +32,11 @@ Task<Result<RpcPayload>> CollectorChannel::send_to_leader(const Call& call) {
                               options);
 }
 
+Task<Result<RpcPayload>> CollectorChannel::send_to_node(const PartNode& node, const Call& call) {
+  return client_.send_request(node.rpc_address, call.method_name, call.traffic_class, call.payload,
+                              call.options);
+}
+
 Task<Status> CollectorChannel::refresh_leader() {
   if (lookup_ && (!lookup_->is_ready() || Clock::now() < lookup_time_ + kMinLookupInterval)) {
     co_return co_await lookup_->wait();
@@ -56,6 +61,7 @@ Task<Status> CollectorChannel::query_next_node() {
   }
   wire::FindFeedLeaderRequest request;
   request.set_feed(feed_);
+  request.set_layout_version(layout_->placement_version);
   const CallOptions options{.timeout =
                                 kMinLookupTimeout *
                                 (1 << std::min(failed_lookup_count_++, kMaxTimeoutDoublingCount))};
@@ -63,11 +69,13 @@ Task<Status> CollectorChannel::query_next_node() {
       const auto response,
       co_await client_.call(select_lookup_address(), kFindFeedLeaderMethod, request, options));
   failed_lookup_count_ = 0;
-  if (response.message.placement_version() < placement_version_ &&
+  if (response.message.placement_version() < layout_->placement_version &&
       Clock::now() < placement_time_ + kPlacementLifetime) {
     co_return Status{};
   }
-  placement_version_ = response.message.placement_version();
+  if (response.message.has_layout()) {
+    TRAFMAT_CO_ASSIGN(layout_, PartLayout::parse(response.message.layout()));
+  }
   placement_time_ = Clock::now();
   if (response.message.rpc_address() != leader_address_) {
     leader_address_ = response.message.rpc_address();

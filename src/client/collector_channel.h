@@ -21,9 +21,12 @@ class CollectorChannel final : public LeaderChannel {
         feed_(feed),
         node_index_(feed) {}
 
+  [[nodiscard]] PartLayoutPtr get_part_layout() const override { return layout_; }
+  Task<Result<RpcPayload>> send_to_node(const PartNode& node, const Call& call) override;
+  Task<Status> refresh_leader() override;
+
  private:
   Task<Result<RpcPayload>> send_to_leader(const Call& call) override;
-  Task<Status> refresh_leader() override;
   [[nodiscard]] std::uint64_t get_leader_generation() const override { return generation_; }
 
   [[nodiscard]] const std::string& select_lookup_address();
@@ -37,7 +40,7 @@ class CollectorChannel final : public LeaderChannel {
   std::uint32_t failed_lookup_count_ = 0;  // Since the last successful one.
 
   std::string leader_address_;
-  std::uint64_t placement_version_ = 0;
+  PartLayoutPtr layout_ = std::make_shared<const PartLayout>();
   TimePoint placement_time_;
   std::uint64_t generation_ = 0;
 

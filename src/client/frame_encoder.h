@@ -3,14 +3,16 @@
 #include <memory>
 
 #include "block/frame_assembler.h"
+#include "part/part_layout.h"
 #include "rpc/method.h"
 
 namespace trafmat {
 
-// Returns the frame of `assembler` in the form that FrameSender sends. The result depends on no
-// state of the cluster, because it may be spooled and sent by a later process. If `is_backlogged`,
-// bytes matter more than CPU time. Runs on a worker.
+// Returns the frame of `assembler` in the form that FrameSender sends. The result stays valid in
+// any later state of the cluster, so it may be spooled and sent by a later process. It is split if
+// it is large and `layout` is not null. If `is_backlogged`, bytes matter more than CPU time. Runs
+// on a worker.
 [[nodiscard]] Attachments encode_frame(std::unique_ptr<FrameAssembler> assembler,
-                                       bool is_backlogged);
+                                       const PartLayoutPtr& layout, bool is_backlogged);
 
 }  // namespace trafmat

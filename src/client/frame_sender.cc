@@ -51,16 +51,13 @@ Task<Result<std::size_t>> FrameSender::send_group(EncodedGroup group,
   co_return byte_count;
 }
 
-Task<> FrameSender::wait_for_window(std::uint64_t index) {
-  while (index >= completed_count_ + kMaxInFlightFrameCount) {
-    co_await progressed_.wait();
-  }
-}
-
 Task<Status> FrameSender::append_group(EncodedGroup& group,
                                        const LeaderChannel::RetryPredicate& should_retry) {
   TRAFMAT_CO_TRY(status_);
-  wire::AppendFrameRequest request = prototype_;
+  OutgoingFrame frame{prototype_, std::move(group.attachments), kLeaderCallTimeout,
+                      (prototype_.feed() * kConnectionsPerFeed) +
+                          static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
+  wire::AppendFrameRequest& request = frame.request;
   request.set_follows_own_frame(group.index > 0);
   request.mutable_input()->set_cursor(group.input_cursor);
   *request.mutable_annotations() = group.annotations;
@@ -68,9 +65,6 @@ Task<Status> FrameSender::append_group(EncodedGroup& group,
     request.mutable_raw_position()->set_sequence(group.begin.sequence);
     request.mutable_raw_position()->set_valid_offset(group.begin.valid_offset);
   }
-  const CallOptions options{kLeaderCallTimeout, std::move(group.attachments),
-                            (request.feed() * kConnectionsPerFeed) +
-                                static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
   std::optional<std::uint64_t> awaited_index;  // Of the oldest frame when this one failed.
   const auto should_retry_group = [&](const Error& error) {
     if (!awaited_index && group.index != completed_count_) {
@@ -79,14 +73,14 @@ Task<Status> FrameSender::append_group(EncodedGroup& group,
     }
     return status_.ok() && (group.index != completed_count_ || should_retry(error));
   };
-  auto response = co_await channel_->call(kAppendFrameMethod, request, options, should_retry_group);
+  auto response = co_await appender_.append_frame(frame, should_retry_group);
   if (awaited_index) {
     while (completed_count_ == awaited_index ||
            group.index >= completed_count_ + kMaxRetriedFrameCount) {
       co_await progressed_.wait();
     }
     TRAFMAT_CO_TRY(status_);
-    response = co_await channel_->call(kAppendFrameMethod, request, options, should_retry_group);
+    response = co_await appender_.append_frame(frame, should_retry_group);
   }
   if (!response.ok()) {
     co_return response.error();

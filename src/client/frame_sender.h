@@ -9,7 +9,7 @@
 #include "block/frame_builder.h"
 #include "common/notifier.h"
 #include "common/service_context.h"
-#include "ingest/leader_channel.h"
+#include "ingest/frame_appender.h"
 #include "protocol/ingest.pb.h"
 
 namespace trafmat {
@@ -35,8 +35,7 @@ class FrameSender {
   // `prototype` has the feed, the session and the input aliases.
   FrameSender(ServiceContext& context, std::unique_ptr<LeaderChannel> channel,
               wire::AppendFrameRequest prototype, std::size_t window_bytes)
-      : context_(context),
-        channel_(std::move(channel)),
+      : appender_(context.workers, prototype.feed(), std::move(channel)),
         prototype_(std::move(prototype)),
         window_bytes_(window_bytes) {}
 
@@ -46,15 +45,16 @@ class FrameSender {
   Task<Result<std::size_t>> send_group(EncodedGroup group,
                                        LeaderChannel::RetryPredicate should_retry);
 
-  // Waits until the group with `index` would be within the window of frames.
-  Task<> wait_for_window(std::uint64_t index);
+  // How to split the next frame.
+  [[nodiscard]] PartLayoutPtr get_part_layout() {
+    return appender_.get_channel().get_part_layout();
+  }
 
  private:
   Task<Status> append_group(EncodedGroup& group, const LeaderChannel::RetryPredicate& should_retry);
   [[nodiscard]] bool can_send(std::uint64_t index, std::size_t byte_count) const;
 
-  [[maybe_unused]] ServiceContext& context_;
-  std::unique_ptr<LeaderChannel> channel_;
+  FrameAppender appender_;
   wire::AppendFrameRequest prototype_;
   std::size_t window_bytes_;
 

@@ -46,7 +46,8 @@ PacketLoss compute_group_loss(const Descriptor& descriptor) {
 }
 
 // Replaces the packed headers of `group` with their frame.
-Status build_frame(const FrameBuilder& builder, std::size_t header_count, EncodedGroup& group) {
+Status build_frame(const FrameBuilder& builder, const PartLayoutPtr& layout,
+                   std::size_t header_count, EncodedGroup& group) {
   TRAFMAT_ASSIGN(const std::vector<PacketHeader> headers,
                  unpack_headers(group.attachments, header_count, builder.get_crypto_pan()));
   auto assembler =
@@ -57,7 +58,7 @@ Status build_frame(const FrameBuilder& builder, std::size_t header_count, Encode
         std::span(headers).subspan(offset, std::min(kMaxBatchHeaderCount, header_count - offset)));
     ++group.batch_count;
   }
-  group.attachments = encode_frame(std::move(assembler), /*is_backlogged=*/false);
+  group.attachments = encode_frame(std::move(assembler), layout, /*is_backlogged=*/false);
   return {};
 }
 
@@ -272,9 +273,10 @@ Task<Status> GroupQueue::load_frame(const Descriptor& descriptor, EncodedGroup& 
   if (descriptor.form() != Descriptor::PACKED) {
     co_return Status{};
   }
-  co_return co_await resources_.context.workers.run(Priority::kIngest, [&] {
-    return build_frame(*resources_.builder, descriptor.header_count(), encoded);
-  });
+  co_return co_await resources_.context.workers.run(
+      Priority::kIngest, [&, layout = get_part_layout()] {
+        return build_frame(*resources_.builder, layout, descriptor.header_count(), encoded);
+      });
 }
 
 void GroupQueue::complete_groups(std::uint64_t key, FeedPosition end, std::size_t sent_bytes) {

@@ -54,6 +54,10 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   void add_group(QueuedGroup group);
 
   [[nodiscard]] std::size_t get_size() const { return groups_.size(); }
+  // Null until the session is open.
+  [[nodiscard]] PartLayoutPtr get_part_layout() const {
+    return sender_ ? sender_->get_part_layout() : nullptr;
+  }
 
  private:
   using GroupPtr = std::shared_ptr<QueuedGroup>;

@@ -295,9 +295,10 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
       descriptor.mutable_position()->set_sequence(end.sequence - group.get_header_count());
       descriptor.mutable_position()->set_valid_offset(end.valid_offset - group.get_valid_count());
       const bool is_backlogged = queue_->get_size() >= kMinBacklogGroupCount;
-      queued.attachments = co_await workers.run(Priority::kIngest, [&] {
-        return encode_frame(std::move(group.assembler), is_backlogged);
-      });
+      queued.attachments =
+          co_await workers.run(Priority::kIngest, [&, layout = queue_->get_part_layout()] {
+            return encode_frame(std::move(group.assembler), layout, is_backlogged);
+          });
     } else if (resources_.builder != nullptr) {
       descriptor.set_form(wire::GroupDescriptor::PACKED);
       queued.attachments = co_await workers.run(Priority::kIngest, [&] {

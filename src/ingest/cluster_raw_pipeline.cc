@@ -9,43 +9,18 @@
 namespace trafmat {
 namespace {
 
-class PlacementChannel final : public LeaderChannel {
- public:
-  PlacementChannel(ClusterView& cluster, FeedId feed) : cluster_(cluster), feed_(feed) {}
-
- private:
-  Task<Result<RpcPayload>> send_to_leader(const Call& call) override {
-    return cluster_.send_request(leader_, call.method_name, call.traffic_class, call.payload,
-                                 call.options);
-  }
-
-  Task<Status> refresh_leader() override {
-    TRAFMAT_CO_ASSIGN(const NodeId leader, find_feed_leader(*cluster_.get_placement(), feed_));
-    if (leader != leader_) {
-      leader_ = leader;
-      ++generation_;
-    }
-    co_return Status{};
-  }
-
-  [[nodiscard]] std::uint64_t get_leader_generation() const override { return generation_; }
-
-  ClusterView& cluster_;
-  FeedId feed_;
-  NodeId leader_ = kNoNode;
-  std::uint64_t generation_ = 0;
-};
-
 Task<Result<BatchOutcome>> refuse_unknown_feed(ClusterView& cluster, FeedId feed) {
   co_return co_await explain_unknown_feed(cluster, feed);
 }
 
 class ClusterRawPipeline final : public RawBatchPipeline {
  public:
-  ClusterRawPipeline(ServiceContext& context, const FrameBuilder& builder, ClusterView& cluster)
+  ClusterRawPipeline(ServiceContext& context, const FrameBuilder& builder, ClusterView& cluster,
+                     PartLayoutCache& layouts)
       : context_(context),
         builder_(builder),
         cluster_(cluster),
+        layouts_(layouts),
         executor_(context.runtime.get_next_executor()) {}
 
   Future<Result<BatchOutcome>> submit_batch(FeedId feed, std::uint64_t first_sequence,
@@ -73,8 +48,8 @@ class ClusterRawPipeline final : public RawBatchPipeline {
   void enqueue_batch(FeedId feed, RawBatch batch) {
     std::shared_ptr<RawBatchQueue>& queue = queues_[feed];
     if (!queue) {
-      queue = std::make_shared<RawBatchQueue>(context_, builder_, feed,
-                                              std::make_unique<PlacementChannel>(cluster_, feed));
+      queue = std::make_shared<RawBatchQueue>(
+          context_, builder_, feed, std::make_unique<PlacementChannel>(cluster_, layouts_, feed));
     }
     spawn_task(executor_, [queue, batch = std::move(batch)]() mutable {
       return queue->process_batch(std::move(batch));
@@ -84,6 +59,7 @@ class ClusterRawPipeline final : public RawBatchPipeline {
   ServiceContext& context_;
   const FrameBuilder& builder_;
   ClusterView& cluster_;
+  PartLayoutCache& layouts_;
   Executor executor_;
   std::map<FeedId, std::shared_ptr<RawBatchQueue>> queues_;
   // The outcomes of batches that failed before they were queued. A queue voids after the others.
@@ -92,21 +68,11 @@ class ClusterRawPipeline final : public RawBatchPipeline {
 
 }  // namespace
 
-Result<NodeId> find_feed_leader(const Placement& placement, FeedId feed) {
-  const FeedInfo* info = placement.find_feed(feed);
-  if (info == nullptr) {
-    return make_error(ErrorCode::kNotFound, "feed={} does not exist", feed);
-  }
-  if (info->leader == kNoNode) {
-    return make_error(ErrorCode::kUnavailable, "feed {} has no leader yet", feed);
-  }
-  return info->leader;
-}
-
 std::unique_ptr<RawBatchPipeline> make_cluster_raw_pipeline(ServiceContext& context,
                                                             const FrameBuilder& builder,
-                                                            ClusterView& cluster) {
-  return std::make_unique<ClusterRawPipeline>(context, builder, cluster);
+                                                            ClusterView& cluster,
+                                                            PartLayoutCache& layouts) {
+  return std::make_unique<ClusterRawPipeline>(context, builder, cluster, layouts);
 }
 
 }  // namespace trafmat

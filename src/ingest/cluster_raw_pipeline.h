@@ -4,15 +4,14 @@
 
 #include "block/frame_builder.h"
 #include "cluster/cluster_view.h"
+#include "ingest/placement_channel.h"
 #include "ingest/raw_batch_pipeline.h"
 
 namespace trafmat {
 
-// Returns kNotFound for an unknown feed, or kUnavailable while the feed has no leader.
-Result<NodeId> find_feed_leader(const Placement& placement, FeedId feed);
-
 // Returns a pipeline that reaches the leaders through `cluster`.
 [[nodiscard]] std::unique_ptr<RawBatchPipeline> make_cluster_raw_pipeline(
-    ServiceContext& context, const FrameBuilder& builder, ClusterView& cluster);
+    ServiceContext& context, const FrameBuilder& builder, ClusterView& cluster,
+    PartLayoutCache& layouts);
 
 }  // namespace trafmat

@@ -7,6 +7,8 @@
 #include "ingest/batch_rules.h"
 #include "ingest/feed_checkpoint.h"
 #include "ingest/methods.h"
+#include "part/manifest.h"
+#include "part/receipts.h"
 
 namespace trafmat {
 namespace {
@@ -58,10 +60,11 @@ class CursorSearch {
 }  // namespace
 
 FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogService& logs,
-                       IngestThrottle throttle, Metrics& metrics)
+                       ClusterView& cluster, IngestThrottle throttle, Metrics& metrics)
     : state_(std::move(state)),
       writer_(std::move(writer)),
       logs_(logs),
+      cluster_(cluster),
       throttle_(std::move(throttle)),
       metrics_(metrics),
       labels_{{"feed", std::to_string(writer_->get_log())}},
@@ -101,15 +104,20 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
 }
 
 Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFrameRequest& request,
-                                                           const FrameView& frame,
-                                                           const SharedBytes& payload) {
+                                                           const FrameRecord& record) {
+  const FrameView& frame = record.frame;
   const TimePoint deadline = Clock::now() + kFrameAdmissionTimeout;
   while (!writer_->get_loss().is_ready()) {
     TRAFMAT_CO_ASSIGN(const FrameAction action, state_.classify_frame(request, frame));
     switch (action) {
       case FrameAction::kAppend:
-        if (const Status status = try_append_frame(request, frame, payload); status.ok()) {
-          co_return co_await acknowledge_last_frame(frame, payload);
+        if (!are_receipts_current(request.receipts(), *cluster_.get_placement())) {
+          wire::BatchDecision decision;
+          decision.set_has_outdated_receipts(true);
+          co_return decision;
+        }
+        if (const Status status = try_append_frame(request, record); status.ok()) {
+          co_return co_await acknowledge_last_frame(record);
         } else if (Clock::now() >= deadline) {
           co_return status.error();
         }
@@ -133,26 +141,27 @@ Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFra
                        writer_->get_log());
 }
 
-Status FeedLeader::try_append_frame(const wire::AppendFrameRequest& request, const FrameView& frame,
-                                    const SharedBytes& payload) {
+Status FeedLeader::try_append_frame(const wire::AppendFrameRequest& request,
+                                    const FrameRecord& record) {
   if (!throttle_(writer_->get_log())) {
     return make_error(ErrorCode::kOverloaded, "the tile owners lag behind feed {}",
                       writer_->get_log());
   }
-  const RecordMetadata metadata = state_.make_metadata(request, frame, get_unix_micros());
-  TRAFMAT_ASSIGN(last_commit_, writer_->append({metadata, payload}));
+  RecordMetadata metadata = state_.make_metadata(request, record.frame, get_unix_micros());
+  metadata.part_bytes = record.part_bytes;
+  TRAFMAT_ASSIGN(last_commit_, writer_->append({metadata, record.payload}));
   state_.accept_record(metadata);
   state_changed_.notify_all();
   return {};
 }
 
-Task<Result<wire::BatchDecision>> FeedLeader::acknowledge_last_frame(const FrameView& frame,
-                                                                     const SharedBytes& payload) {
+Task<Result<wire::BatchDecision>> FeedLeader::acknowledge_last_frame(const FrameRecord& record) {
+  const FrameView& frame = record.frame;
   const TimePoint append_time = Clock::now();
   TRAFMAT_CO_TRY(co_await wait_for_commit());
   commit_latency_.Observe(to_seconds(Clock::now() - append_time));
   header_counter_.Increment(static_cast<double>(frame.sequences.size()));
-  byte_counter_.Increment(static_cast<double>(payload.size()));
+  byte_counter_.Increment(static_cast<double>(record.payload.size() + record.part_bytes));
   wire::BatchDecision decision = make_decision({frame.sequences.end, frame.valid.end});
   decision.set_appended(true);
   co_return decision;
@@ -238,12 +247,9 @@ Task<Result<std::vector<BatchEntry>>> FeedLeader::read_batches(OffsetRange seque
       co_return records.error();
     }
     for (const LogRecord& record : *records) {
-      const Result<FrameView> frame = FrameView::parse(record.payload.span());
-      if (!frame.ok()) {
-        co_return Error{ErrorCode::kCorrupt, frame.error().message};
-      }
-      batches.insert(batches.end(), frame->batches.begin(), frame->batches.end());
-      sequences.begin = std::min(sequences.end, frame->sequences.end);
+      TRAFMAT_CO_ASSIGN(const FrameView frame, parse_record_tables(record.payload.span()));
+      batches.insert(batches.end(), frame.batches.begin(), frame.batches.end());
+      sequences.begin = std::min(sequences.end, frame.sequences.end);
     }
   }
   co_return batches;

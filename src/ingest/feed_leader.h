@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_view.h"
 #include "common/future.h"
 #include "common/metrics.h"
 #include "common/notifier.h"
@@ -16,22 +17,28 @@
 
 namespace trafmat {
 
+// A validated frame, in the form that the log stores.
+struct FrameRecord {
+  FrameView frame;
+  SharedBytes payload;           // The whole frame, or its manifest.
+  std::uint64_t part_bytes = 0;  // Of the manifest's data parts.
+};
+
 // Drives a FeedState against the feed's log for one epoch. Confined to one executor. Arguments
 // must outlive the returned tasks.
 class FeedLeader {
  public:
   FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogService& logs,
-             IngestThrottle throttle, Metrics& metrics);
+             ClusterView& cluster, IngestThrottle throttle, Metrics& metrics);
 
   [[nodiscard]] Epoch get_epoch() const { return writer_->get_epoch(); }
 
   // Fences earlier sessions and waits until their accepted frames commit. Leaves cursor_key unset.
   Task<Result<wire::OpenSessionResponse>> open_session(const wire::OpenSessionRequest& request);
 
-  // `frame` is the validated view of `payload`. Completes when the decision is durable.
+  // Completes when the decision is durable.
   Task<Result<wire::BatchDecision>> append_frame(const wire::AppendFrameRequest& request,
-                                                 const FrameView& frame,
-                                                 const SharedBytes& payload);
+                                                 const FrameRecord& record);
 
   // Decides on the consecutive, non-empty `batches` without appending any.
   Task<Result<wire::BatchDecision>> check_batches(std::span<const BatchEntry> batches);
@@ -40,10 +47,8 @@ class FeedLeader {
   Task<> wait_for_loss();
 
  private:
-  Status try_append_frame(const wire::AppendFrameRequest& request, const FrameView& frame,
-                          const SharedBytes& payload);
-  Task<Result<wire::BatchDecision>> acknowledge_last_frame(const FrameView& frame,
-                                                           const SharedBytes& payload);
+  Status try_append_frame(const wire::AppendFrameRequest& request, const FrameRecord& record);
+  Task<Result<wire::BatchDecision>> acknowledge_last_frame(const FrameRecord& record);
   // As check_batches, but see AppendFrameRequest::append_id.
   Task<Result<wire::BatchDecision>> compare_frame(const FrameView& frame, std::uint64_t append_id);
   // Waits until the records accepted so far have committed.
@@ -60,6 +65,7 @@ class FeedLeader {
   FeedState state_;
   std::shared_ptr<LogWriter> writer_;
   LogService& logs_;
+  ClusterView& cluster_;
   IngestThrottle throttle_;
   Future<Status> last_commit_;
   Notifier state_changed_;

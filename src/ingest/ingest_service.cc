@@ -8,6 +8,7 @@
 #include "ingest/cluster_raw_pipeline.h"
 #include "ingest/feed_leader.h"
 #include "ingest/raw_frame.h"
+#include "part/receipts.h"
 
 namespace trafmat {
 namespace {
@@ -86,7 +87,7 @@ IngestService::IngestService(ServiceContext& context, const AnonymizationKey& ke
 }
 
 std::unique_ptr<RawBatchPipeline> IngestService::make_raw_pipeline() {
-  return make_cluster_raw_pipeline(context_, builder_, cluster_);
+  return make_cluster_raw_pipeline(context_, builder_, cluster_, layouts_);
 }
 
 Task<RpcResult<wire::FindFeedLeaderResponse>> IngestService::find_leader(
@@ -99,6 +100,9 @@ Task<RpcResult<wire::FindFeedLeaderResponse>> IngestService::find_leader(
   wire::FindFeedLeaderResponse response;
   response.set_rpc_address(placement->find_node(leader)->rpc_address);
   response.set_placement_version(placement->version);
+  if (request.message.layout_version() != placement->version) {
+    *response.mutable_layout() = make_part_layout(*placement);
+  }
   co_return response;
 }
 
@@ -121,18 +125,46 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_frame(
     RpcRequest<wire::AppendFrameRequest> request) {
   TRAFMAT_CO_ASSIGN(const auto leader,
                     co_await acquire_leader(request.message.feed(), *request.caller));
-  TRAFMAT_CO_ASSIGN(const SharedBytes bytes, co_await get_frame_bytes(request));
-  request.attachments.clear();
+  if (request.message.has_raw_position()) {
+    co_return co_await append_raw_frame(std::move(request));
+  }
+  if (request.attachments.size() != 1) {
+    co_return make_error(ErrorCode::kInvalidArgument, "request has {} frames instead of 1",
+                         request.attachments.size());
+  }
+  const SharedBytes& bytes = request.attachments.front();
   const MemoryReservation reservation = context_.memory.force_reserve(bytes.size());
-  const auto parse = [&] { return parse_valid_frame(bytes); };
-  TRAFMAT_CO_ASSIGN(const FrameView frame,
-                    co_await run_ingest_job(context_.workers, bytes.size(), parse));
+  const auto validate = [&] { return validate_record(request.message, bytes); };
+  TRAFMAT_CO_ASSIGN(const FrameRecord record,
+                    co_await run_ingest_job(context_.workers, bytes.size(), validate));
   if (const Status status = check_not_retired(*cluster_.get_placement(), request.message.feed());
       !status) {
-    co_return co_await acknowledge_only_duplicates(*leader, frame.batches, status.error());
+    co_return co_await acknowledge_only_duplicates(*leader, record.frame.batches, status.error());
   }
-  TRAFMAT_CO_ASSIGN(auto decision, co_await leader->append_frame(request.message, frame, bytes));
+  TRAFMAT_CO_ASSIGN(auto decision, co_await leader->append_frame(request.message, record));
+  decision.set_placement_version(cluster_.get_placement()->version);
   co_return decision;
+}
+
+Task<RpcResult<wire::BatchDecision>> IngestService::append_raw_frame(
+    RpcRequest<wire::AppendFrameRequest> request) {
+  const FeedId feed = request.message.feed();
+  const FeedPosition position{request.message.raw_position().sequence(),
+                              request.message.raw_position().valid_offset()};
+  OutgoingFrame frame{.request = std::move(request.message), .timeout = kLeaderCallTimeout};
+  frame.request.clear_raw_position();
+  frame.request.clear_receipts();
+  TRAFMAT_CO_ASSIGN(frame.attachments,
+                    co_await build_raw_frame(context_, builder_, layouts_.get_layout(), position,
+                                             request.attachments));
+  request.attachments.clear();
+  FrameAppender& appender =
+      raw_appenders_
+          .try_emplace(feed, context_.workers, feed,
+                       std::make_unique<PlacementChannel>(cluster_, layouts_, feed))
+          .first->second;
+  // The collector retries.
+  co_return co_await appender.append_frame(frame, [](const Error&) { return false; });
 }
 
 Task<RpcResult<wire::BatchDecision>> IngestService::check_batches(
@@ -156,7 +188,7 @@ Task<> IngestService::lead_feed(std::shared_ptr<LogWriter> writer) {
     co_return;
   }
   const auto leader = std::make_shared<FeedLeader>(std::move(*state), std::move(writer), logs_,
-                                                   throttle_, context_.metrics);
+                                                   cluster_, throttle_, context_.metrics);
   leaders_[feed] = leader;
   leaders_changed_.notify_all();
   co_await leader->wait_for_loss();
@@ -183,25 +215,18 @@ Task<Result<std::shared_ptr<FeedLeader>>> IngestService::acquire_leader(FeedId f
   co_return leaders_.at(feed);
 }
 
-Task<Result<SharedBytes>> IngestService::get_frame_bytes(
-    const RpcRequest<wire::AppendFrameRequest>& request) {
-  if (request.message.has_raw_position()) {
-    const FeedPosition position{request.message.raw_position().sequence(),
-                                request.message.raw_position().valid_offset()};
-    co_return co_await build_raw_frame(context_, builder_, position, request.attachments);
-  }
-  if (request.attachments.size() != 1) {
-    co_return make_error(ErrorCode::kInvalidArgument, "request has {} frames instead of 1",
-                         request.attachments.size());
-  }
-  co_return request.attachments.front();
-}
-
-Result<FrameView> IngestService::parse_valid_frame(const SharedBytes& bytes) const {
+Result<FrameRecord> IngestService::validate_record(const wire::AppendFrameRequest& request,
+                                                   const SharedBytes& bytes) const {
   TRAFMAT_ASSIGN(FrameView frame, FrameView::parse(bytes.span()));
   TRAFMAT_TRY(check_key_fingerprint(frame.key_fingerprint));
-  TRAFMAT_TRY(validate_frame(frame));
-  return frame;
+  if (!frame.is_split) {
+    TRAFMAT_TRY(validate_frame(frame));
+    return FrameRecord{std::move(frame), bytes};
+  }
+  TRAFMAT_ASSIGN(const Manifest manifest,
+                 build_manifest(request.feed(), frame, request.receipts()));
+  return FrameRecord{std::move(frame), encode_manifest_record(manifest, bytes.span()),
+                     manifest.count_data_bytes()};
 }
 
 Status IngestService::check_key_fingerprint(KeyFingerprint fingerprint) const {

@@ -7,14 +7,17 @@
 #include "block/frame_builder.h"
 #include "cluster/cluster_view.h"
 #include "common/service_context.h"
+#include "ingest/frame_appender.h"
 #include "ingest/ingest_throttle.h"
 #include "ingest/methods.h"
+#include "ingest/placement_channel.h"
 #include "ingest/raw_batch_pipeline.h"
 #include "log/log_service.h"
 
 namespace trafmat {
 
 class FeedLeader;
+struct FrameRecord;
 
 // A node's entry point for packet headers. For the feeds that the node leads, it serves collector
 // sessions, validates frames and appends each batch to the log exactly once. A feed's counts are
@@ -40,8 +43,11 @@ class IngestService {
   Task<> lead_feed(std::shared_ptr<LogWriter> writer);
   // Checks that `caller` may write to `feed`, and waits briefly for a takeover in progress.
   Task<Result<std::shared_ptr<FeedLeader>>> acquire_leader(FeedId feed, const Caller& caller);
-  Task<Result<SharedBytes>> get_frame_bytes(const RpcRequest<wire::AppendFrameRequest>& request);
-  [[nodiscard]] Result<FrameView> parse_valid_frame(const SharedBytes& bytes) const;
+  // Does what a collector with the key would have done with the raw batches of `request`.
+  Task<RpcResult<wire::BatchDecision>> append_raw_frame(
+      RpcRequest<wire::AppendFrameRequest> request);
+  [[nodiscard]] Result<FrameRecord> validate_record(const wire::AppendFrameRequest& request,
+                                                    const SharedBytes& bytes) const;
   [[nodiscard]] Status check_key_fingerprint(KeyFingerprint fingerprint) const;
 
   ServiceContext& context_;
@@ -50,10 +56,12 @@ class IngestService {
   ClusterView& cluster_;
   LogService& logs_;
   IngestThrottle throttle_;
+  PartLayoutCache layouts_{cluster_};
 
   Executor executor_;  // Confines the members below.
   std::map<FeedId, Result<std::shared_ptr<FeedLeader>>> leaders_;
   Notifier leaders_changed_;
+  std::map<FeedId, FrameAppender> raw_appenders_;
 };
 
 }  // namespace trafmat

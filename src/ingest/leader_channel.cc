@@ -34,8 +34,10 @@ Task<Result<RpcPayload>> LeaderChannel::send_once(const Call& call, std::uint64_
   generation = get_leader_generation();
   const Executor executor = co_await asio::this_coro::executor;
   const Future<Result<RpcPayload>> response = start_task(executor, send_to_leader(call));
-  for (Duration delay = kLeaderPollDelay; !co_await response.wait_for(delay);
-       delay = kLeaderPollInterval) {
+  const bool is_layout_outdated =
+      std::exchange(leader_placement_version_, 0) > get_part_layout()->placement_version;
+  for (Duration delay = is_layout_outdated ? Duration::zero() : kLeaderPollDelay;
+       !co_await response.wait_for(delay); delay = kLeaderPollInterval) {
     const Status lookup = co_await refresh_leader();
     if (lookup.ok() && get_leader_generation() != generation && !response.is_ready()) {
       co_return make_error(ErrorCode::kNotLeader, "the feed's leader changed during the call");

@@ -5,15 +5,23 @@
 #include <string_view>
 
 #include "common/async.h"
+#include "part/part_layout.h"
 #include "rpc/client.h"
 
 namespace trafmat {
 
-// Calls the current leader of one feed. Confined to one executor.
+// Calls the current leader of one feed, and the holders of its parts. Confined to one executor.
 class LeaderChannel {
  public:
   // Returns whether to repeat a call that failed with a retryable error.
   using RetryPredicate = std::function<bool(const Error&)>;
+
+  struct Call {
+    std::string_view method_name;
+    TrafficClass traffic_class = TrafficClass::kControl;
+    RpcPayload payload;
+    CallOptions options;
+  };
 
   virtual ~LeaderChannel() = default;
 
@@ -29,19 +37,21 @@ class LeaderChannel {
                         std::move(should_retry)));
   }
 
- protected:
-  struct Call {
-    std::string_view method_name;
-    TrafficClass traffic_class = TrafficClass::kControl;
-    RpcPayload payload;
-    CallOptions options;
-  };
+  // Never null. Has no nodes until the first lookup.
+  [[nodiscard]] virtual PartLayoutPtr get_part_layout() const = 0;
 
+  // The task must not refer to the arguments or to this object.
+  virtual Task<Result<RpcPayload>> send_to_node(const PartNode& node, const Call& call) = 0;
+
+  // Looks the leader and the layout up again, within a fraction of a second.
+  virtual Task<Status> refresh_leader() = 0;
+
+  // If the layout is older than `version`, the next call looks it up meanwhile.
+  void note_placement_version(std::uint64_t version) { leader_placement_version_ = version; }
+
+ protected:
   // Sends to the last known leader. The task must not refer to `call` or to this object.
   virtual Task<Result<RpcPayload>> send_to_leader(const Call& call) = 0;
-
-  // Looks the leader up again, within a fraction of a second.
-  virtual Task<Status> refresh_leader() = 0;
 
   // Changes whenever the known leader does; 0 while none is known.
   [[nodiscard]] virtual std::uint64_t get_leader_generation() const = 0;
@@ -50,6 +60,8 @@ class LeaderChannel {
   Task<Result<RpcPayload>> send_with_retry(Call call, RetryPredicate should_retry);
   // `generation` is that of the previous attempt, or 0, and becomes that of this one.
   Task<Result<RpcPayload>> send_once(const Call& call, std::uint64_t& generation);
+
+  std::uint64_t leader_placement_version_ = 0;
 };
 
 }  // namespace trafmat

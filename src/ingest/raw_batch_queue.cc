@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 
 #include "common/random_id.h"
 #include "ingest/methods.h"
@@ -83,26 +84,23 @@ std::vector<SharedBytes> RawBatchQueue::get_next_group() const {
   return group;
 }
 
-template <typename Request>
-Task<RpcResult<wire::BatchDecision>> RawBatchQueue::call_leader(
-    const RpcMethod<Request, wire::BatchDecision>& method, const Request& request,
-    Attachments attachments) {
-  // Backpressure is passed on to the client instead of being retried.
-  return channel_->call(method, request, {kCallTimeout, std::move(attachments), kConnectionIndex},
-                        [this](const Error& error) {
-                          return error.code != ErrorCode::kOverloaded &&
-                                 error.code != ErrorCode::kDiskFull && Clock::now() < deadline_;
-                        });
+// Backpressure is passed on to the client instead of being retried.
+bool RawBatchQueue::should_retry(const Error& error) const {
+  return error.code != ErrorCode::kOverloaded && error.code != ErrorCode::kDiskFull &&
+         Clock::now() < deadline_;
 }
 
 Task<RpcResult<wire::BatchDecision>> RawBatchQueue::append_group(
     FeedPosition position, std::span<const SharedBytes> group) {
-  Attachments frame(1);
-  TRAFMAT_CO_ASSIGN(frame[0], co_await build_raw_frame(context_, builder_, position, group));
-  wire::AppendFrameRequest request;
-  request.set_feed(feed_);
-  request.set_append_id(generate_random_id());
-  co_return co_await call_leader(kAppendFrameMethod, request, std::move(frame));
+  OutgoingFrame frame{.timeout = kCallTimeout, .connection_index = kConnectionIndex};
+  frame.request.set_feed(feed_);
+  frame.request.set_append_id(generate_random_id());
+  TRAFMAT_CO_ASSIGN(
+      frame.attachments,
+      co_await build_raw_frame(context_, builder_, appender_.get_channel().get_part_layout(),
+                               position, group));
+  co_return co_await appender_.append_frame(frame,
+                                            std::bind_front(&RawBatchQueue::should_retry, this));
 }
 
 Task<RpcResult<wire::BatchDecision>> RawBatchQueue::check_group(
@@ -121,7 +119,9 @@ Task<RpcResult<wire::BatchDecision>> RawBatchQueue::check_group(
       batch.set_digest(digest.data(), digest.size());
     }
   });
-  co_return co_await call_leader(kCheckBatchesMethod, request, {});
+  co_return co_await appender_.get_channel().call(
+      kCheckBatchesMethod, request, {kCallTimeout, {}, kConnectionIndex},
+      std::bind_front(&RawBatchQueue::should_retry, this));
 }
 
 void RawBatchQueue::apply_decision(const wire::BatchDecision& decision, std::size_t group_size) {

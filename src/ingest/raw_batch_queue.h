@@ -11,7 +11,7 @@
 #include "common/notifier.h"
 #include "common/service_context.h"
 #include "ingest/batch_outcome.h"
-#include "ingest/leader_channel.h"
+#include "ingest/frame_appender.h"
 #include "ingest/raw_batch_delay.h"
 #include "protocol/ingest.pb.h"
 
@@ -32,7 +32,10 @@ class RawBatchQueue {
  public:
   RawBatchQueue(ServiceContext& context, const FrameBuilder& builder, FeedId feed,
                 std::unique_ptr<LeaderChannel> channel)
-      : context_(context), builder_(builder), feed_(feed), channel_(std::move(channel)) {}
+      : context_(context),
+        builder_(builder),
+        feed_(feed),
+        appender_(context.workers, feed, std::move(channel)) {}
 
   // Queues `batch` and, unless an earlier call is doing so, decides batches until none is left.
   Task<> process_batch(RawBatch batch);
@@ -44,10 +47,7 @@ class RawBatchQueue {
   Task<RpcResult<wire::BatchDecision>> append_group(FeedPosition position,
                                                     std::span<const SharedBytes> group);
   Task<RpcResult<wire::BatchDecision>> check_group(std::span<const SharedBytes> group);
-  template <typename Request>
-  Task<RpcResult<wire::BatchDecision>> call_leader(
-      const RpcMethod<Request, wire::BatchDecision>& method, const Request& request,
-      Attachments attachments);
+  [[nodiscard]] bool should_retry(const Error& error) const;
   void apply_decision(const wire::BatchDecision& decision, std::size_t group_size);
   // Gives `failure`, a refusal or an error, to the first batch and voids all later ones.
   void fail_batches(Result<BatchOutcome> failure);
@@ -56,7 +56,7 @@ class RawBatchQueue {
   ServiceContext& context_;
   const FrameBuilder& builder_;
   FeedId feed_;
-  std::unique_ptr<LeaderChannel> channel_;
+  FrameAppender appender_;
   std::deque<RawBatch> batches_;
   Notifier batch_added_;
   RawBatchDelay delay_;

@@ -14,9 +14,10 @@ constexpr std::size_t kMaxScratchBytes = std::size_t{52} << 20;
 
 }  // namespace
 
-Task<Result<SharedBytes>> build_raw_frame(ServiceContext& context, const FrameBuilder& builder,
-                                          FeedPosition position,
-                                          std::span<const SharedBytes> batches) {
+Task<Result<std::vector<SharedBytes>>> build_raw_frame(ServiceContext& context,
+                                                       const FrameBuilder& builder,
+                                                       PartLayoutPtr layout, FeedPosition position,
+                                                       std::span<const SharedBytes> batches) {
   std::vector<HeaderSpan> spans;
   std::size_t header_count = 0;
   for (const SharedBytes& batch : batches) {
@@ -39,7 +40,7 @@ Task<Result<SharedBytes>> build_raw_frame(ServiceContext& context, const FrameBu
     // queued batches fill the budget.
     const MemoryReservation scratch = context.memory.force_reserve(
         std::min(kScratchBytesPerInputByte * byte_count, kMaxScratchBytes));
-    return builder.build_frame(position, spans);
+    return builder.build_frame(position, spans, layout->get_splitter(), layout->min_split_bytes);
   });
 }
 

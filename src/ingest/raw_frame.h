@@ -1,10 +1,12 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "block/frame_builder.h"
 #include "common/async.h"
 #include "common/service_context.h"
+#include "part/part_layout.h"
 
 namespace trafmat {
 
@@ -25,10 +27,12 @@ Task<std::invoke_result_t<Function&>> run_ingest_job(WorkerPool& workers, std::s
   co_return co_await workers.run(Priority::kIngest, std::move(function));
 }
 
-// Builds the frame of the consecutive .hdr `batches`. Returns kInvalidArgument or kTooLarge if
-// they violate the limits of a batch or a frame. The arguments must outlive the task.
-Task<Result<SharedBytes>> build_raw_frame(ServiceContext& context, const FrameBuilder& builder,
-                                          FeedPosition position,
-                                          std::span<const SharedBytes> batches);
+// Builds the frame of the consecutive .hdr `batches`, split by `layout` if it is large. Returns
+// kInvalidArgument or kTooLarge if they violate the limits of a batch or a frame. The arguments
+// must outlive the task.
+Task<Result<std::vector<SharedBytes>>> build_raw_frame(ServiceContext& context,
+                                                       const FrameBuilder& builder,
+                                                       PartLayoutPtr layout, FeedPosition position,
+                                                       std::span<const SharedBytes> batches);
 
 }  // namespace trafmat

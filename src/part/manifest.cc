@@ -1,6 +1,6 @@
 #include "part/manifest.h"
 
-#include <xxhash.h>
+#include <xxh_x86dispatch.h>
 
 #include <numeric>
 

@@ -231,7 +231,7 @@ class Node::Services {
     logs_ = make_log_service(context_, config_.log, *cluster_, *store_);
     parts_.emplace(context_, config_.log, *cluster_, *logs_, *part_store_);
     tiles_.emplace(context_, TileConfig{.spill_directory = directory_.get_spill_directory()},
-                   *cluster_, *logs_);
+                   *cluster_, *logs_, *parts_);
     ingest_.emplace(context_, key_, *cluster_, *logs_,
                     [this](FeedId feed) { return tiles_->has_credit(feed); });
     evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);

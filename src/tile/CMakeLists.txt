@@ -1,1 +1,1 @@
-trafmat_add_library(tile trafmat_block trafmat_log trafmat_matrix PkgConfig::xxhash)
+trafmat_add_library(tile trafmat_block trafmat_log trafmat_part trafmat_matrix PkgConfig::xxhash)

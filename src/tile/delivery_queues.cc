@@ -4,17 +4,18 @@
 #include <chrono>
 #include <utility>
 
+#include "protocol/conversions.h"
 #include "tile/tile_protocol.h"
 
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxRequestBytes = std::size_t{2} << 20;
-constexpr std::size_t kMaxRequestWindowCount = 1024;
+constexpr std::size_t kMaxRequestFragmentCount = 1024;
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
-// In a cluster of many nodes each part of a window is small, so a leader waits for more of them
+// In a cluster of many nodes each fragment is small, so a leader waits for more of them
 // and sends at most about kMaxSmallRequestRate small requests per second.
 constexpr std::size_t kSmallRequestBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxSmallRequestRate = 500;
@@ -26,40 +27,64 @@ Duration get_coalescing_delay(const Placement& placement) {
       kMaxCoalescingDelay);
 }
 
-SharedBytes charge_bytes(MemoryBudget& budget, const SharedBytes& bytes, std::size_t byte_count) {
+SharedBytes charge_bytes(MemoryBudget& budget, const SharedBytes& bytes) {
   return {std::make_shared<std::pair<MemoryReservation, SharedBytes>>(
-              budget.force_reserve(byte_count), bytes),
+              budget.force_reserve(bytes.size()), bytes),
           bytes.span()};
 }
 
 }  // namespace
 
+Delivery make_announcement(NodeId node, FeedId feed, OffsetRange range) {
+  Delivery delivery{node};
+  delivery.fragment.set_feed(feed);
+  *delivery.fragment.mutable_range() = to_wire(range);
+  return delivery;
+}
+
+void DeliveryBacklog::add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes) {
+  Feed& entry = feeds[feed];
+  entry.lag = std::max(entry.lag, age);
+  entry.byte_count += delivery_bytes;
+  max_lag = std::max(max_lag, age);
+  byte_count += delivery_bytes;
+}
+
+bool DeliveryBacklog::has_credit(FeedId feed, Duration max_feed_lag, std::size_t max_bytes) const {
+  const auto entry = feeds.find(feed);
+  return entry == feeds.end() ||
+         (entry->second.lag < max_feed_lag &&
+          (byte_count < max_bytes || entry->second.byte_count < max_bytes / feeds.size()));
+}
+
 DeliveryQueues::DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
-                               ClusterView& cluster, LoadShedder& shedder)
+                               ClusterView& cluster)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
       cluster_(cluster),
-      shedder_(shedder),
       relay_(config, executor_, cluster),
       sent_bytes_(context.metrics.get_counter("tile_sent_bytes_total",
                                               "Bytes of layers delivered to tile owners.")),
-      dropped_windows_(context.metrics.get_counter(
+      dropped_deliveries_(context.metrics.get_counter(
           "tile_dropped_deliveries_total",
           "Deliveries that their owner must read from the log instead.")) {}
 
-void DeliveryQueues::enqueue_delivery(NodeId owner, Delivery delivery) {
+void DeliveryQueues::enqueue_delivery(Delivery delivery) {
+  const NodeId owner = delivery.node;
   Queue& queue = queues_[owner];
   const bool is_idle = queue.deliveries.empty();
-  delivery.encoded_layer =
-      charge_bytes(context_.memory, delivery.encoded_layer, delivery.get_byte_count());
-  queue.byte_count += delivery.get_byte_count();
+  const bool is_throttled = delivery.commit_time && can_withhold_credit(queue, Clock::now());
+  if (!delivery.encoded_layer.empty()) {
+    delivery.encoded_layer = charge_bytes(context_.memory, delivery.encoded_layer);
+    queue.byte_count += delivery.encoded_layer.size();
+  }
   queue.deliveries.push_back(std::move(delivery));
   const std::size_t max_queue_bytes =
       get_memory_share(context_.memory, config_.delivery_memory_fraction) / queues_.size();
   if (is_idle) {
     spawn_task(executor_, drain_queue(owner, queue));
-  } else if (queue.byte_count > max_queue_bytes && !can_withhold_credit(queue, Clock::now())) {
+  } else if (queue.byte_count > max_queue_bytes && !is_throttled) {
     collapse_queue(queue);
   }
 }
@@ -67,9 +92,13 @@ void DeliveryQueues::enqueue_delivery(NodeId owner, Delivery delivery) {
 DeliveryBacklog DeliveryQueues::get_backlog(TimePoint now) const {
   DeliveryBacklog backlog;
   for (const auto& [owner, queue] : queues_) {
-    if (can_withhold_credit(queue, now)) {
-      for (const Delivery& delivery : queue.deliveries) {
-        backlog.add_window(delivery.feed, now - delivery.commit_time, delivery.get_byte_count());
+    if (!can_withhold_credit(queue, now)) {
+      continue;
+    }
+    for (const Delivery& delivery : queue.deliveries) {
+      if (delivery.commit_time) {
+        backlog.add_delivery(delivery.fragment.feed(), now - *delivery.commit_time,
+                             delivery.encoded_layer.size());
       }
     }
   }
@@ -90,8 +119,9 @@ Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
       cluster_.report_unresponsive(owner);
       collapse_queue(queue);
       co_await sleep_for(kRetryDelay);
-      if (cluster_.get_placement()->get_owned_tiles(owner).none()) {
-        queue = {};
+      // The announcements wait for the owner's return.
+      for (PlacementPtr placement = cluster_.get_placement(); !placement->is_node_up(owner);) {
+        placement = co_await cluster_.wait_for_placement(placement->version);
       }
     }
   }
@@ -99,28 +129,17 @@ Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
 
 Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   wire::TileDeliveryRequest request;
-  request.set_tiles(*queue.deliveries.front().tile_bitmap);
-  if (queue.deliveries.front().planned_bitmap) {
-    request.set_planned_tiles(*queue.deliveries.front().planned_bitmap);
-  }
+  request.set_placement_version(cluster_.get_placement()->version);
   CallOptions options{.timeout = kRequestTimeout, .connection_index = kDeliveryConnectionIndex};
   std::size_t byte_count = 0;
   for (const Delivery& delivery : queue.deliveries) {
-    if (byte_count >= kMaxRequestBytes || queue.in_flight_count == kMaxRequestWindowCount ||
-        delivery.tile_bitmap != queue.deliveries.front().tile_bitmap ||
-        delivery.planned_bitmap != queue.deliveries.front().planned_bitmap) {
+    if (byte_count >= kMaxRequestBytes || queue.in_flight_count == kMaxRequestFragmentCount) {
       break;
     }
-    wire::TileWindow& window = *request.add_windows();
-    window.set_feed(delivery.feed);
-    window.set_valid_end(delivery.valid_end);
-    if (!delivery.encoded_layer.empty()) {
-      window.set_has_layer(true);
+    *request.add_fragments() = delivery.fragment;
+    if (delivery.fragment.has_tiles()) {
       options.attachments.push_back(delivery.encoded_layer);
-      if (delivery.planned_bitmap) {
-        options.attachments.push_back(delivery.planned_layer);
-      }
-      byte_count += delivery.get_byte_count();
+      byte_count += delivery.encoded_layer.size();
     }
     ++queue.in_flight_count;
   }
@@ -132,11 +151,7 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   if (!response.ok()) {
     co_return response.error();
   }
-  const Duration round_trip_time = Clock::now() - queue.request_time;
-  cluster_.record_delivery_time(owner, round_trip_time);
-  shedder_.record_delivery(
-      byte_count, round_trip_time,
-      {response->message.delivery_seconds(), response->message.cpu_utilization()});
+  cluster_.record_delivery_time(owner, Clock::now() - queue.request_time);
   queue.deliveries.erase(queue.deliveries.begin(), queue.deliveries.begin() + sent_count);
   queue.byte_count -= byte_count;
   sent_bytes_.Increment(static_cast<double>(byte_count));
@@ -144,19 +159,17 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
 }
 
 void DeliveryQueues::collapse_queue(Queue& queue) {
-  std::map<FeedId, Delivery> announcements;
+  const NodeId owner = queue.deliveries.back().node;
+  std::map<FeedId, std::uint64_t> valid_ends;
   for (; queue.deliveries.size() > queue.in_flight_count; queue.deliveries.pop_back()) {
-    Delivery& delivery = queue.deliveries.back();
-    if (!delivery.encoded_layer.empty()) {
-      queue.byte_count -= delivery.get_byte_count();
-      delivery.encoded_layer = delivery.planned_layer = {};
-      dropped_windows_.Increment();
-    }
-    announcements.try_emplace(delivery.feed, delivery);
+    const Delivery& delivery = queue.deliveries.back();
+    queue.byte_count -= delivery.encoded_layer.size();
+    dropped_deliveries_.Increment(delivery.fragment.has_tiles() ? 1 : 0);
+    std::uint64_t& valid_end = valid_ends[delivery.fragment.feed()];
+    valid_end = std::max(valid_end, delivery.fragment.range().end());
   }
-  for (auto& [feed, announcement] : announcements) {
-    announcement.commit_time = Clock::now();
-    queue.deliveries.push_back(std::move(announcement));
+  for (const auto& [feed, valid_end] : valid_ends) {
+    queue.deliveries.push_back(make_announcement(owner, feed, {0, valid_end}));
   }
 }
 

@@ -1,50 +1,45 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <memory>
 #include <optional>
-#include <string>
 
 #include "cluster/cluster_view.h"
+#include "common/cut.h"
 #include "tile/delivery_relay.h"
-#include "tile/load_shedder.h"
 #include "tile/tile_config.h"
 
 namespace trafmat {
 
-// One owner's part of the split window that ends at `valid_end`.
+// One fragment on its way to `node`.
 struct Delivery {
-  FeedId feed = 0;
-  std::uint64_t valid_end = 0;
-  std::shared_ptr<const std::string> tile_bitmap;
-  // If empty, the delivery is an announcement: the owner must read from the log whatever it lacks
-  // below `valid_end`.
-  SharedBytes encoded_layer;
-  TimePoint commit_time;
-  // The tiles that are planned for the owner, if any, and their part of the window.
-  std::shared_ptr<const std::string> planned_bitmap;
-  SharedBytes planned_layer;
-
-  [[nodiscard]] std::size_t get_byte_count() const {
-    return encoded_layer.size() + planned_layer.size();
-  }
+  NodeId node = 0;
+  wire::TileFragment fragment;
+  SharedBytes encoded_layer;  // If the fragment has tiles.
+  // Set if the feed's leader sends it, which then admits no frames while it is late.
+  std::optional<TimePoint> commit_time;
 };
 
-// Committed windows that have not reached their owners.
+// Returns a delivery whose fragment has no content.
+[[nodiscard]] Delivery make_announcement(NodeId node, FeedId feed, OffsetRange range);
+
+// Committed packets that have not reached their owners.
 struct DeliveryBacklog {
-  std::map<FeedId, Duration> feed_lags;  // The age of each feed's oldest window.
+  struct Feed {
+    Duration lag{};  // The age of its oldest delivery.
+    std::size_t byte_count = 0;
+  };
+
+  std::map<FeedId, Feed> feeds;
   Duration max_lag{};
   std::size_t byte_count = 0;
 
-  void add_window(FeedId feed, Duration age, std::size_t window_bytes) {
-    feed_lags[feed] = std::max(feed_lags[feed], age);
-    max_lag = std::max(max_lag, age);
-    byte_count += window_bytes;
-  }
+  void add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes);
+
+  // When the feeds together exceed `max_bytes`, only those with an equal share of it or more wait.
+  [[nodiscard]] bool has_credit(FeedId feed, Duration max_feed_lag, std::size_t max_bytes) const;
 };
 
 // Sends deliveries to the tile owners, in order, with one coalesced request in flight per owner.
@@ -53,9 +48,9 @@ struct DeliveryBacklog {
 class DeliveryQueues {
  public:
   DeliveryQueues(ServiceContext& context, const TileConfig& config, Executor executor,
-                 ClusterView& cluster, LoadShedder& shedder);
+                 ClusterView& cluster);
 
-  void enqueue_delivery(NodeId owner, Delivery delivery);
+  void enqueue_delivery(Delivery delivery);
 
   // Counts only the owners that may withhold credit.
   [[nodiscard]] DeliveryBacklog get_backlog(TimePoint now) const;
@@ -79,13 +74,12 @@ class DeliveryQueues {
   const TileConfig& config_;
   const Executor executor_;
   ClusterView& cluster_;
-  LoadShedder& shedder_;
 
   DeliveryRelay relay_;
   std::map<NodeId, Queue> queues_;
 
   prometheus::Counter& sent_bytes_;
-  prometheus::Counter& dropped_windows_;
+  prometheus::Counter& dropped_deliveries_;
 };
 
 }  // namespace trafmat

@@ -8,10 +8,8 @@
 #include <deque>
 #include <utility>
 
-#include "block/layer_codec.h"
 #include "matrix/layer_sum.h"
-#include "matrix/tile_split.h"
-#include "protocol/conversions.h"
+#include "part/manifest.h"
 #include "tile/frame_sum.h"
 
 namespace trafmat {
@@ -24,109 +22,36 @@ constexpr std::size_t kJobMemoryFactor = 6;
 
 }  // namespace
 
-// The current and planned tile owners of one placement.
-struct Distributor::Routing {
-  struct Owner {
-    NodeId node = 0;
-    Incarnation incarnation = 0;
-    std::shared_ptr<const std::string> tile_bitmap;
-    std::shared_ptr<const std::string> planned_bitmap;  // Null without planned tiles.
-
-    // Ignores planned tiles, which need no announcement.
-    bool operator==(const Owner& other) const {
-      return node == other.node && incarnation == other.incarnation &&
-             *tile_bitmap == *other.tile_bitmap;
-    }
-  };
-
-  static std::shared_ptr<const Routing> from_placement(const Placement& placement) {
-    std::vector<Owner> owners;
-    std::vector<TileSet> tile_sets;
-    std::vector<TileSet> planned_sets;
-    TileSet all_planned_tiles;
-    std::map<NodeId, TileSet> tiles_by_owner = placement.get_tiles_by_owner();
-    std::map<NodeId, TileSet> tiles_by_receiver;
-    for (const auto& [tile, receiver] : placement.planned_tiles) {
-      tiles_by_owner.try_emplace(receiver);
-      tiles_by_receiver[receiver].set(tile);
-      all_planned_tiles.set(tile);
-    }
-    for (const auto& [node, tiles] : tiles_by_owner) {
-      const NodeInfo* const info = placement.find_node(node);
-      owners.push_back({node, info == nullptr ? 0 : info->incarnation,
-                        std::make_shared<const std::string>(encode_tile_set(tiles))});
-      tile_sets.push_back(tiles);
-      if (tiles_by_receiver.contains(node)) {
-        planned_sets.push_back(tiles_by_receiver.at(node));
-        owners.back().planned_bitmap =
-            std::make_shared<const std::string>(encode_tile_set(planned_sets.back()));
-      }
-    }
-    return std::make_shared<const Routing>(Routing{placement.version, std::move(owners),
-                                                   TileSplitter(tile_sets), all_planned_tiles,
-                                                   TileSplitter(planned_sets)});
-  }
-
-  // Returns one part per owner, which is empty unless the owner has planned tiles.
-  [[nodiscard]] std::vector<SharedBytes> encode_planned_parts(const LayerPtr& window) const {
-    std::vector<SharedBytes> parts(owners.size());
-    if (planned_tiles.none()) {
-      return parts;
-    }
-    const std::vector<LayerPtr> layers =
-        planned_splitter.split_layer(*filter_layer(window, planned_tiles));
-    auto layer = layers.begin();
-    for (std::size_t index = 0; index < owners.size(); ++index) {
-      if (owners[index].planned_bitmap) {
-        parts[index] = encode_layer(**layer++);
-      }
-    }
-    return parts;
-  }
-
-  std::uint64_t placement_version = 0;
-  std::vector<Owner> owners;
-  TileSplitter splitter;
-  TileSet planned_tiles;
-  TileSplitter planned_splitter;
-};
-
-struct Distributor::EncodedWindow {
-  std::shared_ptr<const Routing> routing;
-  std::vector<SharedBytes> parts;  // One per owner of `routing`.
-  std::vector<SharedBytes> planned_parts;
-};
-
 // The state of one feed during one epoch.
 struct Distributor::Feed {
-  struct PendingWindow {
+  // The deliveries of one fragment or split frame.
+  struct Step {
     std::uint64_t valid_end = 0;
     TimePoint commit_time;
     MemoryReservation frame_memory;
-    Future<Result<EncodedWindow>> encoded;
+    RoutingPtr routing;
+    Future<Deliveries> deliveries;
   };
 
   FeedId id = 0;
   Epoch epoch = 0;
-  WindowAssembler assembler;
-  std::uint64_t first_window_end = 0;  // Of the first window that lies wholly in this epoch.
+  RunAssembler assembler;
+  std::uint64_t fragment_begin = 0;
+  std::vector<Future<Result<LayerPtr>>> run_sums;  // Of the open fragment.
+  std::deque<Step> steps;
   std::uint64_t enqueued_end = 0;
-  PartSums open_window_parts;
-  std::deque<PendingWindow> pending_windows;
 };
 
 Distributor::Distributor(ServiceContext& context, const TileConfig& config, ClusterView& cluster,
-                         LogService& log, LayerStore& scan_cache, LoadShedder& shedder)
+                         LogService& log, LayerStore& scan_cache)
     : context_(context),
       config_(config),
       executor_(context.runtime.get_next_executor()),
       cluster_(cluster),
       scan_cache_(scan_cache),
       max_backlog_bytes_(get_memory_share(context.memory, config.delivery_memory_fraction)),
-      queues_(context, config, executor_, cluster, shedder),
-      delegation_(context, config, executor_, cluster, log, shedder,
-                  std::bind_front(&Distributor::distribute_delegated_window, this)),
-      routing_(Routing::from_placement({})),
+      queues_(context, config, executor_, cluster),
+      routing_(std::make_shared<const TileRouting>(std::make_shared<const Placement>())),
       job_bytes_(max_backlog_bytes_) {
   log.add_writer_listener([this](const std::shared_ptr<LogWriter>& writer) {
     if (writer->get_log() != kPublisherLog) {
@@ -137,16 +62,33 @@ Distributor::Distributor(ServiceContext& context, const TileConfig& config, Clus
   });
   log.add_commit_listener([this](LogId feed, Epoch epoch, const LogRecord& record) {
     if (feed != kPublisherLog && !record.metadata.valid.empty()) {
-      asio::post(executor_, [=, this, range = record.metadata.valid, frame = record.payload] {
-        add_frame(feed, epoch, range, frame);
+      asio::post(executor_, [=, this, range = record.metadata.valid, payload = record.payload] {
+        add_record(feed, epoch, range, payload);
       });
     }
   });
 }
 
 void Distributor::start() {
-  cluster_.subscribe(executor_,
-                     [this](const PlacementPtr& placement) { apply_placement(*placement); });
+  cluster_.subscribe(executor_, [this](const PlacementPtr&) { update_routing(); });
+}
+
+void Distributor::forward_layer(const LayerKey& key, LayerPtr layer) {
+  spawn_task(executor_, [this, key, layer = std::move(layer)]() -> Task<> {
+    update_routing();
+    std::vector<Delivery> deliveries =
+        co_await context_.workers.run(Priority::kSeal, [&, routing = routing_] {
+          return routing->split_layer(key, layer, cluster_.get_node_id());
+        });
+    for (Delivery& delivery : deliveries) {
+      queues_.enqueue_delivery(std::move(delivery));
+    }
+  });
+}
+
+bool Distributor::has_credit(FeedId feed) const {
+  const std::lock_guard lock(backlog_mutex_);
+  return backlog_.has_credit(feed, config_.max_delivery_lag, max_backlog_bytes_);
 }
 
 DeliveryBacklog Distributor::get_backlog() const {
@@ -154,175 +96,157 @@ DeliveryBacklog Distributor::get_backlog() const {
   return backlog_;
 }
 
-void Distributor::apply_placement(const Placement& placement) {
-  if (placement.version <= routing_->placement_version) {
+void Distributor::update_routing() {
+  PlacementPtr placement = cluster_.get_placement();
+  if (placement->version <= routing_->get_placement().version) {
     return;
   }
-  const auto previous = std::exchange(routing_, Routing::from_placement(placement));
+  const RoutingPtr previous =
+      std::exchange(routing_, std::make_shared<const TileRouting>(std::move(placement)));
   // A new or restarted owner learns where each feed stands even if the feed is silent.
-  for (std::size_t index = 0; index < routing_->owners.size(); ++index) {
-    if (std::ranges::find(previous->owners, routing_->owners[index]) == previous->owners.end()) {
-      for (const auto& [id, feed] : feeds_) {
-        announce_position(*feed, index);
-      }
-    }
+  const std::vector<NodeId> nodes = routing_->list_changed_receivers(*previous);
+  for (const auto& [id, feed] : feeds_) {
+    announce_position(*feed, nodes);
   }
 }
 
 void Distributor::open_feed(const std::shared_ptr<LogWriter>& writer, std::uint64_t valid_end) {
-  apply_placement(*cluster_.get_placement());
-  constexpr std::uint64_t kWindowSize = get_window_size(kSplitLevel);
-  const auto feed = std::make_shared<Feed>(
-      Feed{.id = writer->get_log(),
-           .epoch = writer->get_epoch(),
-           .assembler = WindowAssembler(valid_end),
-           .first_window_end = round_up(valid_end, kWindowSize) + kWindowSize,
-           .enqueued_end = align_to_window(valid_end, kSplitLevel)});
+  update_routing();
+  const auto feed = std::make_shared<Feed>(Feed{.id = writer->get_log(),
+                                                .epoch = writer->get_epoch(),
+                                                .assembler = RunAssembler(valid_end),
+                                                .fragment_begin = valid_end,
+                                                .enqueued_end = valid_end});
   feeds_[feed->id] = feed;
-  announce_position(*feed);
+  announce_position(*feed, routing_->list_receivers());
   spawn_task(executor_, [this, feed, loss = writer->get_loss()]() -> Task<> {
     co_await loss.wait();
     std::erase_if(feeds_, [&](const auto& entry) { return entry.second == feed; });
   });
 }
 
-void Distributor::add_frame(FeedId feed, Epoch epoch, OffsetRange range, const SharedBytes& frame) {
-  const auto entry = feeds_.find(feed);
-  if (entry != feeds_.end() && entry->second->epoch == epoch) {
-    for (WindowPart& part : entry->second->assembler.add_frame(frame, range, range.end)) {
-      add_part(entry->second, std::move(part));
+void Distributor::add_record(FeedId id, Epoch epoch, OffsetRange range,
+                             const SharedBytes& payload) {
+  const auto entry = feeds_.find(id);
+  if (entry == feeds_.end() || entry->second->epoch != epoch) {
+    return;
+  }
+  const std::shared_ptr<Feed>& feed = entry->second;
+  if (is_manifest_record(payload.span())) {
+    if (feed->fragment_begin < range.begin) {
+      end_fragment(feed, feed->assembler.take_run());
+    }
+    feed->assembler.skip_to(range.end);
+    feed->fragment_begin = range.end;
+    Future<Deliveries> notices;
+    notices.set_value(notify_holders(payload));
+    return add_step(feed, range.end, 0, notices);
+  }
+  for (FrameRun& run : feed->assembler.add_frame(payload, range, range.end)) {
+    if (run.range.end == align_to_window(run.range.end, kSplitLevel)) {
+      end_fragment(feed, std::move(run));
+    } else {
+      feed->run_sums.push_back(start_task(executor_, sum_run(id, std::move(run))));
     }
   }
 }
 
-void Distributor::add_part(const std::shared_ptr<Feed>& feed, WindowPart part) {
-  const std::uint64_t valid_end = part.range.end;
-  if (valid_end != align_to_window(valid_end, kSplitLevel)) {
-    feed->open_window_parts.push_back(start_task(executor_, sum_part(feed->id, std::move(part))));
-    return;
-  }
-  Feed::PendingWindow window{valid_end, Clock::now(),
-                             context_.memory.force_reserve(part.byte_count)};
-  PartSums earlier_parts = std::exchange(feed->open_window_parts, {});
-  if (valid_end < feed->first_window_end) {
-    window.encoded.set_value(make_error(ErrorCode::kNotFound, "it began in an earlier epoch"));
-  } else if (delegation_.should_delegate(part)) {
-    window.encoded =
-        start_task(executor_, delegate_or_encode_window(feed->id, feed->epoch, std::move(part)));
-  } else {
-    window.encoded =
-        start_task(executor_, encode_window(std::move(earlier_parts), std::move(part)));
-  }
-  feed->pending_windows.push_back(std::move(window));
-  if (feed->pending_windows.size() == 1) {
-    spawn_task(executor_, enqueue_windows(feed));
-  }
-  start_monitoring();
+void Distributor::end_fragment(const std::shared_ptr<Feed>& feed, FrameRun run) {
+  const LayerKey key{feed->id,
+                     {std::exchange(feed->fragment_begin, run.range.end), run.range.end},
+                     get_all_tiles()};
+  const std::size_t byte_count = run.byte_count;
+  add_step(feed, key.range.end, byte_count,
+           start_task(executor_, split_fragment(key, std::exchange(feed->run_sums, {}),
+                                                std::move(run), routing_)));
 }
 
-Task<Result<LayerPtr>> Distributor::sum_part(FeedId feed, WindowPart part) {
+void Distributor::add_step(const std::shared_ptr<Feed>& feed, std::uint64_t valid_end,
+                           std::size_t byte_count, Future<Deliveries> deliveries) {
+  feed->steps.push_back({valid_end, Clock::now(), context_.memory.force_reserve(byte_count),
+                         routing_, std::move(deliveries)});
+  if (feed->steps.size() == 1) {
+    spawn_task(executor_, enqueue_steps(feed));
+  }
+  if (!std::exchange(is_monitoring_, true)) {
+    spawn_task(executor_, monitor_backlog());
+  }
+}
+
+Task<Result<LayerPtr>> Distributor::sum_run(FeedId feed, FrameRun run) {
   co_return co_await context_.workers.run(Priority::kIngest, [&]() -> Result<LayerPtr> {
-    TRAFMAT_ASSIGN(LayerPtr sum, sum_frames(part.frames, part.range));
-    return scan_cache_.insert_layer({feed, part.range, get_all_tiles()}, std::move(sum));
+    TRAFMAT_ASSIGN(LayerPtr sum, sum_frames(run.frames, run.range));
+    return scan_cache_.insert_layer({feed, run.range, get_all_tiles()}, std::move(sum));
   });
 }
 
-Task<Result<Distributor::EncodedWindow>> Distributor::encode_window(PartSums earlier_parts,
-                                                                    WindowPart last_part) {
+Task<Distributor::Deliveries> Distributor::split_fragment(
+    LayerKey key, std::vector<Future<Result<LayerPtr>>> earlier_sums, FrameRun last_run,
+    RoutingPtr routing) {
   std::vector<LayerPtr> layers;
-  for (const Future<Result<LayerPtr>>& part : earlier_parts) {
-    TRAFMAT_CO_ASSIGN(layers.emplace_back(), co_await part.wait());
+  for (const Future<Result<LayerPtr>>& sum : earlier_sums) {
+    TRAFMAT_CO_ASSIGN(layers.emplace_back(), co_await sum.wait());
   }
-  const std::size_t job_bytes = last_part.byte_count * kJobMemoryFactor;
-  const auto run_job = [&, routing = routing_]() -> Result<EncodedWindow> {
+  const std::size_t job_bytes = last_run.byte_count * kJobMemoryFactor;
+  const auto run_job = [&]() -> Deliveries {
     const MemoryReservation reservation = context_.memory.force_reserve(job_bytes);
-    TRAFMAT_ASSIGN(layers.emplace_back(), sum_frames(last_part.frames, last_part.range));
-    LayerPtr sum = sum_layers(std::exchange(layers, {}));
-    EncodedWindow window{.routing = routing, .planned_parts = routing->encode_planned_parts(sum)};
-    std::vector<LayerPtr> parts = routing->splitter.split_layer(*std::exchange(sum, nullptr));
-    for (LayerPtr& part : parts) {
-      window.parts.push_back(encode_layer(*std::exchange(part, nullptr)));
-    }
-    return window;
+    TRAFMAT_ASSIGN(layers.emplace_back(), sum_frames(last_run.frames, last_run.range));
+    const LayerPtr sum = sum_layers(std::exchange(layers, {}));
+    return routing->split_layer(key, sum, kNoNode);
   };
   co_return co_await job_bytes_.run_task(job_bytes, context_.workers.run(Priority::kSeal, run_job));
 }
 
-Task<Result<Distributor::EncodedWindow>> Distributor::delegate_or_encode_window(FeedId feed,
-                                                                                Epoch epoch,
-                                                                                WindowPart window) {
-  const EncodedWindow delegated{routing_};
-  const bool is_delegated = co_await delegation_.delegate_window(feed, epoch, window);
-  if (is_delegated) {
-    co_return delegated;
-  }
-  co_return co_await encode_window({}, std::move(window));
-}
-
-Task<Status> Distributor::distribute_delegated_window(FeedId feed, LayerPtr prefix,
-                                                      WindowPart window) {
-  if (!has_credit_) {
-    co_return make_error(ErrorCode::kOverloaded, "the deliveries of node={} lag",
-                         cluster_.get_node_id());
-  }
-  const TimePoint request_time = Clock::now();
-  const std::uint64_t valid_end = window.range.end;
-  PartSums earlier_parts;
-  if (prefix) {
-    earlier_parts.emplace_back().set_value(std::move(prefix));
-  }
-  TRAFMAT_CO_ASSIGN(const EncodedWindow encoded,
-                    co_await encode_window(std::move(earlier_parts), std::move(window)));
-  enqueue_parts(feed, valid_end, request_time, encoded);
-  start_monitoring();
-  co_return Status{};
-}
-
-void Distributor::enqueue_parts(FeedId feed, std::uint64_t valid_end, TimePoint commit_time,
-                                const EncodedWindow& window) {
-  for (std::size_t index = 0; index < window.parts.size(); ++index) {
-    const Routing::Owner& owner = window.routing->owners[index];
-    queues_.enqueue_delivery(owner.node,
-                             {feed, valid_end, owner.tile_bitmap, window.parts[index], commit_time,
-                              owner.planned_bitmap, window.planned_parts[index]});
-  }
-}
-
-Task<> Distributor::enqueue_windows(std::shared_ptr<Feed> feed) {
-  for (; !feed->pending_windows.empty(); feed->pending_windows.pop_front()) {
-    const Feed::PendingWindow& pending = feed->pending_windows.front();
-    const Result<EncodedWindow> window = co_await pending.encoded.wait();
-    feed->enqueued_end = pending.valid_end;
-    if (window.ok()) {
-      enqueue_parts(feed->id, pending.valid_end, pending.commit_time, *window);
-    } else {
-      spdlog::debug("feed={} does not deliver the window at valid_end={}: {}", feed->id,
-                    pending.valid_end, window.error().message);
+Distributor::Deliveries Distributor::notify_holders(const SharedBytes& record) const {
+  TRAFMAT_ASSIGN(const Manifest manifest, parse_manifest_record(record.span()));
+  std::vector<Delivery> deliveries;
+  bool is_holder_down = false;
+  for (std::uint32_t index = 0; index < manifest.grouping.data_part_count; ++index) {
+    const NodeId holder = manifest.parts[index].node;
+    if (!routing_->get_placement().is_node_up(holder)) {
+      is_holder_down = true;
+      continue;
     }
-    if (!window.ok() ||
-        (window->routing != routing_ && window->routing->owners != routing_->owners)) {
-      announce_position(*feed);
+    deliveries.push_back(make_announcement(holder, manifest.feed, manifest.valid));
+    wire::TileFragment::Part& part = *deliveries.back().fragment.mutable_part();
+    part.set_attempt(manifest.attempt);
+    part.set_index(index);
+  }
+  if (is_holder_down) {
+    for (const NodeId node : routing_->list_receivers()) {
+      deliveries.push_back(make_announcement(node, manifest.feed, manifest.valid));
+    }
+  }
+  return deliveries;
+}
+
+Task<> Distributor::enqueue_steps(std::shared_ptr<Feed> feed) {
+  for (; !feed->steps.empty(); feed->steps.pop_front()) {
+    const Feed::Step& step = feed->steps.front();
+    co_await step.deliveries.wait_until(TimePoint::max());
+    feed->enqueued_end = step.valid_end;
+    Deliveries& deliveries = step.deliveries.get_value();
+    if (!deliveries.ok()) {
+      spdlog::warn("feed={} does not deliver the packets before valid_end={}: {}", feed->id,
+                   step.valid_end, deliveries.error().message);
+      announce_position(*feed, routing_->list_receivers());
+      continue;
+    }
+    for (Delivery& delivery : *deliveries) {
+      delivery.commit_time = step.commit_time;
+      queues_.enqueue_delivery(std::move(delivery));
+    }
+    if (step.routing != routing_) {
+      announce_position(*feed, routing_->list_changed_receivers(*step.routing));
     }
   }
 }
 
-void Distributor::announce_position(const Feed& feed, std::size_t owner_index) {
+void Distributor::announce_position(const Feed& feed, const std::vector<NodeId>& nodes) {
   if (feed.enqueued_end > 0) {
-    const Routing::Owner& owner = routing_->owners[owner_index];
-    queues_.enqueue_delivery(owner.node,
-                             {feed.id, feed.enqueued_end, owner.tile_bitmap, {}, Clock::now()});
-  }
-}
-
-void Distributor::announce_position(const Feed& feed) {
-  for (std::size_t index = 0; index < routing_->owners.size(); ++index) {
-    announce_position(feed, index);
-  }
-}
-
-void Distributor::start_monitoring() {
-  if (!std::exchange(is_monitoring_, true)) {
-    spawn_task(executor_, monitor_backlog());
+    for (const NodeId node : nodes) {
+      queues_.enqueue_delivery(make_announcement(node, feed.id, {0, feed.enqueued_end}));
+    }
   }
 }
 
@@ -332,13 +256,11 @@ Task<> Distributor::monitor_backlog() {
     const TimePoint now = Clock::now();
     DeliveryBacklog backlog = queues_.get_backlog(now);
     for (const auto& [id, feed] : feeds_) {
-      for (const Feed::PendingWindow& window : feed->pending_windows) {
-        backlog.add_window(id, now - window.commit_time, window.frame_memory.size());
+      for (const Feed::Step& step : feed->steps) {
+        backlog.add_delivery(id, now - step.commit_time, step.frame_memory.size());
       }
     }
-    has_credit_ =
-        backlog.max_lag < config_.max_delivery_lag && backlog.byte_count < max_backlog_bytes_;
-    is_monitoring_ = !backlog.feed_lags.empty();
+    is_monitoring_ = !backlog.feeds.empty();
     const std::lock_guard lock(backlog_mutex_);
     backlog_ = std::move(backlog);
   }

@@ -74,13 +74,14 @@ struct LayerLoader::Load {
 
 LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
                          LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
-                         HandoffClient& handoffs, ScanClient& scans)
+                         HandoffClient& handoffs, PartReader& parts, ScanClient& scans)
     : context_(context),
       store_(store),
       tails_(tails),
       deliveries_(deliveries),
       compactor_(compactor),
       handoffs_(handoffs),
+      parts_(parts),
       scans_(scans),
       scan_capacity_(get_scan_capacity(config, context.memory)),
       requested_packets_(kMaxBusyScannerCount * scan_capacity_) {}
@@ -249,11 +250,8 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
     if (compactor_.can_pin_layer(*layer)) {
       co_return charge_layer(context_.memory, std::move(layer));
     }
-  } else if (is_small_scan(key.range)) {
-    TRAFMAT_CO_ASSIGN(layer, co_await scans_.fetch_layer(key, priority));
   } else {
-    TRAFMAT_CO_ASSIGN(layer, co_await requested_packets_.run_task(
-                                 key.range.size(), fetch_if_needed(key, load), priority));
+    TRAFMAT_CO_ASSIGN(layer, co_await read_layer(key, load));
   }
   if (get_whole_windows(key.range) != key.range) {
     // The open windows of all levels end with the same range.
@@ -261,6 +259,23 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
                               : tails_.insert_layer(key, std::move(layer));
   }
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), priority);
+}
+
+Task<Result<LayerPtr>> LayerLoader::read_layer(LayerKey key, const Load& load) {
+  const KeyedLayer own = co_await parts_.read_own_tiles(key, load.priority);
+  key.tiles &= ~own.key.tiles;
+  if (key.tiles.none()) {
+    co_return own.layer;
+  }
+  Task<Result<LayerPtr>> scan =
+      is_small_scan(key.range) ? scans_.fetch_layer(key, load.priority)
+                               : requested_packets_.run_task(
+                                     key.range.size(), fetch_if_needed(key, load), load.priority);
+  TRAFMAT_CO_ASSIGN(const LayerPtr scanned, co_await std::move(scan));
+  if (!own.layer) {
+    co_return scanned;
+  }
+  co_return co_await sum_in_parallel(context_.workers, load.priority, {own.layer, scanned});
 }
 
 Task<Result<LayerPtr>> LayerLoader::fetch_if_needed(LayerKey key, const Load& load) {

@@ -8,21 +8,22 @@
 #include "tile/delivery_cache.h"
 #include "tile/handoff_client.h"
 #include "tile/layer_store.h"
+#include "tile/part_reader.h"
 #include "tile/scan_client.h"
 #include "tile/weighted_semaphore.h"
 
 namespace trafmat {
 
 // Produces the layers of any keys: from the store or the delivery cache where possible, otherwise
-// from their previous owner or the log, and then stores them. Confined to the executor of
-// `compactor`.
+// from their previous owner, this node's parts or the log, and then stores them. Confined to the
+// executor of `compactor`.
 class LayerLoader {
  public:
   using KeyPredicate = std::function<bool(const LayerKey&)>;
 
   LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
               LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
-              HandoffClient& handoffs, ScanClient& scans);
+              HandoffClient& handoffs, PartReader& parts, ScanClient& scans);
 
   // Returns non-empty layers whose sum is that of the matrices of `keys`.
   Task<Result<std::vector<LayerPtr>>> load_layers(std::vector<LayerKey> keys, Priority priority,
@@ -43,6 +44,8 @@ class LayerLoader {
   Task<Status> run_steps(Load& load);
   Task<Result<LayerPtr>> run_step(const KeyedLayer& step, const Load& load);
   Task<Result<LayerPtr>> produce_layer(KeyedLayer step, const Load& load);
+  // Reads what it can from the parts on this node, and has the other tiles scanned.
+  Task<Result<LayerPtr>> read_layer(LayerKey key, const Load& load);
   Task<Result<LayerPtr>> fetch_if_needed(LayerKey key, const Load& load);
 
   ServiceContext& context_;
@@ -51,6 +54,7 @@ class LayerLoader {
   DeliveryCache& deliveries_;
   Compactor& compactor_;
   HandoffClient& handoffs_;
+  PartReader& parts_;
   ScanClient& scans_;
   const std::uint64_t scan_capacity_;
 

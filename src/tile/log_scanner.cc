@@ -43,9 +43,11 @@ std::uint64_t get_scan_capacity(const TileConfig& config, const MemoryBudget& bu
 }
 
 LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcServer& server,
-                       LogService& log, LayerStore& cache, LayerStore& rebuild_cache)
+                       LogService& log, PartReader& parts, LayerStore& cache,
+                       LayerStore& rebuild_cache)
     : context_(context),
       reader_(log),
+      parts_(parts),
       cache_(cache),
       rebuild_cache_(rebuild_cache),
       small_scan_packets_(get_scan_capacity(config, context.memory) / 4),
@@ -136,20 +138,22 @@ Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,
                 key.range.end, key.feed, key.tiles.count(), static_cast<int>(priority));
   for (OffsetRange range = key.range; !range.empty();) {
     TRAFMAT_CO_ASSIGN(
-        const std::vector<WindowPart> parts,
-        co_await (is_small_scan(key.range) ? reader_.read_parts(key.feed, range)
-                                           : reader_.read_parts_exclusively(key.feed, range)));
-    const auto sum_part = [&](std::size_t index) -> Result<LayerPtr> {
+        const ScanInput input,
+        co_await (is_small_scan(key.range) ? reader_.read_input(key.feed, range)
+                                           : reader_.read_input_exclusively(key.feed, range)));
+    const auto sum_run = [&](std::size_t index) -> Result<LayerPtr> {
       TRAFMAT_ASSIGN(const LayerPtr layer,
-                     sum_frames(parts[index].frames, parts[index].range, key.tiles));
-      scanned_packets_.Increment(static_cast<double>(parts[index].range.size()));
+                     sum_frames(input.runs[index].frames, input.runs[index].range, key.tiles));
       return charge_layer(context_.memory, layer);
     };
     TRAFMAT_CO_ASSIGN(
         std::vector<LayerPtr> sums,
-        co_await map_in_parallel<LayerPtr>(context_.workers, priority, parts.size(), sum_part));
+        co_await map_in_parallel<LayerPtr>(context_.workers, priority, input.runs.size(), sum_run));
     std::ranges::move(sums, std::back_inserter(layers));
-    range.begin = parts.back().range.end;
+    TRAFMAT_CO_ASSIGN(sums, co_await parts_.decode_frames(input.manifests, key, priority));
+    std::ranges::move(sums, std::back_inserter(layers));
+    scanned_packets_.Increment(static_cast<double>(input.valid_end - range.begin));
+    range.begin = input.valid_end;
   }
   co_return Status{};
 }

@@ -7,6 +7,7 @@
 #include "log/log_service.h"
 #include "rpc/server.h"
 #include "tile/layer_store.h"
+#include "tile/part_reader.h"
 #include "tile/scan_demand.h"
 #include "tile/scan_reader.h"
 #include "tile/tile_config.h"
@@ -23,7 +24,7 @@ namespace trafmat {
 class LogScanner {
  public:
   LogScanner(ServiceContext& context, const TileConfig& config, RpcServer& server, LogService& log,
-             LayerStore& cache, LayerStore& rebuild_cache);
+             PartReader& parts, LayerStore& cache, LayerStore& rebuild_cache);
 
  private:
   Task<RpcResult<wire::TileScanResponse>> handle_scan(RpcRequest<wire::TileScanRequest> request);
@@ -40,6 +41,7 @@ class LogScanner {
 
   ServiceContext& context_;
   ScanReader reader_;
+  PartReader& parts_;
   LayerStore& cache_;          // Small scans of all tiles.
   LayerStore& rebuild_cache_;  // Large scans, and those of moved tiles.
 

@@ -66,10 +66,7 @@ Task<Result<std::vector<NodeId>>> ScanClient::find_scanners(const LayerKey& key,
   }
   const PlacementPtr placement = cluster_.get_placement();
   const NodeId leader = placement->get_log_leader(feed);
-  const NodeInfo* const leader_info = placement->find_node(leader);
-  const bool leader_has_frames = std::erase(nodes, leader) > 0;
-  const bool can_leader_scan =
-      leader_has_frames && leader_info != nullptr && !leader_info->is_dedicated();
+  const bool can_leader_scan = std::erase(nodes, leader) > 0;
   // The leader comes last, because it already sends every frame of the feed three times. A rebuild
   // is the exception: its responses are small, leaders are spread evenly, and they cache frames.
   nodes.insert(can_leader_scan && prefers_leader ? nodes.begin() : nodes.end(), leader);

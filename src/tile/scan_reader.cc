@@ -7,12 +7,11 @@
 namespace trafmat {
 namespace {
 
-constexpr std::size_t kMaxBufferedPartCount = 16;
+constexpr std::size_t kMaxBufferedRunCount = 16;
 
 }  // namespace
 
-Task<Result<std::vector<WindowPart>>> ScanReader::read_parts_exclusively(FeedId feed,
-                                                                         OffsetRange range) {
+Task<Result<ScanInput>> ScanReader::read_input_exclusively(FeedId feed, OffsetRange range) {
   const auto is_adjacent = [&](const FeedRange& read) {
     return read.feed == feed && read.range.begin <= range.end && range.begin <= read.range.end;
   };
@@ -20,17 +19,22 @@ Task<Result<std::vector<WindowPart>>> ScanReader::read_parts_exclusively(FeedId 
     co_await read_finished_.wait_until(TimePoint::max());
   }
   const auto read = running_reads_.insert(running_reads_.end(), {feed, range});
-  Result<std::vector<WindowPart>> parts = co_await read_parts(feed, range);
+  Result<ScanInput> input = co_await read_input(feed, range);
   running_reads_.erase(read);
   read_finished_.notify_all();
-  co_return parts;
+  co_return input;
 }
 
-Task<Result<std::vector<WindowPart>>> ScanReader::read_parts(FeedId feed, OffsetRange range) {
-  std::vector<WindowPart> parts;
-  WindowAssembler assembler(range.begin);
+Task<Result<ScanInput>> ScanReader::read_input(FeedId feed, OffsetRange range) {
+  ScanInput input;
+  RunAssembler assembler(range.begin);
+  const auto end_run = [&] {
+    if (FrameRun run = assembler.take_run(); !run.range.empty()) {
+      input.runs.push_back(std::move(run));
+    }
+  };
   const std::vector<LogRecord> boundary_records = take_boundary_records({feed, range});
-  while (assembler.get_valid_end() < range.end && parts.size() < kMaxBufferedPartCount) {
+  while (assembler.get_valid_end() < range.end && input.runs.size() < kMaxBufferedRunCount) {
     OffsetRange unread{assembler.get_valid_end(), range.end};
     std::vector<LogRecord> records;
     for (const LogRecord& record : boundary_records) {
@@ -49,17 +53,24 @@ Task<Result<std::vector<WindowPart>>> ScanReader::read_parts(FeedId feed, Offset
       if (!range.contains(valid)) {
         share_record(feed, record);
       }
-      if (valid.contains(assembler.get_valid_end())) {
-        std::ranges::move(
-            assembler.add_frame(record.payload, valid, std::min(valid.end, range.end)),
-            std::back_inserter(parts));
+      if (!valid.contains(assembler.get_valid_end())) {
+        continue;
+      }
+      const std::uint64_t end = std::min(valid.end, range.end);
+      if (is_manifest_record(record.payload.span())) {
+        TRAFMAT_CO_ASSIGN(Manifest manifest, parse_manifest_record(record.payload.span()));
+        input.manifests.push_back(std::make_shared<const Manifest>(std::move(manifest)));
+        end_run();
+        assembler.skip_to(end);
+      } else {
+        std::ranges::move(assembler.add_frame(record.payload, valid, end),
+                          std::back_inserter(input.runs));
       }
     }
   }
-  if (WindowPart last = assembler.take_part(); !last.range.empty()) {
-    parts.push_back(std::move(last));
-  }
-  co_return parts;
+  end_run();
+  input.valid_end = assembler.get_valid_end();
+  co_return input;
 }
 
 std::vector<LogRecord> ScanReader::take_boundary_records(const FeedRange& range) {

@@ -1,14 +1,23 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <utility>
 #include <vector>
 
 #include "common/notifier.h"
 #include "log/log_service.h"
-#include "tile/window_assembler.h"
+#include "part/manifest.h"
+#include "tile/run_assembler.h"
 
 namespace trafmat {
+
+// The records of a range, up to `valid_end`.
+struct ScanInput {
+  std::vector<FrameRun> runs;
+  std::vector<std::shared_ptr<const Manifest>> manifests;
+  std::uint64_t valid_end = 0;
+};
 
 // Reads the frames of scans. A frame that spans the boundary of two registered ranges is read once,
 // even if it is too large to stay in the log's cache. Confined to one executor.
@@ -25,10 +34,10 @@ class ScanReader {
     co_return result;
   }
 
-  // Returns the parts of a non-empty prefix of `range`, with a bounded number of frames.
-  Task<Result<std::vector<WindowPart>>> read_parts(FeedId feed, OffsetRange range);
-  // As read_parts, but not at the same time as such a read of an adjacent range.
-  Task<Result<std::vector<WindowPart>>> read_parts_exclusively(FeedId feed, OffsetRange range);
+  // Returns the records of a non-empty prefix of `range`, with a bounded number of frames.
+  Task<Result<ScanInput>> read_input(FeedId feed, OffsetRange range);
+  // As read_input, but not at the same time as such a read of an adjacent range.
+  Task<Result<ScanInput>> read_input_exclusively(FeedId feed, OffsetRange range);
 
  private:
   struct Scan {

@@ -30,9 +30,6 @@ struct TileConfig {
   double scan_cache_fraction = 0.04;
   double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
 
-  // See LoadShedder. Below 1, so that the remaining deliveries keep measuring the pressure.
-  double max_shed_share = 0.9;
-
   // The receiver of planned tiles waits this long for a window to stop being required, instead of
   // copying it.
   Duration turnover_timeout = std::chrono::seconds(15);
@@ -48,10 +45,6 @@ struct TileConfig {
   Duration max_delivery_lag = std::chrono::seconds(1);
   // An owner that takes longer to acknowledge a delivery withholds no credit.
   Duration owner_response_timeout = std::chrono::milliseconds(500);
-  // A leader splits a delegated window itself unless the follower has done so within this time.
-  Duration split_timeout = std::chrono::milliseconds(500);
-  // A follower keeps a frame this long. A feed with slower windows does not burden its leader.
-  Duration follower_frame_timeout = std::chrono::milliseconds(1500);
   // An owner reads the log if a committed window does not arrive within this time.
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
   // A scan may take any time, but its node must answer pings within this time.

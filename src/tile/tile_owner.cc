@@ -4,10 +4,11 @@
 
 #include <algorithm>
 #include <chrono>
-#include <optional>
 #include <utility>
 
-#include "block/layer_codec.h"
+#include "common/tile_runs.h"
+#include "matrix/layer_sum.h"
+#include "matrix/tile_split.h"
 #include "protocol/conversions.h"
 #include "tile/parallel_layers.h"
 
@@ -20,16 +21,15 @@ constexpr Duration kMaxRebuildDelay = std::chrono::seconds(1);
 
 Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
   std::size_t layer_count = 0;
-  for (const wire::TileWindow& window : request.message.windows()) {
-    if (window.feed() >= kMaxFeedCount || window.valid_end() == 0 ||
-        window.valid_end() % get_window_size(kSplitLevel) != 0) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "feed={} and valid_end={} name no window of level {}", window.feed(),
-                        window.valid_end(), kSplitLevel);
+  for (const wire::TileFragment& fragment : request.message.fragments()) {
+    const OffsetRange range = from_wire(fragment.range());
+    if (fragment.feed() >= kMaxFeedCount || range.begin >= range.end ||
+        (fragment.has_tiles() && range.begin >> kSplitLevel != (range.end - 1) >> kSplitLevel)) {
+      return make_error(ErrorCode::kInvalidArgument, "range [{}, {}) of feed={} is no fragment",
+                        range.begin, range.end, fragment.feed());
     }
-    layer_count += window.has_layer() ? 1 : 0;
+    layer_count += fragment.has_tiles() ? 1 : 0;
   }
-  layer_count *= request.message.planned_tiles().empty() ? 1 : 2;
   if (layer_count != request.attachments.size()) {
     return make_error(ErrorCode::kInvalidArgument, "delivery has attachment_count={}, expected {}",
                       request.attachments.size(), layer_count);
@@ -37,11 +37,32 @@ Status validate_delivery(const RpcRequest<wire::TileDeliveryRequest>& request) {
   return {};
 }
 
+Fragment make_fragment(MemoryBudget& budget, const LayerKey& key, LayerPtr layer,
+                       SharedBytes encoded_layer = {}) {
+  const std::size_t byte_count = layer->get_memory_bytes() + encoded_layer.size();
+  return {key, std::move(layer), std::move(encoded_layer),
+          std::make_shared<const MemoryReservation>(budget.force_reserve(byte_count))};
+}
+
+bool is_single_fragment(const AssembledWindow& window) {
+  return window.terms.size() == 1 && window.terms.front().fragment.key == window.key;
+}
+
+LayerPtr sum_terms(const AssembledWindow& window) {
+  std::vector<LayerPtr> layers;
+  for (const auto& [fragment, tiles] : window.terms) {
+    layers.push_back(tiles == fragment.key.tiles ? fragment.layer
+                                                 : filter_layer(fragment.layer, tiles));
+  }
+  return sum_layers(layers);
+}
+
 }  // namespace
 
 TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
                      ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
-                     Compactor& compactor, LayerLoader& loader, const LoadShedder& shedder)
+                     Compactor& compactor, LayerLoader& loader, PartReceiver& parts,
+                     Distributor& distributor)
     : context_(context),
       config_(config),
       executor_(std::move(executor)),
@@ -50,9 +71,10 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
       deliveries_(deliveries),
       compactor_(compactor),
       loader_(loader),
-      shedder_(shedder),
+      parts_(parts),
+      distributor_(distributor),
       received_links_(context.metrics.get_counter(
-          "tile_received_links_total", "Links that this node received from feed leaders.")) {
+          "tile_received_links_total", "Links in the windows that this node assembled.")) {
   cluster.get_rpc_server().register_handler(kTileDeliveryMethod, executor_,
                                             [this](RpcRequest<wire::TileDeliveryRequest> request) {
                                               return handle_delivery(std::move(request));
@@ -82,53 +104,88 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
     RpcRequest<wire::TileDeliveryRequest> request) {
   const TimePoint response_deadline = Clock::now() + config_.owner_response_timeout / 2;
   TRAFMAT_CO_TRY(validate_delivery(request));
-  TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.message.tiles()));
-  std::optional<TileSet> planned_tiles;
-  if (!request.message.planned_tiles().empty()) {
-    TRAFMAT_CO_ASSIGN(planned_tiles, decode_tile_set(request.message.planned_tiles()));
+  // With an older placement, this node would forward tiles to owners that have failed.
+  while (placement_version_ < request.message.placement_version() &&
+         co_await placement_applied_.wait_until(response_deadline)) {
   }
   TRAFMAT_CO_ASSIGN(
       std::vector<LayerPtr> layers,
       co_await decode_in_parallel(context_.workers, Priority::kSeal, request.attachments));
 
   std::size_t index = 0;
-  for (const wire::TileWindow& window : request.message.windows()) {
-    OffsetRange range{window.valid_end(), window.valid_end()};
-    if (window.has_layer()) {
-      range.begin -= get_window_size(kSplitLevel);
-      add_window({window.feed(), range, tiles}, std::move(layers[index]),
-                 std::move(request.attachments[index]));
+  for (const wire::TileFragment& fragment : request.message.fragments()) {
+    if (fragment.has_tiles()) {
+      TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_runs(fragment.tiles()));
+      assembler_.add_fragment(
+          make_fragment(context_.memory, {fragment.feed(), from_wire(fragment.range()), tiles},
+                        std::move(layers[index]), std::move(request.attachments[index])));
       ++index;
-      if (planned_tiles) {
-        compactor_.add_layer({window.feed(), range, *planned_tiles}, std::move(layers[index++]));
-      }
+    } else if (fragment.has_part()) {
+      co_await add_part(fragment);
+    } else {
+      assembler_.abandon_before(fragment.feed(), fragment.range().end());
     }
-    // A rebuild of moved tiles must include this window.
-    tiles == store_.get_owned_tiles() ? record_delivery(window.feed(), range)
-                                      : advance_feed(window.feed(), range);
   }
-  delivery_received_.notify_all();
-  if (tiles != store_.get_owned_tiles()) {
-    request_rebuild();
-  }
+  co_await store_assembled_windows();
 
   // A late response slows the leader while this node is short of memory.
   co_await compactor_.wait_for_spills(response_deadline);
   wire::TileDeliveryResponse response;
-  const NodePressure pressure = shedder_.get_pressure();
-  response.set_delivery_seconds(pressure.delivery_seconds);
-  response.set_cpu_utilization(pressure.cpu_utilization);
   response.set_is_rebuilding(is_rebuilding_);
   co_return response;
 }
 
-void TileOwner::add_window(const LayerKey& key, LayerPtr layer, SharedBytes encoded_layer) {
-  if (key.tiles.none()) {
-    return;
+Task<> TileOwner::add_part(const wire::TileFragment& notice) {
+  const FeedId feed = notice.feed();
+  Result<PartLayers> part = co_await parts_.take_committed_part(
+      {feed, notice.range().begin(), notice.part().attempt(), notice.part().index()});
+  if (!part.ok()) {
+    spdlog::debug("feed={} has a committed part that is unreadable: {}", feed,
+                  part.error().message);
+    assembler_.abandon_before(feed, notice.range().end());
+    co_return;
   }
-  received_links_.Increment(static_cast<double>(layer->get_link_count()));
-  deliveries_.insert_window(key, std::move(encoded_layer), has_high_cardinality(key, *layer));
-  compactor_.add_layer(key, std::move(layer));
+  std::uint64_t window_index = part->valid.begin >> kSplitLevel;
+  for (LayerPtr& layer : part->layers) {
+    const OffsetRange window = get_window_range(kSplitLevel, window_index++);
+    Fragment fragment =
+        make_fragment(context_.memory, {feed, intersect_ranges(part->valid, window), part->tiles},
+                      std::move(layer));
+    if (!is_subset(part->tiles, exclusive_tiles_)) {
+      distributor_.forward_layer(fragment.key, fragment.layer);
+    }
+    assembler_.add_fragment(std::move(fragment));
+  }
+}
+
+Task<> TileOwner::store_assembled_windows() {
+  FragmentAssembler::Output output = assembler_.take_output(Clock::now());
+  std::vector<LayerPtr> sums(output.windows.size());
+  const auto sum_window = [&](std::size_t index) {
+    sums[index] = sum_terms(output.windows[index]);
+  };
+  if (std::ranges::all_of(output.windows, is_single_fragment)) {
+    std::ranges::transform(output.windows, sums.begin(), sum_terms);
+  } else {
+    co_await context_.workers.run_parallel(Priority::kSeal, sums.size(), sum_window);
+  }
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    AssembledWindow& window = output.windows[index];
+    received_links_.Increment(static_cast<double>(sums[index]->get_link_count()));
+    if (SharedBytes& encoded_layer = window.terms.front().fragment.encoded_layer;
+        is_single_fragment(window) && !encoded_layer.empty() &&
+        is_subset(window.key.tiles, store_.get_owned_tiles())) {
+      deliveries_.insert_window(window.key, std::move(encoded_layer),
+                                has_high_cardinality(window.key, *sums[index]));
+    }
+    compactor_.add_layer(window.key, std::move(sums[index]));
+  }
+  for (const auto& [feed, range] : output.progress) {
+    record_delivery(feed, range);
+  }
+  if (!output.progress.empty()) {
+    delivery_received_.notify_all();
+  }
 }
 
 void TileOwner::record_delivery(FeedId feed, OffsetRange range) {
@@ -162,6 +219,13 @@ void TileOwner::apply_placement(const Placement& placement) {
     request_rebuild();  // First, so that the status never shows the new tiles as complete.
     store_.set_owned_tiles(tiles);
   }
+  assembler_.set_tiles(tiles, placement.get_planned_tiles(cluster_.get_node_id()));
+  exclusive_tiles_ = tiles;
+  for (const auto& [tile, receiver] : placement.planned_tiles) {
+    exclusive_tiles_.reset(tile);
+  }
+  placement_version_ = placement.version;
+  placement_applied_.notify_all();
 }
 
 bool TileOwner::is_delivery_pending(const LayerKey& key) {

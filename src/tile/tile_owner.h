@@ -8,23 +8,29 @@
 
 #include "cluster/cluster_view.h"
 #include "common/notifier.h"
+#include "part/part_receiver.h"
 #include "tile/compactor.h"
+#include "tile/distributor.h"
+#include "tile/fragment_assembler.h"
 #include "tile/layer_loader.h"
-#include "tile/load_shedder.h"
 #include "tile/repartitioner.h"
 #include "tile/tile_protocol.h"
 
 namespace trafmat {
 
-// Receives the owned tiles of each window from the feed leaders, and rebuilds from the log the
-// required windows that will not arrive. Confined to `executor`, except the getters.
+// Assembles the owned tiles of each window from this node's parts and from deliveries, and rebuilds
+// the required windows that stay incomplete. Confined to `executor`, except the getters.
 class TileOwner {
  public:
   TileOwner(ServiceContext& context, const TileConfig& config, Executor executor,
             ClusterView& cluster, LayerStore& store, DeliveryCache& deliveries,
-            Compactor& compactor, LayerLoader& loader, const LoadShedder& shedder);
+            Compactor& compactor, LayerLoader& loader, PartReceiver& parts,
+            Distributor& distributor);
 
   void apply_placement(const Placement& placement);
+
+  // Stores the windows that are complete, and gives up those that are overdue.
+  Task<> store_assembled_windows();
 
   // As LayerSource::acquire_layers_until.
   Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles, Priority priority,
@@ -39,7 +45,7 @@ class TileOwner {
  private:
   Task<RpcResult<wire::TileDeliveryResponse>> handle_delivery(
       RpcRequest<wire::TileDeliveryRequest> request);
-  void add_window(const LayerKey& key, LayerPtr layer, SharedBytes encoded_layer);
+  Task<> add_part(const wire::TileFragment& notice);
   // Records that `range`, which is empty for an announcement, was delivered.
   void record_delivery(FeedId feed, OffsetRange range);
   // As record_delivery, but rebuilds the missing windows before `range` instead of awaiting them.
@@ -61,9 +67,14 @@ class TileOwner {
   DeliveryCache& deliveries_;
   Compactor& compactor_;
   LayerLoader& loader_;
-  const LoadShedder& shedder_;
+  PartReceiver& parts_;
+  Distributor& distributor_;
   Repartitioner repartitioner_{context_, config_, executor_, store_, compactor_};
 
+  std::uint64_t placement_version_ = 0;
+  Notifier placement_applied_;
+  TileSet exclusive_tiles_;  // Owned, and not planned for another node.
+  FragmentAssembler assembler_{config_.delivery_wait_timeout};
   std::map<FeedId, std::uint64_t> delivered_ends_;
   // The begins of the windows that arrived before one of their predecessors.
   std::map<FeedId, std::set<std::uint64_t>> early_windows_;

@@ -16,9 +16,6 @@ inline constexpr std::uint32_t kDeliveryConnectionIndex = 2;
 inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse>
     kTileDeliveryMethod{"tile.deliver", TrafficClass::kBulk};
 
-inline constexpr RpcMethod<wire::TileSplitRequest, wire::TileSplitResponse> kTileSplitMethod{
-    "tile.split", TrafficClass::kControl};
-
 inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
     "tile.scan", TrafficClass::kBulk};
 

@@ -4,7 +4,6 @@
 #include <functional>
 #include <utility>
 
-#include "common/cpu_time.h"
 #include "tile/distributor.h"
 #include "tile/handoff_server.h"
 #include "tile/log_scanner.h"
@@ -47,7 +46,7 @@ std::size_t get_store_limit_bytes(const TileConfig& config, const MemoryBudget& 
 
 struct TileService::Components {
   Components(ServiceContext& service_context, TileConfig tile_config, ClusterView& cluster_view,
-             LogService& log)
+             LogService& log, PartService& parts)
       : context(service_context),
         cluster(cluster_view),
         config(std::move(tile_config)),
@@ -70,16 +69,19 @@ struct TileService::Components {
               return log.get_tails(std::move(feeds), Consistency::kCommitted);
             },
             store, deliveries),
-        distributor(context, config, cluster, log, scan_cache, shedder),
-        scanner(context, config, cluster.get_rpc_server(), log, scan_cache, rebuild_cache),
+        part_receiver(context, cluster, parts),
+        part_reader(context, cluster.get_node_id(), log, parts),
+        distributor(context, config, cluster, log, scan_cache),
+        scanner(context, config, cluster.get_rpc_server(), log, part_reader, scan_cache,
+                rebuild_cache),
         handoff_server(context, config, cluster.get_rpc_server(), store, deliveries),
         scan_client(context.workers, config, cluster, log, moves, store),
         compactor(context, config, executor, store),
         handoff_client(context, config, cluster, moves, store, compactor),
-        loader(context, config, store, tails, deliveries, compactor, handoff_client, scan_client),
-        owner(context, config, executor, cluster, store, deliveries, compactor, loader, shedder) {
-    log.set_copy_policy([this] { return shedder.should_shed(); });
-  }
+        loader(context, config, store, tails, deliveries, compactor, handoff_client, part_reader,
+               scan_client),
+        owner(context, config, executor, cluster, store, deliveries, compactor, loader,
+              part_receiver, distributor) {}
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return scan_cache.get_memory_bytes() + rebuild_cache.get_memory_bytes() +
@@ -108,13 +110,9 @@ struct TileService::Components {
         context.metrics.get_gauge("tile_spilled_bytes", "Size of this node's spill files.");
     prometheus::Gauge& delivery_lag = context.metrics.get_gauge(
         "tile_delivery_lag_seconds", "Age of the oldest window not yet at a responsive owner.");
-    prometheus::Gauge& shed_share = context.metrics.get_gauge(
-        "tile_shed_share", "Share of its copies and splits that this node leaves to others.");
-    for (MachineCpuTime cpu_time;;) {
+    while (true) {
       co_await sleep_for(kMaintenanceInterval);
-      const MachineCpuTime earlier_time = std::exchange(cpu_time, read_machine_cpu_time());
-      shedder.update_share(cpu_time.compute_utilization(earlier_time));
-      shed_share.Set(shedder.get_share());
+      co_await owner.store_assembled_windows();
       // A pass that finds nothing missing is over by the next check.
       cluster.set_recovering(std::exchange(was_rebuilding, owner.is_rebuilding()) &&
                              owner.is_rebuilding());
@@ -143,7 +141,8 @@ struct TileService::Components {
   DeliveryCache deliveries;
   LayerStore store;
   RetentionWatcher retention;
-  LoadShedder shedder{config.max_shed_share};
+  PartReceiver part_receiver;
+  PartReader part_reader;
   Distributor distributor;
   LogScanner scanner;
   HandoffServer handoff_server;
@@ -159,8 +158,8 @@ struct TileService::Components {
 };
 
 TileService::TileService(ServiceContext& context, TileConfig config, ClusterView& cluster,
-                         LogService& log)
-    : components_(std::make_unique<Components>(context, std::move(config), cluster, log)) {}
+                         LogService& log, PartService& parts)
+    : components_(std::make_unique<Components>(context, std::move(config), cluster, log, parts)) {}
 
 TileService::~TileService() = default;
 
@@ -187,13 +186,12 @@ PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
   return components_->history.find_placement(cut, Clock::now());
 }
 
-// The feeds of one leader share its workers and delivery queues, and therefore their credit.
-bool TileService::has_credit(FeedId /*feed*/) const {
-  return components_->distributor.has_credit();
+bool TileService::has_credit(FeedId feed) const {
+  return components_->distributor.has_credit(feed);
 }
 
 Duration TileService::get_delivery_lag(FeedId feed) const {
-  return components_->distributor.get_backlog().feed_lags[feed];
+  return components_->distributor.get_backlog().feeds[feed].lag;
 }
 
 TileStatus TileService::get_status() const {

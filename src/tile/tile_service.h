@@ -8,6 +8,7 @@
 #include "cluster/cluster_view.h"
 #include "common/service_context.h"
 #include "log/log_service.h"
+#include "part/part_service.h"
 #include "tile/layer_source.h"
 #include "tile/tile_config.h"
 
@@ -28,7 +29,8 @@ struct TileStatus {
 class TileService final : public LayerSource {
  public:
   // Registers RPC handlers, log listeners and memory reclaimers, so it must precede their start().
-  TileService(ServiceContext& context, TileConfig config, ClusterView& cluster, LogService& log);
+  TileService(ServiceContext& context, TileConfig config, ClusterView& cluster, LogService& log,
+              PartService& parts);
   ~TileService() override;
 
   void start();

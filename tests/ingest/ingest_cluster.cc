@@ -1,8 +1,10 @@
 #include "ingest/ingest_cluster.h"
 
+#include "block/frame_part.h"
 #include "capture/status_counts.h"
 #include "ingest/feed_checkpoint.h"
 #include "ingest/raw_frame.h"
+#include "part/part_receiver.h"
 #include "protocol/checkpoint_totals.h"
 #include "support/log_cluster.h"
 #include "workload/traffic_generator.h"
@@ -15,18 +17,36 @@ using LinkCounts = std::map<LinkKey, std::uint64_t>;
 struct IngestNode {
   IngestNode(TestNode& node, const AnonymizationKey& key, const std::atomic<bool>& has_credit)
       : log(node, {}, {.reserve_bytes = 0}),
+        receiver(node.context, node.view, *log.parts),
         ingest(node.context, key, node.view, *log.logs, [&](FeedId) { return has_credit.load(); }) {
   }
 
   LogNode log;
+  PartReceiver receiver;
   IngestService ingest;
 };
 
-LinkCounts sum_records(const std::vector<LogRecord>& records) {
+std::vector<LayerPtr> decode_record(TestNode& node, const LogRecord& record) {
+  const OffsetRange valid = record.metadata.valid;
+  if (!is_manifest_record(record.payload.span())) {
+    return decode_frame(FrameView::parse(record.payload.span()).value(), valid).value();
+  }
+  const auto manifest =
+      std::make_shared<const Manifest>(parse_manifest_record(record.payload.span()).value());
+  PartService& parts = *node.get_services<IngestNode>().log.parts;
+  std::vector<LayerPtr> layers;
+  for (std::uint32_t index = 0; index < manifest->grouping.data_part_count; ++index) {
+    const SharedBytes part = node.run_blocking(parts.read_part(manifest, index)).value();
+    std::ranges::copy(decode_part(PartView::parse(part.span()).value(), valid).value(),
+                      std::back_inserter(layers));
+  }
+  return layers;
+}
+
+LinkCounts sum_records(TestNode& node, const std::vector<LogRecord>& records) {
   LinkCounts links;
   for (const LogRecord& record : records) {
-    const FrameView frame = FrameView::parse(record.payload.span()).value();
-    for (const LayerPtr& layer : decode_frame(frame, frame.valid).value()) {
+    for (const LayerPtr& layer : decode_record(node, record)) {
       for (const LayerChunk& chunk : layer->get_chunks()) {
         for (std::size_t index = 0; index < chunk.links.size; ++index) {
           links[chunk.links.keys[index]] += chunk.links.counts[index];
@@ -61,9 +81,10 @@ SharedBytes make_batch(OffsetRange sequences, std::uint64_t seed) {
   return std::move(buffer).share();
 }
 
-IngestCluster::IngestCluster()
+IngestCluster::IngestCluster(std::uint32_t node_count)
     : cluster(
-          {.key_fingerprint = compute_key_fingerprint(key),
+          {.node_count = node_count,
+           .key_fingerprint = compute_key_fingerprint(key),
            .create_services =
                [this](TestNode& node) {
                  return std::make_shared<IngestNode>(node, key, has_credit);
@@ -115,7 +136,14 @@ void IngestCluster::expect_log_contents(std::uint64_t header_count) {
   StatusCounts expected_counts{};
   add_status_counts(as_header_span(headers), expected_counts);
   EXPECT_EQ(*parse_status_counts(last.checkpoint), expected_counts);
-  EXPECT_TRUE(sum_records(*records) == sum_headers(as_header_span(headers), key));
+  EXPECT_TRUE(sum_records(cluster.get_node(find_leader()), *records) ==
+              sum_headers(as_header_span(headers), key));
+}
+
+std::size_t IngestCluster::count_split_frames() {
+  return std::ranges::count_if(read_log().value(), [](const LogRecord& record) {
+    return is_manifest_record(record.payload.span());
+  });
 }
 
 Result<std::vector<LogRecord>> IngestCluster::read_log() {

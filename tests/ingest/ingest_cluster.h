@@ -16,10 +16,10 @@ namespace trafmat {
 // The headers at `sequences` of the generated stream `seed`.
 [[nodiscard]] SharedBytes make_batch(OffsetRange sequences, std::uint64_t seed = 1);
 
-// Three in-process nodes that run the log and ingest for feed 0, and a collector process's context.
+// In-process nodes that run the log and ingest for feed 0, and a collector process's context.
 class IngestCluster : public testing::Test {
  public:
-  IngestCluster();
+  explicit IngestCluster(std::uint32_t node_count = 3);
   ~IngestCluster() override { context.stop(); }
 
   [[nodiscard]] NodeId find_leader() { return cluster.wait_until_converged()->get_log_leader(0); }
@@ -36,6 +36,8 @@ class IngestCluster : public testing::Test {
 
   // Expects the log to hold exactly the first `header_count` headers of stream 1.
   void expect_log_contents(std::uint64_t header_count);
+
+  [[nodiscard]] std::size_t count_split_frames();
 
   const AnonymizationKey key{{1, 2, 3}};
   std::atomic<bool> has_credit = true;

@@ -28,6 +28,9 @@ class FailoverChannel final : public LeaderChannel {
     return respond_after(std::chrono::hours(lookup_count == 1 ? 1 : 0));
   }
 
+  PartLayoutPtr get_part_layout() const override { return std::make_shared<const PartLayout>(); }
+  Task<Result<RpcPayload>> send_to_node(const PartNode&, const Call&) override { std::abort(); }
+
   Task<Status> refresh_leader() override {
     ++lookup_count;
     co_return Status{};

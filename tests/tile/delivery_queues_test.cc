@@ -19,7 +19,7 @@ struct ScriptedOwner {
 
   explicit ScriptedOwner(TestNode& node)
       : executor(node.context.runtime.get_next_executor()),
-        queues(node.context, config, executor, node.view, shedder) {
+        queues(node.context, config, executor, node.view) {
     node.server.register_handler(kTileDeliveryMethod, executor,
                                  [this](const RpcRequest<wire::TileDeliveryRequest>& request) {
                                    calls.push_back({request.message});
@@ -31,7 +31,6 @@ struct ScriptedOwner {
   const TileConfig config{.delivery_memory_fraction = 1.0 / 1024,
                           .owner_response_timeout = std::chrono::hours(1)};
   const Executor executor;
-  LoadShedder shedder{0};
   DeliveryQueues queues;
   std::deque<Call> calls;
 };
@@ -45,10 +44,15 @@ class DeliveryQueuesTest : public testing::Test {
     return cluster_.get_node(0).run_blocking(call_on(owner_.executor, function));
   }
 
-  void enqueue_window(std::uint64_t valid_end) {
+  void enqueue_window(std::uint64_t valid_end, bool is_from_leader = true) {
     call_on_loop([&] {
-      owner_.queues.enqueue_delivery(
-          0, {0, valid_end, tile_bitmap_, ByteBuffer(kWindowBytes).share(), Clock::now()});
+      Delivery delivery = make_announcement(0, 0, {valid_end - 1, valid_end});
+      delivery.fragment.set_tiles("tiles");
+      delivery.encoded_layer = ByteBuffer(kWindowBytes).share();
+      if (is_from_leader) {
+        delivery.commit_time = Clock::now();
+      }
+      owner_.queues.enqueue_delivery(std::move(delivery));
     });
   }
 
@@ -66,7 +70,6 @@ class DeliveryQueuesTest : public testing::Test {
                           return std::make_shared<ScriptedOwner>(node);
                         }}};
   ScriptedOwner& owner_ = cluster_.get_node(0).get_services<ScriptedOwner>();
-  const std::shared_ptr<const std::string> tile_bitmap_ = std::make_shared<std::string>("tiles");
 };
 
 TEST_F(DeliveryQueuesTest, SlowOwnerWithholdsCreditOnlyUntilItsResponseTimeout) {
@@ -79,7 +82,7 @@ TEST_F(DeliveryQueuesTest, SlowOwnerWithholdsCreditOnlyUntilItsResponseTimeout) 
   EXPECT_EQ(get_backlog_bytes(owner_.config.owner_response_timeout), 0U);
 
   first.response.set_value(wire::TileDeliveryResponse());
-  EXPECT_EQ(take_call().request.windows_size(), 3);
+  EXPECT_EQ(take_call().request.fragments_size(), 3);
   EXPECT_EQ(get_backlog_bytes(), 3 * kWindowBytes);
 }
 
@@ -90,9 +93,9 @@ TEST_F(DeliveryQueuesTest, FailedDeliveriesBecomeOneAnnouncementAndWithholdNoCre
   first.response.set_value(make_error(ErrorCode::kUnavailable, "injected failure"));
 
   const wire::TileDeliveryRequest retry = take_call().request;
-  ASSERT_EQ(retry.windows_size(), 1);
-  EXPECT_EQ(retry.windows(0).valid_end(), 2U);
-  EXPECT_FALSE(retry.windows(0).has_layer());
+  ASSERT_EQ(retry.fragments_size(), 1);
+  EXPECT_EQ(retry.fragments(0).range().end(), 2U);
+  EXPECT_FALSE(retry.fragments(0).has_tiles());
   enqueue_window(3);
   EXPECT_EQ(get_backlog_bytes(), 0U);
 }
@@ -111,9 +114,35 @@ TEST_F(DeliveryQueuesTest, QueueOfARebuildingOwnerStaysBounded) {
   EXPECT_EQ(get_backlog_bytes(), 0U);
   second.response.set_value(rebuilding);
   const wire::TileDeliveryRequest third = take_call().request;
-  ASSERT_EQ(third.windows_size(), 1);
-  EXPECT_EQ(third.windows(0).valid_end(), 4U);
-  EXPECT_FALSE(third.windows(0).has_layer());
+  ASSERT_EQ(third.fragments_size(), 1);
+  EXPECT_EQ(third.fragments(0).range().end(), 4U);
+  EXPECT_FALSE(third.fragments(0).has_tiles());
+}
+
+TEST_F(DeliveryQueuesTest, ForwardedFragmentsWithholdNoCreditAndStayBounded) {
+  enqueue_window(1, false);
+  const ScriptedOwner::Call first = take_call();
+  enqueue_window(2, false);
+  enqueue_window(3, false);
+  EXPECT_EQ(get_backlog_bytes(), 0U);
+  first.response.set_value(wire::TileDeliveryResponse());
+  const wire::TileDeliveryRequest second = take_call().request;
+  ASSERT_EQ(second.fragments_size(), 1);
+  EXPECT_EQ(second.fragments(0).range().end(), 3U);
+  EXPECT_FALSE(second.fragments(0).has_tiles());
+}
+
+TEST(DeliveryBacklogTest, OnlyTheFeedThatCausesABacklogLosesItsCredit) {
+  constexpr Duration kMaxLag = std::chrono::seconds(1);
+  DeliveryBacklog backlog;
+  backlog.add_delivery(0, {}, 900);
+  backlog.add_delivery(1, {}, 100);
+  backlog.add_delivery(2, kMaxLag, 0);
+  EXPECT_TRUE(backlog.has_credit(0, kMaxLag, 1001));
+  EXPECT_FALSE(backlog.has_credit(0, kMaxLag, 1000));
+  EXPECT_TRUE(backlog.has_credit(1, kMaxLag, 1000));
+  EXPECT_FALSE(backlog.has_credit(2, kMaxLag, 1001));
+  EXPECT_TRUE(backlog.has_credit(3, kMaxLag, 1000));
 }
 
 }  // namespace

@@ -18,7 +18,6 @@ struct FakeLogs {
   std::map<LogId, std::vector<LogRecord>> records;
   std::atomic<bool> is_readable = true;
   std::atomic<bool> is_blocked = false;  // Reads wait while this is set.
-  std::atomic<std::uint64_t> second_segment_begin = 0;
   std::atomic<Duration> read_delay = Duration::zero();
   std::atomic<std::size_t> read_record_count = 0;
 };
@@ -39,20 +38,11 @@ class FakeLogService final : public LogService {
     commit_listener_(log, epoch, record);
   }
 
-  void receive_append(LogId log, Epoch epoch, const LogRecord& record) const {
-    append_listener_(log, epoch, record);
-  }
-
-  void add_append_listener(const AppendListener& listener) override { append_listener_ = listener; }
   void add_writer_listener(WriterListener listener) override { writer_listener_ = listener; }
   void add_commit_listener(CommitListener listener) override { commit_listener_ = listener; }
 
   Task<Result<std::vector<RangeLocation>>> locate_range(LogId, OffsetRange valid) override {
     const std::vector<NodeId> nodes = cluster_.get_placement()->get_eligible_nodes();
-    if (const std::uint64_t end = logs_.second_segment_begin;
-        valid.begin < end && end < valid.end) {
-      co_return std::vector<RangeLocation>{{{valid.begin, end}, nodes}, {{end, valid.end}, nodes}};
-    }
     co_return std::vector<RangeLocation>{{valid, nodes}};
   }
 
@@ -115,7 +105,6 @@ class FakeLogService final : public LogService {
   ClusterView& cluster_;
   WriterListener writer_listener_;
   CommitListener commit_listener_;
-  AppendListener append_listener_;
 };
 
 }  // namespace trafmat

@@ -13,9 +13,9 @@ namespace {
 Task<Result<std::uint64_t>> read_fingerprint(ScanReader& reader, Cut ranges) {
   std::vector<LayerPtr> layers;
   for (const auto& [feed, range] : ranges) {
-    TRAFMAT_CO_ASSIGN(const auto parts, co_await reader.read_parts(feed, range));
-    for (const WindowPart& part : parts) {
-      TRAFMAT_CO_ASSIGN(layers.emplace_back(), sum_frames(part.frames, part.range));
+    TRAFMAT_CO_ASSIGN(const ScanInput input, co_await reader.read_input(feed, range));
+    for (const FrameRun& run : input.runs) {
+      TRAFMAT_CO_ASSIGN(layers.emplace_back(), sum_frames(run.frames, run.range));
     }
   }
   co_return compute_fingerprint(layers);

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "part/part_writer.h"
+#include "part/receipts.h"
+#include "support/log_cluster.h"
 #include "support/test_utilities.h"
 #include "tile/layer_fingerprint.h"
 
@@ -21,8 +24,11 @@ std::vector<PacketHeader> generate_range(const TrafficGenerator& generator, Offs
 
 struct TileCluster::Services {
   Services(TestNode& node, FakeLogs& logs, const TileConfig& config)
-      : log(logs, node.view), tiles(node.context, config, node.view, log) {}
+      : storage(node, {}, {.reserve_bytes = 0}),
+        log(logs, node.view),
+        tiles(node.context, config, node.view, log, *storage.parts) {}
 
+  LogNode storage;  // Only its parts are used.
   FakeLogService log;
   TileService tiles;
 };
@@ -41,18 +47,16 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
         .spill_directory = options.can_spill ? node.data_directory / "spill" : "",
         .delivery_cache_fraction =
             options.caches_deliveries ? TileConfig().delivery_cache_fraction : 0,
-        .max_shed_share = 0,
         .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
         .relayed_bytes_per_node = UINT32_MAX,
         .owner_response_timeout = std::chrono::seconds(8),
-        .split_timeout = std::chrono::minutes(1),
-        .follower_frame_timeout = std::chrono::minutes(1),
         .delivery_wait_timeout = std::chrono::minutes(1),
         .scanner_silence_timeout = options.scanner_silence_timeout};
     return std::make_shared<Services>(node, logs_, config);
   };
   return {.node_count = options.node_count,
           .feed_count = static_cast<std::uint32_t>(options.profiles.size()),
+          .key_fingerprint = builder_.get_key_fingerprint(),
           .memory_limit_bytes = options.memory_limit_bytes,
           .create_services = create_services,
           .start_services = [](TestNode& node) { node.get_services<Services>().tiles.start(); }};
@@ -70,18 +74,30 @@ void TileCluster::commit_packets(FeedId feed, std::uint64_t valid_end, std::uint
   }
 }
 
-void TileCluster::append_to_follower(NodeId node, FeedId feed, OffsetRange range) {
-  cluster_.get_node(node).get_services<Services>().log.receive_append(feed, feeds_[feed].epoch,
-                                                                      build_record(feed, range));
+PartLayoutPtr TileCluster::get_current_layout() const {
+  return PartLayout::parse(make_part_layout(*placement_)).value();
 }
 
-LogRecord TileCluster::build_record(FeedId feed, OffsetRange range) const {
+LogRecord TileCluster::build_record(FeedId feed, OffsetRange range) {
   const TrafficGenerator& generator = feeds_[feed].generator;
   const std::vector<PacketHeader> headers = generate_range(generator, range);
   const HeaderSpan batch = headers;
-  return {
-      {.valid = range},
-      builder_.build_frame({generator.find_sequence_end(range.begin), range.begin}, {&batch, 1})};
+  const Attachments frame =
+      builder_.build_frame({generator.find_sequence_end(range.begin), range.begin}, {&batch, 1},
+                           layout_ ? layout_->get_splitter() : nullptr, 0);
+  if (frame.size() == 1) {
+    return {{.valid = range}, frame.front()};
+  }
+  TestNode& node = cluster_.get_node(feeds_[feed].leader);
+  PartWriter writer(node.context.workers, feed,
+                    [&](const PartNode& holder, const auto& request, CallOptions options) {
+                      return node.view.call(holder.id, kWritePartMethod, request, options);
+                    });
+  const wire::FrameReceipts receipts =
+      node.run_blocking(writer.write_parts(layout_, std::span(frame).subspan(1))).value();
+  const ByteSpan tables = frame.front().span();
+  const Manifest manifest = build_manifest(feed, *FrameView::parse(tables), receipts).value();
+  return {{.valid = range}, encode_manifest_record(manifest, tables)};
 }
 
 void TileCluster::stop_node(NodeId node) {

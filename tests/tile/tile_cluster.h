@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "block/frame_builder.h"
+#include "part/part_layout.h"
 #include "support/test_cluster.h"
 #include "tile/fake_log_service.h"
 #include "tile/tile_service.h"
@@ -32,8 +33,9 @@ class TileCluster {
   // Commits frames of `frame_size` valid packets up to `valid_end`, each when there is credit.
   void commit_packets(FeedId feed, std::uint64_t valid_end, std::uint64_t frame_size = 1500000);
 
-  // Gives `node` a frame of the current epoch, without committing it.
-  void append_to_follower(NodeId node, FeedId feed, OffsetRange range);
+  // Later frames are split by `layout`, or stay whole if it is null.
+  void set_layout(PartLayoutPtr layout) { layout_ = std::move(layout); }
+  [[nodiscard]] PartLayoutPtr get_current_layout() const;
 
   // These wait for the new placement, and start an epoch on each new leader.
   void stop_node(NodeId node);
@@ -41,7 +43,6 @@ class TileCluster {
   // Calls `while_planned` once every node has the placement that plans the moves.
   void drain_node(NodeId node, const std::function<void()>& while_planned = [] {});
 
-  void set_second_segment_begin(std::uint64_t offset) { logs_.second_segment_begin = offset; }
   void set_log_readable(bool is_readable) { logs_.is_readable = is_readable; }
   void set_log_blocked(bool is_blocked) { logs_.is_blocked = is_blocked; }
   void set_log_read_delay(Duration delay) { logs_.read_delay = delay; }
@@ -72,13 +73,15 @@ class TileCluster {
   };
 
   TestClusterOptions make_cluster_options(const Options& options);
-  [[nodiscard]] LogRecord build_record(FeedId feed, OffsetRange range) const;
+  // Also writes the parts of a split frame.
+  [[nodiscard]] LogRecord build_record(FeedId feed, OffsetRange range);
   void update_leaders();
 
   const FrameBuilder builder_{AnonymizationKey{}};
   FakeLogs logs_;
   TestCluster cluster_;
   PlacementPtr placement_;
+  PartLayoutPtr layout_;
   std::vector<Feed> feeds_;
 };
 

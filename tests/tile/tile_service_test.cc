@@ -5,49 +5,10 @@
 
 #include "support/test_utilities.h"
 #include "tile/layer_fingerprint.h"
-#include "tile/tile_cluster.h"
+#include "tile/tile_expectations.h"
 
 namespace trafmat {
 namespace {
-
-constexpr std::uint64_t kSmallestWindow = get_window_size(kMinLevel);
-constexpr std::uint64_t kSplitWindow = get_window_size(kSplitLevel);
-constexpr std::uint64_t kMergedWindow = get_window_size(22);
-constexpr const char* kScannedPackets = "tile_scanned_packets_total";
-constexpr const char* kScanRequests = R"(rpc_requests_total{method="tile.scan"})";
-
-void expect_exact_on_owners(TileCluster& cluster, const Cut& cut) {
-  const Result<std::uint64_t> fingerprint = cluster.read_from_owners(cut);
-  ASSERT_OK(fingerprint);
-  EXPECT_EQ(*fingerprint, cluster.compute_expected(cut));
-}
-
-// Returns the layers of all owners once each covers `cut` with `layer_count` of them.
-std::vector<LayerPtr> wait_for_merges(TileCluster& cluster, const Cut& cut,
-                                      std::size_t layer_count) {
-  std::vector<LayerPtr> all_layers;
-  for (const auto& owner : cluster.get_placement().get_tiles_by_owner()) {
-    std::vector<LayerPtr> layers;
-    EXPECT_TRUE(wait_until([&] {
-      layers = *cluster.acquire_layers(owner.first, cut, owner.second);
-      return layers.size() == layer_count;
-    }));
-    all_layers.insert(all_layers.end(), layers.begin(), layers.end());
-  }
-  return all_layers;
-}
-
-// Waits, without reading any layer, until the owners hold `packet_count` packets of their tiles.
-void wait_for_owners(TileCluster& cluster, std::uint64_t packet_count) {
-  for (const NodeId node : cluster.get_placement().get_eligible_nodes()) {
-    const std::size_t tile_count = cluster.get_placement().get_owned_tiles(node).count();
-    ASSERT_TRUE(wait_until([&] {
-      const TileStatus status = cluster.get_service(node).get_status();
-      return status.owned_tile_count == tile_count &&
-             status.announced_packet_count == packet_count && !status.is_rebuilding;
-    }));
-  }
-}
 
 TEST(TileServiceTest, OwnersCascadeDeliveredWindowsWithoutReadingTheLog) {
   TileCluster cluster({.profiles = {TrafficProfile::kBackbone, TrafficProfile::kChurn}});
@@ -60,27 +21,6 @@ TEST(TileServiceTest, OwnersCascadeDeliveredWindowsWithoutReadingTheLog) {
   EXPECT_EQ(compute_fingerprint(wait_for_merges(cluster, merged_cut, 1)),
             cluster.compute_expected(merged_cut));
   expect_exact_on_owners(cluster, {{0, get_window_range(21, 1)}, {1, {0, 0}}});
-}
-
-TEST(TileServiceTest, FollowersSplitTheScanWindowsWhoseFramesTheyHold) {
-  TileCluster cluster({.profiles = {TrafficProfile::kScan}});
-  cluster.set_log_readable(false);
-  const NodeId leader = cluster.get_placement().get_log_leader(0);
-  // No follower has all of windows 2 and 4.
-  cluster.append_to_follower((leader + 1) % 3, 0, {0, 1'500'000});
-  cluster.append_to_follower((leader + 1) % 3, 0, {1'500'000, 3'000'000});
-  cluster.append_to_follower((leader + 2) % 3, 0, {3'000'000, 4'500'000});
-  // A follower declines a window while the deliveries of its previous one lag.
-  cluster.commit_packets(0, kSplitWindow);
-  wait_for_owners(cluster, kSplitWindow);
-  const TileService& follower = cluster.get_service((leader + 1) % 3);
-  ASSERT_TRUE(wait_until([&] { return follower.get_delivery_lag(0) == Duration::zero(); }));
-  cluster.commit_packets(0, 5 * kSplitWindow);
-
-  wait_for_owners(cluster, 5 * kSplitWindow);
-  expect_exact_on_owners(cluster, {{0, {0, 5 * kSplitWindow}}});
-  EXPECT_EQ(cluster.get_counter((leader + 1) % 3, "tile_delegated_windows_total"), 2);
-  EXPECT_EQ(cluster.get_counter((leader + 2) % 3, "tile_delegated_windows_total"), 1);
 }
 
 TEST(TileServiceTest, RelayedDeliveriesReachTheOwnersAlsoAfterARelayFails) {
@@ -96,20 +36,6 @@ TEST(TileServiceTest, RelayedDeliveriesReachTheOwnersAlsoAfterARelayFails) {
   cluster.commit_packets(0, 2 * kSplitWindow);
   wait_for_owners(cluster, 2 * kSplitWindow);
   expect_exact_on_owners(cluster, {{0, {0, 2 * kSplitWindow}}});
-}
-
-TEST(TileServiceTest, LeaderSendsTheStartOfAWindowThatLiesInTheEarlierSegment) {
-  constexpr std::uint64_t kFrameSize = kSplitWindow + 5000;
-  TileCluster cluster({.profiles = {TrafficProfile::kScan}});
-  cluster.set_log_readable(false);
-  cluster.set_second_segment_begin(kFrameSize);
-  const NodeId follower = (cluster.get_placement().get_log_leader(0) + 1) % 3;
-  cluster.append_to_follower(follower, 0, {kFrameSize, 2 * kFrameSize});
-  cluster.commit_packets(0, 2 * kFrameSize, kFrameSize);
-
-  wait_for_owners(cluster, 2 * kSplitWindow);
-  expect_exact_on_owners(cluster, {{0, {0, 2 * kSplitWindow}}});
-  EXPECT_EQ(cluster.get_counter(follower, "tile_delegated_windows_total"), 1);
 }
 
 TEST(TileServiceTest, AnyNodeSuppliesAnyTilesOfAnyRange) {

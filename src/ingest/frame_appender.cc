@@ -1,0 +1,76 @@
+#include "ingest/frame_appender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <span>
+#include <utility>
+
+#include "block/frame_part.h"
+#include "ingest/methods.h"
+
+namespace trafmat {
+namespace {
+
+bool is_split(const OutgoingFrame& frame) {
+  return !frame.request.has_raw_position() && frame.attachments.size() > 1;
+}
+
+PartTransport make_part_transport(LeaderChannel& channel) {
+  return
+      [&channel](const PartNode& node, const wire::WritePartRequest& request, CallOptions options) {
+        RpcPayload payload = serialize_payload(request, std::move(options.attachments));
+        return RpcClient::parse_response<wire::PartReceipt>(
+            channel.send_to_node(node, {kWritePartMethod.name, kWritePartMethod.traffic_class,
+                                        std::move(payload), std::move(options)}));
+      };
+}
+
+}  // namespace
+
+FrameAppender::FrameAppender(WorkerPool& workers, FeedId feed,
+                             std::unique_ptr<LeaderChannel> channel)
+    : workers_(workers),
+      channel_(std::move(channel)),
+      part_writer_(workers, feed, make_part_transport(*channel_)) {}
+
+Task<RpcResult<wire::BatchDecision>> FrameAppender::append_frame(
+    OutgoingFrame& frame, LeaderChannel::RetryPredicate should_retry) {
+  while (true) {
+    if (is_split(frame) && !frame.request.has_receipts()) {
+      TRAFMAT_CO_TRY(co_await store_parts(frame));
+    }
+    const CallOptions options{
+        frame.timeout, is_split(frame) ? Attachments{frame.attachments.front()} : frame.attachments,
+        frame.connection_index};
+    TRAFMAT_CO_ASSIGN(auto response, co_await channel_->call(kAppendFrameMethod, frame.request,
+                                                             options, should_retry));
+    channel_->note_placement_version(response.message.placement_version());
+    if (!response.message.has_outdated_receipts()) {
+      co_return response;
+    }
+    frame.request.clear_receipts();
+    const Error error{ErrorCode::kUnavailable, "the holder of a part has restarted or is draining"};
+    if (!should_retry(error)) {
+      co_return error;
+    }
+    // The layout then omits a node that the leader does not list as up yet.
+    (void)co_await channel_->refresh_leader();
+  }
+}
+
+Task<Status> FrameAppender::store_parts(OutgoingFrame& frame) {
+  Result<wire::FrameReceipts> receipts = co_await part_writer_.write_parts(
+      channel_->get_part_layout(), std::span(frame.attachments).subspan(1));
+  if (receipts.ok()) {
+    *frame.request.mutable_receipts() = std::move(*receipts);
+    co_return Status{};
+  }
+  spdlog::debug("feed={} sends a frame whole: {}", frame.request.feed(), receipts.error().message);
+  TRAFMAT_CO_ASSIGN(const SharedBytes whole, co_await workers_.run(Priority::kIngest, [&] {
+    return join_parts(frame.attachments);
+  }));
+  frame.attachments = {whole};
+  co_return Status{};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "common/worker_pool.h"
+#include "ingest/leader_channel.h"
+#include "part/part_writer.h"
+#include "protocol/ingest.pb.h"
+
+namespace trafmat {
+
+// An encoded frame on its way into a feed's log.
+struct OutgoingFrame {
+  wire::AppendFrameRequest request;
+  // A result of FrameAssembler::finish_frame, or the batches of request.raw_position().
+  Attachments attachments;
+  Duration timeout{};  // Of one call to the leader.
+  std::uint32_t connection_index = 0;
+};
+
+// Commits one feed's frames. A whole frame goes to the leader. The parts of a split frame go to
+// their holders, and the leader gets only the tables and the receipts. Confined to one executor.
+class FrameAppender {
+ public:
+  FrameAppender(WorkerPool& workers, FeedId feed, std::unique_ptr<LeaderChannel> channel);
+
+  [[nodiscard]] LeaderChannel& get_channel() { return *channel_; }
+
+  // Records the receipts in `frame`, so that a repeated call does not write the parts again.
+  Task<RpcResult<wire::BatchDecision>> append_frame(OutgoingFrame& frame,
+                                                    LeaderChannel::RetryPredicate should_retry);
+
+ private:
+  // Gives a split `frame` its receipts or, if too few nodes accept parts, makes it whole.
+  Task<Status> store_parts(OutgoingFrame& frame);
+
+  WorkerPool& workers_;
+  std::unique_ptr<LeaderChannel> channel_;
+  PartWriter part_writer_;
+};
+
+}  // namespace trafmat

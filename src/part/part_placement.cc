@@ -1,0 +1,86 @@
+#include "part/part_placement.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "block/parity.h"
+#include "common/check.h"
+
+namespace trafmat {
+namespace {
+
+// A group leaves one node unused, which takes a part that is late.
+PartGrouping choose_grouping(std::size_t data_part_count, std::size_t node_count) {
+  const std::size_t width =
+      std::clamp<std::size_t>(node_count - kParityPartCount - 1, 1, kMaxGroupDataPartCount);
+  return {static_cast<std::uint32_t>(data_part_count),
+          static_cast<std::uint32_t>((data_part_count + width - 1) / width)};
+}
+
+// Returns the index of the node that owns more than half of `tiles`, if any. The search begins at
+// `start`, because parts are usually in the order of their owners.
+std::optional<std::size_t> find_owner(const TileSet& tiles, std::span<const PartNode* const> nodes,
+                                      std::size_t start) {
+  const std::size_t tile_count = tiles.count();
+  for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
+    const std::size_t index = (start + offset) % nodes.size();
+    if (2 * (nodes[index]->tiles & tiles).count() > tile_count) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+PartPlacement::PartPlacement(std::span<const TileSet> part_tiles,
+                             std::vector<const PartNode*> nodes, std::uint64_t seed)
+    : nodes_(std::move(nodes)), random_(seed) {
+  TRAFMAT_CHECK(nodes_.size() >= kMinGroupNodeCount && !part_tiles.empty());
+  grouping_ = choose_grouping(part_tiles.size(), nodes_.size());
+  first_nodes_.resize(grouping_.get_part_count());
+  is_claimed_.resize(grouping_.group_count * nodes_.size());
+  std::size_t start = 0;
+  for (std::uint32_t index = 0; index < grouping_.data_part_count; ++index) {
+    const std::optional<std::size_t> owner = find_owner(part_tiles[index], nodes_, start);
+    if (owner && claim_node(grouping_.get_group(index), *owner)) {
+      first_nodes_[index] = nodes_[*owner];
+      start = *owner + 1;
+    }
+  }
+  for (std::uint32_t index = 0; index < first_nodes_.size(); ++index) {
+    if (first_nodes_[index] == nullptr) {
+      first_nodes_[index] = choose_next_node(index);
+    }
+  }
+}
+
+const PartNode* PartPlacement::choose_next_node(std::uint32_t index) {
+  const std::uint32_t group = grouping_.get_group(index);
+  const auto get_weight = [&](std::size_t node_index) {
+    return is_claimed_[(group * nodes_.size()) + node_index] ? 0 : nodes_[node_index]->weight;
+  };
+  std::size_t total_weight = 0;
+  for (std::size_t node_index = 0; node_index < nodes_.size(); ++node_index) {
+    total_weight += get_weight(node_index);
+  }
+  if (total_weight == 0) {
+    return nullptr;
+  }
+  std::size_t node_index = 0;
+  for (std::size_t draw = random_() % total_weight; draw >= get_weight(node_index);) {
+    draw -= get_weight(node_index++);
+  }
+  claim_node(group, node_index);
+  return nodes_[node_index];
+}
+
+bool PartPlacement::claim_node(std::uint32_t group, std::size_t node_index) {
+  const std::size_t index = (group * nodes_.size()) + node_index;
+  const bool was_claimed = is_claimed_[index];
+  is_claimed_[index] = true;
+  return !was_claimed;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <span>
+
+#include "common/service_context.h"
+#include "part/part_layout.h"
+#include "protocol/part.pb.h"
+#include "rpc/client.h"
+
+namespace trafmat {
+
+inline constexpr RpcMethod<wire::WritePartRequest, wire::PartReceipt> kWritePartMethod{
+    "part.write", TrafficClass::kReplication, RpcAccess::kNodesAndCollectors};
+
+// Calls kWritePartMethod on `node`, as RpcClient::call does.
+using PartTransport = std::function<Task<RpcResult<wire::PartReceipt>>(
+    const PartNode& node, const wire::WritePartRequest& request, CallOptions options)>;
+
+// Makes the parts of one feed's frames durable, with parity. A part that is late or refused is
+// written to another node, so one slow node delays nothing for long. Confined to one executor.
+class PartWriter {
+ public:
+  PartWriter(WorkerPool& workers, FeedId feed, PartTransport transport);
+
+  // Returns a receipt for each data and parity part, or kUnavailable once too few nodes of `layout`
+  // are usable. `data_parts` may have been split by another layout.
+  Task<Result<wire::FrameReceipts>> write_parts(PartLayoutPtr layout,
+                                                std::span<const SharedBytes> data_parts);
+
+ private:
+  class Attempt;
+
+  // Why a node gets no new parts.
+  struct Suspension {
+    std::size_t late_write_count = 0;  // Of unanswered writes.
+    TimePoint end_time;                // After a refusal or a connection failure.
+  };
+
+  // Shared with the writes that are still running when write_parts returns.
+  struct State {
+    FeedId feed = 0;
+    PartTransport transport;
+    std::map<NodeId, Suspension> suspensions;
+
+    [[nodiscard]] bool is_usable(const PartNode& node) const;
+  };
+
+  WorkerPool& workers_;
+  std::shared_ptr<State> state_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace trafmat

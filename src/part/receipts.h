@@ -1,0 +1,23 @@
+#pragma once
+
+#include "block/frame.h"
+#include "cluster/placement.h"
+#include "part/manifest.h"
+#include "protocol/part.pb.h"
+
+// The rules by which a feed's leader commits a frame that it has not seen.
+namespace trafmat {
+
+// Returns the manifest of the split frame `tables`, or kInvalidArgument unless the receipts show:
+// - that every part is durable, and those of one group are on different nodes;
+// - that the data parts partition the tiles, and hold the packets of each window of kMinLevel;
+// - that the parity parts belong to these data parts.
+Result<Manifest> build_manifest(FeedId feed, const FrameView& tables,
+                                const wire::FrameReceipts& receipts);
+
+// Whether each receipt is from the run of its node that `placement` lists, and no node is draining.
+// One that has restarted since may have an old disk, and a drained one may be removed at once.
+[[nodiscard]] bool are_receipts_current(const wire::FrameReceipts& receipts,
+                                        const Placement& placement);
+
+}  // namespace trafmat

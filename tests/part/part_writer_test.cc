@@ -1,0 +1,228 @@
+#include "part/part_writer.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "block/frame_builder.h"
+#include "block/frame_part.h"
+#include "block/parity.h"
+#include "common/future.h"
+#include "common/tile_runs.h"
+#include "part/part_placement.h"
+#include "part/receipts.h"
+#include "support/test_utilities.h"
+#include "workload/traffic_generator.h"
+
+namespace trafmat {
+namespace {
+
+Placement make_placement(std::uint32_t node_count) {
+  Placement placement;
+  for (NodeId id = 0; id < node_count; ++id) {
+    placement.nodes.push_back({.id = id, .incarnation = id + 1, .is_up = true});
+  }
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    placement.tile_owners.push_back(tile * node_count / kTileCount);
+  }
+  return placement;
+}
+
+PartLayoutPtr make_layout(const Placement& placement) {
+  return PartLayout::parse(make_part_layout(placement)).value();
+}
+
+wire::PartReceipt make_receipt(NodeId node, bool is_parity, const SharedBytes& bytes) {
+  wire::PartReceipt receipt;
+  receipt.set_node(node);
+  receipt.set_incarnation(node + 1);
+  receipt.set_byte_count(bytes.size());
+  receipt.set_checksum(compute_part_checksum(bytes.span()));
+  receipt.set_linear_fingerprint(
+      std::string(as_string_view(compute_linear_fingerprint(bytes.span()))));
+  if (!is_parity) {
+    const PartView part = PartView::parse(bytes.span()).value();
+    receipt.set_tiles(encode_tile_runs(part.tiles));
+    for (const std::uint32_t count : validate_and_decode_part(part).value().slice_packet_counts) {
+      receipt.add_slice_packet_counts(count);
+    }
+  }
+  return receipt;
+}
+
+// Twelve nodes, of which some refuse writes and some never answer.
+class PartWriterTest : public testing::Test {
+ protected:
+  PartWriterTest() {
+    std::vector<PacketHeader> headers(200'000);
+    TrafficGenerator(1, 0).generate_headers(0, headers);
+    const HeaderSpan batch = headers;
+    frame_ =
+        FrameBuilder(AnonymizationKey{}).build_frame({}, {&batch, 1}, layout_->get_splitter(), 0);
+    tables_ = FrameView::parse(frame_.front().span()).value();
+  }
+  ~PartWriterTest() override { context_.stop(); }
+
+  Result<wire::FrameReceipts> write_frame() {
+    written_nodes_.clear();
+    return context_.runtime.run_blocking(
+        run_on(executor_, writer_.write_parts(layout_, std::span(frame_).subspan(1))));
+  }
+
+  Task<RpcResult<wire::PartReceipt>> answer_write(NodeId node, bool is_parity, SharedBytes bytes) {
+    written_nodes_.insert(node);
+    if (silent_nodes_.contains(node)) {
+      co_await sleep_for(std::chrono::hours(1));
+    }
+    if (refusing_nodes_.contains(node)) {
+      co_return make_error(ErrorCode::kDiskFull, "injected failure");
+    }
+    co_return make_receipt(node, is_parity, bytes);
+  }
+
+  void expect_refused(const wire::FrameReceipts& receipts, const std::string& reason) {
+    const Result<Manifest> manifest = build_manifest(0, tables_, receipts);
+    ASSERT_FALSE(manifest.ok());
+    EXPECT_THAT(manifest.error().message, testing::HasSubstr(reason));
+  }
+
+  ServiceContext context_{1, 1, SIZE_MAX};
+  const Executor executor_ = context_.runtime.get_next_executor();
+  Placement placement_ = make_placement(12);
+  const PartLayoutPtr layout_ = make_layout(placement_);
+  Attachments frame_;
+  FrameView tables_;
+  std::set<NodeId> refusing_nodes_;
+  std::set<NodeId> silent_nodes_;
+  std::set<NodeId> written_nodes_;
+  PartWriter writer_{context_.workers, 0,
+                     [this](const PartNode& node, const auto& request, const CallOptions& options) {
+                       return answer_write(node.id, request.is_parity(), options.attachments[0]);
+                     }};
+};
+
+TEST_F(PartWriterTest, ManifestRecordNamesTheOwnerOfEachDataPart) {
+  const Manifest manifest = build_manifest(0, tables_, write_frame().value()).value();
+  EXPECT_EQ(manifest.grouping, (PartGrouping{12, 2}));
+  for (NodeId node = 0; node < 12; ++node) {
+    EXPECT_EQ(manifest.parts[node].node, node);
+    EXPECT_EQ(manifest.parts[node].tiles, placement_.get_owned_tiles(node));
+  }
+  const SharedBytes record = encode_manifest_record(manifest, frame_.front().span());
+  EXPECT_TRUE(parse_manifest_record(record.span()).value() == manifest);
+  EXPECT_EQ(parse_record_tables(record.span())->batches, tables_.batches);
+  for (std::size_t size = 1; size < record.size(); ++size) {
+    EXPECT_EQ(parse_manifest_record(record.span().first(size)).error().code, ErrorCode::kCorrupt);
+  }
+}
+
+TEST_F(PartWriterTest, LateAndRefusedPartsAreWrittenElsewhere) {
+  silent_nodes_ = {1, 3, 5};
+  refusing_nodes_ = {7, 8, 9};
+  const Manifest manifest = build_manifest(0, tables_, write_frame().value()).value();
+  for (const ManifestEntry& part : manifest.parts) {
+    EXPECT_FALSE(silent_nodes_.contains(part.node) || refusing_nodes_.contains(part.node));
+  }
+  // A node gets no part while it owes an answer.
+  ASSERT_OK(write_frame());
+  EXPECT_THAT(written_nodes_, testing::Each(testing::Not(testing::AnyOf(1, 3, 5))));
+}
+
+TEST_F(PartWriterTest, FailsWithFewerThanThreeUsableNodes) {
+  refusing_nodes_ = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+  EXPECT_EQ(write_frame().error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(PartWriterTest, LeaderRefusesReceiptsThatDoNotProveTheFrameDurable) {
+  const wire::FrameReceipts valid = write_frame().value();
+  wire::FrameReceipts receipts = valid;
+  receipts.mutable_receipts()->RemoveLast();
+  expect_refused(receipts, "partition");
+
+  receipts = valid;
+  receipts.mutable_receipts(12)->set_node(0);
+  expect_refused(receipts, "two parts");
+
+  receipts = valid;
+  (*receipts.mutable_receipts(15)->mutable_linear_fingerprint())[3] ^= 1;
+  expect_refused(receipts, "parity");
+
+  receipts = valid;
+  receipts.mutable_receipts(4)->set_slice_packet_counts(1, 0);
+  expect_refused(receipts, "packet_count");
+
+  receipts = valid;
+  receipts.mutable_receipts(4)->set_tiles(valid.receipts(5).tiles());
+  expect_refused(receipts, "partition");
+
+  for (const std::uint32_t group_count : {0U, 1U, 8U, 0x80000002U}) {
+    receipts = valid;
+    receipts.set_group_count(group_count);
+    expect_refused(receipts, "group_count");
+  }
+
+  EXPECT_TRUE(are_receipts_current(valid, placement_));
+  ++placement_.nodes[6].incarnation;
+  EXPECT_FALSE(are_receipts_current(valid, placement_));
+}
+
+TEST(PartPlacementTest, NoChoiceGivesANodeTwoPartsOfOneGroup) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    const PartLayoutPtr split_layout = make_layout(make_placement(5 + (random() % 40)));
+    const PartLayoutPtr layout = make_layout(make_placement(5 + (random() % 40)));
+    std::vector<TileSet> part_tiles;
+    for (const PartNode& node : split_layout->nodes) {
+      part_tiles.push_back(node.tiles);
+    }
+    std::vector<const PartNode*> nodes;
+    for (const PartNode& node : layout->nodes) {
+      if (nodes.size() < kMinGroupNodeCount || random() % 3 != 0) {
+        nodes.push_back(&node);
+      }
+    }
+    PartPlacement placement(part_tiles, nodes, seed);
+    const PartGrouping grouping = placement.get_grouping();
+    ASSERT_TRUE(grouping.is_valid());
+    for (std::uint32_t group = 0; group < grouping.group_count; ++group) {
+      std::vector<const PartNode*> chosen;
+      const std::vector<std::uint32_t> members = grouping.list_members(group);
+      for (const std::uint32_t index : members) {
+        EXPECT_EQ(grouping.get_group(index), group);
+        chosen.push_back(&placement.get_first_node(index));
+      }
+      EXPECT_TRUE(chosen.size() < nodes.size() || nodes.size() == kMinGroupNodeCount);
+      while (const PartNode* node =
+                 placement.choose_next_node(members[random() % members.size()])) {
+        chosen.push_back(node);
+      }
+      EXPECT_THAT(chosen, testing::UnorderedElementsAreArray(nodes));
+    }
+  }
+}
+
+TEST(PartLayoutTest, FramesStayWholeWithFewerThanFiveEligibleNodes) {
+  Placement placement = make_placement(5);
+  EXPECT_NE(make_layout(placement)->get_splitter(), nullptr);
+  placement.nodes[2].is_draining = true;
+  EXPECT_EQ(make_layout(placement)->get_splitter(), nullptr);
+}
+
+TEST(TileRunsTest, EverySetRoundTrips) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    TileSet tiles;
+    bool is_present = trial % 2 == 0;
+    for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+      is_present = is_present != (random() % (1U << (trial % 16)) == 0);
+      tiles[tile] = is_present;
+    }
+    EXPECT_EQ(decode_tile_runs(encode_tile_runs(tiles)).value(), tiles);
+  }
+  EXPECT_FALSE(decode_tile_runs("\x80").ok());
+  EXPECT_FALSE(decode_tile_runs("\x01\x80\x20").ok());
+}
+
+}  // namespace
+}  // namespace trafmat

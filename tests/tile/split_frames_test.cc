@@ -1,0 +1,119 @@
+#include <random>
+
+#include "tile/tile_expectations.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint32_t kNodeCount = 6;
+constexpr std::uint64_t kFrameSize = kSplitWindow + 5000;
+constexpr const char* kSentBytes = "tile_sent_bytes_total";
+
+class SplitFramesTest : public testing::Test {
+ protected:
+  SplitFramesTest() { cluster_.set_layout(cluster_.get_current_layout()); }
+
+  TileCluster cluster_{{.node_count = kNodeCount}};
+};
+
+TEST_F(SplitFramesTest, OwnersAnswerEveryRangeFromTheirOwnParts) {
+  constexpr std::uint64_t kValidEnd = 5 * kFrameSize;
+  cluster_.commit_packets(0, kValidEnd, kFrameSize);
+  wait_for_owners(cluster_, 5 * kSplitWindow);
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 8; ++trial) {
+    const auto draw_offset = [&] { return std::min(random() % 44 * kSmallestWindow, kValidEnd); };
+    const auto [begin, end] = std::minmax({draw_offset(), draw_offset()});
+    expect_exact_on_owners(cluster_, {{0, {begin, end}}});
+  }
+  EXPECT_EQ(cluster_.sum_counters(kScannedPackets), 0);
+}
+
+TEST_F(SplitFramesTest, AnyNodeSuppliesTheTilesOfOthers) {
+  cluster_.commit_packets(0, 2 * kFrameSize, kFrameSize);
+  TileSet tiles;
+  for (std::size_t tile = 0; tile < kTileCount; tile += 5) {
+    tiles.set(tile);
+  }
+  const Cut cut = {{0, {kSmallestWindow, 2 * kFrameSize}}};
+  for (const TileSet& selected : {tiles, tiles | cluster_.get_placement().get_owned_tiles(1)}) {
+    const auto layers = cluster_.acquire_layers(1, cut, selected);
+    ASSERT_OK(layers);
+    EXPECT_EQ(compute_fingerprint(*layers), cluster_.compute_expected(cut, selected));
+  }
+}
+
+TEST_F(SplitFramesTest, WindowsOfSplitAndWholeFramesAreAssembledWithoutTheLog) {
+  cluster_.set_log_readable(false);
+  const PartLayoutPtr layout = cluster_.get_current_layout();
+  std::mt19937 random(2);
+  for (std::uint64_t valid_end = 0; valid_end < 3 * kSplitWindow;) {
+    cluster_.set_layout(random() % 2 == 0 ? layout : nullptr);
+    valid_end = std::min(valid_end + 1 + (random() % 500000), 3 * kSplitWindow);
+    cluster_.commit_packets(0, valid_end);
+  }
+  wait_for_owners(cluster_, 3 * kSplitWindow);
+  expect_exact_on_owners(cluster_, {{0, {0, 3 * kSplitWindow}}});
+
+  cluster_.set_log_readable(true);
+  expect_exact_on_owners(cluster_, {{0, {kSmallestWindow, 20 * kSmallestWindow}}});
+}
+
+TEST_F(SplitFramesTest, HoldersForwardThePartsOfAnOutdatedLayout) {
+  cluster_.set_log_readable(false);
+  Placement outdated = cluster_.get_placement();
+  for (std::size_t tile = 0; tile < kTileCount; tile += 3) {
+    outdated.tile_owners[tile] = tile / 3 % 4;
+  }
+  cluster_.set_layout(PartLayout::parse(make_part_layout(outdated)).value());
+  cluster_.commit_packets(0, 2 * kFrameSize, kFrameSize);
+  wait_for_owners(cluster_, 2 * kSplitWindow);
+  expect_exact_on_owners(cluster_, {{0, {0, 2 * kSplitWindow}}});
+  EXPECT_GT(cluster_.sum_counters(kSentBytes), 0);
+}
+
+TEST_F(SplitFramesTest, TilesOfTwoLostNodesAreRebuiltFromParity) {
+  cluster_.commit_packets(0, 3 * kFrameSize, kFrameSize);
+  wait_for_owners(cluster_, 3 * kSplitWindow);
+  const NodeId leader = cluster_.get_placement().get_log_leader(0);
+  // These two hold data parts of one group.
+  cluster_.stop_node(leader);
+  cluster_.stop_node((leader + 2) % kNodeCount);
+  // The layout still names them, so their parts are written elsewhere.
+  cluster_.commit_packets(0, 5 * kFrameSize, kFrameSize);
+  wait_for_owners(cluster_, 5 * kSplitWindow);
+  expect_exact_on_owners(cluster_, {{0, {0, 5 * kFrameSize}}});
+  expect_exact_on_owners(cluster_, {{0, get_window_range(kMinLevel, 9)}});
+}
+
+TEST_F(SplitFramesTest, RestartedOwnerReloadsFromItsDisk) {
+  cluster_.commit_packets(0, 3 * kFrameSize, kFrameSize);
+  const NodeId node = (cluster_.get_placement().get_log_leader(0) + 1) % kNodeCount;
+  const TileSet tiles = cluster_.get_placement().get_owned_tiles(node);
+  cluster_.stop_node(node);
+  cluster_.start_node(node);
+  wait_for_owners(cluster_, 3 * kSplitWindow);
+
+  const double scanned_packet_count = cluster_.sum_counters(kScannedPackets);
+  const Cut cut = {{0, {kSmallestWindow, 3 * kFrameSize}}};
+  const auto layers = cluster_.acquire_layers(node, cut, tiles);
+  ASSERT_OK(layers);
+  EXPECT_EQ(compute_fingerprint(*layers), cluster_.compute_expected(cut, tiles));
+  EXPECT_EQ(cluster_.sum_counters(kScannedPackets), scanned_packet_count);
+}
+
+TEST_F(SplitFramesTest, PlannedMoveNeverReadsTheLog) {
+  cluster_.set_log_readable(false);
+  cluster_.commit_packets(0, 2 * kSplitWindow, kSplitWindow);
+  wait_for_owners(cluster_, 2 * kSplitWindow);
+  const NodeId node = (cluster_.get_placement().get_log_leader(0) + 1) % kNodeCount;
+  cluster_.drain_node(node, [&] { cluster_.commit_packets(0, 3 * kSplitWindow + 5, kFrameSize); });
+  cluster_.set_layout(cluster_.get_current_layout());
+  cluster_.commit_packets(0, 5 * kSplitWindow, kFrameSize);
+  wait_for_owners(cluster_, 5 * kSplitWindow);
+  expect_exact_on_owners(cluster_, {{0, {0, kMergedWindow}}});
+  expect_exact_on_owners(cluster_, {{0, get_window_range(kSplitLevel, 4)}});
+}
+
+}  // namespace
+}  // namespace trafmat
