@@ -27,11 +27,18 @@ constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kHeavyLinksPerRank = 4;
 
+// Packed layers are unpacked; of the others, only the counts are read.
 std::uint64_t sum_packets(const std::vector<LayerPtr>& layers) {
   std::uint64_t packet_count = 0;
-  stream_each_layer(layers, [&](const LinkColumns& links) {
-    packet_count += compute_link_totals(links).packet_count;
-  });
+  for (const LayerPtr& layer : layers) {
+    if (!layer->is_packed()) {
+      packet_count += layer->count_packets();
+      continue;
+    }
+    stream_each_layer({&layer, 1}, [&](const LinkColumns& links) {
+      packet_count += compute_link_totals(links).packet_count;
+    });
+  }
   return packet_count;
 }
 
@@ -44,10 +51,13 @@ void offer_heavy_links(const LinkColumns& links, TopSelector& heavy_links) {
   }
 }
 
-// Adds the sum of `slices` to `sketches` and `heavy_links`.
-LinkTotals scan_slices(const std::vector<LayerPtr>& slices,
+// Adds the links of the sum of `slices` that pass `filter` to `sketches` and `heavy_links`.
+LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& filter,
                        const PerAxis<std::unique_ptr<AxisSketch>>& sketches,
                        std::uint32_t prefix_mask, TopSelector& heavy_links) {
+  if (slices.empty()) {
+    return {};
+  }
   std::vector<std::pair<Axis, AxisSketch::Accumulator>> accumulators;
   for (const Axis axis : kAxes) {
     if (sketches[axis]) {
@@ -56,7 +66,7 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices,
   }
   LinkTotals totals;
   AddressBatch addresses;
-  stream_column_sum(slices, [&](const LinkColumns& links) {
+  const auto add_links = [&](const LinkColumns& links) {
     const LinkTotals batch_totals = compute_link_totals(links);
     totals += batch_totals;
     if (!accumulators.empty() &&
@@ -66,7 +76,8 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices,
     for (auto& [axis, accumulator] : accumulators) {
       add_reduced_links(links, {axis, prefix_mask}, addresses, accumulator);
     }
-  });
+  };
+  stream_column_sum(slices, filter.filter_batches(add_links));
   for (auto& [axis, accumulator] : accumulators) {
     accumulator.flush_counters();
   }
@@ -210,7 +221,6 @@ Task<Result<ShardReport>> Shard::scan_links() {
     create_sketches();
     return true;
   };
-  const bool has_filter = !options_.source_filter.empty() || !options_.destination_filter.empty();
   ShardReport report;
   TopSelector heavy_links(kHeavyLinksPerRank * options_.top_count);
   std::mutex mutex;
@@ -218,10 +228,13 @@ Task<Result<ShardReport>> Shard::scan_links() {
     std::unique_lock lock(mutex);
     TopSelector job_heavy_links = heavy_links.fork_selector();
     lock.unlock();
-    const std::vector<LayerPtr> filtered = apply_filters(slices);
-    const LinkTotals totals = scan_slices(filtered, sketches_, prefix_mask_, job_heavy_links);
-    piece.has_duplicates = totals.link_count != count_stored_links(filtered);
-    const std::uint64_t packet_count = has_filter ? sum_packets(slices) : totals.packet_count;
+    const std::vector<LayerPtr> selected = preselect_links(piece, slices);
+    const LinkTotals totals =
+        scan_slices(selected, filters_[kDestinationAxis], sketches_, prefix_mask_, job_heavy_links);
+    piece.has_duplicates = totals.link_count != count_stored_links(selected);
+    piece.is_selected = totals.link_count != 0;
+    const bool is_unfiltered = piece.is_selected && options_.destination_filter.empty();
+    const std::uint64_t packet_count = is_unfiltered ? totals.packet_count : sum_packets(slices);
     lock.lock();
     heavy_links.merge_selector(job_heavy_links);
     report.links += totals;
@@ -268,26 +281,30 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
     return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
   };
   const auto encode_piece = [&](const Piece& piece, const std::vector<LayerPtr>& slices) {
+    if (!piece.is_selected) {
+      return;
+    }
     PerAxis<SliceEncoder> encoders = {
         SliceEncoder(selectors[kSourceAxis], get_projection(kSourceAxis), round),
         SliceEncoder(selectors[kDestinationAxis], get_projection(kDestinationAxis), round)};
     const auto make_consumer = [&](auto add_links) {
-      return [&encoders, add_links](const LinkColumns& links) {
-        for (SliceEncoder& encoder : encoders) {
-          (encoder.*add_links)(links);
-        }
-      };
+      return filters_[kDestinationAxis].filter_batches(
+          [&encoders, add_links](const LinkColumns& links) {
+            for (SliceEncoder& encoder : encoders) {
+              (encoder.*add_links)(links);
+            }
+          });
     };
-    const std::vector<LayerPtr> filtered = apply_filters(slices);
+    const std::vector<LayerPtr> selected = preselect_links(piece, slices);
     if (std::ranges::none_of(selectors, is_dense)) {
-      stream_matching_links(filtered,
+      stream_matching_links(selected,
                             {selectors[kSourceAxis].get_bloom_filter(),
                              selectors[kDestinationAxis].get_bloom_filter()},
                             make_consumer(&SliceEncoder::add_repeated_links));
     } else if (piece.has_duplicates) {
-      stream_column_sum(filtered, make_consumer(&SliceEncoder::add_distinct_links));
+      stream_column_sum(selected, make_consumer(&SliceEncoder::add_distinct_links));
     } else {
-      stream_each_layer(filtered, make_consumer(&SliceEncoder::add_distinct_links));
+      stream_each_layer(selected, make_consumer(&SliceEncoder::add_distinct_links));
     }
     for (SliceEncoder& encoder : encoders) {
       encoder.finish_messages(output);
@@ -297,8 +314,13 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
   co_return output.take_messages();
 }
 
-std::vector<LayerPtr> Shard::apply_filters(const std::vector<LayerPtr>& slices) const {
-  return filters_[kDestinationAxis].select_links(filters_[kSourceAxis].select_links(slices));
+std::vector<LayerPtr> Shard::preselect_links(const Piece& piece,
+                                             const std::vector<LayerPtr>& slices) const {
+  if (!piece.is_selected) {
+    return {};
+  }
+  return is_dense(filters_[kDestinationAxis]) ? slices
+                                              : filters_[kDestinationAxis].select_links(slices);
 }
 
 std::size_t Shard::get_max_round_bytes() const {
@@ -312,8 +334,22 @@ void Shard::create_pieces() {
       context_.memory.get_limit_bytes() / kMemoryLimitDivisor / context_.workers.get_thread_count();
   const std::size_t job_link_count =
       std::clamp(job_bytes / kJobBytesPerLink, kMinJobLinkCount, kMaxJobLinkCount);
+  // Keys are ordered by source, so the source filter only divides the pieces further.
+  const AddressRangeSet& sources = filters_[kSourceAxis].get_accepted();
+  std::vector<LinkKey> first_keys;
   for (const KeyRange key_range : partition_key_space(layers_, job_link_count)) {
-    pieces_.push_back({key_range});
+    first_keys.push_back(key_range.first);
+  }
+  for (const auto [first, last] : sources.get_ranges()) {
+    first_keys.push_back(make_link_key(first, 0));
+    first_keys.push_back(make_link_key(last + 1, 0));  // Wraps to 0, which is a first key anyway.
+  }
+  std::ranges::sort(first_keys);
+  first_keys.erase(std::unique(first_keys.begin(), first_keys.end()), first_keys.end());
+  for (std::size_t index = 0; index < first_keys.size(); ++index) {
+    const LinkKey first_key = first_keys[index];
+    pieces_.push_back({.key_range = {first_key, first_keys[(index + 1) % first_keys.size()] - 1},
+                       .is_selected = sources.contains(get_source(first_key))});
   }
 }
 

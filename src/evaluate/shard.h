@@ -59,19 +59,23 @@ class Shard {
   // The input of one job in every pass.
   struct Piece {
     KeyRange key_range;
+    bool is_selected = true;  // False if no link passes the filters.
     // The slices of the layers in memory. They share the layers' storage and spare later searches.
     std::vector<LayerPtr> shared_slices;
-    bool has_duplicates = true;  // Whether a link that passes the filters is in several layers.
+    bool has_duplicates = true;  // False only if no link is in several layers.
   };
   // Steps that run on workers.
   struct Pass {
     std::function<bool()> prepare_pass;  // Returns whether the other steps are necessary.
-    std::function<void(Piece& piece, const std::vector<LayerPtr>& unfiltered_slices)> visit_piece;
+    std::function<void(Piece& piece, const std::vector<LayerPtr>& slices)> visit_piece;
     std::function<void()> finish_pass;
   };
 
   [[nodiscard]] AddressProjection get_projection(Axis axis) const { return {axis, prefix_mask_}; }
-  [[nodiscard]] std::vector<LayerPtr> apply_filters(const std::vector<LayerPtr>& slices) const;
+  // Applies the destination filter only if it rejects most addresses. Otherwise a copy would cost
+  // more than filtering the streamed sum, which the caller must therefore do.
+  [[nodiscard]] std::vector<LayerPtr> preselect_links(const Piece& piece,
+                                                      const std::vector<LayerPtr>& slices) const;
   [[nodiscard]] std::size_t get_max_round_bytes() const;
   void create_pieces();
   void create_sketches();

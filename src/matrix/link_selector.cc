@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <utility>
-
-#include "matrix/column_sum.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/link_selector.cc"
@@ -20,17 +19,21 @@ namespace {
 constexpr WordTag kTag;
 constexpr std::size_t kLaneCount = hn::MaxLanes(kTag);
 
-// Copies the links whose projected value is in `range`. Returns their number.
-std::size_t copy_links_in_range(const LinkColumns& input, AddressProjection projection,
-                                AddressRange range, const MutableLinkColumns& columns) {
+// Copies the links whose projected value is in one of `ranges`. Returns their number.
+std::size_t copy_links_in_ranges(const LinkColumns& input, AddressProjection projection,
+                                 std::span<const AddressRange> ranges,
+                                 const MutableLinkColumns& columns) {
   const LinkColumns links = input;
   const std::uint32_t* const addresses = projection.get_addresses(links);
   MutableLinkColumns output = columns;
   visit_vectors(links.size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
-    const Words offsets = hn::Sub(project_addresses(hn::LoadU(kTag, addresses + index), projection),
-                                  hn::Set(kTag, range.first));
-    const WordMask is_match =
-        hn::AndNot(hn::Gt(offsets, hn::Set(kTag, range.last - range.first)), in_range);
+    const Words values = project_addresses(hn::LoadU(kTag, addresses + index), projection);
+    WordMask is_rejected = in_range;
+    for (const auto [first, last] : ranges) {
+      const Words offsets = hn::Sub(values, hn::Set(kTag, first));
+      is_rejected = hn::And(is_rejected, hn::Gt(offsets, hn::Set(kTag, last - first)));
+    }
+    const WordMask is_match = hn::AndNot(is_rejected, in_range);
     append_selected(hn::LoadU(kTag, links.sources + index), is_match, output.sources);
     append_selected(hn::LoadU(kTag, links.destinations + index), is_match, output.destinations);
     append_selected(hn::LoadU(kTag, links.counts + index), is_match, output.counts);
@@ -60,21 +63,24 @@ HWY_AFTER_NAMESPACE();
 namespace trafmat {
 namespace {
 
-HWY_EXPORT(copy_links_in_range);
+HWY_EXPORT(copy_links_in_ranges);
 HWY_EXPORT(find_links_in_filter);
 
 constexpr int kBlockShift = BlockBloomFilter::kBlockShift;
 constexpr std::size_t kStepLinkCount = 4096;
+// Up to this many ranges are compared with every link. More are looked up after a Bloom filter.
+constexpr std::size_t kMaxComparedRangeCount = 8;
 
 }  // namespace
 
 LinkSelector::LinkSelector(AddressProjection projection, AddressRangeSet accepted)
     : projection_(projection), accepted_(std::move(accepted)), accepted_blocks_{projection} {
   const std::span<const AddressRange> ranges = accepted_.get_ranges();
-  first_range_by_block_.reserve(ranges.size() > 1 ? std::size_t{1} << (32 - kBlockShift) : 0);
+  first_range_by_block_.reserve(
+      ranges.size() > kMaxComparedRangeCount ? std::size_t{1} << (32 - kBlockShift) : 0);
   for (std::uint32_t index = 0; index < ranges.size(); ++index) {
     accepted_blocks_.insert_range(ranges[index]);
-    if (ranges.size() > 1) {
+    if (ranges.size() > kMaxComparedRangeCount) {
       first_range_by_block_.resize((ranges[index].last >> kBlockShift) + 1, index);
     }
   }
@@ -94,6 +100,21 @@ std::vector<LayerPtr> LinkSelector::select_links(std::span<const LayerPtr> layer
   return selected_layers;
 }
 
+ColumnConsumer LinkSelector::filter_batches(ColumnConsumer consume) const {
+  if (accepted_.is_full()) {
+    return consume;
+  }
+  return [this, consume = std::move(consume),
+          buffer = std::make_shared<ColumnBuffer>()](const LinkColumns& links) {
+    buffer->set_size(0);
+    append_selected_links(links, *buffer);
+    if (LinkColumns selected = buffer->get_links(); selected.size != 0) {
+      selected.extra_packet_count = links.extra_packet_count;  // Then the batch has one link.
+      consume(selected);
+    }
+  };
+}
+
 void LinkSelector::erase_rejected_keys(std::vector<LinkKey>& keys) const {
   if (!accepted_.is_full()) {
     std::erase_if(
@@ -107,8 +128,8 @@ void LinkSelector::append_selected_links(const LinkColumns& links, ColumnBuffer&
     const LinkColumns part = links.subspan(offset, std::min(kStepLinkCount, links.size - offset));
     const MutableLinkColumns space = output.reserve_links(part.size);
     const std::size_t match_count =
-        ranges.size() == 1
-            ? HWY_DYNAMIC_DISPATCH(copy_links_in_range)(part, projection_, ranges.front(), space)
+        ranges.size() <= kMaxComparedRangeCount
+            ? HWY_DYNAMIC_DISPATCH(copy_links_in_ranges)(part, projection_, ranges, space)
             : copy_matches(part, space);
     output.set_size(output.size() + match_count);
   }

@@ -9,6 +9,7 @@
 #include "matrix/address_ranges.h"
 #include "matrix/address_totals.h"
 #include "matrix/block_bloom_filter.h"
+#include "matrix/column_sum.h"
 #include "matrix/layer.h"
 
 namespace trafmat {
@@ -29,20 +30,24 @@ class LinkSelector {
   // Appends the selected `links` to `output`, without their extra packets.
   void append_selected_links(const LinkColumns& links, ColumnBuffer& output) const;
 
+  // Returns a consumer that passes the selected links of each batch, if any, to `consume`. It
+  // refers to this selector, and is for one thread.
+  [[nodiscard]] ColumnConsumer filter_batches(ColumnConsumer consume) const;
+
   void erase_rejected_keys(std::vector<LinkKey>& keys) const;
 
   [[nodiscard]] const AddressRangeSet& get_accepted() const { return accepted_; }
   [[nodiscard]] const BlockBloomFilter& get_bloom_filter() const { return accepted_blocks_; }
 
  private:
-  // Copies the selected links, where accepted_ has several ranges, and returns their number.
+  // Copies the selected links, where accepted_ has many ranges, and returns their number.
   [[nodiscard]] std::size_t copy_matches(const LinkColumns& links, MutableLinkColumns output) const;
   [[nodiscard]] LayerPtr select_layer_links(const LayerPtr& layer) const;
 
   AddressProjection projection_;
   AddressRangeSet accepted_;
   BlockBloomFilter accepted_blocks_;
-  // Unused if accepted_ is a single range.
+  // Unused if accepted_ has few ranges.
   std::vector<std::uint32_t> first_range_by_block_;  // The first range that ends in or after it.
 };
 
