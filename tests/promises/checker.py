@@ -16,7 +16,7 @@ PROMISES = [
     "durability", "exactly_once", "batch_rules", "collector_retries", "window_bounds",
     "exact_answers", "complete_answers", "immutable_answers", "monotonic_prefixes", "past_times",
     "freshness", "listings", "retention", "credentials", "audit", "no_leaks", "explicit_refusals",
-    "no_crashes", "recovery"]
+    "bounded_memory", "no_crashes", "recovery"]
 
 
 def is_refusal_to_start(crash, events):
@@ -39,6 +39,15 @@ def check_liveness(events):
         yield Violation("recovery", "the history ends before the final state is read", events[-1])
 
 
+def check_memory(events):
+    """Reports only the first excess, because a peak stays in every later status."""
+    for event in select_events(events, "status"):
+        for peak_bytes, limit_bytes in event.get("memory", []):
+            if peak_bytes > limit_bytes:
+                return [Violation("bounded_memory", f"{peak_bytes=} exceeds {limit_bytes=}", event)]
+    return []
+
+
 def check_history(events, traffic, key):
     """Returns the violations in history order."""
     model = Model(events, traffic)
@@ -51,5 +60,6 @@ def check_history(events, traffic, key):
         *check_retention(events, queries, model),
         *check_access(events, key),
         *check_refusals(events, queries, model),
+        *check_memory(events),
         *check_liveness(events)]
     return sorted(violations, key=lambda violation: violation.event["line"])

@@ -6,17 +6,21 @@ removes the fault. Meanwhile one node need not answer: details["node"], or detai
 
 import contextlib
 import functools
+import itertools
 import threading
 import time
 from dataclasses import dataclass, field
 from random import Random
 from typing import Callable
 
+from harness.hostile_clients import LISTING, LONG_RANKING, REPEATED_FEEDS, HostileClients
 from harness.processes import run_trafmat
 from promises.analysts import Analyst
+from promises.connection import Connection
 from promises.local_cluster import RPC_PORT, LocalCluster
 from promises.machine import NORMAL_SYNC_DELAY_US
 from promises.network import CLIENT_HOST
+from promises.operators import Operator
 from promises.workload import Workload
 
 REPLICA_COUNT = 3
@@ -419,3 +423,32 @@ def send_batch_burst(context):
     for machine in context.cluster.machines:
         machine.control.sync_delay_us = NORMAL_SYNC_DELAY_US
     yield {}
+
+
+@register_fault("hostile_reads", is_exclusive=True)
+def send_hostile_reads(context):
+    """One analyst attacks every node. No node is excused from ingest or from other analysts."""
+    clients_context, site = context.workload.context, context.workload.context.site
+    name = f"hostile-{context.random.getrandbits(32)}"
+    _, token = Operator(clients_context, name).add_credential("roles=analyst")
+    nodes = itertools.cycle(site.nodes)
+
+    def open_socket():
+        connection = Connection(site, next(nodes), token)
+        connection.open_socket()
+        connection.reader.raw.close()
+        return connection.socket
+
+    node_count = len(site.nodes)
+    with contextlib.closing(HostileClients(open_socket, token, name)) as clients:
+        clients.repeat_requests(2 * node_count, lambda: LISTING)
+        clients.repeat_requests(1, lambda: REPEATED_FEEDS)
+        clients.repeat_requests(10, lambda: clients.make_costly_target("query", 27, "index=open"))
+        clients.repeat_requests(2, lambda: clients.make_costly_target("history", 17, "from=-1m"),
+                                read_timeout=0.2)
+        clients.pipeline_without_reading(LONG_RANKING, node_count, 1000)
+        clients.pipeline_without_reading("/v1/export?level=27&index=open", 3 * node_count, 1)
+        clients.stall_uploads(10 * node_count, 100_000)
+        clients.hold_connections(20 * node_count)
+        time.sleep(5)
+        yield {}

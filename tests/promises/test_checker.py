@@ -164,6 +164,7 @@ MODIFICATIONS = {
         "running_node_exits": set_fields("failed_start", begin=0),
         "node_without_fault_exits": set_fields("failed_start", host="node-2"),
     },
+    "bounded_memory": {"peak_above_limit": set_fields("status", memory=[[1, 2], [3, 2]])},
     "recovery": {
         "timeout": add_event({"type": "timeout", "expected": "a healthy cluster"}),
         "run_is_incomplete": lambda events: events.pop("final"),

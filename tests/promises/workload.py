@@ -86,7 +86,9 @@ class Workload:
         self.status = json.loads(response.body)
         self.history.record_event(
             "status", begin=begin, node=connection.node, healthy=self.status["healthy"],
-            feeds=self.status["feeds"], publisher=self.status["publisher"])
+            feeds=self.status["feeds"], publisher=self.status["publisher"],
+            memory=[[node["peak_resident_bytes"], node["memory_limit_bytes"]]
+                    for node in self.status["nodes"] if "peak_resident_bytes" in node])
         for collector in self.collectors:
             if valid_count := self.status["feeds"][collector.feed].get("valid_packets"):
                 self.context.valid_counts[collector.feed] = valid_count

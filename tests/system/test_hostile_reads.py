@@ -1,0 +1,110 @@
+"""No client can stop ingest, lock out other clients, or take a node past memory_limit."""
+
+import contextlib
+import re
+import socket
+
+import numpy as np
+import pytest
+from harness.hostile_clients import LISTING, LONG_RANKING, REPEATED_FEEDS, HostileClients
+from harness.processes import is_sanitizer_build, wait_until
+from harness.reference import make_headers
+
+MEMORY_LIMIT_MIB = 192
+WINDOW_COUNT = 24
+PACKET_COUNT = WINDOW_COUNT << 17
+EXPORT = "/v1/export?level=21&index=0"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster("--memory-limit", f"{MEMORY_LIMIT_MIB}MiB", node_count=1)
+    headers = make_headers(0, PACKET_COUNT, invalid_share=0)
+    for seed, field in enumerate(["source", "destination"]):
+        headers[field] = np.random.default_rng(seed).integers(0, 2**32, len(headers))
+    cluster.api.send_headers(0, headers)
+    cluster.api.query(level=21, index=0)
+    return cluster
+
+
+@pytest.fixture
+def clients(cluster):
+    host, port = cluster.api.addresses[0].split(":")
+    clients = HostileClients(lambda: socket.create_connection((host, int(port)), timeout=60))
+    with contextlib.closing(clients):
+        yield clients
+
+
+def read_metric(api, name):
+    text = api.request("GET", "/metrics").body.decode()
+    return float(re.search(rf"^trafmat_{name} (\S+)$", text, re.MULTILINE).group(1))
+
+
+def check_service(api):
+    """Batches, small and large answers and exports succeed, within the memory limit."""
+    assert api.request_once("GET", "/healthz").status == 200
+    assert api.post_batch(0, PACKET_COUNT, make_headers(1, 1 << 17, invalid_share=0)).status == 200
+    assert api.query(level=17, index=WINDOW_COUNT)["valid_packets"] == 1 << 17
+    assert len(api.query(level=17, index=1, top=10000)["top_sources"]) == 10000
+    assert api.request("GET", "/v1/export?level=17&index=2").body.count(b"\n") == (1 << 17) + 1
+    if not is_sanitizer_build():
+        assert api.get_json("/v1/node")["peak_resident_bytes"] <= MEMORY_LIMIT_MIB << 20
+
+
+@pytest.mark.parametrize("connection_count, request_count", [(1, 1000), (200, 5)])
+def test_unread_responses(cluster, clients, connection_count, request_count):
+    clients.pipeline_without_reading(LONG_RANKING, connection_count, request_count)
+    check_service(cluster.api)
+
+
+@pytest.mark.parametrize("sent_bytes", [0, 100_000])
+def test_stalled_uploads(cluster, clients, sent_bytes):
+    clients.stall_uploads(200, sent_bytes)
+    check_service(cluster.api)
+
+
+def test_idle_connections_yield_to_new_ones(cluster, clients):
+    clients.hold_connections(600)
+    check_service(cluster.api)
+    wait_until(lambda: read_metric(cluster.api, "http_connections") <= 512)
+
+
+def test_listings_and_repeated_feed_ranges(cluster, clients):
+    expected = cluster.api.request("GET", LISTING).json["feeds"][0]["windows"]
+    cluster.kill_node(0)
+    cluster.restart_node(0)
+    clients.repeat_requests(30, lambda: LISTING)
+    clients.repeat_requests(2, lambda: REPEATED_FEEDS)
+    assert cluster.api.request("GET", LISTING).json["feeds"][0]["windows"] == expected
+    assert len(expected) == WINDOW_COUNT
+    check_service(cluster.api)
+
+
+def test_stalled_exports_do_not_refuse_another(cluster, clients):
+    for export_count in range(1, 5):
+        clients.pipeline_without_reading(EXPORT, 1, 1)
+        clients.sockets[-1].settimeout(60)
+        assert clients.sockets[-1].recv(12) == b"HTTP/1.1 200"
+        assert read_metric(cluster.api, "exports") == export_count
+    assert cluster.api.request_once("GET", "/v1/export?level=17&index=2").status == 200
+    check_service(cluster.api)
+
+
+def test_disconnect_cancels_queued_and_running_evaluations(cluster, clients):
+    request_count = 16
+    initial_count = read_metric(cluster.api, "query_evaluations_total")
+    clients.hold_connections(1, b"".join(
+        clients.encode_request(clients.make_costly_target("query", 21, "index=0"))
+        for _ in range(request_count)))
+    wait_until(lambda: read_metric(cluster.api, "node_queued_evaluations") > 0)
+    clients.close()
+    wait_until(lambda: read_metric(cluster.api, "node_queued_evaluations") == 0)
+    wait_until(lambda: read_metric(cluster.api, "node_running_evaluations") == 0)
+    assert read_metric(cluster.api, "query_evaluations_total") < initial_count + request_count
+
+
+def test_half_closed_client_still_gets_a_costly_answer(cluster, clients):
+    with clients.open_socket() as connection:
+        connection.sendall(clients.encode_request(clients.make_costly_target("query", 21, "at=now")))
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.makefile("rb").read().startswith(b"HTTP/1.1 200 OK\r\n")
