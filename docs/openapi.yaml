@@ -875,11 +875,15 @@ components:
         ingest_cpu_seconds: {type: number}
         seal_cpu_seconds: {type: number}
         query_cpu_seconds: {type: number}
+        ingest_delay_seconds: {type: number}
+        seal_delay_seconds: {type: number}
+        query_delay_seconds: {type: number}
         threads: {$ref: "#/components/schemas/Count"}
         peer_connections: {$ref: "#/components/schemas/Count"}
         resident_bytes: {$ref: "#/components/schemas/Count"}
         peak_resident_bytes: {$ref: "#/components/schemas/Count"}
         memory_used_bytes: {$ref: "#/components/schemas/Count"}
+        memory_limit_bytes: {$ref: "#/components/schemas/Count"}
         memory_budget_bytes: {$ref: "#/components/schemas/Count"}
         disk_used_bytes: {$ref: "#/components/schemas/Count"}
         disk_available_bytes: {$ref: "#/components/schemas/Count"}

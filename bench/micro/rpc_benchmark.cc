@@ -60,7 +60,7 @@ void measure_calls(benchmark::State& state) {
 
 BENCHMARK(measure_calls)
     ->ArgNames({"tls", "bytes", "in_flight", "reconnect"})
-    ->ArgsProduct({{0, 1}, {64, 16 << 10, 1 << 20}, {1, 16}, {0}})
+    ->ArgsProduct({{0, 1}, {64, 30 << 10, 1 << 20}, {1, 16}, {0}})
     ->ArgsProduct({{0, 1}, {64}, {1}, {1}})
     ->MeasureProcessCPUTime()
     ->UseRealTime();

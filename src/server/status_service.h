@@ -29,6 +29,7 @@ struct StatusSources {
   EtcdMonitor& etcd;
   TableStore<FeedNameTable>& feed_names;
   std::optional<UnixMicros> certificate_expiry;  // The earliest of those that this node loaded.
+  std::uint64_t memory_limit_bytes = 0;
 };
 
 // Collects the state of this node and of the cluster. Thread-safe.
