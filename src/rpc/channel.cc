@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
-#include <boost/asio/redirect_error.hpp>
 #include <numeric>
 
-#include "rpc/wire_format.h"
+#include "rpc/tcp_statistics.h"
 
 namespace trafmat {
 namespace {
@@ -15,34 +14,12 @@ constexpr std::size_t kMaxBuffersPerSystemCall = 64;  // Asio ignores further on
 // Without it, retransmission backoff stalls a connection for minutes after a partition has healed.
 constexpr std::chrono::seconds kSendTimeout{10};
 
-// Returns the header, the attachment sizes and the message in one buffer.
-SharedBytes encode_prefix(EnvelopeHeader header, ByteSpan message, const Attachments& attachments) {
-  header.message_bytes = static_cast<std::uint32_t>(message.size());
-  header.attachment_count = static_cast<std::uint32_t>(attachments.size());
-  ByteBuffer prefix(sizeof(header) + (attachments.size() * sizeof(std::uint32_t)) + message.size());
-  store_unaligned(prefix.data(), header);
-  std::uint8_t* position = prefix.data() + sizeof(header);
-  for (const SharedBytes& attachment : attachments) {
-    store_unaligned(position, static_cast<std::uint32_t>(attachment.size()));
-    position += sizeof(std::uint32_t);
-  }
-  std::copy(message.begin(), message.end(), position);
-  return std::move(prefix).share();
-}
+// One write, and so one fragment, is large enough to amortize the system call and small enough for
+// the cache. The kernel holds as much unsent, and the rest stays where it can be reordered.
+constexpr std::size_t kMaxWriteBytes = std::size_t{240} << 10;
 
-// `parts` holds the message and then the attachments.
-Result<RpcPayload> decode_payload(const EnvelopeHeader& header, std::vector<ByteBuffer> parts) {
-  if (header.error_code != 0) {
-    const auto code = std::min(header.error_code, static_cast<std::uint32_t>(ErrorCode::kInternal));
-    return Error{static_cast<ErrorCode>(code), std::string(as_string_view(parts[0].span()))};
-  }
-  RpcPayload payload{std::move(parts[0]).share(), {}};
-  payload.attachments.reserve(header.attachment_count);
-  for (ByteBuffer& part : std::span(parts).subspan(1)) {
-    payload.attachments.push_back(std::move(part).share());
-  }
-  return payload;
-}
+// A connection that sends less cannot fill a link.
+constexpr std::size_t kBytesPerWindowSample = std::size_t{32} << 10;
 
 // Removes up to `byte_count` bytes, and empty buffers, from the front of `targets`. Returns the
 // excess of `byte_count`.
@@ -58,7 +35,46 @@ std::size_t advance_targets(std::span<asio::mutable_buffer>& targets, std::size_
   return 0;
 }
 
+// Removes and returns the first `byte_count` bytes of `targets`, or nothing if it has fewer.
+std::vector<asio::mutable_buffer> take_targets(std::span<asio::mutable_buffer>& targets,
+                                               std::size_t byte_count) {
+  std::vector<asio::mutable_buffer> taken;
+  std::size_t remaining = byte_count;
+  for (auto target = targets.begin(); target != targets.end() && remaining > 0; ++target) {
+    remaining -= taken.emplace_back(asio::buffer(*target, remaining)).size();
+  }
+  return advance_targets(targets, byte_count) == 0 ? taken : std::vector<asio::mutable_buffer>();
+}
+
+Error make_fragment_error(std::uint64_t call_id) {
+  return make_error(ErrorCode::kInvalidArgument, "call_id={} has invalid fragments", call_id);
+}
+
 }  // namespace
+
+struct Channel::IncomingEnvelope {
+  EnvelopeHeader header;
+  std::optional<WorkAttributes> work;
+  std::vector<ByteBuffer> parts;  // The message, then the attachments.
+  std::vector<asio::mutable_buffer> targets;
+  std::span<asio::mutable_buffer> unfilled_targets;
+
+  Envelope finish_envelope() && {
+    Envelope envelope{header.call_id, header.method_id, {}, work, (header.flags & kIsUpdate) != 0};
+    if (header.error_code != 0) {
+      envelope.payload = Error{std::min(ErrorCode{header.error_code}, ErrorCode::kInternal),
+                               std::string(as_string_view(parts[0].span()))};
+      return envelope;
+    }
+    RpcPayload payload{std::move(parts[0]).share(), {}};
+    payload.attachments.reserve(header.attachment_count);
+    for (ByteBuffer& part : std::span(parts).subspan(1)) {
+      payload.attachments.push_back(std::move(part).share());
+    }
+    envelope.payload = std::move(payload);
+    return envelope;
+  }
+};
 
 Executor choose_executor(Runtime& runtime, TrafficClass traffic_class) {
   if (traffic_class == TrafficClass::kMembership) {
@@ -86,107 +102,177 @@ Status check_payload_size(const RpcPayload& payload) {
 
 Channel::Channel(Stream stream) : stream_(std::move(stream)) {
   stream_.set_send_timeout(kSendTimeout);
+  stream_.set_max_unsent_bytes(kMaxWriteBytes);
 }
 
-Task<Status> Channel::read_exactly(std::span<asio::mutable_buffer> targets) {
+bool Channel::copy_unread_bytes(std::span<asio::mutable_buffer>& targets) {
   const std::size_t copied_count = asio::buffer_copy(targets, unread_);
   unread_ += copied_count;
   advance_targets(targets, copied_count);
-  std::vector<asio::mutable_buffer> buffers;
-  while (!targets.empty()) {
-    const auto batch = targets.first(std::min(targets.size(), kMaxBuffersPerSystemCall - 1));
-    buffers.assign(batch.begin(), batch.end());
-    if (batch.size() == targets.size()) {
-      buffers.push_back(asio::buffer(read_buffer_));  // Reads ahead in the same system call.
+  return targets.empty();
+}
+
+Task<Status> Channel::read_exactly(std::span<asio::mutable_buffer> targets) {
+  std::array<asio::mutable_buffer, kMaxBuffersPerSystemCall> buffers;
+  for (copy_unread_bytes(targets); !targets.empty();) {
+    std::size_t count = std::min(targets.size(), buffers.size() - 1);
+    std::ranges::copy(targets.first(count), buffers.begin());
+    if (count == targets.size()) {
+      buffers[count++] = asio::buffer(read_buffer_);  // Reads ahead in the same system call.
     }
-    boost::system::error_code error;
-    const std::size_t read_count = co_await stream_.async_read_some(
-        std::span(buffers), asio::redirect_error(asio::use_awaitable, error));
-    if (error) {
-      co_return stream_.describe_failure("receive", error);
+    const Stream::Transfer transfer = co_await stream_.read_some(std::span(buffers).first(count));
+    if (transfer.error) {
+      co_return stream_.describe_failure("receive", transfer.error);
     }
-    unread_ = asio::buffer(read_buffer_, advance_targets(targets, read_count));
+    unread_ = asio::buffer(read_buffer_, advance_targets(targets, transfer.byte_count));
   }
   co_return Status{};
 }
 
 Task<Result<Envelope>> Channel::receive_envelope() {
-  EnvelopeHeader header;
-  std::vector<asio::mutable_buffer> targets = {asio::buffer(&header, sizeof(header))};
-  TRAFMAT_CO_TRY(co_await read_exactly(targets));
-  TRAFMAT_CO_TRY(check_payload_size(header.message_bytes, header.attachment_count));
+  while (true) {
+    EnvelopeHeader header;
+    asio::mutable_buffer header_target = asio::buffer(&header, sizeof(header));
+    if (std::span<asio::mutable_buffer> rest(&header_target, 1); !copy_unread_bytes(rest)) {
+      TRAFMAT_CO_TRY(co_await read_exactly(rest));
+    }
+    if ((header.flags & kIsFragment) != 0) {
+      const auto entry = fragmented_envelopes_.find(header.call_id);
+      if (entry == fragmented_envelopes_.end()) {
+        co_return make_fragment_error(header.call_id);
+      }
+      IncomingEnvelope& incoming = *entry->second;
+      auto targets = take_targets(incoming.unfilled_targets, header.message_bytes);
+      if (targets.empty()) {
+        co_return make_fragment_error(header.call_id);
+      }
+      TRAFMAT_CO_TRY(co_await read_exactly(targets));
+      if (incoming.unfilled_targets.empty()) {
+        co_return std::move(*fragmented_envelopes_.extract(entry).mapped()).finish_envelope();
+      }
+      continue;
+    }
+    TRAFMAT_CO_ASSIGN(IncomingEnvelope incoming, co_await read_prefix(header));
+    if ((header.flags & kIsFragmented) == 0) {
+      if (!copy_unread_bytes(incoming.unfilled_targets)) {
+        TRAFMAT_CO_TRY(co_await read_exactly(incoming.unfilled_targets));
+      }
+      co_return std::move(incoming).finish_envelope();
+    }
+    auto shared = std::make_shared<IncomingEnvelope>(std::move(incoming));
+    if (fragmented_envelopes_.size() == kMaxFragmentedEnvelopeCount ||
+        !fragmented_envelopes_.emplace(header.call_id, std::move(shared)).second) {
+      co_return make_fragment_error(header.call_id);
+    }
+  }
+}
 
+// Reads what lies between `header` and the body, and allocates the body.
+Task<Result<Channel::IncomingEnvelope>> Channel::read_prefix(EnvelopeHeader header) {
+  TRAFMAT_CO_TRY(check_payload_size(header.message_bytes, header.attachment_count));
+  if ((header.flags & kKnowsExtensions) != 0) {
+    enable_extensions();
+  }
+  const bool has_work = (header.flags & kHasWork) != 0;
+  WireWork work;
   std::vector<std::uint32_t> part_sizes(1 + std::size_t{header.attachment_count});
   part_sizes[0] = header.message_bytes;
-  if (header.attachment_count > 0) {
-    targets = {asio::buffer(part_sizes) + sizeof(std::uint32_t)};
-    TRAFMAT_CO_TRY(co_await read_exactly(targets));
-    TRAFMAT_CO_TRY(check_payload_size(
-        std::accumulate(part_sizes.begin(), part_sizes.end(), std::size_t{0}), 0));
+  std::array<asio::mutable_buffer, 2> targets = {asio::buffer(&work, has_work ? sizeof(work) : 0),
+                                                 asio::buffer(part_sizes) + sizeof(std::uint32_t)};
+  if (std::span<asio::mutable_buffer> rest = targets; !copy_unread_bytes(rest)) {
+    TRAFMAT_CO_TRY(co_await read_exactly(rest));
   }
+  TRAFMAT_CO_TRY(
+      check_payload_size(std::accumulate(part_sizes.begin(), part_sizes.end(), std::size_t{0}), 0));
 
-  std::vector<ByteBuffer> parts;
-  parts.reserve(part_sizes.size());
-  targets.clear();
+  IncomingEnvelope incoming{header, has_work ? std::optional(decode_work(work)) : std::nullopt};
+  incoming.parts.reserve(part_sizes.size());
+  incoming.targets.reserve(part_sizes.size());
   for (const std::uint32_t size : part_sizes) {
-    targets.emplace_back(parts.emplace_back(size).data(), size);
+    incoming.targets.emplace_back(incoming.parts.emplace_back(size).data(), size);
   }
-  TRAFMAT_CO_TRY(co_await read_exactly(targets));
-  co_return Envelope{header.call_id, header.method_id, decode_payload(header, std::move(parts))};
+  incoming.unfilled_targets = incoming.targets;
+  co_return incoming;
 }
 
-void Channel::send_envelope(Envelope envelope) {
-  if (unsent_parts_.empty()) {
-    // Posting lets the handlers that are already queued add their envelopes to the first write.
-    asio::post(stream_.get_executor(), [self = shared_from_this()] {
-      spawn_task(self->stream_.get_executor(), [self] { return self->write_queued_parts(); });
-    });
+void Channel::send_envelope(Envelope envelope, SendLane lane) {
+  queue_.push_envelope(std::move(envelope), lane);
+  if (!std::exchange(is_writing_, true)) {
+    post_write();
   }
-  const auto enqueue_part = [this](SharedBytes part) {
-    unsent_bytes_ += part.size();
-    unsent_parts_.push_back(std::move(part));
-  };
-  EnvelopeHeader header{.call_id = envelope.call_id, .method_id = envelope.method_id};
-  if (!envelope.payload.ok()) {
-    header.error_code = static_cast<std::uint32_t>(envelope.payload.error().code);
-    enqueue_part(encode_prefix(header, as_byte_span(envelope.payload.error().message), {}));
+}
+
+// Posting lets the handlers that are already queued add their envelopes to the write, and lets
+// other connections have their turns.
+void Channel::post_write() {
+  asio::post(stream_.get_executor(), [self = shared_from_this()] { self->write_queued_bytes(); });
+}
+
+void Channel::write_queued_bytes() {
+  const std::size_t max_bytes =
+      std::min(window_.get_limit_bytes().value_or(SIZE_MAX) / 2, kMaxWriteBytes);
+  if (encoded_parts_.empty() && !stream_.has_unsent_ciphertext()) {
+    encoded_bytes_ += queue_.take_bytes(max_bytes, encoded_parts_);
+  }
+  // The allowance for headers lets one write take a whole fragment.
+  std::size_t remaining = max_bytes + max_bytes / 16;
+  std::array<asio::const_buffer, kMaxBuffersPerSystemCall> buffers;
+  std::size_t count = 0;
+  for (; count < std::min(encoded_parts_.size(), buffers.size()) && remaining > 0; ++count) {
+    const SharedBytes& part = encoded_parts_[count];
+    buffers[count] = asio::buffer(part.data(), std::min(part.size(), remaining));
+    remaining -= buffers[count].size();
+  }
+  const Stream::Transfer transfer = stream_.try_write(std::span(buffers).first(count));
+  discard_sent_bytes(transfer.byte_count);
+  if (transfer.error && transfer.error != asio::error::would_block) {
+    stream_.close();
+    while (!queue_.empty()) {
+      encoded_bytes_ += queue_.take_bytes(kMaxWriteBytes, encoded_parts_);
+    }
+    discard_sent_bytes(encoded_bytes_);
+    is_writing_ = false;
     return;
   }
-  RpcPayload& payload = *envelope.payload;
-  enqueue_part(encode_prefix(header, payload.message.span(), payload.attachments));
-  for (SharedBytes& attachment : payload.attachments) {
-    enqueue_part(std::move(attachment));
-  }
-}
-
-Task<> Channel::write_queued_parts() {
-  std::vector<asio::const_buffer> buffers;
-  while (!unsent_parts_.empty()) {
-    buffers.resize(std::min(unsent_parts_.size(), kMaxBuffersPerSystemCall));
-    for (std::size_t index = 0; index < buffers.size(); ++index) {
-      buffers[index] = asio::buffer(unsent_parts_[index].data(), unsent_parts_[index].size());
-    }
-    boost::system::error_code error;
-    const std::size_t sent_count = co_await stream_.async_write_some(
-        std::span(buffers), asio::redirect_error(asio::use_awaitable, error));
-    if (error) {
-      stream_.close();
-    }
-    discard_sent_bytes(error ? unsent_bytes_ : sent_count);
+  update_send_window(transfer.byte_count);
+  if (transfer.error) {
+    stream_.get_socket().async_wait(
+        asio::socket_base::wait_write,
+        [self = shared_from_this()](const auto& /*error*/) { self->write_queued_bytes(); });
+  } else if (!encoded_parts_.empty() || !queue_.empty()) {
+    post_write();
+  } else {
+    is_writing_ = false;
   }
 }
 
 void Channel::discard_sent_bytes(std::size_t byte_count) {
-  unsent_bytes_ -= byte_count;
-  while (!unsent_parts_.empty() && unsent_parts_.front().size() <= byte_count) {
-    byte_count -= unsent_parts_.front().size();
-    unsent_parts_.pop_front();
+  encoded_bytes_ -= byte_count;
+  while (!encoded_parts_.empty() && encoded_parts_.front().size() <= byte_count) {
+    byte_count -= encoded_parts_.front().size();
+    encoded_parts_.pop_front();
   }
   if (byte_count > 0) {
-    SharedBytes& part = unsent_parts_.front();
+    SharedBytes& part = encoded_parts_.front();
     part = part.slice(byte_count, part.size() - byte_count);
   }
   progress_.notify_all();
+}
+
+void Channel::update_send_window(std::size_t sent_bytes) {
+  const std::optional<std::size_t> previous_limit = window_.get_limit_bytes();
+  unsampled_bytes_ += sent_bytes;
+  if (!previous_limit && unsampled_bytes_ < kBytesPerWindowSample) {
+    return;
+  }
+  unsampled_bytes_ = 0;
+  const int socket = stream_.get_socket().native_handle();
+  if (const std::optional<SendWindow::Sample> sample = sample_tcp_socket(socket)) {
+    window_.add_sample(*sample);
+  }
+  if (window_.get_limit_bytes() != previous_limit) {
+    limit_tcp_socket(socket, window_.get_limit_bytes());
+  }
 }
 
 }  // namespace trafmat

@@ -4,26 +4,21 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "common/notifier.h"
 #include "common/runtime.h"
-#include "rpc/method.h"
+#include "rpc/envelope_queue.h"
+#include "rpc/send_window.h"
 #include "rpc/stream.h"
 
 namespace trafmat {
 
 // Returns the event loop for a new connection of `traffic_class`.
 [[nodiscard]] Executor choose_executor(Runtime& runtime, TrafficClass traffic_class);
-
-// One request or response.
-struct Envelope {
-  std::uint64_t call_id = 0;
-  std::uint32_t method_id = 0;
-  Result<RpcPayload> payload;
-};
 
 // Returns kTooLarge if the sizes exceed the limits in method.h.
 Status check_payload_size(std::size_t byte_count, std::size_t attachment_count);
@@ -39,9 +34,14 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   // Queues `envelope`, which must pass check_payload_size. Queued envelopes share system calls. A
   // write failure closes the channel, so receive_envelope reports it.
-  void send_envelope(Envelope envelope);
+  void send_envelope(Envelope envelope, SendLane lane = {});
 
-  [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_bytes_; }
+  // Call if the peer has announced kRpcExtensionLevel.
+  void enable_extensions() { queue_.enable_extensions(); }
+
+  [[nodiscard]] std::size_t get_unsent_bytes() const {
+    return queue_.get_body_bytes() + encoded_bytes_;
+  }
 
   // Notified when get_unsent_bytes() decreases.
   [[nodiscard]] Notifier& get_progress_notifier() { return progress_; }
@@ -49,16 +49,30 @@ class Channel : public std::enable_shared_from_this<Channel> {
   [[nodiscard]] Stream& get_stream() { return stream_; }
 
  private:
-  // Fills `targets`. Large ones are read directly from the stream.
+  struct IncomingEnvelope;
+
+  Task<Result<IncomingEnvelope>> read_prefix(EnvelopeHeader header);
+  // Returns true if the bytes that were read ahead fill `targets`. Otherwise, pass the rest of them
+  // to read_exactly(), which reads large ones directly from the stream.
+  bool copy_unread_bytes(std::span<asio::mutable_buffer>& targets);
   Task<Status> read_exactly(std::span<asio::mutable_buffer> targets);
-  Task<> write_queued_parts();
+
+  void post_write();
+  void write_queued_bytes();
   void discard_sent_bytes(std::size_t byte_count);
+  void update_send_window(std::size_t sent_bytes);
 
   Stream stream_;
   std::array<std::uint8_t, 2048> read_buffer_{};
-  asio::const_buffer unread_;             // Within read_buffer_.
-  std::deque<SharedBytes> unsent_parts_;  // Not empty exactly while write_queued_parts runs.
-  std::size_t unsent_bytes_ = 0;
+  asio::const_buffer unread_;  // Within read_buffer_.
+  std::map<std::uint64_t, std::shared_ptr<IncomingEnvelope>> fragmented_envelopes_;  // By call id.
+
+  EnvelopeQueue queue_;
+  std::deque<SharedBytes> encoded_parts_;  // Their order is final.
+  std::size_t encoded_bytes_ = 0;
+  bool is_writing_ = false;
+  SendWindow window_;
+  std::size_t unsampled_bytes_ = 0;
   Notifier progress_;
 };
 

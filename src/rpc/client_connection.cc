@@ -19,7 +19,8 @@ ClientConnection::ClientConnection(Executor executor, std::string address,
       address_(std::move(address)),
       traffic_class_(traffic_class),
       config_(std::move(config)),
-      idle_timer_(executor_) {}
+      idle_timer_(executor_),
+      expiry_timer_(executor_) {}
 
 void ClientConnection::submit_call(OutgoingCall call) {
   asio::post(executor_, [self = shared_from_this(), call = std::move(call)]() mutable {
@@ -43,13 +44,12 @@ void ClientConnection::start_call(OutgoingCall call) {
   }
   const std::uint64_t call_id = next_call_id_++;
   held_request_bytes_ += call.request.get_byte_count();
-  asio::steady_timer timer(executor_, call.timeout);
+  const TimePoint deadline = Clock::now() + call.timeout;
   PendingCall& pending =
-      pending_calls_.emplace(call_id, PendingCall{std::move(call), std::move(timer)}).first->second;
-  pending.timer.async_wait(
-      [self = shared_from_this(), call_id](const auto& /*error*/) { self->expire_call(call_id); });
+      pending_calls_.emplace(call_id, PendingCall{std::move(call), deadline}).first->second;
+  schedule_expiry(deadline);
   if (channel_) {
-    send_request(call_id, pending.call);
+    send_request(call_id, pending);
   } else if (!std::exchange(is_open_, true)) {
     spawn_task(executor_, [self = shared_from_this(), generation = generation_] {
       return self->run_channel(generation);
@@ -57,18 +57,66 @@ void ClientConnection::start_call(OutgoingCall call) {
   }
 }
 
-void ClientConnection::send_request(std::uint64_t call_id, OutgoingCall& call) {
+void ClientConnection::send_request(std::uint64_t call_id, PendingCall& pending) {
+  OutgoingCall& call = pending.call;
   held_request_bytes_ -= call.request.get_byte_count();
-  channel_->send_envelope(
-      {call_id, compute_method_id(call.method_name), std::exchange(call.request, {})});
+  Envelope envelope{call_id, compute_method_id(call.method_name), std::exchange(call.request, {})};
+  if (call.context) {
+    pending.subscription =
+        call.context->subscribe([executor = executor_, connection = weak_from_this(), call_id] {
+          asio::post(executor, [connection, call_id] {
+            if (const auto self = connection.lock()) {
+              self->send_update(call_id);
+            }
+          });
+        });
+    envelope.work = call.context->get_attributes();
+  }
+  pending.lane = choose_send_lane(envelope.work);
+  channel_->send_envelope(std::move(envelope), pending.lane);
 }
 
-void ClientConnection::expire_call(std::uint64_t call_id) {
+// The update uses the lane of its request, so that it cannot arrive first.
+void ClientConnection::send_update(std::uint64_t call_id) {
   if (const auto entry = pending_calls_.find(call_id); entry != pending_calls_.end()) {
-    const OutgoingCall& call = entry->second.call;
-    complete_call(call_id, make_error(ErrorCode::kTimeout, "{} to {}: no response in {:.3f} s",
-                                      call.method_name, address_, to_seconds(call.timeout)));
+    channel_->send_envelope({.call_id = call_id,
+                             .payload = RpcPayload{},
+                             .work = entry->second.call.context->get_attributes(),
+                             .is_update = true},
+                            entry->second.lane);
   }
+}
+
+void ClientConnection::schedule_expiry(TimePoint deadline) {
+  if (deadline >= expiry_time_) {
+    return;
+  }
+  expiry_time_ = deadline;
+  expiry_timer_.expires_at(deadline);
+  expiry_timer_.async_wait([self = shared_from_this()](const auto& error) {
+    if (!error) {
+      self->expire_calls();
+    }
+  });
+}
+
+void ClientConnection::expire_calls() {
+  // Bounds the scans of pending_calls_ while many calls expire.
+  constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(2);
+  const TimePoint now = Clock::now();
+  TimePoint next_deadline = TimePoint::max();
+  for (auto entry = pending_calls_.begin(); entry != pending_calls_.end();) {
+    const auto& [call_id, pending] = *entry++;
+    if (pending.deadline > now) {
+      next_deadline = std::min(next_deadline, pending.deadline);
+    } else {
+      complete_call(call_id, make_error(ErrorCode::kTimeout, "{} to {}: no response in {:.3f} s",
+                                        pending.call.method_name, address_,
+                                        to_seconds(pending.call.timeout)));
+    }
+  }
+  expiry_time_ = TimePoint::max();
+  schedule_expiry(std::max(next_deadline, now + kMinExpiryInterval));
 }
 
 void ClientConnection::complete_call(std::uint64_t call_id, Result<RpcPayload> response) {
@@ -86,7 +134,7 @@ Task<> ClientConnection::run_channel(std::uint64_t generation) {
   } else if (generation == generation_) {
     channel_ = *channel;
     for (auto& [call_id, pending] : pending_calls_) {
-      send_request(call_id, pending.call);
+      send_request(call_id, pending);
     }
     schedule_idle_check();
     failure = co_await receive_responses(*channel);
@@ -128,6 +176,8 @@ void ClientConnection::close_channel(const Error& reason) {
   ++generation_;
   is_open_ = false;
   idle_timer_.cancel();
+  expiry_timer_.cancel();
+  expiry_time_ = TimePoint::max();
   if (channel_) {
     std::exchange(channel_, nullptr)->get_stream().close();
   }

@@ -18,6 +18,7 @@ struct OutgoingCall {
   RpcPayload request;
   Duration timeout{};
   Future<Result<RpcPayload>> response;
+  WorkContextPtr context = get_work_context();
 };
 
 // The calls to one server in one traffic class, over a channel that is opened on demand. The
@@ -35,12 +36,16 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  private:
   struct PendingCall {
     OutgoingCall call;  // Holds the request until the channel is open.
-    asio::steady_timer timer;
+    TimePoint deadline;
+    SendLane lane;
+    WorkContext::Subscription subscription;
   };
 
   void start_call(OutgoingCall call);
-  void send_request(std::uint64_t call_id, OutgoingCall& call);
-  void expire_call(std::uint64_t call_id);
+  void send_request(std::uint64_t call_id, PendingCall& pending);
+  void send_update(std::uint64_t call_id);
+  void schedule_expiry(TimePoint deadline);
+  void expire_calls();
   void complete_call(std::uint64_t call_id, Result<RpcPayload> response);
   Task<> run_channel(std::uint64_t generation);
   Task<Error> receive_responses(std::shared_ptr<Channel> channel);
@@ -56,6 +61,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   std::uint64_t generation_ = 0;  // Increases with each close_channel().
   std::shared_ptr<Channel> channel_;
   asio::steady_timer idle_timer_;
+  // One timer serves all calls, so that a call costs no system call to set it.
+  asio::steady_timer expiry_timer_;
+  TimePoint expiry_time_ = TimePoint::max();
   std::uint64_t next_call_id_ = 1;
   std::map<std::uint64_t, PendingCall> pending_calls_;
   std::size_t held_request_bytes_ = 0;

@@ -96,6 +96,9 @@ Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, Traffic
         address, refusal.message,
         may_be_rotated ? "; waiting for a new token in " + config->token_path : "");
   }
+  if (reply->method_id >= kRpcExtensionLevel) {
+    channel->enable_extensions();
+  }
   *config->was_accepted = true;
   co_return channel;
 }

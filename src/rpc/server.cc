@@ -7,6 +7,7 @@
 #include "rpc/channel.h"
 #include "rpc/handshake.h"
 #include "rpc/listener.h"
+#include "rpc/wire_format.h"
 
 namespace trafmat {
 namespace {
@@ -20,6 +21,7 @@ struct ServerConnection {
   std::shared_ptr<const Caller> caller;
   std::size_t running_request_count = 0;
   std::size_t running_request_bytes = 0;
+  std::unordered_map<std::uint64_t, WorkContextPtr> read_contexts;  // By call id, while running.
 
   [[nodiscard]] bool exceeds_limits(const RpcServerConfig& config) const {
     return running_request_count >= config.max_connection_requests ||
@@ -27,17 +29,24 @@ struct ServerConnection {
   }
 };
 
-// Counts a request as running until the returned function is called, from any thread.
+// Counts `request` as running until the returned function is called, from any thread.
 RpcServer::Responder begin_request(const std::shared_ptr<ServerConnection>& connection,
-                                   std::uint64_t call_id, std::size_t byte_count) {
+                                   const Envelope& request, const WorkContextPtr& context) {
+  const std::size_t byte_count = request.payload->get_byte_count();
   ++connection->running_request_count;
   connection->running_request_bytes += byte_count;
-  return [connection, call_id, byte_count](Result<RpcPayload> response) {
+  if (context && is_read(request.work->priority)) {
+    connection->read_contexts[request.call_id] = context;
+  }
+  return [connection, call_id = request.call_id, byte_count](Result<RpcPayload> response) {
     asio::dispatch(connection->executor,
                    [connection, call_id, byte_count, response = std::move(response)]() mutable {
                      --connection->running_request_count;
                      connection->running_request_bytes -= byte_count;
-                     connection->channel->send_envelope({call_id, 0, std::move(response)});
+                     const auto entry = connection->read_contexts.extract(call_id);
+                     connection->channel->send_envelope(
+                         {call_id, 0, std::move(response)},
+                         entry ? choose_send_lane(entry.mapped()->get_attributes()) : SendLane());
                    });
   };
 }
@@ -88,20 +97,28 @@ struct RpcServer::State {
     respond(std::move(response));
   }
 
+  // `receiving_loop` is the caller's event loop, or null for a local call.
   void dispatch_request(std::uint32_t method_id, RpcPayload request,
-                        std::shared_ptr<const Caller> caller, const Executor& default_executor,
-                        Responder respond) const {
+                        std::shared_ptr<const Caller> caller, WorkContextPtr work_context,
+                        const Executor& receiving_loop, Responder respond) const {
     const Result<const Method*> method = find_method(method_id, *caller);
     if (!method.ok()) {
       respond(method.error());
       return;
     }
-    // Posting keeps the order of requests and never runs a handler inside its local caller.
-    const Executor executor = (*method)->executor.value_or(default_executor);
-    Task<> task = run_handler(*method, std::move(request), std::move(caller), std::move(respond));
-    asio::post(executor, [executor, task = std::move(task)]() mutable {
-      spawn_task(executor, std::move(task));
-    });
+    const Executor executor =
+        (*method)->executor.value_or(receiving_loop ? receiving_loop : local_executor);
+    auto start_handler = [executor, work_context = std::move(work_context),
+                          task = run_handler(*method, std::move(request), std::move(caller),
+                                             std::move(respond))]() mutable {
+      spawn_task(bind_work_context(executor, std::move(work_context)), std::move(task));
+    };
+    // Either way keeps the order of requests, and no handler runs inside its local caller.
+    if (executor == receiving_loop) {
+      start_handler();
+    } else {
+      asio::post(executor, std::move(start_handler));
+    }
   }
 
   Task<> accept_connection(Stream stream) {
@@ -129,20 +146,30 @@ struct RpcServer::State {
     const auto connection = std::make_shared<ServerConnection>(
         ServerConnection{channel->get_stream().get_executor(), channel,
                          std::make_shared<const Caller>(client.caller)});
-    channel->send_envelope({.payload = RpcPayload{}});
+    channel->send_envelope({.method_id = kRpcExtensionLevel, .payload = RpcPayload{}});
     while (true) {
       while (connection->exceeds_limits(config)) {
         co_await channel->get_progress_notifier().wait();
       }
       Result<Envelope> request = co_await channel->receive_envelope();
       if (!request.ok() || !request->payload.ok() || !is_still_authorized(client, config)) {
-        channel->get_stream().close();
-        co_return;
+        break;
       }
-      Responder respond =
-          begin_request(connection, request->call_id, request->payload->get_byte_count());
-      dispatch_request(request->method_id, std::move(*request->payload), connection->caller,
-                       connection->executor, std::move(respond));
+      if (!request->is_update) {
+        // A collector cannot choose its class or principal.
+        const WorkContextPtr work_context =
+            request->work && client.caller.is_node ? WorkContext::create(*request->work) : nullptr;
+        Responder respond = begin_request(connection, *request, work_context);
+        dispatch_request(request->method_id, std::move(*request->payload), connection->caller,
+                         work_context, connection->executor, std::move(respond));
+      } else if (const auto entry = connection->read_contexts.find(request->call_id);
+                 entry != connection->read_contexts.end() && request->work) {
+        entry->second->merge_attributes(*request->work);
+      }
+    }
+    channel->get_stream().close();
+    for (const auto& [call_id, work_context] : connection->read_contexts) {
+      work_context->cancel();
     }
   }
 
@@ -206,8 +233,8 @@ void RpcServer::dispatch_local_request(std::uint32_t method_id, RpcPayload reque
     respond(status.error());
     return;
   }
-  state_->dispatch_request(method_id, std::move(request), state_->local_caller,
-                           state_->local_executor, std::move(respond));
+  state_->dispatch_request(method_id, std::move(request), state_->local_caller, get_work_context(),
+                           Executor(), std::move(respond));
 }
 
 }  // namespace trafmat

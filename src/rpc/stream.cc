@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 
@@ -20,7 +21,7 @@ using boost::system::error_code;
 using Progress = TlsSession::Progress;
 
 // Plaintext per TLS write: large enough to amortize the system call, small enough for the cache.
-constexpr std::size_t kMaxTlsWriteBytes = std::size_t{240} << 10;
+constexpr std::size_t kMaxTlsWriteBytes = std::size_t{256} << 10;
 
 // BBR's pacing timers nearly double the CPU time per byte in a virtual machine (journal/rpc.md).
 // The system's default remains if net.ipv4.tcp_allowed_congestion_control forbids this one.
@@ -29,6 +30,24 @@ constexpr std::string_view kCongestionControl = "cubic";
 // Failure means that the connection is already broken, which the next operation reports.
 void set_socket_option(tcp::socket& socket, int level, int name, int value) {
   ::setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
+}
+
+// A partial write is would_block too, which spares the call that would only return that.
+Stream::Transfer send_without_waiting(tcp::socket& socket,
+                                      std::span<const asio::const_buffer> buffers) {
+  std::array<iovec, 64> vectors;
+  const std::size_t count = std::min(buffers.size(), vectors.size());
+  for (std::size_t index = 0; index < count; ++index) {
+    vectors[index] = {const_cast<void*>(buffers[index].data()), buffers[index].size()};
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = count};
+  const ssize_t result = ::sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (result < 0) {
+    return {error_code(errno, boost::system::system_category())};
+  }
+  const auto byte_count = static_cast<std::size_t>(result);
+  const bool is_partial = byte_count < asio::buffer_size(buffers.first(count));
+  return {is_partial ? asio::error::would_block : error_code(), byte_count};
 }
 
 Task<Result<std::vector<tcp::endpoint>>> resolve_address(HostPort address) {
@@ -207,19 +226,40 @@ Task<error_code> Stream::receive_ciphertext() {
   co_return error;
 }
 
-Task<error_code> Stream::send_ciphertext() {
-  const std::string output = tls_->take_output();
-  error_code error;
-  // asio::async_write would limit each system call to 64 KiB.
-  for (asio::const_buffer unsent = asio::buffer(output); unsent.size() > 0 && !error;) {
-    unsent +=
-        co_await socket_.async_write_some(unsent, asio::redirect_error(asio::use_awaitable, error));
+error_code Stream::try_send_ciphertext() {
+  const ByteSpan output = tls_->get_output();
+  if (output.empty()) {
+    return {};
   }
-  co_return error;
+  const asio::const_buffer buffer(output.data(), output.size());
+  const Transfer transfer = send_without_waiting(socket_, {&buffer, 1});
+  tls_->consume_output(transfer.byte_count);
+  return transfer.error;
 }
 
-Task<Stream::Transfer> Stream::read_tls(std::vector<asio::mutable_buffer> buffers) {
+Task<error_code> Stream::send_ciphertext() {
+  while (true) {
+    error_code error = try_send_ciphertext();
+    if (error != asio::error::would_block) {
+      co_return error;
+    }
+    co_await socket_.async_wait(tcp::socket::wait_write,
+                                asio::redirect_error(asio::use_awaitable, error));
+    if (error) {
+      co_return error;
+    }
+  }
+}
+
+bool Stream::has_unsent_ciphertext() const { return tls_ && !tls_->get_output().empty(); }
+
+Task<Stream::Transfer> Stream::read_some(std::span<const asio::mutable_buffer> buffers) {
   Transfer transfer;
+  if (!tls_) {
+    transfer.byte_count = co_await socket_.async_read_some(
+        buffers, asio::redirect_error(asio::use_awaitable, transfer.error));
+    co_return transfer;
+  }
   while (!transfer.error) {
     Progress progress = Progress::kDone;
     for (std::size_t index = 0; index < buffers.size() && progress == Progress::kDone; ++index) {
@@ -241,19 +281,41 @@ Task<Stream::Transfer> Stream::read_tls(std::vector<asio::mutable_buffer> buffer
   co_return transfer;
 }
 
-Task<Stream::Transfer> Stream::write_tls(std::vector<asio::const_buffer> buffers) {
-  tls_->reserve_output(std::min(asio::buffer_size(buffers), kMaxTlsWriteBytes));
+Task<Stream::Transfer> Stream::read_tls(std::vector<asio::mutable_buffer> buffers) {
+  co_return co_await read_some(buffers);
+}
+
+Stream::Transfer Stream::encrypt_buffers(std::span<const asio::const_buffer> buffers) {
+  thread_local std::vector<ByteSpan> pieces;
+  pieces.clear();
   std::size_t byte_count = 0;
   for (const asio::const_buffer& buffer : buffers) {
-    const ByteSpan plaintext(static_cast<const std::uint8_t*>(buffer.data()),
-                             std::min(buffer.size(), kMaxTlsWriteBytes - byte_count));
-    if (!plaintext.empty() && tls_->encrypt_bytes(plaintext) != Progress::kDone) {
-      co_return Transfer{asio::error::connection_aborted, 0};
-    }
-    byte_count += plaintext.size();
+    byte_count += pieces
+                      .emplace_back(static_cast<const std::uint8_t*>(buffer.data()),
+                                    std::min(buffer.size(), kMaxTlsWriteBytes - byte_count))
+                      .size();
   }
-  const error_code error = co_await send_ciphertext();
-  co_return Transfer{error, error ? 0 : byte_count};
+  if (tls_->encrypt_pieces(pieces) != Progress::kDone) {
+    return {asio::error::connection_aborted, 0};
+  }
+  return {{}, byte_count};
+}
+
+Stream::Transfer Stream::try_write(std::span<const asio::const_buffer> buffers) {
+  if (!tls_) {
+    return send_without_waiting(socket_, buffers);
+  }
+  if (const error_code error = try_send_ciphertext()) {
+    return {error};
+  }
+  const Transfer transfer = encrypt_buffers(buffers);
+  return {transfer.error ? transfer.error : try_send_ciphertext(), transfer.byte_count};
+}
+
+Task<Stream::Transfer> Stream::write_tls(std::vector<asio::const_buffer> buffers) {
+  const Transfer transfer = encrypt_buffers(buffers);
+  const error_code error = transfer.error ? transfer.error : co_await send_ciphertext();
+  co_return Transfer{error, error ? 0 : transfer.byte_count};
 }
 
 }  // namespace trafmat

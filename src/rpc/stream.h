@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,11 @@ class WorkerPool;
 class Stream {
  public:
   using executor_type = Executor;  // NOLINT(readability-identifier-naming): required by Asio.
+
+  struct Transfer {
+    boost::system::error_code error;
+    std::size_t byte_count = 0;
+  };
 
   // Sets TCP_NODELAY, the congestion control, and keepalive options that detect an unreachable
   // peer.
@@ -64,6 +70,14 @@ class Stream {
   [[nodiscard]] Error describe_failure(std::string_view operation,
                                        const boost::system::error_code& error) const;
 
+  // As async_read_some, at a lower cost.
+  Task<Transfer> read_some(std::span<const asio::mutable_buffer> buffers);
+
+  // Writes a prefix of at most 64 `buffers` without waiting. After would_block, which can come with
+  // a byte_count, call it again once the socket is writable, even with no buffers.
+  Transfer try_write(std::span<const asio::const_buffer> buffers);
+  [[nodiscard]] bool has_unsent_ciphertext() const;
+
   template <typename Buffers, typename Token>
   auto async_read_some(const Buffers& buffers, Token&& token) {
     return asio::async_initiate<Token, void(boost::system::error_code, std::size_t)>(
@@ -97,11 +111,6 @@ class Stream {
  private:
   friend class StreamTimeout;
 
-  struct Transfer {
-    boost::system::error_code error;
-    std::size_t byte_count = 0;
-  };
-
   template <typename Handler>
   void start_transfer(Task<Transfer> transfer, Handler handler) {
     asio::co_spawn(get_executor(), std::move(transfer),
@@ -115,6 +124,8 @@ class Stream {
   Task<Status> run_tls_handshake(WorkerPool* workers);
   Task<Transfer> read_tls(std::vector<asio::mutable_buffer> buffers);
   Task<Transfer> write_tls(std::vector<asio::const_buffer> buffers);
+  Transfer encrypt_buffers(std::span<const asio::const_buffer> buffers);
+  boost::system::error_code try_send_ciphertext();
   Task<boost::system::error_code> receive_ciphertext();
   Task<boost::system::error_code> send_ciphertext();
 

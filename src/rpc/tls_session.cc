@@ -18,6 +18,16 @@ namespace {
 constexpr std::size_t kMinInputBytes = 2048;
 constexpr std::size_t kMaxInputBytes = std::size_t{256} << 10;
 
+// Lent to the session that is encrypting, so that an idle one holds no buffer.
+thread_local std::string spare_output;
+
+// SSL_get_error() needs an empty queue. Testing it costs much less than clearing it.
+void clear_openssl_errors() {
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
+}
+
 // NOLINTNEXTLINE(google-runtime-int): the signature is OpenSSL's.
 long control_bio(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
   return command == BIO_CTRL_FLUSH ? 1 : 0;
@@ -93,9 +103,10 @@ int TlsSession::write_output(BIO* bio, const char* data, std::size_t size,
 }
 
 TlsSession::Progress TlsSession::interpret_result(int result) {
+  if (result > 0) {
+    return Progress::kDone;
+  }
   switch (SSL_get_error(ssl_, result)) {
-    case SSL_ERROR_NONE:
-      return Progress::kDone;
     case SSL_ERROR_WANT_READ:
       return Progress::kNeedsInput;
     case SSL_ERROR_ZERO_RETURN:
@@ -117,9 +128,13 @@ TlsSession::Progress TlsSession::advance_handshake() {
 
 TlsSession::Progress TlsSession::decrypt_bytes(std::span<std::uint8_t> plaintext,
                                                std::size_t& byte_count) {
-  ERR_clear_error();
+  clear_openssl_errors();
   Progress progress = failure_reason_.empty() ? Progress::kDone : Progress::kFailed;
   while (progress == Progress::kDone && !plaintext.empty()) {
+    if (unread_input_.empty() && SSL_pending(ssl_) == 0 &&
+        (SSL_get_shutdown(ssl_) & SSL_RECEIVED_SHUTDOWN) == 0) {
+      return Progress::kNeedsInput;
+    }
     std::size_t read_count = 0;
     progress = interpret_result(SSL_read_ex(ssl_, plaintext.data(), plaintext.size(), &read_count));
     plaintext = plaintext.subspan(read_count);
@@ -128,9 +143,39 @@ TlsSession::Progress TlsSession::decrypt_bytes(std::span<std::uint8_t> plaintext
   return progress;
 }
 
-void TlsSession::reserve_output(std::size_t plaintext_bytes) {
+TlsSession::Progress TlsSession::encrypt_pieces(std::span<const ByteSpan> pieces) {
+  std::size_t remaining = 0;
+  for (const ByteSpan piece : pieces) {
+    remaining += piece.size();
+  }
+  if (output_.empty()) {
+    output_.swap(spare_output);
+  }
   // A record adds 22 bytes to at most 16 KiB.
-  output_.reserve(output_.size() + plaintext_bytes + (plaintext_bytes / 256) + 128);
+  output_.reserve(output_.size() + remaining + (remaining / 256) + 128);
+  std::array<std::uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> record;
+  std::size_t record_bytes = 0;
+  for (ByteSpan piece : pieces) {
+    while (!piece.empty()) {
+      // Whole records, and a last one, need no copy.
+      ByteSpan plaintext = piece.first(
+          piece.size() == remaining ? piece.size() : piece.size() / record.size() * record.size());
+      std::size_t byte_count = plaintext.size();
+      if (record_bytes > 0 || plaintext.empty()) {
+        byte_count = std::min(piece.size(), record.size() - record_bytes);
+        std::memcpy(record.data() + record_bytes, piece.data(), byte_count);
+        record_bytes += byte_count;
+        const bool is_complete = record_bytes == record.size() || byte_count == remaining;
+        plaintext = std::span(record).first(is_complete ? std::exchange(record_bytes, 0) : 0);
+      }
+      piece = piece.subspan(byte_count);
+      remaining -= byte_count;
+      if (!plaintext.empty() && encrypt_bytes(plaintext) != Progress::kDone) {
+        return Progress::kFailed;
+      }
+    }
+  }
+  return Progress::kDone;
 }
 
 TlsSession::Progress TlsSession::encrypt_bytes(ByteSpan plaintext) {
@@ -142,7 +187,7 @@ TlsSession::Progress TlsSession::encrypt_bytes(ByteSpan plaintext) {
     key_record_count_ = 0;
   }
   key_record_count_ += record_count;
-  ERR_clear_error();
+  clear_openssl_errors();
   std::size_t written_count = 0;
   return interpret_result(SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written_count));
 }
@@ -153,7 +198,17 @@ void TlsSession::write_close_notify() {
   }
 }
 
-std::string TlsSession::take_output() { return std::exchange(output_, {}); }
+void TlsSession::consume_output(std::size_t byte_count) {
+  sent_bytes_ += byte_count;
+  if (sent_bytes_ == output_.size()) {
+    sent_bytes_ = 0;
+    output_.clear();
+    if (output_.capacity() > spare_output.capacity()) {
+      output_.swap(spare_output);
+    }
+    output_.shrink_to_fit();
+  }
+}
 
 std::span<std::uint8_t> TlsSession::prepare_input() {
   TRAFMAT_CHECK(unread_input_.empty());

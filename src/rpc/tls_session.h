@@ -39,13 +39,14 @@ class TlsSession {
   // Adds the number of bytes written to `byte_count`. Returns kDone if it filled `plaintext`.
   [[nodiscard]] Progress decrypt_bytes(std::span<std::uint8_t> plaintext, std::size_t& byte_count);
 
-  // These append to the output. reserve_output avoids reallocating it.
-  void reserve_output(std::size_t plaintext_bytes);
+  // These append to the output. Small pieces share records.
+  [[nodiscard]] Progress encrypt_pieces(std::span<const ByteSpan> pieces);
   [[nodiscard]] Progress encrypt_bytes(ByteSpan plaintext);
   void write_close_notify();
 
-  // Returns and clears the ciphertext to send.
-  [[nodiscard]] std::string take_output();
+  // The ciphertext to send. Pass the size of the part that was sent to consume_output().
+  [[nodiscard]] ByteSpan get_output() const { return as_byte_span(output_).subspan(sent_bytes_); }
+  void consume_output(std::size_t byte_count);
 
   // After kNeedsInput, receive ciphertext into prepare_input() and pass its size to commit_input().
   [[nodiscard]] std::span<std::uint8_t> prepare_input();
@@ -68,6 +69,7 @@ class TlsSession {
   ByteSpan unread_input_;
   std::size_t last_input_bytes_ = 0;
   std::string output_;
+  std::size_t sent_bytes_ = 0;        // Of output_.
   std::size_t key_record_count_ = 0;  // Records encrypted with the current key.
   std::string failure_reason_;
 };

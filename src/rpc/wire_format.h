@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "common/work_context.h"
 #include "rpc/method.h"
 
 // The byte layouts of an RPC connection, as described in docs/rpc.md.
@@ -26,14 +27,42 @@ struct RpcHello {
 };
 static_assert(sizeof(RpcHello) == 16);
 
-// Followed by one u32 size per attachment, the message, and the attachments.
+// A server that knows the flags below states this as the method id of its answer to the hello.
+// Those of release 0.1.0 state 0, and get no flag.
+inline constexpr std::uint32_t kRpcExtensionLevel = 1;
+
+inline constexpr std::uint8_t kKnowsExtensions = 1;  // The receiver may use flags too.
+inline constexpr std::uint8_t kHasWork = 2;          // A WireWork follows the header.
+inline constexpr std::uint8_t kIsUpdate = 4;         // Only changes the work of a running request.
+inline constexpr std::uint8_t kIsFragmented = 8;     // The body follows in fragments.
+inline constexpr std::uint8_t kIsFragment = 16;      // `message_bytes` of that body follow.
+
+inline constexpr std::size_t kMaxFragmentedEnvelopeCount = 4;  // Incomplete, in one direction.
+
+// Followed by one u32 size per attachment, and the body: the message and the attachments.
 struct EnvelopeHeader {
   std::uint64_t call_id = 0;
-  std::uint32_t method_id = 0;   // 0 in a response.
-  std::uint32_t error_code = 0;  // If not 0, an ErrorCode, and the message is the error's text.
+  std::uint32_t method_id = 0;  // 0 in a response.
+  std::uint8_t error_code = 0;  // If not 0, an ErrorCode, and the message is the error's text.
+  std::uint8_t flags = 0;
+  std::uint16_t reserved = 0;
   std::uint32_t message_bytes = 0;
   std::uint32_t attachment_count = 0;
 };
 static_assert(sizeof(EnvelopeHeader) == 24);
+
+inline constexpr std::uint32_t kNoTimeout = UINT32_MAX;
+
+struct WireWork {
+  PrincipalId principal = kSharedPrincipal;
+  std::uint32_t timeout_ms = kNoTimeout;
+  Priority priority = Priority::kBackgroundQuery;
+  std::uint8_t is_cancelled = 0;
+  std::uint16_t reserved = 0;
+};
+static_assert(sizeof(WireWork) == 16);
+
+[[nodiscard]] WireWork encode_work(const WorkAttributes& work);
+[[nodiscard]] WorkAttributes decode_work(const WireWork& wire);
 
 }  // namespace trafmat

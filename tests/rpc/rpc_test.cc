@@ -25,6 +25,7 @@ using Method = RpcMethod<Number, Number>;
 constexpr Method kEchoMethod{"test.echo", TrafficClass::kBulk};
 constexpr Method kCountMethod{"test.count", TrafficClass::kBulk};
 constexpr Method kBlockMethod{"test.block", TrafficClass::kBulk};
+constexpr Method kWaitMethod{"test.wait", TrafficClass::kBulk};
 constexpr Method kOversizeMethod{"test.oversize", TrafficClass::kMembership};
 constexpr Method kWriteFeedMethod{"test.write_feed", TrafficClass::kControl,
                                   RpcAccess::kNodesAndCollectors};
@@ -56,6 +57,12 @@ struct TestServer {
       co_await release.wait();
       co_return request.message;
     });
+    server.register_handler(kWaitMethod, [this](auto request) -> Response {
+      handler_context.set_value(get_work_context());
+      co_await release.wait_unless_cancelled();
+      TRAFMAT_CO_TRY(check_not_cancelled());
+      co_return request.message;
+    });
     server.register_handler(kOversizeMethod, [](auto request) -> Response {
       co_return RpcResponse(request.message, Attachments(kMaxRpcAttachmentCount + 1));
     });
@@ -75,6 +82,7 @@ struct TestServer {
   RpcServer server;
   std::atomic<std::uint32_t> request_count = 0;
   Future<bool> release;
+  Future<WorkContextPtr> handler_context;
 };
 
 class RpcFixture : public testing::Test {
@@ -168,6 +176,70 @@ TEST_P(RpcTest, HandlersStartInCallOrder) {
     ASSERT_EQ(responses[index]->message.value(), index);
   }
   EXPECT_EQ(client_->get_connection_count(), 1U);
+}
+
+TEST_P(RpcTest, HandlerFollowsTheWorkContextOfItsCaller) {
+  const WorkContextPtr context =
+      WorkContext::create({.principal = 7, .deadline = Clock::now() + 1h});
+  auto call = (WorkScope(context), start_call(kWaitMethod));
+  const WorkContextPtr remote = runtime_.run_blocking(server_->handler_context.wait());
+  EXPECT_EQ(remote->get_attributes().principal, 7U);
+  EXPECT_EQ(remote->get_attributes().priority, Priority::kBackgroundQuery);
+  EXPECT_LT(remote->get_attributes().deadline, Clock::now() + 1h);
+
+  context->merge_attributes({.priority = Priority::kQuery, .principal = 8});
+  EXPECT_TRUE(
+      wait_until([&] { return remote->get_attributes() == WorkAttributes(Priority::kQuery, 8); }));
+  context->cancel();
+  EXPECT_THAT(runtime_.run_blocking(std::move(call)).error().message, HasSubstr("cancelled"));
+}
+
+TEST_P(RpcTest, LostConnectionCancelsItsReads) {
+  auto call = (WorkScope(WorkContext::create({Priority::kQuery})), start_call(kWaitMethod));
+  const WorkContextPtr remote = runtime_.run_blocking(server_->handler_context.wait());
+  client_->disconnect(address_, {});
+  EXPECT_TRUE(wait_until([&] { return remote->is_cancelled(); }));
+}
+
+TEST_P(RpcTest, InterleavedFragmentsOfManyPrincipalsArriveIntact) {
+  std::mt19937 random(2);
+  std::vector<Attachments> sent(40);
+  std::vector<Task<RpcResult<Number>>> calls;
+  for (std::uint32_t index = 0; index < sent.size(); ++index) {
+    sent[index] = {make_random_bytes(random() % (1 << 20), random),
+                   {},
+                   make_random_bytes(random() % (1 << 19), random),
+                   {}};
+  }
+  for (std::uint32_t index = 0; index < sent.size(); ++index) {
+    const WorkScope scope(WorkContext::create({Priority::kQuery, index % 10}));
+    calls.push_back(start_call(kEchoMethod, index, sent[index]));
+  }
+  const auto responses = runtime_.run_blocking(gather_results(std::move(calls)));
+  for (std::uint32_t index = 0; index < sent.size(); ++index) {
+    ASSERT_OK(responses[index]);
+    EXPECT_TRUE(std::ranges::equal(responses[index]->attachments, sent[index], std::ranges::equal,
+                                   &SharedBytes::span, &SharedBytes::span));
+  }
+}
+
+TEST_P(RpcTest, SmallCallOvertakesTheBulkDataOfAnotherPrincipal) {
+  Runtime runtime(1);
+  RpcClient client(runtime, client_config_);
+  const SharedBytes megabyte = SharedBytes::from_string(std::string(1 << 20, 'x'));
+  const auto start_calls = [&]() -> Task<std::vector<RpcResult<Number>>> {
+    std::vector<Task<RpcResult<Number>>> calls;
+    for (const std::size_t size : {16, 0}) {
+      const WorkScope scope(WorkContext::create({Priority::kQuery, 1 + calls.size()}));
+      calls.push_back(
+          client.call(address_, kCountMethod, {}, {kTimeout, Attachments(size, megabyte)}));
+    }
+    co_return co_await gather_results(std::move(calls));
+  };
+  // On the connection's own loop, both calls are queued before the first write.
+  const auto responses = runtime.run_blocking(start_calls());
+  EXPECT_EQ(responses[0]->message.value(), 1U);
+  EXPECT_EQ(responses[1]->message.value(), 0U);
 }
 
 TEST_P(RpcTest, TimedOutCallDoesNotDisturbLaterOnes) {
@@ -346,6 +418,34 @@ TEST_F(RpcWireTest, InvalidHelloIsRefusedWithItsReason) {
     EXPECT_THAT(runtime_.run_blocking(exchange_bytes(hello)).at(0).payload.error().message,
                 HasSubstr(expected_text));
   }
+}
+
+TEST_F(RpcWireTest, InvalidFragmentsCloseOnlyTheirConnection) {
+  const auto begin_body = [](std::uint64_t call_id) {
+    return EnvelopeHeader{.call_id = call_id, .flags = kIsFragmented, .message_bytes = 2};
+  };
+  const auto count_envelopes = [&](auto... headers) {
+    return runtime_.run_blocking(exchange_bytes(RpcHello(), headers...)).size();
+  };
+  const EnvelopeHeader fragment{.call_id = 1, .flags = kIsFragment, .message_bytes = 3};
+  EXPECT_LE(count_envelopes(fragment), 1U);
+  EXPECT_LE(count_envelopes(begin_body(1), fragment), 1U);
+  EXPECT_LE(count_envelopes(begin_body(1), begin_body(1)), 1U);
+  EXPECT_LE(
+      count_envelopes(begin_body(1), begin_body(2), begin_body(3), begin_body(4), begin_body(5)),
+      1U);
+  EXPECT_OK(execute_call(kEchoMethod));
+}
+
+TEST(EnvelopeQueueTest, PeerWithoutExtensionsGetsNoFlag) {
+  const SharedBytes attachment = SharedBytes::from_string(std::string(1 << 20, 'x'));
+  EnvelopeQueue queue;
+  queue.push_envelope({1, 2, RpcPayload{{}, {attachment}}, WorkAttributes()}, {});
+  queue.push_envelope({1, 0, RpcPayload{}, WorkAttributes(), /*is_update=*/true}, {});
+  std::deque<SharedBytes> output;
+  EXPECT_EQ(queue.take_bytes(1024, output), sizeof(EnvelopeHeader) + 4 + attachment.size());
+  EXPECT_EQ(load_unaligned<EnvelopeHeader>(output.front().data()).flags, 0);
+  EXPECT_TRUE(queue.empty());
 }
 
 TEST_F(RpcWireTest, OversizedEnvelopeClosesOnlyItsConnection) {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <random>
 
 #include "server/certificate_authority.h"
 #include "support/test_utilities.h"
@@ -17,7 +18,8 @@ using Progress = TlsSession::Progress;
 
 // Passes all output of `sender` to `receiver`. Returns the plaintext.
 std::string deliver_output(TlsSession& sender, TlsSession& receiver) {
-  const std::string ciphertext = sender.take_output();
+  const std::string ciphertext(as_string_view(sender.get_output()));
+  sender.consume_output(ciphertext.size());
   std::vector<std::uint8_t> plaintext(ciphertext.size());
   std::size_t plaintext_size = 0;
   for (std::size_t offset = 0;
@@ -56,6 +58,29 @@ class TlsSessionTest : public testing::Test {
   std::unique_ptr<TlsSession> client_;
   std::unique_ptr<TlsSession> server_;
 };
+
+TEST_F(TlsSessionTest, PiecesOfAnySizeFillWholeRecords) {
+  constexpr std::size_t kRecordBytes = 16384;
+  constexpr std::size_t kRecordOverheadBytes = 22;
+  run_handshake();
+  std::mt19937 random(1);
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    std::vector<std::string> texts(1 + random() % 6);
+    std::vector<ByteSpan> pieces;
+    std::string expected;
+    for (std::string& text : texts) {
+      text.resize(random() % 4 == 0 ? kRecordBytes * (random() % 3)
+                                    : random() % (2 << random() % 16));
+      std::ranges::generate(text, std::ref(random));
+      pieces.push_back(as_byte_span(text));
+      expected += text;
+    }
+    ASSERT_EQ(client_->encrypt_pieces(pieces), Progress::kDone);
+    EXPECT_EQ(client_->get_output().size() - expected.size(),
+              round_up(expected.size(), kRecordBytes) / kRecordBytes * kRecordOverheadBytes);
+    ASSERT_EQ(deliver_output(*client_, *server_), expected);
+  }
+}
 
 TEST_F(TlsSessionTest, HostMustEqualANameOrAddressOfTheCertificate) {
   for (const char* host : {"127.0.0.1", "a.example"}) {
