@@ -91,13 +91,16 @@ void PartAuditor::add_status(LogStatus& status) const {
   }
   // Until a range has been examined, any node may hold a part that it depends on.
   const bool is_unknown =
-      ledger_.has_unverified_range() ||
-      (phase_ != Phase::kDormant && environment_.get_extent().committed_end < in_flight_end_);
-  if (is_unknown) {
-    for (const NodeInfo& node : holders_.get_placement().nodes) {
+      ledger_.has_unverified_range() || environment_.get_extent().committed_end < in_flight_end_;
+  for (const NodeInfo& node : holders_.get_placement().nodes) {
+    if (is_unknown) {
       storing_nodes.insert(node.id);
     }
-    critical_nodes = storing_nodes;
+    // Readers may reach a node that this leader does not.
+    if (is_unknown || (!unavailable_segments.empty() && node.is_up &&
+                       holders_.get_role(node.id) >= HolderRole::kAbsent)) {
+      critical_nodes.insert(node.id);
+    }
   }
   const std::uint64_t min_degraded_count =
       is_unknown || holders_.count_absent_storing_nodes() > 0 ? 1 : 0;
