@@ -64,3 +64,8 @@ On one machine, `hot-row` had 1.06 times the mean seal CPU time on its busiest n
 
 Forwarding from one follower to the other would halve the remaining traffic, so that any machine
 could lead the scan. It was not built: a commit would depend on one link instead of the faster of two.
+
+## Removed
+
+Segment striping and optional copies were removed once large frames became parts ([part-store.md](part-store.md)):
+a fast feed's log now carries manifests of about 1 KB, so no follower's connection limits it.

@@ -1,15 +1,9 @@
 #include "log/epoch_writer.h"
 
 #include <boost/asio/post.hpp>
-#include <chrono>
 #include <utility>
 
 namespace trafmat {
-namespace {
-
-constexpr Duration kFlushRetryInterval = std::chrono::milliseconds(5);
-
-}  // namespace
 
 EpochWriter::EpochWriter(Executor executor, LogId log, Leader& leader,
                          std::size_t max_pending_bytes)
@@ -97,24 +91,11 @@ Task<Status> EpochWriter::confirm_on_executor(std::shared_ptr<EpochWriter> self)
 }
 
 void EpochWriter::flush_queue() {
-  const bool is_ready = leader_ != nullptr && leader_->is_ready();
-  const std::uint64_t max_bytes = is_ready ? leader_->get_append_capacity() : UINT64_MAX;
   std::unique_lock lock(mutex_);
-  std::vector<LogRecord> records;
-  for (std::uint64_t byte_count = 0; records.size() < queue_.size() && byte_count < max_bytes;) {
-    byte_count += records.emplace_back(std::move(queue_[records.size()])).payload.size();
-  }
-  queue_.erase(queue_.begin(), queue_.begin() + std::ssize(records));
-  const bool has_remaining_records = !queue_.empty();
+  std::vector<LogRecord> records = std::exchange(queue_, {});
   lock.unlock();
-  if (is_ready && !records.empty()) {
+  if (leader_ != nullptr && leader_->is_ready()) {
     leader_->append_records(std::move(records));
-  }
-  if (has_remaining_records) {
-    spawn_task(executor_, [self = shared_from_this()]() -> Task<> {
-      co_await sleep_for(kFlushRetryInterval);
-      self->flush_queue();
-    });
   }
 }
 

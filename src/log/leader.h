@@ -45,8 +45,6 @@ class Leader {
   // The remaining methods require is_ready().
 
   void append_records(std::vector<LogRecord> records);
-  // See SegmentRoller::get_append_capacity. Advisory.
-  [[nodiscard]] std::uint64_t get_append_capacity() const { return roller_->get_append_capacity(); }
   void confirm_leadership(StatusCallback done) { probe_->confirm_leadership(std::move(done)); }
   // Fails with kUnavailable until the whole chain is loaded.
   Status request_audit(NodeId node);

@@ -22,9 +22,6 @@ struct LogConfig {
   Duration retention_delay = std::chrono::seconds(6);
 
   std::uint64_t segment_bytes = std::uint64_t{256} << 20;
-  // A segment ends early once a member has this many of its bytes outstanding, because the feed is
-  // then faster than the connection to that member. See journal/fast-feeds.md.
-  std::uint64_t stripe_backlog_bytes = std::uint64_t{8} << 20;
   // Per log: the limit on uncommitted bytes, and on committed bytes that are kept for a lagging
   // member. LogService lowers it to 1/16 of the memory limit.
   std::size_t max_pending_bytes = std::size_t{256} << 20;

@@ -29,7 +29,6 @@ class LogService {
  public:
   using WriterListener = std::function<void(std::shared_ptr<LogWriter>)>;
   using CommitListener = std::function<void(LogId, Epoch, const LogRecord&)>;
-  using AppendListener = CommitListener;
 
   virtual ~LogService() = default;
 
@@ -40,11 +39,6 @@ class LogService {
   virtual void add_commit_listener(CommitListener listener) = 0;
   // Each later takeover of a feed calls `factory`.
   virtual void set_leader_extension(const LeaderExtensionFactory& /*factory*/) {}
-  // Gets each record that a leader appends to a copy on this node, possibly more than once. The
-  // record may never commit.
-  virtual void add_append_listener(const AppendListener& /*listener*/) {}
-  // While `should_decline` returns true, new segments prefer other nodes as followers.
-  virtual void set_copy_policy(const std::function<bool()>& /*should_decline*/) {}
 
   virtual void start() = 0;
 

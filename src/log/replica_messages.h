@@ -85,7 +85,6 @@ struct ReplicaRequest {
   std::vector<LogRecord> records;  // kAppend, kRestore: consecutive.
   // kCreate, kRead, kRestore: neither bulk traffic nor a full disk may block the request.
   bool is_urgent = false;
-  bool is_optional = false;    // kCreate: a busy node may refuse with kOverloaded.
   SegmentReadRequest query;    // kRead.
   std::size_t copy_limit = 0;  // kList.
   SegmentHeader header;        // kCreate.

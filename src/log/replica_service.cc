@@ -76,10 +76,6 @@ ReplicaService::ReplicaService(Executor executor, ClusterView& cluster, SegmentS
       replica_(cluster.get_incarnation(), *this, list_stored_copies(store)) {
   const auto handle_call = [this](RpcRequest<wire::log::ReplicaRequest> call) -> Task<WireResult> {
     TRAFMAT_CO_ASSIGN(ReplicaRequest request, from_wire(call.message, call.attachments));
-    if (request.is_optional && should_decline_ && should_decline_()) {
-      co_return make_error(ErrorCode::kOverloaded, "this node is busier than its peers");
-    }
-    notify_append_listeners(request);
     TRAFMAT_CO_ASSIGN(const ReplicaResponse response, co_await execute_request(std::move(request)));
     RpcResponse<wire::log::ReplicaResponse> result;
     result.message = to_wire(response, result.attachments);
@@ -87,21 +83,6 @@ ReplicaService::ReplicaService(Executor executor, ClusterView& cluster, SegmentS
   };
   for (const ReplicaMethod& method : {kControlMethod, kReplicationMethod, kBulkMethod}) {
     cluster.get_rpc_server().register_handler(method, executor_, handle_call);
-  }
-}
-
-void ReplicaService::add_append_listener(LogService::AppendListener listener) {
-  append_listeners_.push_back(std::move(listener));
-}
-
-void ReplicaService::notify_append_listeners(const ReplicaRequest& request) const {
-  if (request.operation != ReplicaOperation::kAppend) {
-    return;
-  }
-  for (const LogService::AppendListener& listener : append_listeners_) {
-    for (const LogRecord& record : request.records) {
-      listener(request.segment.log, request.segment.epoch, record);
-    }
   }
 }
 

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "log/log_service.h"
 #include "log/replica.h"
 #include "storage/segment_store.h"
 
@@ -24,14 +23,7 @@ class ReplicaService final : private ReplicaDisk {
 
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
 
-  void add_append_listener(LogService::AppendListener listener);
-  void set_copy_policy(const std::function<bool()>& should_decline) {
-    should_decline_ = should_decline;
-  }
-
  private:
-  void notify_append_listeners(const ReplicaRequest& request) const;
-
   [[nodiscard]] bool is_full() const override { return store_.is_full(); }
   [[nodiscard]] DiskSpace get_space() const override;
   void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
@@ -44,8 +36,6 @@ class ReplicaService final : private ReplicaDisk {
   Executor executor_;
   SegmentStore& store_;
   Replica replica_;
-  std::vector<LogService::AppendListener> append_listeners_;
-  std::function<bool()> should_decline_;
 };
 
 }  // namespace trafmat

@@ -69,14 +69,6 @@ class ReplicatedLogService final : public LogService {
     host_.add_commit_listener(std::move(listener));
   }
 
-  void add_append_listener(const AppendListener& listener) override {
-    replica_.add_append_listener(listener);
-  }
-
-  void set_copy_policy(const std::function<bool()>& should_decline) override {
-    replica_.set_copy_policy(should_decline);
-  }
-
   void set_leader_extension(const LeaderExtensionFactory& factory) override {
     host_.set_extension_factory(factory);
   }

@@ -140,22 +140,6 @@ const SegmentProgress* Replicator::find_stalled_segment() const {
   return nullptr;
 }
 
-std::uint64_t Replicator::count_backlog_bytes() const {
-  std::uint64_t acknowledged_end = appended_.sequences.end;
-  for (const MemberProgress& progress : segments_.back().members) {
-    if (progress.is_healthy()) {
-      acknowledged_end = std::min(acknowledged_end, progress.acknowledged_end);
-    }
-  }
-  const auto oldest = std::ranges::partition_point(buffer_, [&](const BufferedRecord& entry) {
-    return entry.record.metadata.sequences.end <= acknowledged_end;
-  });
-  if (oldest == buffer_.end()) {
-    return 0;
-  }
-  return appended_bytes_ - oldest->byte_end + SegmentExtent::estimate_record_bytes(oldest->record);
-}
-
 Replicator::Buffer::iterator Replicator::find_record(std::uint64_t sequence_begin) {
   const auto get_begin = [](const BufferedRecord& entry) {
     return entry.record.metadata.sequences.begin;

@@ -72,9 +72,6 @@ class Replicator {
   // Returns the first segment that has uncommitted records and no healthy quorum, or null.
   [[nodiscard]] const SegmentProgress* find_stalled_segment() const;
 
-  // Returns the bytes of the newest segment that its slowest healthy member has not acknowledged.
-  [[nodiscard]] std::uint64_t count_backlog_bytes() const;
-
   [[nodiscard]] const std::deque<SegmentProgress>& get_segments() const { return segments_; }
   [[nodiscard]] const RecordMetadata& get_last_committed() const { return last_committed_; }
   [[nodiscard]] std::uint64_t get_pending_bytes() const {

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxDeclinedCount = 6;
-constexpr std::size_t kMinAlternativeCount = 4;
 
 }  // namespace
 
@@ -44,7 +43,7 @@ void SegmentCreation::request_copies() {
          .segment = segment_.id,
          .newest_segment = newest_segment_,
          .is_urgent = !context_.is_preferred(node),
-         .is_optional = may_decline(node),
+
          .header = header_,
          .min_free_bytes = get_min_free_bytes(node)},
         context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
@@ -53,12 +52,6 @@ void SegmentCreation::request_copies() {
   if (pending_nodes_.empty()) {
     finish_creation();
   }
-}
-
-bool SegmentCreation::may_decline(NodeId node) const {
-  return !is_urgent_ && node != context_.self.node && declined_nodes_.size() < kMaxDeclinedCount &&
-         candidates_.size() >= kMinAlternativeCount &&
-         context_.is_preferred(candidates_[kMinAlternativeCount - 1]);
 }
 
 // Returns 0 unless a preferred node that has not been asked yet can replace `node`.

@@ -21,7 +21,6 @@ class SegmentCreation {
 
  private:
   void request_copies();
-  [[nodiscard]] bool may_decline(NodeId node) const;
   [[nodiscard]] std::uint64_t get_min_free_bytes(NodeId node) const;
   void handle_response(NodeId node, const Result<ReplicaResponse>& response);
   // Tries `node` again after the remaining preferred candidates.

@@ -8,7 +8,6 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxOpenSegments = 16;
-constexpr std::uint64_t kMaxBacklogPerStripeThreshold = 5;
 constexpr int kSegmentsPerRetentionLimit = 8;
 constexpr std::uint64_t kMinEarlyRollBytes = std::uint64_t{32} << 20;
 constexpr Duration kFailedRollDelay = std::chrono::milliseconds(500);
@@ -75,7 +74,7 @@ bool SegmentRoller::should_roll() const {
     return false;
   }
   return is_segment_full(newest) || (stalled != nullptr && stalled != &newest) ||
-         can_improve_group(newest) || should_stripe() || needs_takeover_end();
+         can_improve_group(newest) || needs_takeover_end();
 }
 
 // Retention deletes whole segments, so a segment of useful size ends at an eighth of a limit.
@@ -90,27 +89,6 @@ bool SegmentRoller::is_segment_full(const SegmentProgress& segment) const {
       (limits.max_bytes != 0 && byte_count * kSegmentsPerRetentionLimit > limits.max_bytes);
   return byte_count >= context_.config.segment_bytes || age > limits.max_age ||
          (byte_count >= kMinEarlyRollBytes && exceeds_limit_share);
-}
-
-std::uint64_t SegmentRoller::get_append_capacity() const {
-  if (!can_stripe()) {
-    return UINT64_MAX;
-  }
-  const std::uint64_t max_bytes =
-      kMaxBacklogPerStripeThreshold * context_.config.stripe_backlog_bytes;
-  // Committed bytes do not count, so that one slow member blocks nothing.
-  return max_bytes -
-         std::min({max_bytes, replicator_.count_backlog_bytes(), replicator_.get_pending_bytes()});
-}
-
-bool SegmentRoller::can_stripe() const {
-  return context_.get_placement().nodes.size() > 2 * context_.get_group_size();
-}
-
-// The next segment has other followers, so its transfers overlap with those of the earlier ones.
-bool SegmentRoller::should_stripe() const {
-  return can_stripe() && replicator_.get_segments().size() < kMaxOpenSegments * 3 / 4 &&
-         replicator_.count_backlog_bytes() >= context_.config.stripe_backlog_bytes;
 }
 
 bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {

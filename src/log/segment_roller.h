@@ -33,17 +33,11 @@ class SegmentRoller {
   // shows the takeover's end. Closes the oldest segment if it is finished.
   void check_segments();
 
-  // The bytes that the newest segment should still take now. A record stays in the segment that it
-  // enters, so while a roll is slow, further ones should wait rather than queue for one slow pair.
-  [[nodiscard]] std::uint64_t get_append_capacity() const;
-
  private:
   [[nodiscard]] bool needs_takeover_end() const;
   void report_takeover_stored();
-  [[nodiscard]] bool can_stripe() const;
   [[nodiscard]] bool should_roll() const;
   [[nodiscard]] bool is_segment_full(const SegmentProgress& segment) const;
-  [[nodiscard]] bool should_stripe() const;
   [[nodiscard]] bool can_improve_group(const SegmentProgress& segment) const;
   void start_roll();
   void open_segment(const OpenSegment& segment);

@@ -313,7 +313,6 @@ wire::log::ReplicaRequest to_wire(const ReplicaRequest& request, Attachments& at
   message.set_stamp_counter(request.stamp.counter);
   encode_records(request.records, *message.mutable_records(), attachments);
   message.set_is_urgent(request.is_urgent);
-  message.set_is_optional(request.is_optional);
   message.set_min_free_bytes(request.min_free_bytes);
   *message.mutable_query() = to_wire(request.query);
   message.set_copy_limit(request.copy_limit);
@@ -337,7 +336,7 @@ Result<ReplicaRequest> from_wire(const wire::log::ReplicaRequest& message,
                         .stamp = {message.stamp_epoch(), message.stamp_counter()},
                         .records = std::move(records),
                         .is_urgent = message.is_urgent(),
-                        .is_optional = message.is_optional(),
+
                         .query = from_wire(message.query()),
                         .copy_limit = message.copy_limit(),
                         .header = from_wire(message.header()),

@@ -151,26 +151,6 @@ TEST_F(LogFaultTest, FollowerWithBlockedDiskIsReplaced) {
   expect_records(follower, 0, 30);
 }
 
-TEST_F(LogFaultTest, BacklogOfFollowerStartsSegmentBeforeItsTimeout) {
-  options_.log.segment_bytes = 1 << 30;
-  options_.log.stripe_backlog_bytes = 64 << 10;
-  options_.log.slow_member_timeout = std::chrono::hours(1);
-  start_cluster(7);
-  append_until(1);
-  ASSERT_TRUE(wait_until_repaired());
-  const NodeId follower = find_follower();
-  const std::size_t initial_count = get_status().segment_count;
-
-  sync_modes_[follower] = SyncMode::kBlocked;
-  append_until(30);
-
-  EXPECT_TRUE(wait_until([&] { return get_status().segment_count > initial_count; }));
-  append_until(40);
-  sync_modes_[follower] = SyncMode::kNormal;
-  EXPECT_TRUE(wait_until_repaired());
-  expect_records(follower, 0, 40);
-}
-
 TEST_F(LogFaultTest, LeaderWithFailedSyncKeepsCommittingOnOtherDisks) {
   start_cluster(4);
   append_until(5);

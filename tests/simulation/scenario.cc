@@ -8,7 +8,6 @@ LogConfig draw_log_config(Simulator& simulator) {
   LogConfig config;
   config.segment_bytes = simulator.draw_element({300, 1500, 6000, 1 << 20});
   config.max_pending_bytes = simulator.draw_element({1000, 4000, 1 << 20});
-  config.stripe_backlog_bytes = config.max_pending_bytes / 4;
   config.slow_member_timeout = simulator.draw_element({100ms, 1000ms});
   config.repair_delay = simulator.draw_element({200ms, 2000ms, 10000ms});
   config.exclusion_period = simulator.draw_element({500ms, 5000ms});

@@ -13,9 +13,7 @@ TestClusterOptions make_cluster_options(const LogClusterOptions& options) {
     if (options.adjust_store) {
       options.adjust_store(node.view.get_node_id(), store_config);
     }
-    auto services = std::make_shared<LogNode>(node, options.log, store_config);
-    services->logs->set_copy_policy(options.should_decline_copy);
-    return services;
+    return std::make_shared<LogNode>(node, options.log, store_config);
   };
   return {.node_count = options.node_count,
           .feed_count = options.feed_count,

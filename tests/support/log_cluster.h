@@ -29,7 +29,6 @@ struct LogClusterOptions {
   std::uint32_t feed_count = 1;
   LogConfig log;
   std::function<void(NodeId, SegmentStoreConfig&)> adjust_store;
-  std::function<bool()> should_decline_copy;
 };
 
 // A TestCluster whose nodes run only the services of LogNode.
