@@ -271,7 +271,7 @@ void Channel::update_send_window(std::size_t sent_bytes) {
     window_.add_sample(*sample);
   }
   if (window_.get_limit_bytes() != previous_limit) {
-    limit_tcp_socket(socket, window_.get_limit_bytes());
+    stream_.set_max_in_flight_bytes(window_.get_limit_bytes());
   }
 }
 

@@ -1,7 +1,6 @@
 #include "rpc/send_window.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace trafmat {
 namespace {
@@ -16,8 +15,10 @@ constexpr double kMaxGrowthFactor = 2;
 // A longer path looks like a queue too. To tell them apart, all limited connections in the cluster
 // send very little at the same wall-clock time, which drains only a queue.
 constexpr Duration kProbePeriod = 2s;
-constexpr Duration kProbeDuration = 400ms;
+constexpr Duration kProbeDuration = 200ms;
 constexpr std::size_t kProbeLimitBytes = 2 << 10;
+// A queue drains in one round trip, and the smoothed time follows it in a few more.
+constexpr int kProbeRoundTripCount = 4;
 constexpr double kMinProbeChange = 0.05;
 
 }  // namespace
@@ -47,7 +48,7 @@ void SendWindow::add_sample(const Sample& sample) {
 }
 
 std::optional<std::size_t> SendWindow::get_limit_bytes() const {
-  if (probe_round_trip_time_) {
+  if (probe_start_) {
     return kProbeLimitBytes;
   }
   return limit_bytes_ ? std::optional(static_cast<std::size_t>(*limit_bytes_)) : std::nullopt;
@@ -56,18 +57,22 @@ std::optional<std::size_t> SendWindow::get_limit_bytes() const {
 bool SendWindow::advance_probe(const Sample& sample) {
   const Duration phase = sample.wall_time % kProbePeriod;
   const Duration round_trip_time = sample.round_trip_time;
-  if (!probe_round_trip_time_) {
-    if (limit_bytes_ && phase < kProbeDuration / 2 && round_trip_time > base_time_ + kTargetDelay) {
-      probe_round_trip_time_ = round_trip_time;
+  if (!probe_start_) {
+    if (limit_bytes_ && phase < kProbeDuration && round_trip_time > base_time_ + kTargetDelay) {
+      probe_start_ = sample;
     }
-  } else if (phase >= kProbeDuration) {
-    const double change = to_seconds(round_trip_time) / to_seconds(*probe_round_trip_time_) - 1;
-    if (std::abs(change) < kMinProbeChange) {
-      base_time_ = round_trip_time;
-    }
-    probe_round_trip_time_.reset();
+    return probe_start_.has_value();
   }
-  return probe_round_trip_time_.has_value();
+  const Duration start_time = probe_start_->round_trip_time;
+  const bool has_changed =
+      std::chrono::abs(round_trip_time - start_time) > start_time * kMinProbeChange;
+  const bool is_conclusive = std::chrono::abs(sample.wall_time - probe_start_->wall_time) >=
+                             kProbeRoundTripCount * start_time;
+  if (phase >= kProbeDuration && (has_changed || is_conclusive)) {
+    base_time_ = has_changed ? base_time_ : round_trip_time;
+    probe_start_.reset();
+  }
+  return probe_start_.has_value();
 }
 
 }  // namespace trafmat

@@ -36,7 +36,7 @@ class SendWindow {
   std::optional<double> limit_bytes_;
   Duration base_time_ = Duration::max();  // The round-trip time without a queue.
   Duration change_time_{};
-  std::optional<Duration> probe_round_trip_time_;  // At the start of the probe in progress.
+  std::optional<Sample> probe_start_;  // While a probe is in progress.
 };
 
 }  // namespace trafmat

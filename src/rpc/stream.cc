@@ -34,14 +34,15 @@ void set_socket_option(tcp::socket& socket, int level, int name, int value) {
 
 // A partial write is would_block too, which spares the call that would only return that.
 Stream::Transfer send_without_waiting(tcp::socket& socket,
-                                      std::span<const asio::const_buffer> buffers) {
+                                      std::span<const asio::const_buffer> buffers, int flags) {
   std::array<iovec, 64> vectors;
   const std::size_t count = std::min(buffers.size(), vectors.size());
   for (std::size_t index = 0; index < count; ++index) {
     vectors[index] = {const_cast<void*>(buffers[index].data()), buffers[index].size()};
   }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = count};
-  const ssize_t result = ::sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t result =
+      ::sendmsg(socket.native_handle(), &message, flags | MSG_DONTWAIT | MSG_NOSIGNAL);
   if (result < 0) {
     return {error_code(errno, boost::system::system_category())};
   }
@@ -194,6 +195,18 @@ void Stream::set_max_unsent_bytes(std::size_t byte_count) {
   set_socket_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(byte_count));
 }
 
+void Stream::set_max_in_flight_bytes(std::optional<std::size_t> byte_count) {
+  constexpr std::size_t kDefaultBytes = std::size_t{4} << 20;
+  // The kernel doubles the size. It checks it only for a new packet, which MSG_EOR forces.
+  set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF,
+                    static_cast<int>(byte_count.value_or(kDefaultBytes) / 2));
+  send_flags_ = byte_count ? MSG_EOR : 0;
+  if (!byte_count) {
+    // Before Linux 5.14 this fails, and net.core.wmem_max remains the limit.
+    set_socket_option(socket_, SOL_SOCKET, SO_BUF_LOCK, 0);
+  }
+}
+
 Task<> Stream::shut_down_sending() {
   if (tls_) {
     tls_->write_close_notify();
@@ -232,7 +245,7 @@ error_code Stream::try_send_ciphertext() {
     return {};
   }
   const asio::const_buffer buffer(output.data(), output.size());
-  const Transfer transfer = send_without_waiting(socket_, {&buffer, 1});
+  const Transfer transfer = send_without_waiting(socket_, {&buffer, 1}, send_flags_);
   tls_->consume_output(transfer.byte_count);
   return transfer.error;
 }
@@ -303,7 +316,7 @@ Stream::Transfer Stream::encrypt_buffers(std::span<const asio::const_buffer> buf
 
 Stream::Transfer Stream::try_write(std::span<const asio::const_buffer> buffers) {
   if (!tls_) {
-    return send_without_waiting(socket_, buffers);
+    return send_without_waiting(socket_, buffers, send_flags_);
   }
   if (const error_code error = try_send_ciphertext()) {
     return {error};

@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -59,6 +60,10 @@ class Stream {
 
   // Makes writes wait while the kernel holds `byte_count` bytes that it has not begun to send.
   void set_max_unsent_bytes(std::size_t byte_count);
+
+  // Makes writes wait while about `byte_count` bytes are unacknowledged. With nullopt, the kernel
+  // chooses the limit again.
+  void set_max_in_flight_bytes(std::optional<std::size_t> byte_count);
 
   // Sends the end of the stream (TLS close_notify, then FIN). Reading remains possible.
   Task<> shut_down_sending();
@@ -131,6 +136,7 @@ class Stream {
 
   asio::ip::tcp::socket socket_;
   std::unique_ptr<TlsSession> tls_;
+  int send_flags_ = 0;
   bool timed_out_ = false;
 };
 

@@ -24,15 +24,4 @@ std::optional<SendWindow::Sample> sample_tcp_socket(int socket) {
       .in_flight_bytes = sent_bytes - std::min<std::uint64_t>(info.tcpi_bytes_acked, sent_bytes)};
 }
 
-void limit_tcp_socket(int socket, std::optional<std::size_t> limit_bytes) {
-  constexpr std::size_t kDefaultLimitBytes = std::size_t{4} << 20;
-  const int size = static_cast<int>(limit_bytes.value_or(kDefaultLimitBytes) / 2);  // Is doubled.
-  ::setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &size, sizeof(size));
-  if (!limit_bytes) {
-    // Before Linux 5.14 this fails, and net.core.wmem_max remains the limit.
-    const int locks = 0;
-    ::setsockopt(socket, SOL_SOCKET, SO_BUF_LOCK, &locks, sizeof(locks));
-  }
-}
-
 }  // namespace trafmat
