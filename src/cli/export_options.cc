@@ -34,7 +34,7 @@ std::array<CLI::Option*, 2> add_export_options(CLI::App& command, Parameters& pa
 
 Result<std::string> select_export_format(const std::string& format,
                                          const std::string& output_path) {
-  const std::string extension = get_extension(output_path);
+  std::string extension = get_extension(output_path);
   const auto is_listed = [&](const auto& list) { return std::ranges::count(list, extension) > 0; };
   const auto refuse_name = [&](std::string_view reason) {
     return make_error(ErrorCode::kInvalidArgument, "--output={} {}", output_path, reason);

@@ -76,7 +76,7 @@ def test_addresses_filters_and_chart_points_lead_to_their_traffic(start_cluster,
     browser.open_console(cluster.api.addresses[0], "level=17")
     scanner = wait_for_metrics(browser, cluster.key, headers)["top_fan_out"][0]
 
-    browser.find_element(f'canvas[aria-label^="Unique links: {len(packets):,}"]').click()
+    browser.find_element(f'.columns canvas[aria-label^="Unique links: {len(packets):,}"]').click()
     time = wait_until(lambda: browser.get_view().get("at"))
     assert cluster.api.query(level=17, at=time)["unique_links"] == len(packets)
     browser.wait_for_text("fixed", ".badge")

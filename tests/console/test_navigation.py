@@ -157,7 +157,7 @@ def test_keyboard_reaches_chart_points_and_heat_map_cells(start_cluster, browser
     wait_until(lambda: time.time() > seconds + 2)  # The next step of the history.
     publish_window(cluster.api, 0, 1, make_scan(1000))
     browser.open_console(cluster.api.addresses[0], "level=17&range=1m")
-    browser.find_element('canvas[aria-label^="Unique links: 1,000"]').send_keys(Keys.LEFT)
+    browser.find_element('.columns canvas[aria-label^="Unique links: 1,000"]').send_keys(Keys.LEFT)
     browser.press_keys(Keys.ENTER)
     wait_for_metrics(browser, cluster.key, first)
 
@@ -167,3 +167,22 @@ def test_keyboard_reaches_chart_points_and_heat_map_cells(start_cluster, browser
     assert browser.read_focus("title").startswith("16.0.0.0/4 →")
     browser.press_keys(Keys.ENTER)
     assert browser.get_view()["map_source"] == "16.0.0.0/4"
+
+
+def test_peak_of_a_short_scan_opens_its_time_range(start_cluster, browser):
+    cluster = start_cluster(node_count=1)
+    assert cluster.api.post_batch(0, 0, make_scan(700)[:5000]).status == 200
+    browser.open_console(cluster.api.addresses[0], "range=1m")
+    chart = browser.find_element('[aria-label="Peaks over time"] canvas')
+
+    def select_peak():
+        chart.send_keys(Keys.HOME, Keys.DOWN)
+        for _ in range(12):
+            if "Largest fan-out: 700 at" in "".join(browser.read_attributes("[aria-live]")):
+                return True
+            chart.send_keys(Keys.RIGHT)
+
+    wait_until(select_peak)
+    chart.send_keys(Keys.ENTER)
+    wait_for_statistic(browser, "Valid packets", 5000)
+    assert browser.get_view().keys() == {"range", "from", "to"}

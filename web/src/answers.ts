@@ -52,6 +52,25 @@ export interface History {
   points: ({ time: string } & (QueryAnswer | { error: string }))[];
 }
 
+interface TimeRange {
+  from: string;
+  to: string;
+}
+
+export type PeakName = "unique_links" | "max_fan_out" | "max_fan_in";
+
+export interface PeakStep extends TimeRange {
+  peak_cuts: number;
+  skipped_peak_cuts: number;
+  /** Null stands for 0. */
+  peaks: Record<PeakName, ({ value: number } & TimeRange) | null>;
+}
+
+/** A history without a level. */
+export interface PeakHistory {
+  points: { step: PeakStep }[];
+}
+
 export interface HeatMap extends Cut {
   source: string;
   destination: string;

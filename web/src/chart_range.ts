@@ -6,10 +6,14 @@ import { getEndTimeMs } from "./cut";
 import { encodeTime, parseDurationMs } from "./time";
 import { type View, getCutParameters, getDelay, isLive } from "./view";
 
+/** The API's default. */
+const STEP_COUNT = 60;
+
 export interface ChartRange {
   /** The `from` and `to` of a history. */
   parameters: Parameters;
   spanMs: [begin: number, end: number];
+  stepMs: number;
   selectedTimeMs?: number;
 }
 
@@ -26,13 +30,12 @@ export function getChartRange(view: View, cut?: Cut): ChartRange {
   const selectedTimeMs = isLive(view) ? nowMs - delayMs || undefined : getFixedTimeMs(view, cut);
   const endMs = Math.min((selectedTimeMs ?? nowMs) + rangeMs / 2, nowMs);
   const spanMs: ChartRange["spanMs"] = [endMs - rangeMs, endMs];
-  if (!(endMs < nowMs)) return { parameters: { from: `-${view.range}` }, spanMs, selectedTimeMs };
   // A delayed view gets relative times, so that its requests stay the same.
   const encodeEnd = (timeMs: number) =>
     isLive(view) ? `-${Math.round(nowMs - timeMs)}ms` : encodeTime(timeMs);
-  return {
-    parameters: { from: encodeEnd(spanMs[0]), to: encodeEnd(endMs) },
-    spanMs,
-    selectedTimeMs,
-  };
+  const parameters: Parameters =
+    endMs < nowMs
+      ? { from: encodeEnd(spanMs[0]), to: encodeEnd(endMs) }
+      : { from: `-${view.range}` };
+  return { parameters, spanMs, stepMs: rangeMs / STEP_COUNT, selectedTimeMs };
 }

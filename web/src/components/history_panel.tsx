@@ -1,4 +1,4 @@
-import type { Cut, History, QueryAnswer } from "../answers";
+import type { Cut, History } from "../answers";
 import type { Parameters } from "../api";
 import { type ChartRange, getChartRange } from "../chart_range";
 import { getFeeds } from "../cut";
@@ -6,12 +6,11 @@ import { describeFeeds, useFeeds } from "../feeds";
 import { getHistoryIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
 import { NO_SELECTOR, changeView, useView } from "../view";
+import type { Metric } from "./chart_metrics";
 import { Panel } from "./layout";
 import { ResourceView } from "./resource_view";
-import { type Series, TimeChart } from "./time_chart";
+import { TimeChart } from "./time_chart";
 import { type Options, SelectField } from "./view_fields";
-
-const STEP_COUNT = 60;
 
 const RANGES: Options = [
   ["1m", "1 minute"],
@@ -20,39 +19,6 @@ const RANGES: Options = [
   ["6h", "6 hours"],
   ["1d", "1 day"],
   ["7d", "7 days"],
-];
-
-interface Metric extends Omit<Series, "values"> {
-  getValue: (answer: QueryAnswer) => number;
-}
-
-const UNIQUE_LINKS = {
-  label: "Unique links",
-  color: "#2f7de1",
-  getValue: (answer: QueryAnswer) => answer.unique_links,
-};
-
-export const VOLUME_METRICS = [
-  UNIQUE_LINKS,
-  {
-    label: "Packets",
-    color: "#1f9e89",
-    getValue: (answer: QueryAnswer) => answer.valid_packets ?? NaN,
-  },
-];
-
-export const LINK_METRICS = [
-  UNIQUE_LINKS,
-  {
-    label: "Largest fan-out",
-    color: "#e0821f",
-    getValue: (answer: QueryAnswer) => answer.top_fan_out?.[0]?.value ?? 0,
-  },
-  {
-    label: "Largest fan-in",
-    color: "#a45bd6",
-    getValue: (answer: QueryAnswer) => answer.top_fan_in?.[0]?.value ?? 0,
-  },
 ];
 
 /** Returns the interval from which the absence of points means an interruption of the traffic. */
@@ -84,7 +50,6 @@ function HistoryChart({
     caveat: "error" in point ? undefined : findCaveat(point),
   }));
   const expiredCount = points.filter((point) => "error" in point).length;
-  const [beginMs, endMs] = range.spanMs;
   return (
     <>
       <TimeChart
@@ -92,7 +57,7 @@ function HistoryChart({
         points={chartPoints}
         maxGapMs={getMaxGapMs(
           chartPoints.map(({ timeMs }) => timeMs),
-          (endMs - beginMs) / STEP_COUNT,
+          range.stepMs,
         )}
         series={metrics.map(({ label, color, getValue }) => ({
           label,

@@ -1,8 +1,9 @@
 import type { DrillDown } from "../answers";
+import { VOLUME_METRICS } from "../components/chart_metrics";
 import { CutSelector } from "../components/cut_selector";
 import { CutSummary } from "../components/cut_summary";
 import { FeedLabel } from "../components/feed_label";
-import { HistoryPanel, VOLUME_METRICS } from "../components/history_panel";
+import { HistoryPanel } from "../components/history_panel";
 import { type Column, Panel, Statistic, Table } from "../components/layout";
 import { NotSealedNotice } from "../components/not_sealed_notice";
 import { RankingPanel, TopCountField } from "../components/ranking_panel";

@@ -1,12 +1,14 @@
 import type { QueryAnswer } from "../answers";
 import { BASELINE_TOP_COUNT, type Baseline, useBaseline } from "../baseline";
+import { LINK_METRICS } from "../components/chart_metrics";
 import { CutSelector } from "../components/cut_selector";
 import { CutSummary } from "../components/cut_summary";
 import { HeatMapPanel } from "../components/heat_map_panel";
-import { HistoryPanel, LINK_METRICS } from "../components/history_panel";
+import { HistoryPanel } from "../components/history_panel";
 import { Statistic } from "../components/layout";
 import { Menu } from "../components/menu";
 import { NotSealedNotice } from "../components/not_sealed_notice";
+import { PeakPanel } from "../components/peak_panel";
 import { RankingPanel, TopCountField } from "../components/ranking_panel";
 import { ResourceView } from "../components/resource_view";
 import { type Options, SelectField, TextField } from "../components/view_fields";
@@ -176,6 +178,7 @@ export function TrafficPage() {
         />
         <HeatMapPanel />
       </div>
+      <PeakPanel cut={query.answer} />
     </>
   );
 }
