@@ -96,7 +96,9 @@ using FrontierPtr = std::shared_ptr<const Frontier>;
 struct PublisherRecord {
   FrontierPtr frontier;
   std::vector<CutSummaryPtr> summaries;
-  PeakIndex peak_index;  // Empty unless frontier->peak_index_version is this record's.
+  // Both are empty unless frontier->peak_index_version is this record's.
+  PeakIndex peak_index;
+  PeakCursors peak_cursors;
 };
 
 // The publisher's reply to a query that needs the current frontier.

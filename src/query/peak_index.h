@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -29,6 +30,16 @@ struct PeakSpan {
 // The roots, in order of time. Their number is O(log intervals).
 using PeakIndex = std::vector<PeakSpan>;
 using PeakIndexPtr = std::shared_ptr<const PeakIndex>;
+
+// How far the intervals cover one feed.
+struct PeakCursor {
+  std::optional<std::uint64_t> valid_end;  // Absent until it was found by pending_time.
+  std::optional<UnixMicros> pending_time;  // The start of the oldest interval that lacks the feed.
+
+  bool operator==(const PeakCursor&) const = default;
+};
+
+using PeakCursors = std::map<FeedId, PeakCursor>;
 
 // Returns `index`, which the record `version` holds, extended by the later leaves `intervals`.
 [[nodiscard]] PeakIndex append_peak_intervals(PeakIndex index, std::uint64_t version,

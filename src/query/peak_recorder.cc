@@ -17,14 +17,15 @@ constexpr int kDelayDivisor = 5;
 
 }  // namespace
 
-PeakRecorder::PeakRecorder(Duration interval, UnixMicros start_time, ClusterView& cluster,
-                           LogService& logs, SummaryProvider& summaries)
+PeakRecorder::PeakRecorder(Duration interval, UnixMicros start_time, PeakCursors cursors,
+                           ClusterView& cluster, LogService& logs, SummaryProvider& summaries)
     : interval_(interval),
       interval_micros_(interval / kMicrosecond),
       next_time_(start_time - (start_time % interval_micros_)),
       cluster_(cluster),
       logs_(logs),
-      summaries_(summaries) {}
+      summaries_(summaries),
+      cursors_(std::move(cursors)) {}
 
 Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
   const TimeRange time{next_time_, next_time_ + interval_micros_};
@@ -36,10 +37,12 @@ Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
 
   Interval interval{.time = time, .earliest_time = time.from, .next_frame_time = settled_time};
   std::vector<FeedId> remaining_feeds;
+  const PeakCursor added_feed_cursor = cursors_.empty() ? PeakCursor{} : PeakCursor{.valid_end = 0};
   for (const PlacementPtr placement = cluster_.get_placement();
        const FeedInfo& feed : placement->feeds) {
     remaining_feeds.push_back(feed.id);
-    std::optional<UnixMicros>& pending_time = cursors_[feed.id].pending_time;
+    std::optional<UnixMicros>& pending_time =
+        cursors_.try_emplace(feed.id, added_feed_cursor).first->second.pending_time;
     pending_time = pending_time.value_or(time.from);
   }
   // A feed that stays unreachable keeps its cursor, and does not delay the next interval.
@@ -90,24 +93,25 @@ Task<Status> PeakRecorder::add_feed(FeedId feed, Result<LogTail> tail, Interval&
   if (!tail) {
     co_return tail.error();
   }
-  Cursor& cursor = cursors_.at(feed);
-  if (!cursor.boundary) {
-    TRAFMAT_CO_ASSIGN(cursor.boundary,
-                      co_await find_frame_boundary(logs_, feed, *tail, *cursor.pending_time));
+  PeakCursor& cursor = cursors_.at(feed);
+  const UnixMicros begin_time = cursor.pending_time.value_or(interval.time.from);
+  if (!cursor.valid_end) {
+    TRAFMAT_CO_ASSIGN(const FrameBoundary boundary,
+                      co_await find_frame_boundary(logs_, feed, *tail, begin_time));
+    cursor.valid_end = boundary.previous.valid.end;
   }
-  TRAFMAT_CO_ASSIGN(FrameBoundary end,
+  const FrameBoundary begin{.previous = {.valid = {.end = *cursor.valid_end}}};
+  TRAFMAT_CO_ASSIGN(const FrameBoundary end,
                     co_await find_frame_boundary(logs_, feed, *tail, interval.time.to));
-  if (end.previous.valid.end > cursor.boundary->previous.valid.end) {
-    interval.windows.push_back(make_window(feed, *cursor.boundary, end));
-    interval.earliest_time = std::min(interval.earliest_time, *cursor.pending_time);
+  if (end.previous.valid.end > begin.previous.valid.end) {
+    interval.windows.push_back(make_window(feed, begin, end));
+    interval.earliest_time = std::min(interval.earliest_time, begin_time);
     interval.is_overtaken |=
         tail->valid_end > end.previous.valid.end + WindowArchiver::kMaxLeadPackets;
   }
   interval.next_frame_time =
       std::min(interval.next_frame_time, end.next_time.value_or(interval.next_frame_time));
-  if (end.previous.sequences.end >= cursor.boundary->previous.sequences.end) {
-    cursor = {.boundary = std::move(end)};
-  }
+  cursor = {.valid_end = std::max(begin.previous.valid.end, end.previous.valid.end)};
   co_return Status{};
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -16,22 +15,18 @@ namespace trafmat {
 // `summaries`.
 class PeakRecorder {
  public:
-  // The first interval is the one that contains `start_time`.
-  PeakRecorder(Duration interval, UnixMicros start_time, ClusterView& cluster, LogService& logs,
-               SummaryProvider& summaries);
+  // The first interval is the one that contains `start_time`. Without `cursors`, it omits all
+  // earlier frames.
+  PeakRecorder(Duration interval, UnixMicros start_time, PeakCursors cursors, ClusterView& cluster,
+               LogService& logs, SummaryProvider& summaries);
 
   // Waits until the next interval has ended and returns its leaf, or nullopt if it has no valid
   // packet. Also returns nullopt after it has waited for the length of an interval.
   Task<std::optional<PeakSpan>> evaluate_next_interval();
 
- private:
-  // How far a feed was evaluated.
-  struct Cursor {
-    std::optional<UnixMicros>
-        pending_time;  // The start of the oldest interval that lacks the feed.
-    std::optional<FrameBoundary> boundary;
-  };
+  [[nodiscard]] const PeakCursors& get_cursors() const { return cursors_; }
 
+ private:
   struct Interval {
     TimeRange time;
     UnixMicros earliest_time = 0;  // Before time.from if a feed's earlier frames are included.
@@ -51,7 +46,7 @@ class PeakRecorder {
   ClusterView& cluster_;
   LogService& logs_;
   SummaryProvider& summaries_;
-  std::map<FeedId, Cursor> cursors_;
+  PeakCursors cursors_;
 };
 
 }  // namespace trafmat

@@ -233,21 +233,25 @@ Task<> Publisher::evaluate_window(SessionPtr session, ArchiveEvaluation evaluati
 }
 
 Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
-  const Result<PeakIndexPtr> stored = co_await retry_with_backoff(
-      kCommitWaitTimeout,
-      [&] { return publisher_log_.read_peak_index(published->peak_index_version); },
-      [&](const Error&, Duration) { return !session->has_ended(); });
+  Result<PublisherRecord> stored = PublisherRecord();
+  if (published->peak_index_version != 0) {
+    stored = co_await retry_with_backoff(
+        kCommitWaitTimeout,
+        [&] { return publisher_log_.read_record(published->peak_index_version, true); },
+        [&](const Error&, Duration) { return !session->has_ended(); });
+  }
   // The index starts anew once retention has deleted it.
-  PeakIndex index = stored ? **stored : PeakIndex();
-  // Without an index, the packets of the last frontier may still be in no interval.
-  const UnixMicros start_time = !index.empty()            ? index.back().time.to
-                                : published->version == 0 ? get_unix_micros()
-                                                          : published->time - kUnindexedMicros;
-  session->state.set_peak_index(std::move(index));
-  PeakRecorder recorder(config_.peak_interval, start_time, cluster_, logs_, summaries_);
+  PublisherRecord last = stored ? std::move(*stored) : PublisherRecord();
+  UnixMicros start_time = published->version == 0 ? get_unix_micros() : published->time;
+  // Without an index, recent packets may be in no interval.
+  start_time =
+      last.peak_index.empty() ? start_time - kUnindexedMicros : last.peak_index.back().time.to;
+  session->state.set_peak_index(std::move(last.peak_index));
+  PeakRecorder recorder(config_.peak_interval, start_time, std::move(last.peak_cursors), cluster_,
+                        logs_, summaries_);
   while (!session->has_ended()) {
     if (const std::optional<PeakSpan> interval = co_await recorder.evaluate_next_interval()) {
-      session->prepare_input().add_peak_interval(*interval);
+      session->prepare_input().add_peak_interval(*interval, recorder.get_cursors());
     }
   }
 }

@@ -136,8 +136,8 @@ void PublisherState::update_lag() {
 std::optional<PublisherRecord> PublisherState::build_record() {
   Frontier next = *published_;
   ++next.version;
-  std::vector<CutSummaryPtr> summaries;
-  PeakIndex peak_index;
+  PublisherRecord record;
+  std::vector<CutSummaryPtr>& summaries = record.summaries;
   bool is_needed = published_->version == 0;
   is_needed |= sealed_pacer_.write_candidate(now_.monotonic, next, summaries);
   is_needed |= open_pacer_.write_candidate(now_.monotonic, next, summaries);
@@ -145,7 +145,7 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   // Summaries, peaks and silence share the sealed frontier's next record if there will be one.
   if (is_needed || !sealed_pacer_.is_lagging()) {
     is_needed |= archiver_.has_summaries() || !new_peak_intervals_.empty();
-    peak_index = write_peak_intervals(next);
+    write_peak_intervals(next, record);
     archiver_.write_summaries(next, summaries);
     update_silence(next);
   }
@@ -161,17 +161,19 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   pending_ = PendingRecord{.frontier = std::make_shared<const Frontier>(std::move(next)),
                            .append_time = now_.monotonic,
                            .activation_time = get_activation_time(time, now_)};
-  return PublisherRecord{pending_->frontier, std::move(summaries), std::move(peak_index)};
+  record.frontier = pending_->frontier;
+  return record;
 }
 
-PeakIndex PublisherState::write_peak_intervals(Frontier& next) {
+void PublisherState::write_peak_intervals(Frontier& next, PublisherRecord& record) {
   if (new_peak_intervals_.empty()) {
-    return {};
+    return;
   }
   peak_index_ = append_peak_intervals(std::move(peak_index_),
                                       std::exchange(next.peak_index_version, next.version),
                                       std::exchange(new_peak_intervals_, {}));
-  return peak_index_;
+  record.peak_index = peak_index_;
+  record.peak_cursors = std::exchange(peak_cursors_, {});
 }
 
 void PublisherState::decide_membership(Frontier& next) const {

@@ -52,8 +52,11 @@ class PublisherState {
 
   // `index` is that of the published frontier. Call it once, before add_peak_interval.
   void set_peak_index(PeakIndex index) { peak_index_ = std::move(index); }
-  // Stores `interval` in a coming record.
-  void add_peak_interval(const PeakSpan& interval) { new_peak_intervals_.push_back(interval); }
+  // Stores `interval`, and the `cursors` that follow it, in a coming record.
+  void add_peak_interval(const PeakSpan& interval, PeakCursors cursors) {
+    new_peak_intervals_.push_back(interval);
+    peak_cursors_ = std::move(cursors);
+  }
 
   // Call after any input, and at get_wakeup_time().
   [[nodiscard]] PublisherActions take_actions();
@@ -77,7 +80,7 @@ class PublisherState {
   void activate_due_record();
   void update_lag();
   [[nodiscard]] std::optional<PublisherRecord> build_record();
-  [[nodiscard]] PeakIndex write_peak_intervals(Frontier& next);
+  void write_peak_intervals(Frontier& next, PublisherRecord& record);
   void decide_membership(Frontier& next) const;
   void announce_membership(Frontier& next);
   void update_silence(Frontier& next) const;
@@ -100,6 +103,7 @@ class PublisherState {
   WindowArchiver archiver_;
   PeakIndex peak_index_;
   std::vector<PeakSpan> new_peak_intervals_;
+  PeakCursors peak_cursors_;  // Empty unless there are new intervals.
 };
 
 }  // namespace trafmat

@@ -211,6 +211,16 @@ LogRecord encode_publisher_record(const PublisherRecord& record) {
   for (const PeakSpan& span : record.peak_index) {
     message.add_peak_index(encode_peak_span(span));
   }
+  for (const auto& [feed, cursor] : record.peak_cursors) {
+    wire::PeakCursor& entry = *message.add_peak_cursors();
+    entry.set_feed(feed);
+    if (cursor.valid_end) {
+      entry.set_valid_end(*cursor.valid_end);
+    }
+    if (cursor.pending_time) {
+      entry.set_pending_time(*cursor.pending_time);
+    }
+  }
   return {{.sequences = {frontier.version - 1, frontier.version}, .time = frontier.time},
           SharedBytes::from_string(message.SerializeAsString())};
 }
@@ -241,6 +251,11 @@ Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool is
         return make_format_error();
       }
       decoded.peak_index.push_back(decode_peak_span(span));
+    }
+    for (const wire::PeakCursor& entry : message.peak_cursors()) {
+      decoded.peak_cursors[entry.feed()] = {
+          entry.has_valid_end() ? std::optional(entry.valid_end()) : std::nullopt,
+          entry.has_pending_time() ? std::optional(entry.pending_time()) : std::nullopt};
     }
   }
   return decoded;

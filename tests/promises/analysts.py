@@ -81,6 +81,10 @@ class QueryGenerator:
             return {"from": f"-{4 * step}s", "step": f"{step}s", "top": 10}
         if endpoint == "windows":
             return {"limit": 3} | random.choice([{}, {"before": self.select_index(level, feeds)}])
+        return self.make_selector(level, feeds) | self.make_cut_options(endpoint)
+
+    def make_cut_options(self, endpoint):
+        random = self.random
         if endpoint == "drill-down":
             address = self.select_prefix(random.choice(["top_sources", "top_destinations"]))
             options = [{"address": address}, {"address": address, "top": 150}]
@@ -92,7 +96,7 @@ class QueryGenerator:
         else:
             options = [{}] * 10 + [{"top": 100}, {"top": 150}, {"metrics": "all"},
                                    {"group": random.randint(1, 31)}, self.make_filters()]
-        return self.make_selector(level, feeds) | random.choice(options)
+        return random.choice(options)
 
     def make_query(self):
         """Returns (endpoint, parameters)."""

@@ -56,6 +56,9 @@ def list_windows(events, queries):
         for entry in json.loads(event["body"])["feeds"]:
             for window in entry["windows"]:
                 yield event, window, True
+    for event in select_events(events, "follow", status=200):
+        for answer in json.loads(event["body"])["answers"]:
+            yield event, answer["windows"][0], True
 
 
 def check_windows(windows, model):

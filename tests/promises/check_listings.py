@@ -37,7 +37,7 @@ def check_window_list(event, model):
 
 def check_history_points(event):
     for earlier, later in itertools.pairwise(json.loads(event["body"])["points"]):
-        is_repeated = "windows" in earlier and earlier | {"time": 0} == later | {"time": 0}
+        is_repeated = "windows" in earlier and earlier["windows"] == later.get("windows")
         if earlier["time"] >= later["time"] or is_repeated:
             yield Violation("listings", f"time={later['time']} is unordered or repeated", event)
 

@@ -2,9 +2,12 @@
 
 from promises.check_access import check_access
 from promises.check_answers import check_answers
+from promises.check_following import check_following, parse_followed_queries
 from promises.check_ingest import check_ingest
 from promises.check_listings import check_listings
 from promises.check_order import check_order
+from promises.check_peaks import check_peaks
+from promises.check_ranges import check_ranges
 from promises.check_refusals import check_refusals
 from promises.check_retention import check_retention
 from promises.history import select_events
@@ -15,8 +18,8 @@ from promises.query import parse_queries
 PROMISES = [
     "durability", "exactly_once", "batch_rules", "collector_retries", "window_bounds",
     "exact_answers", "complete_answers", "immutable_answers", "monotonic_prefixes", "past_times",
-    "freshness", "listings", "retention", "credentials", "audit", "no_leaks", "explicit_refusals",
-    "bounded_memory", "no_crashes", "recovery"]
+    "freshness", "listings", "time_ranges", "peaks", "following", "retention", "credentials",
+    "audit", "no_leaks", "explicit_refusals", "bounded_memory", "no_crashes", "recovery"]
 
 
 def is_refusal_to_start(crash, events):
@@ -51,12 +54,17 @@ def check_memory(events):
 def check_history(events, traffic, key):
     """Returns the violations in history order."""
     model = Model(events, traffic)
-    queries = list(parse_queries(select_events(events, "query"), model))
+    queries = [*parse_queries(select_events(events, "query"), model),
+               *parse_followed_queries(events, model)]
+    oracle = Oracle(traffic, key, model.contents)
     violations = [
         *check_ingest(events, model),
-        *check_answers(events, queries, model, Oracle(traffic, key, model.contents)),
+        *check_answers(events, queries, model, oracle),
         *check_order(queries, model),
         *check_listings(events, model),
+        *check_ranges(events, model, oracle),
+        *check_peaks(events, model, oracle),
+        *check_following(events, model),
         *check_retention(events, queries, model),
         *check_access(events, key),
         *check_refusals(events, queries, model),

@@ -1,11 +1,13 @@
 """A correct history for the checker's tests, with answers from the brute-force reference."""
 
+import copy
 import ipaddress
 import json
 from datetime import datetime, timezone
 
 import numpy as np
 from harness.reference import HEADER, anonymize_addresses, compute_links, compute_metrics
+from promises.check_peaks import get_maximum
 from promises.exports import RECORD, compute_digest
 from promises.traffic import CONFLICT_STREAM, Traffic
 
@@ -139,6 +141,44 @@ def make_listing_events():
             "window_list": make_query(16, {"feeds": [entry]}, endpoint="windows", limit=1)}
 
 
+def make_time_events():
+    valid_count = int(np.count_nonzero(HEADERS[0]["status"][:300_000] == 0))
+    total_count = sum(np.count_nonzero(headers["status"] == 0) for headers in HEADERS)
+    times = {"from": format_time(0), "to": format_time(5)}
+    first_ranges = {feed: (0, np.count_nonzero(headers["status"] == 0))
+                    for feed, headers in enumerate(HEADERS)} | {0: (0, valid_count)}
+    first = make_answer(first_ranges) | times
+    for window, headers in zip(first["windows"], [HEADERS[0][:300_000], *HEADERS[1:]]):
+        window["sequence_end"] = len(headers)
+
+    def make_step(metrics, location, **fields):
+        peaks = {name: get_maximum(metrics, name) | location
+                 for name in ["valid_packets", "unique_links", "max_fan_out"]}
+        return {"peak_cuts": 1, "skipped_peak_cuts": 0, "peaks": peaks} | times | fields
+
+    later = {"from": format_time(10), "to": format_time(15)}
+    last_step = make_step(first | {"valid_packets": total_count - first["valid_packets"]}, later)
+    windows = {index: make_sealed_answer(index) for index in range(4)}
+    highest = max((2, 3), key=lambda index: windows[index]["unique_links"])
+    window_step = make_step(
+        windows[highest], {"feed": 0, "index": highest}, skipped_windows=1, peak_cuts=2)
+    del window_step["peaks"]["max_fan_out"]
+    followed = [windows[index] | {"cursor": f"17,0:{index + 1}"} for index in (1, 2)]
+    return {
+        "range": make_request(16, "range", body=first, endpoint="query", parameters=dict(times)),
+        "repeated_range": make_request(
+            17, "range", body=copy.deepcopy(first), endpoint="query",
+            parameters=times | {"top": 10}),
+        "interval_peaks": make_request(20, "interval_peaks", body={"points": [
+            {"step": make_step(first, times)}, {"step": last_step | later}]}),
+        "window_peaks": make_request(20, "window_peaks", parameters={"level": LEVEL}, body={
+            "points": [windows[1] | {"step": {"to": times["from"]}},
+                       windows[3] | {"step": window_step}]}),
+        "follow": make_request(
+            20, "follow", body={"cursor": "17,0:3", "answers": followed},
+            parameters={"level": LEVEL, "metrics": "default", "cursor": "17,0:1"})}
+
+
 def make_added_feed_events():
     events = {
         "all_now": make_query(5, make_answer(
@@ -209,6 +249,7 @@ def make_named_events():
                          "exit_code": 1, "log": "cannot fsync: Input/output error\n"},
         **make_exploration_events(),
         **make_listing_events(),
+        **make_time_events(),
         **make_added_feed_events(),
         **make_credential_events(),
         "final": {"type": "final", "next_sequences": [len(headers) for headers in HEADERS]},

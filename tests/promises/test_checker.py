@@ -144,6 +144,33 @@ MODIFICATIONS = {
             "window_list", "body", "feeds", 0, index_begin=1),
         "history_is_reversed": lambda events: events["history"]["body"]["points"].reverse(),
     },
+    "time_ranges": {
+        "acknowledged_frame_is_omitted": set_fields(
+            "range", "body", "windows", 0, valid_end=0, sequence_end=0),
+        "later_frame_is_included": move_event("append", 8),
+        "feed_is_omitted": lambda events: events["range"]["body"]["windows"].pop(4),
+        "range_differs": set_fields("range", "body", to=format_time(6)),
+        "sealed_boundary_moves": set_fields(
+            "repeated_range", "body", "windows", 2, valid_begin=1, sequence_begin=1),
+    },
+    "peaks": {
+        "interval_differs_from_its_range": add_to_field(
+            "interval_peaks", "body", "points", 0, "step", "peaks", "max_fan_out", "value",
+            amount=1),
+        "intervals_omit_a_packet": add_to_field(
+            "interval_peaks", "body", "points", 1, "step", "peaks", "valid_packets", "value",
+            amount=-1),
+        "skipped_window_is_not_stated": set_fields(
+            "window_peaks", "body", "points", 1, "step", skipped_windows=0),
+        "window_peak_is_too_low": add_to_field(
+            "window_peaks", "body", "points", 1, "step", "peaks", "unique_links", "value",
+            amount=-1),
+    },
+    "following": {
+        "gap": set_fields("follow", "parameters", cursor="17,0:0"),
+        "repeat": set_fields("follow", "parameters", cursor="17,0:2"),
+        "cursor_skips_a_window": set_fields("follow", "body", cursor="17,0:4"),
+    },
     "retention": {
         "expired_without_retention": set_fields("not_sealed", status=410),
         "floor_without_retention": set_fields("status", "feeds", 0, retention_floor=1 << 27),

@@ -10,6 +10,7 @@ from promises.collectors import FileCollectorDriver, StdinCollectorDriver
 from promises.connection import Connection
 from promises.operators import CredentialOperator, FeedOperator
 from promises.senders import BatchSender
+from promises.time_analysts import Follower, RangeAnalyst
 from promises.traffic import FEED_COUNT
 
 # The slow analyst's connection is usually idle when a fault starts, so its next query reaches a
@@ -17,6 +18,7 @@ from promises.traffic import FEED_COUNT
 ANALYST_INTERVALS_SECONDS = [0.25, 2]
 # Larger clusters get the total query rate of this many nodes.
 FULL_RATE_NODE_COUNT = 8
+RANGE_INTERVAL_SECONDS = 0.5
 READ_BACK_LEVEL = 23
 
 
@@ -39,6 +41,8 @@ class Workload:
             FileCollectorDriver(context, 2, rate), StdinCollectorDriver(context, 3, stdin_rate)]
         self.feed_operator = FeedOperator(context, rate)
         self.credential_operator = CredentialOperator(context)
+        self.range_analyst = RangeAnalyst(context, "range analyst")
+        self.followers = [Follower(context, 17, "none"), Follower(context, 20, "default")]
         self.status = None
 
     def start_clients(self):
@@ -57,6 +61,9 @@ class Workload:
         for node in self.context.site.nodes:
             for interval in ANALYST_INTERVALS_SECONDS:
                 start_client(Analyst(self.context, node, interval).run_queries, interval * scale)
+        start_client(self.range_analyst.run_queries, RANGE_INTERVAL_SECONDS)
+        for follower in self.followers:
+            start_client(follower.run_requests)
         start_client(self.feed_operator.run_feeds)
         start_client(self.credential_operator.run_credentials)
 
@@ -164,6 +171,11 @@ class Workload:
         positions = self.wait_until("the feeds' positions", self.get_positions)
         for feed in self.status["feeds"]:
             self.read_feed(feed["feed"], feed["valid_packets"])
+        feeds = self.status["feeds"]
+        for follower in self.followers:
+            self.wait_until("every window at a follower", lambda: follower.has_every_window(feeds))
+        self.wait_until(
+            "every packet in an interval", lambda: self.range_analyst.has_every_interval(feeds))
         repeatable = self.context.repeatable_queries
         for endpoint, parameters in self.random.sample(repeatable, min(100, len(repeatable))):
             self.query_until_answered(parameters, endpoint=endpoint)

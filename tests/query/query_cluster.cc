@@ -59,12 +59,12 @@ QueryCluster::QueryCluster(const LogClusterOptions& options, const QueryConfig& 
   TRAFMAT_CHECK(get_windows("query?level=17") == "not_sealed");
 }
 
-void QueryCluster::append_packets(FeedId feed, std::uint64_t valid_count) {
+void QueryCluster::append_packets(FeedId feed, std::uint64_t valid_count, UnixMicros time) {
   const std::shared_ptr<LogWriter> writer = wait_for_writer(feed);
   const LogTail tail = writer->get_tail();
   RecordMetadata metadata{.sequences = {tail.sequence_end, tail.sequence_end + 1 + valid_count},
                           .valid = {tail.valid_end, tail.valid_end + valid_count},
-                          .time = std::max(tail.time, get_unix_micros())};
+                          .time = std::max(tail.time, time)};
   for (auto index = tail.valid_end >> kMinLevel; index < metadata.valid.end >> kMinLevel; ++index) {
     metadata.boundary_sequences.push_back(tail.sequence_end + 1 +
                                           get_window_range(kMinLevel, index).end - tail.valid_end);

@@ -26,7 +26,7 @@ class QueryCluster {
   explicit QueryCluster(const LogClusterOptions& options, const QueryConfig& config = {});
 
   // Commits one invalid header, then `valid_count` valid ones.
-  void append_packets(FeedId feed, std::uint64_t valid_count);
+  void append_packets(FeedId feed, std::uint64_t valid_count, UnixMicros time = get_unix_micros());
 
   // Both wait until the publisher has applied the change.
   void add_feed(FeedId feed);

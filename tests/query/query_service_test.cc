@@ -372,7 +372,8 @@ TEST(QueryServiceTest, PeaksCoverEveryPacketOnceAcrossAPublisherFailover) {
       cluster.nodes.stop_node(cluster.nodes.wait_until_converged()->publisher);
     }
     for (FeedId feed = 0; feed < 2; ++feed) {
-      cluster.append_packets(feed, 1000 + round);
+      // The leader of feed 1 has a clock that is far behind.
+      cluster.append_packets(feed, 1000 + round, feed == 1 && round > 0 ? 0 : get_unix_micros());
       packet_count += 1000 + round;
     }
     ASSERT_TRUE(wait_until(has_covered_every_packet));
