@@ -6,6 +6,7 @@ restart. Each cell has the latency, and the nodes' CPU time per packet of the cu
 """
 
 import argparse
+import functools
 import json
 import subprocess
 import tempfile
@@ -16,6 +17,7 @@ from ingest_paths import Cluster, run_cluster, wait_until
 from scale import read_cpu_seconds
 
 FEED_COUNT = 3
+NODE_COUNT = 6
 REQUESTS = {
     "top 10": "query?feeds=0,1",
     "one source omitted": "query?exclude_sources={source}",
@@ -52,10 +54,15 @@ def main() -> None:
                         default=Path(__file__).parent.parent / "build" / "trafmat")
     parser.add_argument("--data-dir", default="/var/tmp", help="parent of the temporary directory")
     parser.add_argument("--age", type=float, default=30, help="seconds to wait after the traffic")
+    parser.add_argument("--preallocated-memory", default="1536MiB", metavar="SIZE",
+                        help="per node; 0 includes the cost of the first use of memory")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.data_dir) as directory:
-        arguments = (options.binary, Path(directory))
-        with run_cluster(*arguments, feed_count=FEED_COUNT) as cluster:
+        start_cluster = functools.partial(
+            run_cluster, options.binary, Path(directory),
+            f"--set=preallocated_memory={options.preallocated_memory}",
+            feed_count=FEED_COUNT, node_count=NODE_COUNT)
+        with start_cluster() as cluster:
             subprocess.run([options.binary, "simulate", "--cluster", cluster.file, "--rate=50M",
                             "--duration=24.4s", "--seed=1"], capture_output=True, check=True)
             top = cluster.fetch_json("/v1/query?level=22&index=90")
@@ -66,7 +73,7 @@ def main() -> None:
             rows = {name: [time_request(cluster, request, 27, 0)]
                     for name, request in requests.items()}
         for name, request in requests.items():
-            with run_cluster(*arguments, feed_count=FEED_COUNT) as cluster:
+            with start_cluster() as cluster:
                 wait_until_idle(cluster)
                 # The smaller windows cache an eighth of the last one.
                 rows[name] += [time_request(cluster, request, level, index)

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times uncached queries on new and old windows, on a temporary local cluster."""
+"""Times uncached queries on `backbone` and `scan` windows, on a temporary local cluster."""
 
 import argparse
 import subprocess
@@ -11,10 +11,9 @@ from ingest_paths import Cluster, run_cluster, wait_until
 
 FEEDS_BY_TRAFFIC = {"backbone": "1-3", "scan": "0"}
 LEVELS = [17, 27]
-LAYER_CACHE_SECONDS = 30
 
 
-def time_queries(cluster: Cluster, label: str, valid_end: int, parameters: str) -> None:
+def time_queries(cluster: Cluster, valid_end: int, parameters: str) -> None:
     """Queries the windows that end at `valid_end`."""
     timings = []
     for traffic, feeds in FEEDS_BY_TRAFFIC.items():
@@ -26,7 +25,7 @@ def time_queries(cluster: Cluster, label: str, valid_end: int, parameters: str) 
             assert answer, f"{target} was refused"
             timings.append(f"{traffic} level {level}, {answer['unique_links']:,} links: "
                            f"{(time.perf_counter() - start) * 1e3:.0f} ms")
-    print(f"{label}, {parameters}: {'; '.join(timings)}", flush=True)
+    print(f"{parameters}: {'; '.join(timings)}", flush=True)
 
 
 def main() -> None:
@@ -43,10 +42,7 @@ def main() -> None:
         wait_until(lambda: cluster.fetch_json("/v1/query?level=27&index=1"))
         # A cached ranking also answers shorter ones, so the longer ones come later.
         for parameters in ["top=10", "top=100", "top=10000", "metrics=all"]:
-            time_queries(cluster, "new window", 2 << 27, parameters)
-        time.sleep(LAYER_CACHE_SECONDS)
-        # The publisher may have stored a top 100 of these cuts.
-        time_queries(cluster, "old window", 1 << 27, "top=1000")
+            time_queries(cluster, 2 << 27, parameters)
 
 
 if __name__ == "__main__":
