@@ -63,9 +63,10 @@ class ClusterEvaluator final : public Evaluator {
       const PlacementPtr placement = cluster_.get_placement();
       const PlacementPtr previous =
           attempt_count == 1 ? layers_.find_previous_owners(attempt.cut) : nullptr;
-      attempt.assignment = assign_shards(
-          attempt.cut, previous ? *previous : *placement, cluster_.get_node_id(), config_,
-          context_.memory.get_limit_bytes(), context_.workers.get_thread_count());
+      attempt.assignment =
+          assign_shards(attempt.cut, layers_.count_split_ranges(attempt.cut),
+                        previous ? *previous : *placement, cluster_.get_node_id(), config_,
+                        context_.memory.get_limit_bytes(), context_.workers.get_thread_count());
       attempt.relay_groups = attempt.assignment.nodes.size() > config_.max_direct_shard_count
                                  ? std::optional(RelayGroups(placement))
                                  : std::nullopt;

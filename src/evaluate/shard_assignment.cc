@@ -44,7 +44,8 @@ ShardAssignment assign_evenly(std::vector<NodeId> nodes, NodeId coordinator,
 
 }  // namespace
 
-ShardAssignment assign_shards(const Cut& cut, const Placement& placement, NodeId coordinator,
+ShardAssignment assign_shards(const Cut& cut, std::size_t split_range_count,
+                              const Placement& placement, NodeId coordinator,
                               const EvaluatorConfig& config, std::size_t memory_limit_bytes,
                               std::uint32_t worker_count) {
   std::uint64_t tiled_packet_count = 0;
@@ -54,8 +55,11 @@ ShardAssignment assign_shards(const Cut& cut, const Placement& placement, NodeId
     }
   }
   std::vector<NodeId> nodes = placement.get_eligible_nodes();
+  // Owners take a message each for a range of whole frames, and one node as many for a split range.
+  const bool is_mostly_split = split_range_count > 0 && 2 * split_range_count >= cut.size();
   if (placement.is_formed() &&
-      tiled_packet_count > std::min(nodes.size(), kMaxCountedOwners) * config.min_owner_packets) {
+      (is_mostly_split ||
+       tiled_packet_count > std::min(nodes.size(), kMaxCountedOwners) * config.min_owner_packets)) {
     return assign_to_owners(placement, coordinator);
   }
   const std::size_t max_shard_packets = std::min(memory_limit_bytes / kMemoryBytesPerPacket,

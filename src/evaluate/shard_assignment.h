@@ -16,12 +16,13 @@ struct ShardAssignment {
   std::vector<TileSet> tiles;
 };
 
-// Assigns a large cut to the tile owners. A cut that is small or that they do not hold is read from
-// the log by as few nodes with `memory_limit_bytes` and `worker_count` as can hold it and evaluate
-// it promptly. The nodes are in cyclic id order from `coordinator`, so that different coordinators
-// prefer different reducers.
-[[nodiscard]] ShardAssignment assign_shards(const Cut& cut, const Placement& placement,
-                                            NodeId coordinator, const EvaluatorConfig& config,
+// Assigns a cut to the tile owners if it is large, or if at least half of its ranges are stored as
+// parts. Any other is read from the log by as few nodes with `memory_limit_bytes` and
+// `worker_count` as can hold it and evaluate it promptly. The nodes are in cyclic id order from
+// `coordinator`, so that different coordinators prefer different reducers.
+[[nodiscard]] ShardAssignment assign_shards(const Cut& cut, std::size_t split_range_count,
+                                            const Placement& placement, NodeId coordinator,
+                                            const EvaluatorConfig& config,
                                             std::size_t memory_limit_bytes,
                                             std::uint32_t worker_count = UINT32_MAX);
 

@@ -33,7 +33,7 @@ void ShardCaller::update_plan(const Placement& placement) {
   if (plan_ && plan_->placement_version >= placement.version) {
     return;
   }
-  const ShardAssignment assignment = assign_shards(cut_, placement, cluster_.get_node_id(),
+  const ShardAssignment assignment = assign_shards(cut_, 0, placement, cluster_.get_node_id(),
                                                    EvaluatorConfig(), memory_limit_bytes_);
   Plan plan{placement.version, assignment.nodes};
   for (const TileSet& tiles : assignment.tiles) {

@@ -78,7 +78,7 @@ void Distributor::forward_layer(const LayerKey& key, LayerPtr layer) {
     update_routing();
     std::vector<Delivery> deliveries =
         co_await context_.workers.run(Priority::kSeal, [&, routing = routing_] {
-          return routing->split_layer(key, layer, cluster_.get_node_id());
+          return routing->split_for_other_owners(key, layer, cluster_.get_node_id());
         });
     for (Delivery& delivery : deliveries) {
       queues_.enqueue_delivery(std::move(delivery));
@@ -192,7 +192,7 @@ Task<Distributor::Deliveries> Distributor::split_fragment(
     const MemoryReservation reservation = context_.memory.force_reserve(job_bytes);
     TRAFMAT_ASSIGN(layers.emplace_back(), sum_frames(last_run.frames, last_run.range));
     const LayerPtr sum = sum_layers(std::exchange(layers, {}));
-    return routing->split_layer(key, sum, kNoNode);
+    return routing->split_for_receivers(key, sum);
   };
   co_return co_await job_bytes_.run_task(job_bytes, context_.workers.run(Priority::kSeal, run_job));
 }

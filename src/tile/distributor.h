@@ -18,7 +18,7 @@ namespace trafmat {
 
 // Sends the tile owners what they lack of committed frames. As a feed's leader, it tells the
 // holders of a split frame that their parts are committed, and sums and splits the other frames.
-// As a holder, it forwards the tiles that others need. Public methods are thread-safe.
+// As a holder, it forwards the tiles that others own. Public methods are thread-safe.
 class Distributor {
  public:
   // Sums of many small frames also go to `scan_cache`, so that scans need not read them again.
@@ -27,7 +27,7 @@ class Distributor {
 
   void start();
 
-  // Sends the other nodes their tiles of `layer`, which lies in one window of kSplitLevel.
+  // Sends the other owners their tiles of `layer`, which lies in one window of kSplitLevel.
   void forward_layer(const LayerKey& key, LayerPtr layer);
 
   [[nodiscard]] bool has_credit(FeedId feed) const;

@@ -52,13 +52,20 @@ AssembledWindow assemble_window(const FragmentsByRange& fragments, const LayerKe
 void FragmentAssembler::set_tiles(const TileSet& owned_tiles, const TileSet& planned_tiles) {
   owned_tiles_ = owned_tiles;
   planned_tiles_ = planned_tiles;
+  for (auto& [id, feed] : feeds_) {
+    for (auto& [index, window] : feed.windows) {
+      window.has_changed = true;
+    }
+  }
 }
 
 void FragmentAssembler::add_fragment(Fragment fragment) {
   Feed& feed = feeds_[fragment.key.feed];
   const OffsetRange range = fragment.key.range;
   feed.valid_end = std::max(feed.valid_end, range.end);
-  feed.windows[range.begin >> kSplitLevel].fragments[range].push_back(std::move(fragment));
+  Window& window = feed.windows[range.begin >> kSplitLevel];
+  window.fragments[range].push_back(std::move(fragment));
+  window.has_changed = true;
 }
 
 void FragmentAssembler::abandon_before(FeedId id, std::uint64_t valid_end) {
@@ -78,8 +85,9 @@ FragmentAssembler::Output FragmentAssembler::take_output(TimePoint now) {
       const OffsetRange range = get_window_range(kSplitLevel, index);
       window.deadline = window.deadline.value_or(now + timeout_);
       const bool is_final = range.begin < feed.abandoned_end || now >= *window.deadline;
-      entry = update_window(id, range, is_final, window, output) ? feed.windows.erase(entry)
-                                                                 : std::next(entry);
+      const bool is_finished = (std::exchange(window.has_changed, false) || is_final) &&
+                               update_window(id, range, is_final, window, output);
+      entry = is_finished ? feed.windows.erase(entry) : std::next(entry);
     }
     if (std::exchange(feed.has_announcement, false)) {
       const std::uint64_t end = align_to_window(feed.abandoned_end, kSplitLevel);

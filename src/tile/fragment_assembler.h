@@ -60,6 +60,7 @@ class FragmentAssembler {
     std::optional<TimePoint> deadline;  // Set once the feed has passed the window.
     TileSet returned_tiles;
     bool is_reported = false;
+    bool has_changed = false;  // Since update_window last ran.
   };
   struct Feed {
     std::map<std::uint64_t, Window> windows;  // By index.

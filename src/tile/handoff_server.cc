@@ -31,10 +31,11 @@ Status check_link_count(std::uint64_t link_count, std::uint64_t max_link_count) 
 }  // namespace
 
 HandoffServer::HandoffServer(ServiceContext& context, const TileConfig& config, RpcServer& server,
-                             LayerStore& store, DeliveryCache& deliveries)
+                             LayerStore& store, DeliveryCache& deliveries, PartReader& parts)
     : context_(context),
       store_(store),
       deliveries_(deliveries),
+      parts_(parts),
       running_packets_(get_scan_capacity(config, context.memory) / 2) {
   server.register_handler(
       kTileHandoffMethod, context.runtime.get_next_executor(),
@@ -82,6 +83,13 @@ Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key,
     TRAFMAT_CO_TRY(check_link_count(estimate_packet_count(key), max_link_count));
   }
   for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
+    // One scan serves all receivers of a larger gap.
+    if (is_small_scan(gap.range)) {
+      if (KeyedLayer own = co_await parts_.read_own_tiles(gap, priority); own.key == gap) {
+        cover.layers.push_back(std::move(own.layer));
+        continue;
+      }
+    }
     const auto decode_gap = [&] { return decode_cached_windows(gap); };
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> windows,
                       co_await context_.workers.run(priority, decode_gap));

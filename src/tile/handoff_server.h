@@ -6,6 +6,7 @@
 #include "rpc/server.h"
 #include "tile/delivery_cache.h"
 #include "tile/layer_store.h"
+#include "tile/part_reader.h"
 #include "tile/tile_protocol.h"
 #include "tile/weighted_semaphore.h"
 
@@ -16,7 +17,7 @@ namespace trafmat {
 class HandoffServer {
  public:
   HandoffServer(ServiceContext& context, const TileConfig& config, RpcServer& server,
-                LayerStore& store, DeliveryCache& deliveries);
+                LayerStore& store, DeliveryCache& deliveries, PartReader& parts);
 
  private:
   Task<RpcResult<wire::TileHandoffResponse>> handle_handoff(wire::TileHandoffRequest request);
@@ -28,6 +29,7 @@ class HandoffServer {
   ServiceContext& context_;
   LayerStore& store_;
   DeliveryCache& deliveries_;
+  PartReader& parts_;
   WeightedSemaphore running_packets_;
 };
 

@@ -160,9 +160,18 @@ void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
 void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
   const int level =
       std::clamp(static_cast<int>(std::bit_width(scan_capacity_)) - 1, kSplitLevel, kMaxScanLevel);
+  // Such a step has as many packets as one of `level`.
+  const int split_level =
+      std::min<int>(level + std::bit_width(kTileCount / gap.tiles.count()) - 1, kMaxSplitScanLevel);
   for (OffsetRange remainder = gap.range; !remainder.empty();) {
-    const OffsetRange range =
-        intersect_ranges(remainder, get_window_range(level, remainder.begin >> level));
+    const auto get_prefix = [&](int prefix_level) {
+      return intersect_ranges(remainder,
+                              get_window_range(prefix_level, remainder.begin >> prefix_level));
+    };
+    OffsetRange range = get_prefix(split_level);
+    if (range.size() <= get_window_size(level) || !parts_.is_split(gap.feed, range)) {
+      range = get_prefix(level);
+    }
     load.add_step({{gap.feed, range, gap.tiles}, nullptr});
     remainder.begin = range.end;
   }
@@ -268,9 +277,10 @@ Task<Result<LayerPtr>> LayerLoader::read_layer(LayerKey key, const Load& load) {
     co_return own.layer;
   }
   Task<Result<LayerPtr>> scan =
-      is_small_scan(key.range) ? scans_.fetch_layer(key, load.priority)
-                               : requested_packets_.run_task(
-                                     key.range.size(), fetch_if_needed(key, load), load.priority);
+      is_small_scan(key.range)
+          ? scans_.fetch_layer(key, load.priority)
+          : requested_packets_.run_task(std::min(key.range.size(), get_window_size(kMaxScanLevel)),
+                                        fetch_if_needed(key, load), load.priority);
   TRAFMAT_CO_ASSIGN(const LayerPtr scanned, co_await std::move(scan));
   if (!own.layer) {
     co_return scanned;

@@ -35,6 +35,10 @@ class LayerSource {
     return acquire_layers(std::move(cut), tiles, priority);
   }
 
+  // Returns how many ranges of `cut` are probably stored as parts, so that only the tile owners
+  // read them cheaply. Callable from any thread.
+  [[nodiscard]] virtual std::size_t count_split_ranges(const Cut& /*cut*/) const { return 0; }
+
   // Returns an earlier placement whose tile owners hold the layers of `cut`, or null if the current
   // owners should evaluate it. Callable from any thread.
   [[nodiscard]] virtual PlacementPtr find_previous_owners(const Cut& /*cut*/) const {

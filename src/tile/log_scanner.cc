@@ -21,7 +21,13 @@ constexpr std::size_t kMaxScanBytesPerPacket = 32;
 
 // The frames take a quarter of kMaxScanBytesPerPacket, and only the selected tiles are decoded.
 std::uint64_t get_scan_weight(const LayerKey& key) {
-  return (key.range.size() + 3 * estimate_packet_count(key)) / 4;
+  return (std::min(key.range.size(), get_window_size(kMaxScanLevel)) +
+          3 * std::min(estimate_packet_count(key), get_window_size(kMaxScanLevel))) /
+         4;
+}
+
+bool is_oversized(const LayerKey& key) {
+  return estimate_packet_count(key) > get_window_size(kMaxScanLevel);
 }
 
 // No scan may delay deliveries. Nearly every query waits for a small scan or for moved tiles, so
@@ -63,12 +69,13 @@ LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcSer
 Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
     RpcRequest<wire::TileScanRequest> request) {
   const OffsetRange range = from_wire(request.message.range());
-  if (range.begin >= range.end || range.size() > get_window_size(kMaxScanLevel)) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "scan range [{}, {}) must hold between 1 and {} packets", range.begin,
-                         range.end, get_window_size(kMaxScanLevel));
-  }
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.message.tiles()));
+  if (range.begin >= range.end || range.size() > get_window_size(kMaxSplitScanLevel) ||
+      is_oversized({0, range, tiles})) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "scan range [{}, {}) is empty, or too large for tile_count={}",
+                         range.begin, range.end, tiles.count());
+  }
   TileSet shared_tiles = get_all_tiles();
   if (!request.message.shared_tiles().empty()) {
     TRAFMAT_CO_ASSIGN(shared_tiles, decode_tile_set(request.message.shared_tiles()));
@@ -87,16 +94,13 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   co_return RpcResponse<wire::TileScanResponse>({}, std::move(parts));
 }
 
-LayerStore& LogScanner::get_cache(const LayerKey& key) {
-  return key.tiles.all() && is_small_scan(key.range) ? cache_ : rebuild_cache_;
-}
-
 Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priority priority) {
-  KeyedLayer scan =
-      get_cache(key).find_superset({key.feed, key.range, tiles}).value_or(KeyedLayer());
+  KeyedLayer scan = (is_small_scan(key.range) ? cache_ : rebuild_cache_)
+                        .find_superset({key.feed, key.range, tiles})
+                        .value_or(KeyedLayer());
   while (!scan.layer || !is_subset(tiles, scan.key.tiles)) {
-    TRAFMAT_CO_ASSIGN(
-        scan, co_await running_scans_.run_task({key.feed, key.range}, queue_scan(key, priority)));
+    TRAFMAT_CO_ASSIGN(scan, co_await running_scans_.run_task({key.feed, key.range},
+                                                             queue_scan(key, tiles, priority)));
   }
   // The owners store what they receive, and the next scan reuses the memory.
   if (!is_small_scan(key.range) && demand_.record_served_tiles(scan.key, tiles)) {
@@ -105,20 +109,39 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priori
   co_return scan.layer;
 }
 
-Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, Priority priority) {
+Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, const TileSet& tiles,
+                                                Priority priority) {
   const std::uint64_t weight = get_scan_weight(key);
   if (is_small_scan(key.range)) {
-    return small_scan_packets_.run_task(weight, build_layer(key, priority), priority);
+    return small_scan_packets_.run_task(weight, build_layer(key, tiles, priority), priority);
   }
-  return reader_.run_scan({key.feed, key.range}, large_scan_packets_.run_task(
-                                                     weight, build_layer(key, priority), priority));
+  return reader_.run_scan(
+      {key.feed, key.range},
+      large_scan_packets_.run_task(weight, build_layer(key, tiles, priority), priority));
 }
 
-Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, Priority priority) {
+Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, TileSet tiles, Priority priority) {
   if (!is_small_scan(key.range)) {
     key.tiles = demand_.choose_scan_tiles(key.tiles, Clock::now());
   }
-  LayerCover cover = (key.tiles.all() ? cache_ : rebuild_cache_).find_cover(key);
+  Result<std::vector<PartReader::ManifestPtr>> manifests = Error();
+  if (parts_.is_split(key.feed, key.range)) {
+    manifests = co_await parts_.read_manifests(key.feed, key.range);
+  }
+  if (manifests.ok()) {
+    key.tiles &= find_part_tiles(*manifests, tiles);
+  }
+  if (is_oversized(key)) {
+    key.tiles = tiles;
+  }
+  LayerStore& cache = is_small_scan(key.range) ? cache_ : rebuild_cache_;
+  LayerCover cover;
+  if (manifests.ok()) {
+    TRAFMAT_CO_ASSIGN(cover.layers, co_await parts_.decode_frames(*manifests, key, priority));
+    scanned_packets_.Increment(static_cast<double>(key.range.size()));
+  } else {
+    cover = (key.tiles.all() ? cache_ : cache).find_cover(key);
+  }
   for (const KeyedLayer& superset : cover.supersets) {
     TRAFMAT_CO_ASSIGN(cover.layers.emplace_back(),
                       co_await sum_in_parallel(context_.workers, priority, {superset.layer},
@@ -129,7 +152,7 @@ Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, Priority priority
   }
   TRAFMAT_CO_ASSIGN(LayerPtr sum,
                     co_await sum_in_parallel(context_.workers, priority, std::move(cover.layers)));
-  co_return KeyedLayer{key, get_cache(key).insert_layer(key, std::move(sum))};
+  co_return KeyedLayer{key, cache.insert_layer(key, std::move(sum))};
 }
 
 Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,

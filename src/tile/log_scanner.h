@@ -29,12 +29,12 @@ class LogScanner {
  private:
   Task<RpcResult<wire::TileScanResponse>> handle_scan(RpcRequest<wire::TileScanRequest> request);
 
-  [[nodiscard]] LayerStore& get_cache(const LayerKey& key);
   // Returns a layer of key.range that includes `tiles`. Scans `key` unless one is cached.
   Task<Result<LayerPtr>> get_layer(LayerKey key, TileSet tiles, Priority priority);
   // Calls build_layer once the scan fits in memory.
-  Task<Result<KeyedLayer>> queue_scan(const LayerKey& key, Priority priority);
-  Task<Result<KeyedLayer>> build_layer(LayerKey key, Priority priority);
+  Task<Result<KeyedLayer>> queue_scan(const LayerKey& key, const TileSet& tiles, Priority priority);
+  // The result has `tiles`, and those of key.tiles that cost little more.
+  Task<Result<KeyedLayer>> build_layer(LayerKey key, TileSet tiles, Priority priority);
 
   // Appends layers whose sum is the matrix of `key` to `layers`.
   Task<Status> decode_range(LayerKey key, Priority priority, std::vector<LayerPtr>& layers);
@@ -42,8 +42,8 @@ class LogScanner {
   ServiceContext& context_;
   ScanReader reader_;
   PartReader& parts_;
-  LayerStore& cache_;          // Small scans of all tiles.
-  LayerStore& rebuild_cache_;  // Large scans, and those of moved tiles.
+  LayerStore& cache_;          // Small scans.
+  LayerStore& rebuild_cache_;  // Large scans.
 
   ScanDemand demand_;
   SingleFlight<FeedRange, Result<KeyedLayer>> running_scans_;

@@ -7,13 +7,12 @@
 
 namespace trafmat {
 
-// Lets the tiles that are planned for this node move once it holds their required layers. Leaders
-// deliver their new windows, which soon are all that a fast feed requires. The older windows of
-// other feeds are copied from the owners. Confined to `executor`.
+// Lets the tiles that are planned for this node move once it has copied their required layers from
+// the owners. It keeps copying new windows until they move. Confined to `executor`.
 class MovePreparer {
  public:
-  MovePreparer(const TileConfig& config, Executor executor, ClusterView& cluster, LayerStore& store,
-               const TileOwner& owner, HandoffClient& handoffs);
+  MovePreparer(Executor executor, ClusterView& cluster, LayerStore& store, const TileOwner& owner,
+               HandoffClient& handoffs);
 
   void apply_placement(const Placement& placement);
 
@@ -22,7 +21,6 @@ class MovePreparer {
   // Runs until `tiles` have moved or the plan has changed.
   Task<> collect_required_layers(TileSet tiles);
 
-  const TileConfig& config_;
   const Executor executor_;
   ClusterView& cluster_;
   LayerStore& store_;

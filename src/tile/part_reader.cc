@@ -31,9 +31,17 @@ std::size_t count_bytes(std::span<const SharedBytes> parts) {
   return byte_count;
 }
 
-Error report_missing_frame(const LayerKey& key, std::uint64_t valid_offset) {
-  return make_error(ErrorCode::kNotFound, "feed={} has no suitable part at valid_offset={}",
-                    key.feed, valid_offset);
+// Returns the number of offsets of `range` in the frames of `parts`, which are sorted.
+std::uint64_t count_covered_packets(std::span<const PartInfo> parts, OffsetRange range) {
+  std::uint64_t packet_count = 0;
+  for (const PartInfo& part : parts) {
+    const OffsetRange overlap = intersect_ranges(range, {part.id.valid_begin, part.valid_end});
+    if (!overlap.empty()) {
+      packet_count += overlap.size();
+      range.begin = overlap.end;
+    }
+  }
+  return packet_count;
 }
 
 }  // namespace
@@ -45,6 +53,12 @@ PartReader::PartReader(ServiceContext& context, NodeId node, LogService& log, Pa
       parts_(parts),
       decoded_bytes_(context.metrics.get_counter(
           "tile_decoded_part_bytes_total", "Bytes of parts decoded for queries and rebuilds.")) {}
+
+bool PartReader::is_split(FeedId feed, OffsetRange range) const {
+  // A few parts may have been late, and then are on other nodes.
+  return 4 * count_covered_packets(parts_.get_store().list_parts(feed, range), range) >
+         3 * range.size();
+}
 
 Task<Result<std::vector<LayerPtr>>> PartReader::decode_frames(
     std::span<const ManifestPtr> manifests, LayerKey key, Priority priority) {
@@ -65,24 +79,28 @@ Task<KeyedLayer> PartReader::read_own_tiles(LayerKey key, Priority priority) {
 
 Task<Result<KeyedLayer>> PartReader::sum_own_tiles(LayerKey key, Priority priority) {
   std::vector<PartInfo> local_parts = parts_.get_store().list_parts(key.feed, key.range);
-  std::erase_if(local_parts, [](const PartInfo& part) { return part.is_parity; });
   if (local_parts.empty()) {
     co_return KeyedLayer();
   }
-  Result<std::vector<SharedBytes>> parts = co_await read_committed_parts(key, local_parts);
-  if (!parts.ok()) {
-    TRAFMAT_CO_ASSIGN(const std::vector<ManifestPtr> manifests, co_await read_manifests(key));
+  std::erase_if(local_parts,
+                [](const PartInfo& part) { return part.is_parity || !part.is_committed; });
+  std::vector<SharedBytes> parts;
+  if (count_covered_packets(local_parts, key.range) == key.range.size()) {
+    TRAFMAT_CO_ASSIGN(parts, co_await read_local_parts(local_parts, key.tiles));
+  } else {
+    TRAFMAT_CO_ASSIGN(const std::vector<ManifestPtr> manifests,
+                      co_await read_manifests(key.feed, key.range));
     for (const ManifestPtr& manifest : manifests) {
       restrict_to_own_tiles(*manifest, key.tiles);
     }
-    if (key.tiles.none()) {
-      co_return KeyedLayer();
-    }
     TRAFMAT_CO_ASSIGN(parts, co_await read_parts(manifests, key.tiles));
   }
-  const std::size_t byte_count = count_bytes(*parts);
+  if (key.tiles.none()) {
+    co_return KeyedLayer();
+  }
+  const std::size_t byte_count = count_bytes(parts);
   decoded_bytes_.Increment(static_cast<double>(byte_count));
-  const auto sum = [&] { return sum_parts(*parts, key); };
+  const auto sum = [&] { return sum_parts(parts, key); };
   TRAFMAT_CO_ASSIGN(LayerPtr layer, byte_count < kMinWorkerEncodedBytes
                                         ? sum()
                                         : co_await context_.workers.run(priority, sum));
@@ -106,45 +124,41 @@ Task<Result<std::vector<SharedBytes>>> PartReader::read_parts(
   co_return parts;
 }
 
-Task<Result<std::vector<SharedBytes>>> PartReader::read_committed_parts(
-    const LayerKey& key, std::span<const PartInfo> local_parts) {
+Task<Result<std::vector<SharedBytes>>> PartReader::read_local_parts(
+    std::span<const PartInfo> committed_parts, TileSet& tiles) {
   std::vector<SharedBytes> parts;
-  std::uint64_t valid_end = key.range.begin;  // All of key.tiles are covered up to here.
-  TileSet missing_tiles = key.tiles;          // In the frame at valid_end.
-  for (const PartInfo& info : local_parts) {
-    if (!info.is_committed || info.valid_end <= valid_end) {
-      continue;
+  TileSet frame_tiles;
+  for (std::size_t index = 0; index < committed_parts.size() && tiles.any(); ++index) {
+    const PartInfo& info = committed_parts[index];
+    TRAFMAT_CO_ASSIGN(SharedBytes bytes, co_await parts_.read_local_part(info.id));
+    TRAFMAT_CO_ASSIGN(const PartView part, PartView::parse(bytes.span()));
+    frame_tiles |= part.tiles;
+    if ((part.tiles & tiles).any()) {
+      parts.push_back(std::move(bytes));
     }
-    if (info.id.valid_begin > valid_end) {
-      break;
+    if (index + 1 == committed_parts.size() ||
+        committed_parts[index + 1].id.valid_begin != info.id.valid_begin) {
+      tiles &= std::exchange(frame_tiles, {});
     }
-    TRAFMAT_CO_ASSIGN(parts.emplace_back(), co_await parts_.read_local_part(info.id));
-    TRAFMAT_CO_ASSIGN(const PartView part, PartView::parse(parts.back().span()));
-    missing_tiles &= ~part.tiles;
-    if (missing_tiles.none()) {
-      valid_end = info.valid_end;
-      missing_tiles = key.tiles;
-    }
-  }
-  if (valid_end < key.range.end) {
-    co_return report_missing_frame(key, valid_end);
   }
   co_return parts;
 }
 
-Task<Result<std::vector<PartReader::ManifestPtr>>> PartReader::read_manifests(const LayerKey& key) {
+Task<Result<std::vector<PartReader::ManifestPtr>>> PartReader::read_manifests(FeedId feed,
+                                                                              OffsetRange range) {
   // Enough for the manifests of a scan, and less than the frames that are not split.
   constexpr std::size_t kMaxReadBytes = std::size_t{64} << 10;
   std::vector<ManifestPtr> manifests;
-  for (OffsetRange range = key.range; !range.empty();) {
+  while (!range.empty()) {
     TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
-                      co_await log_.read_by_valid_offset(key.feed, range, kMaxReadBytes));
+                      co_await log_.read_by_valid_offset(feed, range, kMaxReadBytes));
     for (const LogRecord& record : records) {
       if (!record.metadata.valid.contains(range.begin)) {
         continue;
       }
       if (!is_manifest_record(record.payload.span())) {
-        co_return report_missing_frame(key, range.begin);
+        co_return make_error(ErrorCode::kNotFound,
+                             "the frame of feed={} at valid_offset={} is whole", feed, range.begin);
       }
       TRAFMAT_CO_ASSIGN(Manifest manifest, parse_manifest_record(record.payload.span()));
       range.begin = std::min(range.end, manifest.valid.end);
@@ -164,6 +178,18 @@ void PartReader::restrict_to_own_tiles(const Manifest& manifest, TileSet& tiles)
       tiles &= ~part.tiles;
     }
   }
+}
+
+TileSet find_part_tiles(std::span<const PartReader::ManifestPtr> manifests, const TileSet& tiles) {
+  TileSet part_tiles;
+  for (const PartReader::ManifestPtr& manifest : manifests) {
+    for (const ManifestEntry& part : manifest->parts) {
+      if ((part.tiles & tiles).any()) {
+        part_tiles |= part.tiles;
+      }
+    }
+  }
+  return part_tiles;
 }
 
 }  // namespace trafmat

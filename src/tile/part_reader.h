@@ -18,6 +18,12 @@ class PartReader {
 
   PartReader(ServiceContext& context, NodeId node, LogService& log, PartService& parts);
 
+  // Whether this node has parts for nearly all of `range`. A hint that reads no file.
+  [[nodiscard]] bool is_split(FeedId feed, OffsetRange range) const;
+
+  // Returns the manifests of the frames of `range`, or kNotFound if one is not split.
+  Task<Result<std::vector<ManifestPtr>>> read_manifests(FeedId feed, OffsetRange range);
+
   // Returns layers whose sum is the matrix of `key` within the frames of `manifests`. Reads or
   // reconstructs every part that has one of key.tiles.
   Task<Result<std::vector<LayerPtr>>> decode_frames(std::span<const ManifestPtr> manifests,
@@ -30,11 +36,10 @@ class PartReader {
  private:
   Task<Result<std::vector<SharedBytes>>> read_parts(std::span<const ManifestPtr> manifests,
                                                     const TileSet& tiles);
-  // Returns the data parts on this node that are known to be committed, if they cover `key`.
-  Task<Result<std::vector<SharedBytes>>> read_committed_parts(
-      const LayerKey& key, std::span<const PartInfo> local_parts);
-  // Returns kNotFound if `key` has a frame that is not split.
-  Task<Result<std::vector<ManifestPtr>>> read_manifests(const LayerKey& key);
+  // Reads this node's `committed_parts`, and removes from `tiles` those that one of their frames
+  // lacks.
+  Task<Result<std::vector<SharedBytes>>> read_local_parts(std::span<const PartInfo> committed_parts,
+                                                          TileSet& tiles);
   // Removes from `tiles` those of parts that are neither on this node nor mostly within `tiles`.
   void restrict_to_own_tiles(const Manifest& manifest, TileSet& tiles);
   Task<Result<KeyedLayer>> sum_own_tiles(LayerKey key, Priority priority);
@@ -45,5 +50,9 @@ class PartReader {
   PartService& parts_;
   prometheus::Counter& decoded_bytes_;
 };
+
+// Returns the tiles of all parts that have one of `tiles`.
+[[nodiscard]] TileSet find_part_tiles(std::span<const PartReader::ManifestPtr> manifests,
+                                      const TileSet& tiles);
 
 }  // namespace trafmat

@@ -30,9 +30,6 @@ struct TileConfig {
   double scan_cache_fraction = 0.04;
   double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
 
-  // The receiver of planned tiles waits this long for a window to stop being required, instead of
-  // copying it.
-  Duration turnover_timeout = std::chrono::seconds(15);
   // For this long after tiles move, older windows are evaluated by their previous owners.
   Duration previous_owner_timeout = std::chrono::seconds(24);
 

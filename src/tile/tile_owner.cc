@@ -151,7 +151,7 @@ Task<> TileOwner::add_part(const wire::TileFragment& notice) {
     Fragment fragment =
         make_fragment(context_.memory, {feed, intersect_ranges(part->valid, window), part->tiles},
                       std::move(layer));
-    if (!is_subset(part->tiles, exclusive_tiles_)) {
+    if (!is_subset(part->tiles, store_.get_owned_tiles())) {
       distributor_.forward_layer(fragment.key, fragment.layer);
     }
     assembler_.add_fragment(std::move(fragment));
@@ -220,10 +220,6 @@ void TileOwner::apply_placement(const Placement& placement) {
     store_.set_owned_tiles(tiles);
   }
   assembler_.set_tiles(tiles, placement.get_planned_tiles(cluster_.get_node_id()));
-  exclusive_tiles_ = tiles;
-  for (const auto& [tile, receiver] : placement.planned_tiles) {
-    exclusive_tiles_.reset(tile);
-  }
   placement_version_ = placement.version;
   placement_applied_.notify_all();
 }

@@ -73,7 +73,6 @@ class TileOwner {
 
   std::uint64_t placement_version_ = 0;
   Notifier placement_applied_;
-  TileSet exclusive_tiles_;  // Owned, and not planned for another node.
   FragmentAssembler assembler_{config_.delivery_wait_timeout};
   std::map<FeedId, std::uint64_t> delivered_ends_;
   // The begins of the windows that arrived before one of their predecessors.

@@ -5,8 +5,11 @@
 
 namespace trafmat {
 
-// A scan request covers at most a window of this level.
+// The tiles of a scan request are expected to have at most the packets of a window of this level.
 inline constexpr int kMaxScanLevel = 22;
+// Its range may be as large as this window if its frames are split, because a scan then reads only
+// the parts of its tiles.
+inline constexpr int kMaxSplitScanLevel = 25;
 
 // Scans and deliveries have their own connections, so that deliveries do not queue behind a
 // rebuild, nor evaluations behind either.

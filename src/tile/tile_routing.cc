@@ -41,6 +41,24 @@ TileSet TileRouting::Assignment::get_tiles(NodeId node) const {
   return entry == tiles_by_node.end() ? TileSet() : entry->second;
 }
 
+void TileRouting::Assignment::append_fragments(const LayerKey& key, const Layer& layer,
+                                               NodeId excluded_node,
+                                               std::vector<Delivery>& deliveries) const {
+  std::vector<LayerPtr> layers;
+  std::size_t index = 0;
+  for (const auto& [node, node_tiles] : tiles_by_node) {
+    if (const TileSet tiles = node_tiles & key.tiles; node != excluded_node && tiles.any()) {
+      if (layers.empty()) {
+        layers = splitter.split_layer(layer);
+      }
+      Delivery& delivery = deliveries.emplace_back(make_announcement(node, key.feed, key.range));
+      delivery.fragment.set_tiles(encode_tile_runs(tiles));
+      delivery.encoded_layer = encode_layer(*std::exchange(layers[index], nullptr));
+    }
+    ++index;
+  }
+}
+
 TileRouting::TileRouting(PlacementPtr placement)
     : placement_(std::move(placement)),
       owned_(placement_->get_tiles_by_owner()),
@@ -59,31 +77,26 @@ std::vector<NodeId> TileRouting::list_receivers() const {
 std::vector<NodeId> TileRouting::list_changed_receivers(const TileRouting& previous) const {
   std::vector<NodeId> nodes = list_receivers();
   std::erase_if(nodes, [&](NodeId node) {
-    const TileSet sent_tiles = previous.owned_.get_tiles(node) | previous.planned_.get_tiles(node);
-    return sent_tiles.any() && is_subset(owned_.get_tiles(node), sent_tiles) &&
+    const TileSet owned_tiles = previous.owned_.get_tiles(node);
+    return (owned_tiles | previous.planned_.get_tiles(node)).any() &&
+           is_subset(owned_.get_tiles(node), owned_tiles) &&
            find_incarnation(*placement_, node) == find_incarnation(*previous.placement_, node);
   });
   return nodes;
 }
 
-std::vector<Delivery> TileRouting::split_layer(const LayerKey& key, const LayerPtr& layer,
-                                               NodeId excluded_node) const {
+std::vector<Delivery> TileRouting::split_for_receivers(const LayerKey& key,
+                                                       const LayerPtr& layer) const {
+  std::vector<Delivery> deliveries = split_for_other_owners(key, layer, kNoNode);
+  planned_.append_fragments(key, *layer, kNoNode, deliveries);
+  return deliveries;
+}
+
+std::vector<Delivery> TileRouting::split_for_other_owners(const LayerKey& key,
+                                                          const LayerPtr& layer,
+                                                          NodeId holder) const {
   std::vector<Delivery> deliveries;
-  for (const Assignment* const assignment : {&owned_, &planned_}) {
-    std::vector<LayerPtr> layers;
-    std::size_t index = 0;
-    for (const auto& [node, node_tiles] : assignment->tiles_by_node) {
-      if (const TileSet tiles = node_tiles & key.tiles; node != excluded_node && tiles.any()) {
-        if (layers.empty()) {
-          layers = assignment->splitter.split_layer(*layer);
-        }
-        Delivery& delivery = deliveries.emplace_back(make_announcement(node, key.feed, key.range));
-        delivery.fragment.set_tiles(encode_tile_runs(tiles));
-        delivery.encoded_layer = encode_layer(*std::exchange(layers[index], nullptr));
-      }
-      ++index;
-    }
-  }
+  owned_.append_fragments(key, *layer, holder, deliveries);
   return deliveries;
 }
 

@@ -20,13 +20,16 @@ class TileRouting {
   // Returns the nodes that own tiles or are planned to.
   [[nodiscard]] std::vector<NodeId> list_receivers() const;
 
-  // Returns the receivers that `previous` did not send all the tiles that they now own.
+  // Returns the receivers that are new, have restarted or own further tiles since `previous`.
   [[nodiscard]] std::vector<NodeId> list_changed_receivers(const TileRouting& previous) const;
 
-  // Returns the fragments of `layer` for every receiver but `excluded_node`. key.range must lie in
-  // one window of kSplitLevel. Takes O(links + nodes) time.
-  [[nodiscard]] std::vector<Delivery> split_layer(const LayerKey& key, const LayerPtr& layer,
-                                                  NodeId excluded_node) const;
+  // These return the fragments of `layer`, in O(links + nodes) time. key.range must lie in one
+  // window of kSplitLevel.
+  [[nodiscard]] std::vector<Delivery> split_for_receivers(const LayerKey& key,
+                                                          const LayerPtr& layer) const;
+  [[nodiscard]] std::vector<Delivery> split_for_other_owners(const LayerKey& key,
+                                                             const LayerPtr& layer,
+                                                             NodeId holder) const;
 
  private:
   // Disjoint tile sets, each of one node.
@@ -34,6 +37,8 @@ class TileRouting {
     explicit Assignment(std::map<NodeId, TileSet> tiles);
 
     [[nodiscard]] TileSet get_tiles(NodeId node) const;
+    void append_fragments(const LayerKey& key, const Layer& layer, NodeId excluded_node,
+                          std::vector<Delivery>& deliveries) const;
 
     std::map<NodeId, TileSet> tiles_by_node;
     TileSplitter splitter;

@@ -1,5 +1,6 @@
 #include "tile/tile_service.h"
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <utility>
@@ -74,7 +75,7 @@ struct TileService::Components {
         distributor(context, config, cluster, log, scan_cache),
         scanner(context, config, cluster.get_rpc_server(), log, part_reader, scan_cache,
                 rebuild_cache),
-        handoff_server(context, config, cluster.get_rpc_server(), store, deliveries),
+        handoff_server(context, config, cluster.get_rpc_server(), store, deliveries, part_reader),
         scan_client(context.workers, config, cluster, log, moves, store),
         compactor(context, config, executor, store),
         handoff_client(context, config, cluster, moves, store, compactor),
@@ -152,7 +153,7 @@ struct TileService::Components {
   HandoffClient handoff_client;
   LayerLoader loader;
   TileOwner owner;
-  MovePreparer preparer{config, executor, cluster, store, owner, handoff_client};
+  MovePreparer preparer{executor, cluster, store, owner, handoff_client};
   PlacementHistory history{config.previous_owner_timeout};
   bool was_rebuilding = false;  // At the previous maintenance.
 };
@@ -180,6 +181,14 @@ Task<Result<std::vector<LayerPtr>>> TileService::acquire_layers_until(
     Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) {
   return run_on(components_->executor,
                 components_->owner.acquire_layers(std::move(cut), tiles, priority, cancellation));
+}
+
+std::size_t TileService::count_split_ranges(const Cut& cut) const {
+  return std::ranges::count_if(cut, [&](const FeedRange& entry) {
+    // The last frames show how the feed is stored, at a cost that does not grow with the range.
+    const std::uint64_t size = std::min(entry.range.size(), get_window_size(kMaxScanLevel));
+    return components_->part_reader.is_split(entry.feed, {entry.range.end - size, entry.range.end});
+  });
 }
 
 PlacementPtr TileService::find_previous_owners(const Cut& cut) const {

@@ -39,6 +39,7 @@ class TileService final : public LayerSource {
                                                      Priority priority) override;
   Task<Result<std::vector<LayerPtr>>> acquire_layers_until(
       Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) override;
+  [[nodiscard]] std::size_t count_split_ranges(const Cut& cut) const override;
   [[nodiscard]] PlacementPtr find_previous_owners(const Cut& cut) const override;
 
   // False while the leader of `feed` must admit no frames, because their distribution lags.

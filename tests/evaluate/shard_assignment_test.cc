@@ -30,7 +30,7 @@ ShardAssignment assign_windows(FeedId feed_count, int level, std::size_t memory_
     cut.push_back({feed, get_window_range(level, 1)});
   }
   ShardAssignment assignment =
-      assign_shards(cut, placement, 3, {}, memory_limit_bytes, worker_count);
+      assign_shards(cut, 0, placement, 3, {}, memory_limit_bytes, worker_count);
   EXPECT_EQ(assignment.tiles.size(), assignment.nodes.size());
   TileSet covered;
   for (const TileSet& tiles : assignment.tiles) {
@@ -39,6 +39,17 @@ ShardAssignment assign_windows(FeedId feed_count, int level, std::size_t memory_
   }
   EXPECT_TRUE(covered.all());
   return assignment;
+}
+
+TEST(ShardAssignmentTest, SmallCutGoesToTheTileOwnersIfMostOfItIsSplit) {
+  const OffsetRange window = get_window_range(kMinLevel, 1);
+  const auto count_shards = [&](std::size_t split_range_count) {
+    return assign_shards({{0, window}, {1, window}, {2, window}}, split_range_count,
+                         make_placement(), 3, {}, kLargeMemory)
+        .nodes.size();
+  };
+  EXPECT_EQ(count_shards(1), 1U);
+  EXPECT_EQ(count_shards(2), make_placement().get_tiles_by_owner().size());
 }
 
 TEST(ShardAssignmentTest, LargeCutGoesToTheTileOwners) {

@@ -102,17 +102,21 @@ TEST_F(SplitFramesTest, RestartedOwnerReloadsFromItsDisk) {
   EXPECT_EQ(cluster_.sum_counters(kScannedPackets), scanned_packet_count);
 }
 
-TEST_F(SplitFramesTest, PlannedMoveNeverReadsTheLog) {
+TEST_F(SplitFramesTest, PlannedMoveScansOnlyTheWindowThatSpansIt) {
   cluster_.set_log_readable(false);
   cluster_.commit_packets(0, 2 * kSplitWindow, kSplitWindow);
   wait_for_owners(cluster_, 2 * kSplitWindow);
   const NodeId node = (cluster_.get_placement().get_log_leader(0) + 1) % kNodeCount;
   cluster_.drain_node(node, [&] { cluster_.commit_packets(0, 3 * kSplitWindow + 5, kFrameSize); });
+  expect_exact_on_owners(cluster_, {{0, {0, 3 * kSplitWindow}}});
+
+  cluster_.set_log_readable(true);
   cluster_.set_layout(cluster_.get_current_layout());
   cluster_.commit_packets(0, 5 * kSplitWindow, kFrameSize);
   wait_for_owners(cluster_, 5 * kSplitWindow);
   expect_exact_on_owners(cluster_, {{0, {0, kMergedWindow}}});
   expect_exact_on_owners(cluster_, {{0, get_window_range(kSplitLevel, 4)}});
+  EXPECT_LE(cluster_.sum_counters(kScannedPackets), kSplitWindow);
 }
 
 }  // namespace
