@@ -1,13 +1,14 @@
-// CPU time of an evaluation per stored link, on the tiles of one node in six.
+// CPU time of an evaluation per stored link. The cases named `exchange` have all shards of 32
+// nodes, and the others have the tiles of one node in six.
 #include <benchmark/benchmark.h>
 
-#include <map>
+#include <numeric>
 
 #include "block/frame_builder.h"
 #include "common/cut.h"
 #include "common/process.h"
 #include "common/service_context.h"
-#include "evaluate/local_shard_group.h"
+#include "evaluate/simulated_shard_group.h"
 #include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
 #include "matrix/packed_links.h"
@@ -18,88 +19,111 @@ namespace trafmat {
 namespace {
 
 constexpr int kBlockWindowLevel = 20;
-constexpr std::size_t kNodeCount = 6;
 
 struct Input {
   std::vector<TrafficProfile> feeds;
   int layer_level = 23;
   std::size_t layers_per_feed = 1;
   bool packs_scans = false;
+  std::size_t node_count = 6;
+  std::size_t shard_count = 1;
 
   auto operator<=>(const Input&) const = default;
 };
 
-LayerPtr generate_layer(const TrafficGenerator& generator, OffsetRange sequences) {
+// Returns one layer per shard.
+std::vector<LayerPtr> generate_layers(const TrafficGenerator& generator, OffsetRange sequences,
+                                      const Input& input) {
   static const CryptoPan crypto_pan(AnonymizationKey{{1}});
-  const TileSet tiles = get_all_tiles() >> (kTileCount - kTileCount / kNodeCount);
+  std::vector<TileSet> tile_sets(input.node_count);
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    tile_sets[tile * tile_sets.size() / kTileCount].set(tile);
+  }
+  const TileSplitter splitter(std::span(tile_sets).first(input.shard_count));
   std::vector<PacketHeader> headers(std::min(sequences.size(), get_window_size(kBlockWindowLevel)));
-  std::vector<LayerPtr> blocks;
+  ShardLayers blocks(input.shard_count);
   for (std::uint64_t first = sequences.begin; first < sequences.end; first += headers.size()) {
     generator.generate_headers(first, headers);
-    blocks.push_back(filter_layer(aggregate_headers(headers, &crypto_pan), tiles));
+    const auto parts = splitter.split_layer(*aggregate_headers(headers, &crypto_pan));
+    for (std::size_t shard = 0; shard < parts.size(); ++shard) {
+      blocks[shard].push_back(parts[shard]);
+    }
   }
-  return sum_layers(blocks);
-}
-
-const std::vector<LayerPtr>& get_layers(const Input& input) {
-  static std::map<Input, std::vector<LayerPtr>> cache;
-  std::vector<LayerPtr>& layers = cache[input];
-  if (layers.empty()) {
-    layers.resize(input.feeds.size() * input.layers_per_feed);
-    Runtime runtime(1);
-    WorkerPool workers(std::min<std::size_t>(get_cpu_count(), 8), "generator");
-    runtime.run_blocking(workers.run_parallel(Priority::kQuery, layers.size(), [&](auto index) {
-      const FeedId feed = index / input.layers_per_feed;
-      const LayerPtr layer =
-          generate_layer(TrafficGenerator(1, feed, input.feeds[feed]),
-                         get_window_range(input.layer_level, index % input.layers_per_feed));
-      const bool is_scan =
-          input.feeds[feed] == TrafficProfile::kScan || input.feeds[feed] == TrafficProfile::kFlood;
-      layers[index] = input.packs_scans && is_scan ? pack_layer(layer) : layer;
-    }));
-  }
+  std::vector<LayerPtr> layers(blocks.size());
+  std::ranges::transform(blocks, layers.begin(), sum_layers);
   return layers;
 }
 
-void report_time_per_link(benchmark::State& state, const std::vector<LayerPtr>& layers) {
-  const auto link_count = static_cast<double>(count_stored_links(layers));
+// Keeps only the most recent input.
+const ShardLayers& get_shards(const Input& input) {
+  static Input cached_input;
+  static ShardLayers shards;
+  if (std::exchange(cached_input, input) != input) {
+    const std::size_t layer_count = input.feeds.size() * input.layers_per_feed;
+    shards.assign(input.shard_count, std::vector<LayerPtr>(layer_count));
+    Runtime runtime(1);
+    WorkerPool workers(std::min<std::size_t>(get_cpu_count(), 8), "generator");
+    runtime.run_blocking(workers.run_parallel(Priority::kQuery, layer_count, [&](auto index) {
+      const FeedId feed = index / input.layers_per_feed;
+      const std::vector<LayerPtr> layers = generate_layers(
+          TrafficGenerator(1, feed, input.feeds[feed]),
+          get_window_range(input.layer_level, index % input.layers_per_feed), input);
+      const bool is_scan =
+          input.feeds[feed] == TrafficProfile::kScan || input.feeds[feed] == TrafficProfile::kFlood;
+      for (std::size_t shard = 0; shard < layers.size(); ++shard) {
+        shards[shard][index] = input.packs_scans && (is_scan || getenv("PACK"))
+                                   ? pack_layer(layers[shard])
+                                   : layers[shard];
+      }
+    }));
+  }
+  return shards;
+}
+
+// Returns the link count.
+double report_time_per_link(benchmark::State& state,
+                            std::span<const std::vector<LayerPtr>> shards) {
+  const auto link_count = static_cast<double>(
+      std::transform_reduce(shards.begin(), shards.end(), 0UL, std::plus(), count_stored_links));
   state.counters["links"] = link_count;
   state.counters["per_link"] = benchmark::Counter(
       link_count, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert);
+  return link_count;
 }
 
 void measure_evaluation(benchmark::State& state, const Input& input, const QueryOptions& options) {
-  const std::vector<LayerPtr>& layers = get_layers(input);
+  const ShardLayers& layers = get_shards(input);
+  const double link_count = report_time_per_link(state, layers);
   ServiceContext context(1, 1, std::size_t{8} << 30);
   const JobContext job_context{context.workers, context.memory, Priority::kQuery};
   for ([[maybe_unused]] auto iteration : state) {
-    LocalShardGroup shards(layers, options, job_context);
+    SimulatedShardGroup shards(layers, options, job_context);
     const Evaluation evaluation =
         context.runtime.run_blocking(evaluate_shards(shards, options, job_context)).value();
     state.counters["full_rounds"] = evaluation.used_full_exchange ? evaluation.round_count : 0;
+    state.counters["bytes_per_link"] = static_cast<double>(shards.get_byte_count()) / link_count;
   }
-  report_time_per_link(state, layers);
 }
 
 void measure_streamed_sum(benchmark::State& state, const Input& input, LinkOrder order) {
-  const std::vector<LayerPtr>& layers = get_layers(input);
+  const std::vector<LayerPtr>& layers = get_shards(input).front();
   for ([[maybe_unused]] auto iteration : state) {
     for (const KeyRange range : partition_key_space(layers, std::size_t{1} << 19)) {
       stream_link_sum(load_key_range(layers, range).value(), order,
                       [](const LinkBatch& links) { benchmark::DoNotOptimize(links.keys); });
     }
   }
-  report_time_per_link(state, layers);
+  report_time_per_link(state, {&layers, 1});
 }
 
 void measure_stored_sum(benchmark::State& state, const Input& input) {
-  const std::vector<LayerPtr>& layers = get_layers(input);
+  const std::vector<LayerPtr>& layers = get_shards(input).front();
   for ([[maybe_unused]] auto iteration : state) {
     for (const KeyRange range : partition_key_space(layers, std::size_t{1} << 19)) {
       benchmark::DoNotOptimize(sum_layers(load_key_range(layers, range).value()));
     }
   }
-  report_time_per_link(state, layers);
+  report_time_per_link(state, {&layers, 1});
 }
 
 template <typename... Arguments>
@@ -114,16 +138,31 @@ bool register_benchmarks() {
   const std::vector<TrafficProfile> backbone(16, kBackbone);
   std::vector<TrafficProfile> mixed = {kScan, kFlood, kChurn, kChurn};
   mixed.resize(16, kBackbone);
+  const std::vector<TrafficProfile> exchange(64, kBackbone);
+  std::vector<TrafficProfile> attack = mixed;
+  attack.resize(exchange.size(), kBackbone);
   const std::vector<std::pair<std::string, Input>> inputs = {
+      {"exchange_1x23", {{kBackbone}, 22, 2, true, 32, 32}},
+      {"exchange_1x25", {{kBackbone}, 25, 1, true, 32, 32}},
+      {"exchange_64x20", {exchange, 20, 1, true, 32, 32}},
+      {"exchange_64x23", {exchange, 22, 2, true, 32, 32}},
+      {"exchange_attack_64x20", {attack, 20, 1, true, 32, 32}},
+      {"exchange_attack_64x23", {attack, 22, 2, true, 32, 32}},
+      {"exchange_subset_2x24", {{kScan, kBackbone}, 22, 4, true, 32, 32}},
+      {"exchange_churn_1x25", {{kChurn}, 25, 1, true, 32, 32}},
+      {"exchange_scan_1x23", {{kScan}, 22, 2, true, 32, 32}},
+      {"exchange_scan_1x26", {{kScan}, 22, 16, true, 32, 32}},
+      {"exchange_flood_1x26", {{kFlood}, 22, 16, true, 32, 32}},
+      {"backbone_16x17", {backbone, 17, 1, false, 1}},
       {"backbone_1x20", {{kBackbone}, 20}},
       {"backbone_1x23", {{kBackbone}, 23}},
       {"backbone_16x20", {backbone, 20}},
       {"backbone_16x23", {backbone, 23}},
       {"backbone_16x22", {backbone, 20, 4}},
-      {"backbone_16x24", {backbone, 22, 4}},
+      {"backbone_16x24", {backbone, 22, 4, true}},
       {"backbone_16x26", {backbone, 23, 8}},
       {"backbone_16x25", {backbone, 23, 4}},
-      {"backbone_16x25_held", {backbone, 25}},
+      {"backbone_16x25_held", {backbone, 25, 1, true}},
       {"backbone_16x27", {backbone, 27}},
       {"mixed_16x23", {mixed, 23}},
       {"scan_1x26", {{kScan}, 23, 8}},

@@ -1,12 +1,8 @@
 #include "evaluate/shard_group.h"
 
-#include <deque>
-
 #include "common/service_context.h"
-#include "evaluate/shard.h"
+#include "evaluate/simulated_shard_group.h"
 #include "evaluate/summarize_layers.h"
-#include "evaluate/totals_reducer.h"
-#include "evaluate/wire_format.h"
 #include "matrix/packed_links.h"
 #include "matrix/tile_split.h"
 #include "support/reference_matrix.h"
@@ -24,68 +20,30 @@ struct ShardLayout {
   bool packs_layers = false;
 };
 
-// Shards of unequal sizes in one process. Every message passes through its wire format.
-class SimulatedShardGroup final : public ShardGroup {
- public:
-  SimulatedShardGroup(const std::vector<LayerPtr>& layers, const QueryOptions& options,
-                      ShardLayout layout, JobContext context)
-      : options_(options), layout_(layout), context_(context) {
-    std::vector<TileSet> tile_sets(layout.shard_count);
-    for (std::size_t tile = 0; tile < kTileCount; ++tile) {
-      tile_sets[tile * tile * layout.shard_count / (kTileCount * kTileCount)].set(tile);
-    }
-    for (const TileSet& tiles : tile_sets) {
-      std::vector<LayerPtr> parts;
-      for (const LayerPtr& layer : layers) {
-        const LayerPtr part = filter_layer(layer, tiles);
-        parts.push_back(layout.packs_layers && parts.size() % 2 == 0 ? pack_layer(part) : part);
-      }
-      shards_.emplace_back(parts, options, context);
+// Returns shards of unequal sizes.
+ShardLayers split_layers(const std::vector<LayerPtr>& layers, ShardLayout layout) {
+  std::vector<TileSet> tile_sets(layout.shard_count);
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    tile_sets[tile * tile * layout.shard_count / (kTileCount * kTileCount)].set(tile);
+  }
+  ShardLayers shards;
+  for (const TileSet& tiles : tile_sets) {
+    std::vector<LayerPtr>& parts = shards.emplace_back();
+    for (const LayerPtr& layer : layers) {
+      const LayerPtr part = filter_layer(layer, tiles);
+      parts.push_back(layout.packs_layers && parts.size() % 2 == 0 ? pack_layer(part) : part);
     }
   }
-
-  Task<Result<std::vector<ShardReport>>> scan_shards() override {
-    std::vector<ShardReport> reports;
-    for (Shard& shard : shards_) {
-      TRAFMAT_CO_ASSIGN(ShardReport report, co_await shard.scan_links());
-      report.max_round_entry_count = layout_.max_round_entry_count;
-      reports.push_back(decode_shard_report(encode_shard_report(report)).value());
-    }
-    co_return reports;
-  }
-
-  Task<Result<std::vector<Rankers>>> exchange_totals(const ExchangeRound& round,
-                                                     bool /*is_last_round*/) override {
-    EXPECT_LE(round.get_reducer_count(), shards_.size());
-    const ExchangeRound decoded = decode_exchange_round(encode_exchange_round(round)).value();
-    std::vector<TotalsMessages> inputs(round.get_reducer_count());
-    for (Shard& shard : shards_) {
-      TRAFMAT_CO_ASSIGN(const auto outputs, co_await shard.collect_totals(decoded, {}));
-      for (std::size_t reducer = 0; reducer < inputs.size(); ++reducer) {
-        std::ranges::copy(outputs[reducer], std::back_inserter(inputs[reducer]));
-      }
-    }
-    std::vector<Rankers> results;
-    for (const TotalsMessages& messages : inputs) {
-      TRAFMAT_CO_ASSIGN(const auto rankers, co_await reduce_totals(messages, options_, context_));
-      results.push_back(decode_rankers(encode_rankers(rankers), options_.top_count).value());
-    }
-    co_return results;
-  }
-
- private:
-  QueryOptions options_;
-  ShardLayout layout_;
-  JobContext context_;
-  std::deque<Shard> shards_;
-};
+  return shards;
+}
 
 struct EvaluationHarness {
   // Returns the evaluation after comparing its summary with the reference.
   Evaluation check_evaluation(const std::vector<LayerPtr>& layers, const QueryOptions& options,
                               ShardLayout layout = {}) {
     const JobContext job_context{context.workers, context.memory, Priority::kQuery};
-    SimulatedShardGroup shards(layers, options, layout, job_context);
+    SimulatedShardGroup shards(split_layers(layers, layout), options, job_context,
+                               layout.max_round_entry_count);
     Evaluation evaluation =
         context.runtime.run_blocking(evaluate_shards(shards, options, job_context)).value();
     const reference::Links links = reference::list_links(layers);
