@@ -13,15 +13,19 @@ namespace trafmat {
 struct AxisRanker {
   explicit AxisRanker(std::uint32_t top_count) : by_packets(top_count), by_degree(top_count) {}
 
-  // Ignores the addresses whose totals are zero. The others must not have been offered before.
+  // These two ignore the addresses whose totals are zero. The others must not have been offered
+  // before.
+  void offer_address(std::uint32_t address, AddressTotals totals) {
+    by_packets.offer_entry({address, totals.packets});
+    by_degree.offer_entry({address, totals.degree});
+  }
   void offer_addresses(std::span<const std::uint32_t> addresses,
                        std::span<const AddressTotals> totals) {
     const std::uint64_t min_packets = by_packets.get_threshold().value;
     const std::uint64_t min_degree = by_degree.get_threshold().value;
     for (std::size_t index = 0; index < addresses.size(); ++index) {
       if (totals[index].packets >= min_packets || totals[index].degree >= min_degree) [[unlikely]] {
-        by_packets.offer_entry({addresses[index], totals[index].packets});
-        by_degree.offer_entry({addresses[index], totals[index].degree});
+        offer_address(addresses[index], totals[index]);
       }
     }
   }

@@ -18,7 +18,7 @@ constexpr std::size_t kLinksPerSample = 256;
 constexpr std::size_t kMinSamplesPerRank = 128;
 constexpr std::size_t kMaxSampleSize = std::size_t{1} << 17;
 // A smaller sample can lack repeats even if the distribution is skewed.
-constexpr std::size_t kMinConclusiveSampleSize = 8192;
+constexpr std::size_t kMinConclusiveSampleSize = 2048;
 constexpr std::size_t kSlotsPerRank = 32;
 
 // Returns how many times the degree of the last ranked address should exceed that of an average

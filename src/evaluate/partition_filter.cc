@@ -27,7 +27,7 @@ constexpr int kCacheSizeBits = 18;
 // If only addresses below this one can win a tie, keeping them is cheaper than keeping all ties.
 constexpr std::uint32_t kMaxTieAddress = 1U << 28;
 
-constexpr int kBatchSize = 128;
+constexpr std::size_t kBatchSize = 128;
 using BatchArray = std::array<std::uint32_t, kBatchSize>;
 
 HWY_INLINE void add_score(std::uint8_t& sum, std::uint8_t score) {
@@ -38,53 +38,45 @@ HWY_INLINE void add_score(std::uint8_t& sum, std::uint8_t score) {
 
 class BucketScores {
  public:
-  // Copies the narrow entries to `entries`, so that their scattered blocks are read only once.
-  BucketScores(const TotalsPartition& partition, const AxisRanker& ranker, std::uint32_t* entries)
+  BucketScores(const TotalsPartition& partition, const AxisRanker& ranker)
       : first_hash_(partition.first_hash),
         packet_score_(apply_threshold(ranker.by_packets.get_threshold())),
         link_score_(apply_threshold(ranker.by_degree.get_threshold())),
         shift_(kHashRemainderBits - choose_bucket_bits(partition.get_entry_count())),
         scores_((std::size_t{1} << (kHashRemainderBits - shift_)) + sizeof(std::uint32_t)) {
-    partition.narrow.copy_entries(entries, kBatchSize,
-                                  [this](const std::uint32_t* batch, std::size_t size)
-                                      HWY_ATTR { add_scores(batch, size); });
-    partition.wide.visit_entries([this](std::uint64_t entry) HWY_ATTR {
+    for (std::size_t begin = 0; begin < partition.narrow.size(); begin += kBatchSize) {
+      add_scores(&partition.narrow[begin], std::min(kBatchSize, partition.narrow.size() - begin));
+    }
+    for (const std::uint64_t entry : partition.wide) {
       add_score(scores_[WideEntry::get_remainder(entry) >> shift_],
                 compute_score(WideEntry::get_totals(entry)));
-    });
+    }
   }
 
-  // These two return the end of the copies.
-
-  std::uint32_t* copy_contenders(const std::uint32_t* entries, std::size_t size,
-                                 std::uint32_t* output) const {
+  void keep_contenders(std::span<std::uint32_t>& entries) const {
     const auto* const sums = reinterpret_cast<const std::uint32_t*>(scores_.data());
-    visit_vectors(size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
-      const Words entry = hn::LoadU(kTag, &entries[index]);
-      const Words remainder = hn::ShiftRight<NarrowEntry::kTotalsBits>(entry);
-      const auto bucket =
-          hn::BitCast(hn::RebindToSigned<WordTag>(), hn::ShiftRightSame(remainder, shift_));
-      const Words sum = hn::And(hn::GatherOffset(kTag, sums, bucket), hn::Set(kTag, UINT8_MAX));
-      const Words address = hn::Mul(hn::Or(remainder, hn::Set(kTag, first_hash_)),
-                                    hn::Set(kTag, invert_address_hash(1)));
-      const WordMask is_contender = hn::Or(hn::Eq(sum, hn::Set(kTag, kFullScore)),
-                                           hn::Lt(address, hn::Set(kTag, tie_address_end_)));
-      append_selected(entry, hn::And(in_range, is_contender), output);
-    });
-    return output;
+    entries = select_words(
+        entries.size(), entries.data(), [&](std::size_t index, WordMask in_range) HWY_ATTR {
+          const Words entry = hn::LoadU(kTag, &entries[index]);
+          const Words remainder = hn::ShiftRight<NarrowEntry::kTotalsBits>(entry);
+          const auto bucket =
+              hn::BitCast(hn::RebindToSigned<WordTag>(), hn::ShiftRightSame(remainder, shift_));
+          const Words sum = hn::And(hn::GatherOffset(kTag, sums, bucket), hn::Set(kTag, UINT8_MAX));
+          const Words address = hn::Mul(hn::Or(remainder, hn::Set(kTag, first_hash_)),
+                                        hn::Set(kTag, invert_address_hash(1)));
+          const WordMask is_contender = hn::Or(hn::Eq(sum, hn::Set(kTag, kFullScore)),
+                                               hn::Lt(address, hn::Set(kTag, tie_address_end_)));
+          return MaskedWords{entry, hn::And(in_range, is_contender)};
+        });
   }
 
-  std::uint32_t* copy_contenders(const EntryBlocks<WideEntry>& blocks,
-                                 std::uint32_t* output) const {
-    blocks.visit_entries([&](std::uint64_t entry) {
+  void keep_contenders(std::span<std::uint64_t>& entries) const {
+    const auto removed = std::ranges::remove_if(entries, [this](std::uint64_t entry) {
       const std::uint32_t remainder = WideEntry::get_remainder(entry);
-      if (scores_[remainder >> shift_] == kFullScore ||
-          invert_address_hash(first_hash_ | remainder) < tie_address_end_) [[unlikely]] {
-        store_unaligned(output, entry);
-        output += 2;
-      }
+      return scores_[remainder >> shift_] != kFullScore &&
+             invert_address_hash(first_hash_ | remainder) >= tie_address_end_;
     });
-    return output;
+    entries = {entries.begin(), removed.begin()};
   }
 
  private:
@@ -141,19 +133,10 @@ class BucketScores {
   std::vector<std::uint8_t> scores_;
 };
 
-TotalsPartition filter_partition_kernel(const TotalsPartition& partition, const AxisRanker& ranker,
-                                        std::uint32_t* output) {
-  const BucketScores scores(partition, ranker, output);
-  std::uint32_t* const narrow_end =
-      scores.copy_contenders(output, partition.narrow.entry_count, output);
-  const std::uint32_t* const wide_end = scores.copy_contenders(partition.wide, narrow_end);
-  const auto get_bytes = [](const std::uint32_t* begin, const std::uint32_t* end) {
-    return ByteSpan(reinterpret_cast<const std::uint8_t*>(begin), (end - begin) * sizeof(*begin));
-  };
-  TotalsPartition contenders{partition.first_hash};
-  contenders.narrow.add_payload(get_bytes(output, narrow_end));
-  contenders.wide.add_payload(get_bytes(narrow_end, wide_end));
-  return contenders;
+void filter_partition_kernel(TotalsPartition& partition, const AxisRanker& ranker) {
+  const BucketScores scores(partition, ranker);
+  scores.keep_contenders(partition.narrow);
+  scores.keep_contenders(partition.wide);
 }
 
 }  // namespace
@@ -168,12 +151,8 @@ HWY_EXPORT(filter_partition_kernel);
 
 }  // namespace
 
-TotalsPartition filter_partition(const TotalsPartition& partition, const AxisRanker& ranker,
-                                 ByteBuffer& storage) {
-  storage = ByteBuffer((partition.narrow.entry_count + kLinkPadding) * sizeof(NarrowEntry::Word) +
-                       partition.wide.entry_count * sizeof(WideEntry::Word));
-  return HWY_DYNAMIC_DISPATCH(filter_partition_kernel)(
-      partition, ranker, reinterpret_cast<std::uint32_t*>(storage.data()));
+void filter_partition(TotalsPartition& partition, const AxisRanker& ranker) {
+  HWY_DYNAMIC_DISPATCH(filter_partition_kernel)(partition, ranker);
 }
 
 }  // namespace trafmat

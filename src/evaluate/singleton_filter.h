@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "evaluate/axis_ranker.h"
@@ -10,24 +9,17 @@
 
 namespace trafmat {
 
-// In a scan or a flood, most addresses are *singletons*: they have one entry, and those entries
-// have the same totals. This removes them from a partition in one pass, with one bit per hash.
-// Holds 1 MiB of reusable scratch memory, plus 4 bytes per entry.
+// In a scan or a flood, most addresses are *singletons*: they have one entry, which therefore holds
+// their totals. This finds nearly all of them with a bitmap of hashes. Holds up to 1 MiB of
+// reusable scratch memory, plus 4 bytes per entry.
 class SingletonFilter {
  public:
-  struct Remainder {
-    TotalsPartition partition;  // All entries of the other addresses. Valid until the next call.
-    std::size_t singleton_count = 0;
-  };
-
-  // Returns nullopt if `ranker` could select a singleton, or if `partition` is too small or varied
-  // to gain from the filter. The result refers to the wide entries of `partition`.
-  [[nodiscard]] std::optional<Remainder> remove_singletons(const TotalsPartition& partition,
-                                                           const AxisRanker& ranker);
+  // Offers singletons to `ranker`, removes them from `partition`, and returns their number.
+  std::size_t rank_singletons(TotalsPartition& partition, AxisRanker& ranker);
 
  private:
   std::vector<std::uint32_t> bitmap_;
-  ByteBuffer entries_;
+  std::vector<NarrowEntry::Word> collisions_;
 };
 
 }  // namespace trafmat

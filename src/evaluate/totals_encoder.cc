@@ -11,25 +11,63 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "matrix/vector_ops-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-// Discards totals that are zero or too large, and returns whether any is too large. The compiler
-// vectorizes the loop for each target.
-bool encode_narrow_entries(const AddressHash* hashes, const PackedTotals* totals, std::size_t size,
-                           std::uint32_t* HWY_RESTRICT entries,
-                           std::uint32_t* HWY_RESTRICT blocks) {
-  PackedTotals used_bits = 0;
+constexpr WordTag kTag;
+
+// Encodes the entries whose totals are narrow and not zero, and returns their number. Sets
+// `has_wide_totals`. Accesses whole vectors.
+std::size_t encode_narrow_entries(std::span<const AddressHash> hashes, const PackedTotals* totals,
+                                  std::uint32_t* entries, std::uint32_t* blocks,
+                                  bool& has_wide_totals) {
+  constexpr std::uint32_t kNarrowBits = pack_totals(NarrowEntry::kMaxTotals);
+  constexpr int kDegreeBits = std::bit_width(NarrowEntry::kMaxTotals.degree);
+  std::uint32_t* entries_end = entries;
+  Words excess_union = hn::Zero(kTag);
+  visit_vectors(hashes.size(), [&](std::size_t index, WordMask in_range) HWY_ATTR {
+    Words low;
+    Words high;
+    load_halves(totals + index, low, high);
+    const Words hash = hn::LoadU(kTag, &hashes[index]);
+    const Words excess = hn::Or(hn::AndNot(hn::Set(kTag, kNarrowBits), low), high);
+    excess_union = hn::Or(excess_union, hn::IfThenElseZero(in_range, excess));
+    const WordMask is_encoded =
+        hn::And(in_range, hn::AndNot(hn::Eq(low, hn::Zero(kTag)), hn::Eq(excess, hn::Zero(kTag))));
+    const Words narrow_totals =
+        hn::And(hn::Or(hn::ShiftRight<kPackedDegreeBits - kDegreeBits>(low), low),
+                hn::Set(kTag, NarrowEntry::kTotalsMask));
+    append_selected(hn::Or(hn::ShiftLeft<NarrowEntry::kTotalsBits>(hash), narrow_totals),
+                    is_encoded, entries_end);
+    append_selected(hn::ShiftRight<kHashRemainderBits>(hash), is_encoded, blocks);
+  });
+  has_wide_totals = !hn::AllTrue(kTag, hn::Eq(excess_union, hn::Zero(kTag)));
+  return entries_end - entries;
+}
+
+// Copies the entries of other hashes to `output`, and returns the sum of those of `hash`.
+PackedTotals remove_hash(const AddressBatch& batch, AddressHash hash, AddressBatch& output) {
+  const std::size_t size = batch.size;
+  PackedTotals sum = 0;
   for (std::size_t index = 0; index < size; ++index) {
-    const PackedTotals packed = totals[index];
-    const AddressHash hash = hashes[index];
-    entries[index] = NarrowEntry::encode_entry(hash, unpack_totals(packed));
-    blocks[index] = packed != 0 && NarrowEntry::can_encode(packed) ? hash >> kHashRemainderBits
-                                                                   : TotalsEncoder::kDiscardedBlock;
-    used_bits |= packed;
+    sum += batch.totals[index] & -PackedTotals{batch.hashes[index] == hash};
   }
-  return !NarrowEntry::can_encode(used_bits);
+  std::uint32_t* hashes_end = output.hashes.data();
+  visit_vectors(size, [&](std::size_t index, WordMask in_range) HWY_ATTR {
+    Words low;
+    Words high;
+    load_halves(&batch.totals[index], low, high);
+    const Words hashes = hn::Load(kTag, &batch.hashes[index]);
+    const WordMask is_kept = hn::AndNot(hn::Eq(hashes, hn::Set(kTag, hash)), in_range);
+    store_halves(compress_lanes(low, is_kept), compress_lanes(high, is_kept),
+                 &output.totals[hashes_end - output.hashes.data()]);
+    append_selected(hashes, is_kept, hashes_end);
+  });
+  output.size = hashes_end - output.hashes.data();
+  return sum;
 }
 
 }  // namespace
@@ -41,14 +79,15 @@ namespace trafmat {
 namespace {
 
 HWY_EXPORT(encode_narrow_entries);
+HWY_EXPORT(remove_hash);
 
 constexpr int kCacheBits = 12;
 // After a batch in which the cache absorbs less than this share, some batches skip the cache.
 constexpr std::size_t kMinAbsorbedPercent = 10;
 constexpr std::size_t kBypassBatchCount = 15;
+constexpr std::size_t kMinDominantPercent = 15;
 // The unfinished messages for all reducers together have about this capacity.
 constexpr std::size_t kOpenMessageBytes = std::size_t{1} << 19;
-constexpr std::size_t kMinMessageBytes = std::size_t{1} << 14;
 
 // Hashes again, because the top bits of the hashes in one round can be nearly constant.
 std::size_t get_cache_slot(AddressHash hash) { return hash_address(hash) >> (32 - kCacheBits); }
@@ -59,16 +98,30 @@ TotalsEncoder::TotalsEncoder(Axis axis, std::span<const std::uint32_t> partition
     : axis_(axis),
       partition_boundaries_(partition_boundaries),
       cached_hashes_(std::size_t{1} << kCacheBits),
-      cached_totals_(cached_hashes_.size()),
-      open_messages_(partition_boundaries.size() - 1),
-      messages_(open_messages_.size()) {}
+      cached_totals_(cached_hashes_.size()) {
+  const std::size_t reducer_count = partition_boundaries.size() - 1;
+  while (writers_.size() < reducer_count) {
+    writers_.emplace_back(std::bit_floor(kOpenMessageBytes / reducer_count));
+  }
+}
 
-void TotalsEncoder::add_batch(const AddressBatch& batch) {
+void TotalsEncoder::add_batch(const AddressBatch& input) {
+  if (cached_link_count_ + input.link_count > kMaxPackedTotals.degree) {
+    flush_cache();
+  }
+  cached_link_count_ += input.link_count;
+  const AddressBatch& batch = dominant_hash_ ? add_dominant_entries(input) : input;
+  const std::span hashes(batch.hashes.data(), batch.size);
   if (bypass_batch_count_ > 0) {
     --bypass_batch_count_;
-    append_entries({batch.hashes.data(), batch.size}, batch.totals);
-  } else if (add_through_cache(batch) < batch.size * kMinAbsorbedPercent / 100) {
+    append_entries(hashes, batch.totals);
+    return;
+  }
+  const std::size_t absorbed_count = add_through_cache(hashes, batch.totals.data());
+  if (absorbed_count < batch.size * kMinAbsorbedPercent / 100) {
     bypass_batch_count_ = kBypassBatchCount;
+  } else if (!dominant_hash_ && absorbed_count > batch.size * kMinDominantPercent / 100) {
+    dominant_hash_ = find_dominant_hash(batch);
   }
 }
 
@@ -79,42 +132,57 @@ void TotalsEncoder::add_totals(AddressHash hash, AddressTotals totals) {
                                 std::min(totals.degree, WideEntry::kMaxTotals.degree)};
     totals -= part;
     wide_blocks_.append_entries(std::array{WideEntry::encode_entry(hash, part)}, &block,
-                                [this](std::uint32_t full) { finish_block(wide_blocks_, full); });
+                                [this](std::uint32_t full) { finish_block(full); });
   }
 }
 
 std::vector<TotalsMessages> TotalsEncoder::finish_messages() && {
   flush_cache();
   for (std::uint32_t block = 0; block < kAxisPartitionCount; ++block) {
-    finish_block(narrow_blocks_, block);
-    finish_block(wide_blocks_, block);
+    finish_block(block);
   }
-  for (std::size_t reducer = 0; reducer < messages_.size(); ++reducer) {
-    if (!open_messages_[reducer].empty()) {
-      // Copying drops the spare capacity of the string.
-      messages_[reducer].push_back(SharedBytes::copy_from(as_byte_span(open_messages_[reducer])));
-    }
+  std::vector<TotalsMessages> messages;
+  messages.reserve(writers_.size());
+  for (TotalsMessageWriter& writer : writers_) {
+    messages.push_back(std::move(writer).finish_messages());
   }
-  return std::move(messages_);
+  return messages;
 }
 
-std::size_t TotalsEncoder::add_through_cache(const AddressBatch& batch) {
-  if (cached_link_count_ + batch.link_count > kMaxPackedTotals.degree) {
-    flush_cache();
+const AddressBatch& TotalsEncoder::add_dominant_entries(const AddressBatch& batch) {
+  const AddressHash hash = dominant_hash_.value_or(0);
+  const PackedTotals totals = HWY_DYNAMIC_DISPATCH(remove_hash)(batch, hash, remainder_);
+  add_through_cache({&hash, 1}, &totals);
+  if (batch.size - remainder_.size < batch.size * kMinDominantPercent / 100) {
+    dominant_hash_.reset();
+    bypass_batch_count_ = 0;
   }
-  cached_link_count_ += batch.link_count;
+  return remainder_;
+}
+
+// Returns the sampled hash that has the most links in the cache.
+AddressHash TotalsEncoder::find_dominant_hash(const AddressBatch& batch) const {
+  constexpr std::size_t kSampleSize = 16;
+  return std::ranges::max(std::span(batch.hashes).first(std::min(kSampleSize, batch.size)), {},
+                          [this](AddressHash hash) {
+                            return unpack_totals(cached_totals_[get_cache_slot(hash)]).degree;
+                          });
+}
+
+std::size_t TotalsEncoder::add_through_cache(std::span<const AddressHash> hashes,
+                                             const PackedTotals* totals) {
   AddressHash* const cached_hashes = cached_hashes_.data();
   PackedTotals* const cached_totals = cached_totals_.data();
-  const std::size_t size = batch.size;
+  const std::size_t size = hashes.size();
   std::size_t absorbed_count = 0;
   for (std::size_t index = 0; index < size; ++index) {
-    const AddressHash hash = batch.hashes[index];
+    const AddressHash hash = hashes[index];
     const std::size_t slot = get_cache_slot(hash);
     const AddressHash old_hash = std::exchange(cached_hashes[slot], hash);
     const PackedTotals old_totals = cached_totals[slot];
     const std::uint64_t is_hit = old_hash == hash ? 1 : 0;
     const PackedTotals evicted_totals = old_totals & (is_hit - 1);
-    cached_totals[slot] = old_totals - evicted_totals + batch.totals[index];
+    cached_totals[slot] = old_totals - evicted_totals + totals[index];
     evicted_.hashes[index] = old_hash;
     evicted_.totals[index] = evicted_totals;
     absorbed_count += is_hit;
@@ -132,15 +200,16 @@ void TotalsEncoder::flush_cache() {
 
 void TotalsEncoder::append_entries(std::span<const AddressHash> hashes,
                                    std::span<const PackedTotals> totals) {
-  std::array<std::uint32_t, AddressBatch::kMaxSize> entries;
-  std::array<std::uint32_t, AddressBatch::kMaxSize> blocks;
-  for (std::size_t begin = 0; begin < hashes.size(); begin += entries.size()) {
-    const std::size_t size = std::min(entries.size(), hashes.size() - begin);
-    const bool has_wide_totals = HWY_DYNAMIC_DISPATCH(encode_narrow_entries)(
-        &hashes[begin], &totals[begin], size, entries.data(), blocks.data());
-    narrow_blocks_.append_entries(
-        {entries.data(), size}, blocks.data(),
-        [this](std::uint32_t full) { finish_block(narrow_blocks_, full); });
+  std::array<std::uint32_t, AddressBatch::kCapacity> entries;
+  std::array<std::uint32_t, AddressBatch::kCapacity> blocks;
+  for (std::size_t begin = 0; begin < hashes.size(); begin += AddressBatch::kMaxSize) {
+    const std::size_t size = std::min(AddressBatch::kMaxSize, hashes.size() - begin);
+    bool has_wide_totals = false;
+    const std::size_t entry_count =
+        HWY_DYNAMIC_DISPATCH(encode_narrow_entries)(hashes.subspan(begin, size), &totals[begin],
+                                                    entries.data(), blocks.data(), has_wide_totals);
+    narrow_blocks_.append_entries({entries.data(), entry_count}, blocks.data(),
+                                  [this](std::uint32_t full) { finish_block(full); });
     for (std::size_t index = begin; has_wide_totals && index < begin + size; ++index) {
       if (!NarrowEntry::can_encode(totals[index])) [[unlikely]] {
         add_totals(hashes[index], unpack_totals(totals[index]));
@@ -149,31 +218,17 @@ void TotalsEncoder::append_entries(std::span<const AddressHash> hashes,
   }
 }
 
-template <typename Blocks>
-void TotalsEncoder::finish_block(Blocks& blocks, std::uint32_t index) {
-  const auto entries = blocks.take_entries(index);
-  const TotalsBlockHeader header{
-      .entry_bytes = sizeof(entries[0]),
-      .partition = static_cast<std::uint16_t>(get_totals_partition(axis_, 0) + index),
-      .entry_count = static_cast<std::uint32_t>(entries.size())};
-  if (entries.empty() || index == kDiscardedBlock) {
+void TotalsEncoder::finish_block(std::uint32_t index) {
+  const std::span narrow = narrow_blocks_.take_entries(index);
+  const std::span wide = wide_blocks_.take_entries(index);
+  if (narrow.empty() && wide.empty()) {
     return;
   }
-  const auto boundary = std::ranges::upper_bound(partition_boundaries_, header.partition);
+  const std::uint32_t partition = get_totals_partition(axis_, 0) + index;
+  const auto boundary = std::ranges::upper_bound(partition_boundaries_, partition);
   TRAFMAT_CHECK(boundary != partition_boundaries_.begin() &&
                 boundary != partition_boundaries_.end());
-  const std::size_t reducer = boundary - partition_boundaries_.begin() - 1;
-  std::string& message = open_messages_[reducer];
-  // A large message is finished instead of reallocated, so its entries are written only once.
-  const std::size_t required_bytes = message.size() + sizeof(header) + header.get_payload_bytes();
-  if (required_bytes > std::max(message.capacity(), kMinMessageBytes)) {
-    messages_[reducer].push_back(SharedBytes::from_string(std::exchange(message, {})));
-    // The null terminator fills the allocation.
-    message.reserve(
-        std::max(std::bit_floor(kOpenMessageBytes / messages_.size()), kMinMessageBytes) - 1);
-  }
-  message.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  message.append(reinterpret_cast<const char*>(entries.data()), header.get_payload_bytes());
+  writers_[boundary - partition_boundaries_.begin() - 1].add_block(partition, narrow, wide);
 }
 
 }  // namespace trafmat

@@ -4,13 +4,13 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
-#include <string>
 #include <utility>
 #include <vector>
 
 #include "common/bytes.h"
-#include "evaluate/totals_format.h"
+#include "evaluate/totals_message.h"
 #include "matrix/address_totals.h"
 
 namespace trafmat {
@@ -28,9 +28,6 @@ class TotalsEncoder {
 
   // Returns the messages for each reducer.
   [[nodiscard]] std::vector<TotalsMessages> finish_messages() &&;
-
-  // Takes the entries that are not narrow, so that the loop over the entries has no test for them.
-  static constexpr std::uint32_t kDiscardedBlock = kAxisPartitionCount;
 
  private:
   // The unfinished block of each partition, for one entry format.
@@ -73,18 +70,20 @@ class TotalsEncoder {
       return block * kCapacity << 8 | kCapacity;
     }
 
-    std::array<std::uint32_t, kDiscardedBlock + 1> cursors_;
+    std::array<std::uint32_t, kAxisPartitionCount> cursors_;
     std::unique_ptr<Word[]> entries_ =
-        std::make_unique_for_overwrite<Word[]>(cursors_.size() * kCapacity + 1);
+        std::make_unique_for_overwrite<Word[]>(cursors_.size() * kCapacity + 1 + kLinkPadding);
   };
 
+  // Returns `batch` without the entries of dominant_hash_, which it adds.
+  const AddressBatch& add_dominant_entries(const AddressBatch& batch);
   // Returns the number of entries that the cache absorbed.
-  std::size_t add_through_cache(const AddressBatch& batch);
+  std::size_t add_through_cache(std::span<const AddressHash> hashes, const PackedTotals* totals);
+  [[nodiscard]] AddressHash find_dominant_hash(const AddressBatch& batch) const;
   void flush_cache();
   // Skips the entries whose totals are zero.
   void append_entries(std::span<const AddressHash> hashes, std::span<const PackedTotals> totals);
-  template <typename Blocks>
-  void finish_block(Blocks& blocks, std::uint32_t index);
+  void finish_block(std::uint32_t index);
 
   Axis axis_;
   std::span<const std::uint32_t> partition_boundaries_;
@@ -95,8 +94,11 @@ class TotalsEncoder {
   // The capacities are odd numbers of cache lines, so that blocks start in different cache sets.
   OpenBlocks<std::uint32_t, 240> narrow_blocks_;
   OpenBlocks<std::uint64_t, 56> wide_blocks_;
-  std::vector<std::string> open_messages_;  // One per reducer.
-  std::vector<TotalsMessages> messages_;
+  std::vector<TotalsMessageWriter> writers_;  // One per reducer.
+  // An address with a large share of the entries, such as the victim of a flood. Vector code adds
+  // its entries, so that the others can bypass the cache.
+  std::optional<AddressHash> dominant_hash_;
+  AddressBatch remainder_;
   AddressBatch evicted_;
 };
 

@@ -7,14 +7,14 @@
 #include "common/bytes.h"
 #include "matrix/address_totals.h"
 
-// The encoding of partial address totals between shards and reducers. A message is a sequence of
-// blocks, each a TotalsBlockHeader followed by narrow or wide entries, little-endian
-// and unaligned. An address can occur in any number of entries, whose totals add up.
+// The encoding of partial address totals between shards and reducers. A message holds the payloads
+// of its blocks, a TotalsBlockHeader for each, and a TotalsTrailer, little-endian and unaligned. An
+// address can occur in any number of entries, whose totals add up.
 namespace trafmat {
 
 using TotalsMessages = std::vector<SharedBytes>;
 
-inline constexpr std::uint8_t kTotalsFormatVersion = 1;
+inline constexpr std::uint32_t kTotalsFormatVersion = 2;
 
 // The top bits of an address hash select a partition, the unit of work of a reducer. Source
 // partitions are numbered before destination partitions.
@@ -28,17 +28,6 @@ inline constexpr std::uint32_t kTotalsPartitionCount = kAxes.size() * kAxisParti
 
 // The size of an entry that memory estimates assume.
 inline constexpr std::size_t kTypicalEntryBytes = 5;
-
-struct TotalsBlockHeader {
-  std::uint8_t version = kTotalsFormatVersion;
-  std::uint8_t entry_bytes = 0;  // 4 for NarrowEntry, 8 for WideEntry.
-  std::uint16_t partition = 0;
-  std::uint32_t entry_count = 0;
-
-  [[nodiscard]] std::size_t get_payload_bytes() const {
-    return std::size_t{entry_bytes} * entry_count;
-  }
-};
 
 // From the most significant bit: the remainder of the hash, the packets, the degree.
 template <typename WordType, int kDegreeBits>
@@ -66,5 +55,30 @@ struct TotalsEntryFormat {
 
 using NarrowEntry = TotalsEntryFormat<std::uint32_t, 2>;
 using WideEntry = TotalsEntryFormat<std::uint64_t, 14>;
+
+// A unit entry has one packet and one link, so it holds only the remainder of its hash.
+inline constexpr std::size_t kUnitEntryBytes = 3;
+
+// Of one format, in a block that an encoder writes.
+inline constexpr std::size_t kMaxBlockEntryCount = 256;
+
+// A payload holds the unit entries as byte planes, the lowest first, then the narrow entries and
+// then the wide ones.
+struct TotalsBlockHeader {
+  [[nodiscard]] std::size_t get_payload_bytes() const {
+    return (unit_count * kUnitEntryBytes) + (narrow_count * sizeof(NarrowEntry::Word)) +
+           (wide_count * sizeof(WideEntry::Word));
+  }
+
+  std::uint16_t partition = 0;
+  std::uint16_t unit_count = 0;
+  std::uint16_t narrow_count = 0;
+  std::uint16_t wide_count = 0;
+};
+
+struct TotalsTrailer {
+  std::uint32_t block_count = 0;
+  std::uint32_t version = kTotalsFormatVersion;
+};
 
 }  // namespace trafmat

@@ -9,6 +9,7 @@
 
 #include "evaluate/partition_filter.h"
 #include "evaluate/singleton_filter.h"
+#include "evaluate/totals_message.h"
 #include "matrix/duplicate_finder.h"
 
 namespace trafmat {
@@ -22,59 +23,28 @@ constexpr std::size_t kMinFilteredEntryCount = 512;
 constexpr std::uint32_t kMaxFilteredTopCount = 1000;
 // A job stops filtering after a partition in which this share of the entries remains.
 constexpr std::size_t kMaxContenderPercent = 25;
+// filter_partition() alone removes most entries if an address needs this many to be ranked.
+constexpr std::uint64_t kMinSelectiveThreshold = 8;
+// The corresponding limits of the singleton filter.
+constexpr std::size_t kMinSingletonEntryCount = 128;
+constexpr std::size_t kMinSingletonPercent = 40;
 
-struct BlockIndex {
-  std::vector<TotalsPartition> partitions = std::vector<TotalsPartition>(kTotalsPartitionCount);
-  std::vector<std::vector<std::uint32_t>> jobs;  // The non-empty partitions of each job.
-};
-
-Status index_message(ByteSpan message, std::span<TotalsPartition> partitions) {
-  while (!message.empty()) {
-    TotalsBlockHeader header;
-    if (message.size() >= sizeof(header)) {
-      header = load_unaligned<TotalsBlockHeader>(message.data());
-    }
-    const std::size_t block_bytes = sizeof(header) + header.get_payload_bytes();
-    if (header.version != kTotalsFormatVersion || header.partition >= partitions.size() ||
-        (header.entry_bytes != 4 && header.entry_bytes != 8) || block_bytes > message.size()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "malformed totals block: version={} partition={} entry_bytes={} "
-                        "entry_count={} available_bytes={}",
-                        header.version, header.partition, header.entry_bytes, header.entry_count,
-                        message.size());
-    }
-    TotalsPartition& partition = partitions[header.partition];
-    partition.first_hash = AddressHash{header.partition} << kHashRemainderBits;
-    const ByteSpan payload = message.subspan(sizeof(header), header.get_payload_bytes());
-    if (header.entry_bytes == sizeof(NarrowEntry::Word)) {
-      partition.narrow.add_payload(payload);
-    } else {
-      partition.wide.add_payload(payload);
-    }
-    message = message.subspan(block_bytes);
-  }
-  return {};
-}
-
-Result<BlockIndex> index_blocks(const TotalsMessages& messages) {
-  BlockIndex index;
-  for (const SharedBytes& message : messages) {
-    TRAFMAT_TRY(index_message(message.span(), index.partitions));
-  }
+// Returns the non-empty partitions of each job.
+std::vector<std::vector<std::uint32_t>> plan_jobs(const TotalsIndex& index) {
+  std::vector<std::vector<std::uint32_t>> jobs;
   std::size_t job_entry_count = kJobEntryCount;
-  for (std::uint32_t number = 0; number < kTotalsPartitionCount; ++number) {
-    const TotalsPartition& partition = index.partitions[number];
-    if (partition.get_entry_count() == 0) {
+  for (std::uint32_t partition = 0; partition < kTotalsPartitionCount; ++partition) {
+    if (index.get_entry_count(partition) == 0) {
       continue;
     }
     if (job_entry_count >= kJobEntryCount) {
-      index.jobs.emplace_back();
+      jobs.emplace_back();
       job_entry_count = 0;
     }
-    index.jobs.back().push_back(number);
-    job_entry_count += partition.get_entry_count();
+    jobs.back().push_back(partition);
+    job_entry_count += index.get_entry_count(partition);
   }
-  return index;
+  return jobs;
 }
 
 // Entries, counting-sorted by the top bits of their remainders.
@@ -83,15 +53,19 @@ class GroupedEntries {
  public:
   using Word = Format::Word;
 
-  void group_entries(const EntryBlocks<Format>& blocks, int group_bits) {
+  void group_entries(std::span<const Word> input, int group_bits) {
     const int shift = 8 * sizeof(Word) - group_bits;
-    entries_.resize(std::max(entries_.size(), blocks.entry_count));
+    entries_.resize(std::max(entries_.size(), input.size()));
     boundaries_.assign((std::size_t{1} << group_bits) + 1, 0);
     Word* const entries = entries_.data();
     std::uint32_t* const offsets = &boundaries_[1];
-    blocks.visit_entries([=](Word entry) { ++offsets[entry >> shift]; });
+    for (const Word entry : input) {
+      ++offsets[entry >> shift];
+    }
     std::exclusive_scan(boundaries_.begin() + 1, boundaries_.end(), offsets, 0U);
-    blocks.visit_entries([=](Word entry) { entries[offsets[entry >> shift]++] = entry; });
+    for (const Word entry : input) {
+      entries[offsets[entry >> shift]++] = entry;
+    }
   }
 
   [[nodiscard]] std::size_t get_group_size(std::size_t group) const {
@@ -119,25 +93,28 @@ class PartitionReducer {
       : counts_addresses_(options.count_unique_addresses),
         uses_filter_(!counts_addresses_ && options.top_count <= kMaxFilteredTopCount) {}
 
-  void reduce_partition(const TotalsPartition& partition, AxisRanker& ranker) {
-    const auto remainder = singleton_filter_.remove_singletons(partition, ranker);
-    ranker.address_count += remainder && counts_addresses_ ? remainder->singleton_count : 0;
-    rank_contenders(remainder ? remainder->partition : partition, ranker);
+  void reduce_partition(const TotalsIndex& index, std::uint32_t number, AxisRanker& ranker) {
+    TotalsPartition partition = index.load_partition(number, buffer_);
+    std::size_t address_count = 0;
+    if (const std::size_t entry_count = partition.get_entry_count();
+        uses_singleton_filter_ && entry_count >= kMinSingletonEntryCount &&
+        (!uses_filter_ || get_min_threshold(ranker) < kMinSelectiveThreshold)) {
+      address_count = singleton_filter_.rank_singletons(partition, ranker);
+      uses_singleton_filter_ = address_count >= entry_count * kMinSingletonPercent / 100;
+    }
+    if (const std::size_t entry_count = partition.get_entry_count();
+        uses_filter_ && entry_count >= kMinFilteredEntryCount && get_min_threshold(ranker) > 1) {
+      filter_partition(partition, ranker);
+      uses_filter_ = partition.get_entry_count() < entry_count * kMaxContenderPercent / 100;
+    }
+    address_count += rank_addresses(partition, ranker);
+    ranker.address_count += counts_addresses_ ? address_count : 0;
   }
 
  private:
-  void rank_contenders(const TotalsPartition& partition, AxisRanker& ranker) {
-    const std::size_t entry_count = partition.get_entry_count();
-    if (uses_filter_ && ranker.by_degree.get_threshold().value > 0 &&
-        entry_count >= kMinFilteredEntryCount) {
-      ByteBuffer storage;
-      const TotalsPartition contenders = filter_partition(partition, ranker, storage);
-      uses_filter_ = contenders.get_entry_count() < entry_count * kMaxContenderPercent / 100;
-      rank_addresses(contenders, ranker);
-    } else {
-      const std::size_t address_count = rank_addresses(partition, ranker);
-      ranker.address_count += counts_addresses_ ? address_count : 0;
-    }
+  static std::uint64_t get_min_threshold(const AxisRanker& ranker) {
+    return std::min(ranker.by_packets.get_threshold().value,
+                    ranker.by_degree.get_threshold().value);
   }
 
   // These two return the number of addresses.
@@ -172,6 +149,8 @@ class PartitionReducer {
 
   bool counts_addresses_;
   bool uses_filter_;
+  bool uses_singleton_filter_ = true;
+  TotalsIndex::Buffer buffer_;
   GroupedEntries<NarrowEntry> narrow_;
   GroupedEntries<WideEntry> wide_;
   std::vector<std::uint32_t> addresses_;
@@ -184,7 +163,8 @@ class PartitionReducer {
 
 Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions& options,
                                     JobContext context) {
-  BlockIndex index;
+  TotalsIndex index;
+  std::vector<std::vector<std::uint32_t>> jobs;
   Rankers rankers = make_rankers(options.top_count);
   std::mutex mutex;
   const auto run_job = [&](std::size_t job) {
@@ -193,10 +173,10 @@ Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions&
                            rankers[kDestinationAxis].fork_ranker()};
     lock.unlock();
     PartitionReducer reducer(options);
-    for (const std::uint32_t number : index.jobs[job]) {
-      const MemoryReservation scratch = context.memory.force_reserve(
-          index.partitions[number].get_entry_count() * sizeof(std::uint64_t));
-      reducer.reduce_partition(index.partitions[number], job_rankers[number / kAxisPartitionCount]);
+    for (const std::uint32_t number : jobs[job]) {
+      const MemoryReservation scratch =
+          context.memory.force_reserve(index.get_entry_count(number) * sizeof(std::uint64_t));
+      reducer.reduce_partition(index, number, job_rankers[number / kAxisPartitionCount]);
     }
     lock.lock();
     for (const Axis axis : kAxes) {
@@ -206,13 +186,16 @@ Task<Result<Rankers>> reduce_totals(TotalsMessages messages, const QueryOptions&
   // The first job runs alone, so that the others can filter by its thresholds.
   std::size_t serial_count = 0;
   TRAFMAT_CO_TRY(co_await context.workers.run(context.priority, [&]() -> Status {
-    TRAFMAT_ASSIGN(index, index_blocks(messages));
-    if (!index.jobs.empty()) {
+    for (const SharedBytes& message : messages) {
+      TRAFMAT_TRY(index.add_message(message.span()));
+    }
+    jobs = plan_jobs(index);
+    if (!jobs.empty()) {
       run_job(serial_count++);
     }
     return {};
   }));
-  co_await context.workers.run_parallel(context.priority, index.jobs.size() - serial_count,
+  co_await context.workers.run_parallel(context.priority, jobs.size() - serial_count,
                                         [&](std::size_t job) { run_job(serial_count + job); });
   co_return rankers;
 }

@@ -104,9 +104,14 @@ TEST(TotalsExchangeTest, MalformedBlocksAreRefused) {
   for (std::size_t size = 1; size < message.size(); ++size) {
     EXPECT_FALSE(reduce_messages({message.slice(0, size)}).ok()) << "size=" << size;
   }
+  const std::size_t trailer = message.size() - sizeof(TotalsTrailer);
+  const std::size_t header = trailer - sizeof(TotalsBlockHeader);
   for (const std::size_t offset :
-       {offsetof(TotalsBlockHeader, version), offsetof(TotalsBlockHeader, partition) + 1,
-        offsetof(TotalsBlockHeader, entry_bytes), offsetof(TotalsBlockHeader, entry_count)}) {
+       {trailer + offsetof(TotalsTrailer, version), trailer + offsetof(TotalsTrailer, block_count),
+        header + offsetof(TotalsBlockHeader, partition) + 1,
+        header + offsetof(TotalsBlockHeader, unit_count),
+        header + offsetof(TotalsBlockHeader, narrow_count),
+        header + offsetof(TotalsBlockHeader, wide_count)}) {
     std::string bytes(as_string_view(message.span()));
     bytes[offset] = 0x7F;
     EXPECT_FALSE(reduce_messages({SharedBytes::from_string(bytes)}).ok()) << "offset=" << offset;
