@@ -71,9 +71,8 @@ const ShardLayers& get_shards(const Input& input) {
       const bool is_scan =
           input.feeds[feed] == TrafficProfile::kScan || input.feeds[feed] == TrafficProfile::kFlood;
       for (std::size_t shard = 0; shard < layers.size(); ++shard) {
-        shards[shard][index] = input.packs_scans && (is_scan || getenv("PACK"))
-                                   ? pack_layer(layers[shard])
-                                   : layers[shard];
+        shards[shard][index] =
+            input.packs_scans && is_scan ? pack_layer(layers[shard]) : layers[shard];
       }
     }));
   }
@@ -159,10 +158,10 @@ bool register_benchmarks() {
       {"backbone_16x20", {backbone, 20}},
       {"backbone_16x23", {backbone, 23}},
       {"backbone_16x22", {backbone, 20, 4}},
-      {"backbone_16x24", {backbone, 22, 4, true}},
+      {"backbone_16x24", {backbone, 22, 4}},
       {"backbone_16x26", {backbone, 23, 8}},
       {"backbone_16x25", {backbone, 23, 4}},
-      {"backbone_16x25_held", {backbone, 25, 1, true}},
+      {"backbone_16x25_held", {backbone, 25}},
       {"backbone_16x27", {backbone, 27}},
       {"mixed_16x23", {mixed, 23}},
       {"scan_1x26", {{kScan}, 23, 8}},

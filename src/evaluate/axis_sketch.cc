@@ -3,13 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cmath>
 #include <utility>
 
 #include "matrix/address_histogram.h"
 #include "matrix/duplicate_finder.h"
+#include "matrix/large_values.h"
 
 namespace trafmat {
 namespace {
@@ -65,45 +65,12 @@ SampleSummary summarize_samples(std::span<const LinkSample> samples, AddressProj
   return summary;
 }
 
-// Divides each power of two into 2^kMagnitudeBits classes. Does not decrease as `value` grows.
-constexpr int kMagnitudeBits = 3;
-std::uint32_t get_magnitude(std::uint64_t value) {
-  const auto rounded = static_cast<float>(static_cast<std::int64_t>(value + 1));
-  return (std::bit_cast<std::uint32_t>(rounded) - std::bit_cast<std::uint32_t>(1.0F)) >>
-         (23 - kMagnitudeBits);
-}
-
-// Appends to `indexes` those of up to `count` entries with the largest magnitudes of `metric`.
-// Omits entries of value 0.
-void select_large_entries(std::span<const AddressTotals> entries,
-                          std::uint64_t AddressTotals::* metric, std::size_t count,
-                          std::vector<std::uint32_t>& indexes) {
-  std::vector<std::uint16_t> magnitudes(entries.size());
-  std::array<std::uint32_t, 64 << kMagnitudeBits> class_sizes = {};
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    ++class_sizes[magnitudes[index] = get_magnitude(entries[index].*metric)];
-  }
-  std::uint32_t last_class = class_sizes.size() - 1;
-  for (; last_class > 1 && class_sizes[last_class] < count; --last_class) {
-    count -= class_sizes[last_class];
-  }
-  for (std::uint32_t index = 0, min_class = last_class; index < entries.size(); ++index) {
-    if (magnitudes[index] >= min_class) [[unlikely]] {
-      indexes.push_back(index);
-      min_class += magnitudes[index] == last_class && --count == 0 ? 1 : 0;
-    }
-  }
-}
-
 // Returns about the `count` largest entries by packets and by degree, keyed by their indexes, and
 // zeroes them in `entries`. The selection affects only how tight the bounds are.
 std::vector<KeyedTotals> extract_large_entries(std::span<AddressTotals> entries,
                                                std::size_t count) {
-  std::vector<std::uint32_t> indexes;
-  select_large_entries(entries, &AddressTotals::packets, count, indexes);
-  select_large_entries(entries, &AddressTotals::degree, count, indexes);
   std::vector<KeyedTotals> largest;
-  for (const std::uint32_t index : indexes) {
+  for (const std::uint32_t index : find_large_totals(entries, count)) {
     if (entries[index].degree > 0) {
       largest.push_back({index, std::exchange(entries[index], {})});
     }
@@ -126,9 +93,7 @@ void AxisSketch::Accumulator::add_batch(const AddressBatch& batch) {
 
 void AxisSketch::Accumulator::flush_counters() {
   const std::lock_guard lock(sketch_.mutex_);
-  for (std::size_t index = 0; index < counters_.size(); ++index) {
-    sketch_.counters_[index] += unpack_totals(std::exchange(counters_[index], 0));
-  }
+  move_counters(counters_, sketch_.counters_);
   link_count_ = 0;
 }
 
@@ -207,10 +172,7 @@ AxisBounds AxisSketch::extract_bounds(std::span<const RankedKey> heavy_links) {
     buckets[get_bucket(hashes[index])] += addresses[index];
   }
   bounds.heavy_buckets = extract_large_entries(buckets, pad_top_count(top_count_));
-  for (const AddressTotals bucket : buckets) {
-    bounds.residual_bound = {std::max(bounds.residual_bound.packets, bucket.packets),
-                             std::max(bounds.residual_bound.degree, bucket.degree)};
-  }
+  bounds.residual_bound = find_max_totals(buckets);
   counters_.resize(candidates_.size());
   counters_.shrink_to_fit();
   return bounds;

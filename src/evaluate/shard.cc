@@ -7,6 +7,7 @@
 
 #include "evaluate/totals_encoder.h"
 #include "matrix/column_sum.h"
+#include "matrix/heavy_links.h"
 #include "matrix/packed_links.h"
 
 namespace trafmat {
@@ -42,19 +43,10 @@ std::uint64_t sum_packets(const std::vector<LayerPtr>& layers) {
   return packet_count;
 }
 
-// Ignores ties with the threshold: the selection only has to be heavy, not exact.
-void offer_heavy_links(const LinkColumns& links, TopSelector& heavy_links) {
-  const std::uint64_t threshold = std::max<std::uint64_t>(heavy_links.get_threshold().value, 1);
-  for (std::size_t index = 0; (index = find_heavy_link(links, index, threshold)) < links.size;
-       ++index) {
-    heavy_links.offer_entry({links.get_key(index), links.get_count(index)});
-  }
-}
-
 // Adds the links of the sum of `slices` that pass `filter` to `sketches` and `heavy_links`.
 LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& filter,
                        const PerAxis<std::unique_ptr<AxisSketch>>& sketches,
-                       std::uint32_t prefix_mask, TopSelector& heavy_links) {
+                       std::uint32_t prefix_mask, HeavyLinks& heavy_links) {
   if (slices.empty()) {
     return {};
   }
@@ -69,9 +61,8 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& 
   const auto add_links = [&](const LinkColumns& links) {
     const LinkTotals batch_totals = compute_link_totals(links);
     totals += batch_totals;
-    if (!accumulators.empty() &&
-        batch_totals.max_link_packets > heavy_links.get_threshold().value) {
-      offer_heavy_links(links, heavy_links);
+    if (!accumulators.empty() && batch_totals.max_link_packets > heavy_links.get_threshold()) {
+      heavy_links.add_links(links);
     }
     for (auto& [axis, accumulator] : accumulators) {
       add_reduced_links(links, {axis, prefix_mask}, addresses, accumulator);
@@ -222,11 +213,11 @@ Task<Result<ShardReport>> Shard::scan_links() {
     return true;
   };
   ShardReport report;
-  TopSelector heavy_links(kHeavyLinksPerRank * options_.top_count);
+  HeavyLinks heavy_links(kHeavyLinksPerRank * options_.top_count);
   std::mutex mutex;
   const auto scan_piece = [&](Piece& piece, const std::vector<LayerPtr>& slices) {
     std::unique_lock lock(mutex);
-    TopSelector job_heavy_links = heavy_links.fork_selector();
+    HeavyLinks job_heavy_links = heavy_links.fork_links();
     lock.unlock();
     const std::vector<LayerPtr> selected = preselect_links(piece, slices);
     const LinkTotals totals =
@@ -236,16 +227,17 @@ Task<Result<ShardReport>> Shard::scan_links() {
     const bool is_unfiltered = piece.is_selected && options_.destination_filter.empty();
     const std::uint64_t packet_count = is_unfiltered ? totals.packet_count : sum_packets(slices);
     lock.lock();
-    heavy_links.merge_selector(job_heavy_links);
+    heavy_links.merge_links(job_heavy_links);
     report.links += totals;
     report.unfiltered_packet_count += packet_count;
   };
   const auto finish_scan = [&] {
     link_count_ = report.links.link_count;
+    const std::vector<RankedKey> heaviest_links = std::move(heavy_links).take_links();
     std::size_t sketch_bytes = 0;
     for (const Axis axis : kAxes) {
       if (AxisSketch* const sketch = sketches_[axis].get()) {
-        report.bounds[axis] = sketch->extract_bounds(heavy_links.get_entries());
+        report.bounds[axis] = sketch->extract_bounds(heaviest_links);
         sketch_bytes += sketch->get_memory_bytes();
       } else {
         report.bounds[axis].residual_bound = {report.links.packet_count, link_count_};

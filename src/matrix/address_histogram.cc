@@ -1,6 +1,7 @@
 #include "matrix/address_histogram.h"
 
 #include <bit>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/address_histogram.cc"
@@ -39,6 +40,13 @@ void add_to_histogram_kernel(const AddressBatch& batch, std::span<const AddressH
   }
 }
 
+// The compiler vectorizes the loop for each target.
+void move_counters_kernel(std::span<PackedTotals> counters, AddressTotals* HWY_RESTRICT sums) {
+  for (std::size_t index = 0; index < counters.size(); ++index) {
+    sums[index] += unpack_totals(std::exchange(counters[index], 0));
+  }
+}
+
 }  // namespace
 }  // namespace trafmat::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -48,12 +56,17 @@ namespace trafmat {
 namespace {
 
 HWY_EXPORT(add_to_histogram_kernel);
+HWY_EXPORT(move_counters_kernel);
 
 }  // namespace
 
 void add_to_histogram(const AddressBatch& batch, std::span<const AddressHash> candidates,
                       std::span<PackedTotals> counters) {
   HWY_DYNAMIC_DISPATCH(add_to_histogram_kernel)(batch, candidates, counters);
+}
+
+void move_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums) {
+  HWY_DYNAMIC_DISPATCH(move_counters_kernel)(counters, sums.data());
 }
 
 }  // namespace trafmat

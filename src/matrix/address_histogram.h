@@ -13,4 +13,7 @@ namespace trafmat {
 void add_to_histogram(const AddressBatch& batch, std::span<const AddressHash> candidates,
                       std::span<PackedTotals> counters);
 
+// Adds each of `counters` to the same element of `sums`, and zeroes it.
+void move_counters(std::span<PackedTotals> counters, std::span<AddressTotals> sums);
+
 }  // namespace trafmat

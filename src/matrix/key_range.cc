@@ -48,21 +48,28 @@ Result<LayerPtr> slice_packed_chunks(std::span<const LayerChunk> chunks, KeyRang
 }  // namespace
 
 std::vector<LinkKey> sample_keys(std::span<const LayerPtr> layers, std::size_t stride) {
-  std::vector<LinkKey> samples;
-  samples.reserve(count_stored_links(layers) / stride + layers.size());
+  std::vector<LinkKey> samples(count_stored_links(layers) / stride + layers.size());
+  auto next_sample = samples.begin();
   // Golden-ratio steps stagger the first indices, so that similar layers give distinct samples.
   std::uint32_t phase = 0;
   for (const LayerPtr& layer : layers) {
     phase += 0x9E3779B9;
     auto index = static_cast<std::size_t>(phase * 0x1p-32 * static_cast<double>(stride));
     for (const LayerChunk& chunk : layer->get_chunks()) {
-      for (; index < chunk.links.size; index += stride) {
-        samples.push_back(chunk.is_packed() ? chunk.get_packed_links().sample_key(index, stride)
-                                            : chunk.links.keys[index]);
+      // Each sample misses the cache, so short loops let more of them overlap.
+      if (chunk.is_packed()) {
+        for (; index < chunk.links.size; index += stride) {
+          *next_sample++ = chunk.get_packed_links().sample_key(index, stride);
+        }
+      } else {
+        for (const LinkSpan links = chunk.links; index < links.size; index += stride) {
+          *next_sample++ = links.keys[index];
+        }
       }
       index -= chunk.links.size;
     }
   }
+  samples.erase(next_sample, samples.end());
   return samples;
 }
 

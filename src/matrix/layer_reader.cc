@@ -126,6 +126,27 @@ HWY_INLINE std::pair<LinkKey, std::uint32_t> get_link(const LayerChunk& chunk, s
   return {packed.get_key(position), packed.get_count(position)};
 }
 
+// Stores first_indexes[i] + j for each set bit j of masks[i]. Overwrites both inputs.
+HWY_INLINE std::span<std::uint32_t> list_matches(std::span<std::uint32_t> first_indexes,
+                                                 std::uint32_t* masks, std::uint32_t* output) {
+  std::uint32_t* first_indexes_end = first_indexes.data();
+  std::uint32_t* masks_end = masks;
+  visit_vectors(first_indexes.size(), [&](std::size_t index, WordMask in_range) HWY_ATTR {
+    const Words mask = hn::LoadU(kTag, masks + index);
+    const WordMask has_match = hn::AndNot(hn::Eq(mask, hn::Zero(kTag)), in_range);
+    append_selected(hn::LoadU(kTag, &first_indexes[index]), has_match, first_indexes_end);
+    append_selected(mask, has_match, masks_end);
+  });
+  std::uint32_t* output_end = output;
+  for (std::size_t index = 0; masks + index < masks_end; ++index) {
+    const Words lanes = hn::Iota(kTag, 0);
+    append_selected(hn::Add(lanes, hn::Set(kTag, first_indexes[index])),
+                    hn::TestBit(hn::Set(kTag, masks[index]), hn::Shl(hn::Set(kTag, 1), lanes)),
+                    output_end);
+  }
+  return {output, output_end};
+}
+
 // The two kernels read up to `size` links from `link_index` on, and return the number of copies.
 
 HWY_FLATTEN std::size_t copy_links_through(const LayerChunk& chunk, std::size_t link_index,
@@ -164,8 +185,11 @@ HWY_FLATTEN std::size_t copy_matching_links(const LayerChunk& chunk, std::size_t
   const MutableLinkColumns output = columns;
   const BloomProbe source_probe(filters[kSourceAxis]);
   const BloomProbe destination_probe(filters[kDestinationAxis]);
-  // The indexes of the matches take the place of their counts at first.
-  std::uint32_t* indexes_end = output.counts;
+  // A store whose address depended on the matches would keep later loads from overlapping, so the
+  // first loop only records them.
+  std::uint32_t* const vector_indexes = output.counts;
+  std::uint32_t* const vector_masks = output.destinations;
+  std::size_t vector_count = 0;
   const auto filter_vector = [&](Words sources, Words destinations, auto /*load_counts*/,
                                  std::size_t index, std::size_t remaining_count) HWY_ATTR {
     WordMask is_match = hn::Or(source_probe.match_addresses(sources),
@@ -173,19 +197,24 @@ HWY_FLATTEN std::size_t copy_matching_links(const LayerChunk& chunk, std::size_t
     if (remaining_count < kLaneCount) [[unlikely]] {
       is_match = hn::And(is_match, hn::FirstN(kTag, remaining_count));
     }
-    append_selected(hn::Add(hn::Iota(kTag, 0), hn::Set(kTag, index)), is_match, indexes_end);
+    std::uint64_t bits = 0;
+    hn::StoreMaskBits(kTag, is_match, reinterpret_cast<std::uint8_t*>(&bits));
+    vector_indexes[vector_count] = index;
+    vector_masks[vector_count++] = bits;
     return true;
   };
   visit_links(chunk, link_index, size, prefetch_distance, filter_vector);
 
-  const std::size_t match_count = indexes_end - output.counts;
-  for (std::size_t match = 0; match < match_count; ++match) {
-    const auto [key, count] = get_link(chunk, link_index + output.counts[match]);
+  // The indexes of the matches take the place of their sources at first.
+  const std::span match_indexes =
+      list_matches({vector_indexes, vector_count}, vector_masks, output.sources);
+  for (std::size_t match = 0; match < match_indexes.size(); ++match) {
+    const auto [key, count] = get_link(chunk, link_index + match_indexes[match]);
     output.sources[match] = get_source(key);
     output.destinations[match] = get_destination(key);
     output.counts[match] = count;
   }
-  return match_count;
+  return match_indexes.size();
 }
 
 }  // namespace

@@ -12,8 +12,6 @@ HWY_BEFORE_NAMESPACE();
 namespace trafmat::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
 template <typename Count>
 LinkTotals sum_counts(const Count* counts, std::size_t size) {
   std::uint64_t packet_count = 0;
@@ -30,19 +28,6 @@ LinkTotals sum_narrow_counts(const LinkColumns& links) {
 }
 LinkTotals sum_wide_counts(const LinkBatch& links) { return sum_counts(links.counts, links.size); }
 
-std::size_t find_larger_count(const LinkColumns& links, std::size_t begin,
-                              std::uint32_t threshold) {
-  constexpr hn::CappedTag<std::uint32_t, kLinkPadding> kTag;
-  for (std::size_t index = begin; index < links.size; index += hn::Lanes(kTag)) {
-    const auto counts = hn::LoadU(kTag, links.counts + index);
-    const auto lane = hn::FindFirstTrue(kTag, hn::Gt(counts, hn::Set(kTag, threshold)));
-    if (lane >= 0) {
-      return std::min(links.size, index + lane);
-    }
-  }
-  return links.size;
-}
-
 }  // namespace
 }  // namespace trafmat::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -53,7 +38,6 @@ namespace {
 
 HWY_EXPORT(sum_narrow_counts);
 HWY_EXPORT(sum_wide_counts);
-HWY_EXPORT(find_larger_count);
 
 }  // namespace
 
@@ -74,14 +58,6 @@ LinkTotals compute_link_totals(const LinkColumns& links) {
     totals += {links.extra_packet_count, 0, links.get_count(0)};
   }
   return totals;
-}
-
-std::size_t find_heavy_link(const LinkColumns& links, std::size_t begin, std::uint64_t threshold) {
-  if (begin < links.size && links.get_count(begin) > threshold) {
-    return begin;
-  }
-  return HWY_DYNAMIC_DISPATCH(find_larger_count)(links, begin,
-                                                 std::min<std::uint64_t>(threshold, UINT32_MAX));
 }
 
 }  // namespace trafmat

@@ -22,8 +22,4 @@ struct LinkTotals {
 [[nodiscard]] LinkTotals compute_link_totals(const LinkBatch& links);
 [[nodiscard]] LinkTotals compute_link_totals(const LinkColumns& links);
 
-// Returns the first index from `begin` on whose count exceeds `threshold`, or links.size.
-[[nodiscard]] std::size_t find_heavy_link(const LinkColumns& links, std::size_t begin,
-                                          std::uint64_t threshold);
-
 }  // namespace trafmat

@@ -60,14 +60,11 @@ TEST_P(AddressTotalsTest, ReductionPreservesTheTotalsOfEachAddressOrPrefix) {
   });
 }
 
-TEST_P(AddressTotalsTest, LinkTotalsAndHeavyLinksMatchALinearScan) {
+TEST_P(AddressTotalsTest, LinkTotalsMatchALinearScan) {
   visit_random_batches([](const LinkColumns& links) {
     LinkTotals expected;
-    std::size_t next_heavy_index = links.size;
     for (std::size_t index = links.size; index-- > 0;) {
       expected += {links.get_count(index), 1, links.get_count(index)};
-      next_heavy_index = links.get_count(index) > 20 ? index : next_heavy_index;
-      ASSERT_EQ(find_heavy_link(links, index, 20), next_heavy_index);
     }
     EXPECT_EQ(compute_link_totals(links), expected);
   });
