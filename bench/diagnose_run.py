@@ -3,6 +3,7 @@
 
 import argparse
 import collections
+import datetime
 import json
 import re
 from collections.abc import Iterable
@@ -100,6 +101,33 @@ def describe_bytes(report: Row, hosts: list[Row]) -> Row:
     }
 
 
+def format_tile_moves(hosts: list[Row]) -> str:
+    """Lists SECOND:TILES for each second in which nodes gained tiles."""
+    gains: dict[int, float] = collections.defaultdict(float)
+    for host in hosts:
+        samples = [(second, count) for second, count
+                   in enumerate(host["metrics"].get("node_tiles", [])) if count is not None]
+        for (_, previous_count), (second, count) in zip(samples, samples[1:]):
+            gains[second] += max(0, count - previous_count)
+    return " ".join(f"{second}:{gain:.0f}" for second, gain in sorted(gains.items()) if gain)
+
+
+def list_log_events(directory: Path, hosts: list[Row]) -> list[str]:
+    """Groups the nodes' log lines during the traffic by their text without numbers."""
+    groups: dict[str, list[tuple[int, str]]] = collections.defaultdict(list)
+    for path in directory.glob("node-*.log"):
+        for time, text in re.findall(r"^(\S+Z) (.*)", path.read_text(), re.MULTILINE):
+            log_time = datetime.datetime.fromisoformat(time)
+            second = log_time.timestamp() - hosts[0]["start_time"]
+            if 0 <= second < len(hosts[0]["samples"]) - 1:
+                groups[re.sub(r"[\d.]+", "", text)].append((int(second), f"{path.stem} {text}"))
+    lines = []
+    for events in sorted(groups.values(), key=min)[:2 * ROW_LIMIT]:
+        seconds = ",".join(map(str, sorted({second for second, _ in events})[:ROW_LIMIT]))
+        lines.append(f"  {len(events)} at {seconds} s: {min(events)[1][:150]}")
+    return lines
+
+
 def format_fields(row: Row) -> str:
     return " ".join(f"{name}={format_value(value)}" for name, value in row.items())
 
@@ -130,6 +158,7 @@ def describe_run(report: Row, hosts: list[Row], duration: float) -> dict[str, st
             slow_groups[:ROW_LIMIT // 2], "class", "selector", "level", "slow", "count", "max_ms"),
         "first refusal": format_rows(report["first_refusals"][:1], "time", "error"),
         "slowest seal to answer, level/ms": format_rows(probes[:2], "windows", "level", "max_ms"),
+        "tiles moved, second:count": format_tile_moves(hosts),
         "rpc calls/s": format_by_method(metrics, ("rpc_requests_total",), 1 / duration),
         "rpc bytes per packet": format_by_method(
             metrics, ("rpc_request_bytes", "rpc_response_bytes"),
@@ -153,6 +182,7 @@ def format_diagnosis(directory: Path) -> str:
         *(f"  {row['kind']}: {row['message'][:200]}" for row in report["violations"][:ROW_LIMIT]),
         *(f"{label}: {text}" for label, text in describe_run(report, hosts, duration).items()
           if text),
+        *list_log_events(directory, hosts),
         *format_host_table([host for host in hosts if host["node_count"]], duration, 5),
         *format_host_table([host for host in hosts if not host["node_count"]], duration, 3)[1:]]
     return "".join(f"{line}\n" for line in lines)
