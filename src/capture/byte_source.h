@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -30,8 +31,9 @@ class ByteSource {
   [[nodiscard]] virtual InputStatistics get_statistics() const { return {}; }
 };
 
-// Reads a file or a pipe. `stop` must outlive the source.
-[[nodiscard]] std::unique_ptr<ByteSource> make_descriptor_source(FileDescriptor descriptor,
-                                                                 const StopFlag& stop);
+// Reads a file or a pipe. At the end of a file, it waits for more while `may_grow` is set and
+// returns true. `stop` must outlive the source.
+[[nodiscard]] std::unique_ptr<ByteSource> make_descriptor_source(
+    FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow = {});
 
 }  // namespace trafmat

@@ -3,12 +3,16 @@
 #include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
-#include "capture/packet_decoder.h"
+#include "capture/captured_packet.h"
+#include "capture/input_buffer.h"
 #include "common/bytes.h"
+#include "common/packet_loss.h"
 #include "common/result.h"
 
 namespace trafmat {
@@ -26,7 +30,22 @@ class CaptureParser {
   // See InputStatistics::first_timestamp.
   [[nodiscard]] std::uint64_t get_first_timestamp() const { return first_timestamp_.value_or(0); }
 
+  // A drop that a record reports, and the index in `packets` of the packet that follows it.
+  struct RecordedLoss {
+    std::size_t packet_index = 0;
+    PacketLoss loss;
+  };
+
+  // Returns those since the previous call, in order.
+  [[nodiscard]] std::deque<RecordedLoss> take_losses() { return std::exchange(losses_, {}); }
+
  protected:
+  void add_loss(PacketLoss loss, const std::vector<CapturedPacket>& packets) {
+    if (!loss.is_empty()) [[unlikely]] {
+      losses_.push_back({packets.size(), loss});
+    }
+  }
+
   [[nodiscard]] bool has_first_timestamp() const { return first_timestamp_.has_value(); }
 
   // Keeps the timestamp, two words at `offset`, unless it has one.
@@ -44,14 +63,20 @@ class CaptureParser {
     return is_big_endian_ ? boost::endian::endian_reverse(value) : value;
   }
 
+  // Appends the packet that `record` wraps, unless it is metadata.
+  void append_erf_record(ByteSpan record, std::vector<CapturedPacket>& packets);
+
   [[gnu::always_inline]] static void append_packet(LinkLayer link_layer, ByteSpan bytes,
+                                                   std::size_t wire_bytes, CaptureTime timestamp,
                                                    std::vector<CapturedPacket>& packets) {
     __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes);
     __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes + 64);
     // push_back would reload a temporary with one wide load, which stalls store forwarding.
     CapturedPacket& packet = packets.emplace_back();
     packet.link_layer = link_layer;
+    packet.wire_bytes = static_cast<std::uint32_t>(wire_bytes);
     packet.bytes = bytes;
+    packet.timestamp = timestamp;
   }
 
   [[nodiscard]] bool is_big_endian() const { return is_big_endian_; }
@@ -63,11 +88,16 @@ class CaptureParser {
 
   bool is_big_endian_ = false;
   std::optional<std::uint64_t> first_timestamp_;
+  std::deque<RecordedLoss> losses_;
 };
 
 // Each returns null unless `magic`, the file's first four bytes as a little-endian integer,
 // belongs to its format.
 [[nodiscard]] std::unique_ptr<CaptureParser> make_pcap_parser(std::uint32_t magic);
 [[nodiscard]] std::unique_ptr<CaptureParser> make_pcapng_parser(std::uint32_t magic);
+
+// ERF has no magic number. Returns null unless the first records of `input` are consistent with it.
+// Consumes nothing.
+Result<std::unique_ptr<CaptureParser>> detect_erf_parser(InputBuffer& input);
 
 }  // namespace trafmat

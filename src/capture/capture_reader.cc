@@ -6,7 +6,21 @@ Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
   if (!parser_) {
     TRAFMAT_TRY(select_parser());
   }
+  take_leading_losses();
+  if (next_index_ == packets_.size()) {
+    const Status status = parse_packets();
+    losses_ = parser_->take_losses();
+    take_leading_losses();
+    TRAFMAT_TRY(status);
+  }
+  const std::size_t end = losses_.empty() ? packets_.size() : losses_.front().packet_index;
+  const std::size_t begin = std::exchange(next_index_, end);
+  return std::span(packets_).subspan(begin, end - begin);
+}
+
+Status CaptureReader::parse_packets() {
   packets_.clear();
+  next_index_ = 0;
   for (bool has_more = true; has_more;) {
     ByteSpan bytes = input_.get_bytes();
     const Status status = parser_->parse_records(bytes, packets_);
@@ -21,12 +35,20 @@ Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
     TRAFMAT_ASSIGN(has_more, input_.read_more());
   }
   packet_count_ += packets_.size();
-  return packets_;
+  return {};
+}
+
+void CaptureReader::take_leading_losses() {
+  for (; !losses_.empty() && losses_.front().packet_index == next_index_; losses_.pop_front()) {
+    loss_ += losses_.front().loss;
+    drop_count_ += losses_.front().loss.packet_count;
+  }
 }
 
 InputStatistics CaptureReader::get_statistics() const {
   InputStatistics statistics = input_.get_statistics();
   statistics.first_timestamp = parser_ ? parser_->get_first_timestamp() : 0;
+  statistics.recorded_drop_count = drop_count_;
   return statistics;
 }
 
@@ -44,9 +66,13 @@ Status CaptureReader::select_parser() {
     parser_ = make_pcapng_parser(magic);
   }
   if (!parser_) {
+    TRAFMAT_ASSIGN(parser_, detect_erf_parser(input_));
+  }
+  if (!parser_) {
     // The message omits the bytes, which are a real address if this is a .hdr stream.
     return make_error(ErrorCode::kInvalidArgument,
-                      "not a pcap or pcapng capture: unknown magic number; a .hdr stream needs "
+                      "not a pcap or pcapng capture: unknown magic number, and no ERF records; a "
+                      ".hdr stream needs "
                       "--input-format hdr");
   }
   return {};

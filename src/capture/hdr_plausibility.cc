@@ -4,10 +4,13 @@
 #include <array>
 #include <string_view>
 
+#include "capture/decompressor.h"
 #include "capture/status_counts.h"
 
 namespace trafmat {
+namespace {
 
+// Returns whether there are at least two records, of which a third or more have no defined status.
 bool has_many_undefined_statuses(ByteSpan bytes) {
   const std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
                           std::min(bytes.size(), kProbeBytes) / sizeof(PacketHeader));
@@ -16,15 +19,63 @@ bool has_many_undefined_statuses(ByteSpan bytes) {
   return headers.size() >= 2 && 3 * counts.back() >= headers.size();
 }
 
-bool has_foreign_signature(ByteSpan bytes) {
+bool has_capture_signature(ByteSpan bytes) {
   static constexpr auto kSignatures = std::to_array<std::string_view>({
       "\xA1\xB2\xC3\xD4", "\xD4\xC3\xB2\xA1", "\xA1\xB2\x3C\x4D", "\x4D\x3C\xB2\xA1",  // pcap
       "\n\r\r\n",                                                                      // pcapng
-      "\x28\xB5\x2F\xFD",                                                              // Zstandard
-      "\xFD\x37\x7A\x58",                                                              // xz
-      "BZh9",                                                                          // bzip2
   });
   return std::ranges::count(kSignatures, as_string_view(bytes).substr(0, 4)) != 0;
+}
+
+// Tells corrupt compressed data from a .hdr stream that begins with the signature. That of gzip is
+// short, so its other header fields must also have values that RFC 1952 defines.
+bool resembles_compressed_data(ByteSpan bytes, const CompressionFormat& format) {
+  if (!has_many_undefined_statuses(bytes)) {
+    return false;
+  }
+  const bool has_known_flags = bytes[3] < 32 && (bytes[8] == 0 || bytes[8] == 2 || bytes[8] == 4);
+  const bool has_known_system = bytes[9] < 20 || bytes[9] == 255;
+  return format.name != "gzip" || (has_known_flags && has_known_system);
+}
+
+}  // namespace
+
+bool has_foreign_signature(ByteSpan bytes) {
+  return has_capture_signature(bytes) || find_compression_by_signature(bytes) != nullptr;
+}
+
+bool is_compressed_content(ByteSpan bytes) {
+  const CompressionFormat* format = find_compression_by_signature(bytes);
+  if (format == nullptr) {
+    return false;
+  }
+  const std::unique_ptr<Decompressor> decompressor = format->make_decompressor();
+  std::array<std::uint8_t, kProbeBytes> output{};
+  bool has_output = false;
+  for (ByteSpan probe = bytes.first(std::min(bytes.size(), kProbeBytes)); !probe.empty();) {
+    const Result<std::size_t> count = decompressor->decompress_bytes(probe, output);
+    if (!count.ok()) {
+      return resembles_compressed_data(bytes, *format);
+    }
+    if (!decompressor->is_within_member()) {
+      return true;
+    }
+    has_output |= *count != 0;
+  }
+  return has_output || resembles_compressed_data(bytes, *format);
+}
+
+Status check_hdr_content(ByteSpan bytes) {
+  constexpr std::size_t kMinCheckedBytes = 16 * sizeof(PacketHeader);
+  const CompressionFormat* format = find_compression_by_signature(bytes);
+  // Nothing is decompressed, so that untrusted data costs little.
+  if (bytes.size() >= kMinCheckedBytes && has_foreign_signature(bytes) &&
+      has_many_undefined_statuses(bytes) &&
+      (format == nullptr || resembles_compressed_data(bytes, *format))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not a .hdr stream but a capture or compressed data");
+  }
+  return {};
 }
 
 }  // namespace trafmat

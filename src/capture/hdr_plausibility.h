@@ -1,18 +1,25 @@
 #pragma once
 
+#include <cstddef>
+
 #include "common/bytes.h"
+#include "common/result.h"
 
 // Any bytes are a valid .hdr stream, and any signature is a valid source address. So data is taken
-// for another format only if its signature and its would-be statuses both say so.
+// for another format only if its signature and its content both say so. Each function looks at up
+// to kProbeBytes from the start of the data.
 namespace trafmat {
 
 inline constexpr std::size_t kProbeBytes = 4096;
 
-// Returns whether the first kProbeBytes hold at least two records, of which a third or more have no
-// defined status.
-[[nodiscard]] bool has_many_undefined_statuses(ByteSpan bytes);
-
-// Returns whether `bytes` begins like a capture or like a compressed format other than gzip.
+// Returns whether `bytes` begins like a capture or like compressed data.
 [[nodiscard]] bool has_foreign_signature(ByteSpan bytes);
+
+// Returns whether `bytes` has a compression signature, and either decompresses or is implausible as
+// headers.
+[[nodiscard]] bool is_compressed_content(ByteSpan bytes);
+
+// Returns kInvalidArgument if `bytes` is a capture or compressed data instead of headers.
+Status check_hdr_content(ByteSpan bytes);
 
 }  // namespace trafmat

@@ -3,32 +3,34 @@
 #include <utility>
 #include <vector>
 
+#include "capture/header_batch.h"
+
 namespace trafmat {
 namespace {
 
-using HeaderChunk = std::vector<PacketHeader>;
-
-class CachedSource final : public HeaderSource {
+class CachedSource final : public BatchSource {
  public:
-  CachedSource(std::vector<HeaderChunk> chunks, const InputStatistics& statistics,
+  // The last of `batches` has no headers.
+  CachedSource(std::vector<HeaderBatch> batches, const InputStatistics& statistics,
                const StopFlag& stop)
-      : chunks_(std::move(chunks)), statistics_(statistics), stop_(stop) {}
+      : batches_(std::move(batches)), statistics_(statistics), stop_(stop) {}
 
   Result<std::span<const PacketHeader>> read_headers() override {
-    if (stop_ || next_index_ == chunks_.size()) {
-      return std::span<const PacketHeader>();
+    batch_.clear_headers();
+    if (!stop_ && next_index_ < batches_.size()) {
+      batches_[next_index_].loss += batch_.loss;
+      batch_ = std::move(batches_[next_index_++]);
+      statistics_.progress =
+          static_cast<double>(next_index_) / static_cast<double>(batches_.size());
     }
-    current_chunk_ = std::move(chunks_[next_index_++]);
-    statistics_.progress = static_cast<double>(next_index_) / static_cast<double>(chunks_.size());
-    return current_chunk_;
+    return batch_.headers;
   }
 
   InputStatistics get_statistics() override { return statistics_; }
 
  private:
-  std::vector<HeaderChunk> chunks_;
+  std::vector<HeaderBatch> batches_;
   std::size_t next_index_ = 0;
-  HeaderChunk current_chunk_;
   InputStatistics statistics_;
   const StopFlag& stop_;
 };
@@ -37,24 +39,25 @@ class CachedSource final : public HeaderSource {
 
 Result<std::unique_ptr<HeaderSource>> cache_headers(HeaderSource& source, std::uint64_t max_bytes,
                                                     const StopFlag& stop) {
-  std::vector<HeaderChunk> chunks;
+  std::vector<HeaderBatch> batches;
   std::uint64_t byte_count = 0;
-  while (true) {
+  for (bool has_more = true; has_more;) {
     TRAFMAT_ASSIGN(const std::span<const PacketHeader> headers, source.read_headers());
-    if (headers.empty()) {
-      break;
-    }
-    byte_count += headers.size_bytes();
+    HeaderBatch batch =
+        HeaderBatch::copy_from(headers, source.get_sampling_rates(), source.get_timestamps());
+    batch.loss = source.take_loss();
+    has_more = !batch.headers.empty();
+    byte_count += batch.get_byte_count();
     if (byte_count <= max_bytes) {
-      chunks.emplace_back(headers.begin(), headers.end());
+      batches.push_back(std::move(batch));
     } else {
-      chunks.clear();
+      batches.clear();
     }
   }
   if (byte_count > max_bytes) {
     return std::unique_ptr<HeaderSource>();
   }
-  return std::make_unique<CachedSource>(std::move(chunks), source.get_statistics(), stop);
+  return std::make_unique<CachedSource>(std::move(batches), source.get_statistics(), stop);
 }
 
 }  // namespace trafmat

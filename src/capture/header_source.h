@@ -4,36 +4,52 @@
 #include <optional>
 #include <span>
 
+#include "capture/captured_packet.h"
 #include "common/packet_header.h"
 #include "common/packet_loss.h"
 #include "common/result.h"
 
 namespace trafmat {
 
-struct SflowStatistics {
-  std::uint64_t datagram_count = 0;            // Of sFlow version 5.
+// Of an sFlow or IPFIX input. A datagram of IPFIX is a message, and a sample is a data record.
+struct SampleStatistics {
+  std::uint64_t datagram_count = 0;
   std::uint64_t malformed_datagram_count = 0;  // Of those; their intact records are still used.
-  std::uint64_t ignored_packet_count = 0;      // Packets that are not sFlow version 5.
-  // Jumps in an agent's datagram sequence, and the datagrams that they skipped.
+  std::uint64_t ignored_packet_count = 0;      // Of another protocol or version, or sender.
+  // Jumps in an exporter's sequence, and the datagrams (sFlow) or samples (IPFIX) that they
+  // skipped.
   std::uint64_t sequence_gap_count = 0;
-  std::uint64_t missing_datagram_count = 0;
-  std::uint64_t late_datagram_count = 0;       // Out of order.
-  std::uint64_t duplicate_datagram_count = 0;  // Identical copies, which were discarded.
-  std::uint64_t headerless_sample_count = 0;   // Flow samples without a raw packet header record.
+  std::uint64_t missing_count = 0;
+  std::uint64_t late_datagram_count = 0;           // Out of order.
+  std::uint64_t duplicate_datagram_count = 0;      // Identical copies, which were discarded.
+  std::uint64_t headerless_sample_count = 0;       // Samples without a packet header or addresses.
+  std::uint64_t dropped_sample_count = 0;          // By sFlow agents, according to their samples.
+  std::uint64_t other_direction_sample_count = 0;  // Excluded by the SflowDirection.
+  std::uint64_t ambiguous_sample_count = 0;        // See SflowDirection::kUnspecified.
+  std::uint64_t unknown_template_set_count = 0;    // IPFIX data sets that could not be decoded.
   // One packet in this many was sampled. 0 before the first flow sample.
   std::uint32_t min_sampling_rate = 0;
   std::uint32_t max_sampling_rate = 0;
 };
+
+// What a capture's packets transport.
+enum class CarriedPayload : std::uint8_t { kNone, kSflow, kIpfix, kTunnel };
 
 struct InputStatistics {
   bool is_compressed = false;
   bool is_truncated = false;  // The input ended within a record.
   // Packets that the kernel or the interface discarded. Set for live inputs only.
   std::optional<std::uint64_t> kernel_drop_count;
-  std::optional<SflowStatistics> sflow;
+  std::uint64_t recorded_drop_count = 0;  // Packets that a capture file says were dropped.
+  std::uint64_t merged_packet_count = 0;  // Each counted once for an unknown number of packets.
+  // What most packets carry, if the input's options do not decode it.
+  CarriedPayload undecoded_payload = CarriedPayload::kNone;
+  std::optional<SampleStatistics> samples;
+  StatusCounts status_counts{};  // Of all headers so far. Only Input's sources set it.
   // The fraction of a regular file that has been read.
   std::optional<double> progress;
-  // The bits of the timestamp of a capture's first packet, or 0 if it has none.
+  // The bits of the timestamp of a capture's first packet, or 0 if it has none. Release 0.1.0
+  // identified a file by them.
   std::uint64_t first_timestamp = 0;
 };
 
@@ -54,6 +70,10 @@ class HeaderSource {
   // Returns, for each header of the last read, the number of packets that it represents (at least
   // 1), or an empty span if the input is not sampled. Valid until the next read.
   [[nodiscard]] virtual std::span<const std::uint32_t> get_sampling_rates() const { return {}; }
+
+  // Returns the capture time of each header of the last read, or an empty span if the input is not
+  // a capture file or pipe. Valid until the next read.
+  [[nodiscard]] virtual std::span<const CaptureTime> get_timestamps() { return {}; }
 
   [[nodiscard]] virtual InputStatistics get_statistics() = 0;
 };

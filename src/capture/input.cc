@@ -9,7 +9,8 @@
 
 #include "capture/header_cache.h"
 #include "capture/interface_source.h"
-#include "capture/sflow_listener.h"
+#include "capture/status_counts.h"
+#include "capture/udp_listener.h"
 #include "common/process.h"
 
 namespace trafmat {
@@ -32,14 +33,26 @@ class NamedSource final : public HeaderSource {
     if (!headers.ok()) {
       return prefix_error(name_, headers.error());
     }
+    add_status_counts(*headers, status_counts_);
     return headers;
   }
 
-  InputStatistics get_statistics() override { return source_->get_statistics(); }
+  PacketLoss take_loss() override { return source_->take_loss(); }
+  [[nodiscard]] std::span<const std::uint32_t> get_sampling_rates() const override {
+    return source_->get_sampling_rates();
+  }
+  std::span<const CaptureTime> get_timestamps() override { return source_->get_timestamps(); }
+
+  InputStatistics get_statistics() override {
+    InputStatistics statistics = source_->get_statistics();
+    statistics.status_counts = status_counts_;
+    return statistics;
+  }
 
  private:
   std::string name_;
   std::unique_ptr<HeaderSource> source_;
+  StatusCounts status_counts_{};
 };
 
 Result<InputKind> detect_kind(const std::string& name) {
@@ -62,14 +75,13 @@ Result<InputKind> detect_kind(const std::string& name) {
   return make_system_error(error_number, name);
 }
 
-Result<std::unique_ptr<ByteSource>> open_byte_source(const std::string& name,
-                                                     const StopFlag& stop) {
-  FileDescriptor descriptor(name == "-" ? dup(STDIN_FILENO)
-                                        : open(name.c_str(), O_RDONLY | O_CLOEXEC));
+Result<std::unique_ptr<ByteSource>> open_byte_source(const Input& input, const StopFlag& stop) {
+  FileDescriptor descriptor(input.name == "-" ? dup(STDIN_FILENO)
+                                              : open(input.name.c_str(), O_RDONLY | O_CLOEXEC));
   if (descriptor.get() < 0) {
     return make_system_error(errno, "open");
   }
-  return make_descriptor_source(std::move(descriptor), stop);
+  return make_descriptor_source(std::move(descriptor), stop, input.may_grow);
 }
 
 // Opens a regular file, after reading it to its end if it has checksums. Decompression costs far
@@ -81,10 +93,11 @@ Result<std::unique_ptr<HeaderSource>> open_verified_file(const Input& input, con
     if (is_standard_input && lseek(STDIN_FILENO, initial_offset, SEEK_SET) < 0) {
       return make_system_error(errno, "lseek");
     }
-    return open_byte_source(input.name, stop);
+    return open_byte_source(input, stop);
   };
   TRAFMAT_ASSIGN(auto bytes, open_bytes());
-  TRAFMAT_ASSIGN(auto source, open_stream_source(std::move(bytes), input.format, input.name));
+  TRAFMAT_ASSIGN(auto source,
+                 open_stream_source(std::move(bytes), input.format, input.name, {}, input.options));
   if (!source->get_statistics().is_compressed) {
     return source;
   }
@@ -99,7 +112,7 @@ Result<std::unique_ptr<HeaderSource>> open_verified_file(const Input& input, con
     TRAFMAT_TRY(verify_stream_checksums(std::move(bytes), input.format, input.name));
   }
   TRAFMAT_ASSIGN(bytes, open_bytes());
-  return open_stream_source(std::move(bytes), input.format, input.name);
+  return open_stream_source(std::move(bytes), input.format, input.name, {}, input.options);
 }
 
 Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, const StopFlag& stop,
@@ -108,7 +121,8 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
     return open_interface_source(input.name, stop);
   }
   if (input.kind == InputKind::kUdpSocket) {
-    return open_sflow_listener(input.name.substr(kUdpScheme.size()), input.sflow_senders, stop);
+    return open_udp_listener(input.name.substr(kUdpScheme.size()), input.senders,
+                             SampleDecoder::create(input.format, input.options), stop);
   }
   if (order == ChecksumOrder::kBeforeHeaders && input.is_regular_file()) {
     return open_verified_file(input, stop);
@@ -117,18 +131,22 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
   if (order == ChecksumOrder::kBeforeHeaders) {
     buffering = {.max_bytes = get_physical_memory_bytes() / 4};
   }
-  TRAFMAT_ASSIGN(auto bytes, open_byte_source(input.name, stop));
-  return open_stream_source(std::move(bytes), input.format, input.name, buffering);
+  TRAFMAT_ASSIGN(auto bytes, open_byte_source(input, stop));
+  return open_stream_source(std::move(bytes), input.format, input.name, buffering, input.options);
 }
 
 }  // namespace
 
-Result<Input> Input::resolve(const std::string& name, std::optional<InputFormat> format) {
-  Input input{.name = name};
+Result<Input> Input::resolve(const std::string& name, const InputSettings& settings) {
+  const std::optional<InputFormat> format = settings.format;
+  Input input{.name = name,
+              .has_explicit_format = format.has_value(),
+              .options = settings.options,
+              .senders = settings.senders};
   TRAFMAT_ASSIGN(input.kind, detect_kind(name));
-  for (const std::string_view suffix :
-       {".7z", ".bz2", ".lz4", ".tar", ".tar.gz", ".tgz", ".xz", ".zip", ".zst"}) {
-    if (name.ends_with(suffix)) {
+  const std::string_view uncompressed_name = remove_compression_suffix(name);
+  for (const std::string_view suffix : {".7z", ".tar", ".tgz", ".zip"}) {
+    if (uncompressed_name.ends_with(suffix)) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "{}: {} files are not supported; unpack it, or pipe its content to standard input", name,
@@ -136,13 +154,14 @@ Result<Input> Input::resolve(const std::string& name, std::optional<InputFormat>
     }
   }
   if (input.kind == InputKind::kUdpSocket) {
-    input.format = InputFormat::kSflow;
-  } else if (name.ends_with(".hdr") || name.ends_with(".hdr.gz")) {
+    input.format = format == InputFormat::kIpfix ? InputFormat::kIpfix : InputFormat::kSflow;
+  } else if (uncompressed_name.ends_with(".hdr")) {
     input.format = InputFormat::kHdr;
   }
   if (input.is_live() && format && format != input.format) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{}: an interface has input format pcap, and a UDP socket has sflow", name);
+                      "{}: an interface has input format pcap, and a UDP socket has sflow or ipfix",
+                      name);
   }
   input.format = format.value_or(input.format);
   return input;
@@ -161,36 +180,6 @@ bool Input::is_regular_file() const {
   struct stat status{};
   return kind == InputKind::kFile ||
          (name == "-" && fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode));
-}
-
-std::vector<std::string> describe_losses(const InputStatistics& statistics) {
-  std::vector<std::string> losses;
-  if (statistics.is_truncated) {
-    losses.emplace_back("the input is truncated; its incomplete last record was ignored");
-  }
-  if (const std::uint64_t count = statistics.kernel_drop_count.value_or(0); count != 0) {
-    losses.push_back(fmt::format("the kernel dropped {} packets", count));
-  }
-  const SflowStatistics sflow = statistics.sflow.value_or(SflowStatistics{});
-  if (sflow.sequence_gap_count != 0) {
-    losses.push_back(fmt::format("{} sFlow sequence gaps skipped {} datagrams; {} arrived late",
-                                 sflow.sequence_gap_count, sflow.missing_datagram_count,
-                                 sflow.late_datagram_count));
-  }
-  if (sflow.malformed_datagram_count != 0) {
-    losses.push_back(fmt::format("{} sFlow datagrams were malformed or truncated",
-                                 sflow.malformed_datagram_count));
-  }
-  if (sflow.headerless_sample_count != 0) {
-    losses.push_back(
-        fmt::format("{} sFlow flow samples had no raw packet header and were not counted",
-                    sflow.headerless_sample_count));
-  }
-  if (sflow.ignored_packet_count != 0) {
-    losses.push_back(fmt::format("{} packets were not sFlow version 5 from a permitted sender",
-                                 sflow.ignored_packet_count));
-  }
-  return losses;
 }
 
 }  // namespace trafmat

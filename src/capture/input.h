@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "capture/ip_address.h"
 #include "capture/stream_source.h"
 
 namespace trafmat {
@@ -17,18 +19,25 @@ enum class InputKind : std::uint8_t {
   kUdpSocket,
 };
 
-// When the checksum of a gzip member is verified, relative to the headers that it covers.
+// When the checksum of a compressed member is verified, relative to the headers that it covers.
 enum class ChecksumOrder : std::uint8_t {
   kAfterHeaders,   // For a caller that discards all headers after an error.
   kBeforeHeaders,  // Reads a file ahead, and buffers each member of a pipe in memory.
 };
 
+// What a command's options say about all its inputs.
+struct InputSettings {
+  std::optional<InputFormat> format;
+  DecodeOptions options;
+  std::vector<IpNetwork> senders;  // See open_udp_listener().
+};
+
 // An input as a user names it.
 struct Input {
   // `name` is "-", "udp://[address]:port", a path or, if no such path exists, a network interface.
-  // Without `format`, a socket is sFlow, a name that ends in ".hdr" or ".hdr.gz" is a .hdr stream,
-  // and anything else is a capture.
-  static Result<Input> resolve(const std::string& name, std::optional<InputFormat> format);
+  // Without a format, a socket is sFlow, a name that ends in ".hdr" before any compression suffix
+  // is a .hdr stream, and anything else is a capture.
+  static Result<Input> resolve(const std::string& name, const InputSettings& settings);
 
   // `stop` must outlive the source. Errors, including the source's, begin with the input's name.
   [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop,
@@ -47,10 +56,11 @@ struct Input {
   std::string name;
   InputKind kind = InputKind::kFile;
   InputFormat format = InputFormat::kPcap;
-  std::vector<std::uint32_t> sflow_senders;  // See open_sflow_listener().
+  bool has_explicit_format = false;
+  DecodeOptions options;
+  std::vector<IpNetwork> senders;
+  // If set, a regular file continues after its current end for as long as this returns true.
+  std::function<bool()> may_grow;
 };
-
-// Returns one sentence for each kind of packet loss in `statistics`.
-[[nodiscard]] std::vector<std::string> describe_losses(const InputStatistics& statistics);
 
 }  // namespace trafmat

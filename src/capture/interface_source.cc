@@ -72,7 +72,8 @@ class InterfaceSource final : public HeaderSource {
 
   static void add_packet(u_char* user, const pcap_pkthdr* record, const u_char* bytes) {
     auto& source = *reinterpret_cast<InterfaceSource*>(user);
-    source.headers_.push_back(decode_packet({source.link_layer_, {bytes, record->caplen}}));
+    source.headers_.push_back(
+        decode_packet({source.link_layer_, {bytes, record->caplen}, record->len}));
   }
 
   PcapHandle handle_;

@@ -1,47 +1,44 @@
 #pragma once
 
+#include <boost/endian/conversion.hpp>
 #include <cstdint>
-#include <optional>
-#include <span>
 
-#include "common/bytes.h"
+#include "capture/captured_packet.h"
+#include "capture/ip_packet.h"
 #include "common/packet_header.h"
-#include "common/result.h"
 
 namespace trafmat {
 
-// The first header of a captured packet.
-enum class LinkLayer : std::uint8_t {
-  kEthernet,
-  kRawIp,  // IPv4 or IPv6.
-  kIpv4,
-  kIpv6,
-  kBsdLoopback,
-  kLinuxSll,
-  kLinuxSll2,
-  kPpp,
-  kPppoe,
-  kCiscoHdlc,
-  kMpls,
-};
+// Returns the network packet that counts: the outermost, or with `decapsulates` the innermost.
+[[nodiscard]] NetworkPacket find_counted_packet(const CapturedPacket& packet, bool decapsulates);
 
-// Maps a LINKTYPE_ value or a Linux DLT_ value. Returns kInvalidArgument for an unsupported one.
-Result<LinkLayer> get_link_layer(std::uint32_t link_type);
+// The fast path: returns an IPv4 header without options that is raw, or follows Ethernet and at
+// most one VLAN tag. Returns null for any other packet.
+[[nodiscard, gnu::always_inline]] inline const std::uint8_t* find_plain_ipv4_header(
+    const CapturedPacket& packet) {
+  const ByteSpan bytes = packet.bytes;
+  std::size_t offset = 0;
+  if (packet.link_layer == LinkLayer::kEthernet && bytes.size() >= 18) [[likely]] {
+    offset = boost::endian::load_big_u16(&bytes[12]) == 0x8100 ? 18 : 14;
+    if (boost::endian::load_big_u16(&bytes[offset - 2]) != 0x0800) {
+      return nullptr;
+    }
+  } else if (packet.link_layer != LinkLayer::kRawIp) {
+    return nullptr;
+  }
+  return bytes.size() >= offset + kMinIpv4HeaderBytes && bytes[offset] == 0x45 ? &bytes[offset]
+                                                                               : nullptr;
+}
 
-struct CapturedPacket {
-  LinkLayer link_layer = LinkLayer::kEthernet;
-  ByteSpan bytes;
-};
-
-// Returns the addresses of the outermost network header after link-layer headers, VLAN tags, MPLS
-// labels and PPPoE. If that is not IPv4, the addresses are 0 and the status gives the reason.
-[[nodiscard]] PacketHeader decode_packet(const CapturedPacket& packet);
-
-// Sets headers[i] to decode_packet(packets[i]).
-void decode_packets(std::span<const CapturedPacket> packets, PacketHeader* headers);
-
-// Returns the captured payload if the outermost network header, IPv4 or IPv6, is directly followed
-// by a UDP header.
-[[nodiscard]] std::optional<ByteSpan> find_udp_payload(const CapturedPacket& packet);
+// Returns the addresses of find_counted_packet(). If that is not IPv4, they are 0 and the status
+// gives the reason.
+[[nodiscard, gnu::always_inline]] inline PacketHeader decode_packet(const CapturedPacket& packet,
+                                                                    bool decapsulates = false) {
+  const std::uint8_t* ipv4_header = find_plain_ipv4_header(packet);
+  if (ipv4_header != nullptr && !decapsulates) [[likely]] {
+    return read_ipv4_addresses(ipv4_header);
+  }
+  return find_counted_packet(packet, decapsulates).get_header();
+}
 
 }  // namespace trafmat

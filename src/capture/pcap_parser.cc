@@ -46,13 +46,25 @@ class PcapParser final : public CaptureParser {
         break;
       }
       record_first_timestamp(bytes, 0);
-      append_packet(link_layer_, bytes.subspan(kRecordHeaderBytes, captured_bytes), packets);
+      const ByteSpan packet = bytes.subspan(kRecordHeaderBytes, captured_bytes);
+      if (link_layer_ == LinkLayer::kErf) [[unlikely]] {
+        append_erf_record(packet, packets);
+      } else {
+        append_packet(link_layer_, packet, load_field<std::uint32_t>(bytes, 12),
+                      load_timestamp(bytes), packets);
+      }
       bytes = bytes.subspan(kRecordHeaderBytes + captured_bytes);
     }
     return {};
   }
 
  private:
+  [[nodiscard]] CaptureTime load_timestamp(ByteSpan record) const {
+    const auto fraction = load_field<std::uint32_t>(record, 4);
+    return load_field<std::uint32_t>(record, 0) * kMicrosecondsPerSecond +
+           (has_nanoseconds_ ? fraction / 1000 : fraction);
+  }
+
   Status parse_file_header(ByteSpan header) {
     set_big_endian(!is_pcap_magic(load_unaligned<std::uint32_t>(header.data())));
     if (const auto version = load_field<std::uint16_t>(header, 4); version != 2) {
@@ -60,11 +72,13 @@ class PcapParser final : public CaptureParser {
     }
     // The upper half of the field describes frame check sequences.
     TRAFMAT_ASSIGN(link_layer_, get_link_layer(load_field<std::uint32_t>(header, 20) & 0xFFFF));
+    has_nanoseconds_ = load_field<std::uint32_t>(header, 0) == kNanosecondMagic;
     has_file_header_ = true;
     return {};
   }
 
   bool has_file_header_ = false;
+  bool has_nanoseconds_ = false;
   LinkLayer link_layer_ = LinkLayer::kEthernet;
 };
 

@@ -1,11 +1,11 @@
-#include "capture/sflow_decoder.h"
-
-#include <xxh_x86dispatch.h>
-
 #include <algorithm>
 #include <array>
+#include <map>
 
+#include "capture/byte_reader.h"
 #include "capture/packet_decoder.h"
+#include "capture/sample_decoder.h"
+#include "capture/sflow_stream.h"
 
 namespace trafmat {
 namespace {
@@ -15,13 +15,11 @@ constexpr std::uint32_t kVersion = 5;
 constexpr std::uint32_t kFlowSample = 1;
 constexpr std::uint32_t kExpandedFlowSample = 3;
 constexpr std::uint32_t kRawPacketHeaderRecord = 1;
+constexpr std::uint32_t kIpv4Record = 3;
+constexpr std::uint32_t kIpv6Record = 4;
 
 constexpr std::size_t kWordBytes = 4;
 constexpr std::array<std::size_t, 3> kAddressBytes = {0, 4, 16};  // Unknown, IPv4, IPv6.
-constexpr std::size_t kMaxTrackedAgentCount = std::size_t{1} << 16;
-constexpr std::size_t kRecentDatagramCount = std::size_t{1} << 16;
-// A sequence number further behind means that the agent restarted.
-constexpr std::int32_t kMaxReorderDistance = 64;
 
 // Calls `visit(format, data)` for each element of a counted list of (format, length, data).
 // Returns whether the list is complete and every call returned true.
@@ -36,136 +34,252 @@ template <typename Visitor>
   return is_well_formed && !reader.is_overrun();
 }
 
-PacketHeader decode_sampled_header(std::uint32_t header_protocol, ByteSpan bytes) {
+[[gnu::always_inline]] inline std::optional<LinkLayer> find_link_layer(
+    std::uint32_t header_protocol) {
+  if (header_protocol == 1) [[likely]] {
+    return LinkLayer::kEthernet;
+  }
   switch (header_protocol) {
-    case 1:
-      return decode_packet({LinkLayer::kEthernet, bytes});
     case 7:
     case 14:  // Packet over SONET.
-      return decode_packet({LinkLayer::kPpp, bytes});
+      return LinkLayer::kPpp;
     case 11:
-      return decode_packet({LinkLayer::kIpv4, bytes});
+      return LinkLayer::kIpv4;
     case 12:
-      return decode_packet({LinkLayer::kIpv6, bytes});
+      return LinkLayer::kIpv6;
     case 13:
-      return decode_packet({LinkLayer::kMpls, bytes});
+      return LinkLayer::kMpls;
     default:
-      return {0, 0, static_cast<std::uint8_t>(HeaderStatus::kUnsupportedEncapsulation)};
+      return std::nullopt;
   }
 }
 
-[[gnu::always_inline]] inline bool decode_header_record(ByteReader record,
-                                                        std::vector<PacketHeader>& headers) {
-  const std::uint32_t header_protocol = record.read_u32();
-  record.skip_bytes(2 * kWordBytes);  // Frame length and stripped bytes.
-  const std::uint32_t header_bytes = record.read_u32();
-  if (!record.is_overrun()) {
-    headers.emplace_back() =
-        decode_sampled_header(header_protocol, record.read_bytes(header_bytes));
+// The fixed fields of a flow sample. A data source or an interface is its ifIndex if it has one,
+// and otherwise has a type in its upper 32 bits.
+struct FlowSampleHeader {
+  template <bool IsExpanded>
+  [[gnu::always_inline]] static FlowSampleHeader read_from(ByteReader& reader) {
+    constexpr std::size_t kFieldCount = IsExpanded ? 10 : 7;
+    const ByteSpan fields = reader.read_bytes(kFieldCount * kWordBytes);
+    if (reader.is_overrun()) {
+      return {};
+    }
+    const std::uint8_t* cursor = fields.data();
+    const auto read_word = [&] {
+      return boost::endian::load_big_u32(std::exchange(cursor, cursor + 4));
+    };
+    const auto read_id = [&](int index_bits) -> std::uint64_t {
+      const std::uint64_t word = read_word();
+      return IsExpanded ? word << 32 | read_word()
+                        : word >> index_bits << 32 | (word & ((1U << index_bits) - 1));
+    };
+    FlowSampleHeader header;
+    header.counters.sequence = read_word();
+    header.counters.source_id = read_id(24);
+    header.sampling_rate = read_word();
+    read_word();  // The sample pool.
+    header.counters.drop_count = read_word();
+    header.input = read_id(30);
+    header.output = read_id(30);
+    return header;
   }
-  return !record.is_overrun();
-}
 
-}  // namespace
+  // Index 0 means all ports as a source, and an unknown one as an interface.
+  [[nodiscard]] bool is_ingress() const { return input == counters.source_id && input != 0; }
+  [[nodiscard]] bool is_egress() const { return output == counters.source_id && output != 0; }
 
-void SflowDecoder::decode_datagram(ByteSpan datagram, std::vector<PacketHeader>& headers) {
-  ByteReader reader(datagram);
-  const std::uint32_t version = reader.read_u32();
-  const std::uint32_t address_type = reader.read_u32();
-  if (version != kVersion || address_type >= kAddressBytes.size()) {
-    ++statistics_.ignored_packet_count;
-    return;
-  }
-  const std::string_view agent_id =
-      as_string_view(reader.read_bytes(kAddressBytes[address_type] + kWordBytes));
-  const std::uint32_t sequence = reader.read_u32();
-  reader.skip_bytes(kWordBytes);  // Uptime.
-  const auto agent = reader.is_overrun() ? agents_.end() : agents_.find(agent_id);
-  if (!record_datagram(datagram,
-                       agent == agents_.end() || sequence <= agent->second.max_sequence)) {
-    ++statistics_.duplicate_datagram_count;
-    return;
-  }
-  ++statistics_.datagram_count;
-  if (agent != agents_.end()) {
-    track_sequence(agent->second, sequence);
-  } else if (!reader.is_overrun() && agents_.size() < kMaxTrackedAgentCount) {
-    agents_.emplace(agent_id, Agent{sequence, sequence});
-  }
-  const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
-    return (format != kFlowSample && format != kExpandedFlowSample) ||
-           decode_flow_sample(sample, format == kExpandedFlowSample, headers);
-  });
-  if (!is_well_formed) {
-    ++statistics_.malformed_datagram_count;
-  }
-}
+  FlowSampleCounters counters;
+  std::uint32_t sampling_rate = 0;
+  std::uint64_t input = 0;
+  std::uint64_t output = 0;
+};
 
-// UDP can deliver a datagram twice, and a capture on several interfaces records it once on each. An
-// agent never sends equal ones, because each has a sequence number and an uptime.
-bool SflowDecoder::record_datagram(ByteSpan datagram, bool may_repeat) {
-  const std::size_t hash = XXH3_64bits(datagram.data(), datagram.size());
-  // The set costs three cache misses per datagram, which datagrams in sequence order avoid.
-  if (!may_repeat) {
-    deferred_hashes_.push(hash);
-    if (deferred_hashes_.size() > kRecentDatagramCount) {
-      deferred_hashes_.pop();
+class SflowDecoder final : public SampleDecoder {
+ public:
+  explicit SflowDecoder(const DecodeOptions& options) : options_(options) {}
+
+  void decode_datagram(const IpAddress& sender, ByteSpan datagram, HeaderBatch& batch) override {
+    ByteReader reader(datagram);
+    const std::uint32_t version = reader.read_u32();
+    const std::uint32_t address_type = reader.read_u32();
+    if (version != kVersion || address_type >= kAddressBytes.size()) {
+      ++statistics_.ignored_packet_count;
+      return;
+    }
+    const std::string_view agent_id =
+        as_string_view(reader.read_bytes(kAddressBytes[address_type] + kWordBytes));
+    const std::uint32_t sequence = reader.read_u32();
+    const std::uint32_t uptime_ms = reader.read_u32();
+    Agent* agent = reader.is_overrun() ? nullptr : find_agent(agent_id);
+    if (!recent_datagrams_.record_datagram(datagram,
+                                           agent == nullptr || sequence <= agent->max_sequence)) {
+      ++statistics_.duplicate_datagram_count;
+      return;
+    }
+    ++statistics_.datagram_count;
+    SflowStream* stream = nullptr;
+    if (agent != nullptr) {
+      agent->max_sequence = std::max(agent->max_sequence, sequence);
+      stream = find_stream(*agent, sender);
+    }
+    if (stream != nullptr) {
+      open_gap_count_ -= stream->has_open_gap() ? 1 : 0;
+      stream->track_datagram(sequence, uptime_ms);
+    }
+    const bool is_well_formed = decode_samples(reader, stream, batch);
+    statistics_.malformed_datagram_count += is_well_formed ? 0 : 1;
+    if (stream != nullptr) {
+      if (!is_well_formed) {
+        stream->track_damage();
+      }
+      open_gap_count_ += stream->has_open_gap() ? 1 : 0;
+    }
+  }
+
+  void close_gaps() override {
+    for (auto& [id, agent] : agents_) {
+      for (auto& [sender, stream] : agent.streams) {
+        stream.close_gap();
+      }
+    }
+    open_gap_count_ = 0;
+  }
+
+ private:
+  struct Agent {
+    std::uint32_t max_sequence = 0;  // Includes the time before any restart.
+    // By sender, because switches that were given no agent address share one.
+    std::map<IpAddress, SflowStream> streams;
+  };
+
+  // The next two return null once there are too many exporters to follow.
+  Agent* find_agent(std::string_view id) {
+    if (const auto entry = agents_.find(id); entry != agents_.end()) {
+      return &entry->second;
+    }
+    return agents_.size() < kMaxExporterCount ? &agents_[std::string(id)] : nullptr;
+  }
+
+  SflowStream* find_stream(Agent& agent, const IpAddress& sender) {
+    if (const auto entry = agent.streams.find(sender); entry != agent.streams.end()) {
+      return &entry->second;
+    }
+    if (stream_count_ == kMaxExporterCount) {
+      return nullptr;
+    }
+    ++stream_count_;
+    return &agent.streams.try_emplace(sender, statistics_, loss_).first->second;
+  }
+
+  // The next three return whether their bytes are well formed.
+  bool decode_samples(ByteReader reader, SflowStream* stream, HeaderBatch& batch) {
+    return visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
+      return (format != kFlowSample && format != kExpandedFlowSample) ||
+             decode_flow_sample(sample, format == kExpandedFlowSample, stream, batch);
+    });
+  }
+
+  bool decode_flow_sample(ByteSpan bytes, bool is_expanded, SflowStream* stream,
+                          HeaderBatch& batch) {
+    ByteReader reader(bytes);
+    FlowSampleHeader sample = is_expanded ? FlowSampleHeader::read_from<true>(reader)
+                                          : FlowSampleHeader::read_from<false>(reader);
+    if (reader.is_overrun()) {
+      return false;
+    }
+    const bool is_counted = check_direction(sample, stream);
+    const std::uint32_t weight = is_counted ? std::max(sample.sampling_rate, 1U) : 0;
+    bool is_well_formed = true;
+    if (is_counted) [[likely]] {
+      record_sampling_rate(sample.sampling_rate);
+      const std::size_t initial_count = batch.headers.size();
+      is_well_formed = decode_records(reader, weight, batch);
+      if (batch.headers.size() == initial_count) [[unlikely]] {
+        if (!is_well_formed) {
+          return false;  // Its sequence number stays untracked, so it is found to be missing.
+        }
+        ++statistics_.headerless_sample_count;
+        loss_.packet_count += weight;
+      }
+    } else {
+      ++statistics_.other_direction_sample_count;
+    }
+    if (stream != nullptr) {
+      sample.counters.weight = weight;
+      stream->track_sample(sample.counters, sample.is_ingress());
+    }
+    return is_well_formed;
+  }
+
+  [[gnu::always_inline]] bool decode_records(ByteReader& reader, std::uint32_t weight,
+                                             HeaderBatch& batch) const {
+    const std::size_t initial_count = batch.headers.size();
+    const auto append_header = [&](PacketHeader header) {
+      batch.headers.emplace_back() = header;
+      batch.sampling_rates.push_back(weight);
+    };
+    std::optional<PacketHeader> decoded_fields;  // The fallback if there is no raw header.
+    const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan data) {
+      ByteReader record(data);
+      if (format == kRawPacketHeaderRecord) [[likely]] {
+        const std::optional<LinkLayer> link_layer = find_link_layer(record.read_u32());
+        const std::uint32_t frame_bytes = record.read_u32();
+        const std::uint32_t stripped_bytes = std::min(record.read_u32(), frame_bytes);
+        const std::uint32_t header_bytes = record.read_u32();
+        if (!record.is_overrun()) {
+          const ByteSpan header = record.read_bytes(header_bytes);
+          append_header(link_layer
+                            ? decode_packet({*link_layer, header, frame_bytes - stripped_bytes},
+                                            options_.decapsulates)
+                            : NetworkPacket{HeaderStatus::kUnsupportedEncapsulation}.get_header());
+        }
+      } else if (format == kIpv4Record) {
+        record.skip_bytes(2 * kWordBytes);  // The length and the protocol.
+        const PacketHeader header{record.read_u32(), record.read_u32(), 0};
+        decoded_fields = record.is_overrun() ? decoded_fields : header;
+      } else if (format == kIpv6Record) {
+        decoded_fields = NetworkPacket{HeaderStatus::kIpv6}.get_header();
+      }
+      return !record.is_overrun();
+    });
+    if (decoded_fields && batch.headers.size() == initial_count) {
+      append_header(*decoded_fields);
+    }
+    return is_well_formed;
+  }
+
+  // Returns whether the sample counts.
+  bool check_direction(const FlowSampleHeader& sample, const SflowStream* stream) {
+    if (sample.is_ingress() == sample.is_egress()) {
+      return true;  // The sample does not show its direction.
+    }
+    const bool is_repeated =
+        sample.is_egress() && stream != nullptr && stream->has_sampled_ingress(sample.input);
+    switch (options_.sflow_direction) {
+      case SflowDirection::kUnspecified:
+        statistics_.ambiguous_sample_count += is_repeated ? 1 : 0;
+        break;
+      case SflowDirection::kOnce:
+        return !is_repeated;
+      case SflowDirection::kIngress:
+        return sample.is_ingress();
+      case SflowDirection::kEgress:
+        return sample.is_egress();
+      case SflowDirection::kBoth:
+        break;
     }
     return true;
   }
-  for (; !deferred_hashes_.empty(); deferred_hashes_.pop()) {
-    insert_hash(deferred_hashes_.front());
-  }
-  return insert_hash(hash);
-}
 
-bool SflowDecoder::insert_hash(std::size_t hash) {
-  if (!recent_hashes_.insert(hash).second) {
-    return false;
-  }
-  hash_order_.push(hash);
-  if (hash_order_.size() > kRecentDatagramCount) {
-    recent_hashes_.erase(hash_order_.front());
-    hash_order_.pop();
-  }
-  return true;
-}
+  DecodeOptions options_;
+  std::map<std::string, Agent, std::less<>> agents_;  // By agent address and sub-agent id.
+  std::size_t stream_count_ = 0;
+};
 
-bool SflowDecoder::decode_flow_sample(ByteSpan bytes, bool is_expanded,
-                                      std::vector<PacketHeader>& headers) {
-  ByteReader sample(bytes);
-  // An expanded sample has two words for the source id and for each interface.
-  const std::size_t id_bytes = is_expanded ? 2 * kWordBytes : kWordBytes;
-  sample.skip_bytes(kWordBytes + id_bytes);  // Sequence number and source id.
-  const std::uint32_t rate = sample.read_u32();
-  sample.skip_bytes(2 * (kWordBytes + id_bytes));  // Sample pool, drops, input and output.
-  if (rate != 0) {
-    statistics_.min_sampling_rate =
-        statistics_.min_sampling_rate == 0 ? rate : std::min(statistics_.min_sampling_rate, rate);
-    statistics_.max_sampling_rate = std::max(statistics_.max_sampling_rate, rate);
-  }
-  const std::size_t initial_count = headers.size();
-  const bool is_well_formed = visit_elements(sample, [&](std::uint32_t format, ByteSpan record) {
-    return format != kRawPacketHeaderRecord || decode_header_record(ByteReader(record), headers);
-  });
-  if (is_well_formed && headers.size() == initial_count) {
-    ++statistics_.headerless_sample_count;
-  }
-  return is_well_formed;
-}
+}  // namespace
 
-void SflowDecoder::track_sequence(Agent& agent, std::uint32_t sequence) {
-  agent.max_sequence = std::max(agent.max_sequence, sequence);
-  const auto distance = static_cast<std::int32_t>(sequence - agent.last_sequence);
-  if (distance <= 0 && distance >= -kMaxReorderDistance) {
-    ++statistics_.late_datagram_count;
-    return;
-  }
-  if (distance > 1) {
-    ++statistics_.sequence_gap_count;
-    statistics_.missing_datagram_count += static_cast<std::uint64_t>(distance - 1);
-  }
-  agent.last_sequence = sequence;
+std::unique_ptr<SampleDecoder> make_sflow_decoder(const DecodeOptions& options) {
+  return std::make_unique<SflowDecoder>(options);
 }
 
 }  // namespace trafmat

@@ -1,10 +1,7 @@
 #include "capture/stream_source.h"
 
-#include <vector>
-
-#include "capture/capture_reader.h"
+#include "capture/capture_source.h"
 #include "capture/hdr_plausibility.h"
-#include "capture/sflow_decoder.h"
 
 namespace trafmat {
 namespace {
@@ -28,77 +25,30 @@ class HdrSource final : public HeaderSource {
   InputBuffer input_;
 };
 
-class CaptureSource final : public HeaderSource {
- public:
-  explicit CaptureSource(InputBuffer input) : reader_(std::move(input)) {}
-
-  Result<std::span<const PacketHeader>> read_headers() override {
-    TRAFMAT_ASSIGN(const std::span<const CapturedPacket> packets, reader_.read_packets());
-    headers_.resize(packets.size());
-    decode_packets(packets, headers_.data());
-    return headers_;
-  }
-
-  InputStatistics get_statistics() override { return reader_.get_statistics(); }
-
- private:
-  CaptureReader reader_;
-  std::vector<PacketHeader> headers_;
-};
-
-class SflowCaptureSource final : public HeaderSource {
- public:
-  explicit SflowCaptureSource(InputBuffer input) : reader_(std::move(input)) {}
-
-  Result<std::span<const PacketHeader>> read_headers() override {
-    headers_.clear();
-    while (headers_.empty()) {
-      TRAFMAT_ASSIGN(const std::span<const CapturedPacket> packets, reader_.read_packets());
-      if (packets.empty()) {
-        break;
-      }
-      for (const CapturedPacket& packet : packets) {
-        decoder_.decode_datagram(find_udp_payload(packet).value_or(ByteSpan()), headers_);
-      }
-    }
-    return headers_;
-  }
-
-  InputStatistics get_statistics() override {
-    InputStatistics statistics = reader_.get_statistics();
-    statistics.sflow = decoder_.get_statistics();
-    return statistics;
-  }
-
- private:
-  CaptureReader reader_;
-  SflowDecoder decoder_;
-  std::vector<PacketHeader> headers_;
-};
-
-Result<bool> detect_gzip(InputBuffer& input, InputFormat format, std::string_view file_name) {
-  if (format != InputFormat::kHdr || file_name.ends_with(".gz")) {
-    return has_gzip_signature(input);
+// Returns null for uncompressed data.
+Result<const CompressionFormat*> detect_compression(InputBuffer& input, InputFormat format,
+                                                    std::string_view file_name) {
+  TRAFMAT_TRY(input.read_at_least(kMaxCompressionSignatureBytes));
+  const CompressionFormat* compression = find_compression_by_signature(input.get_bytes());
+  if (compression == nullptr || format != InputFormat::kHdr ||
+      find_compression_by_suffix(file_name) != nullptr) {
+    return compression;
   }
   if (file_name.ends_with(".hdr")) {
-    return false;
-  }
-  return has_gzip_content(input);
-}
-
-Status check_hdr_content(InputBuffer& input) {
-  constexpr std::size_t kMinCheckedBytes = 16 * sizeof(PacketHeader);
-  TRAFMAT_TRY(input.read_at_least(sizeof(PacketHeader)));
-  TRAFMAT_ASSIGN(const bool is_gzip, has_gzip_content(input));
-  if (!is_gzip && !has_foreign_signature(input.get_bytes())) {
-    return {};
+    return nullptr;
   }
   TRAFMAT_TRY(input.read_at_least(kProbeBytes));
-  if (input.get_bytes().size() >= kMinCheckedBytes &&
-      has_many_undefined_statuses(input.get_bytes())) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "not a .hdr stream but a capture or compressed data; check the file name and "
-                      "--input-format");
+  return is_compressed_content(input.get_bytes()) ? compression : nullptr;
+}
+
+Status check_hdr_input(InputBuffer& input) {
+  TRAFMAT_TRY(input.read_at_least(sizeof(PacketHeader)));
+  if (has_foreign_signature(input.get_bytes())) {
+    TRAFMAT_TRY(input.read_at_least(kProbeBytes));
+  }
+  if (const Status status = check_hdr_content(input.get_bytes()); !status.ok()) {
+    return make_error(status.error().code, "{}; check the file name and --input-format",
+                      status.error().message);
   }
   return {};
 }
@@ -108,30 +58,31 @@ Status check_hdr_content(InputBuffer& input) {
 Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSource> bytes,
                                                          InputFormat format,
                                                          std::string_view file_name,
-                                                         std::optional<MemberBuffering> buffering) {
+                                                         std::optional<MemberBuffering> buffering,
+                                                         const DecodeOptions& options) {
   InputBuffer input(std::move(bytes));
-  TRAFMAT_ASSIGN(const bool is_gzip, detect_gzip(input, format, file_name));
-  if (is_gzip) {
-    input = InputBuffer(make_gzip_source(std::move(input), buffering));
+  TRAFMAT_ASSIGN(const auto* compression, detect_compression(input, format, file_name));
+  if (compression != nullptr) {
+    input = InputBuffer(make_compressed_source(std::move(input), *compression, buffering));
   }
-  if (format == InputFormat::kHdr) {
-    TRAFMAT_TRY(check_hdr_content(input));
+  TRAFMAT_ASSIGN(const bool has_bytes, input.read_at_least(1));
+  // A capture program creates its next file before it writes the header. An empty pipe means that
+  // the program failed.
+  if (format == InputFormat::kHdr || (!has_bytes && input.get_statistics().progress)) {
+    TRAFMAT_TRY(check_hdr_input(input));
     return std::make_unique<HdrSource>(std::move(input));
   }
-  if (format == InputFormat::kSflow) {
-    return std::make_unique<SflowCaptureSource>(std::move(input));
-  }
-  return std::make_unique<CaptureSource>(std::move(input));
+  return make_capture_source(std::move(input), format, options);
 }
 
 Status verify_stream_checksums(std::unique_ptr<ByteSource> bytes, InputFormat format,
                                std::string_view file_name) {
   InputBuffer input(std::move(bytes));
-  TRAFMAT_ASSIGN(const bool is_gzip, detect_gzip(input, format, file_name));
-  if (!is_gzip) {
+  TRAFMAT_ASSIGN(const auto* compression, detect_compression(input, format, file_name));
+  if (compression == nullptr) {
     return {};
   }
-  InputBuffer output(make_gzip_source(std::move(input)));
+  InputBuffer output(make_compressed_source(std::move(input), *compression));
   for (bool has_more = true; has_more; output.consume_bytes(output.get_bytes().size())) {
     TRAFMAT_ASSIGN(has_more, output.read_more());
   }

@@ -1,5 +1,6 @@
 #include <boost/json/value.hpp>
 
+#include "capture/input_list.h"
 #include "cli/answer_output.h"
 #include "cli/client_options.h"
 #include "cli/export_options.h"
@@ -26,7 +27,8 @@ struct AnalyzeCommand {
   OutputFormat format = OutputFormat::kTable;
 
   void add_options(CLI::App& command) {
-    command.add_option("FILE", input_names, "Files to sum, or - for standard input")->required();
+    command.add_option("FILE", input_names, "Files or directories to sum, or - for standard input")
+        ->required();
     command.add_option("--key-file", key_path, "Anonymization key (default: a random one)")
         ->type_name("FILE");
     command.add_flag("--real-addresses", shows_real_addresses, "Skip anonymization")
@@ -60,10 +62,8 @@ struct AnalyzeCommand {
   }
 
   Status run() const {
-    std::vector<Input> inputs;
-    for (const std::string& name : input_names) {
-      TRAFMAT_ASSIGN(inputs.emplace_back(), Input::resolve(name, input_options.format));
-    }
+    TRAFMAT_ASSIGN(const std::vector<Input> inputs,
+                   resolve_inputs(input_names, input_options.settings));
     std::unique_ptr<CryptoPan> crypto_pan;
     if (shows_real_addresses) {
       restrict_standard_output();
@@ -75,9 +75,9 @@ struct AnalyzeCommand {
                                          : print_report(inputs, crypto_pan.get());
   }
 
-  Status check_output_path() const {
-    std::vector<std::string> read_paths = input_names;
-    read_paths.push_back(key_path);
+  Status check_output_path(std::span<const Input> inputs) const {
+    std::vector<std::string> read_paths = {key_path};
+    std::ranges::transform(inputs, std::back_inserter(read_paths), &Input::name);
     for (const std::string& path : read_paths) {
       if (std::error_code ignored; std::filesystem::equivalent(path, output_path, ignored)) {
         return make_error(ErrorCode::kInvalidArgument, "--output={} would replace {}", output_path,
@@ -89,7 +89,7 @@ struct AnalyzeCommand {
 
   Status write_matrix(std::span<const Input> inputs, const CryptoPan* crypto_pan) const {
     TRAFMAT_ASSIGN(const ExportOptions options, parse_export_options(parameters));
-    TRAFMAT_TRY(check_output_path());
+    TRAFMAT_TRY(check_output_path(inputs));
     TRAFMAT_TRY(select_export_format(parameters.at("format"), output_path));
     return write_export(
         output_path,

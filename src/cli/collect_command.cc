@@ -10,9 +10,11 @@
 #include "cli/collect_progress.h"
 #include "cli/feed_names.h"
 #include "cli/input_options.h"
+#include "cli/input_sequence.h"
 #include "cli/resampling_output.h"
 #include "cli/termination_signals.h"
 #include "client/input_collector.h"
+#include "common/list_text.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -49,7 +51,7 @@ void monitor_collection(const InputCollector& collector, const std::future<Statu
     }
     if (Clock::now() >= deadline) {
       progress.clear_line();
-      progress.print_warnings(status);
+      CollectProgress::print_warnings(status);
       exit_without_acknowledgement(status);
     }
   }
@@ -60,7 +62,9 @@ struct CollectCommand {
   ClientOptions client{.retry_timeout = "unlimited"};
   std::string feed_text;
   FeedId feed = 0;
-  std::string input_name;
+  std::vector<std::string> input_names;
+  bool follows = false;
+  bool replays = false;
   InputOptions input_options;
   std::string key_path;
   std::string buffer_size;
@@ -74,13 +78,16 @@ struct CollectCommand {
   void add_options(CLI::App& command) {
     command
         .add_option(
-            "INPUT", input_name,
-            "A file, - for standard input, a network interface, or udp://[ADDRESS]:PORT for sFlow")
+            "INPUT", input_names,
+            "Files, directories, - for standard input, an interface, or udp://[ADDRESS]:PORT")
         ->required();
     client.add_options(command);
     command.add_option("--feed", feed_text, "The id or name of the feed to write")
         ->type_name("FEED")
         ->required();
+    command.add_flag("--follow", follows, "Keep sending a directory's new and growing files");
+    command.add_flag("--replay", replays, "Also send the packets that the feed already has")
+        ->excludes("--follow");
     input_options.add_options(command);
     command
         .add_option(
@@ -107,8 +114,8 @@ struct CollectCommand {
                     "(default: the lowest of the feed and the first samples)")
         ->check(CLI::Range(1u, UINT32_MAX));
     command
-        .add_option("--sflow-sender", sflow_senders,
-                    "Accept UDP datagrams from this address; repeatable, and required off loopback")
+        .add_option("--sflow-sender,--ipfix-sender", sflow_senders,
+                    "Accept UDP datagrams from these addresses or prefixes; required off loopback")
         ->type_name("ADDRESS")
         ->allow_extra_args(false);
     command
@@ -120,12 +127,15 @@ struct CollectCommand {
     add_format_option(command, format);
   }
 
-  Result<Input> resolve_input() const {
-    TRAFMAT_ASSIGN(Input input, Input::resolve(input_name, input_options.format));
-    for (const std::string& sender : sflow_senders) {
-      TRAFMAT_ASSIGN(input.sflow_senders.emplace_back(), parse_address("--sflow-sender", sender));
+  Result<InputSequence> resolve_inputs() const {
+    InputSettings settings = input_options.settings;
+    for (const std::string& list : sflow_senders) {
+      for (const std::string& sender : split_list(list)) {
+        TRAFMAT_ASSIGN(settings.senders.emplace_back(),
+                       IpNetwork::parse_text("--sflow-sender", sender));
+      }
     }
-    return input;
+    return InputSequence::create(input_names, settings, follows);
   }
 
   Result<FeedWriterConfig> make_writer_config(const Input& input) const {
@@ -141,7 +151,7 @@ struct CollectCommand {
     return config;
   }
 
-  void print_report(const Input& input, const CollectionStatus& status) const {
+  void print_report(const InputSequence& inputs, const CollectionStatus& status) const {
     boost::json::object report{
         {"feed", feed},
         {"first_sequence", status.writer.first_sequence},
@@ -158,21 +168,22 @@ struct CollectCommand {
     if (!spool_directory.empty()) {
       report["recovered_packets"] = status.writer.recovered_header_count;
     }
-    if (status.input.kernel_drop_count) {
-      report["kernel_drops"] = *status.input.kernel_drop_count;
+    if (const auto drop_count = status.current.statistics.kernel_drop_count) {
+      report["kernel_drops"] = *drop_count;
     }
-    report["inputs"].emplace_array().emplace_back(convert_input_statistics(input, status.input));
+    boost::json::array& input_reports = report["inputs"].emplace_array();
+    for (const auto& [input, statistics] : inputs.get_reports()) {
+      input_reports.emplace_back(convert_input_statistics(input, statistics));
+    }
     print_answer(report, format);
     if (format == OutputFormat::kTable) {
       print_input_details(report);
     }
   }
 
-  Status collect_input(ServiceContext& context, CollectorClient& collector_client,
-                       bool has_key) const {
-    TRAFMAT_ASSIGN(const Input input, resolve_input());
-    TRAFMAT_ASSIGN(FeedWriterConfig config, make_writer_config(input));
-    if (!has_key && !std::exchange(config.spool_directory, {}).empty()) {
+  Status collect_input(ServiceContext& context, CollectorClient& collector_client, bool has_key) {
+    TRAFMAT_ASSIGN(InputSequence inputs, resolve_inputs());
+    if (!has_key && !std::exchange(spool_directory, {}).empty()) {
       fmt::print(stderr,
                  "warning: nothing is spooled without the key, because real addresses must not "
                  "reach a disk\n");
@@ -181,18 +192,22 @@ struct CollectCommand {
     if (!client.token_path.empty()) {
       TRAFMAT_ASSIGN(token.value, read_text_file(client.token_path));
     }
-    CollectProgress progress(input);
-    config.on_retry = [&](const Error& cause) { progress.report_retry(cause); };
+    CollectProgress progress;
     StopFlag stop = false;
-    InputCollector collector(context.runtime, collector_client, input, stop, sampling_rate);
+    InputCollector collector(context.runtime, collector_client, stop, sampling_rate, replays);
+    const auto send_input = [&](const Input& input) -> Status {
+      TRAFMAT_ASSIGN(FeedWriterConfig config, make_writer_config(input));
+      config.on_retry = [&](const Error& cause) { progress.report_retry(cause); };
+      return collector.collect_input(input, std::move(config), token);
+    };
     std::future<Status> result = std::async(
-        std::launch::async, [&] { return collector.collect_input(std::move(config), token); });
+        std::launch::async, [&] { return inputs.collect_inputs(collector, send_input, stop); });
     monitor_collection(collector, result, progress, stop);
 
     Status status = result.get();
-    progress.print_warnings(collector.get_status());
+    CollectProgress::print_warnings(collector.get_status());
     // An input that is cut off by the signal can seem truncated.
-    if (stop && !input.is_live() &&
+    if (stop && !inputs.is_live() &&
         (status.ok() || status.error().code == ErrorCode::kInvalidArgument) &&
         !collector.get_status().writer.failure) {
       status = make_error(ErrorCode::kUnavailable, "interrupted before the end of the input");
@@ -203,7 +218,7 @@ struct CollectCommand {
                         collector.get_status().writer.acknowledged_header_count,
                         describe_spool(collector.get_status()));
     }
-    print_report(input, collector.get_status());
+    print_report(inputs, collector.get_status());
     return {};
   }
 
@@ -242,8 +257,9 @@ struct CollectCommand {
 
 const CommandRegistration kRegistration(
     "collect",
-    {"Send a file, standard input, a network interface or sFlow to a feed",
+    {"Send files, standard input, a network interface, sFlow or IPFIX to a feed",
      "  trafmat collect --cluster cluster.json --feed 0 capture.pcap.gz\n"
+     "  trafmat collect --cluster cluster.json --feed 0 --follow /var/captures\n"
      "  trafmat collect --cluster cluster.json --feed 1 eth0\n"
      "  generator | trafmat collect --cluster cluster.json --feed 2 --input-format hdr -\n"
      "  trafmat collect --cluster cluster.json --feed 3 --sflow-sender 192.0.2.1 "

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <utility>
 
+#include "capture/input_warnings.h"
 #include "cli/resampling_output.h"
 
 namespace trafmat {
@@ -14,7 +15,8 @@ constexpr Duration kRefreshInterval = std::chrono::milliseconds(500);
 constexpr Duration kLineInterval = std::chrono::seconds(10);
 
 std::vector<std::string> describe_problems(const CollectionStatus& status) {
-  std::vector<std::string> problems = describe_losses(status.input);
+  std::vector<std::string> problems =
+      describe_warnings(status.current.input, status.current.statistics);
   if (status.dropped_header_count > 0) {
     problems.push_back(
         fmt::format("{} packets were lost while the buffer was full", status.dropped_header_count));
@@ -35,14 +37,14 @@ std::vector<std::string> describe_problems(const CollectionStatus& status) {
 
 }  // namespace
 
-CollectProgress::CollectProgress(const Input& input)
-    : input_(input), is_terminal_(isatty(STDERR_FILENO) != 0) {}
+CollectProgress::CollectProgress() : is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 void CollectProgress::report_status(const CollectionStatus& status) {
   const std::lock_guard lock(mutex_);
-  if (status.writer.is_open && input_.kind != InputKind::kFile &&
+  const auto& [input, statistics] = status.current;
+  if (status.writer.is_open && (input.kind != InputKind::kFile || input.may_grow) &&
       !std::exchange(is_start_reported_, true)) {
-    fmt::print(stderr, "collecting {} from sequence {}\n", input_.get_display_name(),
+    fmt::print(stderr, "collecting {} from sequence {}\n", input.get_display_name(),
                status.writer.first_sequence);
   }
   const TimePoint now = Clock::now();
@@ -59,19 +61,18 @@ void CollectProgress::report_status(const CollectionStatus& status) {
   const std::uint64_t count = status.writer.acknowledged_header_count;
   const double rate = static_cast<double>(count - std::exchange(acknowledged_count_, count)) /
                       to_seconds(now - std::exchange(status_time_, now));
-  fmt::print(
-      stderr, "{}{} packets acknowledged ({:.0f}/s), {} pending{}{}",
-      status.input.progress ? fmt::format("{:.0f}% read, ", 100 * *status.input.progress) : "",
-      count, rate, status.writer.buffered_header_count,
-      status.writer.spooled_header_count > 0
-          ? fmt::format(" ({} spooled)", status.writer.spooled_header_count)
-          : "",
-      is_terminal_ ? "" : "\n");
+  fmt::print(stderr, "{}{} packets acknowledged ({:.0f}/s), {} pending{}{}",
+             statistics.progress ? fmt::format("{:.0f}% read, ", 100 * *statistics.progress) : "",
+             count, rate, status.writer.buffered_header_count,
+             status.writer.spooled_header_count > 0
+                 ? fmt::format(" ({} spooled)", status.writer.spooled_header_count)
+                 : "",
+             is_terminal_ ? "" : "\n");
 }
 
-void CollectProgress::print_warnings(const CollectionStatus& status) const {
+void CollectProgress::print_warnings(const CollectionStatus& status) {
   for (const std::string& problem : describe_problems(status)) {
-    fmt::print(stderr, "warning: {}: {}\n", input_.get_display_name(), problem);
+    fmt::print(stderr, "warning: {}: {}\n", status.current.input.get_display_name(), problem);
   }
 }
 

@@ -13,17 +13,16 @@ namespace trafmat {
 // a terminal, and as occasional lines otherwise. Thread-safe.
 class CollectProgress {
  public:
-  explicit CollectProgress(const Input& input);
+  CollectProgress();
 
   void report_status(const CollectionStatus& status);
   void report_retry(const Error& cause);
   // Prints each kind of loss or problem in `status`.
-  void print_warnings(const CollectionStatus& status) const;
+  static void print_warnings(const CollectionStatus& status);
 
   void clear_line() const;
 
  private:
-  const Input& input_;
   const bool is_terminal_;
 
   std::mutex mutex_;

@@ -4,19 +4,69 @@
 #include <boost/json/value.hpp>
 #include <numeric>
 
+#include "capture/input_warnings.h"
 #include "cli/table.h"
 #include "common/process.h"
 
 namespace trafmat {
+namespace {
 
-void InputOptions::add_options(CLI::App& command) {
-  const std::map<std::string, InputFormat> formats = {
-      {"hdr", InputFormat::kHdr}, {"pcap", InputFormat::kPcap}, {"sflow", InputFormat::kSflow}};
+template <typename T, typename Destination>
+void add_choice_option(CLI::App& command, const std::string& name, Destination& destination,
+                       const std::map<std::string, T>& choices, const std::string& description) {
   command
       .add_option_function<std::string>(
-          "--input-format", [this, formats](const std::string& name) { format = formats.at(name); },
-          "Default: hdr for *.hdr and *.hdr.gz, otherwise pcap, which includes pcapng")
-      ->check(CLI::IsMember(formats));
+          name,
+          [&destination, choices](const std::string& text) { destination = choices.at(text); },
+          description)
+      ->check(CLI::IsMember(choices));
+}
+
+boost::json::object convert_sample_statistics(InputFormat format, const SampleStatistics& samples) {
+  boost::json::object output{{"datagrams", samples.datagram_count},
+                             {"min_sampling_rate", samples.min_sampling_rate},
+                             {"max_sampling_rate", samples.max_sampling_rate},
+                             {"sequence_gaps", samples.sequence_gap_count},
+                             {"late_datagrams", samples.late_datagram_count},
+                             {"duplicate_datagrams", samples.duplicate_datagram_count},
+                             {"malformed_datagrams", samples.malformed_datagram_count},
+                             {"headerless_samples", samples.headerless_sample_count},
+                             {"ignored_packets", samples.ignored_packet_count}};
+  if (format == InputFormat::kSflow) {
+    output["missing_datagrams"] = samples.missing_count;
+    output["dropped_samples"] = samples.dropped_sample_count;
+    output["ambiguous_samples"] = samples.ambiguous_sample_count;
+    output["other_direction_samples"] = samples.other_direction_sample_count;
+  } else {
+    output["missing_records"] = samples.missing_count;
+    output["unknown_template_sets"] = samples.unknown_template_set_count;
+  }
+  return output;
+}
+
+}  // namespace
+
+void InputOptions::add_options(CLI::App& command) {
+  add_choice_option<InputFormat>(
+      command, "--input-format", settings.format,
+      {{"hdr", InputFormat::kHdr},
+       {"ipfix", InputFormat::kIpfix},
+       {"pcap", InputFormat::kPcap},
+       {"sflow", InputFormat::kSflow}},
+      "Default: hdr for *.hdr, sflow for udp://, otherwise pcap, which includes pcapng and ERF");
+  command.add_flag("--decapsulate", settings.options.decapsulates,
+                   "Count the packets inside tunnels, mirror sessions and pseudowires");
+  command
+      .add_option("--mtu", settings.options.mtu,
+                  "The MTU of a captured link; a larger TCP packet counts as its segments")
+      ->check(CLI::Range(576, 1 << 16));
+  add_choice_option<SflowDirection>(command, "--sflow-direction", settings.options.sflow_direction,
+                                    {{"both", SflowDirection::kBoth},
+                                     {"egress", SflowDirection::kEgress},
+                                     {"ingress", SflowDirection::kIngress},
+                                     {"once", SflowDirection::kOnce}},
+                                    "The samples to count (default: both); once counts egress only "
+                                    "if the ingress is not sampled");
   // One thread reads, and it cannot keep more than this many busy.
   constexpr std::size_t kMaxDefaultThreadCount = 8;
   thread_count = std::min(get_cpu_count(), kMaxDefaultThreadCount);
@@ -39,24 +89,19 @@ void append_status_counts_json(const StatusCounts& counts, boost::json::object& 
 boost::json::object convert_input_statistics(const Input& input,
                                              const InputStatistics& statistics) {
   boost::json::object output{{"name", input.name}, {"truncated", statistics.is_truncated}};
-  if (const std::optional<SflowStatistics>& sflow = statistics.sflow) {
-    output["sflow"] = {{"datagrams", sflow->datagram_count},
-                       {"min_sampling_rate", sflow->min_sampling_rate},
-                       {"max_sampling_rate", sflow->max_sampling_rate},
-                       {"sequence_gaps", sflow->sequence_gap_count},
-                       {"missing_datagrams", sflow->missing_datagram_count},
-                       {"late_datagrams", sflow->late_datagram_count},
-                       {"duplicate_datagrams", sflow->duplicate_datagram_count},
-                       {"malformed_datagrams", sflow->malformed_datagram_count},
-                       {"headerless_samples", sflow->headerless_sample_count},
-                       {"ignored_packets", sflow->ignored_packet_count}};
+  if (statistics.samples) {
+    output[input.format == InputFormat::kSflow ? "sflow" : "ipfix"] =
+        convert_sample_statistics(input.format, *statistics.samples);
+  } else if (input.format == InputFormat::kPcap) {
+    output["recorded_drops"] = statistics.recorded_drop_count;
+    output["merged_packets"] = statistics.merged_packet_count;
   }
   return output;
 }
 
 void print_input_warnings(const Input& input, const InputStatistics& statistics) {
-  for (const std::string& loss : describe_losses(statistics)) {
-    fmt::print(stderr, "warning: {}: {}\n", input.get_display_name(), loss);
+  for (const std::string& warning : describe_warnings(input, statistics)) {
+    fmt::print(stderr, "warning: {}: {}\n", input.get_display_name(), warning);
   }
 }
 
@@ -67,15 +112,17 @@ void print_input_details(const boost::json::object& report) {
       reasons.push_back({reason.key(), format_cell(reason.value())});
     }
   }
-  boost::json::array sflow_inputs;
+  boost::json::array sampled_inputs;
   for (const boost::json::value& input : report.at("inputs").as_array()) {
-    if (const boost::json::value* sflow = input.as_object().if_contains("sflow")) {
-      sflow_inputs.emplace_back(*sflow).as_object()["input"] = input.at("name");
+    for (const std::string_view protocol : {"sflow", "ipfix"}) {
+      if (const boost::json::value* samples = input.as_object().if_contains(protocol)) {
+        sampled_inputs.emplace_back(*samples).as_object()["input"] = input.at("name");
+      }
     }
   }
   for (const Table& table :
-       {reasons, make_table(sflow_inputs, {"input", "datagrams", "min_sampling_rate",
-                                           "max_sampling_rate", "sequence_gaps"})}) {
+       {reasons, make_table(sampled_inputs, {"input", "datagrams", "min_sampling_rate",
+                                             "max_sampling_rate", "sequence_gaps"})}) {
     if (table.size() > 1) {
       fmt::print("\n");
       print_table(table, OutputFormat::kTable);

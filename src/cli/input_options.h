@@ -11,10 +11,10 @@
 namespace trafmat {
 
 struct InputOptions {
-  std::optional<InputFormat> format;
+  InputSettings settings;
   std::size_t thread_count = 0;
 
-  // Adds --input-format and --threads.
+  // Adds --threads and the options that say how to decode an input.
   void add_options(CLI::App& command);
 };
 
@@ -24,10 +24,10 @@ void append_status_counts_json(const StatusCounts& counts, boost::json::object& 
 [[nodiscard]] boost::json::object convert_input_statistics(const Input& input,
                                                            const InputStatistics& statistics);
 
-// Prints a warning on standard error for each kind of packet loss.
+// Prints a warning on standard error for each sentence of describe_warnings().
 void print_input_warnings(const Input& input, const InputStatistics& statistics);
 
-// Prints the skip reasons and sFlow sampling rates of a report that has the fields above, with the
+// Prints the skip reasons and sampling rates of a report that has the fields above, with the
 // statistics in the array `inputs`.
 void print_input_details(const boost::json::object& report);
 

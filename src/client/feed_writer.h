@@ -22,6 +22,10 @@ struct FeedWriterConfig {
   // Identify an input that can be read again, so that a later writer with any of the same aliases
   // can resume it. Empty for a stream.
   std::vector<std::uint64_t> input_aliases;
+  // Further aliases whose cursors to get. They are not recorded.
+  std::vector<std::uint64_t> lookup_aliases;
+  // If set, the session fails with kFenced, and fences no one, unless the feed ends here.
+  std::optional<std::uint64_t> expected_sequence;
   // Whether to get the cursors of several inputs per alias, not only that of the newest.
   bool includes_replaced_inputs = false;
   // Whether packets go uncounted while no collector runs, as on an interface.

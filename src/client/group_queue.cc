@@ -128,6 +128,10 @@ Task<Status> GroupQueue::open_session(std::unique_ptr<LeaderChannel> channel) {
   wire::OpenSessionRequest request;
   request.set_feed(config.feed);
   request.mutable_input_aliases()->Assign(aliases.begin(), aliases.end());
+  request.mutable_input_aliases()->Add(config.lookup_aliases.begin(), config.lookup_aliases.end());
+  if (config.expected_sequence) {
+    request.set_expected_sequence(*config.expected_sequence);
+  }
   request.set_includes_replaced_inputs(config.includes_replaced_inputs);
   if (resources_.builder != nullptr) {
     request.set_key_fingerprint(resources_.builder->get_key_fingerprint());
@@ -141,7 +145,7 @@ Task<Status> GroupQueue::open_session(std::unique_ptr<LeaderChannel> channel) {
   wire::AppendFrameRequest prototype;
   prototype.set_feed(config.feed);
   *prototype.mutable_session() = session.session();
-  *prototype.mutable_input()->mutable_aliases() = request.input_aliases();
+  prototype.mutable_input()->mutable_aliases()->Assign(aliases.begin(), aliases.end());
   sender_ = std::make_unique<FrameSender>(resources_.context, std::move(channel),
                                           std::move(prototype), session.window_bytes());
   read_ahead_bytes_ = std::max(kMinReadAheadBytes, 2 * session.window_bytes());

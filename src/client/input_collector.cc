@@ -14,31 +14,24 @@ constexpr Duration kStatisticsInterval = std::chrono::milliseconds(200);
 // A stream waits this long for its session, so that a refusal consumes none of it.
 constexpr Duration kStreamSessionTimeout = std::chrono::seconds(1);
 
-std::span<const PacketHeader> take_prefix(std::span<const PacketHeader>& headers,
-                                          std::uint64_t max_count) {
-  const auto prefix = headers.first(std::min<std::uint64_t>(headers.size(), max_count));
-  headers = headers.subspan(prefix.size());
-  return prefix;
+// A stream whose first packet is newer than this comes from a running capture program.
+constexpr std::chrono::microseconds kMaxLivePacketAge = std::chrono::minutes(1);
+
+bool is_recent(CaptureTime time) {
+  return std::chrono::microseconds(time) + kMaxLivePacketAge >=
+         std::chrono::system_clock::now().time_since_epoch();
 }
 
 }  // namespace
 
-Status InputCollector::collect_input(FeedWriterConfig config, const Token& token) {
-  // Opening the writer fences the feed's collector, so an unusable input must fail before that.
-  // Only a stream cannot be checked without waiting for its data.
-  if (input_.kind == InputKind::kFile) {
-    TRAFMAT_TRY(fetch_headers());
-    const InputStatistics statistics = source_->get_statistics();
-    TRAFMAT_ASSIGN(config.input_aliases, compute_input_aliases(input_, statistics.first_timestamp));
-    // Only these can be an earlier file of a reused alias. Another would match it by chance.
-    config.includes_replaced_inputs = statistics.is_compressed || statistics.first_timestamp != 0;
-  } else if (input_.is_live()) {
-    TRAFMAT_TRY(open_source());
-  }
-  TRAFMAT_TRY(open_writer(std::move(config), token));
-  if (input_.kind == InputKind::kFile) {
-    TRAFMAT_TRY(skip_committed_prefix());
-  }
+Status InputCollector::collect_input(Input input, FeedWriterConfig config, const Token& token) {
+  input_ = std::move(input);
+  initial_status_ = get_status();
+  resumer_ = nullptr;
+  source_.reset();
+  update_input_statistics();
+  TRAFMAT_TRY(input_.is_live() ? start_live_input(std::move(config), token)
+                               : start_resumable_input(std::move(config), token));
   Status read_status = submit_remaining_headers();
   update_input_statistics();
   TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
@@ -49,22 +42,62 @@ CollectionStatus InputCollector::get_status() const {
   const std::lock_guard lock(mutex_);
   CollectionStatus status = status_;
   if (writer_) {
+    const FeedWriterStatus& earlier = status_.writer;
     status.writer = writer_->get_status();
+    status.writer.first_sequence =
+        earlier.is_open ? earlier.first_sequence : status.writer.first_sequence;
+    status.writer.acknowledged_header_count += earlier.acknowledged_header_count;
+    status.writer.recovered_header_count += earlier.recovered_header_count;
+    status.writer.unrecovered_header_count += earlier.unrecovered_header_count;
   }
   return status;
 }
 
-Status InputCollector::open_source() {
-  pending_headers_ = {};
-  pending_loss_ = {};
-  source_.reset();
+// Opening a writer fences the feed's collector, so an unusable input must fail before that.
+Status InputCollector::start_live_input(FeedWriterConfig config, const Token& token) {
   TRAFMAT_ASSIGN(source_, input_.open_source(stop_, ChecksumOrder::kBeforeHeaders));
+  return open_writer(std::move(config), token);
+}
+
+Status InputCollector::start_resumable_input(FeedWriterConfig config, const Token& token) {
+  auto resumer = std::make_unique<InputResumer>(
+      input_, [this] { return input_.open_source(stop_, ChecksumOrder::kBeforeHeaders); }, stop_);
+  resumer_ = resumer.get();
+  source_ = std::move(resumer);
+  // A stream cannot be checked without waiting for its data. If it then has timestamps, it needs a
+  // session with aliases, but a capture program must neither wait for that nor lose its spool.
+  const bool is_stream = input_.kind == InputKind::kStream;
+  if (is_stream) {
+    TRAFMAT_TRY(open_writer(config, token));
+  }
+  TRAFMAT_TRY(resumer_->set_aliases(config));
+  const bool keeps_session =
+      is_stream && (config.input_aliases.empty() ||
+                    (is_recent(resumer_->get_first_timestamp()) &&
+                     (!config.spool_directory.empty() || !writer_->get_status().is_open)));
+  if (!keeps_session) {
+    TRAFMAT_TRY(open_writer(std::move(config), token));
+  }
+  FeedWriterStatus session = writer_->get_status();
+  if (replays_ || !has_aliases_) {
+    session.input_cursors.clear();
+  }
+  resumer_->start_resuming(session);
   return {};
 }
 
 Status InputCollector::open_writer(FeedWriterConfig config, const Token& token) {
-  const bool is_resumable = !config.input_aliases.empty();
-  if (is_resumable) {
+  if (writer_) {
+    TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_session(TimePoint::max())));
+    TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
+    FeedWriterStatus earlier = get_status().writer;
+    config.expected_sequence = earlier.first_sequence + earlier.acknowledged_header_count;
+    const std::lock_guard lock(mutex_);
+    status_.writer = std::move(earlier);
+    writer_.reset();
+  }
+  has_aliases_ = !config.input_aliases.empty();
+  if (has_aliases_) {
     config.spool_directory.clear();
   }
   config.is_live = input_.is_live();
@@ -76,121 +109,48 @@ Status InputCollector::open_writer(FeedWriterConfig config, const Token& token) 
   }
   if (!input_.is_live()) {
     TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_session(
-        is_resumable ? TimePoint::max() : Clock::now() + kStreamSessionTimeout)));
+        has_aliases_ ? TimePoint::max() : Clock::now() + kStreamSessionTimeout)));
   }
   return {};
-}
-
-Status InputCollector::skip_committed_prefix() {
-  const FeedWriterStatus session = writer_->get_status();
-  InputCursor& cursor = cursor_.emplace(session.cursor_key);
-  TRAFMAT_ASSIGN(const std::uint64_t committed_count,
-                 find_committed_count(session.input_cursors, cursor));
-  if (cursor.get_header_count() > committed_count) {
-    // Ruling out another file's cursor has read too far.
-    cursor = InputCursor(session.cursor_key);
-    TRAFMAT_TRY(open_source());
-    while (cursor.get_header_count() < committed_count) {
-      TRAFMAT_ASSIGN(const bool has_more, skip_headers(cursor, committed_count));
-      if (!has_more) {
-        return make_error(ErrorCode::kConflict, "{} shrank while it was read", input_.name);
-      }
-    }
-  }
-  const std::lock_guard lock(mutex_);
-  status_.resumed_header_count = committed_count;
-  return {};
-}
-
-Result<std::uint64_t> InputCollector::find_committed_count(std::vector<std::string> candidates,
-                                                           InputCursor& cursor) {
-  std::ranges::sort(candidates, {}, &InputCursor::parse_header_count);
-  std::uint64_t committed_count = 0;
-  for (bool has_more = true; has_more;) {
-    if (std::ranges::find(candidates, cursor.serialize()) != candidates.end()) {
-      committed_count = cursor.get_header_count();
-    }
-    std::erase_if(candidates, [&](const std::string& other) { return !cursor.may_precede(other); });
-    if (candidates.empty()) {
-      return committed_count;
-    }
-    TRAFMAT_ASSIGN(has_more,
-                   skip_headers(cursor, InputCursor::parse_header_count(candidates.front())));
-  }
-  if (cursor.get_header_count() > committed_count) {
-    return make_error(ErrorCode::kConflict,
-                      "{} has shrunk to {} of the {} packets that the feed has from it; if it is "
-                      "a different capture, send it as standard input",
-                      input_.name, cursor.get_header_count(),
-                      InputCursor::parse_header_count(candidates.front()));
-  }
-  return committed_count;
-}
-
-Result<bool> InputCollector::skip_headers(InputCursor& cursor, std::uint64_t header_count) {
-  Result<bool> has_more = fetch_headers();
-  if (stop_) {
-    return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
-  }
-  pending_loss_ = {};
-  cursor.advance_past(take_prefix(pending_headers_, header_count - cursor.get_header_count()));
-  return has_more;
-}
-
-Result<bool> InputCollector::fetch_headers() {
-  if (!source_) {
-    TRAFMAT_TRY(open_source());
-  }
-  if (pending_headers_.empty()) {
-    const auto headers = source_->read_headers();
-    pending_loss_ += source_->take_loss();
-    TRAFMAT_ASSIGN(pending_headers_, headers);
-  }
-  if (Clock::now() >= statistics_time_ + kStatisticsInterval) {
-    update_input_statistics();
-  }
-  return !pending_headers_.empty();
 }
 
 Status InputCollector::submit_remaining_headers() {
-  BatchSubmitter::Options options{input_.is_live(), input_.is_regular_file()};
-  if (cursor_) {
+  BatchSubmitter::Options options{input_.is_live(), input_.is_regular_file() && !input_.may_grow};
+  if (has_aliases_) {
     options.advance_cursor = [this](std::span<const PacketHeader> headers) {
-      cursor_->advance_past(headers);
-      return cursor_->serialize();
+      return resumer_->advance_cursor(headers.size());
     };
   }
   BatchSubmitter submitter(runtime_, *writer_, resampler_, std::move(options));
-  for (bool has_new_headers = false;; has_new_headers = true) {
-    const Result<bool> has_more = fetch_headers();
-    const auto headers = std::exchange(pending_headers_, {});
+  while (true) {
+    const Result<std::span<const PacketHeader>> result = source_->read_headers();
+    if (Clock::now() >= statistics_time_ + kStatisticsInterval) {
+      update_input_statistics();
+    }
+    const auto headers = result.ok() ? *result : std::span<const PacketHeader>();
     const auto rates =
         headers.empty() ? std::span<const std::uint32_t>() : source_->get_sampling_rates();
-    PacketLoss loss = std::exchange(pending_loss_, {});
-    if (headers.empty() && !has_new_headers && cursor_ && cursor_->get_header_count() > 0) {
-      loss = {};  // The file's last batch has committed it.
-    }
-    Status status =
-        submitter.add_read(headers, rates.last(std::min(rates.size(), headers.size())), loss);
+    Status status = submitter.add_read(headers, rates, source_->take_loss());
     if (status && headers.empty()) {
       status = submitter.finish_input();
     }
     const std::lock_guard lock(mutex_);
-    status_.status_counts = submitter.get_status_counts();
+    std::ranges::transform(initial_status_.status_counts, submitter.get_status_counts(),
+                           status_.status_counts.begin(), std::plus{});
     status_.dropped_header_count = submitter.get_dropped_count();
     status_.resampling = resampler_.get_statistics();
     if (!status || headers.empty()) {
-      return status && !has_more ? has_more.error() : status;
+      return status && !result ? result.error() : status;
     }
   }
 }
 
 void InputCollector::update_input_statistics() {
   statistics_time_ = Clock::now();
-  if (source_) {
-    const std::lock_guard lock(mutex_);
-    status_.input = source_->get_statistics();
-  }
+  const std::lock_guard lock(mutex_);
+  status_.current = {input_, source_ ? source_->get_statistics() : InputStatistics{}};
+  status_.resumed_header_count = initial_status_.resumed_header_count +
+                                 (resumer_ != nullptr ? resumer_->get_resumed_count() : 0);
 }
 
 }  // namespace trafmat

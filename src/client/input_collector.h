@@ -11,22 +11,27 @@
 #include "capture/input.h"
 #include "capture/resampler.h"
 #include "client/collector_client.h"
-#include "client/input_cursor.h"
+#include "client/input_resumer.h"
 
 namespace trafmat {
 
+struct InputReport {
+  Input input;
+  InputStatistics statistics;
+};
+
 struct CollectionStatus {
-  // Leading headers of the file that an earlier run had committed.
+  // Headers that the feed had from earlier inputs or runs.
   std::uint64_t resumed_header_count = 0;
   StatusCounts status_counts{};            // Of the headers that this run has submitted.
   std::uint64_t dropped_header_count = 0;  // Of a live input, while the buffer was full.
-  InputStatistics input;
+  InputReport current;                     // The input that is being read, or was read last.
   ResamplingStatistics resampling;
+  // Of the newest session, but with the first sequence and the acknowledgements of all.
   FeedWriterStatus writer;
 };
 
-// Sends one input to one feed. A file that the feed's log already holds a prefix of is resumed
-// after that prefix; any other input is appended.
+// Sends inputs to one feed, one after another, without the packets that the feed already has.
 class InputCollector {
  public:
   // The feed's credential, and the file that it is read from again. Both may be empty.
@@ -35,52 +40,47 @@ class InputCollector {
     std::string path;
   };
 
-  // Setting `stop` ends the input early. `sampling_rate` is as for Resampler. The references must
-  // outlive this object.
-  InputCollector(Runtime& runtime, CollectorClient& client, Input input, const StopFlag& stop,
-                 std::uint32_t sampling_rate = 0)
+  // Setting `stop` ends the input early. `sampling_rate` is as for Resampler. With `replays`, every
+  // packet is sent. The references must outlive this object.
+  InputCollector(Runtime& runtime, CollectorClient& client, const StopFlag& stop,
+                 std::uint32_t sampling_rate, bool replays)
       : runtime_(runtime),
         client_(client),
-        input_(std::move(input)),
         stop_(stop),
-        resampler_(sampling_rate) {}
+        resampler_(sampling_rate),
+        replays_(replays) {}
 
-  // Blocks until the input has ended and is acknowledged. After a read error, it still waits for
-  // the acknowledgement of the preceding headers. Call it once.
-  Status collect_input(FeedWriterConfig config, const Token& token);
+  // Blocks until `input` has ended and is acknowledged. After a read error, it still waits for the
+  // acknowledgement of the preceding headers. Each call has a session of its own.
+  Status collect_input(Input input, FeedWriterConfig config, const Token& token);
 
   // Thread-safe.
   [[nodiscard]] CollectionStatus get_status() const;
 
  private:
-  Status open_source();
+  // Each sets source_ and writer_.
+  Status start_live_input(FeedWriterConfig config, const Token& token);
+  Status start_resumable_input(FeedWriterConfig config, const Token& token);
+
   Status open_writer(FeedWriterConfig config, const Token& token);
-  Status skip_committed_prefix();
-  // Returns the header count of the last of the serialized `candidates` that is a position in the
-  // file, or 0. Reads the file at least that far. Returns kConflict if the file has shrunk.
-  Result<std::uint64_t> find_committed_count(std::vector<std::string> candidates,
-                                             InputCursor& cursor);
-  // Moves `cursor` toward `header_count` by at most one read. Returns false at the end of the file.
-  Result<bool> skip_headers(InputCursor& cursor, std::uint64_t header_count);
-  // Refills an empty pending_headers_. Returns false at the end of the input.
-  Result<bool> fetch_headers();
   Status submit_remaining_headers();
   void update_input_statistics();
 
   Runtime& runtime_;
   CollectorClient& client_;
-  Input input_;
   const StopFlag& stop_;
   Resampler resampler_;
+  bool replays_;
 
+  Input input_;
+  CollectionStatus initial_status_;  // Before input_.
   std::unique_ptr<HeaderSource> source_;
-  std::span<const PacketHeader> pending_headers_;  // Read but not yet submitted or skipped.
-  PacketLoss pending_loss_;                        // Precedes pending_headers_.
-  std::optional<InputCursor> cursor_;              // Set for a file.
+  InputResumer* resumer_ = nullptr;  // Equals source_, unless the input is live.
+  bool has_aliases_ = false;         // Whether the session records the input's position.
   TimePoint statistics_time_;
 
-  mutable std::mutex mutex_;  // Guards status_ and the assignment of writer_.
-  CollectionStatus status_;
+  mutable std::mutex mutex_;  // Guards the remaining members, but only assignments of writer_.
+  CollectionStatus status_;   // Its `writer` is that of the previous sessions.
   std::unique_ptr<SessionWriter> writer_;
 };
 

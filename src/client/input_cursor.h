@@ -1,45 +1,78 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "anonymize/key.h"
-#include "capture/input.h"
+#include "capture/captured_packet.h"
+#include "common/packet_header.h"
 
 struct XXH3_state_s;
 
 namespace trafmat {
 
-// Returns hashes of a regular file's format and `first_timestamp` (see InputStatistics): with its
-// canonical path less any ".gz", with its inode and, unless the timestamp is 0, by themselves. A
-// shared alias makes two inputs candidates for being the same; their cursors decide.
-Result<std::vector<std::uint64_t>> compute_input_aliases(const Input& input,
-                                                         std::uint64_t first_timestamp);
+// The numbers of last packets that a position has a digest of.
+inline constexpr std::array<std::size_t, 2> kTailPacketCounts = {2, 32};
 
-// A position in an input: the number of headers before it, their keyed digest, and short keyed
-// digests of the first 1, 16, 256, ..., 2^20 of them.
-class InputCursor {
- public:
-  // Starts at the first header. `key` is FeedWriterStatus::cursor_key.
-  explicit InputCursor(std::string_view key);
+// A position in an input, as a feed's log records it. Every digest is keyed, because an unkeyed one
+// would let a reader of the log confirm guesses of real addresses.
+struct InputPosition {
+  // Returns nullopt unless `serialized` is a result of serialize().
+  static std::optional<InputPosition> parse_bytes(std::string_view serialized);
 
-  void advance_past(std::span<const PacketHeader> headers);
-
-  [[nodiscard]] std::uint64_t get_header_count() const { return header_count_; }
-
-  // The result does not depend on how the headers were divided among calls.
+  // Returns at most 64 bytes: version 2 with timestamps, and otherwise version 1.
   [[nodiscard]] std::string serialize() const;
 
-  // Returns whether `serialized` is a later position, and none of its digests shows that it belongs
-  // to another input.
-  [[nodiscard]] bool may_precede(std::string_view serialized) const;
+  [[nodiscard]] bool has_timestamps() const { return first_timestamp != 0; }
+  [[nodiscard]] bool has_same_first_header(const InputPosition& other) const;
+  // Returns whether `other` is a later position, and no digest shows that it is in another input.
+  [[nodiscard]] bool may_precede(const InputPosition& other) const;
+  [[nodiscard]] bool has_same_headers(const InputPosition& other) const;
 
-  // Returns 0 unless `serialized` is a result of serialize().
-  [[nodiscard]] static std::uint64_t parse_header_count(std::string_view serialized);
+  std::uint64_t header_count = 0;
+  std::string digest;          // Of all headers before the position.
+  std::string prefix_digests;  // Short ones of the first 1, 16, 256, ..., 2^20 of them.
+  CaptureTime first_timestamp = 0;
+  CaptureTime last_timestamp = 0;
+  // Of the last kTailPacketCounts headers and their timestamps.
+  std::array<std::uint32_t, kTailPacketCounts.size()> tail_digests{};
+};
+
+// The last packets before a position.
+class PacketTail {
+ public:
+  // `timestamps` has one element per header.
+  void advance_past(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
+
+  [[nodiscard]] CaptureTime get_last_timestamp() const { return timestamps_.back(); }
+  [[nodiscard]] std::uint32_t compute_digest(const AnonymizationKey& key,
+                                             std::size_t packet_count) const;
+  // Returns whether `position` ends with these packets, by the longest digest that both have.
+  [[nodiscard]] bool is_tail_of(const AnonymizationKey& key, const InputPosition& position) const;
+
+ private:
+  std::uint64_t packet_count_ = 0;
+  std::array<PacketHeader, kTailPacketCounts.back()> headers_{};
+  std::array<CaptureTime, kTailPacketCounts.back()> timestamps_{};
+};
+
+// Computes the position after the headers that it is given, however they are divided among calls.
+class InputCursor {
+ public:
+  // Starts at the first header.
+  explicit InputCursor(const AnonymizationKey& key);
+
+  // `timestamps` is empty, or has one element per header.
+  void advance_past(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
+
+  [[nodiscard]] std::uint64_t get_header_count() const { return position_.header_count; }
+  [[nodiscard]] const PacketTail& get_tail() const { return tail_; }
+  [[nodiscard]] InputPosition compute_position() const;
 
  private:
   struct HashStateDeleter {
@@ -50,8 +83,8 @@ class InputCursor {
 
   AnonymizationKey key_;
   std::unique_ptr<XXH3_state_s, HashStateDeleter> hash_state_;
-  std::uint64_t header_count_ = 0;
-  std::string prefix_digests_;
+  InputPosition position_;  // Without the digests that compute_position() adds.
+  PacketTail tail_;
   std::uint64_t next_prefix_count_ = 1;
 };
 

@@ -15,8 +15,8 @@ namespace {
 
 // Tile credit and space in the log are polled.
 constexpr Duration kAppendRetryInterval = std::chrono::milliseconds(5);
-// A path that rotation reuses is an alias of any number of inputs.
-constexpr std::size_t kMaxCursorsPerAlias = 64;
+// All captures share an alias, as do the files that rotation gives one path.
+constexpr std::size_t kMaxCursorsPerAlias = 1024;
 
 wire::BatchDecision make_decision(FeedPosition end) {
   wire::BatchDecision decision;
@@ -84,6 +84,9 @@ FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogSe
 
 Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     const wire::OpenSessionRequest& request) {
+  if (request.has_expected_sequence() && request.expected_sequence() != state_.get_end().sequence) {
+    co_return make_error(ErrorCode::kFenced, "another writer has appended, which fenced this one");
+  }
   wire::OpenSessionResponse response;
   *response.mutable_session() = state_.open_session();
   response.set_next_sequence(state_.get_end().sequence);

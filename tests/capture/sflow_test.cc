@@ -2,7 +2,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include "capture/sflow_listener.h"
+#include "capture/udp_listener.h"
 #include "common/port_range.h"
 #include "support/capture_samples.h"
 #include "support/test_utilities.h"
@@ -16,13 +16,16 @@ std::string make_record(std::uint32_t source) {
   return make_sflow_header_record(make_ipv4_frame(source, 9));
 }
 
-DecodedInput decode_datagrams(std::vector<std::string> datagrams) {
-  std::ranges::transform(datagrams, datagrams.begin(), make_udp_frame);
-  return decode_input(make_pcap_file(datagrams), InputFormat::kSflow);
+DecodedInput decode_datagrams(std::vector<std::string> datagrams,
+                              const DecodeOptions& options = {}) {
+  for (std::string& datagram : datagrams) {
+    datagram = make_udp_frame(datagram);
+  }
+  return decode_input(make_pcap_file(datagrams), InputFormat::kSflow, options);
 }
 
-SflowStatistics get_sflow_statistics(const DecodedInput& input) {
-  return input.statistics.sflow.value_or(SflowStatistics{});
+SampleStatistics get_sflow_statistics(const DecodedInput& input) {
+  return input.statistics.samples.value_or(SampleStatistics{});
 }
 
 TEST(SflowTest, UnknownAndMalformedElementsDoNotHideTheirNeighbors) {
@@ -40,7 +43,7 @@ TEST(SflowTest, UnknownAndMalformedElementsDoNotHideTheirNeighbors) {
 
   EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 9, 0}, PacketHeader{2, 9, 0},
                                          PacketHeader{3, 9, 0}, PacketHeader{0, 0, 5}));
-  const SflowStatistics statistics = get_sflow_statistics(input);
+  const SampleStatistics statistics = get_sflow_statistics(input);
   EXPECT_EQ(statistics.malformed_datagram_count, 1U);
   EXPECT_EQ(statistics.min_sampling_rate, 512U);
   EXPECT_EQ(statistics.max_sampling_rate, 4096U);
@@ -57,14 +60,118 @@ TEST(SflowTest, TruncatedDatagramKeepsEarlierRecords) {
   }
 }
 
-TEST(SflowTest, ReportsSamplesWithOnlyDecodedFields) {
-  const std::string ipv4_record = make_sflow_element(3, encode_u32({40, 6, 1, 9, 0, 0, 0, 0}));
+TEST(SflowTest, DecodedFieldsCountOnlyWithoutARawHeader) {
+  const std::string ipv4_record = make_sflow_element(3, encode_u32({40, 6, 7, 9, 0, 0, 0, 0}));
   const DecodedInput input = decode_datagrams(
       {make_sflow_datagram(1, 1,
-                           {make_sflow_flow_sample(1, {ipv4_record}),
-                            make_sflow_flow_sample(1, {ipv4_record, make_record(1)})})});
-  EXPECT_EQ(input.headers.size(), 1U);
+                           {make_sflow_flow_sample(2, {ipv4_record}),
+                            make_sflow_flow_sample(3, {ipv4_record, make_record(1)}),
+                            make_sflow_flow_sample(4, {make_sflow_element(4, "IPv6")}),
+                            make_sflow_flow_sample(5, {make_sflow_element(2, "Ethernet")})})});
+  EXPECT_THAT(input.headers,
+              ElementsAre(PacketHeader{7, 9, 0}, PacketHeader{1, 9, 0}, PacketHeader{0, 0, 2}));
+  EXPECT_THAT(input.sampling_rates, ElementsAre(2, 3, 4));
   EXPECT_EQ(get_sflow_statistics(input).headerless_sample_count, 1U);
+  EXPECT_EQ(input.total_loss, (PacketLoss{5, 0}));
+}
+
+// Datagram `index` of an agent that sends three samples of one data source in each, at 1:100.
+std::string make_numbered_datagram(std::uint32_t index, std::uint32_t drop_count = 0) {
+  std::vector<std::string> samples;
+  for (std::uint32_t sequence = 3 * index; sequence < 3 * index + 3; ++sequence) {
+    samples.push_back(make_sflow_flow_sample(100, {make_record(sequence)},
+                                             {.sequence = sequence, .drop_count = drop_count}));
+  }
+  return make_sflow_datagram(1, index, samples);
+}
+
+PacketLoss measure_loss(const std::vector<std::uint32_t>& indexes) {
+  std::vector<std::string> datagrams(indexes.size());
+  std::ranges::transform(indexes, datagrams.begin(),
+                         [](std::uint32_t index) { return make_numbered_datagram(index); });
+  return decode_datagrams(datagrams).total_loss;
+}
+
+TEST(SflowTest, MissingSamplesAreLostPacketsUnlessTheyArriveLate) {
+  EXPECT_EQ(measure_loss({1, 2, 3}), PacketLoss{});
+  EXPECT_EQ(measure_loss({1, 2, 5, 6}), (PacketLoss{600, 0}));
+  EXPECT_EQ(measure_loss({1, 4, 2, 5}), (PacketLoss{300, 0}));
+  EXPECT_EQ(measure_loss({1, 3, 2, 4}), PacketLoss{});
+  EXPECT_EQ(measure_loss({1000, 1001, 1, 2}), PacketLoss{});
+}
+
+TEST(SflowTest, GapIsNoLossIfItHadOnlyCountersAndUnknownIfNoSampleFollows) {
+  const std::string next_sample = make_sflow_flow_sample(100, {make_record(1)}, {.sequence = 6});
+  EXPECT_EQ(decode_datagrams({make_numbered_datagram(1), make_sflow_datagram(1, 9, {next_sample})})
+                .total_loss,
+            PacketLoss{});
+  EXPECT_EQ(decode_datagrams({make_numbered_datagram(1), make_sflow_datagram(1, 9, {})}).total_loss,
+            (PacketLoss{0, 1}));
+}
+
+TEST(SflowTest, AgentDropsAndTruncatedDatagramsAreLostPackets) {
+  const DecodedInput input = decode_datagrams(
+      {make_numbered_datagram(1, 50), make_numbered_datagram(2, 57), make_numbered_datagram(3, 0)});
+  EXPECT_THAT(input.losses, ElementsAre(std::pair(6, PacketLoss{700, 0})));
+  const std::string truncated = make_numbered_datagram(2).substr(0, 140);
+  EXPECT_EQ(decode_datagrams({make_numbered_datagram(1), truncated, make_numbered_datagram(3)})
+                .total_loss,
+            (PacketLoss{200, 0}));
+}
+
+TEST(SflowTest, RestartAndSharedAgentAddressAreNoGaps) {
+  const DecodedInput input = decode_input(
+      make_pcap_file({make_udp_frame(make_sflow_datagram(0, 3'000'000'000, {}, 9000), 1),
+                      make_udp_frame(make_sflow_datagram(0, 500, {}), 2),
+                      make_udp_frame(make_sflow_datagram(0, 1, {}, 5), 1),
+                      make_udp_frame(make_sflow_datagram(0, 501, {}), 2),
+                      make_udp_frame(make_sflow_datagram(0, 2, {}, 6), 1)}),
+      InputFormat::kSflow);
+  EXPECT_EQ(get_sflow_statistics(input).datagram_count, 5U);
+  EXPECT_EQ(get_sflow_statistics(input).sequence_gap_count, 0U);
+}
+
+TEST(SflowTest, PacketSampledAtIngressAndEgressCountsByDirection) {
+  const auto make_sample = [](std::uint32_t address, std::uint32_t source, std::uint32_t input) {
+    return make_sflow_flow_sample(1, {make_record(address)},
+                                  {.source = source, .input = input, .output = 2});
+  };
+  // Ports 1 and 2 are sampled, port 3 is not, and source 0 is the whole switch.
+  const std::string datagram = make_sflow_datagram(
+      1, 1,
+      {make_sample(1, 1, 1), make_sample(2, 2, 1), make_sample(3, 2, 3), make_sample(4, 0, 1)});
+  for (const auto& [direction, expected] : std::map<SflowDirection, std::vector<std::uint32_t>>{
+           {SflowDirection::kOnce, {1, 3, 4}},
+           {SflowDirection::kIngress, {1, 4}},
+           {SflowDirection::kEgress, {2, 3, 4}},
+           {SflowDirection::kBoth, {1, 2, 3, 4}}}) {
+    std::vector<std::uint32_t> sources;
+    for (const PacketHeader header :
+         decode_datagrams({datagram}, {.sflow_direction = direction}).headers) {
+      sources.push_back(header.source);
+    }
+    EXPECT_EQ(sources, expected);
+  }
+  EXPECT_EQ(get_sflow_statistics(decode_datagrams({datagram})).ambiguous_sample_count, 1U);
+}
+
+TEST(SflowTest, ReassemblesFragmentsInAnyOrderAndUsesAnIncompleteDatagram) {
+  const std::string datagram = make_udp_datagram(6343, make_numbered_datagram(1));
+  std::vector<std::string> fragments;
+  for (std::uint16_t offset = 0; offset < datagram.size(); offset += 136) {
+    const auto field =
+        static_cast<std::uint16_t>(offset / 8 + (offset + 136U < datagram.size() ? 0x2000 : 0));
+    fragments.push_back(make_ipv4_packet(1, 2, 17, datagram.substr(offset, 136), field));
+  }
+  ASSERT_EQ(fragments.size(), 3U);
+  const DecodedInput partial =
+      decode_input(make_pcap_file({fragments[0], fragments[2]}, 101), InputFormat::kSflow);
+  EXPECT_EQ(partial.headers.size(), 1U);
+  EXPECT_EQ(partial.total_loss, (PacketLoss{0, 1}));
+  std::ranges::sort(fragments);
+  do {
+    EXPECT_EQ(decode_input(make_pcap_file(fragments, 101), InputFormat::kSflow).headers.size(), 3U);
+  } while (std::ranges::next_permutation(fragments).found);
 }
 
 TEST(SflowTest, CountsSequenceGapsPerAgent) {
@@ -81,11 +188,11 @@ TEST(SflowTest, CountsSequenceGapsPerAgent) {
                                                             {1, 3}}) {  // Skips 1.
     datagrams.push_back(make_sflow_datagram(agent, sequence, {}));
   }
-  const SflowStatistics statistics = get_sflow_statistics(decode_datagrams(datagrams));
+  const SampleStatistics statistics = get_sflow_statistics(decode_datagrams(datagrams));
   EXPECT_EQ(statistics.datagram_count, 9U);
   EXPECT_EQ(statistics.ignored_packet_count, 1U);
   EXPECT_EQ(statistics.sequence_gap_count, 2U);
-  EXPECT_EQ(statistics.missing_datagram_count, 4U);
+  EXPECT_EQ(statistics.missing_count, 4U);
   EXPECT_EQ(statistics.late_datagram_count, 1U);
 }
 
@@ -112,11 +219,13 @@ TEST(SflowTest, ReplayThatResemblesARestartCountsOnce) {
 }
 
 // Sends `datagram_count` datagrams to a new loopback listener before it reads any.
-DecodedInput receive_datagrams(std::uint32_t datagram_count, std::vector<std::uint32_t> senders) {
+DecodedInput receive_datagrams(std::uint32_t datagram_count, std::string_view sender_text) {
   const PortRange ports = reserve_port_range(1).value();
   const StopFlag stop = true;
-  const auto source =
-      open_sflow_listener(fmt::format(":{}", ports.first_port), std::move(senders), stop).value();
+  const auto source = open_udp_listener(fmt::format(":{}", ports.first_port),
+                                        {IpNetwork::parse_text("sender", sender_text).value()},
+                                        make_sflow_decoder({}), stop)
+                          .value();
   const FileDescriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
   const sockaddr_in address{AF_INET, htons(ports.first_port), {htonl(INADDR_LOOPBACK)}};
   EXPECT_EQ(connect(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
@@ -129,27 +238,42 @@ DecodedInput receive_datagrams(std::uint32_t datagram_count, std::vector<std::ui
 }
 
 TEST(SflowListenerTest, DeliversQueuedDatagramsAfterStop) {
-  EXPECT_THAT(receive_datagrams(2, {INADDR_LOOPBACK}).headers,
+  EXPECT_THAT(receive_datagrams(2, "127.0.0.1").headers,
               ElementsAre(PacketHeader{0, 9, 0}, PacketHeader{1, 9, 0}));
 }
 
 TEST(SflowListenerTest, IgnoresOtherSenders) {
-  const DecodedInput input = receive_datagrams(2, {INADDR_LOOPBACK + 1});
+  const DecodedInput input = receive_datagrams(2, "127.0.0.2/31");
   EXPECT_TRUE(input.headers.empty());
   EXPECT_EQ(get_sflow_statistics(input).ignored_packet_count, 2U);
 }
 
 TEST(SflowListenerTest, ReportsEveryKernelDrop) {
   constexpr std::uint32_t kDatagramCount = 20'000;  // Exceeds the largest receive buffer.
-  const DecodedInput input = receive_datagrams(kDatagramCount, {});
+  const DecodedInput input = receive_datagrams(kDatagramCount, "127.0.0.0/8");
   EXPECT_LT(input.headers.size(), kDatagramCount);
   EXPECT_EQ(input.statistics.kernel_drop_count, kDatagramCount - input.headers.size());
+  EXPECT_EQ(input.total_loss, (PacketLoss{0, 1}));
+}
+
+TEST(SflowListenerTest, SenderPrefixesOfBothFamiliesMatchBitByBit) {
+  const auto contains = [](std::string_view network, std::string_view address) {
+    return IpNetwork::parse_text("network", network)
+        ->contains_address(IpNetwork::parse_text("address", address)->address);
+  };
+  EXPECT_TRUE(contains("192.0.2.128/25", "192.0.2.255"));
+  EXPECT_FALSE(contains("192.0.2.128/25", "192.0.2.127"));
+  EXPECT_TRUE(contains("2001:db8::/33", "2001:db8:7fff::1"));
+  EXPECT_FALSE(contains("2001:db8::/33", "2001:db8:8000::1"));
+  EXPECT_FALSE(contains("0.0.0.0/0", "2001:db8::1"));
+  EXPECT_FALSE(IpNetwork::parse_text("network", "192.0.2.0/33").ok());
 }
 
 TEST(SflowListenerTest, RefusesInvalidAddress) {
   const StopFlag stop = true;
-  for (const char* address : {"6343", ":0", ":65536", "127.0.0:6343"}) {
-    EXPECT_EQ(open_sflow_listener(address, {}, stop).error().code, ErrorCode::kInvalidArgument);
+  for (const char* address : {"6343", ":0", ":65536", "127.0.0:6343", "[::1]", "::1:6343"}) {
+    EXPECT_EQ(open_udp_listener(address, {}, make_sflow_decoder({}), stop).error().code,
+              ErrorCode::kInvalidArgument);
   }
 }
 

@@ -67,6 +67,86 @@ TEST(StreamSourceTest, ReadsEveryPcapngPacketBlockAtAnyReadSize) {
   }
 }
 
+std::string make_option(std::uint16_t code, std::string value) {
+  const std::string header = encode_u16({code, static_cast<std::uint16_t>(value.size())});
+  value.resize(round_up(value.size(), 4));
+  return header + value;
+}
+
+// An Ethernet record with an extension header, at 1,000.5 s.
+std::string make_erf_record(std::uint16_t lost_count, std::uint8_t type = 2) {
+  return encode_u32({0x80, 0xE8030000}) +
+         encode_u16({static_cast<std::uint16_t>(0x8004 | type << 8), 64, lost_count, 34}) +
+         std::string(10, 0) + make_ipv4_frame(1, 2) + "padd";
+}
+
+TEST(StreamSourceTest, EveryFormatGivesAPacketTheSameTimestamp) {
+  const std::string frame = make_ipv4_frame(1, 2);
+  const auto make_pcap = [&](std::uint32_t magic, std::uint32_t fraction) {
+    return encode_u32({magic}) + make_pcap_file({}).substr(4) +
+           encode_u32({1000, fraction, 34, 34}) + frame;
+  };
+  const auto make_pcapng = [&](const std::string& options, std::uint64_t ticks) {
+    return make_section() + make_pcapng_block(1, encode_u32({0x10000, 0}) + options) +
+           make_pcapng_block(6, encode_u32({0, ticks >> 32, ticks, 34, 34}) + frame);
+  };
+  for (const std::string& file :
+       {make_pcap(0xA1B2C3D4, 500'000), make_pcap(0xA1B23C4D, 500'000'999),
+        make_pcapng("", 1'000'500'000), make_pcapng(make_option(9, "\x09"), 1'000'500'000'123),
+        make_pcapng(make_option(9, "\x81"), 2001),
+        make_pcapng(make_option(9, "\x03") + make_option(14, encode_u32({0, 1000})), 500),
+        make_erf_record(0), make_pcap_file({make_erf_record(0)}, 197)}) {
+    const DecodedInput input = decode_input(file, InputFormat::kPcap);
+    EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 2, 0}));
+    EXPECT_THAT(input.timestamps, ElementsAre(1'000'500'000));
+  }
+}
+
+TEST(StreamSourceTest, RecordedDropsCountOnceAndKeepTheirPositionAtAnyReadSize) {
+  const std::string packet = make_enhanced_packet(0, make_ipv4_frame(1, 2));
+  const auto make_statistics = [](std::uint32_t interface_drops, std::uint32_t system_drops) {
+    return make_pcapng_block(5, encode_u32({0, 0, 0}) +
+                                    make_option(5, encode_u32({0, interface_drops})) +
+                                    make_option(7, encode_u32({0, system_drops})));
+  };
+  const std::string pcapng =
+      make_section() + make_interface(1) + packet +
+      make_pcapng_block(6, encode_u32({0, 0, 0, 0, 0}) + make_option(4, encode_u32({0, 5}))) +
+      make_statistics(2, 3) + packet + make_statistics(2, 10);
+  const std::string erf = make_erf_record(0) + make_erf_record(0, 27) + make_erf_record(5) +
+                          make_erf_record(9, 11) + make_erf_record(7, 48);
+  for (const std::size_t read_size : {1, 4096}) {
+    EXPECT_THAT(decode_input(pcapng, InputFormat::kPcap, read_size).losses,
+                ElementsAre(std::pair(1, PacketLoss{5}), std::pair(3, PacketLoss{7})));
+    const DecodedInput input = decode_input(erf, InputFormat::kPcap, read_size);
+    EXPECT_EQ(input.headers.size(), 3U);
+    EXPECT_THAT(input.losses, ElementsAre(std::pair(1, PacketLoss{5})));
+  }
+}
+
+std::string make_tcp_frame(std::size_t data_bytes, std::uint16_t checksum = 0x1234) {
+  return make_ethernet_frame(
+      0x0800, make_ipv4_packet(1, 2, 6,
+                               encode_u16({1, 2, 0, 0, 0, 0, 0x8010, 0, checksum, 0}) +
+                                   std::string(12 + data_bytes, 0)));
+}
+
+TEST(StreamSourceTest, MergedPacketIsSplitByTheMtuOrReportedAsUnknownLoss) {
+  constexpr std::uint16_t kPseudoHeaderSum = 1 + 2 + 6 + 32 + 2896;
+  const std::string file =
+      make_pcap_file({make_tcp_frame(1448), make_tcp_frame(2896, kPseudoHeaderSum),
+                      make_tcp_frame(14'481), make_tcp_frame(0)});
+  const DecodedInput unsplit = decode_input(file, InputFormat::kPcap);
+  EXPECT_EQ(unsplit.headers.size(), 4U);
+  EXPECT_THAT(unsplit.losses,
+              ElementsAre(std::pair(2, PacketLoss{0, 1}), std::pair(3, PacketLoss{0, 1})));
+  const DecodedInput split = decode_input(file, InputFormat::kPcap, {.mtu = 1500});
+  EXPECT_EQ(split.headers, std::vector(1 + 2 + 11 + 1, PacketHeader{1, 2, 0}));
+  EXPECT_EQ(split.total_loss, PacketLoss{});
+  EXPECT_EQ(decode_input(make_pcap_file({make_tcp_frame(8948)}), InputFormat::kPcap).total_loss,
+            PacketLoss{});
+}
+
 TEST(StreamSourceTest, TruncatedFileGivesCompletePackets) {
   const std::string packet = make_ipv4_frame(1, 2);
   const std::vector<std::pair<std::string, std::string>> formats = {

@@ -21,14 +21,16 @@ void test_input(ByteSpan input) {
     const CapturedPacket packet{static_cast<LinkLayer>(index), input};
     const PacketHeader header = decode_packet(packet);
     TRAFMAT_CHECK(header.status == 0 || (header.source == 0 && header.destination == 0));
-    TRAFMAT_CHECK(find_udp_payload(packet).value_or(input).end() <= input.end());
+    TRAFMAT_CHECK(find_counted_packet(packet, true).bytes.size() <= input.size());
   }
-  for (const InputFormat format : {InputFormat::kHdr, InputFormat::kPcap, InputFormat::kSflow}) {
+  for (const InputFormat format :
+       {InputFormat::kHdr, InputFormat::kPcap, InputFormat::kSflow, InputFormat::kIpfix}) {
     const DecodedInput whole = decode_input(as_string_view(input), format);
     const DecodedInput fragmented =
         decode_input(as_string_view(input), format, 13, "", MemberBuffering{SIZE_MAX});
     TRAFMAT_CHECK(whole.status.ok() == fragmented.status.ok());
     TRAFMAT_CHECK(!whole.status.ok() || whole.headers == fragmented.headers);
+    TRAFMAT_CHECK(!whole.status.ok() || whole.losses == fragmented.losses);
   }
 }
 

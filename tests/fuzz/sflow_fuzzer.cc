@@ -1,4 +1,4 @@
-#include "capture/sflow_decoder.h"
+#include "capture/sample_decoder.h"
 #include "fuzz/fuzz_target.h"
 #include "support/capture_samples.h"
 
@@ -12,15 +12,20 @@ std::vector<std::string> make_seed_inputs() {
 
 void test_input(ByteSpan input) {
   static const std::string kIntactDatagram = make_seed_inputs().front();
-  SflowDecoder decoder;
-  std::vector<PacketHeader> headers;
-  decoder.decode_datagram(input, headers);
-  constexpr std::size_t kMinRecordBytes = 24;
+  const auto decoder = make_sflow_decoder({.decapsulates = true});
+  HeaderBatch batch;
+  const std::vector<PacketHeader>& headers = batch.headers;
+  decoder->decode_datagram({}, input, batch);
+  constexpr std::size_t kMinRecordBytes = 8;
   TRAFMAT_CHECK(headers.size() <= input.size() / kMinRecordBytes);
 
-  headers.clear();
-  decoder.decode_datagram(as_byte_span(kIntactDatagram), headers);
+  batch.clear_headers();
+  decoder->decode_datagram({}, as_byte_span(kIntactDatagram), batch);
   TRAFMAT_CHECK(headers.size() == (as_string_view(input) == kIntactDatagram ? 0 : 2));
+
+  batch.clear_headers();
+  make_ipfix_decoder({.decapsulates = true})->decode_datagram({}, input, batch);
+  TRAFMAT_CHECK(headers.size() <= input.size());
 }
 
 }  // namespace trafmat

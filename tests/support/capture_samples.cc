@@ -7,6 +7,8 @@
 #include <array>
 #include <numeric>
 
+#include "capture/ip_packet.h"
+
 namespace trafmat {
 namespace {
 
@@ -50,7 +52,15 @@ std::string encode_u32(std::initializer_list<std::size_t> values) {
 }
 
 std::string make_ipv4_header(std::uint32_t source, std::uint32_t destination) {
-  return encode_u32({0x45000000, 0, 0x40110000, source, destination});  // The protocol is UDP.
+  return make_ipv4_packet(source, destination, kUdpProtocol, "");
+}
+
+std::string make_ipv4_packet(std::uint32_t source, std::uint32_t destination, std::uint8_t protocol,
+                             const std::string& payload, std::uint16_t fragment_field) {
+  std::string header = encode_u32({0x45000014 + payload.size(), fragment_field,
+                                   0x40000000U | protocol << 16, source, destination});
+  const auto checksum = static_cast<std::uint16_t>(~sum_checksum_words(as_byte_span(header)));
+  return header.replace(10, 2, encode_u16({checksum})) + payload;
 }
 
 std::string make_ethernet_frame(std::uint16_t type, const std::string& payload) {
@@ -61,9 +71,13 @@ std::string make_ipv4_frame(std::uint32_t source, std::uint32_t destination) {
   return make_ethernet_frame(0x0800, make_ipv4_header(source, destination));
 }
 
-std::string make_udp_frame(const std::string& payload) {
-  const auto length = static_cast<std::uint16_t>(8 + payload.size());
-  return make_ipv4_frame(1, 2) + encode_u16({50000, 6343, length, 0}) + payload;
+std::string make_udp_datagram(std::uint16_t port, const std::string& payload) {
+  return encode_u16({50000, port, static_cast<std::uint16_t>(8 + payload.size()), 0}) + payload;
+}
+
+std::string make_udp_frame(const std::string& payload, std::uint32_t sender) {
+  return make_ethernet_frame(
+      0x0800, make_ipv4_packet(sender, 2, kUdpProtocol, make_udp_datagram(6343, payload)));
 }
 
 std::string make_pcap_file(const std::vector<std::string>& packets, std::uint32_t link_type) {
@@ -90,14 +104,16 @@ std::string make_sflow_header_record(const std::string& packet, std::uint32_t he
 }
 
 std::string make_sflow_flow_sample(std::uint32_t sampling_rate,
-                                   const std::vector<std::string>& records) {
-  return make_sflow_element(1,
-                            encode_u32({1, 2, sampling_rate, 3, 0, 4, 5}) + encode_list(records));
+                                   const std::vector<std::string>& records,
+                                   const FlowSampleFields& fields) {
+  return make_sflow_element(1, encode_u32({fields.sequence, fields.source, sampling_rate, 3,
+                                           fields.drop_count, fields.input, fields.output}) +
+                                   encode_list(records));
 }
 
 std::string make_sflow_datagram(std::uint32_t agent, std::uint32_t sequence,
-                                const std::vector<std::string>& samples) {
-  return encode_u32({5, 1, agent, 0, sequence, 1000}) + encode_list(samples);
+                                const std::vector<std::string>& samples, std::uint32_t uptime_ms) {
+  return encode_u32({5, 1, agent, 0, sequence, uptime_ms}) + encode_list(samples);
 }
 
 std::string compress_gzip(const std::string& bytes) {
@@ -121,22 +137,37 @@ std::string compress_gzip(const std::string& bytes) {
 
 DecodedInput read_all_headers(HeaderSource& source) {
   DecodedInput decoded;
-  auto headers = source.read_headers();
-  for (; headers.ok() && !headers->empty(); headers = source.read_headers()) {
-    decoded.headers.insert(decoded.headers.end(), headers->begin(), headers->end());
-  }
-  if (!headers.ok()) {
-    decoded.status = headers.error();
+  for (bool has_more = true; has_more;) {
+    const auto headers = source.read_headers();
+    if (const PacketLoss loss = source.take_loss(); !loss.is_empty()) {
+      decoded.losses[decoded.headers.size()] += loss;
+      decoded.total_loss += loss;
+    }
+    has_more = headers.ok() && !headers->empty();
+    if (has_more) {
+      std::ranges::copy(*headers, std::back_inserter(decoded.headers));
+      std::ranges::copy(source.get_sampling_rates(), std::back_inserter(decoded.sampling_rates));
+      std::ranges::copy(source.get_timestamps(), std::back_inserter(decoded.timestamps));
+    } else if (!headers.ok()) {
+      decoded.status = headers.error();
+    }
   }
   decoded.statistics = source.get_statistics();
   return decoded;
 }
 
 DecodedInput decode_input(std::string_view bytes, InputFormat format, std::size_t read_size,
-                          std::string_view file_name, std::optional<MemberBuffering> buffering) {
-  const auto source = open_stream_source(
-      std::make_unique<MemorySource>(as_byte_span(bytes), read_size), format, file_name, buffering);
+                          std::string_view file_name, std::optional<MemberBuffering> buffering,
+                          const DecodeOptions& options) {
+  const auto source =
+      open_stream_source(std::make_unique<MemorySource>(as_byte_span(bytes), read_size), format,
+                         file_name, buffering, options);
   return source.ok() ? read_all_headers(**source) : DecodedInput{.status = source.error()};
+}
+
+DecodedInput decode_input(std::string_view bytes, InputFormat format,
+                          const DecodeOptions& options) {
+  return decode_input(bytes, format, SIZE_MAX, {}, {}, options);
 }
 
 }  // namespace trafmat

@@ -1,5 +1,6 @@
 """`analyze` and `collect`."""
 
+import contextlib
 import gzip
 import json
 import os
@@ -10,6 +11,9 @@ import subprocess
 
 import numpy as np
 import pytest
+from harness.collection import (
+    open_collector, query_whole_feed, run_collect, wait_for_seen_packets,
+)
 from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, wait_until
 from harness.reference import check_answer, compute_metrics, make_headers
 
@@ -44,27 +48,9 @@ def reference_captures():
 
 @pytest.fixture
 def start_collector():
-    """Returns a function that starts `collect` on feed 0 and waits until its session is open."""
-    processes = []
-
-    def start(cluster, *arguments):
-        process = subprocess.Popen(
-            [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0", *arguments],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-        )
-        processes.append(process)
-        assert any(line.startswith(b"collecting") for line in process.stderr)
-        return process
-
-    yield start
-    for process in processes:
-        process.kill()
-        process.wait()
-
-
-def run_collect(cluster, *arguments, feed=0, **options):
-    return run_trafmat("collect", "--cluster", cluster.cluster_file, "--feed", feed,
-                       "--format", "json", *arguments, **options)
+    """Returns a function that calls open_collector(), whose context ends with the test."""
+    with contextlib.ExitStack() as cleanup:
+        yield lambda *arguments: cleanup.enter_context(open_collector(*arguments))
 
 
 def make_pcap_file(seconds):
@@ -75,28 +61,6 @@ def make_pcap_file(seconds):
 def write_headers(collector, headers):
     collector.stdin.write(headers.tobytes())
     collector.stdin.flush()
-
-
-def wait_for_seen_packets(cluster, count, feed=0):
-    """Returns the feed's status once it has seen `count` packets."""
-
-    def get_feed_status():
-        status = cluster.api.get_status()["feeds"][feed]
-        return status if status.get("seen_packets", -1) >= count else None
-
-    status = wait_until(get_feed_status)
-    assert status["seen_packets"] == count
-    return status
-
-
-def query_whole_feed(cluster, seen_count, feed=0):
-    valid_count = wait_for_seen_packets(cluster, seen_count, feed)["valid_packets"]
-
-    def query_open_window():
-        answer = cluster.api.query(level=27, index="open", feeds=feed, metrics="all")
-        return answer if answer["valid_packets"] >= valid_count else None
-
-    return wait_until(query_open_window)
 
 
 def check_feed(cluster, headers):
@@ -205,6 +169,8 @@ def test_compressed_file_resumes_beside_its_rotated_successor(start_cluster, tmp
 def test_capture_is_recognized_under_any_name(reference_captures, start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     for path, input_format, expected in reference_captures:
+        if path.name == "truncated-last-packet.pcap":
+            continue  # The feed has its packets from nanosecond.pcap.
         content = path.read_bytes()
         copy = tmp_path / f"{path.name}.{input_format}.copy"
         copy.write_bytes((gzip.decompress if path.suffix == ".gz" else gzip.compress)(content))
@@ -328,8 +294,9 @@ def test_only_a_usable_input_fences_the_collector(start_cluster, start_collector
     (tmp_path / "text").write_text("x" * 100)
     (tmp_path / "usb").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 189))
     causes = {"absent": "No such file", "text": "not a pcap", "usb": "link type 189",
-              ".": "Is a directory", "a.hdr.zst": ".zst files are not supported"}
-    (tmp_path / "a.hdr.zst").write_bytes(bytes(90))
+              "empty": "has no files", "a.hdr.tar.zst": ".tar files are not supported"}
+    (tmp_path / "empty").mkdir()
+    (tmp_path / "a.hdr.tar.zst").write_bytes(bytes(90))
     for name, cause in causes.items():
         result = run_collect(cluster, tmp_path / name, check=False)
         assert result.returncode == 1

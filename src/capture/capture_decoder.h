@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "capture/captured_packet.h"
+#include "capture/decode_options.h"
+#include "capture/header_batch.h"
+#include "capture/payload_probe.h"
+
+namespace trafmat {
+
+// Turns captured packets into headers, one for each packet on the wire. Performs no I/O.
+class CaptureDecoder {
+ public:
+  explicit CaptureDecoder(const DecodeOptions& options) : options_(options) {}
+
+  // Replaces the headers and timestamps of `batch` by those of a prefix of `packets`, and returns
+  // its size, which is 0 only if `packets` is empty. A merged packet that cannot be split counts
+  // once, and ends the prefix.
+  std::size_t decode_packets(std::span<const CapturedPacket> packets, HeaderBatch& batch);
+
+  // Returns a loss of unknown size for each such packet since the previous call.
+  [[nodiscard]] PacketLoss take_loss() { return std::exchange(loss_, {}); }
+
+  void add_statistics(InputStatistics& statistics) const;
+
+ private:
+  // Sets header `index` of `batch`, and returns the number of packets that it stands for.
+  std::size_t decode_any_packet(const CapturedPacket& packet, std::size_t index,
+                                HeaderBatch& batch);
+
+  DecodeOptions options_;
+  PayloadProbe probe_;
+  std::uint64_t merged_packet_count_ = 0;
+  PacketLoss loss_;
+};
+
+}  // namespace trafmat

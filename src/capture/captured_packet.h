@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/bytes.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+// The first header of a captured packet.
+enum class LinkLayer : std::uint8_t {
+  kEthernet,
+  kRawIp,  // IPv4 or IPv6.
+  kIpv4,
+  kIpv6,
+  kBsdLoopback,
+  kLinuxSll,
+  kLinuxSll2,
+  kPpp,  // Or Cisco HDLC.
+  kPppoe,
+  kCiscoHdlc,  // Or PPP.
+  kJuniperEthernet,
+  kJuniperSerial,  // PPP or Cisco HDLC.
+  kErf,
+  kMpls,
+};
+
+// Maps a LINKTYPE_ value or a Linux DLT_ value. Returns kInvalidArgument for an unsupported one.
+Result<LinkLayer> get_link_layer(std::uint32_t link_type);
+
+// Microseconds since 1970, rounded down, so that every capture format gives a packet the same one.
+// 0 means that the packet has none.
+using CaptureTime = std::uint64_t;
+
+inline constexpr CaptureTime kMicrosecondsPerSecond = 1'000'000;
+
+struct CapturedPacket {
+  CapturedPacket() = default;
+  CapturedPacket(LinkLayer first_header, ByteSpan captured_bytes, std::size_t original_bytes = 0)
+      : link_layer(first_header),
+        wire_bytes(static_cast<std::uint32_t>(original_bytes)),
+        bytes(captured_bytes) {}
+
+  // Returns how many of the packet's bytes follow `bytes`.
+  [[nodiscard]] std::size_t get_uncaptured_bytes() const {
+    return wire_bytes > bytes.size() ? wire_bytes - bytes.size() : 0;
+  }
+
+  LinkLayer link_layer = LinkLayer::kEthernet;
+  std::uint32_t wire_bytes = 0;  // The size before truncation, or 0 if it is unknown.
+  ByteSpan bytes;
+  CaptureTime timestamp = 0;
+};
+
+}  // namespace trafmat

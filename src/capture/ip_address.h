@@ -1,0 +1,28 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+// The address of an exporter, in network byte order. An IPv4 address is mapped into IPv6.
+using IpAddress = std::array<std::uint8_t, 16>;
+
+// `bytes` has 4 or 16 elements.
+[[nodiscard]] IpAddress make_ip_address(ByteSpan bytes);
+
+struct IpNetwork {
+  // Accepts an IPv4 or IPv6 address with an optional "/LENGTH". The error names `name`.
+  static Result<IpNetwork> parse_text(std::string_view name, std::string_view text);
+
+  [[nodiscard]] bool contains_address(const IpAddress& other) const;
+
+  IpAddress address{};
+  std::size_t prefix_length = 128;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,78 @@
+#include "cli/input_sequence.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "cli/input_options.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kMaxFollowedReportCount = 1000;
+
+bool is_caused_by_file(const Error& error) {
+  return error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kConflict ||
+         error.code == ErrorCode::kNotFound || error.code == ErrorCode::kTooLarge;
+}
+
+}  // namespace
+
+Result<InputSequence> InputSequence::create(const std::vector<std::string>& names,
+                                            const InputSettings& settings, bool follows) {
+  InputSequence sequence;
+  if (follows) {
+    if (std::error_code ignored;
+        names.size() != 1 || !std::filesystem::is_directory(names.front(), ignored)) {
+      return make_error(ErrorCode::kInvalidArgument, "--follow requires one directory as INPUT");
+    }
+    sequence.follower_.emplace(names.front(), settings);
+    return sequence;
+  }
+  TRAFMAT_ASSIGN(sequence.inputs_, resolve_inputs(names, settings));
+  if (const auto live = std::ranges::find_if(sequence.inputs_, &Input::is_live);
+      live != sequence.inputs_.end() && sequence.inputs_.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a live input, so it must be the only one",
+                      live->name);
+  }
+  return sequence;
+}
+
+Status InputSequence::collect_inputs(const InputCollector& collector,
+                                     const std::function<Status(const Input&)>& collect_input,
+                                     const StopFlag& stop) {
+  const auto collect_next_input = [&](const Input& input) {
+    if (!reports_.empty()) {
+      print_input_warnings(reports_.back().input, reports_.back().statistics);
+    }
+    Status status = collect_input(input);
+    reports_.push_back(collector.get_status().current);
+    return status;
+  };
+  for (const Input& input : inputs_) {
+    TRAFMAT_TRY(collect_next_input(input));
+    if (stop) {
+      break;
+    }
+  }
+  while (follower_) {
+    TRAFMAT_ASSIGN(const std::optional<Input> input, follower_->wait_for_input(stop));
+    if (!input) {
+      break;
+    }
+    const Status status = collect_next_input(*input);
+    if (reports_.size() > kMaxFollowedReportCount) {
+      reports_.pop_front();
+    }
+    if (status.ok() || (stop && !collector.get_status().writer.failure)) {
+      continue;
+    }
+    // The errors of a file begin with its name.
+    if (!is_caused_by_file(status.error()) || !status.error().message.starts_with(input->name)) {
+      return status;
+    }
+    fmt::print(stderr, "warning: {}; continuing with the next file\n", status.error().message);
+  }
+  return {};
+}
+
+}  // namespace trafmat

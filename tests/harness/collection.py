@@ -1,0 +1,48 @@
+"""Runs `collect`, and waits for its packets."""
+
+import contextlib
+import subprocess
+
+from harness.processes import BINARY, run_trafmat, wait_until
+
+
+@contextlib.contextmanager
+def open_collector(cluster, *arguments):
+    """Starts `collect` on feed 0, waits until its session is open, and kills it on exit."""
+    process = subprocess.Popen(
+        [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0", *arguments],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+    )
+    try:
+        assert any(line.startswith(b"collecting") for line in process.stderr)
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
+def run_collect(cluster, *arguments, feed=0, **options):
+    return run_trafmat("collect", "--cluster", cluster.cluster_file, "--feed", feed,
+                       "--format", "json", *arguments, **options)
+
+
+def wait_for_seen_packets(cluster, count, feed=0):
+    """Returns the feed's status once it has seen `count` packets."""
+
+    def get_feed_status():
+        status = cluster.api.get_status()["feeds"][feed]
+        return status if status.get("seen_packets", -1) >= count else None
+
+    status = wait_until(get_feed_status)
+    assert status["seen_packets"] == count
+    return status
+
+
+def query_whole_feed(cluster, seen_count, feed=0):
+    valid_count = wait_for_seen_packets(cluster, seen_count, feed)["valid_packets"]
+
+    def query_open_window():
+        answer = cluster.api.query(level=27, index="open", feeds=feed, metrics="all")
+        return answer if answer["valid_packets"] >= valid_count else None
+
+    return wait_until(query_open_window)
