@@ -221,6 +221,9 @@ paths:
               schema: {type: string}
             Trafmat-Missing-Feeds: {description: Comma-separated; absent if empty, schema: {type: string}}
             Trafmat-Silent-Feeds: {description: Comma-separated; absent if empty, schema: {type: string}}
+            Trafmat-Lost-Packets: {description: Absent without loss, schema: {$ref: "#/components/schemas/Count"}}
+            Trafmat-Unknown-Losses: {description: Absent without loss, schema: {$ref: "#/components/schemas/Count"}}
+            Trafmat-Sampling-Rate: {description: Absent if 1, schema: {$ref: "#/components/schemas/Count"}}
             Trafmat-Packets: {description: Absent for tar, schema: {$ref: "#/components/schemas/Count"}}
             Trafmat-Links: {description: Absent for tar, schema: {$ref: "#/components/schemas/Count"}}
             Trafmat-Key-Fingerprint: {required: true, schema: {type: string}}

@@ -39,15 +39,23 @@ class Sha256 {
                                                                    &EVP_MD_CTX_free};
 };
 
-// Returns the non-empty ones of missing_feeds and silent_feeds.
-json::object convert_feed_lists(const ResponseHeaders& headers) {
-  json::object lists;
+// Returns the fields that tell what the cut lacks or whether it is sampled, if the response has
+// them.
+json::object convert_caveats(const ResponseHeaders& headers) {
+  json::object caveats;
   for (const std::string kind : {"missing", "silent"}) {
     if (const auto header = headers.find("trafmat-" + kind + "-feeds"); header != headers.end()) {
-      lists[kind + "_feeds"] = json::parse("[" + header->second + "]");
+      caveats[kind + "_feeds"] = json::parse("[" + header->second + "]");
     }
   }
-  return lists;
+  for (const auto& [field, name] : {std::pair("lost_packets", "trafmat-lost-packets"),
+                                    {"unknown_losses", "trafmat-unknown-losses"},
+                                    {"sampling_rate", "trafmat-sampling-rate"}}) {
+    if (const auto header = headers.find(name); header != headers.end()) {
+      caveats[field] = std::stoull(header->second);
+    }
+  }
+  return caveats;
 }
 
 json::object convert_export_headers(const ResponseHeaders& headers) {
@@ -75,8 +83,8 @@ json::object convert_export_headers(const ResponseHeaders& headers) {
     manifest["valid_packets"] = std::stoull(headers.at("trafmat-packets"));
     manifest["unique_links"] = std::stoull(headers.at("trafmat-links"));
   }
-  const json::object feed_lists = convert_feed_lists(headers);
-  manifest.insert(feed_lists.begin(), feed_lists.end());
+  const json::object caveats = convert_caveats(headers);
+  manifest.insert(caveats.begin(), caveats.end());
   return manifest;
 }
 
@@ -89,8 +97,8 @@ void print_export_summary(const ResponseHeaders& headers, std::uint64_t byte_cou
   fmt::print(stderr, "exported {}{}\n{}; valid offsets by feed: {}\n", totals,
              format_byte_size(byte_count), describe_selection(convert_export_headers(headers)),
              headers.at("trafmat-cut"));
-  for (const auto& list : convert_feed_lists(headers)) {
-    fmt::print(stderr, "{}: {}\n", list.key_c_str(), format_cell(list.value()));
+  for (const auto& caveat : convert_caveats(headers)) {
+    fmt::print(stderr, "{}: {}\n", caveat.key_c_str(), format_cell(caveat.value()));
   }
 }
 

@@ -1,6 +1,7 @@
 #include <absl/strings/str_join.h>
 
 #include "explore/explore_service.h"
+#include "query/cut_quality.h"
 #include "server/routes.h"
 
 namespace trafmat {
@@ -15,6 +16,17 @@ Task<HttpResult> answer_request(ExploreService* explore, AnswerMethod method, Ht
 
 void append_window_range(std::string* text, const Window& window) {
   *text += fmt::format("{}:{}-{}", window.feed, window.valid.begin, window.valid.end);
+}
+
+// Most export formats have no room for the loss and the sampling of their cut.
+void add_quality_headers(std::span<const Window> windows, HttpResponse& response) {
+  if (const PacketLoss loss = sum_loss(windows); !loss.is_empty()) {
+    response.headers["Trafmat-Lost-Packets"] = std::to_string(loss.packet_count);
+    response.headers["Trafmat-Unknown-Losses"] = std::to_string(loss.unknown_loss_count);
+  }
+  if (const std::uint32_t rate = find_common_sampling_rate(windows).value_or(1); rate > 1) {
+    response.headers["Trafmat-Sampling-Rate"] = std::to_string(rate);
+  }
 }
 
 Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_fingerprint,
@@ -43,6 +55,7 @@ Task<HttpResult> stream_export(ExploreService* explore, std::uint64_t key_finger
       response.headers[name] = absl::StrJoin(*feeds, ",");
     }
   }
+  add_quality_headers(running.cut.windows, response);
   if (size.totals) {
     response.headers["Trafmat-Packets"] = std::to_string(size.totals->packet_count);
     response.headers["Trafmat-Links"] = std::to_string(size.totals->link_count);
