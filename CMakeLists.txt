@@ -30,5 +30,6 @@ add_subdirectory(web)
 
 enable_testing()
 add_subdirectory(tests)
+add_subdirectory(bench/capture)
 add_subdirectory(bench/micro)
 add_subdirectory(packaging)

@@ -45,4 +45,20 @@ Result<LinkLayer> get_link_layer(std::uint32_t link_type) {
   }
 }
 
+std::optional<LinkLayer> find_link_layer_of_ether_type(std::uint16_t ether_type) {
+  switch (ether_type) {
+    case 0x0800:
+      return LinkLayer::kIpv4;
+    case 0x86DD:
+      return LinkLayer::kIpv6;
+    case 0x6558:
+      return LinkLayer::kEthernet;
+    case 0x8847:
+    case 0x8848:
+      return LinkLayer::kMpls;
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace trafmat

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/bytes.h"
 #include "common/result.h"
@@ -22,11 +23,15 @@ enum class LinkLayer : std::uint8_t {
   kJuniperEthernet,
   kJuniperSerial,  // PPP or Cisco HDLC.
   kErf,
+  kOther,  // A header that is known not to lead to IP.
   kMpls,
 };
 
 // Maps a LINKTYPE_ value or a Linux DLT_ value. Returns kInvalidArgument for an unsupported one.
 Result<LinkLayer> get_link_layer(std::uint32_t link_type);
+
+// Returns nullopt unless `ether_type` is IP, MPLS or bridged Ethernet.
+[[nodiscard]] std::optional<LinkLayer> find_link_layer_of_ether_type(std::uint16_t ether_type);
 
 // Microseconds since 1970, rounded down, so that every capture format gives a packet the same one.
 // 0 means that the packet has none.

@@ -9,6 +9,7 @@
 
 #include "capture/header_cache.h"
 #include "capture/interface_source.h"
+#include "capture/network_interface.h"
 #include "capture/status_counts.h"
 #include "capture/udp_listener.h"
 #include "common/process.h"
@@ -118,7 +119,7 @@ Result<std::unique_ptr<HeaderSource>> open_verified_file(const Input& input, con
 Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, const StopFlag& stop,
                                                           ChecksumOrder order) {
   if (input.kind == InputKind::kInterface) {
-    return open_interface_source(input.name, stop);
+    return open_interface_source(input.name, stop, input.options);
   }
   if (input.kind == InputKind::kUdpSocket) {
     return open_udp_listener(input.name.substr(kUdpScheme.size()), input.senders,

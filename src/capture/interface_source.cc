@@ -1,143 +1,185 @@
 #include "capture/interface_source.h"
 
-#include <linux/ethtool.h>
-#include <linux/sockios.h>
-#include <net/if.h>
-#include <pcap/pcap.h>
-#include <sys/ioctl.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
-#include <array>
+#include <algorithm>
 #include <chrono>
 #include <thread>
 #include <vector>
 
-#include "capture/packet_decoder.h"
+#include "capture/capture_decoder.h"
+#include "capture/network_interface.h"
+#include "capture/packet_ring.h"
+#include "common/clock.h"
 
 namespace trafmat {
 namespace {
 
-constexpr int kSnapshotBytes = 192;  // Room for more than 30 tags and labels.
-// The kernel delivers a partly filled block of its ring after one or two such periods.
-constexpr int kBlockTimeoutMilliseconds = 20;
-constexpr int kMaxHeadersPerRead = 1 << 16;
-constexpr int kMinRingBytesPerPacket = 64;
-
-using PcapHandle = std::unique_ptr<pcap_t, decltype(&pcap_close)>;
+// Room for 20 tags and labels, or for two tunnels.
+constexpr std::uint32_t kSnapshotBytes = 128;
+constexpr std::uint32_t kTunnelSnapshotBytes = 256;
+// Reading a ring evicts layer 0 from the cache, so each batch should pay for reloading it.
+constexpr std::size_t kMaxReadHeaderCount = 1 << 16;
+constexpr Duration kBatchDelay = std::chrono::milliseconds(2);
+constexpr Duration kInterfaceCheckInterval = std::chrono::milliseconds(200);
 
 class InterfaceSource final : public HeaderSource {
  public:
-  InterfaceSource(PcapHandle handle, LinkLayer link_layer, int ring_capacity, const StopFlag& stop)
-      : handle_(std::move(handle)),
-        link_layer_(link_layer),
-        ring_capacity_(ring_capacity),
-        stop_(stop) {}
+  InterfaceSource(NetworkInterface interface, std::vector<PacketRing> rings,
+                  const DecodeOptions& options, const StopFlag& stop)
+      : interface_(std::move(interface)), rings_(std::move(rings)), decoder_(options), stop_(stop) {
+    for (const PacketRing& ring : rings_) {
+      poll_requests_.push_back({.fd = ring.get_descriptor(), .events = POLLIN});
+    }
+  }
 
   Result<std::span<const PacketHeader>> read_headers() override {
     headers_.clear();
-    while (headers_.empty() && !is_at_end_) {
-      TRAFMAT_ASSIGN(const bool is_readable, wait_for_dispatch());
-      if (!is_readable) {
-        std::this_thread::sleep_for(std::chrono::milliseconds(4 * kBlockTimeoutMilliseconds));
-        is_at_end_ = true;
+    while (true) {
+      if (stop_ && !is_stopped_) {
+        TRAFMAT_TRY(stop_capture());
       }
-      if (pcap_dispatch(handle_.get(), is_at_end_ ? ring_capacity_ : kMaxHeadersPerRead,
-                        &add_packet, reinterpret_cast<u_char*>(this)) < 0) {
-        return make_error(ErrorCode::kIoError, "capture failed: {}", pcap_geterr(handle_.get()));
+      read_blocks();
+      if (!headers_.empty() && headers_.size() < kMaxReadHeaderCount / 2) {
+        std::this_thread::sleep_for(kBatchDelay);
+        read_blocks();
       }
+      if (Clock::now() >= next_check_time_) {
+        next_check_time_ = Clock::now() + kInterfaceCheckInterval;
+        add_drops(interface_.take_drop_count());
+        TRAFMAT_TRY(headers_.empty() ? interface_.check_existence() : Status{});
+      }
+      if (!headers_.empty() || is_stopped_) {
+        return headers_;
+      }
+      wait_for_block();
     }
-    return headers_;
   }
 
+  PacketLoss take_loss() override { return std::exchange(loss_, {}); }
+
   InputStatistics get_statistics() override {
-    if (pcap_stat counters{}; pcap_stats(handle_.get(), &counters) == 0) {
-      // libpcap's counters wrap at 32 bits.
-      drop_count_ +=
-          counters.ps_drop + counters.ps_ifdrop - static_cast<std::uint32_t>(drop_count_);
-    }
-    return {.kernel_drop_count = drop_count_};
+    InputStatistics statistics{.kernel_drop_count = drop_count_,
+                               .merged_packet_count = merged_count_};
+    decoder_.add_statistics(statistics);
+    return statistics;
   }
 
  private:
-  // Returns false after a stop request. While the interface is down, libpcap must be polled,
-  // because the kernel sends no event if it is then deleted.
-  Result<bool> wait_for_dispatch() {
-    const timeval* timeout = pcap_get_required_select_timeout(handle_.get());
-    if (timeout == nullptr) {
-      return wait_until_readable(pcap_get_selectable_fd(handle_.get()), stop_);
+  // Returns null if no ring has a block ready.
+  PacketRing* find_oldest_block() {
+    PacketRing* oldest = nullptr;
+    std::uint64_t oldest_time = UINT64_MAX;
+    for (PacketRing& ring : rings_) {
+      if (const std::uint64_t time = ring.find_next_block_time().value_or(UINT64_MAX);
+          time < oldest_time) {
+        oldest = &ring;
+        oldest_time = time;
+      }
     }
-    std::this_thread::sleep_for(std::chrono::seconds(timeout->tv_sec) +
-                                std::chrono::microseconds(timeout->tv_usec));
-    return !stop_.load();
+    return oldest;
   }
 
-  static void add_packet(u_char* user, const pcap_pkthdr* record, const u_char* bytes) {
-    auto& source = *reinterpret_cast<InterfaceSource*>(user);
-    source.headers_.push_back(
-        decode_packet({source.link_layer_, {bytes, record->caplen}, record->len}));
+  void read_blocks() {
+    while (headers_.size() < kMaxReadHeaderCount) {
+      PacketRing* ring = find_oldest_block();
+      if (ring == nullptr) {
+        return;
+      }
+      packets_.clear();
+      const std::size_t merged_count = ring->read_block(packets_);
+      merged_count_ += merged_count;
+      loss_.unknown_loss_count += merged_count;
+      for (std::span<const CapturedPacket> packets = packets_; !packets.empty();) {
+        packets = packets.subspan(decoder_.decode_packets(packets, block_));
+        headers_.insert(headers_.end(), block_.headers.begin(), block_.headers.end());
+      }
+      ring->release_block();
+      // Only a ring with blocks to read drops packets, so none goes unnoticed.
+      add_drops(ring->take_drop_count());
+    }
   }
 
-  PcapHandle handle_;
-  LinkLayer link_layer_;
-  int ring_capacity_;  // An upper bound, in packets.
+  void wait_for_block() {
+    poll(poll_requests_.data(), poll_requests_.size(), kStopPollMilliseconds);
+    for (const pollfd& request : poll_requests_) {
+      // Every ring reports once that the interface went down. Reading the error clears it.
+      if (int error = 0; (request.revents & POLLERR) != 0) {
+        socklen_t size = sizeof(error);
+        getsockopt(request.fd, SOL_SOCKET, SO_ERROR, &error, &size);
+        loss_.unknown_loss_count += &request == poll_requests_.data() ? 1 : 0;
+      }
+    }
+  }
+
+  Status stop_capture() {
+    is_stopped_ = true;
+    for (PacketRing& ring : rings_) {
+      TRAFMAT_TRY(ring.set_snapshot_length(0));
+    }
+    add_drops(interface_.take_drop_count());
+    next_check_time_ = TimePoint::max();
+    std::this_thread::sleep_for(
+        std::chrono::milliseconds(4 * PacketRing::kBlockTimeoutMilliseconds));
+    return {};
+  }
+
+  void add_drops(std::uint64_t count) {
+    drop_count_ += count;
+    loss_.packet_count += count;
+  }
+
+  NetworkInterface interface_;
+  std::vector<PacketRing> rings_;
+  std::vector<pollfd> poll_requests_;
+  CaptureDecoder decoder_;
   const StopFlag& stop_;
-  bool is_at_end_ = false;
-  std::uint64_t drop_count_ = 0;
-  std::vector<PacketHeader> headers_;
-};
+  bool is_stopped_ = false;
+  TimePoint next_check_time_;
 
-// With generic or large receive offload, consecutive packets of a flow are captured as one.
-bool merges_received_packets(int socket, const std::string& name) {
-  ifreq request{};
-  name.copy(request.ifr_name, IFNAMSIZ - 1);
-  if (ioctl(socket, SIOCGIFFLAGS, &request) != 0 || (request.ifr_flags & IFF_LOOPBACK) != 0) {
-    return false;
-  }
-  const auto read_setting = [&](std::uint32_t command) {
-    ethtool_value value{.cmd = command};
-    ifreq setting_request = request;
-    setting_request.ifr_data = reinterpret_cast<char*>(&value);
-    return ioctl(socket, SIOCETHTOOL, &setting_request) == 0 ? value.data : 0;
-  };
-  return read_setting(ETHTOOL_GGRO) != 0 || (read_setting(ETHTOOL_GFLAGS) & ETH_FLAG_LRO) != 0;
-}
+  std::vector<CapturedPacket> packets_;
+  HeaderBatch block_;
+  std::vector<PacketHeader> headers_;
+  PacketLoss loss_;
+  std::uint64_t drop_count_ = 0;
+  std::uint64_t merged_count_ = 0;
+};
 
 }  // namespace
 
-bool is_network_interface(const std::string& name) {
-  return name == "any" || if_nametoindex(name.c_str()) != 0;
+RingLayout RingLayout::choose_for_machine() {
+  constexpr std::size_t kMinRingBytes = std::size_t{8} << 20;
+  constexpr std::size_t kMinTotalBytes = std::size_t{128} << 20;
+  // Interrupts arrive on any CPU, whichever ones this process may use.
+  const auto count = static_cast<std::size_t>(std::clamp(sysconf(_SC_NPROCESSORS_ONLN), 1L, 64L));
+  return {count, std::max(kMinRingBytes, kMinTotalBytes / count)};
 }
 
 Result<std::unique_ptr<HeaderSource>> open_interface_source(const std::string& name,
                                                             const StopFlag& stop,
-                                                            int kernel_buffer_bytes) {
-  std::array<char, PCAP_ERRBUF_SIZE> message{};
-  PcapHandle handle(pcap_create(name.c_str(), message.data()), &pcap_close);
-  if (!handle) {
-    return make_error(ErrorCode::kIoError, "cannot capture: {}", message.data());
+                                                            const DecodeOptions& options,
+                                                            RingLayout layout) {
+  TRAFMAT_ASSIGN(NetworkInterface interface, NetworkInterface::open_for_capture(name));
+  std::vector<PacketRing> rings;
+  std::optional<std::uint16_t> group_id;
+  while (rings.size() < layout.ring_count) {
+    TRAFMAT_ASSIGN(PacketRing ring,
+                   PacketRing::open_socket(interface.get_index(),
+                                           layout.ring_bytes / PacketRing::kBlockBytes));
+    TRAFMAT_ASSIGN(group_id, ring.join_group(group_id));
+    rings.push_back(std::move(ring));
   }
-  // These fail only after activation.
-  pcap_set_snaplen(handle.get(), kSnapshotBytes);
-  pcap_set_promisc(handle.get(), 1);
-  pcap_set_timeout(handle.get(), kBlockTimeoutMilliseconds);
-  pcap_set_buffer_size(handle.get(), kernel_buffer_bytes);
-  if (const int code = pcap_activate(handle.get()); code < 0) {
-    return make_error(ErrorCode::kIoError, "cannot capture: {}: {}{}", pcap_statustostr(code),
-                      pcap_geterr(handle.get()),
-                      code == PCAP_ERROR_PERM_DENIED ? "; CAP_NET_RAW is required" : "");
+  // Until it has joined the group, each ring would get its own copy of every packet.
+  for (PacketRing& ring : rings) {
+    TRAFMAT_TRY(
+        ring.set_snapshot_length(options.decapsulates ? kTunnelSnapshotBytes : kSnapshotBytes));
   }
-  if (merges_received_packets(pcap_fileno(handle.get()), name)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "receive offload merges packets, so too few would be counted; run `ethtool "
-                      "-K {} gro off lro off`",
-                      name);
-  }
-  if (pcap_setnonblock(handle.get(), 1, message.data()) != 0) {
-    return make_error(ErrorCode::kIoError, "cannot capture: {}", message.data());
-  }
-  TRAFMAT_ASSIGN(const LinkLayer link_layer,
-                 get_link_layer(static_cast<std::uint32_t>(pcap_datalink(handle.get()))));
-  return std::make_unique<InterfaceSource>(std::move(handle), link_layer,
-                                           kernel_buffer_bytes / kMinRingBytesPerPacket, stop);
+  // The kernel states which packets are merged, so no size is suspect.
+  const DecodeOptions ring_options{.decapsulates = options.decapsulates, .mtu = INT32_MAX};
+  return std::make_unique<InterfaceSource>(std::move(interface), std::move(rings), ring_options,
+                                           stop);
 }
 
 }  // namespace trafmat

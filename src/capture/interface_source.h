@@ -1,20 +1,29 @@
 #pragma once
 
+#include <cstddef>
 #include <memory>
 #include <string>
 
 #include "capture/byte_source.h"
+#include "capture/decode_options.h"
 #include "capture/header_source.h"
 
 namespace trafmat {
 
-// Returns whether `name` is a network interface or the pseudo-interface "any".
-[[nodiscard]] bool is_network_interface(const std::string& name);
+struct RingLayout {
+  // One ring for each CPU that may receive packets, up to 64, and at least 128 MiB in all.
+  static RingLayout choose_for_machine();
 
-// Captures in promiscuous mode, which needs CAP_NET_RAW. Once `stop` is set, the source returns
-// the packets that the kernel has already captured and then ends.
-Result<std::unique_ptr<HeaderSource>> open_interface_source(const std::string& name,
-                                                            const StopFlag& stop,
-                                                            int kernel_buffer_bytes = 128 << 20);
+  std::size_t ring_count = 1;
+  std::size_t ring_bytes = 0;
+};
+
+// Captures in promiscuous mode, which needs CAP_NET_RAW. CPUs write to separate rings, whose blocks
+// are read in the order of their first packets. A packet that offload merged counts as its
+// segments. Once `stop` is set, the source returns the packets that the kernel has already captured
+// and then ends.
+Result<std::unique_ptr<HeaderSource>> open_interface_source(
+    const std::string& name, const StopFlag& stop, const DecodeOptions& options = {},
+    RingLayout layout = RingLayout::choose_for_machine());
 
 }  // namespace trafmat

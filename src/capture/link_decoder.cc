@@ -289,6 +289,8 @@ EtherType read_link_header(LinkLayer link_layer, ByteReader& reader) {
       return read_juniper(reader, link_layer == LinkLayer::kJuniperEthernet);
     case LinkLayer::kErf:  // CaptureParser unwraps the supported types of record.
       return kOpaquePayload;
+    case LinkLayer::kOther:
+      break;
     case LinkLayer::kMpls:
       return kMpls;
   }

@@ -8,22 +8,6 @@ namespace {
 // Each read_ function consumes a tunnel's header and returns the first header of its payload.
 using Payload = std::optional<LinkLayer>;
 
-Payload convert_ether_type(std::uint16_t type) {
-  switch (type) {
-    case 0x0800:
-      return LinkLayer::kIpv4;
-    case 0x86DD:
-      return LinkLayer::kIpv6;
-    case 0x6558:
-      return LinkLayer::kEthernet;
-    case 0x8847:
-    case 0x8848:
-      return LinkLayer::kMpls;
-    default:
-      return std::nullopt;
-  }
-}
-
 Payload read_erspan_type_3(ByteReader& reader) {
   reader.skip_bytes(10);
   const std::uint16_t flags = reader.read_u16();
@@ -58,7 +42,7 @@ Payload read_gre(ByteReader& reader) {
     case 0x22EB:
       return read_erspan_type_3(reader);
     default:
-      return convert_ether_type(type);
+      return find_link_layer_of_ether_type(type);
   }
 }
 
@@ -86,7 +70,8 @@ Payload read_vxlan(ByteReader& reader) {
 Payload read_geneve(ByteReader& reader) {
   const std::uint32_t word = reader.read_u32();
   reader.skip_bytes(4 + std::size_t{word >> 24 & 0x3F} * 4);
-  return word >> 30 == 0 ? convert_ether_type(static_cast<std::uint16_t>(word)) : std::nullopt;
+  return word >> 30 == 0 ? find_link_layer_of_ether_type(static_cast<std::uint16_t>(word))
+                         : std::nullopt;
 }
 
 Payload read_gtp(ByteReader& reader) {

@@ -1,16 +1,17 @@
 #include "capture/interface_source.h"
 
 #include <fcntl.h>
-#include <linux/ethtool.h>
 #include <linux/if_tun.h>
-#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <array>
 #include <functional>
+#include <numeric>
 #include <thread>
 
 #include "support/capture_samples.h"
@@ -42,7 +43,8 @@ void capture_packets(std::size_t packet_count,
     }
     const FileDescriptor sender = open_loopback_socket();
     const StopFlag stop = true;
-    const auto source = open_interface_source("lo", stop, 8 << 20);
+    const auto source =
+        open_interface_source("lo", stop, {}, {.ring_count = 4, .ring_bytes = 1 << 20});
     ASSERT_OK(source);
     for (std::size_t index = 0; index < packet_count; ++index) {
       ASSERT_OK(write_all(sender.get(), as_byte_span(std::string(500, 'x'))));
@@ -64,8 +66,8 @@ TEST(InterfaceSourceTest, ReportsKernelDrops) {
   constexpr std::size_t kPacketCount = 50'000;
   capture_packets(kPacketCount, [&](const DecodedInput& input) {
     EXPECT_LT(input.headers.size(), kPacketCount);
-    // The kernel counts a loopback packet once in each direction.
-    EXPECT_GE(input.statistics.kernel_drop_count, kPacketCount - input.headers.size());
+    EXPECT_EQ(input.statistics.kernel_drop_count, kPacketCount - input.headers.size());
+    EXPECT_EQ(input.total_loss, PacketLoss{kPacketCount - input.headers.size()});
   });
 }
 
@@ -76,20 +78,12 @@ void set_tap_flags(std::int16_t flags) {
   EXPECT_EQ(ioctl(control.get(), SIOCSIFFLAGS, &request), 0);
 }
 
-void set_tap_offload(bool has_offload) {
-  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM, 0));
-  ethtool_value setting{ETHTOOL_SGRO, has_offload ? 1U : 0U};
-  ifreq request{.ifr_ifrn = {"tap0"}};
-  request.ifr_data = reinterpret_cast<char*>(&setting);
-  EXPECT_EQ(ioctl(control.get(), SIOCETHTOOL, &request), 0);
-}
-
 // Runs `test` in a new network namespace with the interface tap0. Closing `device` deletes it.
 void run_with_tap(const std::function<void(FileDescriptor device)>& test) {
   std::jthread([&] {
     FileDescriptor device(unshare(CLONE_NEWNET) == 0 ? open("/dev/net/tun", O_RDWR) : -1);
     ifreq request{.ifr_ifrn = {"tap0"}};
-    request.ifr_flags = IFF_TAP;
+    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
     if (ioctl(device.get(), TUNSETIFF, &request) != 0) {
       GTEST_SKIP() << "requires CAP_SYS_ADMIN and /dev/net/tun";
     }
@@ -98,21 +92,73 @@ void run_with_tap(const std::function<void(FileDescriptor device)>& test) {
   }).join();
 }
 
-TEST(InterfaceSourceTest, RefusesAnInterfaceThatMergesPackets) {
-  run_with_tap([](FileDescriptor /*device*/) {
-    const StopFlag stop = true;
-    for (const bool has_offload : {true, false}) {
-      set_tap_offload(has_offload);
-      EXPECT_EQ(open_interface_source("tap0", stop, 1 << 20).ok(), !has_offload);
+// Writes a frame that the kernel takes for merged TCP segments, unless `segment_bytes` is 0.
+void write_tcp_frame(const FileDescriptor& device, std::uint32_t source, std::size_t data_bytes,
+                     std::uint16_t segment_bytes = 0) {
+  // The virtio header: a pending checksum and TCP segmentation, then sizes and offsets.
+  const std::array<std::uint16_t, 5> offload = {0x0101, 54, segment_bytes, 34, 16};
+  const std::string segment =
+      encode_u16({1, 2, 0, 0, 0, 0, 0x5010, 0, 0, 0}) + std::string(data_bytes, 0);
+  const std::string header =
+      segment_bytes == 0
+          ? std::string(sizeof(offload), 0)
+          : std::string(reinterpret_cast<const char*>(offload.data()), sizeof(offload));
+  ASSERT_OK(write_all(
+      device.get(),
+      as_byte_span(header + make_ethernet_frame(0x0800, make_ipv4_packet(source, 9, 6, segment)))));
+}
+
+// Omits the kernel's own IPv6 packets.
+std::vector<std::uint32_t> read_sources(HeaderSource& source) {
+  const DecodedInput input = read_all_headers(source);
+  EXPECT_EQ(input.total_loss, PacketLoss{});
+  std::vector<std::uint32_t> sources;
+  for (const PacketHeader header : input.headers) {
+    if (header.status == 0) {
+      sources.push_back(header.source);
     }
+  }
+  return sources;
+}
+
+TEST(InterfaceSourceTest, MergedPacketCountsAsItsSegments) {
+  run_with_tap([](FileDescriptor device) {
+    const StopFlag stop = true;
+    for (const char* name : {"tap0", "any"}) {
+      const auto source = open_interface_source(name, stop, {}, {1, 1 << 20}).value();
+      write_tcp_frame(device, 1, 20'000);
+      write_tcp_frame(device, 2, 3000, 1000);
+      write_tcp_frame(device, 3, 3001, 1000);
+      EXPECT_EQ(read_sources(*source), (std::vector<std::uint32_t>{1, 2, 2, 2, 3, 3, 3, 3}));
+    }
+  });
+}
+
+TEST(InterfaceSourceTest, PacketsThatOverflowOneRingFollowInOrderFromTheOthers) {
+  run_with_tap([](FileDescriptor device) {
+    cpu_set_t cpus{};
+    CPU_SET(sched_getcpu(), &cpus);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(cpus), &cpus), 0);
+    const StopFlag stop = true;
+    const auto source =
+        open_interface_source("tap0", stop, {}, {.ring_count = 32, .ring_bytes = 1 << 20}).value();
+    std::vector<std::uint32_t> expected(20'000);
+    std::iota(expected.begin(), expected.end(), 1);
+    for (const std::uint32_t address : expected) {
+      write_tcp_frame(device, address, 0);
+    }
+    std::vector<std::uint32_t> sources = read_sources(*source);
+    ASSERT_EQ(sources.size(), expected.size());
+    EXPECT_LT(sources[100], sources[sources.size() - 100]);
+    std::ranges::sort(sources);
+    EXPECT_EQ(sources, expected);
   });
 }
 
 TEST(InterfaceSourceTest, FailsIfTheInterfaceIsDeletedAfterGoingDown) {
   run_with_tap([](FileDescriptor device) {
-    set_tap_offload(false);
     StopFlag stop = false;
-    const auto source = open_interface_source("tap0", stop, 1 << 20);
+    const auto source = open_interface_source("tap0", stop, {}, {1, 1 << 20});
     ASSERT_OK(source);
     const std::jthread reader([&] {
       EXPECT_FALSE(read_all_headers(**source).status.ok());

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/file.h"
+#include "common/result.h"
+
+namespace trafmat {
+
+// Returns whether `name` is a network interface or the pseudo-interface "any".
+[[nodiscard]] bool is_network_interface(const std::string& name);
+
+// A network interface, or all of them.
+class NetworkInterface {
+ public:
+  // Fails if the interface is down, or merges packets in a way that a capture cannot undo.
+  static Result<NetworkInterface> open_for_capture(const std::string& name);
+
+  // 0 for "any".
+  [[nodiscard]] int get_index() const { return index_; }
+
+  // Fails if the interface was deleted.
+  Status check_existence() const;
+
+  // Returns the number of packets that the hardware has had no room for since the previous call.
+  [[nodiscard]] std::uint64_t take_drop_count();
+
+ private:
+  FileDescriptor control_socket_;
+  int index_ = 0;
+  std::uint32_t drop_counter_ = 0;
+};
+
+}  // namespace trafmat
