@@ -9,11 +9,11 @@
 
 namespace trafmat {
 
-ClusterLinkReader::ClusterLinkReader(ClusterView& cluster, Cut cut, const LinkSelection& selection,
-                                     JobContext context)
+ClusterLinkReader::ClusterLinkReader(ClusterView& cluster, const LayerSource& layers, Cut cut,
+                                     const LinkSelection& selection, JobContext context)
     : cluster_(cluster),
       context_(context),
-      shards_(cluster, std::move(cut), context.memory.get_limit_bytes()),
+      shards_(cluster, layers, std::move(cut), context.memory.get_limit_bytes()),
       has_filter_(selection.has_filter()) {
   std::random_device device;
   session_request_.set_export_id(std::uniform_int_distribution<std::uint64_t>()(device));

@@ -11,8 +11,8 @@ namespace trafmat {
 // them fails, reading continues on the nodes that take over its tiles.
 class ClusterLinkReader final : public LinkReader {
  public:
-  ClusterLinkReader(ClusterView& cluster, Cut cut, const LinkSelection& selection,
-                    JobContext context);
+  ClusterLinkReader(ClusterView& cluster, const LayerSource& layers, Cut cut,
+                    const LinkSelection& selection, JobContext context);
 
   Task<Result<LinkIndex>> build_index(std::size_t sample_stride) override;
   Task<Result<std::vector<LayerPtr>>> read_links(KeyRange range) override;

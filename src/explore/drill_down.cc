@@ -124,7 +124,7 @@ void rank_peers(const std::vector<RankedKey>& links, Axis axis, std::uint32_t to
 
 DrillDownEvaluator::DrillDownEvaluator(JobContext context, ClusterView& cluster,
                                        LayerSource& layers, Evaluator& evaluator)
-    : context_(context), cluster_(cluster), evaluator_(evaluator) {
+    : context_(context), cluster_(cluster), layers_(layers), evaluator_(evaluator) {
   cluster.get_rpc_server().register_handler(kDrillDownMethod, [&layers, context](auto request) {
     return scan_local_shard(std::move(request.message), layers, context);
   });
@@ -145,7 +145,7 @@ Task<Result<PerAxis<PeerSummary>>> DrillDownEvaluator::evaluate_query(DrillDownQ
 }
 
 Task<Result<PrefixScan>> DrillDownEvaluator::scan_shards(const DrillDownQuery& query) {
-  ShardCaller shards(cluster_, query.cut, context_.memory.get_limit_bytes());
+  ShardCaller shards(cluster_, layers_, query.cut, context_.memory.get_limit_bytes());
   wire::DrillDownRequest request;
   request.set_prefix_address(query.prefix.address);
   request.set_prefix_length(query.prefix.length);

@@ -46,6 +46,7 @@ class DrillDownEvaluator {
 
   JobContext context_;
   ClusterView& cluster_;
+  const LayerSource& layers_;
   Evaluator& evaluator_;
 };
 

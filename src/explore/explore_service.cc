@@ -95,7 +95,7 @@ struct ExploreService::State {
     if (cut.missing_feeds && cut.missing_feeds->empty()) {
       description.stable_erase("missing_feeds");
     }
-    ClusterLinkReader reader(cluster, cut.get_cut(), options.selection, jobs);
+    ClusterLinkReader reader(cluster, layers, cut.get_cut(), options.selection, jobs);
     Status status =
         co_await export_matrix(reader, options.format, std::move(description), jobs, sink);
     co_await reader.close_sessions();

@@ -89,14 +89,14 @@ Task<RpcResult<wire::HeatMapResponse>> scan_local_shard(wire::HeatMapRequest req
 }  // namespace
 
 HeatMapEvaluator::HeatMapEvaluator(JobContext context, ClusterView& cluster, LayerSource& layers)
-    : context_(context), cluster_(cluster) {
+    : context_(context), cluster_(cluster), layers_(layers) {
   cluster.get_rpc_server().register_handler(kHeatMapMethod, [&layers, context](auto request) {
     return scan_local_shard(std::move(request.message), layers, context);
   });
 }
 
 Task<Result<HeatMap>> HeatMapEvaluator::evaluate_query(HeatMapQuery query) {
-  ShardCaller shards(cluster_, query.cut, context_.memory.get_limit_bytes());
+  ShardCaller shards(cluster_, layers_, query.cut, context_.memory.get_limit_bytes());
   wire::HeatMapRequest request;
   request.set_source_address(query.source.address);
   request.set_source_length(query.source.length);

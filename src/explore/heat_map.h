@@ -41,6 +41,7 @@ class HeatMapEvaluator {
  private:
   JobContext context_;
   ClusterView& cluster_;
+  const LayerSource& layers_;
 };
 
 }  // namespace trafmat

@@ -13,6 +13,8 @@
 
 namespace trafmat {
 
+class LayerSource;
+
 // max_link_packets is not transmitted.
 [[nodiscard]] wire::LinkTotals to_wire(const LinkTotals& totals);
 [[nodiscard]] LinkTotals from_wire(const wire::LinkTotals& message);
@@ -20,7 +22,8 @@ namespace trafmat {
 // Calls the nodes that together hold a cut. Use it from one executor.
 class ShardCaller {
  public:
-  ShardCaller(ClusterView& cluster, Cut cut, std::size_t memory_limit_bytes);
+  ShardCaller(ClusterView& cluster, const LayerSource& layers, Cut cut,
+              std::size_t memory_limit_bytes);
 
   [[nodiscard]] const std::vector<NodeId>& get_nodes() const { return plan_->nodes; }
 
@@ -64,6 +67,7 @@ class ShardCaller {
 
   ClusterView& cluster_;
   Cut cut_;
+  std::size_t split_range_count_;
   std::size_t memory_limit_bytes_;
   std::shared_ptr<const Plan> plan_;
 };

@@ -39,8 +39,8 @@ class LayerSource {
   // read them cheaply. Callable from any thread.
   [[nodiscard]] virtual std::size_t count_split_ranges(const Cut& /*cut*/) const { return 0; }
 
-  // Returns an earlier placement whose tile owners hold the layers of `cut`, or null if the current
-  // owners should evaluate it. Callable from any thread.
+  // Returns a placement with the earlier tile owners, which hold the layers or parts of `cut`, or
+  // null if the current owners should evaluate it. Callable from any thread.
   [[nodiscard]] virtual PlacementPtr find_previous_owners(const Cut& /*cut*/) const {
     return nullptr;
   }

@@ -30,7 +30,7 @@ struct TileConfig {
   double scan_cache_fraction = 0.04;
   double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
 
-  // For this long after tiles move, older windows are evaluated by their previous owners.
+  // For this long after tiles move, the previous owners keep their layers of the required windows.
   Duration previous_owner_timeout = std::chrono::seconds(24);
 
   // In a larger cluster, a delivery passes through a relay unless it has more than these bytes for

@@ -192,7 +192,10 @@ std::size_t TileService::count_split_ranges(const Cut& cut) const {
 }
 
 PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
-  return components_->history.find_placement(cut, Clock::now());
+  const bool is_required = std::ranges::all_of(cut, [&](const FeedRange& entry) {
+    return components_->store.is_required({entry.feed, entry.range});
+  });
+  return components_->history.find_placement(cut, is_required, Clock::now());
 }
 
 bool TileService::has_credit(FeedId feed) const {

@@ -39,6 +39,7 @@ class ClusterLinkReaderTest : public testing::Test {
  protected:
   ClusterLinkReader make_reader(std::uint64_t packet_count) {
     return {node_.view,
+            source_,
             {{0, {0, packet_count}}},
             {},
             {node_.context.workers, node_.context.memory, Priority::kQuery}};

@@ -5,28 +5,63 @@
 namespace trafmat {
 namespace {
 
-TEST(PlacementHistoryTest, CutsGoToThePreviousOwnersOnlyWhileThoseHoldThem) {
-  constexpr Duration kTimeout = std::chrono::seconds(10);
-  const TimePoint now;
-  PlacementHistory history(kTimeout);
-  Placement placement{.nodes = {{.id = 0, .is_up = true}, {.id = 1, .is_up = true}}};
-  const auto record_owner = [&](NodeId owner, std::uint64_t valid_end) {
-    placement.tile_owners.assign(kTileCount, owner);
-    history.record_placement(std::make_shared<const Placement>(placement), {{0, {0, valid_end}}},
-                             now);
-  };
-  record_owner(0, 0);
-  record_owner(1, 100);
-  record_owner(0, 200);
-  EXPECT_EQ(history.find_placement({{0, {50, 100}}}, now)->tile_owners[0], 0U);
-  EXPECT_EQ(history.find_placement({{0, {50, 150}}}, now)->tile_owners[0], 1U);
-  EXPECT_EQ(history.find_placement({{0, {50, 250}}}, now), nullptr);
-  EXPECT_EQ(history.find_placement({{0, {50, 100}}, {1, {0, 1}}}, now), nullptr);
-  EXPECT_EQ(history.find_placement({{0, {50, 100}}}, now + kTimeout), nullptr);
+// Tiles 0 and 1 move from nodes 0 and 1 to node 2 at offset 100, and to node 3 at offset 200.
+class PlacementHistoryTest : public testing::Test {
+ protected:
+  using Owners = std::vector<NodeId>;
+  static constexpr Duration kTimeout = std::chrono::seconds(10);
 
-  placement.nodes[1].is_up = false;
-  record_owner(0, 300);
-  EXPECT_EQ(history.find_placement({{0, {50, 150}}}, now), nullptr);
+  PlacementHistoryTest() {
+    for (NodeId id = 0; id < 4; ++id) {
+      placement_.nodes.push_back({.id = id, .is_up = true});
+    }
+    record_owners({0, 1}, 0);
+    record_owners({2, 2}, 100);
+    record_owners({3, 3}, 200);
+  }
+
+  void record_owners(Owners owners, std::uint64_t valid_end) {
+    placement_.tile_owners = std::move(owners);
+    history_.record_placement(std::make_shared<const Placement>(placement_), {{0, {0, valid_end}}},
+                              {});
+  }
+
+  [[nodiscard]] Owners find_owners(const Cut& cut, Duration delay = {},
+                                   bool is_required = false) const {
+    const PlacementPtr placement = history_.find_placement(cut, is_required, TimePoint() + delay);
+    return placement ? placement->tile_owners : Owners();
+  }
+
+  const Cut first_cut_ = {{0, {50, 100}}};
+  Placement placement_;
+  PlacementHistory history_{kTimeout};
+};
+
+TEST_F(PlacementHistoryTest, CutsGoToTheOwnersOfTheirLastDelivery) {
+  EXPECT_EQ(find_owners(first_cut_), Owners({0, 1}));
+  EXPECT_EQ(find_owners({{0, {50, 150}}}), Owners({2, 2}));
+  EXPECT_EQ(find_owners({{0, {50, 250}}}), Owners());
+  EXPECT_EQ(find_owners({{0, {50, 100}}, {1, {0, 1}}}), Owners());
+}
+
+TEST_F(PlacementHistoryTest, OnlyRequiredWindowsGoToTheCurrentOwnersAfterTheTimeout) {
+  EXPECT_EQ(find_owners(first_cut_, {}, /*is_required=*/true), Owners({0, 1}));
+  EXPECT_EQ(find_owners(first_cut_, kTimeout, /*is_required=*/true), Owners());
+  EXPECT_EQ(find_owners(first_cut_, 1000 * kTimeout), Owners({0, 1}));
+}
+
+TEST_F(PlacementHistoryTest, TilesOfAnUnusableOwnerGoToTheirCurrentOwnerUntilItReturns) {
+  const auto update_node = [&](const NodeInfo& node) {
+    placement_.nodes[1] = node;
+    record_owners({3, 3}, 300);
+  };
+  update_node({.id = 1, .is_up = false});
+  EXPECT_EQ(find_owners(first_cut_), Owners({0, 3}));
+  update_node({.id = 1, .is_up = true, .is_overloaded = true});
+  EXPECT_EQ(find_owners(first_cut_), Owners({0, 3}));
+  update_node({.id = 1, .incarnation = 7, .is_up = true, .is_draining = true});
+  EXPECT_EQ(find_owners(first_cut_), Owners({0, 1}));
+  EXPECT_EQ(find_owners(first_cut_, kTimeout), Owners({0, 3}));
 }
 
 }  // namespace
