@@ -35,6 +35,12 @@ class FairQueue {
 
   [[nodiscard]] bool empty() const { return item_count_ == 0; }
 
+  // Whether a class up to that of `lowest_priority` has an item.
+  [[nodiscard]] bool has_item(Priority lowest_priority) const {
+    return std::any_of(classes_.begin(), classes_.begin() + get_class_index(lowest_priority) + 1,
+                       [](const WorkClass& work_class) { return !work_class.lanes.empty(); });
+  }
+
   void push_back(Priority priority, PrincipalId principal, Item item) {
     activate_lane(priority, principal).push_back(std::move(item));
   }

@@ -48,6 +48,15 @@ Executor Runtime::get_next_executor() {
   return loops_[next_index_++ % general_loop_count_]->get_executor();
 }
 
+Executor Runtime::get_nearest_executor() {
+  for (std::size_t index = 0; index < general_loop_count_; ++index) {
+    if (const auto executor = loops_[index]->get_executor(); executor.running_in_this_thread()) {
+      return executor;
+    }
+  }
+  return get_next_executor();
+}
+
 Executor Runtime::get_control_executor() { return loops_[general_loop_count_]->get_executor(); }
 
 Executor Runtime::get_query_executor() {

@@ -20,6 +20,9 @@ class Runtime {
   // Returns the general loops in rotation. Thread-safe.
   [[nodiscard]] Executor get_next_executor();
 
+  // Returns the general loop that is running the caller, or else the next one.
+  [[nodiscard]] Executor get_nearest_executor();
+
   // The loop reserved for heartbeats and other short, latency-sensitive work.
   [[nodiscard]] Executor get_control_executor();
 

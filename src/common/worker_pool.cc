@@ -145,12 +145,12 @@ class WorkerPool::State {
       return;
     }
     const TimePoint now = Clock::now();
-    const std::size_t wake_count = std::min(group->job_count, idle_count_);
-    idle_count_ -= wake_count;
     count_jobs(group->requested_priority, static_cast<std::ptrdiff_t>(group->job_count), now);
+    queued_job_count_ += group->job_count;
     std::list<TimePoint>& arrivals = get_statistics(group->requested_priority).arrivals;
     group->arrival = arrivals.insert(arrivals.end(), now);
     enqueue_group(std::move(group));
+    const std::size_t wake_count = claim_idle_threads(1);
     lock.unlock();
     post_wakeups(wake_count);
   }
@@ -194,9 +194,12 @@ class WorkerPool::State {
         while (sem_wait(&wakeups_) != 0) {  // Fails only if a signal interrupts it.
         }
         lock.lock();
+        --waking_count_;
         continue;
       }
+      const std::size_t wake_count = claim_idle_threads(2);
       lock.unlock();
+      post_wakeups(wake_count);
       const Priority requested_priority = job->group->requested_priority;
       run_job(std::move(job->group), job->index);
       const Duration cpu_time = get_thread_cpu_time();
@@ -230,16 +233,35 @@ class WorkerPool::State {
     }
   }
 
-  // The calls of a principal take turns. Background jobs occupy at most half of the threads, so
-  // that a burst of them leaves processors for messages and for jobs that arrive meanwhile.
+  // Background jobs occupy at most half of the threads, so that a burst of them leaves processors
+  // for messages and for jobs that arrive meanwhile.
+  [[nodiscard]] Priority get_lowest_runnable_priority() const {
+    return running_background_count_ < max_background_count_ ? Priority::kBackgroundQuery
+                                                             : Priority::kQuery;
+  }
+
+  // Returns the number of wakeups to post. Each thread that starts a job wakes further ones only if
+  // jobs are still waiting then, so short jobs share a thread and long ones soon get all of them.
+  std::size_t claim_idle_threads(std::size_t max_count) {
+    const std::size_t count =
+        queue_.has_item(get_lowest_runnable_priority())
+            ? std::min({max_count, idle_count_,
+                        queued_job_count_ - std::min(waking_count_, queued_job_count_)})
+            : 0;
+    idle_count_ -= count;
+    waking_count_ += count;
+    return count;
+  }
+
+  // The calls of a principal take turns.
   std::optional<Job> take_job() {
     const TimePoint now = Clock::now();
-    const std::optional<std::shared_ptr<JobGroup>> next = queue_.pop_item(
-        now, running_background_count_ < max_background_count_ ? Priority::kBackgroundQuery
-                                                               : Priority::kQuery);
+    const std::optional<std::shared_ptr<JobGroup>> next =
+        queue_.pop_item(now, get_lowest_runnable_priority());
     if (!next) {
       return std::nullopt;
     }
+    --queued_job_count_;
     JobGroup& group = **next;
     Job job{*next, group.next_index++, group.priority, group.principal, now};
     if (job.index == 0) {
@@ -249,10 +271,6 @@ class WorkerPool::State {
     if (group.next_index < group.job_count) {
       group.update_attributes();
       enqueue_group(*next);
-      // Threads that found only background jobs can run those of a call that has become urgent.
-      if (group.priority != job.priority) {
-        post_wakeups(std::exchange(idle_count_, 0));
-      }
     }
     queue_.charge_cost(job.priority, job.principal, to_seconds(kMinJobCost), now);
     running_background_count_ += is_background(job.priority) ? 1 : 0;
@@ -288,7 +306,9 @@ class WorkerPool::State {
   std::mutex mutex_;
   // Not a condition variable: before glibc 2.41, signalling one can wait for a preempted worker.
   sem_t wakeups_{};
-  std::size_t idle_count_ = 0;  // Workers that wait for a wakeup that has not been posted.
+  std::size_t idle_count_ = 0;    // Workers that wait for a wakeup that has not been posted.
+  std::size_t waking_count_ = 0;  // Workers whose wakeup has been posted.
+  std::size_t queued_job_count_ = 0;
   FairQueue<std::shared_ptr<JobGroup>> queue_{kTypicalJobSeconds};
   std::array<ClassStatistics, kWorkClassCount> statistics_;
   std::ptrdiff_t unfinished_foreground_count_ = 0;

@@ -15,6 +15,8 @@ namespace {
 
 // The layers of uncommitted parts get this fraction of the budget. Others are decoded again.
 constexpr std::size_t kMemoryShareDivisor = 16;
+// Validating a smaller part costs about as much as waking a worker and then the event loop again.
+constexpr std::size_t kMinWorkerPartBytes = std::size_t{64} << 10;
 
 Result<PartInfo> parse_request(const RpcRequest<wire::WritePartRequest>& request) {
   const wire::PartId& id = request.message.id();
@@ -69,15 +71,19 @@ Task<RpcResult<wire::PartReceipt>> PartReceiver::handle_write(
   const SharedBytes bytes = std::move(request.attachments.front());
   const MemoryReservation reservation = context_.memory.force_reserve(bytes.size());
   received_bytes_.Increment(static_cast<double>(bytes.size()));
-  // The worker also queues the write, so this coroutine resumes once.
   Result<wire::PartReceipt> receipt;
   Future<Status> write;
-  co_await context_.workers.run(Priority::kIngest, [&] {
+  const auto start_write = [&] {
     receipt = validate_part(info, bytes);
     if (receipt.ok()) {
       write = parts_.get_store().write_part(info, bytes);
     }
-  });
+  };
+  if (bytes.size() < kMinWorkerPartBytes) {
+    start_write();
+  } else {
+    co_await context_.workers.run(Priority::kIngest, start_write);
+  }
   TRAFMAT_CO_TRY(receipt);
   TRAFMAT_CO_TRY(co_await write.wait());
   if (!info.is_parity) {

@@ -43,6 +43,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
     return queue_.get_body_bytes() + encoded_bytes_;
   }
 
+  // Whether no write is in progress.
+  [[nodiscard]] bool is_idle() const { return !is_writing_; }
+
   // Notified when get_unsent_bytes() decreases.
   [[nodiscard]] Notifier& get_progress_notifier() { return progress_; }
 

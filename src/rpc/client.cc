@@ -34,7 +34,9 @@ struct RpcClient::State {
     auto& entry = connections_by_address[address][{traffic_class, connection_index}];
     std::shared_ptr<ClientConnection> connection = entry.lock();
     if (!connection) {
-      const Executor executor = choose_executor(runtime, traffic_class);
+      const Executor executor = traffic_class == TrafficClass::kReplication
+                                    ? runtime.get_nearest_executor()
+                                    : choose_executor(runtime, traffic_class);
       connection = std::make_shared<ClientConnection>(executor, address, traffic_class, config);
       entry = connection;
     }

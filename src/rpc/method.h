@@ -20,6 +20,8 @@ inline constexpr std::size_t kMaxRpcAttachmentCount = 16384;
 // Each class has its own connection to a peer, so its calls never queue behind another class.
 enum class TrafficClass : std::uint8_t {
   kControl = 0,
+  // For frequent calls with one user per connection index. The connection runs on the loop of its
+  // first caller and of its first handler, so that a call wakes one thread at each end.
   kReplication = 1,
   kBulk = 2,
   kMembership = 3,  // Runs on the control loop at both ends. Reserved for ClusterView.

@@ -138,23 +138,30 @@ struct RpcServer::State {
     const Executor executor = choose_executor(
         context.runtime, client->caller.is_node ? client->traffic_class : TrafficClass::kBulk);
     stream.set_executor(executor);
-    spawn_task(executor, serve_requests(std::move(stream), std::move(*client)));
+    spawn_task(executor, start_connection(std::move(stream), std::move(*client)));
   }
 
-  Task<> serve_requests(Stream stream, AcceptedClient client) const {
+  Task<> start_connection(Stream stream, AcceptedClient client) const {
     const auto channel = std::make_shared<Channel>(std::move(stream));
+    channel->send_envelope({.method_id = kRpcExtensionLevel, .payload = RpcPayload{}});
+    Result<Envelope> request = co_await channel->receive_envelope();
+    if (request && client.caller.is_node && client.traffic_class == TrafficClass::kReplication &&
+        channel->is_idle()) {
+      const Result<const Method*> method = find_method(request->method_id, client.caller);
+      if (method && (*method)->executor) {
+        channel->get_stream().set_executor(*(*method)->executor);
+      }
+    }
+    spawn_task(channel->get_stream().get_executor(),
+               serve_requests(channel, std::move(client), std::move(request)));
+  }
+
+  Task<> serve_requests(std::shared_ptr<Channel> channel, AcceptedClient client,
+                        Result<Envelope> request) const {
     const auto connection = std::make_shared<ServerConnection>(
         ServerConnection{channel->get_stream().get_executor(), channel,
                          std::make_shared<const Caller>(client.caller)});
-    channel->send_envelope({.method_id = kRpcExtensionLevel, .payload = RpcPayload{}});
-    while (true) {
-      while (connection->exceeds_limits(config)) {
-        co_await channel->get_progress_notifier().wait();
-      }
-      Result<Envelope> request = co_await channel->receive_envelope();
-      if (!request.ok() || !request->payload.ok() || !is_still_authorized(client, config)) {
-        break;
-      }
+    while (request.ok() && request->payload.ok() && is_still_authorized(client, config)) {
       if (!request->is_update) {
         // A collector cannot choose its class or principal.
         const WorkContextPtr work_context =
@@ -166,6 +173,10 @@ struct RpcServer::State {
                  entry != connection->read_contexts.end() && request->work) {
         entry->second->merge_attributes(*request->work);
       }
+      while (connection->exceeds_limits(config)) {
+        co_await channel->get_progress_notifier().wait();
+      }
+      request = co_await channel->receive_envelope();
     }
     channel->get_stream().close();
     for (const auto& [call_id, work_context] : connection->read_contexts) {

@@ -17,7 +17,7 @@ inline constexpr std::uint32_t kScanConnectionIndex = 1;
 inline constexpr std::uint32_t kDeliveryConnectionIndex = 2;
 
 inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse>
-    kTileDeliveryMethod{"tile.deliver", TrafficClass::kBulk};
+    kTileDeliveryMethod{"tile.deliver", TrafficClass::kReplication};
 
 inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
     "tile.scan", TrafficClass::kBulk};
