@@ -39,7 +39,6 @@ constexpr double kAllFeedsTileCount = kTileCount / 6.0;
 // A fast node needs no more: it is the first to receive the tiles of a slow one.
 constexpr double kMaxCapacityPercent = 100;
 constexpr double kMinHighestCapacityPercent = 80;
-constexpr double kRecoveredCapacityPercent = 75;
 
 using Divisors = std::map<NodeId, double>;  // By which the nodes' tile counts should be divided.
 
@@ -123,7 +122,6 @@ void apply_load_change(const LoadChange& change, const Placement& placement, dou
   node.capacity_percent =
       std::lround(change.is_raise ? std::clamp(percent, change.percent, kMaxCapacityPercent)
                                   : std::clamp(percent, kMinCapacityPercent, change.percent));
-  node.is_overloaded = node.is_overloaded && node.capacity_percent < kRecoveredCapacityPercent;
 }
 
 // Only ratios matter, and disturbances that visit every node must not lower all to the minimum.
@@ -144,7 +142,7 @@ void normalize_capacities(const std::vector<NodeInfo*>& owners) {
 
 std::vector<NodeId> list_tile_owners(const Placement& placement) {
   std::vector<NodeId> owners = placement.get_eligible_nodes();
-  std::erase_if(owners, [&](NodeId id) { return placement.find_node(id)->is_dedicated(); });
+  std::erase_if(owners, [&](NodeId id) { return placement.is_node_overloaded(id); });
   return owners;
 }
 
@@ -174,10 +172,6 @@ void adjust_capacities(std::span<const LoadSample> samples, Placement& placement
       long_window.is_full()
           ? select_underused_nodes(owners, long_window, kLongLowerLimits, !divisors.empty())
           : select_underused_nodes(owners, short_window, kShortLowerLimits, !divisors.empty());
-  // The load of received tiles grows until the previous owners' windows have expired.
-  std::erase_if(raises, [&](const auto& entry) {
-    return !long_window.is_full() && placement.is_node_overloaded(entry.first);
-  });
   divisors.merge(raises);
   std::vector<LoadChange> changes;
   for (const auto& [id, divisor] : divisors) {

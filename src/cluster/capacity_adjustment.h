@@ -14,7 +14,7 @@ inline constexpr double kMinCapacityPercent = 15;
 [[nodiscard]] std::vector<NodeId> list_tile_owners(const Placement& placement);
 
 // Changes capacity_percent where the utilizations in `samples`, oldest first, are far from their
-// mean, and moves feeds accordingly. Clears is_overloaded of a node that has recovered.
+// mean, and moves feeds accordingly.
 void adjust_capacities(std::span<const LoadSample> samples, Placement& placement);
 
 }  // namespace trafmat

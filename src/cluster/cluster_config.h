@@ -19,11 +19,10 @@ struct ClusterConfig {
   std::string rpc_address;
   std::string http_address;
   std::map<std::string, std::string> address_overrides;  // As in RpcClientConfig.
-  std::uint32_t weight = kDefaultNodeWeight;  // As in NodeInfo, like the next two fields.
-  std::vector<FeedId> dedicated_feeds;
-  std::vector<FeedId> preferred_feeds;
-  // While this node is the publisher, it samples the load of all nodes this often, or less often in
-  // a large cluster. Zero means that roles do not follow the load.
+  std::uint32_t weight = kDefaultNodeWeight;             // As in NodeInfo.
+  // While this node is the publisher, it balances the load of all nodes this often, or less often
+  // in a large cluster, and looks for overloaded nodes four times as often. Zero means that roles
+  // do not follow the load.
   Duration balance_interval = std::chrono::seconds(1);
 
   std::vector<std::string> etcd_endpoints;  // host:port

@@ -184,8 +184,12 @@ void ClusterView::record_feed_bytes(FeedId feed, std::size_t byte_count) {
   state_->get_member().rebalancer.record_feed_bytes(feed, byte_count);
 }
 
-void ClusterView::record_delivery_time(NodeId owner, Duration round_trip_time) {
-  state_->get_member().rebalancer.record_delivery_time(owner, round_trip_time);
+void ClusterView::record_delivery_start(NodeId owner) {
+  state_->get_member().rebalancer.record_delivery_start(owner);
+}
+
+void ClusterView::record_delivery_end(NodeId owner) {
+  state_->get_member().rebalancer.record_delivery_end(owner);
 }
 
 void ClusterView::set_recovering(bool is_recovering) {

@@ -92,11 +92,12 @@ class ClusterView {
                                         TrafficClass traffic_class, RpcPayload request,
                                         const CallOptions& options);
 
-  // Counts bytes that this node committed as the leader of `feed`.
+  // Counts bytes that this node handled as the leader of `feed`.
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
-  // Reports the round-trip time of a delivery from this node to the tile owner `owner`.
-  void record_delivery_time(NodeId owner, Duration round_trip_time);
-  // While any node is recovering, only saturated nodes are relieved, because that load is
+  // Time one delivery from this node to the tile owner `owner`.
+  void record_delivery_start(NodeId owner);
+  void record_delivery_end(NodeId owner);
+  // While any node is recovering, only overloaded nodes are relieved, because that load is
   // temporary.
   void set_recovering(bool is_recovering);
   // Planned tiles move to this node once they are among `tiles`. Initially all tiles are.

@@ -1,7 +1,6 @@
 #include "cluster/leader_assignment.h"
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 #include <tuple>
 
@@ -14,8 +13,6 @@ namespace {
 // donor's load, and a feed below this weight is not worth one.
 constexpr double kMaxLoadRatio = 0.85;
 constexpr std::uint32_t kMinMovedWeight = kDefaultFeedWeight / 4;
-// A feed of this weight may be what overloads its leader, and would overload the next one too.
-constexpr std::uint32_t kMinOverloadingWeight = 2 * kDefaultFeedWeight;
 
 bool is_heavier(const FeedInfo* left, const FeedInfo* right) {
   return std::pair(left->weight, right->id) > std::pair(right->weight, left->id);
@@ -50,38 +47,11 @@ struct Leader {
 };
 
 using Feeds = std::vector<FeedInfo*>;
-using PreferredLeaders = std::map<FeedId, NodeId>;
 
 std::vector<Leader> select_leaders(const Placement& placement) {
   return select_candidates<Leader>(placement, [](const NodeInfo& node) {
-    return std::tuple(node.reaches_etcd, !node.is_draining, !node.is_dedicated(),
-                      !node.is_overloaded);
+    return std::tuple(node.reaches_etcd, !node.is_draining, !node.is_overloaded);
   });
-}
-
-PreferredLeaders find_preferred_leaders(const Placement& placement) {
-  PreferredLeaders leaders;
-  const auto add_feeds = [&](const NodeInfo& node, const std::vector<FeedId>& feeds) {
-    if (node.is_eligible() && node.reaches_etcd) {
-      for (const FeedId feed : feeds) {
-        leaders.try_emplace(feed, node.id);
-      }
-    }
-  };
-  for (const NodeInfo& node : placement.nodes) {
-    add_feeds(node, node.dedicated_feeds);
-  }
-  for (const NodeInfo& node : placement.nodes) {
-    if (!node.is_overloaded) {
-      add_feeds(node, node.preferred_feeds);
-    }
-  }
-  for (const FeedInfo& feed : placement.feeds) {
-    if (feed.weight >= kMinOverloadingWeight && placement.is_node_overloaded(feed.leader)) {
-      add_feeds(*placement.find_node(feed.leader), {feed.id});
-    }
-  }
-  return leaders;
 }
 
 template <typename Leaders>
@@ -114,20 +84,12 @@ bool try_move_feed(const Feeds& feeds, std::vector<Leader>& leaders) {
 }
 
 // Returns `leaders` with the weight of the `feeds` that they now lead.
-std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders,
-                                 const PreferredLeaders& preferred_leaders) {
+std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders) {
   Feeds unassigned;
-  Feeds movable;
   for (FeedInfo* feed : feeds) {
-    const auto preferred = preferred_leaders.find(feed->id);
-    if (preferred == preferred_leaders.end()) {
-      movable.push_back(feed);
-    } else {
-      feed->leader = preferred->second;
-    }
     if (Leader* leader = find_candidate(leaders, feed->leader)) {
       leader->add_feed(*feed);
-    } else if (preferred == preferred_leaders.end()) {
+    } else {
       unassigned.push_back(feed);
     }
   }
@@ -135,7 +97,7 @@ std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders
   for (FeedInfo* feed : unassigned) {
     find_least_loaded(leaders, feed->weight).add_feed(*feed);
   }
-  while (try_move_feed(movable, leaders)) {
+  while (try_move_feed(feeds, leaders)) {
   }
   return leaders;
 }
@@ -143,29 +105,13 @@ std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders
 }  // namespace
 
 void assign_leaders(Placement& placement) {
-  Feeds heavy_feeds;
-  Feeds ordinary_feeds;
+  Feeds active_feeds;
   Feeds retired_feeds;
   for (FeedInfo& feed : placement.feeds) {
-    Feeds& active_feeds = feed.is_heavy ? heavy_feeds : ordinary_feeds;
     (feed.is_retired ? retired_feeds : active_feeds).push_back(&feed);
   }
-  const PreferredLeaders preferred_leaders = find_preferred_leaders(placement);
-
-  for (NodeInfo& node : placement.nodes) {
-    node.has_heavy_feed = false;
-  }
-  assign_feeds(heavy_feeds, select_leaders(placement), preferred_leaders);
-  for (const FeedInfo* feed : heavy_feeds) {
-    placement.find_node(feed->leader)->has_heavy_feed = true;
-    if (preferred_leaders.contains(feed->id)) {
-      placement.find_node(preferred_leaders.at(feed->id))->has_heavy_feed = true;
-    }
-  }
-
-  assign_feeds(retired_feeds, select_leaders(placement), preferred_leaders);
-  std::vector<Leader> leaders =
-      assign_feeds(ordinary_feeds, select_leaders(placement), preferred_leaders);
+  assign_feeds(retired_feeds, select_leaders(placement));
+  std::vector<Leader> leaders = assign_feeds(active_feeds, select_leaders(placement));
   if (find_candidate(leaders, placement.publisher) == nullptr) {
     // Ties go to the highest id, because the next feed goes to the lowest.
     placement.publisher = find_least_loaded(std::views::reverse(leaders), kDefaultFeedWeight).id;

@@ -4,7 +4,7 @@
 
 namespace trafmat {
 
-// The part of assign_roles() that sets the feeds' leaders, the publisher and has_heavy_feed. Takes
+// The part of assign_roles() that sets the feeds' leaders and the publisher. Takes
 // at most O(feeds * nodes) time per moved feed.
 void assign_leaders(Placement& placement);
 

@@ -24,11 +24,6 @@ constexpr double kMinWeightChange = kDefaultFeedWeight / 4.0;
 // While all feeds together are slower, it does not matter who leads them.
 constexpr double kMinTotalByteRate = 16 << 20;
 
-// A leader sends each byte three times, so at this rate it fills a gigabit.
-constexpr double kHeavyByteRate = 40 << 20;
-constexpr double kHeavyWeight = 3 * kDefaultFeedWeight;
-constexpr std::size_t kMinNodesPerHeavyFeed = 12;
-
 // Returns whether any load_percent changed.
 bool update_loads(std::span<const LoadSample> samples, Placement& placement) {
   const std::vector<NodeId> nodes = placement.get_up_nodes();
@@ -68,35 +63,18 @@ void adjust_weight(const LoadWindow& short_window, const LoadWindow& long_window
 
 void adjust_feeds(std::span<const LoadSample> samples, Placement& placement) {
   std::vector<FeedId> feeds;
-  std::size_t heavy_count = 0;
   for (const FeedInfo& feed : placement.feeds) {
     if (!feed.is_retired) {
       feeds.push_back(feed.id);
-      heavy_count += feed.is_heavy ? 1 : 0;
     }
   }
   const LoadWindow short_window(samples, kShortWindowSize, &LoadSample::feed_byte_rates, feeds);
   const LoadWindow long_window(samples, kLongWindowSize, &LoadSample::feed_byte_rates, feeds);
   const double total_rate =
       short_window.get_mean_value().get_low() * static_cast<double>(feeds.size());
-  const double heavy_rate =
-      std::max(kHeavyByteRate, total_rate / static_cast<double>(placement.nodes.size()));
-  const std::size_t max_heavy_count = placement.nodes.size() / kMinNodesPerHeavyFeed;
-  for (const FeedId id : feeds) {
-    FeedInfo& feed = *placement.find_feed(id);
-    if (total_rate >= kMinTotalByteRate) {
-      adjust_weight(short_window, long_window, feed);
-    }
-    const bool has_slowed =
-        long_window.is_full() &&
-        (long_window.get_value(id).get_high() < heavy_rate / 2 || feed.weight < kHeavyWeight / 2);
-    if (feed.is_heavy && (has_slowed || heavy_count > max_heavy_count)) {
-      feed.is_heavy = false;
-      --heavy_count;
-    } else if (!feed.is_heavy && heavy_count < max_heavy_count && feed.weight >= kHeavyWeight &&
-               short_window.get_value(id).get_low() >= heavy_rate) {
-      feed.is_heavy = true;
-      ++heavy_count;
+  if (total_rate >= kMinTotalByteRate) {
+    for (const FeedId id : feeds) {
+      adjust_weight(short_window, long_window, *placement.find_feed(id));
     }
   }
 }
@@ -104,9 +82,6 @@ void adjust_feeds(std::span<const LoadSample> samples, Placement& placement) {
 }  // namespace
 
 void LoadController::adjust_placement(LoadSample sample, Placement& placement) {
-  if (saturation_.relieve_saturated_nodes(sample, sampled_placement_, placement)) {
-    return;
-  }
   const bool has_moved_tiles =
       sampled_placement_.is_formed() && placement.tile_owners != sampled_placement_.tile_owners;
   if (has_moved_tiles || placement.nodes != sampled_placement_.nodes ||

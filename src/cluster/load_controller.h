@@ -5,7 +5,6 @@
 
 #include "cluster/load_sample.h"
 #include "cluster/placement.h"
-#include "cluster/saturation_detector.h"
 
 namespace trafmat {
 
@@ -13,13 +12,12 @@ namespace trafmat {
 // docs/membership.md. Performs no I/O: identical calls produce identical results. Not thread-safe.
 class LoadController {
  public:
-  // Adds a sample that was taken under `placement`, and changes capacity_percent, load_percent,
-  // is_overloaded, FeedInfo::weight and is_heavy where the samples of these roles disagree with
+  // Adds a sample that was taken under `placement`, and changes capacity_percent, load_percent
+  // and FeedInfo::weight where the samples of these roles disagree with
   // them. The caller then applies assign_roles(). Takes O(tiles + nodes + feeds) map lookups.
   void adjust_placement(LoadSample sample, Placement& placement);
 
  private:
-  SaturationDetector saturation_;
   Placement sampled_placement_;
   std::vector<LoadSample> samples_;  // The latest under its roles, oldest first.
   // The numbers of samples until one counts, and until load_percent may change.

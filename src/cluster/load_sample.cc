@@ -19,7 +19,7 @@ double compute_median(std::vector<double> values) {
   return *middle;
 }
 
-void add_network_utilizations(const DeliveryTimes& times, LoadSample& sample) {
+void add_delivery_times(const DeliveryTimes& times, LoadSample& sample) {
   std::array<std::map<NodeId, std::vector<double>>, 2> directions;
   for (const auto& [nodes, seconds] : times) {
     if (nodes.first != nodes.second) {
@@ -31,11 +31,25 @@ void add_network_utilizations(const DeliveryTimes& times, LoadSample& sample) {
     for (const auto& [node, peer_seconds] : direction) {
       if (peer_seconds.size() >= kMinDeliveryPeerCount) {
         const double seconds = compute_median(peer_seconds);
+        sample.delays[node] = std::max(sample.delays[node], seconds);
         double& utilization = sample.utilizations[node];
         utilization = std::max(utilization, seconds / (seconds + kHalfUtilizedDeliverySeconds));
       }
     }
   }
+}
+
+LoadSample average_samples(std::span<const LoadSample> samples) {
+  LoadSample mean;
+  for (const LoadSample& sample : samples) {
+    for (const auto field : {&LoadSample::utilizations, &LoadSample::feed_byte_rates}) {
+      for (const auto& [id, value] : sample.*field) {
+        (mean.*field)[id] += value / static_cast<double>(samples.size());
+      }
+    }
+    mean.is_recovering = mean.is_recovering || sample.is_recovering;
+  }
+  return mean;
 }
 
 }  // namespace trafmat

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -13,16 +14,20 @@ struct LoadSample {
   // The share of the time for which each node's workers had jobs. It rises with the node's roles,
   // and with whatever slows its processors or competes for them.
   std::map<NodeId, double> utilizations;
-  std::map<FeedId, double> feed_byte_rates;  // Committed bytes per second.
+  std::map<NodeId, double> delays;           // The seconds that work waits at each node.
+  std::map<FeedId, double> feed_byte_rates;  // Bytes per second that pass through the leaders.
   bool is_recovering = false;  // A node rebuilds tiles, so a part of the load is temporary.
 };
 
 // The mean round-trip time in seconds of the deliveries from a leader to a tile owner.
 using DeliveryTimes = std::map<std::pair<NodeId, NodeId>, double>;
 
-// Raises each node's utilization to that of its network, which is estimated from the median time of
-// the deliveries that it sends, and of those that it receives.
-void add_network_utilizations(const DeliveryTimes& times, LoadSample& sample);
+// Raises each node's delay to the median time of the deliveries that it sends, and of those that it
+// receives, and its utilization to that of a network with this delay.
+void add_delivery_times(const DeliveryTimes& times, LoadSample& sample);
+
+// Returns the sample of the whole time of the non-empty `samples`, without delays.
+[[nodiscard]] LoadSample average_samples(std::span<const LoadSample> samples);
 
 // Returns the lower median. Requires a value.
 [[nodiscard]] double compute_median(std::vector<double> values);

@@ -71,9 +71,7 @@ Task<Status> Membership::try_join() {
                       .rpc_address = config.rpc_address,
                       .http_address = config.http_address,
                       .incarnation = context_.incarnation,
-                      .weight = config.weight,
-                      .dedicated_feeds = config.dedicated_feeds,
-                      .preferred_feeds = config.preferred_feeds};
+                      .weight = config.weight};
   // Joining through the latest writer lets it commit many joins at once.
   const PlacementPtr placement = context_.placements.get_placement();
   const NodeId writer = placement->writer;

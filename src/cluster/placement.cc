@@ -29,7 +29,7 @@ std::vector<NodeId> select_node_ids(const std::vector<NodeInfo>& nodes, Predicat
 }  // namespace
 
 double NodeInfo::compute_rendezvous_cost(std::uint64_t hash) const {
-  if (is_last_resort()) {
+  if (is_overloaded) {
     return HUGE_VAL;
   }
   // An exponential variate whose rate is the capacity.

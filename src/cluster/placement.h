@@ -33,33 +33,21 @@ struct NodeInfo {
   // False while the node's peers reach etcd and it does not. It then leads no log.
   bool reaches_etcd = true;
   std::uint32_t weight = kDefaultNodeWeight;  // The configured capacity, at least 1.
-  // If not empty, the node leads these feeds, and has other roles only as a last resort.
-  std::vector<FeedId> dedicated_feeds;
-  // The node leads these feeds beside its other roles, because their collectors are near it.
-  std::vector<FeedId> preferred_feeds;
-  std::uint32_t capacity_percent = 100;  // Scales `weight` by the observed load. At least 1.
-  bool has_heavy_feed = false;           // It leads or prefers one. Set by assign_roles().
+  std::uint32_t capacity_percent = 100;       // Scales `weight` by the observed load. At least 1.
   // Its recent utilization in percent of the mean. It selects the nodes that take further roles.
   std::uint32_t load_percent = 100;
-  // It was saturated, and its capacity_percent has not recovered. It keeps its share of the tiles,
-  // and gets other work only as a last resort.
+  // It delayed the cluster, and for a while gets work only if no other node can take it.
   bool is_overloaded = false;
 
   [[nodiscard]] std::uint64_t get_capacity() const {
     return std::uint64_t{weight} * capacity_percent;
   }
 
-  // Whether the node gets work other than its own feeds only as a last resort.
-  [[nodiscard]] bool is_dedicated() const { return has_heavy_feed || !dedicated_feeds.empty(); }
-
-  // Whether copies, reads and evaluations go to the node only if no other can take them.
-  [[nodiscard]] bool is_last_resort() const { return is_dedicated() || is_overloaded; }
-
   // Whether the node may be given tiles and new replicas.
   [[nodiscard]] bool is_eligible() const { return is_up && !is_draining; }
 
   // Weighted rendezvous hashing: work goes to the node with the lowest cost. `hash` combines the
-  // work's identity and the node's id. The cost is infinite for a dedicated or overloaded node.
+  // work's identity and the node's id. The cost is infinite for an overloaded node.
   [[nodiscard]] double compute_rendezvous_cost(std::uint64_t hash) const;
 
   bool operator==(const NodeInfo&) const = default;
@@ -71,7 +59,6 @@ struct FeedInfo {
   bool is_retired = false;  // Accepts no more batches, permanently. Its log keeps a leader.
   bool is_initial = true;   // False if the feed was added to a running cluster.
   std::uint32_t weight = kDefaultFeedWeight;  // Its byte rate in percent of the mean, at least 1.
-  bool is_heavy = false;                      // It needs most of its leader's network.
 
   bool operator==(const FeedInfo&) const = default;
 };
@@ -87,7 +74,8 @@ struct Placement {
   std::vector<FeedInfo> feeds;  // Sorted by id. A feed is never removed.
   NodeId publisher = kNoNode;
   std::vector<NodeId> tile_owners;  // Indexed by tile; empty until the cluster is formed.
-  // Tile -> the node that owned it before going down. The tile returns when that node does.
+  // Tile -> the node that owned it before going down or becoming overloaded. It returns with that
+  // node.
   std::map<std::uint32_t, NodeId> displaced_tiles;
   // Tile -> the node that is collecting its layers, and will then own it.
   std::map<std::uint32_t, NodeId> planned_tiles;
@@ -103,6 +91,10 @@ struct Placement {
 
   [[nodiscard]] bool is_node_up(NodeId id) const;
   [[nodiscard]] bool is_node_overloaded(NodeId id) const;
+  // Whether the node is up and not overloaded, so that waiting for it is worthwhile.
+  [[nodiscard]] bool is_node_responsive(NodeId id) const {
+    return is_node_up(id) && !is_node_overloaded(id);
+  }
   [[nodiscard]] bool is_process_up(NodeId id, Incarnation incarnation) const;
   [[nodiscard]] std::vector<NodeId> get_up_nodes() const;
   [[nodiscard]] std::vector<NodeId> get_eligible_nodes() const;

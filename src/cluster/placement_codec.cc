@@ -23,10 +23,7 @@ wire::PlacementNode encode_node_info(const NodeInfo& node) {
   message.set_is_draining(node.is_draining);
   message.set_reaches_etcd(node.reaches_etcd);
   message.set_weight(node.weight);
-  message.mutable_dedicated_feeds()->Add(node.dedicated_feeds.begin(), node.dedicated_feeds.end());
-  message.mutable_preferred_feeds()->Add(node.preferred_feeds.begin(), node.preferred_feeds.end());
   message.set_capacity_percent(node.capacity_percent);
-  message.set_has_heavy_feed(node.has_heavy_feed);
   message.set_load_percent(node.load_percent);
   message.set_is_overloaded(node.is_overloaded);
   return message;
@@ -38,21 +35,17 @@ Result<NodeInfo> decode_node_info(const wire::PlacementNode& message) {
                       "invalid placement entry: node={}, weight={}, capacity_percent={}",
                       message.id(), message.weight(), message.capacity_percent());
   }
-  return NodeInfo{
-      .id = message.id(),
-      .rpc_address = message.rpc_address(),
-      .http_address = message.http_address(),
-      .incarnation = message.incarnation(),
-      .is_up = message.is_up(),
-      .is_draining = message.is_draining(),
-      .reaches_etcd = message.reaches_etcd(),
-      .weight = message.weight(),
-      .dedicated_feeds = {message.dedicated_feeds().begin(), message.dedicated_feeds().end()},
-      .preferred_feeds = {message.preferred_feeds().begin(), message.preferred_feeds().end()},
-      .capacity_percent = message.capacity_percent(),
-      .has_heavy_feed = message.has_heavy_feed(),
-      .load_percent = message.load_percent(),
-      .is_overloaded = message.is_overloaded()};
+  return NodeInfo{.id = message.id(),
+                  .rpc_address = message.rpc_address(),
+                  .http_address = message.http_address(),
+                  .incarnation = message.incarnation(),
+                  .is_up = message.is_up(),
+                  .is_draining = message.is_draining(),
+                  .reaches_etcd = message.reaches_etcd(),
+                  .weight = message.weight(),
+                  .capacity_percent = message.capacity_percent(),
+                  .load_percent = message.load_percent(),
+                  .is_overloaded = message.is_overloaded()};
 }
 
 wire::ClusterPlacement encode_placement(const Placement& placement) {
@@ -68,7 +61,6 @@ wire::ClusterPlacement encode_placement(const Placement& placement) {
     entry.set_is_retired(feed.is_retired);
     entry.set_is_initial(feed.is_initial);
     entry.set_weight(feed.weight);
-    entry.set_is_heavy(feed.is_heavy);
   }
   message.set_publisher(placement.publisher);
   message.mutable_tile_owners()->Add(placement.tile_owners.begin(), placement.tile_owners.end());
@@ -92,8 +84,8 @@ Result<Placement> decode_placement(const wire::ClusterPlacement& message) {
     TRAFMAT_ASSIGN(placement.nodes.emplace_back(), decode_node_info(node));
   }
   for (const wire::PlacementFeed& feed : message.feeds()) {
-    placement.feeds.push_back({feed.id(), feed.leader(), feed.is_retired(), feed.is_initial(),
-                               feed.weight(), feed.is_heavy()});
+    placement.feeds.push_back(
+        {feed.id(), feed.leader(), feed.is_retired(), feed.is_initial(), feed.weight()});
   }
   if (!has_increasing_ids(placement.nodes) || !has_increasing_ids(placement.feeds) ||
       (placement.is_formed() && placement.tile_owners.size() != kTileCount) ||

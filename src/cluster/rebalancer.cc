@@ -18,7 +18,9 @@ using namespace std::chrono_literals;
 
 // The interval grows with the cluster, so the publisher sends at most 200 requests per second.
 constexpr Duration kSampleIntervalPerNode = 5ms;
-constexpr Duration kCallTimeout = 2s;
+// A node that takes longer counts as fully utilized, and as having this delay.
+constexpr Duration kCallTimeout = 500ms;
+constexpr int kSamplesPerBalanceInterval = 4;
 constexpr Duration kPollInterval = 50ms;
 // Tiles then move although their receivers are unprepared.
 constexpr Duration kPreparationTimeout = 30s;
@@ -27,16 +29,16 @@ constexpr Duration kRecoveryTimeout = 3min;
 
 void log_adjustments(const Placement& before, const Placement& after) {
   for (const NodeInfo& node : after.nodes) {
-    if (const std::uint32_t percent = before.find_node(node.id)->capacity_percent;
-        percent != node.capacity_percent) {
+    const NodeInfo& previous = *before.find_node(node.id);
+    if (previous.capacity_percent != node.capacity_percent ||
+        previous.is_overloaded != node.is_overloaded) {
       spdlog::info("node={} goes from capacity_percent={} to {}, with is_overloaded={}", node.id,
-                   percent, node.capacity_percent, node.is_overloaded);
+                   previous.capacity_percent, node.capacity_percent, node.is_overloaded);
     }
   }
   for (const FeedInfo& feed : after.feeds) {
     if (feed != *before.find_feed(feed.id)) {
-      spdlog::info("feed={} gets leader={}, weight={} and is_heavy={}", feed.id, feed.leader,
-                   feed.weight, feed.is_heavy);
+      spdlog::info("feed={} gets leader={} and weight={}", feed.id, feed.leader, feed.weight);
     }
   }
 }
@@ -64,11 +66,16 @@ void Rebalancer::record_feed_bytes(FeedId feed, std::size_t byte_count) {
   feed_bytes_[feed] += byte_count;
 }
 
-void Rebalancer::record_delivery_time(NodeId owner, Duration round_trip_time) {
+void Rebalancer::record_delivery_start(NodeId owner) {
   const std::lock_guard lock(mutex_);
-  auto& [total_time, count] = deliveries_[owner];
-  total_time += round_trip_time;
-  ++count;
+  deliveries_[owner].start_time = Clock::now();
+}
+
+void Rebalancer::record_delivery_end(NodeId owner) {
+  const std::lock_guard lock(mutex_);
+  Deliveries& deliveries = deliveries_[owner];
+  deliveries.total_time += Clock::now() - *std::exchange(deliveries.start_time, std::nullopt);
+  ++deliveries.count;
 }
 
 void Rebalancer::set_prepared_tiles(const TileSet& tiles) {
@@ -84,18 +91,22 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   wire::NodeLoadResponse response;
   response.set_utilization(to_seconds(busy_time - std::exchange(busy_time_, busy_time)) / seconds);
   response.set_is_recovering(is_recovering_);
+  response.set_queueing_seconds(to_seconds(workers_.get_queueing_delay(Priority::kSeal)));
   utilization_.Set(response.utilization());
   const std::lock_guard lock(mutex_);
   for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {
     (*response.mutable_feed_byte_rates())[feed] = static_cast<double>(byte_count) / seconds;
   }
   // The time of a relayed delivery says little about its two ends.
-  if (!uses_relays(*context_.placements.get_placement())) {
-    for (const auto& [owner, total] : deliveries_) {
-      (*response.mutable_delivery_seconds())[owner] = to_seconds(total.first / total.second);
+  const bool is_direct = !uses_relays(*context_.placements.get_placement());
+  for (auto& [owner, deliveries] : deliveries_) {
+    if (is_direct && (deliveries.count > 0 || deliveries.start_time)) {
+      (*response.mutable_delivery_seconds())[owner] =
+          to_seconds(std::max(deliveries.total_time / std::max<std::int64_t>(deliveries.count, 1),
+                              now - deliveries.start_time.value_or(now)));
     }
+    deliveries = {.start_time = deliveries.start_time};
   }
-  deliveries_.clear();
   co_return response;
 }
 
@@ -133,7 +144,9 @@ Task<> Rebalancer::run_coordinator() {
 Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparation_deadline) {
   const bool follows_load = context_.config.balance_interval > Duration::zero();
   const TimePoint end_time =
-      Clock::now() + std::max(follows_load ? context_.config.balance_interval : kCallTimeout,
+      Clock::now() + std::max(follows_load
+                                  ? context_.config.balance_interval / kSamplesPerBalanceInterval
+                                  : kCallTimeout,
                               kSampleIntervalPerNode * std::ssize(placement->nodes));
   bool is_move_due = Clock::now() >= preparation_deadline;
   if (placement->planned_tiles.empty()) {
@@ -151,7 +164,7 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
     spdlog::info("moving tile_count={}", placement->planned_tiles.size());
     apply_planned_moves(edited);
   } else if (follows_load) {
-    controller_.adjust_placement(std::move(sample), edited);
+    follow_load(std::move(sample), edited);
     log_adjustments(*placement, edited);
   }
   if (edited == *placement) {
@@ -159,6 +172,16 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
     co_return Status{};
   }
   co_return co_await commit_placement(std::move(edited));
+}
+
+void Rebalancer::follow_load(LoadSample sample, Placement& placement) {
+  overloads_.update_placement(sample.delays, Clock::now(), placement);
+  samples_.push_back(std::move(sample));
+  if (samples_.size() == kSamplesPerBalanceInterval ||
+      kSampleIntervalPerNode * std::ssize(placement.nodes) * std::ssize(samples_) >=
+          context_.config.balance_interval) {
+    controller_.adjust_placement(average_samples(std::exchange(samples_, {})), placement);
+  }
 }
 
 Task<bool> Rebalancer::wait_for_receivers(PlacementPtr placement, TimePoint deadline) {
@@ -203,12 +226,12 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
     auto result = co_await std::move(calls[index]);
     if (!result.ok() && result.error().code == ErrorCode::kTimeout) {
       sample.utilizations[node] = 1;
+      sample.delays[node] = to_seconds(kCallTimeout);
       continue;
     }
     TRAFMAT_CO_ASSIGN(const auto response, std::move(result));
-    // An overloaded node may never finish its rebuild unless its tiles move.
-    sample.is_recovering = sample.is_recovering || (response.message.is_recovering() &&
-                                                    !placement->is_node_overloaded(node));
+    sample.is_recovering = sample.is_recovering || response.message.is_recovering();
+    sample.delays[node] = response.message.queueing_seconds();
     sample.utilizations[node] = response.message.utilization();
     for (const auto& [feed, byte_rate] : response.message.feed_byte_rates()) {
       sample.feed_byte_rates[feed] += byte_rate;
@@ -217,7 +240,7 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
       delivery_times[{node, owner}] = seconds;
     }
   }
-  add_network_utilizations(delivery_times, sample);
+  add_delivery_times(delivery_times, sample);
   co_return sample;
 }
 

@@ -5,17 +5,20 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
-#include <utility>
+#include <optional>
+#include <vector>
 
 #include "cluster/load_controller.h"
 #include "cluster/member_context.h"
+#include "cluster/overload_detector.h"
 #include "cluster/placement_replicator.h"
 #include "common/worker_pool.h"
 
 namespace trafmat {
 
-// Reports this node's load and prepared tiles. On the publisher's node, it also drives a
-// LoadController, and completes planned moves once their receivers are prepared. Thread-safe.
+// Reports this node's load and prepared tiles. On the publisher's node, it also drives an
+// OverloadDetector and a LoadController, and completes planned moves once their receivers are
+// prepared. Thread-safe.
 class Rebalancer {
  public:
   Rebalancer(const MemberContext& context, PlacementReplicator& replicator, WorkerPool& workers);
@@ -24,11 +27,19 @@ class Rebalancer {
 
   // As in ClusterView.
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
-  void record_delivery_time(NodeId owner, Duration round_trip_time);
+  void record_delivery_start(NodeId owner);
+  void record_delivery_end(NodeId owner);
   void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
   void set_prepared_tiles(const TileSet& tiles);
 
  private:
+  // The requests to one tile owner since measurement_time_.
+  struct Deliveries {
+    Duration total_time{};
+    std::int64_t count = 0;
+    std::optional<TimePoint> start_time;  // Of the one in flight.
+  };
+
   Task<RpcResult<wire::NodeLoadResponse>> measure_load();
   Task<RpcResult<wire::PreparedTilesResponse>> get_prepared_tiles();
 
@@ -40,6 +51,7 @@ class Rebalancer {
   Task<bool> wait_for_receivers(PlacementPtr placement, TimePoint deadline);
   Task<bool> check_prepared(NodeId receiver, TileSet tiles);
   Task<Result<LoadSample>> collect_sample(PlacementPtr placement);
+  void follow_load(LoadSample sample, Placement& placement);
   // Does nothing if the version from which `edited` was copied has been replaced.
   Task<Status> commit_placement(Placement edited);
 
@@ -48,15 +60,15 @@ class Rebalancer {
   WorkerPool& workers_;
   prometheus::Gauge& utilization_;
   std::atomic<bool> is_recovering_ = false;
+  OverloadDetector overloads_;
   LoadController controller_;
+  std::vector<LoadSample> samples_;  // Of the current balance interval.
   TimePoint measurement_time_ = Clock::now();
   Duration busy_time_{};  // At measurement_time_.
 
-  std::mutex mutex_;  // Guards the following members.
-  // Since measurement_time_: the bytes by feed, and the total time and number of deliveries by
-  // owner.
-  std::map<FeedId, std::size_t> feed_bytes_;
-  std::map<NodeId, std::pair<Duration, std::int64_t>> deliveries_;
+  std::mutex mutex_;                          // Guards the following members.
+  std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.
+  std::map<NodeId, Deliveries> deliveries_;
   TileSet prepared_tiles_ = get_all_tiles();
 };
 

@@ -70,7 +70,7 @@ NodeId RelayGroups::choose_coordinator(std::size_t slot, std::size_t slot_count,
   for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
     const NodeInfo& node =
         nodes[(begin + (end - begin) * slot / slot_count + offset) % nodes.size()];
-    if (node.is_eligible() && !node.is_last_resort() && node.id != excluded_node) {
+    if (node.is_eligible() && !node.is_overloaded && node.id != excluded_node) {
       return node.id;
     }
   }

@@ -96,16 +96,17 @@ bool balance_group(const Group& group, const Tiles& unassigned) {
 // Returning a displaced tile restores the tile sets with which the nodes built their older layers.
 void update_displaced_tiles(Placement& placement) {
   for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
-    if (!placement.is_node_up(placement.tile_owners[tile])) {
+    if (!placement.is_node_responsive(placement.tile_owners[tile])) {
       placement.displaced_tiles.try_emplace(tile, placement.tile_owners[tile]);
     }
   }
   std::erase_if(placement.displaced_tiles, [&](const auto& entry) {
     const NodeInfo* owner = placement.find_node(entry.second);
-    if (owner != nullptr && owner->is_eligible()) {
+    const bool has_returned = placement.is_node_responsive(entry.second);
+    if (has_returned && !owner->is_draining) {
       placement.planned_tiles[entry.first] = owner->id;
     }
-    return owner == nullptr || owner->is_up || owner->is_draining;
+    return owner == nullptr || has_returned || owner->is_draining;
   });
 }
 
@@ -134,7 +135,7 @@ Tiles collect_tiles(const Placement& placement, std::vector<Owner>& owners) {
 void assign_tiles(Placement& placement) {
   update_displaced_tiles(placement);
   std::vector<Owner> owners = select_candidates<Owner>(placement, [](const NodeInfo& node) {
-    return std::pair(!node.is_draining, !node.is_dedicated());
+    return std::pair(!node.is_draining, !node.is_overloaded);
   });
   Tiles unassigned = collect_tiles(placement, owners);
   if (placement.displaced_tiles.empty() || owners.size() <= 2 * kPartnerCount) {
@@ -149,7 +150,7 @@ void assign_tiles(Placement& placement) {
   placement.planned_tiles.clear();
   for (const Owner& owner : owners) {
     for (const std::uint32_t tile : owner.tiles) {
-      if (!placement.is_node_up(placement.tile_owners[tile])) {
+      if (!placement.is_node_responsive(placement.tile_owners[tile])) {
         placement.tile_owners[tile] = owner.id;
       } else if (placement.tile_owners[tile] != owner.id) {
         placement.planned_tiles[tile] = owner.id;

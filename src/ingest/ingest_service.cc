@@ -149,6 +149,7 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_frame(
 Task<RpcResult<wire::BatchDecision>> IngestService::append_raw_frame(
     RpcRequest<wire::AppendFrameRequest> request) {
   const FeedId feed = request.message.feed();
+  cluster_.record_feed_bytes(feed, RpcPayload{.attachments = request.attachments}.get_byte_count());
   const FeedPosition position{request.message.raw_position().sequence(),
                               request.message.raw_position().valid_offset()};
   OutgoingFrame frame{.request = std::move(request.message), .timeout = kLeaderCallTimeout};

@@ -23,7 +23,7 @@ void sort_by_proximity(std::vector<NodeId>& nodes, NodeId self, const Placement&
   std::ranges::sort(nodes, {}, [&](NodeId node) {
     const NodeInfo* const info = placement.find_node(node);
     return std::tuple(node != self, !placement.is_node_up(node),
-                      info != nullptr && info->is_last_resort(), std::ranges::find(original, node));
+                      info != nullptr && info->is_overloaded, std::ranges::find(original, node));
   });
 }
 

@@ -10,7 +10,7 @@
 
 namespace trafmat {
 
-// Orders the sources of a read: `self`, then the nodes that are up, of which dedicated and
+// Orders the sources of a read: `self`, then the nodes that are up, of which
 // overloaded ones come last, then the rest. Stable.
 void sort_by_proximity(std::vector<NodeId>& nodes, NodeId self, const Placement& placement);
 

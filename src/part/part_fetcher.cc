@@ -96,18 +96,19 @@ void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<
     return member.state == Member::State::kPresent ||
            (member.state == Member::State::kPending && !is_overdue(member));
   };
-  if (read->target->state == Member::State::kIdle) {
+  const PlacementPtr placement = cluster_.get_placement();
+  if (read->target->state == Member::State::kIdle &&
+      !placement->is_node_overloaded(read->manifest->parts[read->target->index].node)) {
     start_member(*read->target);
   }
   if (is_expected(*read->target)) {
     return;
   }
-  const PlacementPtr placement = cluster_.get_placement();
   for (const bool accepts_any_node : {false, true}) {
     for (Member& member : read->members) {
       const NodeId node = read->manifest->parts[member.index].node;
       if (member.state == Member::State::kIdle &&
-          (accepts_any_node || (placement->is_node_up(node) && !is_stalled(node))) &&
+          (accepts_any_node || (placement->is_node_responsive(node) && !is_stalled(node))) &&
           std::cmp_less(std::ranges::count_if(read->members, is_expected),
                         read->get_required_count())) {
         start_member(member);

@@ -54,7 +54,7 @@ wire::PartLayout make_part_layout(const Placement& placement) {
     node.set_id(info.id);
     node.set_rpc_address(info.rpc_address);
     node.set_tiles(encode_tile_runs(tiles_by_owner[info.id]));
-    node.set_accepts_parts(info.is_eligible());
+    node.set_accepts_parts(info.is_eligible() && !info.is_overloaded);
   }
   return layout;
 }

@@ -1,6 +1,7 @@
 #include "server/node_config.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -20,12 +21,14 @@ namespace trafmat {
 namespace {
 
 using Path = std::filesystem::path;
-using FeedList = std::vector<FeedId>;
 using StringList = std::vector<std::string>;
 
 constexpr std::int64_t kFormatVersion = 1;
 constexpr auto kGeneratedKeys = std::to_array<std::string_view>(
     {"node_id", "http_address", "rpc_address", "etcd_endpoints", "initial_feed_names"});
+// Files of format version 1 may have these.
+constexpr auto kObsoleteKeys =
+    std::to_array<std::string_view>({"dedicated_feeds", "preferred_feeds"});
 
 struct IntegerField {
   std::uint32_t* value;
@@ -35,7 +38,7 @@ struct IntegerField {
 
 // std::uint64_t fields are byte sizes.
 using Field = std::variant<IntegerField, std::uint64_t*, std::chrono::milliseconds*, Duration*,
-                           std::string*, Path*, StringList*, FeedList*>;
+                           std::string*, Path*, StringList*>;
 
 std::map<std::string_view, Field> get_fields(NodeConfig& config) {
   ClusterConfig& cluster = config.cluster;
@@ -46,8 +49,6 @@ std::map<std::string_view, Field> get_fields(NodeConfig& config) {
       {"initial_feed_count", IntegerField{&cluster.initial_feed_count, 1, kMaxFeedCount}},
       {"initial_feed_names", &config.initial_feed_names},
       {"weight", IntegerField{&cluster.weight, 0, 100'000}},
-      {"dedicated_feeds", &cluster.dedicated_feeds},
-      {"preferred_feeds", &cluster.preferred_feeds},
       {"balance_interval", &cluster.balance_interval},
       {"http_address", &cluster.http_address},
       {"rpc_address", &cluster.rpc_address},
@@ -113,13 +114,6 @@ struct FieldParser {
     std::erase(*field, "");
     return {};
   }
-  Status operator()(FeedList* field) const {
-    field->clear();
-    if (!text.empty()) {
-      TRAFMAT_ASSIGN(*field, parse_id_list(key, text, kMaxFeedCount - 1));
-    }
-    return {};
-  }
   template <typename Text>
   Status operator()(Text* field) const {
     *field = text;
@@ -141,9 +135,6 @@ struct FieldFormatter {
     return (std::ostringstream() << toml::value(*field)).str();
   }
   std::string operator()(const Path* field) const { return (*this)(&field->native()); }
-  std::string operator()(const FeedList* field) const {
-    return fmt::format("'{}'", fmt::join(*field, ","));
-  }
   std::string operator()(const StringList* field) const {
     toml::array items;
     items.insert(items.end(), field->begin(), field->end());
@@ -152,6 +143,12 @@ struct FieldFormatter {
 };
 
 Status apply_setting(std::string_view key, std::string_view text, NodeConfig& config) {
+  if (std::ranges::count(kObsoleteKeys, key) > 0) {
+    if (!text.empty()) {
+      spdlog::warn("configuration key \"{}\" has no effect any more; remove it", key);
+    }
+    return {};
+  }
   const auto fields = get_fields(config);
   const auto field = fields.find(key);
   if (field == fields.end()) {

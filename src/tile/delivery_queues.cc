@@ -145,13 +145,14 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   }
 
   queue.request_time = Clock::now();
+  cluster_.record_delivery_start(owner);
   const auto response = co_await relay_.call_owner(owner, std::move(request), std::move(options));
+  cluster_.record_delivery_end(owner);
   const std::size_t sent_count = std::exchange(queue.in_flight_count, 0);
   queue.is_healthy = response.ok() && !response->message.is_rebuilding();
   if (!response.ok()) {
     co_return response.error();
   }
-  cluster_.record_delivery_time(owner, Clock::now() - queue.request_time);
   queue.deliveries.erase(queue.deliveries.begin(), queue.deliveries.begin() + sent_count);
   queue.byte_count -= byte_count;
   sent_bytes_.Increment(static_cast<double>(byte_count));

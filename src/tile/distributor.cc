@@ -200,11 +200,11 @@ Task<Distributor::Deliveries> Distributor::split_fragment(
 Distributor::Deliveries Distributor::notify_holders(const SharedBytes& record) const {
   TRAFMAT_ASSIGN(const Manifest manifest, parse_manifest_record(record.span()));
   std::vector<Delivery> deliveries;
-  bool is_holder_down = false;
+  bool has_unresponsive_holder = false;
   for (std::uint32_t index = 0; index < manifest.grouping.data_part_count; ++index) {
     const NodeId holder = manifest.parts[index].node;
-    if (!routing_->get_placement().is_node_up(holder)) {
-      is_holder_down = true;
+    if (!routing_->get_placement().is_node_responsive(holder)) {
+      has_unresponsive_holder = true;
       continue;
     }
     deliveries.push_back(make_announcement(holder, manifest.feed, manifest.valid));
@@ -212,7 +212,7 @@ Distributor::Deliveries Distributor::notify_holders(const SharedBytes& record) c
     part.set_attempt(manifest.attempt);
     part.set_index(index);
   }
-  if (is_holder_down) {
+  if (has_unresponsive_holder) {
     for (const NodeId node : routing_->list_receivers()) {
       deliveries.push_back(make_announcement(node, manifest.feed, manifest.valid));
     }

@@ -19,7 +19,7 @@ void TileMoves::record_placement(const PlacementPtr& placement, TimePoint now) {
     const NodeId donor =
         (is_planned || !previous->is_formed() ? placement : previous)->tile_owners[tile];
     if (is_planned || donor != placement->tile_owners[tile]) {
-      tiles_by_donor[placement->is_node_up(donor) ? donor : kNoNode].set(tile);
+      tiles_by_donor[placement->is_node_responsive(donor) ? donor : kNoNode].set(tile);
       moved_tiles.set(tile);
     }
   }
@@ -57,7 +57,7 @@ std::map<NodeId, TileSet> TileMoves::find_donors(const TileSet& tiles, TimePoint
   TileSet remaining_tiles = tiles;
   for (const Move& move : moves_) {
     if (now < move.expiry_time && (move.tiles & tiles).any() &&
-        placement_->is_node_up(move.donor)) {
+        placement_->is_node_responsive(move.donor)) {
       donors[move.donor] |= move.tiles & tiles;
       remaining_tiles &= ~move.tiles;
     }

@@ -27,7 +27,7 @@ class TileMoves {
   [[nodiscard]] TileSet find_moved_superset(const TileSet& tiles, TimePoint now) const;
 
   // Divides `tiles` among the nodes that they come from. Returns nothing unless each of them moved
-  // from a node that was up then and is up now.
+  // from a node that was responsive then and is now.
   [[nodiscard]] std::map<NodeId, TileSet> find_donors(const TileSet& tiles, TimePoint now) const;
 
   // Returns the time before which moved tiles are not scanned: kTakeoverPeriod after the last

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/formed_placement.h"
+#include "cluster/overload_detector.h"
 #include "support/seeds.h"
 
 namespace trafmat {
@@ -16,8 +17,8 @@ namespace {
 constexpr double kFeedByteRate = 20e6;
 constexpr double kScanByteRate = 130e6;
 
-// Drives a LoadController and assign_roles() with one sample per step. A node's utilization is its
-// share of the work divided by its speed.
+// Drives an OverloadDetector, a LoadController and assign_roles() with one sample per second. A
+// node's utilization is its share of the work divided by its speed.
 class LoadSimulation {
  public:
   LoadSimulation(NodeId node_count, FeedId feed_count, std::uint64_t seed = 0)
@@ -28,9 +29,12 @@ class LoadSimulation {
 
   void run_steps(int step_count) {
     for (int step = 0; step < step_count; ++step) {
+      now_ += std::chrono::seconds(1);
       Placement next = placement;
       if (placement.planned_tiles.empty() || is_recovering || random() % 2 != 0) {
-        controller_.adjust_placement(take_sample(), next);
+        const LoadSample sample = take_sample();
+        overloads_.update_placement(sample.delays, now_, next);
+        controller_.adjust_placement(sample, next);
       } else {
         apply_planned_moves(next);
         ++move_count;
@@ -80,11 +84,13 @@ class LoadSimulation {
     LoadSample sample{.is_recovering = is_recovering};
     for (const NodeId node : placement.get_up_nodes()) {
       sample.utilizations[node] = std::min(1.0, utilizations[node] * noise(random));
+      // As in a queue whose jobs take 10 ms.
+      sample.delays[node] = 0.01 / (1.01 - sample.utilizations[node]);
     }
     for (FeedId feed = 0; feed < byte_rates.size(); ++feed) {
       sample.feed_byte_rates[feed] = byte_rates[feed] * noise(random);
     }
-    add_network_utilizations(delivery_times, sample);
+    add_delivery_times(delivery_times, sample);
     return sample;
   }
 
@@ -96,7 +102,8 @@ class LoadSimulation {
     for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
       const NodeId owner = next.tile_owners[tile];
       ASSERT_TRUE(next.is_node_up(owner));
-      if (owner != placement.tile_owners[tile] && next.is_node_up(placement.tile_owners[tile])) {
+      if (owner != placement.tile_owners[tile] &&
+          next.is_node_responsive(placement.tile_owners[tile])) {
         ASSERT_EQ(placement.planned_tiles.at(tile), owner);
       }
     }
@@ -115,7 +122,9 @@ class LoadSimulation {
     ASSERT_EQ(next, placement);
   }
 
+  OverloadDetector overloads_;
   LoadController controller_;
+  TimePoint now_;
 };
 
 TEST(LoadControllerTest, NoiseMovesNothingBetweenEqualNodes) {
@@ -160,22 +169,17 @@ TEST(LoadControllerTest, SaturatedNodeIsRelievedDuringAMoveAndARebuild) {
   simulation.run_steps(3);
   EXPECT_EQ(simulation.placement.find_node(2)->capacity_percent, 15U);
   EXPECT_EQ(std::ranges::count(simulation.placement.feeds, 2, &FeedInfo::leader), 0);
+  EXPECT_TRUE(simulation.placement.get_owned_tiles(2).none());
 }
 
-TEST(LoadControllerTest, RebuildAfterAFailureOverloadsNoNode) {
+TEST(LoadControllerTest, RebuildAfterAFailureRelievesNoNode) {
   LoadSimulation simulation(30, 64);
   simulation.set_node_up(5, false);
   simulation.is_recovering = true;
-  simulation.speeds[2] = 0.1;
+  // These rebuild its tiles.
+  std::fill_n(simulation.speeds.begin() + 10, 10, 0.1);
   simulation.run_steps(10);
   EXPECT_THAT(simulation.relieved_nodes, testing::IsEmpty());
-}
-
-TEST(LoadControllerTest, AtMostOneNodeInEightIsOverloaded) {
-  LoadSimulation simulation(16, 64);
-  std::fill_n(simulation.speeds.begin(), 6, 0.1);
-  simulation.run_steps(100);
-  EXPECT_EQ(std::ranges::count(simulation.placement.nodes, true, &NodeInfo::is_overloaded), 2);
 }
 
 TEST(LoadControllerTest, OnlyTheNodeWithASlowNetworkIsRelieved) {
@@ -190,20 +194,6 @@ TEST(LoadControllerTest, OnlyTheNodeWithASlowNetworkIsRelieved) {
     simulation.run_steps(10);
     EXPECT_THAT(simulation.relieved_nodes, testing::ElementsAre(3));
   }
-}
-
-TEST(LoadControllerTest, ScanLeaderOfALargeClusterIsDedicatedWhileTheScanLasts) {
-  LoadSimulation simulation(30, 64);
-  const NodeId leader = simulation.placement.get_log_leader(0);
-  simulation.byte_rates[0] = kScanByteRate;
-  simulation.run_steps(30);
-  EXPECT_EQ(simulation.placement.get_log_leader(0), leader);
-  EXPECT_EQ(std::ranges::count(simulation.placement.feeds, leader, &FeedInfo::leader), 1);
-  EXPECT_TRUE(simulation.placement.get_owned_tiles(leader).none());
-
-  simulation.byte_rates[0] = kFeedByteRate;
-  simulation.run_steps(50);
-  EXPECT_TRUE(simulation.placement.get_owned_tiles(leader).any());
 }
 
 TEST(LoadControllerTest, ScanLeaderOfASmallClusterLosesOnlyItsOtherFeeds) {

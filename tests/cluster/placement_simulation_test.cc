@@ -14,7 +14,6 @@ namespace {
 void apply_any_change(Placement& placement, std::mt19937_64& random) {
   NodeInfo& node = placement.nodes[random() % placement.nodes.size()];
   FeedInfo& feed = placement.feeds[random() % placement.feeds.size()];
-  const auto draw_feed_list = [&] { return std::vector(random() % 4 == 0 ? 1 : 0, feed.id); };
   switch (random() % 10) {
     case 0:
       std::ignore = apply_node_draining(placement, node.id, !node.is_draining);
@@ -40,15 +39,12 @@ void apply_any_change(Placement& placement, std::mt19937_64& random) {
     case 6:
     case 7:
       feed.weight = 1 + (random() % 800);
-      feed.is_heavy = feed.weight > 400;
       break;
     default:
       apply_node_join(placement,
                       {.id = static_cast<NodeId>(random() % (placement.nodes.size() + 1)),
                        .incarnation = 1,
-                       .weight = static_cast<std::uint32_t>(50 + (random() % 200)),
-                       .dedicated_feeds = draw_feed_list(),
-                       .preferred_feeds = draw_feed_list()});
+                       .weight = static_cast<std::uint32_t>(50 + (random() % 200))});
   }
 }
 

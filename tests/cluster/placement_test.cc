@@ -63,29 +63,6 @@ void expect_balanced_roles(const Placement& placement) {
   ASSERT_THAT(eligible, testing::Contains(placement.publisher));
 }
 
-TEST(PlacementTest, DedicatedNodeLeadsOnlyItsFeedsWhileOtherNodesAreUp) {
-  Placement placement = create_formed_placement({100, 100}, 4);
-  const NodeInfo dedicated_node{.id = 2, .incarnation = 1, .dedicated_feeds = {3}};
-  apply_node_join(placement, dedicated_node);
-  complete_assignment(placement);
-  EXPECT_EQ(placement.get_log_leader(3), 2U);
-  EXPECT_EQ(std::ranges::count(placement.feeds, 2U, &FeedInfo::leader), 1);
-  EXPECT_TRUE(placement.get_owned_tiles(2).none());
-  EXPECT_EQ(decode_node_info(encode_node_info(dedicated_node))->dedicated_feeds,
-            dedicated_node.dedicated_feeds);
-
-  placement.nodes[2].is_up = false;
-  complete_assignment(placement);
-  EXPECT_LT(placement.get_log_leader(3), 2U);
-
-  for (NodeInfo& node : placement.nodes) {
-    node.is_up = node.id == 2;
-  }
-  complete_assignment(placement);
-  EXPECT_EQ(std::ranges::count(placement.feeds, 2U, &FeedInfo::leader), 4);
-  EXPECT_TRUE(placement.get_owned_tiles(2).all());
-}
-
 TEST(PlacementTest, RandomChangesKeepRolesBalancedStableAndEncodable) {
   std::mt19937 random(1);
   Placement placement = create_formed_placement({100, 100, 100, 100, 100}, 8);
@@ -123,22 +100,27 @@ TEST(PlacementTest, LargeClusterIsExactlyBalancedWhileNoNodeIsDown) {
   }
 }
 
-TEST(PlacementTest, OverloadedNodeLeadsOnlyAFeedThatWouldOverloadTheNextLeader) {
+TEST(PlacementTest, OverloadedNodeLosesEveryRoleAtOnceAndKeepsThemOnlyIfAlone) {
   Placement placement = create_formed_placement({100, 100, 100, 100}, 8);
   NodeInfo& node = *placement.find_node(placement.publisher);
-  node.preferred_feeds = {0, 1};
-  placement.find_feed(0)->weight = 400;
-  complete_assignment(placement);
+  const TileSet tiles = placement.get_owned_tiles(node.id);
   node.is_overloaded = true;
   assign_roles(placement);
-  EXPECT_EQ(placement.get_log_leader(0), node.id);
-  EXPECT_EQ(std::ranges::count(placement.feeds, node.id, &FeedInfo::leader), 1);
+  EXPECT_EQ(std::ranges::count(placement.feeds, node.id, &FeedInfo::leader), 0);
+  EXPECT_TRUE(placement.get_owned_tiles(node.id).none());
   EXPECT_NE(placement.publisher, node.id);
   EXPECT_EQ(decode_placement(encode_placement(placement)).value(), placement);
 
+  Placement alone = placement;
+  for (NodeInfo& other : alone.nodes) {
+    other.is_up = other.id == node.id;
+  }
+  assign_roles(alone);
+  EXPECT_TRUE(alone.get_owned_tiles(node.id).all());
+
   node.is_overloaded = false;
   assign_roles(placement);
-  EXPECT_EQ(placement.get_log_leader(1), node.id);
+  EXPECT_EQ(placement.get_planned_tiles(node.id), tiles);
 }
 
 TEST(PlacementTest, NoRoleIsAssignedBeforeFormation) {
@@ -207,18 +189,15 @@ TEST(PlacementTest, RolesOfAFailedNodeGoToTheLeastBusyNodes) {
   EXPECT_EQ(placement.get_log_leader(7) / 10, 2U);
 }
 
-TEST(PlacementTest, ReturningNodeGetsItsPreferredFeedsAtOnceAndItsTilesOncePrepared) {
+TEST(PlacementTest, ReturningNodeGetsFeedsAtOnceAndItsTilesOncePrepared) {
   Placement placement = create_formed_placement({100, 100, 100, 100}, 8);
-  placement.find_node(1)->preferred_feeds = {2, 3, 4};
   complete_assignment(placement);
   const TileSet tiles = placement.get_owned_tiles(1);
   for (const bool is_up : {false, true}) {
     placement.find_node(1)->is_up = is_up;
     assign_roles(placement);
     EXPECT_TRUE(placement.get_owned_tiles(1).none());
-    for (const FeedId feed : {2, 3, 4}) {
-      EXPECT_EQ(placement.get_log_leader(feed) == 1, is_up);
-    }
+    EXPECT_EQ(std::ranges::count(placement.feeds, 1U, &FeedInfo::leader), is_up ? 2 : 0);
   }
   EXPECT_EQ(placement.get_planned_tiles(1), tiles);
   complete_assignment(placement);

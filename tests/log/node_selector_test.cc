@@ -5,9 +5,9 @@
 namespace trafmat {
 namespace {
 
-TEST(NodeSelectorTest, DedicatedAndOverloadedNodesAreReadAfterOtherUpNodes) {
+TEST(NodeSelectorTest, OverloadedNodesAreReadAfterOtherUpNodes) {
   const Placement placement{.nodes = {{.id = 0},
-                                      {.id = 1, .is_up = true, .dedicated_feeds = {0}},
+                                      {.id = 1, .is_up = true, .is_overloaded = true},
                                       {.id = 2, .is_up = true, .is_overloaded = true},
                                       {.id = 3, .is_up = true},
                                       {.id = 4, .is_up = true}}};

@@ -1,0 +1,94 @@
+#include "cluster/overload_detector.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/formed_placement.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class OverloadDetectorTest : public testing::Test {
+ protected:
+  // Samples every 250 ms, and returns the overloaded nodes. A node without roles has no delay.
+  std::vector<NodeId> run_for(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += 250ms) {
+      std::map<NodeId, double> delays = delays_;
+      std::erase_if(delays,
+                    [&](const auto& entry) { return placement_.is_node_overloaded(entry.first); });
+      detector_.update_placement(delays, now_, placement_);
+      assign_roles(placement_);
+    }
+    std::vector<NodeId> nodes = placement_.get_up_nodes();
+    std::erase_if(nodes, [&](NodeId node) { return !placement_.is_node_overloaded(node); });
+    return nodes;
+  }
+
+  Placement placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 64);
+  std::map<NodeId, double> delays_;
+  OverloadDetector detector_;
+  TimePoint now_;
+};
+
+TEST_F(OverloadDetectorTest, NodeThatStaysLateIsOverloadedWithinASecond) {
+  delays_ = {{2, 0.3}, {5, 0.1}};
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+  EXPECT_EQ(placement_.find_node(2)->capacity_percent, 15U);
+}
+
+TEST_F(OverloadDetectorTest, ShortDisturbancesOverloadNoNode) {
+  for (int round = 0; round < 10; ++round) {
+    delays_[2] = round % 2 == 0 ? 5 : 0;
+    EXPECT_THAT(run_for(750ms), IsEmpty());
+  }
+}
+
+TEST_F(OverloadDetectorTest, DelayOfManyNodesOverloadsNone) {
+  for (NodeId node = 0; node < 6; ++node) {
+    delays_[node] = 1 + (0.5 * node);
+  }
+  EXPECT_THAT(run_for(10s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, AtMostOneNodeInEightIsOverloaded) {
+  delays_ = {{1, 1}, {2, 3}, {3, 2}};
+  EXPECT_THAT(run_for(10s), ElementsAre(2, 3));
+}
+
+TEST_F(OverloadDetectorTest, NodeThatIsLateAgainStaysOverloadedTwiceAsLong) {
+  delays_[2] = 1;
+  EXPECT_THAT(run_for(30s), ElementsAre(2));
+  EXPECT_THAT(run_for(1s), IsEmpty());
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+  delays_.clear();
+  EXPECT_THAT(run_for(59s), ElementsAre(2));
+  EXPECT_THAT(run_for(2s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, FeedThatDelaysItsLeaderDoesNotOverloadTheNextOneAtOnce) {
+  const NodeId first_leader = placement_.get_log_leader(0);
+  for (int second = 0; second < 25; ++second) {
+    delays_ = {{placement_.get_log_leader(0), 1}};
+    EXPECT_THAT(run_for(1s), ElementsAre(first_leader));
+  }
+}
+
+TEST_F(OverloadDetectorTest, OverloadFromAnotherPublisherEnds) {
+  placement_.find_node(4)->is_overloaded = true;
+  EXPECT_THAT(run_for(29s), ElementsAre(4));
+  EXPECT_THAT(run_for(2s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, LastNodeIsNeverOverloaded) {
+  for (const std::size_t node_count : {1, 2}) {
+    placement_ = create_formed_placement(std::vector<std::uint32_t>(node_count, 100), 1);
+    delays_ = {{0, 10}, {1, 1}};
+    EXPECT_EQ(run_for(10s).size(), node_count - 1);
+  }
+}
+
+}  // namespace
+}  // namespace trafmat
