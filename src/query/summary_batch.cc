@@ -1,9 +1,22 @@
 #include "query/summary_batch.h"
 
+#include <algorithm>
+
 namespace trafmat {
 namespace {
 
-constexpr std::size_t kConcurrentRequestCount = 4;
+// The evaluation of a small cut has a single job and mostly waits for reads, so many must overlap
+// to occupy the workers. A large cut occupies them by itself.
+std::size_t choose_concurrency(const std::vector<CutSummaryRequest>& requests) {
+  constexpr std::uint64_t kConcurrentPacketCount = std::uint64_t{1} << 26;
+  constexpr std::uint64_t kMinRequestCount = 4;
+  constexpr std::uint64_t kMaxRequestCount = 32;
+  std::uint64_t max_packet_count = 1;
+  for (const CutSummaryRequest& request : requests) {
+    max_packet_count = std::max(max_packet_count, count_packets(request.cut));
+  }
+  return std::clamp(kConcurrentPacketCount / max_packet_count, kMinRequestCount, kMaxRequestCount);
+}
 
 }  // namespace
 
@@ -24,7 +37,7 @@ Task<Result<std::vector<CutSummaryPtr>>> summarize_cuts(SummaryProvider& summari
     }
     co_return Status{};
   };
-  std::vector<Task<Status>> tasks(kConcurrentRequestCount);
+  std::vector<Task<Status>> tasks(choose_concurrency(requests));
   std::ranges::generate(tasks, std::ref(run_requests));
   for (const Status& status : co_await gather_results(std::move(tasks))) {
     TRAFMAT_CO_TRY(status);
