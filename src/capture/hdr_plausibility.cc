@@ -66,11 +66,9 @@ bool is_compressed_content(ByteSpan bytes) {
 }
 
 Status check_hdr_content(ByteSpan bytes) {
-  constexpr std::size_t kMinCheckedBytes = 16 * sizeof(PacketHeader);
   const CompressionFormat* format = find_compression_by_signature(bytes);
   // Nothing is decompressed, so that untrusted data costs little.
-  if (bytes.size() >= kMinCheckedBytes && has_foreign_signature(bytes) &&
-      has_many_undefined_statuses(bytes) &&
+  if (has_foreign_signature(bytes) && has_many_undefined_statuses(bytes) &&
       (format == nullptr || resembles_compressed_data(bytes, *format))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "not a .hdr stream but a capture or compressed data");

@@ -46,6 +46,11 @@ Status check_hdr_input(InputBuffer& input) {
   if (has_foreign_signature(input.get_bytes())) {
     TRAFMAT_TRY(input.read_at_least(kProbeBytes));
   }
+  // Short compressed data has been decompressed, unless its name says that it is a .hdr stream.
+  constexpr std::size_t kMinCheckedBytes = 16 * sizeof(PacketHeader);
+  if (input.get_bytes().size() < kMinCheckedBytes) {
+    return {};
+  }
   if (const Status status = check_hdr_content(input.get_bytes()); !status.ok()) {
     return make_error(status.error().code, "{}; check the file name and --input-format",
                       status.error().message);

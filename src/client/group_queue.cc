@@ -317,13 +317,20 @@ Task<Status> GroupQueue::spool_groups() {
     const auto is_completed = [&] { return key < completed_key_end_; };
     TimePoint write_time = groups_.at(key)->close_time + state_->get_config().spool_delay;
     for (bool is_settled = false; !is_settled; write_time = Clock::now() + kSpoolRetryInterval) {
-      TRAFMAT_CO_TRY(co_await state_->wait_until(is_completed, write_time));
+      // A retry after an error waits even if memory is short.
+      const auto is_due = [&] {
+        return is_completed() || state_->access_fields([&](const Fields& fields) {
+          return !fields.spool_error &&
+                 fields.buffered_bytes > state_->get_config().max_buffered_bytes / 2;
+        });
+      };
+      TRAFMAT_CO_TRY(co_await state_->wait_until(is_due, write_time));
       Status status;
       if (!is_completed()) {
         status = co_await spool_group(key, groups_.at(key));
       }
       is_settled = status.ok();
-      state_->access_fields([&](Fields& fields) {
+      state_->update_fields([&](Fields& fields) {
         fields.spool_error = is_settled ? std::nullopt : std::optional(status.error());
       });
     }

@@ -90,14 +90,20 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
                                                   return fields.progress_time + stall_timeout;
                                                 });
     };
-    const auto is_ready = [&] { return check_capacity(header_count); };
-    while (Clock::now() < get_deadline()) {
-      TRAFMAT_CO_ASSIGN(const bool fits, co_await state_->wait_until(is_ready, get_deadline()));
-      if (fits) {
-        co_return true;
-      }
+    bool fits = false;
+    const auto is_decided = [&] {
+      // In this order, so that room that is made in between is seen.
+      const bool must_give_up = Clock::now() >= get_deadline() && !try_free_memory(header_count);
+      fits = check_capacity(header_count);
+      return fits || must_give_up;
+    };
+    for (bool has_decided = false; !has_decided;) {
+      const TimePoint deadline = get_deadline();
+      TRAFMAT_CO_ASSIGN(has_decided,
+                        co_await state_->wait_until(
+                            is_decided, Clock::now() < deadline ? deadline : TimePoint::max()));
     }
-    co_return false;
+    co_return fits;
   }
 
  private:
@@ -110,6 +116,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
         fields.progress_time = Clock::now();
       }
       fields.buffered_bytes += batch.headers.size_bytes();
+      fields.unencoded_bytes += batch.headers.size_bytes();
       return fields.buffered_header_count += header_count;
     });
 
@@ -182,7 +189,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
            (header_count <= get_room(config_.max_buffered_headers, buffered_count) &&
             header_count <=
                 get_room(config_.max_buffered_bytes, buffered_bytes) / sizeof(PacketHeader)) ||
-           // The spool has taken everything.
+           // Everything is spooled.
            (buffered_bytes == 0 && header_count <= kMaxBatchHeaderCount);
   }
 
@@ -205,6 +212,22 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
       close_group(index);
     }
     return false;
+  }
+
+  // Returns whether encoding or spooling will make room without an acknowledgement, and if so
+  // closes the open group.
+  bool try_free_memory(std::uint64_t header_count) {
+    const bool can_free = state_->access_fields([&](const Fields& fields) {
+      return (!config_.spool_directory.empty() && !fields.spool_error) ||
+             fits_beside(header_count, fields.buffered_header_count,
+                         fields.buffered_bytes - fields.unencoded_bytes);
+    });
+    if (std::unique_lock lock(mutex_); can_free && open_group_.batch_count > 0) {
+      const std::uint64_t index = open_group_.index;
+      lock.unlock();
+      close_group(index);
+    }
+    return can_free;
   }
 
   // `valid_count` belongs to the newest batch. Requires mutex_.
@@ -231,11 +254,10 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
       return true;
     }
     const bool has_dropped_batch = open_group_.has_dropped_batch;
-    const std::uint64_t open_bytes = open_group_.get_header_count() * sizeof(PacketHeader);
     lock.unlock();
     // A group that accumulates drops stays open, because its successor would exceed the limit.
     if (has_dropped_batch && state_->access_fields([&](const Fields& fields) {
-          return fields.buffered_bytes - open_bytes > config_.max_buffered_bytes;
+          return fields.buffered_bytes - fields.unencoded_bytes > config_.max_buffered_bytes;
         })) {
       return false;
     }
@@ -280,8 +302,10 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
       descriptor.add_attachment_sizes(attachment.size());
     }
     state_->access_fields([&](Fields& fields) {
+      const std::uint64_t raw_bytes = group.get_header_count() * sizeof(PacketHeader);
       fields.buffered_bytes += queued.get_byte_count();
-      fields.buffered_bytes -= group.get_header_count() * sizeof(PacketHeader);
+      fields.buffered_bytes -= raw_bytes;
+      fields.unencoded_bytes -= raw_bytes;
     });
     queue_->add_group(std::move(queued));
   }

@@ -30,7 +30,8 @@ class SessionWriter : public FeedWriter {
   // As try_submit_batch, but the headers' memory may be reused as soon as it returns.
   virtual Status try_submit_annotated_batch(const AnnotatedBatch& batch) = 0;
 
-  // As wait_for_capacity, but returns false once nothing has been acknowledged for `stall_timeout`.
+  // As wait_for_capacity, but returns false once nothing has been acknowledged for `stall_timeout`
+  // and neither encoding nor spooling can make room.
   virtual Task<Result<bool>> wait_for_capacity_unless_stalled(std::size_t header_count,
                                                               Duration stall_timeout) = 0;
 

@@ -16,6 +16,7 @@ class WriterState {
   struct Fields : FeedWriterStatus {
     // Of this writer's first header, after any recovered ones. Set when the session opens.
     std::optional<FeedPosition> origin;
+    std::uint64_t unencoded_bytes = 0;  // A part of buffered_bytes.
     // Of the last acknowledgement, or of the first submission to an empty buffer.
     TimePoint progress_time = Clock::now();
   };

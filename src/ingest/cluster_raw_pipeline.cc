@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "capture/hdr_plausibility.h"
 #include "cluster/unknown_feed.h"
 #include "ingest/batch_rules.h"
 #include "ingest/raw_batch_queue.h"
@@ -11,6 +12,12 @@ namespace {
 
 Task<Result<BatchOutcome>> refuse_unknown_feed(ClusterView& cluster, FeedId feed) {
   co_return co_await explain_unknown_feed(cluster, feed);
+}
+
+// Returns the header count of a client's batch.
+Result<std::size_t> check_body(std::uint64_t first_sequence, const SharedBytes& body) {
+  TRAFMAT_TRY(check_hdr_content(body.span()));
+  return check_batch_size(first_sequence, body.size());
 }
 
 class ClusterRawPipeline final : public RawBatchPipeline {
@@ -34,7 +41,7 @@ class ClusterRawPipeline final : public RawBatchPipeline {
     }
     Future<Result<BatchOutcome>> outcome;
     const Result<NodeId> leader = find_feed_leader(*placement, feed);
-    const auto header_count = check_batch_size(first_sequence, body.size());
+    const auto header_count = check_body(first_sequence, body);
     if (!leader || !header_count) {
       outcome.set_value(leader ? header_count.error() : leader.error());
       return rejections_[feed] = outcome;

@@ -5,6 +5,7 @@ from promises.check_answers import check_answers
 from promises.check_following import check_following, parse_followed_queries
 from promises.check_ingest import check_ingest
 from promises.check_listings import check_listings
+from promises.check_loss import check_loss
 from promises.check_order import check_order
 from promises.check_peaks import check_peaks
 from promises.check_ranges import check_ranges
@@ -17,9 +18,10 @@ from promises.query import parse_queries
 
 PROMISES = [
     "durability", "exactly_once", "batch_rules", "collector_retries", "window_bounds",
-    "exact_answers", "complete_answers", "immutable_answers", "monotonic_prefixes", "past_times",
-    "freshness", "listings", "time_ranges", "peaks", "following", "retention", "credentials",
-    "audit", "no_leaks", "explicit_refusals", "bounded_memory", "no_crashes", "recovery"]
+    "exact_answers", "complete_answers", "stated_loss", "immutable_answers", "monotonic_prefixes",
+    "past_times", "freshness", "listings", "time_ranges", "peaks", "following", "retention",
+    "credentials", "audit", "no_leaks", "explicit_refusals", "bounded_memory", "no_crashes",
+    "recovery"]
 
 
 def is_refusal_to_start(crash, events):
@@ -60,6 +62,7 @@ def check_history(events, traffic, key):
     violations = [
         *check_ingest(events, model),
         *check_answers(events, queries, model, oracle),
+        *check_loss(events, model),
         *check_order(queries, model),
         *check_listings(events, model),
         *check_ranges(events, model, oracle),

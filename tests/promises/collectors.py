@@ -12,9 +12,12 @@ import time
 from pathlib import Path
 
 from harness.processes import BINARY
+from promises.captures import write_capture
 from promises.client import RateLimiter
 
 CHUNK_SIZE = 30_011
+# Of the files without a compressed copy, this share is a capture that records drops.
+CAPTURE_SHARE = 0.6
 # Separates the stream offsets of successive standard input collectors.
 RUN_OFFSET_STEP = 123_457
 
@@ -27,14 +30,16 @@ class CollectorProcess:
         self.count = count
         self.fields = {
             "begin": self.history.get_time(), "feed": feed, "offset": offset, "has_key": has_key,
-            "input": "stdin" if source == "-" else "file", "killed": False, "contested": False}
+            "input": "stdin" if source == "-" else "file", "killed": False, "contested": False,
+            "has_drops": Path(source).suffix == ".pcapng"}
         self.stderr = tempfile.TemporaryFile("w+")
         bundle = context.site.directory / ("collector" if has_key else "client")
         self.process = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL",
              BINARY, "collect", "--cluster", bundle / "cluster.json", "--feed", str(feed),
              "--token-file", context.site.get_token_path(f"feed-{feed}"), "--threads", "1",
-             "--buffer-size", "64MiB", "--format", "json", "--input-format", "hdr", source],
+             "--buffer-size", "64MiB", "--format", "json", "--input-format",
+             "pcap" if self.fields["has_drops"] else "hdr", source],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.stderr)
 
     def kill_process(self):
@@ -77,6 +82,10 @@ class CollectorDriver:
 
 class FileCollectorDriver(CollectorDriver):
     """Sends the stream as consecutive files, and runs `collect` on each until it exits with 0."""
+
+    def __init__(self, context, feed, rate):
+        super().__init__(context, feed, rate)
+        self.format_random = context.make_random(f"file formats {feed}")
 
     def write_file(self, directory, content):
         """Returns its path and sometimes that of a compressed copy, which is the same input."""
@@ -121,6 +130,9 @@ class FileCollectorDriver(CollectorDriver):
                 count += 5 << 20  # Several frames, so that a fault can interrupt the file.
             with tempfile.TemporaryDirectory() as directory:
                 paths = self.write_file(directory, self.stream.read_bytes(offset, count))
+                if len(paths) == 1 and self.format_random.random() < CAPTURE_SHARE:
+                    paths = [paths[0].rename(paths[0].with_suffix(".pcapng"))]
+                    write_capture(paths[0], self.stream, offset, count)
                 self.send_file(paths, offset, count)
             offset += count
 

@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 import numpy as np
 from harness.reference import HEADER, anonymize_addresses, compute_links, compute_metrics
 from promises.check_peaks import get_maximum
+from promises.captures import list_drops
 from promises.exports import RECORD, compute_digest
 from promises.traffic import CONFLICT_STREAM, Traffic
 
@@ -47,6 +48,18 @@ def get_acceptance_time(feed, valid_end):
     return [10.2 if valid_end > 300_000 else 1.2, 3.2, 2.2, 2.2, 1.2][feed]
 
 
+def make_quality(lost_count):
+    return {"lost_packets": lost_count, "unknown_losses": 0, "sampling_rate": 1}
+
+
+def count_lost_packets(feed, begin, end):
+    """Feed 2 is a capture with drops. A cut up to its end is a time range, with the last drop."""
+    is_valid = HEADERS[feed]["status"] == 0
+    end += end == is_valid.sum()
+    return sum(count for sequence, count in list_drops(0, len(is_valid))
+               if feed == 2 and begin <= is_valid[:sequence].sum() < end)
+
+
 def make_cut(ranges, state="sealed"):
     windows = []
     for feed, (begin, end) in ranges.items():
@@ -55,8 +68,11 @@ def make_cut(ranges, state="sealed"):
             "feed": feed, "index": begin >> LEVEL, "valid_begin": begin, "valid_end": end,
             "sequence_begin": sequences[begin - 1] + 1 if begin else 0,
             "sequence_end": sequences[end - 1] + 1,
-            "time_end": format_time(get_acceptance_time(feed, end))})
-    return {"state": state, "level": LEVEL, "windows": windows, "missing_feeds": []}
+            "time_end": format_time(get_acceptance_time(feed, end)),
+            **make_quality(count_lost_packets(feed, begin, end))})
+    lost_count = sum(window["lost_packets"] for window in windows)
+    return {"state": state, "level": LEVEL, "windows": windows, "missing_feeds": [],
+            **(make_quality(lost_count) if lost_count else {})}
 
 
 def make_answer(ranges, state="sealed"):
@@ -88,6 +104,7 @@ def make_collector(time, feed, offset, count, first_sequence=None, resumed_count
         "resumed_packets": resumed_count, "total_packets": count - resumed_count}
     return {"type": "collector", "begin": time, "end": time + 0.5, "feed": feed, "offset": offset,
             "count": count, "input": "file" if feed == 2 else "stdin", "killed": killed,
+            "has_drops": feed == 2,
             "contested": False, "exit_code": -9 if killed else 0, "summary": summary}
 
 
@@ -150,6 +167,7 @@ def make_time_events():
     first = make_answer(first_ranges) | times
     for window, headers in zip(first["windows"], [HEADERS[0][:300_000], *HEADERS[1:]]):
         window["sequence_end"] = len(headers)
+        del window["index"]
 
     def make_step(metrics, location, **fields):
         peaks = {name: get_maximum(metrics, name) | location
@@ -242,7 +260,8 @@ def make_named_events():
         "unavailable": make_query(16, {"error": "unavailable"}, 503, at="now"),
         "status": {"type": "status", "begin": 17, "end": 18, "feeds": [{
             "feed": 0, "next_sequence": 1_200_000, "seen_packets": 1_200_000,
-            "valid_packets": valid_count, "skipped_packets": 1_200_000 - valid_count}]},
+            "valid_packets": valid_count, "skipped_packets": 1_200_000 - valid_count,
+            **make_quality(0)}]},
         "failed_fsync": {"type": "fault", "begin": 30, "end": 35, "name": "failed_fsync",
                          "node": 1, "transient": False},
         "failed_start": {"type": "crash", "begin": 31, "end": 32, "host": "node-1",

@@ -115,6 +115,15 @@ MODIFICATIONS = {
         "subsequently_included_window_is_omitted": omit_retired_feed(7, included_time=9),
         "retired_feed_is_live": move_event("all_now", 8),
     },
+    "stated_loss": {
+        "loss_is_omitted": set_fields("merged", "body", "windows", 2, lost_packets=0),
+        "loss_is_counted_twice": add_to_field(
+            "range", "body", "windows", 2, "lost_packets", amount=1000),
+        "cut_omits_its_loss": lambda events: events["all_latest"]["body"].pop("lost_packets"),
+        "loss_is_invented": set_fields("status", "feeds", 0, unknown_losses=1),
+        "followed_window_is_sampled": set_fields(
+            "follow", "body", "answers", 0, "windows", 0, sampling_rate=2),
+    },
     "immutable_answers": {
         "bytes_change": set_fields("repeated", "body", cached=True),
         "window_time_changes": set_fields("past", "body", "windows", 0, time_end=format_time(1)),

@@ -22,6 +22,7 @@ def test_promises_hold_under_faults(tmp_path):
     events = run_rounds(tmp_path, ROUNDS)
     assert len(select_events(events, "recovery")) == len(ROUNDS)
     assert all(select_events(events, "final")[0]["next_sequences"][:FEED_COUNT])
+    assert select_events(events, "status")[-1]["feeds"][2]["lost_packets"] > 0
 
 
 def test_credential_changes_on_a_slow_disk_do_not_block_queries(tmp_path):

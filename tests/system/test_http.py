@@ -1,8 +1,13 @@
+import bz2
+import gzip
 import json
+import lzma
 import os
+import random
 import re
 import signal
 import socket
+import struct
 import subprocess
 
 import pytest
@@ -75,6 +80,20 @@ def test_bad_requests_get_errors_and_change_nothing(api):
     truncated = f"POST {BATCH_TARGET} HTTP/1.1\r\nContent-Length: 18\r\n\r\n".encode() + bytes(9)
     assert exchange_bytes(api, truncated).startswith(b"HTTP/1.1 400")
     assert api.request("POST", BATCH_TARGET, bytes(9)).json["duplicate"] is False
+
+
+def test_captures_and_compressed_data_are_refused_as_batches(api):
+    file_header = struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)
+    headers = make_headers(1, 5000)
+    ethernet = b"".join(
+        struct.pack("<4I", 1_800_000_000, index, 60, 60) + random.Random(index).randbytes(60)
+        for index in range(100))
+    for body in [file_header + ethernet, gzip.compress(headers[:10].tobytes(), mtime=0),
+                 *(module.compress(headers.tobytes()) for module in [gzip, bz2, lzma])]:
+        response = api.request("POST", BATCH_TARGET, body + bytes(-len(body) % 9))
+        assert response.status == 400 and "not a .hdr stream" in response.json["message"]
+    headers["source"][0] = 0xA1B2C3D4
+    assert api.request("POST", BATCH_TARGET, headers.tobytes()).json["duplicate"] is False
 
 
 @pytest.mark.parametrize("header", ["Expect: 100-continue", "Transfer-Encoding: chunked"])
