@@ -136,6 +136,9 @@ void HolderTable::call_holder(NodeId node, AuditRequest request,
     const std::set<NodeId> storing = list_storing_nodes();
     AuditCheckpoint& checkpoint = request.checkpoint.emplace();
     checkpoint.valid_end = callbacks_.get_settled_end();
+    for (const NodeId holder : storing) {
+      checkpoint.valid_end = std::min(checkpoint.valid_end, holders_[holder].unlisted_offset);
+    }
     checkpoint.nodes.assign(storing.begin(), storing.end());
     checkpoint.condition_hash = hash_conditions(checkpoint.nodes);
   }

@@ -96,9 +96,9 @@ void PartAuditor::add_status(LogStatus& status) const {
     if (is_unknown) {
       storing_nodes.insert(node.id);
     }
-    // Readers may reach a node that this leader does not.
-    if (is_unknown || (!unavailable_segments.empty() && node.is_up &&
-                       holders_.get_role(node.id) >= HolderRole::kAbsent)) {
+    // Readers may find the missing parts on a node that this leader cannot reach or has yet to
+    // list.
+    if (is_unknown || !unavailable_segments.empty()) {
       critical_nodes.insert(node.id);
     }
   }
