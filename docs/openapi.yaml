@@ -894,6 +894,10 @@ components:
         disk_full: {type: boolean}
         segments: {$ref: "#/components/schemas/Count"}
         corrupt_segments: {$ref: "#/components/schemas/Count"}
+        parts: {$ref: "#/components/schemas/Count"}
+        part_bytes: {$ref: "#/components/schemas/Count"}
+        corrupt_parts: {$ref: "#/components/schemas/Count"}
+        compacted_bytes: {$ref: "#/components/schemas/Count"}
         scrubbed_bytes: {$ref: "#/components/schemas/Count"}
         tiles: {$ref: "#/components/schemas/Count"}
         tile_memory_bytes: {$ref: "#/components/schemas/Count"}

@@ -55,9 +55,6 @@ class Replica {
     return {corrupt_copies_.begin(), corrupt_copies_.end()};
   }
 
-  // The disk error, such as a failed fsync, after which this replica only serves reads.
-  [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
-
  private:
   struct QueuedWrite {
     ReplicaRequest request;
@@ -99,6 +96,7 @@ class Replica {
   std::set<SegmentId> corrupt_copies_;
   // The lowest index that kCreate still accepts.
   std::map<std::pair<LogId, Epoch>, std::uint64_t> next_indexes_;
+  // The disk error, such as a failed fsync, after which this replica only serves reads.
   std::optional<Error> failure_;
 };
 

@@ -151,9 +151,10 @@ class ReplicatedLogService final : public LogService {
   Task<ReplicaStatus> get_replica_status() override {
     return call_on(executor_, [this] {
       const Replica& replica = replica_.get_replica();
-      return ReplicaStatus{.problem = replica.get_failure() ? replica.get_failure()->message
-                                      : store_.is_full()    ? "the disk is full"
-                                                            : "",
+      const Status health = store_.check_health();
+      return ReplicaStatus{.problem = !health            ? health.error().message
+                                      : store_.is_full() ? "the disk is full"
+                                                         : "",
                            .corrupt_segment_count = replica.list_corrupt_copies().size(),
                            .scrubbed_bytes = scrubber_.get_scrubbed_bytes(),
                            .cached_bytes = cache_.get_byte_count()};

@@ -23,8 +23,8 @@ struct AuditCheckpoint {
 struct AuditRequest {
   FeedId feed = 0;
   Incarnation incarnation = 0;  // The process that must execute it.
-  // A node refuses a request that is older than one it has executed, so a delayed removal cannot
-  // delete a part that a later listing has counted on.
+  // A node refuses a request unless it is newer than all it has executed, so a delayed removal
+  // cannot delete a part that a later listing has counted on.
   RequestStamp stamp;
   // The counter of the newest request whose response has arrived. Until then, the node repeats that
   // response's oldest_written_offset.

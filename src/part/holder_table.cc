@@ -89,6 +89,9 @@ void HolderTable::adopt_checkpoint(std::function<void(std::uint64_t)> done) {
         holders_[node].unlisted_offset = UINT64_MAX;
       }
     }
+    for (const auto& [node, entry] : responses) {
+      newest.valid_end = std::min(newest.valid_end, entry.second.summary.oldest_written_offset);
+    }
     done(is_valid ? newest.valid_end : 0);
   });
 }

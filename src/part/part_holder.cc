@@ -7,7 +7,7 @@ namespace trafmat {
 
 Result<AuditResponse> PartHolder::handle_request(const AuditRequest& request) {
   Feed& feed = feeds_[request.feed];
-  if (request.incarnation != incarnation_ || request.stamp < feed.stamp) {
+  if (request.incarnation != incarnation_ || request.stamp <= feed.stamp) {
     return make_error(ErrorCode::kFenced, "the audit of feed {} with epoch={} is outdated",
                       request.feed, request.stamp.epoch);
   }

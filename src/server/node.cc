@@ -240,9 +240,9 @@ class Node::Services {
     audit_.emplace(*cluster_, metadata_disk_thread_, config_.data_directory / "audit.jsonl");
     membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
                         directory_.get_membership_file());
-    status_.emplace(StatusSources{context_, *cluster_, *store_, *logs_, *tiles_, *queries_,
-                                  *etcd_monitor_, *feed_names_, find_certificate_expiry(config_),
-                                  config_.memory_limit_bytes});
+    status_.emplace(StatusSources{context_, *cluster_, *store_, *part_store_, *logs_, *tiles_,
+                                  *queries_, *etcd_monitor_, *feed_names_,
+                                  find_certificate_expiry(config_), config_.memory_limit_bytes});
   }
 
   void start_services() {

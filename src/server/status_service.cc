@@ -16,7 +16,7 @@
 #include "server/feed_name_table.h"
 #include "server/status_warnings.h"
 #include "server/table_store.h"
-#include "storage/segment_store.h"
+#include "storage/part_store.h"
 #include "tile/tile_service.h"
 
 namespace trafmat {
@@ -77,6 +77,7 @@ Task<json::object> StatusService::get_node_status() {
   const QueryStatus queries = co_await sources_.queries.get_status();
   const ClusterViewStatus view = sources_.cluster.get_status();
   const SegmentStoreStatus store = sources_.store.get_status();
+  const PartStoreStatus parts = sources_.parts.get_status();
   const WorkerPool& workers = sources_.context.workers;
   const TileStatus tiles = sources_.tiles.get_status();
   const Result<ProcessUsage> read_usage = read_process_usage(getpid());
@@ -115,7 +116,11 @@ Task<json::object> StatusService::get_node_status() {
       {"disk_full", store.is_full},
       {"segments", store.segment_count},
       {"corrupt_segments", replicas.corrupt_segment_count},
-      {"scrubbed_bytes", replicas.scrubbed_bytes},
+      {"parts", parts.part_count},
+      {"part_bytes", parts.part_bytes},
+      {"corrupt_parts", parts.corrupt_part_count},
+      {"compacted_bytes", parts.compacted_bytes},
+      {"scrubbed_bytes", replicas.scrubbed_bytes + parts.scrubbed_bytes},
       {"tiles", tiles.owned_tile_count},
       {"tile_memory_bytes", tiles.memory_bytes},
       {"tile_spilled_bytes", tiles.spilled_bytes},

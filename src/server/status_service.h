@@ -13,6 +13,7 @@ class ClusterView;
 class EtcdMonitor;
 class FeedNameTable;
 class LogService;
+class PartStore;
 class QueryService;
 class SegmentStore;
 template <typename Table>
@@ -23,6 +24,7 @@ struct StatusSources {
   ServiceContext& context;
   ClusterView& cluster;
   SegmentStore& store;
+  PartStore& parts;
   LogService& logs;
   TileService& tiles;
   QueryService& queries;

@@ -261,6 +261,7 @@ PartStoreStatus PartStore::get_status() const {
   const std::lock_guard lock(mutex_);
   PartStoreStatus status{.part_count = index_.get_part_count(),
                          .part_bytes = index_.get_live_bytes(),
+                         .scrubbed_bytes = scrubbed_bytes_,
                          .compacted_bytes = compacted_bytes_};
   for (const auto& [feed, summary] : summaries_) {
     status.corrupt_part_count += summary.corrupt_count;
@@ -307,6 +308,7 @@ Task<> PartStore::scrub_parts(std::function<Duration(std::uint64_t)> get_delay) 
   for (const PartFileUsage& usage : list_files()) {
     for (const std::vector<LocatedPart>& run : list_runs(usage.file)) {
       co_await read_run(run);
+      scrubbed_bytes_ += count_run_bytes(run);
       co_await sleep_for(get_delay(count_run_bytes(run)));
     }
   }

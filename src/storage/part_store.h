@@ -19,7 +19,8 @@ namespace trafmat {
 struct PartStoreStatus {
   std::uint64_t part_count = 0;
   std::uint64_t part_bytes = 0;
-  std::uint64_t corrupt_part_count = 0;  // This and compacted_bytes are totals since open().
+  std::uint64_t corrupt_part_count = 0;  // This and the next two are totals since open().
+  std::uint64_t scrubbed_bytes = 0;
   std::uint64_t compacted_bytes = 0;
 };
 
@@ -96,6 +97,7 @@ class PartStore final : public PartInventory {
   std::uint64_t pending_bytes_ = 0;
   std::map<FeedId, InventorySummary> summaries_;  // Only corrupt_count and oldest_written_offset.
   std::uint64_t compacted_bytes_ = 0;
+  std::atomic<std::uint64_t> scrubbed_bytes_ = 0;
 };
 
 [[nodiscard]] std::string format_part_id(const PartId& id);

@@ -36,14 +36,16 @@ class PartSimulation {
     simulator_.run_for(kRecoveryPeriod);
     check_cluster();
     check_recovered();
-    // A mere change of the leader reads one batch, unless a draining node has a late repair.
-    cluster_.read_manifest_count = 0;
-    start_leader();
-    simulator_.run_for(10s);
+    // The next leader may collect what late repairs have left. The one after it reads one batch.
+    for (int count = 0; count < 2; ++count) {
+      cluster_.read_manifest_count = 0;
+      start_leader();
+      simulator_.run_for(10s);
+    }
     check_recovered();
     simulator_.check_condition(
         cluster_.read_manifest_count <= cluster_.scenario.config.segment_batch_size ||
-            cluster_.scenario.message_fault_probability > 0 || !cluster_.draining_nodes.empty(),
+            cluster_.scenario.message_fault_probability > 0,
         "a new leader read {} manifests", cluster_.read_manifest_count);
   }
 
