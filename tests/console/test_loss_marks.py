@@ -1,0 +1,31 @@
+from console.test_console import wait_for_statistic
+from harness.processes import run_trafmat, wait_until
+from harness.reference import make_headers
+from harness.sflow import SflowAgent
+from system.test_loss import start_collector, wait_for_total  # noqa: F401
+
+
+def test_loss_and_sampling_are_shown(start_cluster, start_collector, browser):  # noqa: F811
+    cluster = start_cluster("--feed-names", "ams,fra", node_count=1)
+    collector = start_collector(cluster, "--buffer-size", "64KiB").wait_for_session()
+    agent = SflowAgent(1000)
+    cluster.kill_node(0)
+    agent.send_headers(collector.port, make_headers(0, 100_000, invalid_share=0))
+    cluster.restart_node(0)
+    status = wait_for_total(cluster, agent.sample_count)
+    assert status["lost_packets"] > 0
+
+    browser.open_console(cluster.api.addresses[0], "from=-1h&feeds=ams")
+    browser.wait_for_text(f"lost packets: {status['lost_packets']:,} in feed #0 (ams)", ".badge")
+    browser.wait_for_text("sampling: 1:1000", ".badge")
+    wait_for_statistic(browser, "Valid packets", status["valid_packets"])
+    browser.click_control("Health")
+    row = wait_until(lambda: browser.read_rows("Feeds"))[0]
+    assert row[5:7] == [f"{status['lost_packets']:,}", "1:1000"]
+
+    cluster.api.send_headers(1, make_headers(1, 1000))
+    browser.open_console(cluster.api.addresses[0], "from=-1h")
+    browser.wait_for_text("Packet counts are withheld")
+    assert browser.read_rows("Top sources") == [] and len(browser.read_rows("Fan-out")) == 10
+    table = run_trafmat("query", "--cluster", cluster.cluster_file, "--from=-1h").stdout
+    assert "top_sources and the packet totals are withheld" in table and "top_fan_out" in table
