@@ -1,5 +1,6 @@
 """Checks the responses to batches, the collectors' exits and the feeds' counters."""
 
+import collections
 import json
 
 from promises.history import select_events
@@ -27,6 +28,19 @@ def check_appends(batches, model):
         if key in appended or committed > batch["first"]:
             yield Violation("exactly_once", "a committed range was appended again", batch)
         appended.add(key)
+
+
+def check_duplicate_flags(batches):
+    """A duplicate needs another request for its range that was sent before its response."""
+    requests = collections.defaultdict(list)
+    for batch in batches:
+        requests[batch["feed"], batch["first"], batch["count"]].append(batch)
+    for equal_batches in requests.values():
+        for batch in equal_batches:
+            if batch["status"] == 200 and json.loads(batch["body"])["duplicate"] and not any(
+                    other is not batch and other["begin"] < batch["end"]
+                    for other in equal_batches):
+                yield Violation("batch_rules", "a first-time batch is a duplicate", batch)
 
 
 def is_refusal_correct(batch, body, model):
@@ -92,6 +106,7 @@ def check_ingest(events, model):
     yield from model.violations
     yield from check_appends(batches, model)
     yield from check_duplicates_and_refusals(batches, model)
+    yield from check_duplicate_flags(batches)
     yield from check_collectors(select_events(events, "collector"))
     yield from check_counters(select_events(events, "status"), model)
     yield from check_final_positions(events, model)

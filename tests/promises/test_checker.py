@@ -77,6 +77,7 @@ MODIFICATIONS = {
     "batch_rules": {
         "conflict_is_acknowledged": add_event(
             make_batch(20, 1, 100_000, 200_000, 1, duplicate=True)),
+        "first_batch_is_a_duplicate": set_fields("second_append", "body", duplicate=True),
         "retired_feed_accepts": move_event("added_feed_append", 7),
         "voided_batch_is_appended": set_fields("second_append", voided=True),
         "gap_is_acknowledged": add_event(make_batch(20, 1, 300_001, 5, 1)),
