@@ -141,7 +141,7 @@ struct CollectCommand {
   Result<FeedWriterConfig> make_writer_config(const Input& input) const {
     FeedWriterConfig config{
         .feed = feed, .max_buffered_headers = UINT64_MAX, .spool_directory = spool_directory};
-    // 576 MiB holds 25 s of backbone traffic at the fastest feed's rate. A file can simply wait.
+    // 576 MiB holds 30 s of backbone traffic at the fastest feed's rate. A file can simply wait.
     const std::string default_size = input.kind == InputKind::kFile ? "128MiB" : "576MiB";
     TRAFMAT_ASSIGN(
         config.max_buffered_bytes,
