@@ -33,7 +33,12 @@ Result<FollowCursor> parse_cursor(const std::string& text, int level) {
 }
 
 Result<std::optional<QueryOptions>> parse_follow_options(Parameters parameters) {
-  const bool has_metrics = get_parameter_or(parameters, "metrics", "default") != "none";
+  const std::string_view metrics = get_parameter_or(parameters, "metrics", "default");
+  const bool has_metrics = metrics != "none";
+  if (has_metrics && metrics != "default" && metrics != "all") {
+    return make_error(ErrorCode::kInvalidArgument, "metrics={} must be default, all or none",
+                      metrics);
+  }
   if (!has_metrics) {
     parameters.erase("metrics");
   }

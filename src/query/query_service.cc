@@ -35,6 +35,9 @@ using CutSelector = std::variant<Selector, TimeRangeSelector>;
 
 Result<CutSelector> parse_cut_selector(const Parameters& parameters) {
   CutSelector selector;
+  if (!parameters.contains("level") && !has_time_range(parameters)) {
+    return make_error(ErrorCode::kInvalidArgument, "parameter level or from is required");
+  }
   if (has_time_range(parameters)) {
     TRAFMAT_ASSIGN(selector, parse_time_range_selector(parameters, get_unix_micros()));
   } else {

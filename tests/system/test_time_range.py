@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 import numpy as np
 import trafmat
 from harness.processes import run_trafmat
-from harness.reference import check_answer, compute_links, make_headers, select_cut
+from harness.reference import HEADER, check_answer, compute_links, make_headers, select_cut
 
 # A fast feed, a feed that never seals a window, and a feed that never sends.
 HEADERS = {0: make_headers(0, 3_300_000), 1: make_headers(1, 900), 2: make_headers(2, 0)}
@@ -96,3 +96,14 @@ def test_invalid_range_is_refused(start_cluster):
         for parameters in ("from=-1m&level=17", "from=-1m&at=now", "from=-1m&index=0", "to=now",
                            "from=-1m&to=-2m", "from=yesterday", "from=-1m&feeds=1"):
             assert api.request("GET", f"/v1/{path}?{parameters}").status == 400
+
+
+def test_range_may_exceed_the_largest_window(start_cluster):
+    api = start_cluster().api
+    batch = np.zeros((1 << 22) - 1, HEADER)
+    api.send_headers(0, batch[:1000])
+    begin = format_current_time()
+    for index in range(33):
+        assert api.post_batch(0, 1000 + index * len(batch), batch).status == 200
+    answer = api.query(**{"from": begin})
+    assert (answer["unique_links"], answer["max_link_packets"]) == (1, 33 * len(batch))
