@@ -42,7 +42,7 @@ Only the first entry of each ranking is evaluated. No interval of these runs nee
 
 A list of intervals would need 17,280 reads for a day. The peaks form a forest with a fan-out of 16 instead, and
 each record holds the current roots. Sixteen equal roots are merged when the next record is written, so the previous record
-already lists their children and no node is written twice as a separate object. A step boundary descends one path. In
+already lists their children. A step boundary descends one path. In
 `peak_index_test`, 60 steps over a day read at most 180 records.
 
 ## What failed
