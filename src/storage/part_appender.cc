@@ -3,12 +3,19 @@
 #include <utility>
 
 namespace trafmat {
+namespace {
+
+// A write costs about the same CPU time whatever its size, so a fast disk must not get one for
+// each part. See journal/part-store.md.
+constexpr Duration kMinWriteInterval = std::chrono::milliseconds(4);
+
+}  // namespace
 
 void PartAppender::append_part(Write write) {
   std::unique_lock lock(mutex_);
   queued_.push_back(std::move(write));
-  if (running_.empty()) {
-    start_write(std::move(lock));
+  if (running_.empty() && queued_.size() == 1) {
+    schedule_write(std::move(lock));
   }
 }
 
@@ -25,7 +32,20 @@ bool PartAppender::is_appending_to(PartFileNumber file) const {
   return file_ == file;
 }
 
+void PartAppender::schedule_write(std::unique_lock<std::mutex> lock) {
+  const Duration delay = next_write_time_ - Clock::now();
+  if (delay <= Duration::zero()) {
+    return start_write(std::move(lock));
+  }
+  lock.unlock();
+  spawn_task(executor_, [this, delay]() -> Task<> {
+    co_await sleep_for(delay);
+    start_write(std::unique_lock(mutex_));
+  });
+}
+
 void PartAppender::start_write(std::unique_lock<std::mutex> lock) {
+  next_write_time_ = Clock::now() + kMinWriteInterval;
   if (!file_) {
     file_ = prepared_file_ ? *std::exchange(prepared_file_, std::nullopt) : create_file();
   }
@@ -72,7 +92,7 @@ void PartAppender::finish_write(const Status& status) {
     close_file();
   }
   if (!queued_.empty()) {
-    start_write(std::move(lock));
+    schedule_write(std::move(lock));
   }
 }
 

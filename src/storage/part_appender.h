@@ -11,9 +11,9 @@
 
 namespace trafmat {
 
-// Appends parts to a series of part files. The parts that arrive during one write share the next
-// write and its fdatasync. A file is created before it is needed and closed afterwards, so no
-// part waits for either. Thread-safe.
+// Appends parts to a series of part files. The parts that arrive during one write, or shortly
+// after its start, share the next write and its fdatasync. A file is created before it is needed
+// and closed afterwards, so no part waits for either. Thread-safe.
 class PartAppender {
  public:
   struct Write {
@@ -24,9 +24,10 @@ class PartAppender {
   };
 
   // Draws the numbers of its files from `next_file`.
-  PartAppender(SegmentStore& store, std::atomic<PartFileNumber>& next_file,
+  PartAppender(SegmentStore& store, Executor executor, std::atomic<PartFileNumber>& next_file,
                std::uint64_t max_file_bytes, bool use_reserve)
       : store_(store),
+        executor_(std::move(executor)),
         next_file_(next_file),
         max_file_bytes_(max_file_bytes),
         use_reserve_(use_reserve) {}
@@ -38,6 +39,7 @@ class PartAppender {
   [[nodiscard]] bool is_appending_to(PartFileNumber file) const;
 
  private:
+  void schedule_write(std::unique_lock<std::mutex> lock);
   void start_write(std::unique_lock<std::mutex> lock);
   void finish_write(const Status& status);
   // These require mutex_.
@@ -45,6 +47,7 @@ class PartAppender {
   void close_file();
 
   SegmentStore& store_;
+  const Executor executor_;
   std::atomic<PartFileNumber>& next_file_;
   const std::uint64_t max_file_bytes_;
   const bool use_reserve_;
@@ -58,6 +61,7 @@ class PartAppender {
   std::vector<PartInfo> file_parts_;
   std::uint64_t file_bytes_ = 0;
   bool should_close_ = false;
+  TimePoint next_write_time_;
 };
 
 }  // namespace trafmat

@@ -54,8 +54,9 @@ std::string format_part_id(const PartId& id) {
 PartStore::PartStore(SegmentStore& segments, Executor executor)
     : segments_(segments),
       executor_(std::move(executor)),
-      ingest_appender_(segments, next_file_, get_max_file_bytes(segments), /*use_reserve=*/false),
-      background_appender_(segments, next_file_, get_max_file_bytes(segments),
+      ingest_appender_(segments, executor_, next_file_, get_max_file_bytes(segments),
+                       /*use_reserve=*/false),
+      background_appender_(segments, executor_, next_file_, get_max_file_bytes(segments),
                            /*use_reserve=*/true),
       saved_floors_(read_part_floors(segments)) {}
 
