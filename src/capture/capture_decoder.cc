@@ -10,9 +10,9 @@ namespace trafmat {
 std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packets,
                                            HeaderBatch& batch) {
   constexpr std::size_t kMaxAddedHeaderCount = std::size_t{1} << 18;
-  // The fast path takes IPv4 lengths from 1 to this.
-  const unsigned max_plain_bytes =
-      options_.decapsulates ? 0 : (options_.mtu != 0 ? options_.mtu : kEthernetMtu);
+  constexpr std::size_t kTaggedEthernetBytes = 18;
+  const std::size_t max_plain_bytes =
+      options_.decapsulates ? 0 : kTaggedEthernetBytes + (options_.mtu != 0 ? options_.mtu : kEthernetMtu);
   const auto resize_batch = [&](std::size_t size) {
     batch.headers.resize(size);
     batch.timestamps.resize(size);
@@ -26,7 +26,7 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     timestamps[index] = packet.timestamp;
     const std::uint8_t* ipv4_header = find_plain_ipv4_header(packet);
     if (ipv4_header != nullptr &&
-        boost::endian::load_big_u16(ipv4_header + 2) - 1U < max_plain_bytes) [[likely]] {
+        packet.get_wire_bytes() <= max_plain_bytes) [[likely]] {
       headers[index++] = read_ipv4_addresses(ipv4_header);
       continue;
     }

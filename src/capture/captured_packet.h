@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -46,10 +47,8 @@ struct CapturedPacket {
         wire_bytes(static_cast<std::uint32_t>(original_bytes)),
         bytes(captured_bytes) {}
 
-  // Returns how many of the packet's bytes follow `bytes`.
-  [[nodiscard]] std::size_t get_uncaptured_bytes() const {
-    return wire_bytes > bytes.size() ? wire_bytes - bytes.size() : 0;
-  }
+  [[nodiscard]] std::size_t get_wire_bytes() const { return std::max<std::size_t>(wire_bytes, bytes.size()); }
+  [[nodiscard]] std::size_t get_uncaptured_bytes() const { return get_wire_bytes() - bytes.size(); }
 
   LinkLayer link_layer = LinkLayer::kEthernet;
   std::uint32_t wire_bytes = 0;  // The size before truncation, or 0 if it is unknown.

@@ -22,7 +22,9 @@ constexpr std::uint32_t kSnapshotBytes = 128;
 constexpr std::uint32_t kTunnelSnapshotBytes = 256;
 // Reading a ring evicts layer 0 from the cache, so each batch should pay for reloading it.
 constexpr std::size_t kMaxReadHeaderCount = 1 << 16;
-constexpr Duration kBatchDelay = std::chrono::milliseconds(2);
+constexpr Duration kMaxBatchDelay = std::chrono::milliseconds(50);
+// While packets arrive, looking at the rings this often costs less than a wake-up for each block.
+constexpr Duration kScanInterval = std::chrono::milliseconds(4);
 constexpr Duration kInterfaceCheckInterval = std::chrono::milliseconds(200);
 
 class InterfaceSource final : public HeaderSource {
@@ -41,9 +43,10 @@ class InterfaceSource final : public HeaderSource {
       if (stop_ && !is_stopped_) {
         TRAFMAT_TRY(stop_capture());
       }
+      const TimePoint deadline = Clock::now() + kMaxBatchDelay;
       read_blocks();
-      if (!headers_.empty() && headers_.size() < kMaxReadHeaderCount / 2) {
-        std::this_thread::sleep_for(kBatchDelay);
+      while (headers_.size() < kMaxReadHeaderCount && !stop_ && Clock::now() < deadline) {
+        std::this_thread::sleep_for(kScanInterval);
         read_blocks();
       }
       if (Clock::now() >= next_check_time_) {
