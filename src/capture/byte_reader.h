@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -32,6 +33,19 @@ class ByteReader {
   std::uint8_t read_u8() { return read_integer<std::uint8_t>(); }
   std::uint16_t read_u16() { return read_integer<std::uint16_t>(); }
   std::uint32_t read_u32() { return read_integer<std::uint32_t>(); }
+
+  // Faster than as many calls of read_u32(). After an overrun, all words are 0.
+  template <std::size_t Count>
+  std::array<std::uint32_t, Count> read_words() {
+    std::array<std::uint32_t, Count> words{};
+    if (const ByteSpan fields = read_bytes(sizeof(words)); fields.size() == sizeof(words))
+        [[likely]] {
+      for (std::size_t index = 0; index < Count; ++index) {
+        words[index] = boost::endian::load_big_u32(&fields[index * sizeof(std::uint32_t)]);
+      }
+    }
+    return words;
+  }
 
  private:
   template <typename T>

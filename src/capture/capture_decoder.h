@@ -7,6 +7,7 @@
 #include "capture/captured_packet.h"
 #include "capture/decode_options.h"
 #include "capture/header_batch.h"
+#include "capture/ip_packet.h"
 #include "capture/payload_probe.h"
 
 namespace trafmat {
@@ -27,9 +28,9 @@ class CaptureDecoder {
   void add_statistics(InputStatistics& statistics) const;
 
  private:
-  // Sets header `index` of `batch`, and returns the number of packets that it stands for.
-  std::size_t decode_any_packet(const CapturedPacket& packet, std::size_t index,
-                                HeaderBatch& batch);
+  [[nodiscard]] std::size_t get_mtu() const;
+  // Returns the number of packets that `network` stands for, or records that it is unknown.
+  std::size_t count_headers(const NetworkPacket& network);
 
   DecodeOptions options_;
   PayloadProbe probe_;

@@ -72,11 +72,7 @@ class CaptureParser {
     __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes);
     __builtin_prefetch(bytes.data() + kPrefetchDistanceBytes + 64);
     // push_back would reload a temporary with one wide load, which stalls store forwarding.
-    CapturedPacket& packet = packets.emplace_back();
-    packet.link_layer = link_layer;
-    packet.wire_bytes = static_cast<std::uint32_t>(wire_bytes);
-    packet.bytes = bytes;
-    packet.timestamp = timestamp;
+    packets.emplace_back(link_layer, bytes, wire_bytes, timestamp);
   }
 
   [[nodiscard]] bool is_big_endian() const { return is_big_endian_; }

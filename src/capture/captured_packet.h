@@ -42,12 +42,16 @@ inline constexpr CaptureTime kMicrosecondsPerSecond = 1'000'000;
 
 struct CapturedPacket {
   CapturedPacket() = default;
-  CapturedPacket(LinkLayer first_header, ByteSpan captured_bytes, std::size_t original_bytes = 0)
+  CapturedPacket(LinkLayer first_header, ByteSpan captured_bytes, std::size_t original_bytes = 0,
+                 CaptureTime time = 0)
       : link_layer(first_header),
         wire_bytes(static_cast<std::uint32_t>(original_bytes)),
-        bytes(captured_bytes) {}
+        bytes(captured_bytes),
+        timestamp(time) {}
 
-  [[nodiscard]] std::size_t get_wire_bytes() const { return std::max<std::size_t>(wire_bytes, bytes.size()); }
+  [[nodiscard]] std::size_t get_wire_bytes() const {
+    return std::max<std::size_t>(wire_bytes, bytes.size());
+  }
   [[nodiscard]] std::size_t get_uncaptured_bytes() const { return get_wire_bytes() - bytes.size(); }
 
   LinkLayer link_layer = LinkLayer::kEthernet;

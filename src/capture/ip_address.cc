@@ -3,17 +3,12 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
+#include <bit>
 #include <string>
 
 #include "common/text.h"
 
 namespace trafmat {
-
-IpAddress make_ip_address(ByteSpan bytes) {
-  IpAddress address{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF};
-  std::ranges::copy_backward(bytes, address.end());
-  return address;
-}
 
 Result<IpNetwork> IpNetwork::parse_text(std::string_view name, std::string_view text) {
   const std::size_t slash = text.find('/');

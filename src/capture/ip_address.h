@@ -13,7 +13,12 @@ namespace trafmat {
 using IpAddress = std::array<std::uint8_t, 16>;
 
 // `bytes` has 4 or 16 elements.
-[[nodiscard]] IpAddress make_ip_address(ByteSpan bytes);
+[[nodiscard]] inline IpAddress make_ip_address(ByteSpan bytes) {
+  if (bytes.size() == sizeof(IpAddress)) {
+    return load_unaligned<IpAddress>(bytes.data());
+  }
+  return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF, bytes[0], bytes[1], bytes[2], bytes[3]};
+}
 
 struct IpNetwork {
   // Accepts an IPv4 or IPv6 address with an optional "/LENGTH". The error names `name`.

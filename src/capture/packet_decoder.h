@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/endian/conversion.hpp>
 #include <cstdint>
 
 #include "capture/captured_packet.h"
@@ -17,17 +16,18 @@ namespace trafmat {
 [[nodiscard, gnu::always_inline]] inline const std::uint8_t* find_plain_ipv4_header(
     const CapturedPacket& packet) {
   const ByteSpan bytes = packet.bytes;
-  std::size_t offset = 0;
-  if (packet.link_layer == LinkLayer::kEthernet && bytes.size() >= 18) [[likely]] {
-    offset = boost::endian::load_big_u16(&bytes[12]) == 0x8100 ? 18 : 14;
-    if (boost::endian::load_big_u16(&bytes[offset - 2]) != 0x0800) {
-      return nullptr;
-    }
-  } else if (packet.link_layer != LinkLayer::kRawIp) {
-    return nullptr;
+  if (packet.link_layer == LinkLayer::kEthernet && bytes.size() >= 14 + kMinIpv4HeaderBytes)
+      [[likely]] {
+    // The little-endian constants are the EtherTypes 0x8100 and 0x0800, then the header's 0x45.
+    const std::size_t offset = load_unaligned<std::uint16_t>(&bytes[12]) == 0x0081 ? 18 : 14;
+    const bool is_plain =
+        (load_unaligned<std::uint32_t>(&bytes[offset - 2]) & 0xFFFFFF) == 0x450008 &&
+        bytes.size() >= offset + kMinIpv4HeaderBytes;
+    return is_plain ? &bytes[offset] : nullptr;
   }
-  return bytes.size() >= offset + kMinIpv4HeaderBytes && bytes[offset] == 0x45 ? &bytes[offset]
-                                                                               : nullptr;
+  const bool is_plain = packet.link_layer == LinkLayer::kRawIp &&
+                        bytes.size() >= kMinIpv4HeaderBytes && bytes[0] == 0x45;
+  return is_plain ? bytes.data() : nullptr;
 }
 
 // Returns the addresses of find_counted_packet(). If that is not IPv4, they are 0 and the status

@@ -26,7 +26,8 @@ bool is_file_header(ByteSpan bytes) {
 class PcapParser final : public CaptureParser {
  public:
   Status parse_records(ByteSpan& __restrict bytes, std::vector<CapturedPacket>& packets) override {
-    while (bytes.size() >= kRecordHeaderBytes) {
+    for (parse_plain_records(bytes, packets); bytes.size() >= kRecordHeaderBytes;
+         parse_plain_records(bytes, packets)) {
       const std::size_t captured_bytes = load_field<std::uint32_t>(bytes, 8);
       // Where a record has its length, a file header has a reserved field that is 0.
       if (!has_file_header_ || (captured_bytes == 0 && is_file_header(bytes))) [[unlikely]] {
@@ -51,7 +52,9 @@ class PcapParser final : public CaptureParser {
         append_erf_record(packet, packets);
       } else {
         append_packet(link_layer_, packet, load_field<std::uint32_t>(bytes, 12),
-                      load_timestamp(bytes), packets);
+                      convert_time(load_field<std::uint32_t>(bytes, 0),
+                                   load_field<std::uint32_t>(bytes, 4), has_nanoseconds_),
+                      packets);
       }
       bytes = bytes.subspan(kRecordHeaderBytes + captured_bytes);
     }
@@ -59,10 +62,37 @@ class PcapParser final : public CaptureParser {
   }
 
  private:
-  [[nodiscard]] CaptureTime load_timestamp(ByteSpan record) const {
-    const auto fraction = load_field<std::uint32_t>(record, 4);
-    return load_field<std::uint32_t>(record, 0) * kMicrosecondsPerSecond +
-           (has_nanoseconds_ ? fraction / 1000 : fraction);
+  static CaptureTime convert_time(std::uint32_t seconds, std::uint32_t fraction,
+                                  bool has_nanoseconds) {
+    return seconds * kMicrosecondsPerSecond + (has_nanoseconds ? fraction / 1000 : fraction);
+  }
+
+  void parse_plain_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) const {
+    if (has_first_timestamp() && !is_big_endian() && link_layer_ != LinkLayer::kErf) {
+      bytes = has_nanoseconds_ ? parse_little_endian_records<true>(link_layer_, bytes, packets)
+                               : parse_little_endian_records<false>(link_layer_, bytes, packets);
+    }
+  }
+
+  // The fast path: parses the leading records that are complete, valid and not empty, and returns
+  // the remaining bytes.
+  template <bool HasNanoseconds>
+  static ByteSpan parse_little_endian_records(LinkLayer link_layer, ByteSpan bytes,
+                                              std::vector<CapturedPacket>& packets) {
+    while (bytes.size() >= kRecordHeaderBytes) {
+      const auto load_word = [&](std::size_t offset) {
+        return load_unaligned<std::uint32_t>(&bytes[offset]);
+      };
+      const std::size_t captured_bytes = load_word(8);
+      if (captured_bytes - 1 >= std::min(kMaxPacketBytes, bytes.size() - kRecordHeaderBytes))
+          [[unlikely]] {
+        break;
+      }
+      append_packet(link_layer, bytes.subspan(kRecordHeaderBytes, captured_bytes), load_word(12),
+                    convert_time(load_word(0), load_word(4), HasNanoseconds), packets);
+      bytes = bytes.subspan(kRecordHeaderBytes + captured_bytes);
+    }
+    return bytes;
   }
 
   Status parse_file_header(ByteSpan header) {

@@ -134,7 +134,8 @@ class PcapngParser final : public CaptureParser {
   }
 
   // Returns 0 for an absent counter, and for all ones, which means that it is unavailable.
-  [[nodiscard]] std::uint64_t find_counter(ByteSpan options, std::uint16_t code) const {
+  [[nodiscard, gnu::noinline]] std::uint64_t find_counter(ByteSpan options,
+                                                          std::uint16_t code) const {
     const std::uint64_t count = find_option<std::uint64_t>(options, code).value_or(0);
     return count == UINT64_MAX ? 0 : count;
   }
@@ -153,28 +154,31 @@ class PcapngParser final : public CaptureParser {
     if (is_big_endian() || !has_first_timestamp()) {
       return bytes;
     }
+    const std::span<const PlainInterface> interfaces = plain_interfaces_;
     while (bytes.size() >= kDataOffset) {
-      const std::size_t length = load_unaligned<std::uint32_t>(&bytes[4]);
-      const std::size_t interface_index = load_unaligned<std::uint32_t>(&bytes[8]);
-      const std::size_t captured_bytes = load_unaligned<std::uint32_t>(&bytes[20]);
-      if (load_unaligned<std::uint32_t>(bytes.data()) != kEnhancedPacketBlock ||
-          length > std::min(bytes.size(), kMaxBlockBytes) || length % 4 != 0 ||
-          kDataOffset + captured_bytes + 4 > length ||
-          load_unaligned<std::uint32_t>(&bytes[length - 4]) != length ||
-          interface_index >= plain_interfaces_.size()) [[unlikely]] {
+      const auto load_word = [&](std::size_t offset) -> std::size_t {
+        return load_unaligned<std::uint32_t>(&bytes[offset]);
+      };
+      const std::size_t length = load_word(4);
+      const std::size_t captured_bytes = load_word(20);
+      const std::size_t options_offset = kDataOffset + round_up(captured_bytes, 4);
+      if (load_word(0) != kEnhancedPacketBlock || length > std::min(bytes.size(), kMaxBlockBytes) ||
+          load_word(8) >= interfaces.size()) [[unlikely]] {
         break;
       }
-      if (const std::size_t end = kDataOffset + round_up(captured_bytes, 4);
-          end + 4 < length && find_counter(bytes.subspan(end, length - end - 4),
-                                           kPacketDropsOption) != 0) [[unlikely]] {
+      if (length != options_offset + 4) [[unlikely]] {
+        if (length < options_offset + 4 || length % 4 != 0 ||
+            find_counter(bytes.subspan(options_offset, length - options_offset - 4),
+                         kPacketDropsOption) != 0) {
+          break;
+        }
+      }
+      if (load_word(length - 4) != length) [[unlikely]] {
         break;
       }
-      const PlainInterface& interface = plain_interfaces_[interface_index];
-      append_packet(interface.link_layer, bytes.subspan(kDataOffset, captured_bytes),
-                    load_unaligned<std::uint32_t>(&bytes[24]),
-                    interface.clock.convert_time(load_unaligned<std::uint32_t>(&bytes[12]),
-                                                 load_unaligned<std::uint32_t>(&bytes[16])),
-                    packets);
+      const PlainInterface& interface = interfaces[load_word(8)];
+      append_packet(interface.link_layer, bytes.subspan(kDataOffset, captured_bytes), load_word(24),
+                    interface.clock.convert_time(load_word(12), load_word(16)), packets);
       bytes = bytes.subspan(length);
     }
     return bytes;

@@ -20,6 +20,14 @@ Resampler::Step Resampler::resample(std::span<const PacketHeader> headers,
     return {headers.size(), headers};
   }
   statistics_.is_sampled = true;
+  if (!rates.empty() &&
+      std::ranges::count(rates.first(headers.size()), rate_) == std::ssize(headers)) {
+    statistics_.represented_packet_count +=
+        std::uint64_t{rate_} *
+        static_cast<std::uint64_t>(std::ranges::count_if(
+            headers, [](const PacketHeader& header) { return header.status == 0; }));
+    return {headers.size(), headers};
+  }
   output_.clear();
   std::size_t index = 0;
   for (; index < headers.size() && output_.size() + kMaxCopyCount <= kMaxOutputCount; ++index) {

@@ -41,7 +41,7 @@ class SampleDecoder {
   static constexpr std::size_t kMaxExporterCount = std::size_t{1} << 16;
 
   void record_sampling_rate(std::uint32_t rate) {
-    if (rate != 0) {
+    if (rate != statistics_.max_sampling_rate && rate != 0) {
       // Subtracting 1 makes the initial 0 the largest value.
       statistics_.min_sampling_rate = std::min(statistics_.min_sampling_rate - 1, rate - 1) + 1;
       statistics_.max_sampling_rate = std::max(statistics_.max_sampling_rate, rate);

@@ -27,9 +27,8 @@ template <typename Visitor>
 [[gnu::always_inline]] inline bool visit_elements(ByteReader& reader, Visitor visit) {
   bool is_well_formed = true;
   for (std::uint32_t count = reader.read_u32(); count > 0 && !reader.is_overrun(); --count) {
-    const std::uint32_t format = reader.read_u32();
-    const ByteSpan data = reader.read_bytes(round_up(reader.read_u32(), kWordBytes));
-    is_well_formed &= visit(format, data);
+    const auto [format, length] = reader.read_words<2>();
+    is_well_formed &= visit(format, reader.read_bytes(round_up(length, kWordBytes)));
   }
   return is_well_formed && !reader.is_overrun();
 }
@@ -57,31 +56,23 @@ template <typename Visitor>
 // The fixed fields of a flow sample. A data source or an interface is its ifIndex if it has one,
 // and otherwise has a type in its upper 32 bits.
 struct FlowSampleHeader {
-  template <bool IsExpanded>
-  [[gnu::always_inline]] static FlowSampleHeader read_from(ByteReader& reader) {
-    constexpr std::size_t kFieldCount = IsExpanded ? 10 : 7;
-    const ByteSpan fields = reader.read_bytes(kFieldCount * kWordBytes);
-    if (reader.is_overrun()) {
-      return {};
-    }
-    const std::uint8_t* cursor = fields.data();
-    const auto read_word = [&] {
-      return boost::endian::load_big_u32(std::exchange(cursor, cursor + 4));
+  [[gnu::always_inline]] static FlowSampleHeader read_compact(ByteReader& reader) {
+    const auto expand_id = [](std::uint64_t word, int index_bits) {
+      return word >> index_bits << 32 | (word & ((1U << index_bits) - 1));
     };
-    const auto read_id = [&](int index_bits) -> std::uint64_t {
-      const std::uint64_t word = read_word();
-      return IsExpanded ? word << 32 | read_word()
-                        : word >> index_bits << 32 | (word & ((1U << index_bits) - 1));
+    const auto [sequence, source, rate, pool, drops, input, output] = reader.read_words<7>();
+    return {{expand_id(source, 24), sequence, drops},
+            rate,
+            expand_id(input, 30),
+            expand_id(output, 30)};
+  }
+
+  [[gnu::always_inline]] static FlowSampleHeader read_expanded(ByteReader& reader) {
+    const std::array words = reader.read_words<10>();
+    const auto join_id = [&](std::size_t index) {
+      return std::uint64_t{words[index]} << 32 | words[index + 1];
     };
-    FlowSampleHeader header;
-    header.counters.sequence = read_word();
-    header.counters.source_id = read_id(24);
-    header.sampling_rate = read_word();
-    read_word();  // The sample pool.
-    header.counters.drop_count = read_word();
-    header.input = read_id(30);
-    header.output = read_id(30);
-    return header;
+    return {{join_id(1), words[0], words[5]}, words[3], join_id(6), join_id(8)};
   }
 
   // Index 0 means all ports as a source, and an unknown one as an interface.
@@ -182,8 +173,8 @@ class SflowDecoder final : public SampleDecoder {
   bool decode_flow_sample(ByteSpan bytes, bool is_expanded, SflowStream* stream,
                           HeaderBatch& batch) {
     ByteReader reader(bytes);
-    FlowSampleHeader sample = is_expanded ? FlowSampleHeader::read_from<true>(reader)
-                                          : FlowSampleHeader::read_from<false>(reader);
+    FlowSampleHeader sample = is_expanded ? FlowSampleHeader::read_expanded(reader)
+                                          : FlowSampleHeader::read_compact(reader);
     if (reader.is_overrun()) {
       return false;
     }
@@ -222,14 +213,13 @@ class SflowDecoder final : public SampleDecoder {
     const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan data) {
       ByteReader record(data);
       if (format == kRawPacketHeaderRecord) [[likely]] {
-        const std::optional<LinkLayer> link_layer = find_link_layer(record.read_u32());
-        const std::uint32_t frame_bytes = record.read_u32();
-        const std::uint32_t stripped_bytes = std::min(record.read_u32(), frame_bytes);
-        const std::uint32_t header_bytes = record.read_u32();
+        const auto [protocol, frame_bytes, stripped_bytes, header_bytes] = record.read_words<4>();
         if (!record.is_overrun()) {
+          const std::optional<LinkLayer> link_layer = find_link_layer(protocol);
           const ByteSpan header = record.read_bytes(header_bytes);
           append_header(link_layer
-                            ? decode_packet({*link_layer, header, frame_bytes - stripped_bytes},
+                            ? decode_packet({*link_layer, header,
+                                             frame_bytes - std::min(stripped_bytes, frame_bytes)},
                                             options_.decapsulates)
                             : NetworkPacket{HeaderStatus::kUnsupportedEncapsulation}.get_header());
         }
@@ -250,6 +240,10 @@ class SflowDecoder final : public SampleDecoder {
 
   // Returns whether the sample counts.
   bool check_direction(const FlowSampleHeader& sample, const SflowStream* stream) {
+    if (options_.sflow_direction == SflowDirection::kUnspecified && !sample.is_egress())
+        [[likely]] {
+      return true;
+    }
     if (sample.is_ingress() == sample.is_egress()) {
       return true;  // The sample does not show its direction.
     }

@@ -35,6 +35,7 @@ void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms
   if (has_restarted) {
     received_mask_ = 1;
     sources_.clear();
+    recent_sources_ = {};
     return;
   }
   received_mask_ = (distance < kMaxReorderDistance ? received_mask_ << distance : 0) | 1;
@@ -45,16 +46,17 @@ void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms
   }
 }
 
-void SflowStream::track_sample(const FlowSampleCounters& sample, bool is_ingress) {
+void SflowStream::track_any_sample(FlowSampleCounters sample, bool is_ingress) {
   const auto entry = sources_.find(sample.source_id);
   if (entry == sources_.end()) [[unlikely]] {
     if (sources_.size() < kMaxSourceCount) {
-      sources_[sample.source_id] = {sample.sequence, sample.drop_count, absent_datagram_count_,
-                                    false, is_ingress};
+      sources_[sample.source_id] = {sample.source_id,       sample.sequence, sample.drop_count,
+                                    absent_datagram_count_, false,           is_ingress};
     }
     return;
   }
   Source& source = entry->second;
+  recent_sources_[sample.source_id % recent_sources_.size()] = &source;
   source.has_ingress |= is_ingress;
   if (is_late_ && static_cast<std::int32_t>(sample.sequence - source.sequence) <= 0) [[unlikely]] {
     if (gap_) {

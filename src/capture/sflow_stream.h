@@ -1,8 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <array>
 #include <cstdint>
 #include <optional>
+#include <unordered_map>
 
 #include "capture/header_source.h"
 
@@ -25,9 +26,28 @@ class SflowStream {
   SflowStream(SampleStatistics& statistics, PacketLoss& loss)
       : statistics_(statistics), loss_(loss) {}
 
+  SflowStream(const SflowStream&) = delete;
+  SflowStream& operator=(const SflowStream&) = delete;
+
   // Call it before the datagram's samples.
   void track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms);
-  void track_sample(const FlowSampleCounters& sample, bool is_ingress);
+  [[gnu::always_inline]] void track_sample(const FlowSampleCounters& sample, bool is_ingress) {
+    // The fast path: a recent source, with nothing absent, late or dropped since its last sample.
+    Source* source = recent_sources_[sample.source_id % recent_sources_.size()];
+    if (source == nullptr || source->id != sample.source_id || is_late_ ||
+        source->absent_datagram_count != absent_datagram_count_ ||
+        source->drop_count != sample.drop_count) [[unlikely]] {
+      track_any_sample(sample, is_ingress);
+      return;
+    }
+    if (sample.sequence != source->sequence + 1 && !gap_) [[unlikely]] {
+      source->is_irregular = true;
+    }
+    source->sequence = sample.sequence;
+    if (is_ingress) {
+      source->has_ingress = true;
+    }
+  }
   // Call it if the last datagram may have had more samples than were tracked.
   void track_damage();
 
@@ -38,6 +58,7 @@ class SflowStream {
 
  private:
   struct Source {
+    std::uint64_t id = 0;
     std::uint32_t sequence = 0;
     std::uint32_t drop_count = 0;
     std::uint64_t absent_datagram_count = 0;  // That of the stream at this source's last sample.
@@ -56,6 +77,7 @@ class SflowStream {
   };
 
   void open_gap(std::uint64_t datagram_count);
+  void track_any_sample(FlowSampleCounters sample, bool is_ingress);
   void track_sample_sequence(Source& source, const FlowSampleCounters& sample);
 
   SampleStatistics& statistics_;
@@ -67,7 +89,8 @@ class SflowStream {
   bool is_late_ = false;                     // Describes the current datagram.
   std::uint64_t absent_datagram_count_ = 0;  // Skipped or damaged ones. Never decreases.
   std::optional<Gap> gap_;
-  boost::unordered_flat_map<std::uint64_t, Source> sources_;
+  std::unordered_map<std::uint64_t, Source> sources_;
+  std::array<Source*, 64> recent_sources_{};  // A direct-mapped cache of sources_.
 };
 
 }  // namespace trafmat

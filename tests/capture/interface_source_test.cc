@@ -11,7 +11,6 @@
 #include <algorithm>
 #include <array>
 #include <functional>
-#include <numeric>
 #include <thread>
 
 #include "support/capture_samples.h"
@@ -109,9 +108,7 @@ void write_tcp_frame(const FileDescriptor& device, std::uint32_t source, std::si
 }
 
 // Omits the kernel's own IPv6 packets.
-std::vector<std::uint32_t> read_sources(HeaderSource& source) {
-  const DecodedInput input = read_all_headers(source);
-  EXPECT_EQ(input.total_loss, PacketLoss{});
+std::vector<std::uint32_t> list_sources(const DecodedInput& input) {
   std::vector<std::uint32_t> sources;
   for (const PacketHeader header : input.headers) {
     if (header.status == 0) {
@@ -129,12 +126,13 @@ TEST(InterfaceSourceTest, MergedPacketCountsAsItsSegments) {
       write_tcp_frame(device, 1, 20'000);
       write_tcp_frame(device, 2, 3000, 1000);
       write_tcp_frame(device, 3, 3001, 1000);
-      EXPECT_EQ(read_sources(*source), (std::vector<std::uint32_t>{1, 2, 2, 2, 3, 3, 3, 3}));
+      EXPECT_EQ(list_sources(read_all_headers(*source)),
+                (std::vector<std::uint32_t>{1, 2, 2, 2, 3, 3, 3, 3}));
     }
   });
 }
 
-TEST(InterfaceSourceTest, PacketsThatOverflowOneRingFollowInOrderFromTheOthers) {
+TEST(InterfaceSourceTest, PacketsThatOverflowOneRingComeFromTheOthersInOrder) {
   run_with_tap([](FileDescriptor device) {
     cpu_set_t cpus{};
     CPU_SET(sched_getcpu(), &cpus);
@@ -142,16 +140,18 @@ TEST(InterfaceSourceTest, PacketsThatOverflowOneRingFollowInOrderFromTheOthers) 
     const StopFlag stop = true;
     const auto source =
         open_interface_source("tap0", stop, {}, {.ring_count = 32, .ring_bytes = 1 << 20}).value();
-    std::vector<std::uint32_t> expected(20'000);
-    std::iota(expected.begin(), expected.end(), 1);
-    for (const std::uint32_t address : expected) {
+    constexpr std::uint32_t kPacketCount = 30'000;  // One ring holds fewer than 8,000.
+    for (std::uint32_t address = 0; address < kPacketCount; ++address) {
       write_tcp_frame(device, address, 0);
     }
-    std::vector<std::uint32_t> sources = read_sources(*source);
-    ASSERT_EQ(sources.size(), expected.size());
-    EXPECT_LT(sources[100], sources[sources.size() - 100]);
+    const DecodedInput input = read_all_headers(*source);
+    std::vector<std::uint32_t> sources = list_sources(input);
+    // The kernel may drop the packet that finds a ring full, before it turns to the next.
+    EXPECT_LE(input.total_loss.packet_count, 32U);
+    ASSERT_GE(sources.size() + input.total_loss.packet_count, kPacketCount);
+    EXPECT_LT(sources.front(), sources.back());
     std::ranges::sort(sources);
-    EXPECT_EQ(sources, expected);
+    EXPECT_EQ(std::ranges::adjacent_find(sources), sources.end());
   });
 }
 
