@@ -37,6 +37,14 @@ class InterfaceSource final : public HeaderSource {
     }
   }
 
+  // The kernel takes tens of milliseconds to close each ring, but can wait for all at once.
+  ~InterfaceSource() override {
+    std::vector<std::jthread> threads;
+    for (PacketRing& ring : rings_) {
+      threads.emplace_back([&ring] { const PacketRing closed = std::move(ring); });
+    }
+  }
+
   Result<std::span<const PacketHeader>> read_headers() override {
     headers_.clear();
     while (true) {
