@@ -10,8 +10,9 @@
 namespace trafmat {
 namespace {
 
-// Every node that gets tiles of a failed one requests a part of every scan. So in a large cluster
-// they go to only this many others, and shares are inexact until that node returns or is drained.
+// Every node that gets tiles asks for its own part of each of their layers, which costs a message
+// and a pass over that layer. So in a large cluster, one node's share moves between this many
+// others, and shares are inexact by as much as that adds (journal/tile-moves.md).
 constexpr std::size_t kPartnerCount = 10;
 constexpr double kShareTolerance = 1.0 / kPartnerCount;
 
@@ -61,9 +62,8 @@ Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_
                      owner->id);
   });
   const auto count_partners = [&](double tile_count) {
-    return kPartnerCount *
-           static_cast<std::size_t>(std::ceil(tile_count * static_cast<double>(owners.size()) /
-                                              kTileCount / (1 + kShareTolerance)));
+    return static_cast<std::size_t>(
+        std::ceil(kPartnerCount * tile_count * static_cast<double>(owners.size()) / kTileCount));
   };
   for (std::size_t index = 0; index < others.size(); ++index) {
     if (index < count_partners(excess_count) ||
@@ -138,7 +138,7 @@ void assign_tiles(Placement& placement) {
     return std::pair(!node.is_draining, !node.is_overloaded);
   });
   Tiles unassigned = collect_tiles(placement, owners);
-  if (placement.displaced_tiles.empty() || owners.size() <= 2 * kPartnerCount) {
+  if (owners.size() <= 2 * kPartnerCount) {
     Group group;
     std::ranges::transform(owners, std::back_inserter(group), [](Owner& owner) { return &owner; });
     balance_group(group, unassigned);

@@ -74,7 +74,7 @@ void DeliveryQueues::enqueue_delivery(Delivery delivery) {
   const NodeId owner = delivery.node;
   Queue& queue = queues_[owner];
   const bool is_idle = queue.deliveries.empty();
-  const bool is_throttled = delivery.commit_time && can_withhold_credit(queue, Clock::now());
+  const bool is_throttled = delivery.commit_time && queue.is_healthy;
   if (!delivery.encoded_layer.empty()) {
     delivery.encoded_layer = charge_bytes(context_.memory, delivery.encoded_layer);
     queue.byte_count += delivery.encoded_layer.size();
@@ -92,7 +92,7 @@ void DeliveryQueues::enqueue_delivery(Delivery delivery) {
 DeliveryBacklog DeliveryQueues::get_backlog(TimePoint now) const {
   DeliveryBacklog backlog;
   for (const auto& [owner, queue] : queues_) {
-    if (!can_withhold_credit(queue, now)) {
+    if (!queue.is_healthy) {
       continue;
     }
     for (const Delivery& delivery : queue.deliveries) {
@@ -103,11 +103,6 @@ DeliveryBacklog DeliveryQueues::get_backlog(TimePoint now) const {
     }
   }
   return backlog;
-}
-
-bool DeliveryQueues::can_withhold_credit(const Queue& queue, TimePoint now) const {
-  return queue.is_healthy &&
-         (queue.in_flight_count == 0 || now - queue.request_time < config_.owner_response_timeout);
 }
 
 Task<> DeliveryQueues::drain_queue(NodeId owner, Queue& queue) {
@@ -144,7 +139,6 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
     ++queue.in_flight_count;
   }
 
-  queue.request_time = Clock::now();
   cluster_.record_delivery_start(owner);
   const auto response = co_await relay_.call_owner(owner, std::move(request), std::move(options));
   cluster_.record_delivery_end(owner);

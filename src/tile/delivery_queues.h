@@ -60,11 +60,11 @@ class DeliveryQueues {
     std::deque<Delivery> deliveries;  // Includes those in flight.
     std::size_t in_flight_count = 0;
     std::size_t byte_count = 0;
-    TimePoint request_time;
-    bool is_healthy = true;  // Its last request succeeded, and it was not rebuilding.
+    // Its last request succeeded and it was not rebuilding, so it may withhold credit, however
+    // slow it is. An owner that stays late is marked overloaded, which fails its request.
+    bool is_healthy = true;
   };
 
-  [[nodiscard]] bool can_withhold_credit(const Queue& queue, TimePoint now) const;
   Task<> drain_queue(NodeId owner, Queue& queue);
   Task<Status> send_request(NodeId owner, Queue& queue);
   // Replaces the deliveries that are not in flight with one announcement per feed.

@@ -38,10 +38,9 @@ struct TileConfig {
   std::size_t max_direct_node_count = kMaxDirectNodeCount;
   std::size_t relayed_bytes_per_node = 128;
 
-  // A feed has no credit while a committed window has waited this long for a responsive owner.
+  // A feed has no credit while a committed window has waited this long for an owner that has not
+  // failed.
   Duration max_delivery_lag = std::chrono::seconds(1);
-  // An owner that takes longer to acknowledge a delivery withholds no credit.
-  Duration owner_response_timeout = std::chrono::milliseconds(500);
   // An owner reads the log if a committed window does not arrive within this time.
   Duration delivery_wait_timeout = std::chrono::milliseconds(1500);
   // A scan may take any time, but its node must answer pings within this time.

@@ -15,6 +15,8 @@
 namespace trafmat {
 namespace {
 
+// A delivery waits this long for its placement and for spills, which alone never ends the credit.
+constexpr Duration kMaxResponseDelay = std::chrono::milliseconds(250);
 // Before a rebuild pass, so that announcements of one failure share it. Doubles after a failure.
 constexpr Duration kMinRebuildDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxRebuildDelay = std::chrono::seconds(1);
@@ -102,7 +104,7 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
 
 Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
     RpcRequest<wire::TileDeliveryRequest> request) {
-  const TimePoint response_deadline = Clock::now() + config_.owner_response_timeout / 2;
+  const TimePoint response_deadline = Clock::now() + kMaxResponseDelay;
   TRAFMAT_CO_TRY(validate_delivery(request));
   // With an older placement, this node would forward tiles to owners that have failed.
   while (placement_version_ < request.message.placement_version() &&

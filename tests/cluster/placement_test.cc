@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "cluster/formed_placement.h"
 #include "cluster/placement_changes.h"
@@ -86,7 +87,7 @@ TEST(PlacementTest, RandomChangesKeepRolesBalancedStableAndEncodable) {
   }
 }
 
-TEST(PlacementTest, LargeClusterIsExactlyBalancedWhileNoNodeIsDown) {
+TEST(PlacementTest, LargeClusterStaysWithinATenthOfEachShare) {
   std::mt19937 random(1);
   Placement placement = create_formed_placement(std::vector<std::uint32_t>(60, 100), 64);
   for (int step = 0; step < 100 && !HasFailure(); ++step) {
@@ -96,8 +97,27 @@ TEST(PlacementTest, LargeClusterIsExactlyBalancedWhileNoNodeIsDown) {
       placement.nodes[random() % 60].capacity_percent = 15 + (random() % 86);
       complete_assignment(placement);
     }
-    expect_balanced_roles(placement);
+    double total_capacity = 0;
+    for (const NodeInfo& node : placement.nodes) {
+      total_capacity += static_cast<double>(node.get_capacity());
+    }
+    for (const NodeInfo& node : placement.nodes) {
+      const double share = kTileCount * static_cast<double>(node.get_capacity()) / total_capacity;
+      EXPECT_NEAR(placement.get_owned_tiles(node.id).count(), share, (share / 10) + 1);
+    }
   }
+}
+
+TEST(PlacementTest, ThirdOfAShareMovesToAtMostFourNodes) {
+  Placement placement = create_formed_placement(std::vector<std::uint32_t>(30, 100), 64);
+  placement.find_node(7)->capacity_percent = 67;
+  assign_roles(placement);
+  std::set<NodeId> receivers;
+  for (const auto& [tile, receiver] : placement.planned_tiles) {
+    EXPECT_EQ(placement.tile_owners[tile], 7U);
+    receivers.insert(receiver);
+  }
+  EXPECT_THAT(receivers, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(4))));
 }
 
 TEST(PlacementTest, OverloadedNodeLosesEveryRoleAtOnceAndKeepsThemOnlyIfAlone) {

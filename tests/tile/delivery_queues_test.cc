@@ -28,8 +28,7 @@ struct ScriptedOwner {
   }
 
   // The queue's limit is 1 MiB.
-  const TileConfig config{.delivery_memory_fraction = 1.0 / 1024,
-                          .owner_response_timeout = std::chrono::hours(1)};
+  const TileConfig config{.delivery_memory_fraction = 1.0 / 1024};
   const Executor executor;
   DeliveryQueues queues;
   std::deque<Call> calls;
@@ -72,14 +71,14 @@ class DeliveryQueuesTest : public testing::Test {
   ScriptedOwner& owner_ = cluster_.get_node(0).get_services<ScriptedOwner>();
 };
 
-TEST_F(DeliveryQueuesTest, SlowOwnerWithholdsCreditOnlyUntilItsResponseTimeout) {
+TEST_F(DeliveryQueuesTest, BusyOwnerWithholdsCreditUntilItAnswers) {
   enqueue_window(1);
   const ScriptedOwner::Call first = take_call();
   for (const std::uint64_t valid_end : {2, 3, 4}) {
     enqueue_window(valid_end);
   }
   EXPECT_EQ(get_backlog_bytes(), 4 * kWindowBytes);
-  EXPECT_EQ(get_backlog_bytes(owner_.config.owner_response_timeout), 0U);
+  EXPECT_EQ(get_backlog_bytes(std::chrono::seconds(4)), 4 * kWindowBytes);
 
   first.response.set_value(wire::TileDeliveryResponse());
   EXPECT_EQ(take_call().request.fragments_size(), 3);

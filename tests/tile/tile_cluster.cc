@@ -49,7 +49,6 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
             options.caches_deliveries ? TileConfig().delivery_cache_fraction : 0,
         .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
         .relayed_bytes_per_node = UINT32_MAX,
-        .owner_response_timeout = std::chrono::seconds(8),
         .delivery_wait_timeout = std::chrono::minutes(1),
         .scanner_silence_timeout = options.scanner_silence_timeout};
     return std::make_shared<Services>(node, logs_, config);
