@@ -1,5 +1,6 @@
 #include "cluster/peer_transport.h"
 
+#include "cluster/call_relay.h"
 #include "cluster/cluster_methods.h"
 #include "common/future.h"
 
@@ -31,6 +32,7 @@ PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& p
       server_(server),
       client_(runtime, std::move(client_config)) {
   server_.register_handler(kPeerPingMethod, [](const auto&) { return answer_ping(); });
+  register_call_relay(*this, server_, runtime.get_next_executor());
   placements_.subscribe(
       runtime.get_control_executor(),
       [this, previous = placements_.get_placement()](PlacementPtr current) mutable {
@@ -42,6 +44,10 @@ PeerTransport::PeerTransport(Runtime& runtime, NodeId node_id, PlacementCache& p
 Task<Result<RpcPayload>> PeerTransport::send_request(NodeId node, std::string_view method_name,
                                                      TrafficClass traffic_class, RpcPayload request,
                                                      const CallOptions& options) {
+  if (options.relay && options.relay != node && options.relay != node_id_ && node != node_id_) {
+    return send_relayed_request(*this, node, method_name, traffic_class, std::move(request),
+                                options);
+  }
   const PlacementPtr placement = placements_.get_placement();
   const NodeInfo* target = placement->find_node(node);
   const bool requires_up_node =

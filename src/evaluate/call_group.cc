@@ -1,5 +1,6 @@
 #include "evaluate/call_group.h"
 
+#include "cluster/cluster_methods.h"
 #include "evaluate/wire_format.h"
 
 namespace trafmat {
@@ -18,6 +19,19 @@ Task<Result<bool>> probe_evaluation(ClusterView& cluster, NodeId node, NodeId co
       const auto response,
       co_await cluster.call(node, kProbeEvaluationMethod, request, {.timeout = kProbeTimeout}));
   co_return response.message.is_active();
+}
+
+CallGroup::CallGroup(ClusterView& cluster, std::span<const NodeId> nodes,
+                     std::span<const NodeId> relays)
+    : cluster_(cluster), pending_nodes_(nodes.begin(), nodes.end()) {
+  for (std::size_t index = 0; index < relays.size(); ++index) {
+    relays_[nodes[index]] = relays[index];
+  }
+}
+
+NodeId CallGroup::get_relay(NodeId node) const {
+  const auto entry = relays_.find(node);
+  return entry == relays_.end() ? node : entry->second;
 }
 
 Status CallGroup::check_nodes_are_up() const {
@@ -39,7 +53,7 @@ void CallGroup::record_success(NodeId node) {
 
 void CallGroup::record_failure(NodeId node, const Error& error) {
   if (error.code == ErrorCode::kUnavailable && node != cluster_.get_node_id()) {
-    cluster_.report_unresponsive(node);
+    cluster_.report_unresponsive(get_relay(node));
   }
   outcome_.set_value(make_error(error.code, "node {}: {}", node, error.message));
 }
@@ -55,7 +69,8 @@ Task<Status> CallGroup::wait_for_calls() {
   while (!co_await outcome_.wait_for(get_probe_delay(Clock::now() - start_time))) {
     for (const NodeId node : std::set(pending_nodes_.begin(), pending_nodes_.end())) {
       spawn_task(executor, [group = shared_from_this(), node]() -> Task<> {
-        const Result<bool> probe = co_await probe_evaluation(group->cluster_, node, node, 0);
+        const auto probe = co_await group->cluster_.call(
+            node, kPeerPingMethod, {}, {.timeout = kProbeTimeout, .relay = group->get_relay(node)});
         if (!probe.ok() && group->pending_nodes_.contains(node)) {
           group->record_failure(node, {ErrorCode::kUnavailable, probe.error().message});
         }

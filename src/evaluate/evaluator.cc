@@ -9,17 +9,15 @@
 #include "cluster/cluster_view.h"
 #include "common/single_flight.h"
 #include "evaluate/call_group.h"
+#include "evaluate/cut_shards.h"
 #include "evaluate/local_shard_group.h"
 #include "evaluate/remote_shard_group.h"
-#include "evaluate/shard_assignment.h"
 #include "evaluate/shard_server.h"
 #include "evaluate/wire_format.h"
 #include "tile/layer_source.h"
 
 namespace trafmat {
 namespace {
-
-constexpr int kMaxAttemptCount = 3;
 
 class ClusterEvaluator final : public Evaluator {
  public:
@@ -39,15 +37,17 @@ class ClusterEvaluator final : public Evaluator {
   Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override {
     TRAFMAT_CO_TRY(validate_query_options(options));
     const TimePoint start_time = Clock::now();
-    TRAFMAT_CO_ASSIGN(
-        Evaluation evaluation,
-        co_await evaluate_with_retries(
-            {.cut = cut, .options = options, .deadline = start_time + config_.timeout},
-            {context_.workers, context_.memory, priority}));
-    if (evaluation.unfiltered_packet_count != count_packets(cut)) {
-      co_return make_error(ErrorCode::kInternal, "the layers hold {} packets, but the cut has {}",
-                           evaluation.unfiltered_packet_count, count_packets(cut));
-    }
+    const JobContext job_context{context_.workers, context_.memory, priority};
+    CutShards shards(cluster_, layers_, cut, job_context, config_);
+    Result<Evaluation> result =
+        co_await shards.run_attempts([&](const ShardPlan& plan, TimePoint deadline) {
+          return plan.assignment.nodes == std::vector{cluster_.get_node_id()}
+                     ? evaluate_locally(cut, options, job_context)
+                     : evaluate_remotely({0, cut, options, plan, deadline}, job_context);
+        });
+    retry_counter_.Increment(shards.get_retry_count());
+    TRAFMAT_CO_ASSIGN(Evaluation evaluation, std::move(result));
+    TRAFMAT_CO_TRY(shards.check_packet_count(evaluation.unfiltered_packet_count));
     latency_.Observe(to_seconds(Clock::now() - start_time));
     link_counter_.Increment(evaluation.summary.unique_links);
     full_exchange_counter_.Increment(evaluation.used_full_exchange ? 1 : 0);
@@ -55,47 +55,15 @@ class ClusterEvaluator final : public Evaluator {
   }
 
  private:
-  // A retry is useful only on another placement.
-  Task<Result<Evaluation>> evaluate_with_retries(EvaluationAttempt attempt,
-                                                 JobContext job_context) {
-    for (int attempt_count = 1;; ++attempt_count) {
-      TRAFMAT_CO_TRY(check_not_cancelled());
-      const PlacementPtr placement = cluster_.get_placement();
-      const PlacementPtr previous =
-          attempt_count == 1 ? layers_.find_previous_owners(attempt.cut) : nullptr;
-      attempt.assignment =
-          assign_shards(attempt.cut, layers_.count_split_ranges(attempt.cut),
-                        previous ? *previous : *placement, cluster_.get_node_id(), config_,
-                        context_.memory.get_limit_bytes(), context_.workers.get_thread_count());
-      attempt.relay_groups = attempt.assignment.nodes.size() > config_.max_direct_shard_count
-                                 ? std::optional(RelayGroups(placement))
-                                 : std::nullopt;
-      const bool is_local = attempt.assignment.nodes == std::vector{cluster_.get_node_id()};
-      Result<Evaluation> result = co_await (is_local ? evaluate_locally(attempt, job_context)
-                                                     : evaluate_remotely(attempt, job_context));
-      if (result.ok() || result.error().code != ErrorCode::kUnavailable ||
-          attempt_count == kMaxAttemptCount) {
-        co_return result;
-      }
-      const PlacementPtr next_placement = co_await cluster_.wait_for_placement(
-          placement->version, std::min(attempt.deadline, Clock::now() + config_.placement_timeout));
-      if (next_placement->version == placement->version || Clock::now() >= attempt.deadline) {
-        co_return result;
-      }
-      retry_counter_.Increment();
-    }
-  }
-
-  Task<Result<Evaluation>> evaluate_locally(const EvaluationAttempt& attempt,
+  Task<Result<Evaluation>> evaluate_locally(const Cut& cut, const QueryOptions& options,
                                             JobContext job_context) {
-    const std::size_t scan_bytes = estimate_scan_bytes(context_.memory, count_packets(attempt.cut));
+    const std::size_t scan_bytes = estimate_scan_bytes(context_.memory, count_packets(cut));
     TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                       co_await context_.memory.reserve(scan_bytes, kEvaluationMemoryTimeout));
-    TRAFMAT_CO_ASSIGN(
-        std::vector<LayerPtr> layers,
-        co_await layers_.acquire_layers(attempt.cut, get_all_tiles(), job_context.priority));
-    LocalShardGroup shards(std::move(layers), attempt.options, job_context);
-    co_return co_await evaluate_shards(shards, attempt.options, job_context);
+    TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
+                      co_await layers_.acquire_layers(cut, get_all_tiles(), job_context.priority));
+    LocalShardGroup shards(std::move(layers), options, job_context);
+    co_return co_await evaluate_shards(shards, options, job_context);
   }
 
   Task<Result<Evaluation>> evaluate_remotely(EvaluationAttempt attempt, JobContext job_context) {

@@ -21,7 +21,7 @@ Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
   request.set_parent(cluster_.get_node_id());
   request.set_timeout_ms(get_timeout_ms());
 
-  const ShardAssignment& assignment = attempt_.assignment;
+  const ShardAssignment& assignment = attempt_.plan.assignment;
   const auto encode_tiles = [&](NodeId node) {
     return encode_tile_set(
         assignment.tiles[std::ranges::find(assignment.nodes, node) - assignment.nodes.begin()]);
@@ -78,7 +78,6 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
   *fetch.mutable_round() = encode_exchange_round(round);
   const auto make_request = [&](std::size_t reducer) {
     wire::EvaluationReduceRequest request = common_request;
-    request.set_reducer(reducers[reducer]);
     request.mutable_fetch()->add_reducer_indexes(reducer);
     for (const NodeId relay : relays_by_reducer[reducer]) {
       request.add_shard_nodes(relay);
@@ -86,9 +85,10 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
     }
     return request;
   };
-  TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await CallGroup::call_nodes(cluster_, next_hops, kReduceTotalsMethod,
-                                                   make_request, attempt_.deadline));
+  TRAFMAT_CO_ASSIGN(
+      const auto responses,
+      co_await CallGroup::call_nodes(cluster_, reducers, kReduceTotalsMethod, make_request,
+                                     {.deadline = attempt_.deadline, .relays = next_hops}));
   co_return co_await context_.workers.run(context_.priority, [&]() -> Result<std::vector<Rankers>> {
     std::vector<Rankers> results;
     for (const auto& response : responses) {
@@ -101,8 +101,8 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
 
 std::vector<std::vector<NodeId>> RemoteShardGroup::group_nodes(
     std::span<const NodeId> nodes) const {
-  if (attempt_.relay_groups) {
-    return attempt_.relay_groups->group_nodes(nodes);
+  if (attempt_.plan.relay_groups) {
+    return attempt_.plan.relay_groups->group_nodes(nodes);
   }
   std::vector<std::vector<NodeId>> groups;
   for (const NodeId node : nodes) {
@@ -112,7 +112,8 @@ std::vector<std::vector<NodeId>> RemoteShardGroup::group_nodes(
 }
 
 NodeId RemoteShardGroup::choose_relay(std::span<const NodeId> group, NodeId peer) const {
-  return attempt_.relay_groups ? attempt_.relay_groups->choose_relay(group, peer) : group.front();
+  return attempt_.plan.relay_groups ? attempt_.plan.relay_groups->choose_relay(group, peer)
+                                    : group.front();
 }
 
 std::uint32_t RemoteShardGroup::get_timeout_ms() const {

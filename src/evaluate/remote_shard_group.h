@@ -1,13 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "cluster/cluster_view.h"
 #include "common/cut.h"
-#include "evaluate/shard_assignment.h"
+#include "evaluate/cut_shards.h"
 #include "evaluate/shard_group.h"
 
 namespace trafmat {
@@ -16,8 +15,7 @@ struct EvaluationAttempt {
   std::uint64_t evaluation_id = 0;
   Cut cut;
   QueryOptions options;
-  ShardAssignment assignment;
-  std::optional<RelayGroups> relay_groups;  // If absent, every shard is called directly.
+  const ShardPlan& plan;
   TimePoint deadline;
 };
 

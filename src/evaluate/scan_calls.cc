@@ -19,7 +19,7 @@ Task<Result<ScanResults>> run_scan_calls(ClusterView& cluster, std::vector<ScanC
   const auto get_request = [&](std::size_t index) -> const auto& { return calls[index].request; };
   TRAFMAT_CO_ASSIGN(auto responses,
                     co_await CallGroup::call_nodes(cluster, nodes, kScanShardMethod, get_request,
-                                                   deadline, std::move(attachments)));
+                                                   {deadline, std::move(attachments)}));
   co_return co_await context.workers.run(context.priority, [&]() -> Result<ScanResults> {
     ScanResults results;
     for (auto& response : responses) {

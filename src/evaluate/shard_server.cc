@@ -165,13 +165,6 @@ Task<RpcResult<wire::EvaluationFetchResponse>> ShardServer::handle_fetch(
 Task<RpcResult<wire::EvaluationReduceResponse>> ShardServer::handle_reduce(
     wire::EvaluationReduceRequest request) {
   const TimePoint deadline = Clock::now() + std::chrono::milliseconds(request.fetch().timeout_ms());
-  if (const NodeId reducer = request.reducer(); reducer != cluster_.get_node_id()) {
-    TRAFMAT_CO_ASSIGN(auto responses,
-                      co_await CallGroup::call_nodes(
-                          cluster_, {&reducer, 1}, kReduceTotalsMethod,
-                          [&](std::size_t) -> const auto& { return request; }, deadline));
-    co_return std::move(responses.front());
-  }
   const QueryOptions options{.top_count = request.top_count(),
                              .count_unique_addresses = request.count_unique_addresses()};
   TRAFMAT_CO_TRY(validate_query_options(options));

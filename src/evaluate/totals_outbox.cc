@@ -60,9 +60,11 @@ Task<Result<FetchedTotals>> fetch_reducer_totals(ClusterView& cluster,
   };
   FetchedTotals totals;
   while (!nodes.empty()) {
-    TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
-                                          cluster, nodes, kFetchTotalsMethod, make_fetch, deadline,
-                                          {}, choose_fetch_connection(request.fetch())));
+    TRAFMAT_CO_ASSIGN(
+        auto responses,
+        co_await CallGroup::call_nodes(
+            cluster, nodes, kFetchTotalsMethod, make_fetch,
+            {.deadline = deadline, .connection_index = choose_fetch_connection(request.fetch())}));
     std::size_t unfinished_count = 0;
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const bool is_own_shard =
@@ -92,8 +94,8 @@ Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudg
       auto responses,
       co_await CallGroup::call_nodes(
           cluster, nodes, kFetchTotalsMethod, [&](std::size_t) -> const auto& { return request; },
-          Clock::now() + std::chrono::milliseconds(request.timeout_ms()), {},
-          choose_fetch_connection(request)));
+          {.deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms()),
+           .connection_index = choose_fetch_connection(request)}));
   TotalsOutbox outbox;
   std::size_t byte_count = 0;
   for (auto& [response, attachments] : responses) {

@@ -13,7 +13,7 @@ ClusterLinkReader::ClusterLinkReader(ClusterView& cluster, const LayerSource& la
                                      const LinkSelection& selection, JobContext context)
     : cluster_(cluster),
       context_(context),
-      shards_(cluster, layers, std::move(cut), context.memory.get_limit_bytes()),
+      shards_(cluster, layers, std::move(cut), context, {}, CutShards::RetryPolicy::kAlways),
       has_filter_(selection.has_filter()) {
   std::random_device device;
   session_request_.set_export_id(std::uniform_int_distribution<std::uint64_t>()(device));
@@ -27,7 +27,7 @@ Task<Result<LinkIndex>> ClusterLinkReader::build_index(std::size_t sample_stride
   wire::ExportRequest request = session_request_;
   request.set_sample_stride(sample_stride);
   TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await shards_.call_shards(kIndexExportMethod, std::move(request)));
+                    co_await call_each_shard(shards_, kIndexExportMethod, std::move(request)));
   LinkIndex index;
   for (const auto& response : responses) {
     index.totals += from_wire(response.message.totals());
@@ -45,7 +45,7 @@ Task<Result<std::vector<LayerPtr>>> ClusterLinkReader::read_links(KeyRange range
   request.set_first_key(range.first);
   request.set_last_key(range.last);
   TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await shards_.call_shards(kReadExportMethod, std::move(request)));
+                    co_await call_each_shard(shards_, kReadExportMethod, std::move(request)));
   Attachments encoded_layers;
   for (const auto& response : responses) {
     encoded_layers.insert(encoded_layers.end(), response.attachments.begin(),
@@ -57,9 +57,12 @@ Task<Result<std::vector<LayerPtr>>> ClusterLinkReader::read_links(KeyRange range
 
 Task<> ClusterLinkReader::close_sessions() {
   std::vector<Task<RpcResult<wire::ExportResponse>>> calls;
-  for (const NodeId node : shards_.get_nodes()) {
+  const ShardPlan& plan = shards_.get_plan();
+  for (std::size_t index = 0; index < plan.assignment.nodes.size(); ++index) {
+    const NodeId node = plan.assignment.nodes[index];
     calls.push_back(cluster_.call(node, kCloseExportMethod, session_request_,
-                                  {.timeout = std::chrono::seconds(1)}));
+                                  {.timeout = std::chrono::seconds(1),
+                                   .relay = plan.relays.empty() ? node : plan.relays[index]}));
   }
   co_await gather_results(std::move(calls));
 }

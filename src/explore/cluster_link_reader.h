@@ -3,7 +3,7 @@
 #include "evaluate/job_context.h"
 #include "explore/link_reader.h"
 #include "explore/link_transform.h"
-#include "explore/shard_caller.h"
+#include "explore/shard_messages.h"
 
 namespace trafmat {
 
@@ -23,7 +23,7 @@ class ClusterLinkReader final : public LinkReader {
  private:
   ClusterView& cluster_;
   JobContext context_;
-  ShardCaller shards_;
+  CutShards shards_;
   bool has_filter_;
   wire::ExportRequest session_request_;  // The fields that all requests share.
 };

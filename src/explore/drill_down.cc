@@ -7,7 +7,7 @@
 
 #include "evaluate/evaluator.h"
 #include "explore/ordered_pipeline.h"
-#include "explore/shard_caller.h"
+#include "explore/shard_messages.h"
 #include "protocol/conversions.h"
 #include "tile/layer_source.h"
 
@@ -145,15 +145,16 @@ Task<Result<PerAxis<PeerSummary>>> DrillDownEvaluator::evaluate_query(DrillDownQ
 }
 
 Task<Result<PrefixScan>> DrillDownEvaluator::scan_shards(const DrillDownQuery& query) {
-  ShardCaller shards(cluster_, layers_, query.cut, context_.memory.get_limit_bytes());
+  CutShards shards(cluster_, layers_, query.cut, context_);
   wire::DrillDownRequest request;
   request.set_prefix_address(query.prefix.address);
   request.set_prefix_length(query.prefix.length);
   request.set_top_link_count(query.prefix.length == 32
                                  ? query.top_count
-                                 : kMaxCollectedLinkCount / shards.get_nodes().size());
+                                 : kMaxCollectedLinkCount /
+                                       shards.get_plan().assignment.nodes.size());
   TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await shards.call_shards(kDrillDownMethod, std::move(request)));
+                    co_await call_each_shard(shards, kDrillDownMethod, std::move(request)));
   co_return co_await context_.workers.run(context_.priority, [&]() -> Result<PrefixScan> {
     PrefixScan scan;
     for (const auto& response : responses) {

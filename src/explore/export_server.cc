@@ -5,7 +5,7 @@
 #include "block/layer_codec.h"
 #include "evaluate/wire_format.h"
 #include "explore/layer_link_reader.h"
-#include "explore/shard_caller.h"
+#include "explore/shard_messages.h"
 #include "protocol/conversions.h"
 #include "tile/parallel_layers.h"
 

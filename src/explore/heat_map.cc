@@ -7,7 +7,7 @@
 
 #include "explore/link_transform.h"
 #include "explore/scan_jobs.h"
-#include "explore/shard_caller.h"
+#include "explore/shard_messages.h"
 #include "protocol/conversions.h"
 #include "tile/layer_source.h"
 #include "tile/parallel_layers.h"
@@ -96,14 +96,14 @@ HeatMapEvaluator::HeatMapEvaluator(JobContext context, ClusterView& cluster, Lay
 }
 
 Task<Result<HeatMap>> HeatMapEvaluator::evaluate_query(HeatMapQuery query) {
-  ShardCaller shards(cluster_, layers_, query.cut, context_.memory.get_limit_bytes());
+  CutShards shards(cluster_, layers_, query.cut, context_);
   wire::HeatMapRequest request;
   request.set_source_address(query.source.address);
   request.set_source_length(query.source.length);
   request.set_destination_address(query.destination.address);
   request.set_destination_length(query.destination.length);
   TRAFMAT_CO_ASSIGN(const auto responses,
-                    co_await shards.call_shards(kHeatMapMethod, std::move(request)));
+                    co_await call_each_shard(shards, kHeatMapMethod, std::move(request)));
   HeatMap cells;
   std::uint64_t scanned_packet_count = 0;
   for (const auto& response : responses) {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -41,6 +42,10 @@ struct CallOptions {
   std::uint32_t connection_index = 0;
   // For ClusterView::call: attempts the call although the node is marked down.
   bool allows_down_node = false;
+  // For ClusterView::call: a node that forwards the call, unless it is one of the call's ends.
+  std::optional<NodeId> relay;
+  // The relay forwards only at multiples of this, so that the calls for one node share a write.
+  Duration relay_hold_period{};
 };
 
 // Calls RPC servers. Opens one connection per (address, traffic class, connection index) on first

@@ -63,7 +63,6 @@ DeliveryQueues::DeliveryQueues(ServiceContext& context, const TileConfig& config
       config_(config),
       executor_(std::move(executor)),
       cluster_(cluster),
-      relay_(config, executor_, cluster),
       sent_bytes_(context.metrics.get_counter("tile_sent_bytes_total",
                                               "Bytes of layers delivered to tile owners.")),
       dropped_deliveries_(context.metrics.get_counter(
@@ -140,7 +139,8 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   }
 
   cluster_.record_delivery_start(owner);
-  const auto response = co_await relay_.call_owner(owner, std::move(request), std::move(options));
+  const auto response =
+      co_await send_delivery(config_, cluster_, owner, std::move(request), std::move(options));
   cluster_.record_delivery_end(owner);
   const std::size_t sent_count = std::exchange(queue.in_flight_count, 0);
   queue.is_healthy = response.ok() && !response->message.is_rebuilding();

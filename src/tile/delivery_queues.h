@@ -75,7 +75,6 @@ class DeliveryQueues {
   const Executor executor_;
   ClusterView& cluster_;
 
-  DeliveryRelay relay_;
   std::map<NodeId, Queue> queues_;
 
   prometheus::Counter& sent_bytes_;

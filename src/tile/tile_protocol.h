@@ -22,9 +22,6 @@ inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse
 inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
     "tile.scan", TrafficClass::kBulk};
 
-inline constexpr RpcMethod<wire::TileRelayRequest, wire::TileDeliveryResponse> kTileRelayMethod{
-    "tile.relay", TrafficClass::kBulk};
-
 inline constexpr RpcMethod<wire::TileHandoffRequest, wire::TileHandoffResponse> kTileHandoffMethod{
     "tile.hand_off", TrafficClass::kBulk};
 

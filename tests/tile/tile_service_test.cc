@@ -28,8 +28,8 @@ TEST(TileServiceTest, RelayedDeliveriesReachTheOwnersAlsoAfterARelayFails) {
   cluster.set_log_readable(false);
   cluster.commit_packets(0, kSplitWindow);
   expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
-  // The groups are {0, 2} and {1, 3}.
-  EXPECT_EQ(cluster.get_counter(3, R"(rpc_requests_total{method="tile.relay"})"), 2);
+  // The groups are {0, 2} and {1, 3}. Node 3 gets its own delivery directly.
+  EXPECT_EQ(cluster.get_counter(3, R"(rpc_requests_total{method="cluster.relay"})"), 1);
 
   cluster.stop_node(3);
   cluster.set_log_readable(true);

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <type_traits>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "evaluate/job_context.h"
+#include "evaluate/shard_assignment.h"
+
+namespace trafmat {
+
+// Where a cut is read under one placement.
+struct ShardPlan {
+  std::uint64_t placement_version = 0;
+  ShardAssignment assignment;
+  std::optional<RelayGroups> relay_groups;  // If absent, every shard is called directly.
+  std::vector<NodeId> relays;               // With relay_groups, the next hop to each shard.
+};
+
+// Divides the read of a cut among nodes, and divides it again after one of them fails. Queries,
+// drill-downs, heat maps and exports all scatter their work through it. Use it from one executor.
+class CutShards {
+ public:
+  enum class RetryPolicy : std::uint8_t {
+    kOnNewPlacement,  // Otherwise the same nodes would repeat the same work.
+    kAlways,          // For a response that has begun, which the client cannot retry.
+  };
+
+  CutShards(ClusterView& cluster, const LayerSource& layers, Cut cut, JobContext context,
+            const EvaluatorConfig& config = {},
+            RetryPolicy retry_policy = RetryPolicy::kOnNewPlacement);
+
+  [[nodiscard]] ClusterView& get_cluster() const { return cluster_; }
+  [[nodiscard]] const Cut& get_cut() const { return cut_; }
+  [[nodiscard]] const ShardPlan& get_plan() const { return *plan_; }
+  [[nodiscard]] int get_retry_count() const { return retry_count_; }
+
+  // Returns kInternal unless `packet_count` is the number of packets in the cut.
+  Status check_packet_count(std::uint64_t packet_count) const;
+
+  // Awaits `attempt(plan, deadline)`, a Task of a Result, and after kUnavailable repeats it with
+  // the newest placement. Calls can overlap.
+  template <typename Attempt>
+  std::invoke_result_t<Attempt, const ShardPlan&, TimePoint> run_attempts(Attempt attempt) {
+    const TimePoint deadline = Clock::now() + config_.timeout;
+    for (int attempt_count = 1;; ++attempt_count) {
+      TRAFMAT_CO_TRY(check_not_cancelled());
+      const std::shared_ptr<const ShardPlan> plan = plan_;
+      auto result = co_await attempt(*plan, deadline);
+      if (result || result.error().code != ErrorCode::kUnavailable ||
+          attempt_count == kMaxAttemptCount || !co_await prepare_retry(*plan, deadline)) {
+        co_return result;
+      }
+    }
+  }
+
+ private:
+  static constexpr int kMaxAttemptCount = 5;
+
+  // Returns whether to retry.
+  Task<bool> prepare_retry(const ShardPlan& failed_plan, TimePoint deadline);
+  // `owners` is `placement`, or an earlier one whose owners hold the cut.
+  void update_plan(const PlacementPtr& placement, const Placement& owners);
+
+  ClusterView& cluster_;
+  const LayerSource& layers_;
+  const Cut cut_;
+  const JobContext context_;
+  const EvaluatorConfig config_;
+  const RetryPolicy retry_policy_;
+  std::shared_ptr<const ShardPlan> plan_;
+  int retry_count_ = 0;
+};
+
+}  // namespace trafmat
