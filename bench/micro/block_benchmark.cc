@@ -227,6 +227,44 @@ void time_codecs(benchmark::State& state) {
   }
 }
 
+// Counters are nanoseconds per call, for about as many backbone links as the second argument.
+void time_small_codecs(benchmark::State& state) {
+  const std::vector<PacketHeader> headers = make_headers(state);
+  const HeaderSpan batch = headers;
+  const TileSplitter splitter = make_splitter(std::min(
+      aggregate_headers(batch.first(kBlockSize), nullptr)->get_link_count() / state.range(1),
+      kTileCount));
+  const auto frame = get_builder().build_frame({}, {&batch, 1}, &splitter, 0);
+  const std::span parts = std::span(frame).subspan(1);
+  std::vector<LayerPtr> layers(parts.size());
+  std::vector<SharedBytes> encoded_layers(parts.size());
+  StageTimer timer(state, parts.size());
+  const auto time_stage = [&](const char* name, auto process_part) {
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      process_part(index);
+    }
+    timer.finish_stage(name);
+  };
+  for (auto _ : state) {
+    time_stage("decode_part", [&](std::size_t index) {
+      const PartView part = *PartView::parse(parts[index].span());
+      layers[index] = decode_part(part, part.valid, part.tiles)->front();
+    });
+    time_stage("decode_slice", [&](std::size_t index) {
+      const PartView part = *PartView::parse(parts[index].span());
+      TRAFMAT_CHECK(decode_part(part, get_window_range(kMinLevel, 1), part.tiles).ok());
+    });
+    time_stage("filter_layer", [&](std::size_t index) {
+      benchmark::DoNotOptimize(filter_layer(layers[index], splitter.get_tiles(index)));
+    });
+    time_stage("encode_layer",
+               [&](std::size_t index) { encoded_layers[index] = encode_layer(*layers[index]); });
+    time_stage("decode_layer", [&](std::size_t index) {
+      TRAFMAT_CHECK(decode_layer(encoded_layers[index].span()).ok());
+    });
+  }
+}
+
 // The argument is an index into get_supported_aes_targets(). Counters are nanoseconds per address;
 // `with_table_build` includes the construction of the prefix table.
 void time_crypto_pan(benchmark::State& state) {
@@ -253,8 +291,9 @@ BENCHMARK(time_build_frame)
 BENCHMARK(time_build_frame)->Setup(build_prefix_table)->Args({0, 0})->Threads(8)->ThreadPerCpu();
 BENCHMARK(time_split_frame)
     ->Setup(build_prefix_table)
-    ->ArgsProduct({{0, 1, 2, 3}, {1, 6, 32, 400}});
+    ->ArgsProduct({{0, 1, 2, 3, 5, 8}, {6, 32, 400}});
 BENCHMARK(time_codecs)->ArgsProduct({{0, 1, 2, 3, 4, 5}});
+BENCHMARK(time_small_codecs)->ArgsProduct({{0}, {100, 1000}});
 BENCHMARK(time_crypto_pan)->DenseRange(0, get_supported_aes_targets().size() - 1);
 
 }  // namespace

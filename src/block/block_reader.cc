@@ -97,8 +97,8 @@ class FragmentReader {
 struct ReadOptions {
   OffsetRange range;  // Empty, or a union of slices.
   bool checks_slices = false;
-  const TileFilter* filter = nullptr;       // Selects the links of the layers.
-  const TileSet* required_tiles = nullptr;  // Must contain every link.
+  const TileFilter* filter = nullptr;          // Selects the links of the layers.
+  const TileFilter* required_tiles = nullptr;  // Must contain every link.
 };
 
 // Makes one pass over a block.
@@ -166,7 +166,7 @@ class BlockReader {
     LinkKey* const keys = keeps_all_links() ? builders_[0].reserve_links(size).keys : buffer.data();
     TRAFMAT_TRY(decoder.decode_keys(reader, {keys, size}));
     if (options_.required_tiles != nullptr &&
-        !are_links_in_tiles({keys, size}, *options_.required_tiles)) {
+        !options_.required_tiles->selects_all_links({keys, size})) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the block at valid_offset={} has a link outside the tiles of its part",
                         block_.valid.begin);
@@ -214,7 +214,7 @@ Status validate_block(const BlockView& block) {
   return BlockReader(block, {.checks_slices = true}).read_layers(no_layers);
 }
 
-Status validate_and_decode_block(const BlockView& block, const TileSet& tiles,
+Status validate_and_decode_block(const BlockView& block, const TileFilter& tiles,
                                  DecodedPart& decoded) {
   BlockReader reader(block,
                      {.range = block.valid, .checks_slices = true, .required_tiles = &tiles});

@@ -4,13 +4,14 @@
 #include <vector>
 
 #include "block/frame_part.h"
+#include "matrix/tile_split.h"
 
 namespace trafmat {
 
 Status validate_block(const BlockView& block);
 
 // Checks a block of the part that holds `tiles`, and appends its contents to `decoded`.
-Status validate_and_decode_block(const BlockView& block, const TileSet& tiles,
+Status validate_and_decode_block(const BlockView& block, const TileFilter& tiles,
                                  DecodedPart& decoded);
 
 // Implements decode_frame and decode_part.

@@ -61,7 +61,13 @@ BucketReader::BucketReader(const EntryBuckets& buckets,
 }
 
 void BucketReader::read_entries(std::size_t entry_count, TableEntries& entries) {
-  for (entries.size = 0; entries.size < entry_count; ++read_count_) {
+  entries.size = 0;
+  append_entries(entry_count, entries);
+}
+
+void BucketReader::append_entries(std::size_t entry_count, TableEntries& entries) {
+  previous_read_count_ = read_count_;
+  for (const std::size_t size = entries.size + entry_count; entries.size < size; ++read_count_) {
     const std::size_t later_index = std::min(read_count_ + kL1PrefetchDistance, chunks_.size() - 1);
     HWY_DYNAMIC_DISPATCH(append_chunk)(chunks_[read_count_], chunks_[later_index].data(), entries);
   }

@@ -31,6 +31,11 @@ EntryBuckets::EntryBuckets(std::size_t max_entry_count, std::size_t bucket_count
 
 TableEntry* EntryBuckets::allocate_chunk() {
   static_assert(kPageSize % kChunkBytes == 0);
+  if (!reused_chunks_.empty()) {
+    TableEntry* const chunk = reused_chunks_.back();
+    reused_chunks_.pop_back();
+    return chunk;
+  }
   if (free_bytes_.empty()) {
     free_bytes_ = slabs_.emplace_back(slab_bytes_).span();
   }
@@ -43,6 +48,16 @@ void EntryBuckets::finish_chunk(std::size_t bucket_index) {
   __builtin_prefetch(free_bytes_.data());
   full_chunks_.push_back({end - kChunkCapacity, last_chunk_numbers_[bucket_index]});
   last_chunk_numbers_[bucket_index] = full_chunks_.size();
+}
+
+void EntryBuckets::reuse_chunks(std::span<const Chunk> chunks) {
+  for (const Chunk chunk : chunks) {
+    reused_chunks_.push_back(const_cast<TableEntry*>(chunk.data()));
+  }
+}
+
+void EntryBuckets::adopt_storage(EntryBuckets other) {
+  std::ranges::move(other.slabs_, std::back_inserter(slabs_));
 }
 
 std::size_t EntryBuckets::count_entries() const {

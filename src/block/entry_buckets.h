@@ -34,13 +34,14 @@ class EntryBuckets {
   [[gnu::always_inline]] void append_entries(std::span<const LinkKey> keys,
                                              const PackedSliceCounts* slice_counts,
                                              Function get_bucket_index) {
+    using EntryVector [[gnu::vector_size(sizeof(TableEntry))]] = std::uint64_t;  // One store.
     TableEntry** const ends = ends_.data();
 #pragma GCC unroll 4
     for (std::size_t i = 0; i < keys.size(); ++i) {
       const LinkKey key = keys[i];
       const std::size_t bucket_index = get_bucket_index(key);
       TableEntry* const entry = ends[bucket_index]++;
-      *entry = {slice_counts[i], key};
+      store_unaligned(entry, EntryVector{slice_counts[i], key});
       __builtin_prefetch(entry + 64 / sizeof(TableEntry));  // The next cache line.
       if (reinterpret_cast<std::uintptr_t>(entry + 1) % kChunkBytes == 0) [[unlikely]] {
         finish_chunk(bucket_index);
@@ -57,6 +58,11 @@ class EntryBuckets {
 
   [[nodiscard]] std::size_t get_bucket_count() const { return ends_.size(); }
   [[nodiscard]] std::size_t count_entries() const;
+
+  // Takes chunks of another object that are no longer needed, and so saves cache misses. The other
+  // object must then be passed to adopt_storage().
+  void reuse_chunks(std::span<const Chunk> chunks);
+  void adopt_storage(EntryBuckets other);
 
   // The base-2 logarithm of the bucket count, rounded down.
   [[nodiscard]] int get_index_bits() const { return index_bits_; }
@@ -84,6 +90,7 @@ class EntryBuckets {
   std::size_t slab_bytes_;
   std::vector<ByteBuffer> slabs_;
   std::span<std::uint8_t> free_bytes_;  // Of the last slab.
+  std::vector<TableEntry*> reused_chunks_;
   // A chunk's number is its index plus 1, and 0 means none.
   std::vector<FullChunk> full_chunks_;
   std::vector<std::uint32_t> last_chunk_numbers_;  // By bucket.

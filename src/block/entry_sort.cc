@@ -1,7 +1,7 @@
 // Sorts parallel key and value arrays by a vectorized quicksort, and small ranges by a sorting
 // network. Each partition copies its range between the input and the scratch arrays. The keys of a
-// small range share their high bits, which leaves space for an index, so the network sorts plain
-// 64-bit words.
+// small range usually share their high bits, which leaves space for an index, so the network sorts
+// plain 64-bit words.
 #include "block/entry_sort.h"
 
 #include <algorithm>
@@ -116,18 +116,42 @@ HWY_INLINE void transpose_rows([[maybe_unused]] Row (&rows)[kRowCount]) {
 #endif
 }
 
-// Requires size <= kRowCount * kLaneCount and max_key - min_key <= kMaxNetworkKeySpan.
+// Takes O(size) time if the entries are nearly in order.
+HWY_INLINE void repair_order(EntryPointer entries, std::size_t size) {
+  const KeyTag d;
+  auto has_inversion = hn::FirstN(d, 0);
+  visit_vectors<KeyTag>(size - 1, [&](std::size_t i, auto in_range) HWY_ATTR {
+    const auto is_inverted =
+        hn::Gt(hn::LoadU(d, entries.keys + i), hn::LoadU(d, entries.keys + i + 1));
+    has_inversion = hn::Or(has_inversion, hn::And(in_range, is_inverted));
+  });
+  if (hn::AllFalse(d, has_inversion)) [[likely]] {
+    return;
+  }
+  for (std::size_t end = 1; end < size; ++end) {
+    for (std::size_t i = end; i > 0 && entries.keys[i - 1] > entries.keys[i]; --i) {
+      std::swap(entries.keys[i - 1], entries.keys[i]);
+      std::swap(entries.values[i - 1], entries.values[i]);
+    }
+  }
+}
+
+// Requires size <= kRowCount * kLaneCount. If max_key - min_key exceeds kMaxNetworkKeySpan, the
+// network ignores up to kIndexBits + 2 low bits of the keys.
 template <std::size_t kRowCount>
 HWY_NOINLINE void sort_small_range(const SortRange& range) {
   const KeyTag d;
   const auto [input, spare, output, size, min_key, max_key] = range;
-  const Keys base_key = hn::Set(d, min_key - (kMinWord >> kIndexBits));
+  const int shift = std::bit_width((max_key - min_key) / (kMaxNetworkKeySpan + 1));
+  const Keys bias = hn::Set(d, kMinWord >> kIndexBits);
+  const Keys base_key = hn::Set(d, min_key);
   Row rows[kRowCount];
   HWY_UNROLL(16)
   for (std::size_t row = 0; row < kRowCount; ++row) {
     const std::size_t offset = std::min(row * kLaneCount, size);
     const Keys indexes = hn::Iota(d, row * kLaneCount);
-    const Keys distances = hn::Sub(hn::LoadU(d, input.keys + offset), base_key);
+    const Keys distances =
+        hn::ShiftRightSame(hn::LoadU(d, input.keys + offset) - base_key, shift) + bias;
     const Keys words = hn::Or(hn::ShiftLeft<kIndexBits>(distances), indexes);
     const auto in_range = hn::Lt(indexes, hn::Set(d, static_cast<std::uint32_t>(size)));
     rows[row] = hn::BitCast(RowTag(), hn::IfThenElse(in_range, words, hn::Set(d, kMaxWord)));
@@ -139,14 +163,23 @@ HWY_NOINLINE void sort_small_range(const SortRange& range) {
   for (std::size_t row = 0; row < kRowCount; ++row) {
     hn::Store(hn::BitCast(d, rows[row]), d, &words[row * kLaneCount]);
   }
+  const auto permute_array = [&](const std::uint64_t* from, std::uint64_t* to) HWY_ATTR {
+    for (std::size_t rank = 0; rank < size; rank += kLaneCount) {
+      HWY_UNROLL(8)
+      for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+        to[rank + lane] = from[words[rank + lane] % kNetworkSize];
+      }
+    }
+  };
+  permute_array(input.values, output.values);
+  if (shift > 0) {
+    permute_array(input.keys, output.keys);
+    repair_order(output, size);
+    return;
+  }
   for (std::size_t rank = 0; rank < size; rank += kLaneCount) {
     const Keys distances = hn::ShiftRight<kIndexBits>(hn::Load(d, &words[rank]));
-    hn::StoreU(hn::Add(distances, base_key), d, output.keys + rank);
-    HWY_UNROLL(8)
-    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-      const std::size_t index = words[rank + lane] % kNetworkSize;
-      output.values[rank + lane] = input.values[index];
-    }
+    hn::StoreU(distances + (base_key - bias), d, output.keys + rank);
   }
 }
 
@@ -219,7 +252,7 @@ HWY_INLINE LinkKey sample_median(const SortRange& range, std::uint32_t& random_s
 void sort_range(SortRange range, std::uint32_t random_state, int depth) {
   constexpr int kMaxSampledDepth = 32;
   for (; range.size > 1 && range.min_key < range.max_key; ++depth) {
-    if (range.size <= kNetworkSize && range.max_key - range.min_key <= kMaxNetworkKeySpan) {
+    if (range.size <= kNetworkSize) {
       (range.size <= kNetworkSize / 2 ? sort_small_range<kMaxRowCount / 2>
                                       : sort_small_range<kMaxRowCount>)(range);
       return;
@@ -243,11 +276,44 @@ void sort_range(SortRange range, std::uint32_t random_state, int depth) {
   std::copy_n(range.current.values, range.size, range.output.values);
 }
 
+EntryPointer get_pointer(TableEntries& arrays) {
+  return {arrays.keys.get(), arrays.slice_counts.get()};
+}
+
+// Returns the number of leading `keys` that are at most `max_key`.
+HWY_INLINE std::size_t count_leading_keys(std::span<const LinkKey> keys, LinkKey max_key) {
+  const KeyTag d;
+  for (std::size_t i = 0; i < keys.size(); i += kLaneCount) {
+    if (const auto lane = hn::FindFirstTrue(d, hn::Gt(hn::LoadU(d, &keys[i]), hn::Set(d, max_key)));
+        lane >= 0) {
+      return std::min(i + lane, keys.size());
+    }
+  }
+  return keys.size();
+}
+
+// Each range holds the whole prefixes that fit the network, or a single larger one.
+void sort_prefix_runs(TableEntries& entries, std::size_t entry_count, int prefix_bits,
+                      TableEntries& scratch, TableEntries& output) {
+  const LinkKey suffix_mask = UINT64_MAX >> prefix_bits;
+  for (std::size_t begin = 0; begin < entry_count;) {
+    std::span<const LinkKey> keys(&entries.keys[begin], entry_count - begin);
+    const LinkKey min_key = keys.front() & ~suffix_mask;
+    if (keys.size() > kNetworkSize) {
+      const LinkKey next_key = keys[kNetworkSize] & ~suffix_mask;
+      keys = keys.first(count_leading_keys(
+          keys, std::max(next_key - (next_key > 0 ? 1 : 0), min_key | suffix_mask)));
+    }
+    const LinkKey max_key = keys.back() | suffix_mask;
+    sort_range({get_pointer(entries) + begin, get_pointer(scratch), get_pointer(output) + begin,
+                keys.size(), min_key, max_key},
+               0, 0);
+    begin += keys.size();
+  }
+}
+
 void sort_arrays(TableEntries& entries, LinkKey min_key, LinkKey max_key, TableEntries& scratch,
                  TableEntries& output) {
-  const auto get_pointer = [](TableEntries& arrays) {
-    return EntryPointer{arrays.keys.get(), arrays.slice_counts.get()};
-  };
   output.size = std::exchange(entries.size, 0);
   sort_range({get_pointer(entries), get_pointer(scratch), get_pointer(output), output.size, min_key,
               max_key},
@@ -262,10 +328,23 @@ HWY_AFTER_NAMESPACE();
 namespace trafmat {
 
 HWY_EXPORT(sort_arrays);
+HWY_EXPORT(sort_prefix_runs);
 
 void sort_entries(TableEntries& entries, LinkKey min_key, LinkKey max_key, TableEntries& scratch,
                   TableEntries& output) {
   HWY_DYNAMIC_DISPATCH(sort_arrays)(entries, min_key, max_key, scratch, output);
+}
+
+void sort_leading_entries(TableEntries& entries, std::size_t entry_count, int prefix_bits,
+                          TableEntries& scratch, TableEntries& output) {
+  HWY_DYNAMIC_DISPATCH(sort_prefix_runs)(entries, entry_count, prefix_bits, scratch, output);
+  output.size = entry_count;
+  entries.size -= entry_count;
+  if (entry_count > 0) {
+    std::shift_left(entries.keys.get(), &entries.keys[entry_count + entries.size], entry_count);
+    std::shift_left(entries.slice_counts.get(), &entries.slice_counts[entry_count + entries.size],
+                    entry_count);
+  }
 }
 
 }  // namespace trafmat

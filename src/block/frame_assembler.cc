@@ -64,7 +64,7 @@ std::vector<SharedBytes> FrameAssembler::finish_frame(BlockLayout layout,
   if (!encoder_) {
     encoder_.emplace(builder_.get_crypto_pan(), FrameEncoding{layout, splitter, min_split_bytes});
   }
-  encode_counted_fragments();
+  pass_counted_fragments();
   return std::move(*encoder_).finish_frame(std::move(frame_));
 }
 
@@ -73,6 +73,9 @@ void FrameAssembler::add_headers(HeaderSpan headers) {
   const std::uint64_t slice_end = get_next_window_boundary(frame_.valid.end, kMinLevel);
   const std::uint64_t fragment_end = get_next_window_boundary(frame_.valid.end, kBlockLevel);
   if (!table_) {
+    if (encoder_) {
+      encoder_->encode_held_fragments();
+    }
     table_.emplace(std::min(fragment_end - fragment_begin_,
                             options_.max_header_count - frame_.sequences.size()));
   }
@@ -92,11 +95,11 @@ void FrameAssembler::complete_fragment() {
   counted_fragments_.push_back(
       {{std::exchange(fragment_begin_, frame_.valid.end), frame_.valid.end},
        std::exchange(table_, std::nullopt).value().take_entries()});
-  encode_counted_fragments();
+  pass_counted_fragments();
 }
 
 // Does nothing until the encoding is known.
-void FrameAssembler::encode_counted_fragments() {
+void FrameAssembler::pass_counted_fragments() {
   if (!encoder_) {
     return;
   }

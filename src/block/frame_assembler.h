@@ -18,8 +18,8 @@ class FrameAssembler {
  public:
   struct Options {
     std::size_t max_header_count = kMaxFrameHeaderCount;
-    // If set, add_batch encodes each fragment that it completes, which takes less memory, and
-    // finish_frame ignores its arguments.
+    // If set, add_batch encodes each fragment before it starts the next, which takes less memory,
+    // and finish_frame ignores its arguments.
     std::optional<FrameEncoding> eager_encoding;
   };
 
@@ -46,7 +46,7 @@ class FrameAssembler {
  private:
   void add_headers(HeaderSpan headers);
   void complete_fragment();
-  void encode_counted_fragments();
+  void pass_counted_fragments();
 
   const FrameBuilder& builder_;
   Options options_;

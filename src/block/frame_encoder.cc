@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "block/frame_tables.h"
+#include "block/link_extraction.h"
 #include "block/part_extraction.h"
 
 namespace trafmat {
@@ -25,47 +26,64 @@ SharedBytes concatenate_bytes(ByteSpan header, ByteSpan blocks) {
 void FrameEncoder::add_fragment(CountedFragment fragment) {
   entry_count_ += fragment.entries.count_entries();
   held_fragments_.push_back(std::move(fragment));
-  is_split_ = encoding_.splitter != nullptr &&
-              entry_count_ * kEstimatedBytesPerEntry >= encoding_.min_split_bytes;
-  if (is_split_ || encoding_.splitter == nullptr) {
-    encode_held_fragments();
+}
+
+void FrameEncoder::encode_held_fragments() {
+  if (is_split() || encoding_.splitter == nullptr) {
+    write_held_fragments([](std::size_t) {});
   }
 }
 
 std::vector<SharedBytes> FrameEncoder::finish_frame(FrameView tables) && {
-  encode_held_fragments();
-  tables.is_split = is_split_;
-  ByteWriter table_writer;
-  encode_frame_tables(tables, table_writer);
-  if (!is_split_) {
-    return {concatenate_bytes(table_writer.get_bytes(), writers_.front().finish_blocks())};
+  tables.is_split = is_split();
+  ByteWriter header;
+  encode_frame_tables(tables, header);
+  std::vector<SharedBytes> outputs;
+  if (tables.is_split) {
+    outputs.push_back(SharedBytes::copy_from(header.get_bytes()));
   }
-  std::vector<SharedBytes> tables_and_parts = {std::move(table_writer).take_bytes()};
-  for (std::size_t part = 0; part < writers_.size(); ++part) {
-    ByteWriter header_writer;
-    encode_part_header(tables, encoding_.splitter->get_tiles(part), header_writer);
-    tables_and_parts.push_back(
-        concatenate_bytes(header_writer.get_bytes(), writers_[part].finish_blocks()));
-  }
-  return tables_and_parts;
+  write_held_fragments([&](std::size_t index) {
+    if (tables.is_split) {
+      header = {};
+      encode_part_header(tables, encoding_.splitter->get_tiles(index), header);
+    }
+    BlockWriter writer = std::move(writers_[index]);  // The next writer reuses its memory.
+    outputs.push_back(concatenate_bytes(header.get_bytes(), writer.finish_blocks()));
+  });
+  return outputs;
 }
 
-void FrameEncoder::encode_held_fragments() {
-  while (writers_.size() < (is_split_ ? encoding_.splitter->get_part_count() : 1)) {
-    writers_.emplace_back(is_split_ ? BlockScope::kPart : BlockScope::kFrame);
+bool FrameEncoder::is_split() const {
+  return encoding_.splitter != nullptr && entry_count_ > 0 &&
+         entry_count_ * kEstimatedBytesPerEntry >= encoding_.min_split_bytes;
+}
+
+void FrameEncoder::write_held_fragments(const std::function<void(std::size_t)>& finish_writer) {
+  std::vector<CountedFragment> fragments = std::exchange(held_fragments_, {});
+  while (writers_.size() < (is_split() ? encoding_.splitter->get_part_count() : 1)) {
+    writers_.emplace_back(is_split() ? BlockScope::kPart : BlockScope::kFrame);
   }
-  for (const auto& [valid, entries] : std::exchange(held_fragments_, {})) {
-    if (is_split_) {
-      PartExtractor extractor(entries, &crypto_pan_, *encoding_.splitter);
-      const BlockLayout layout = choose_layout(valid, extractor.get_entry_count());
-      for (BlockWriter& writer : writers_) {
-        writer.add_fragment({valid, extractor.extract_next_part()}, layout);
-      }
-    } else {
+  if (!is_split()) {
+    for (const auto& [valid, entries] : fragments) {
       BlockLinks links = extract_links(entries, &crypto_pan_);
       const BlockLayout layout = choose_layout(valid, links.entries.size);
       writers_.front().add_fragment({valid, std::move(links)}, layout);
     }
+    finish_writer(0);
+    return;
+  }
+  std::vector<PartExtractor> extractors;
+  extractors.reserve(fragments.size());
+  for (CountedFragment& fragment : fragments) {
+    extractors.emplace_back(std::move(fragment.entries), &crypto_pan_, *encoding_.splitter);
+  }
+  for (std::size_t part = 0; part < writers_.size(); ++part) {
+    for (std::size_t index = 0; index < fragments.size(); ++index) {
+      const OffsetRange valid = fragments[index].valid;
+      writers_[part].add_fragment({valid, extractors[index].extract_next_part()},
+                                  choose_layout(valid, extractors[index].get_entry_count()));
+    }
+    finish_writer(part);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <vector>
 
 #include "anonymize/crypto_pan.h"
@@ -31,22 +32,26 @@ class FrameEncoder {
   FrameEncoder(const CryptoPan& crypto_pan, FrameEncoding encoding)
       : crypto_pan_(crypto_pan), encoding_(encoding) {}
 
+  // Holds `fragment`. Encoding all fragments of a part together keeps its bytes in the cache.
   void add_fragment(CountedFragment fragment);
+
+  // Encodes the held fragments, to free their memory, unless the frame may or may not be split.
+  void encode_held_fragments();
 
   // Returns the unsplit frame, or its tables followed by one part per tile set. The fragments must
   // cover tables.valid.
   [[nodiscard]] std::vector<SharedBytes> finish_frame(FrameView tables) &&;
 
  private:
-  void encode_held_fragments();
+  [[nodiscard]] bool is_split() const;
+  // Calls finish_writer(index) after each writer has received its share.
+  void write_held_fragments(const std::function<void(std::size_t)>& finish_writer);
   [[nodiscard]] BlockLayout choose_layout(OffsetRange fragment, std::size_t link_count) const;
 
   const CryptoPan& crypto_pan_;
   FrameEncoding encoding_;
-  // Fragments are held until their entries show that the frame is split, or until it ends.
   std::vector<CountedFragment> held_fragments_;
   std::size_t entry_count_ = 0;
-  bool is_split_ = false;
   std::vector<BlockWriter> writers_;  // One per part, or one for the unsplit frame.
 };
 

@@ -5,9 +5,10 @@
 namespace trafmat {
 
 Result<DecodedPart> validate_and_decode_part(const PartView& part) {
+  const TileFilter tiles(part.tiles);
   DecodedPart decoded;
   for (const BlockView& block : part.blocks) {
-    TRAFMAT_TRY(validate_and_decode_block(block, part.tiles, decoded));
+    TRAFMAT_TRY(validate_and_decode_block(block, tiles, decoded));
   }
   return decoded;
 }

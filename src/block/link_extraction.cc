@@ -3,13 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <optional>
-#include <vector>
 
-#include "block/bucket_reader.h"
+#include "block/bucket_anonymizer.h"
 #include "block/duplicate_merger.h"
 #include "block/entry_sort.h"
-#include "block/pseudonym_cache.h"
 
 namespace trafmat {
 namespace {
@@ -29,32 +26,15 @@ struct CellGrid {
   int shift;
 };
 
-// Returns the prefixes of `prefix_bits` bits, in the order of their pseudonyms.
-std::vector<std::uint32_t> sort_prefixes(int prefix_bits, const CryptoPan* crypto_pan) {
-  const int shift = 32 - prefix_bits;
-  std::vector<std::uint32_t> addresses(std::size_t{1} << prefix_bits);
-  for (std::size_t prefix = 0; prefix < addresses.size(); ++prefix) {
-    addresses[prefix] = prefix << shift;
-  }
-  if (crypto_pan != nullptr && prefix_bits > 0) {
-    crypto_pan->anonymize_addresses(addresses);
-  }
-  std::vector<std::uint32_t> prefixes(addresses.size());
-  for (std::size_t prefix = 0; prefix < addresses.size(); ++prefix) {
-    prefixes[std::uint64_t{addresses[prefix]} >> shift] = prefix;
-  }
-  return prefixes;
-}
-
 // The arrays in which one bucket at a time is sorted.
 struct SortArrays {
   explicit SortArrays(std::size_t capacity)
       : entries(capacity), scratch(capacity), sorted(capacity) {}
 
-  // Passes on `entries`, whose keys are in [min_key, max_key].
-  void flush_entries(LinkKey min_key, LinkKey max_key, const EntryConsumer& consume) {
+  // Appends the sums of `entries`, whose keys are in [min_key, max_key], to `links`.
+  void append_links(LinkKey min_key, LinkKey max_key, BlockLinks& links) {
     sort_entries(entries, min_key, max_key, scratch, sorted);
-    consume(sorted);
+    combine_entries(sorted, links);
   }
 
   TableEntries entries;
@@ -62,45 +42,30 @@ struct SortArrays {
   TableEntries sorted;
 };
 
-// The state of one stream_sorted_entries call.
+// The state of one extract_links call.
 class LinkExtractor {
  public:
-  LinkExtractor(const EntryBuckets& buckets, const CryptoPan* crypto_pan,
-                const EntryConsumer& consume)
+  LinkExtractor(const EntryBuckets& buckets, const CryptoPan* crypto_pan)
       : key_span_(UINT64_MAX >> buckets.get_index_bits()),
-        reader_(buckets, sort_prefixes(buckets.get_index_bits(), crypto_pan)),
-        consume_(consume) {
-    if (crypto_pan != nullptr) {
-      cache_.emplace(*crypto_pan, buckets.count_entries());
-    }
-  }
+        anonymizer_(buckets, crypto_pan),
+        links_(buckets.count_entries()) {}
 
-  void stream_entries() {
+  BlockLinks extract_links() && {
     SortArrays arrays(std::min(std::ranges::max(reader_.get_bucket_sizes()), kMaxUndividedSize));
     LinkKey min_key = 0;
     for (const std::size_t size : reader_.get_bucket_sizes()) {
       if (size > kMaxUndividedSize) {
         add_large_bucket(size, min_key, min_key + key_span_);
       } else {
-        reader_.read_entries(size, arrays.entries);
-        merger_.merge_duplicates(arrays.entries);
-        anonymize_keys({arrays.entries.keys.get(), arrays.entries.size});
-        arrays.flush_entries(min_key, min_key + key_span_, consume_);
+        anonymizer_.read_distinct_entries(size, arrays.entries);
+        arrays.append_links(min_key, min_key + key_span_, links_);
       }
       min_key += key_span_ + 1;
     }
+    return std::move(links_);
   }
 
  private:
-  // AES leaves the memory bus idle, so the next entries are prefetched between its steps.
-  void anonymize_keys(std::span<LinkKey> keys) {
-    constexpr std::size_t kStepSize = PseudonymCache::kMaxLinkCount;
-    for (std::size_t begin = 0; cache_ && begin < keys.size(); begin += kStepSize) {
-      reader_.prefetch_chunks(2 * kStepSize / EntryBuckets::kChunkCapacity);
-      cache_->anonymize_links(keys.subspan(begin, std::min(kStepSize, keys.size() - begin)));
-    }
-  }
-
   // Spans most of a sample, so that a few distant keys do not compress a long row into one cell.
   CellGrid choose_grid(std::size_t size, LinkKey min_key, LinkKey max_key, int cell_bits) {
     constexpr std::size_t kSampleSize = 256;
@@ -110,7 +75,7 @@ class LinkExtractor {
     for (std::size_t i = 0; i < kSampleSize; ++i) {
       sample[i] = reader_.get_key(i * size / kSampleSize);
     }
-    anonymize_keys(sample);
+    anonymizer_.anonymize_keys(sample);
     std::ranges::sort(sample);
     LinkKey low_key = sample[kOutlierCount];
     LinkKey high_key = sample[kSampleSize - 1 - kOutlierCount];
@@ -127,7 +92,7 @@ class LinkExtractor {
     TableEntries step(kDivisionStepSize);
     for (std::size_t begin = 0; begin < size; begin += kDivisionStepSize) {
       reader_.read_entries(std::min(kDivisionStepSize, size - begin), step);
-      anonymize_keys({step.keys.get(), step.size});
+      anonymizer_.anonymize_keys({step.keys.get(), step.size});
       cells.append_entries({step.keys.get(), step.size}, step.slice_counts.get(), grid);
     }
 
@@ -140,30 +105,21 @@ class LinkExtractor {
           cell == grid(max_key) ? max_key : grid.low_key + ((cell + 1) << grid.shift) - 1;
       cell_reader.read_entries(sizes[cell], arrays.entries);
       merger.merge_duplicates(arrays.entries);
-      arrays.flush_entries(min_key, last_key, consume_);
+      arrays.append_links(min_key, last_key, links_);
       min_key = last_key + 1;
     }
   }
 
   LinkKey key_span_;  // A bucket's last key minus its first.
-  BucketReader reader_;
-  const EntryConsumer& consume_;
-  DuplicateMerger merger_;
-  std::optional<PseudonymCache> cache_;
+  BucketAnonymizer anonymizer_;
+  BucketReader& reader_ = anonymizer_.get_reader();
+  BlockLinks links_;
 };
 
 }  // namespace
 
-void stream_sorted_entries(const EntryBuckets& buckets, const CryptoPan* crypto_pan,
-                           const EntryConsumer& consume) {
-  LinkExtractor(buckets, crypto_pan, consume).stream_entries();
-}
-
 BlockLinks extract_links(const EntryBuckets& buckets, const CryptoPan* crypto_pan) {
-  BlockLinks links(buckets.count_entries());
-  stream_sorted_entries(buckets, crypto_pan,
-                        [&](TableEntries& sorted) { combine_entries(sorted, links); });
-  return links;
+  return LinkExtractor(buckets, crypto_pan).extract_links();
 }
 
 }  // namespace trafmat

@@ -21,6 +21,7 @@ namespace {
 using Slot = TableEntry;  // Empty if its counts are 0.
 
 constexpr std::size_t kStepSize = kMaxExtractedHeaderCount;
+constexpr std::size_t kHeadersPerCacheLine = 64 / sizeof(PacketHeader);
 
 // A slot counts modulo kCountModulus: the top bit of each byte is ignored. Each wraparound appends
 // an entry of kCountModulus packets.
@@ -65,7 +66,6 @@ HWY_NOINLINE void update_slots(const Step& step, const Step& next_step, PackedSl
     store_unaligned(&previous_slots[i],
                     update_slot(base + step.slot_offsets[i], keys[i], increment));
   };
-  constexpr std::size_t kHeadersPerCacheLine = 64 / sizeof(PacketHeader);
   std::size_t index = 0;
   for (; index + kHeadersPerCacheLine <= keys.size(); index += kHeadersPerCacheLine) {
     prefetch_to_l2(prefetch_address + index);
@@ -86,6 +86,7 @@ struct EntryBuffer {
   explicit EntryBuffer(EntryBuckets& output) : buckets(output) {}
 
   HWY_NOINLINE void flush_entries() {
+    flushed_count += size;
     buckets.append_by_prefix({keys.data(), std::exchange(size, 0)}, slice_counts.data());
   }
 
@@ -93,6 +94,7 @@ struct EntryBuffer {
   std::array<LinkKey, kCapacity + kLinkPadding> keys;
   std::array<PackedSliceCounts, kCapacity + kLinkPadding> slice_counts;
   std::size_t size = 0;
+  std::size_t flushed_count = 0;
 };
 
 // Appends each slot's key with get_counts(index, keys, slice_counts), unless that is 0. Reads whole
@@ -126,8 +128,9 @@ HWY_NOINLINE void append_removed_packets(const LinkKey* keys, std::span<const Sl
       });
 }
 
-void insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot> slots,
-                    EntryBuckets& buckets, StatusCounts& status_counts) {
+// Returns the number of entries that it appends to `buckets`.
+std::size_t insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot> slots,
+                           EntryBuckets& buckets, StatusCounts& status_counts) {
   EntryBuffer evicted(buckets);
   const PackedSliceCounts increment = PackedSliceCounts{1} << 8 * slice_index;
   std::array<Step, 2> steps;
@@ -149,6 +152,25 @@ void insert_headers(HeaderSpan headers, std::size_t slice_index, std::span<Slot>
     headers = headers.subspan(header_count);
   }
   evicted.flush_entries();
+  return evicted.flushed_count;
+}
+
+// Appends an entry for each valid header.
+void append_headers(HeaderSpan headers, std::size_t slice_index, EntryBuckets& buckets,
+                    StatusCounts& status_counts) {
+  constexpr std::size_t kHeaderCount = 128;  // Limits the burst of prefetches.
+  std::array<LinkKey, kHeaderCount + kLinkPadding> keys;
+  std::array<PackedSliceCounts, kHeaderCount> slice_counts;
+  slice_counts.fill(PackedSliceCounts{1} << 8 * slice_index);
+  while (!headers.empty()) {
+    const HeaderSpan step = headers.first(std::min(headers.size(), kHeaderCount));
+    for (std::size_t index = 0; index < kHeaderCount; index += kHeadersPerCacheLine) {
+      prefetch_to_l2(step.data() + LinkTable::kHeaderPrefetchDistance + index);
+    }
+    buckets.append_by_prefix({keys.data(), extract_valid_keys(step, keys.data(), status_counts)},
+                             slice_counts.data());
+    headers = headers.subspan(step.size());
+  }
 }
 
 void append_all_slots(std::span<const Slot> slots, EntryBuckets& buckets) {
@@ -169,10 +191,17 @@ namespace trafmat {
 namespace {
 
 HWY_EXPORT(insert_headers);
+HWY_EXPORT(append_headers);
 HWY_EXPORT(append_all_slots);
 
 constexpr std::size_t kPacketsPerSlot = 2;
 constexpr std::size_t kMaxSlotCount = std::size_t{1} << 14;
+
+// After a sample in which the table absorbs fewer than one packet in kMaxPacketsPerHit, it costs
+// more than it saves, and some packets bypass it.
+constexpr std::size_t kSamplePacketCount = 2048;
+constexpr std::size_t kMaxPacketsPerHit = 16;
+constexpr std::size_t kBypassPacketCount = std::size_t{1} << 16;
 
 }  // namespace
 
@@ -183,11 +212,26 @@ LinkTable::LinkTable(std::size_t max_packet_count)
 
 void LinkTable::add_headers(std::span<const PacketHeader> headers, std::size_t slice_index,
                             StatusCounts& status_counts) {
-  HWY_DYNAMIC_DISPATCH(insert_headers)(headers, slice_index, slots_, evicted_, status_counts);
+  if (bypass_count_ > 0) {
+    bypass_count_ -= std::min(bypass_count_, headers.size());
+    HWY_DYNAMIC_DISPATCH(append_headers)(headers, slice_index, evicted_, status_counts);
+    return;
+  }
+  const std::uint64_t previous_valid_count = status_counts[0];
+  sampled_entry_count_ +=
+      HWY_DYNAMIC_DISPATCH(insert_headers)(headers, slice_index, slots_, evicted_, status_counts);
+  sampled_packet_count_ += status_counts[0] - previous_valid_count;
+  if (sampled_packet_count_ >= kSamplePacketCount) {
+    const std::size_t hit_count = sampled_packet_count_ - std::exchange(sampled_entry_count_, 0);
+    if (hit_count * kMaxPacketsPerHit < std::exchange(sampled_packet_count_, 0)) {
+      bypass_count_ = kBypassPacketCount;
+    }
+  }
 }
 
 void LinkTable::load_slots() const {
-  for (std::size_t index = 0; index < slots_.size(); index += 64 / sizeof(TableEntry)) {
+  for (std::size_t index = 0; bypass_count_ == 0 && index < slots_.size();
+       index += 64 / sizeof(TableEntry)) {
     static_cast<void>(*static_cast<const volatile LinkKey*>(&slots_[index].key));
   }
 }

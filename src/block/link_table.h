@@ -13,7 +13,8 @@ namespace trafmat {
 
 // Layer 0: counts the packets of one block by link and slice. The table is direct-mapped and fits
 // the L2 cache. A collision evicts the resident entry to a bucket, where its duplicates are added
-// later, so every packet takes O(1) time and no branch depends on its key.
+// later, so every packet takes O(1) time and no branch depends on its key. While few packets
+// repeat a link, as in a scan, most go directly to the buckets.
 class LinkTable {
  public:
   // add_headers prefetches the memory this many headers ahead, even past the end of its argument.
@@ -35,6 +36,9 @@ class LinkTable {
  private:
   std::vector<TableEntry> slots_;
   EntryBuckets evicted_;
+  std::size_t sampled_packet_count_ = 0;
+  std::size_t sampled_entry_count_ = 0;  // That those packets evicted.
+  std::size_t bypass_count_ = 0;         // Of the next headers.
 };
 
 }  // namespace trafmat

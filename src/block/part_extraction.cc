@@ -1,47 +1,67 @@
 #include "block/part_extraction.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "block/bucket_anonymizer.h"
+#include "block/entry_sort.h"
 #include "common/check.h"
 
 namespace trafmat {
 namespace {
 
-constexpr std::size_t kStepSize = 8 * EntryBuckets::kChunkCapacity;
+// Both steps fit the cache.
+constexpr std::size_t kSplitStepSize = 128 * EntryBuckets::kChunkCapacity;
+constexpr std::size_t kSortStepSize = 8 * EntryBuckets::kChunkCapacity;
 
-// The last bucket takes the entries that are in no part.
-EntryBuckets split_entries(const EntryBuckets& buckets, const CryptoPan* crypto_pan,
+// The last bucket of the result takes the entries that are in no part.
+EntryBuckets split_entries(EntryBuckets buckets, const CryptoPan* crypto_pan,
                            const TileSplitter& splitter) {
-  EntryBuckets parts(buckets.count_entries(), splitter.get_part_count() + 1);
-  stream_sorted_entries(buckets, crypto_pan, [&](const TableEntries& sorted) {
-    parts.append_entries({sorted.keys.get(), sorted.size}, sorted.slice_counts.get(),
-                         [&splitter](LinkKey key) { return splitter.find_part(key); });
-  });
+  const std::size_t entry_count = buckets.count_entries();
+  EntryBuckets parts(entry_count, splitter.get_part_count() + 1);
+  BucketAnonymizer anonymizer(buckets, crypto_pan);
+  TableEntries step(std::min(entry_count, kSplitStepSize));
+  for (const std::size_t size : anonymizer.get_reader().get_bucket_sizes()) {
+    for (std::size_t begin = 0; begin < size; begin += kSplitStepSize) {
+      anonymizer.read_distinct_entries(std::min(kSplitStepSize, size - begin), step);
+      parts.reuse_chunks(anonymizer.get_reader().get_last_chunks());
+      parts.append_entries({step.keys.get(), step.size}, step.slice_counts.get(),
+                           [&splitter](LinkKey key) { return splitter.find_part(key); });
+    }
+  }
+  parts.adopt_storage(std::move(buckets));
   return parts;
 }
 
 }  // namespace
 
-PartExtractor::PartExtractor(const EntryBuckets& buckets, const CryptoPan* crypto_pan,
+PartExtractor::PartExtractor(EntryBuckets buckets, const CryptoPan* crypto_pan,
                              const TileSplitter& splitter)
-    : parts_(split_entries(buckets, crypto_pan, splitter)),
+    : prefix_bits_(buckets.get_index_bits()),
+      parts_(split_entries(std::move(buckets), crypto_pan, splitter)),
       reader_(parts_),
-      step_(std::ranges::max(reader_.get_bucket_sizes())) {
+      entries_(std::ranges::max(reader_.get_bucket_sizes())),
+      scratch_(std::ranges::max(reader_.get_bucket_sizes())),
+      sorted_(std::ranges::max(reader_.get_bucket_sizes())) {
   TRAFMAT_CHECK(reader_.get_bucket_sizes().back() == 0, "a tile is in no part");
 }
 
 BlockLinks PartExtractor::extract_next_part() {
-  std::size_t remaining_count = reader_.get_bucket_sizes()[next_part_++];
-  BlockLinks links(remaining_count);
-  while (remaining_count > 0) {
-    // A step must not end between two entries of one link.
-    std::size_t size = kStepSize;
-    while (size < remaining_count && reader_.get_key(size - 1) == reader_.get_key(size)) {
-      size += EntryBuckets::kChunkCapacity;
-    }
-    reader_.read_entries(std::min(size, remaining_count), step_);
-    remaining_count -= step_.size;
-    combine_entries(step_, links);
+  std::size_t unread_count = reader_.get_bucket_sizes()[next_part_++];
+  BlockLinks links(unread_count);
+  while (unread_count > 0) {
+    const std::size_t step_size = std::min(kSortStepSize, unread_count);
+    reader_.append_entries(step_size, entries_);
+    unread_count -= step_size;
+    // The entries that share a prefix with unread ones wait for the next step.
+    const LinkKey* const keys = entries_.keys.get();
+    const LinkKey next_prefix =
+        unread_count > 0 ? reader_.get_key(0) & ~(UINT64_MAX >> prefix_bits_) : 0;
+    const std::size_t complete_count =
+        unread_count > 0 ? std::lower_bound(keys, keys + entries_.size, next_prefix) - keys
+                         : entries_.size;
+    sort_leading_entries(entries_, complete_count, prefix_bits_, scratch_, sorted_);
+    combine_entries(sorted_, links);
   }
   return links;
 }

@@ -14,6 +14,15 @@ namespace {
 using TileWords = std::array<std::uint64_t, kTileCount / 64>;
 using PartTable = std::array<std::uint16_t, kTileCount>;
 
+// Byte i of an element is bit i of its index.
+constexpr auto kBitsAsBytes = [] {
+  std::array<std::uint64_t, 256> table{};
+  for (std::size_t bits = 1; bits < table.size(); ++bits) {
+    table[bits] = (table[bits / 2] << 8) | (bits % 2);
+  }
+  return table;
+}();
+
 // Up to this many tiles, copying their links singly is faster than a SIMD pass.
 constexpr std::size_t kMaxSparseTileCount = kTileCount / 5;
 
@@ -125,9 +134,19 @@ std::vector<LayerPtr> TileSplitter::split_layer(const Layer& layer) const {
 }
 
 TileFilter::TileFilter(const TileSet& tiles) : tile_count_(tiles.count()) {
-  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
-    is_selected_[tile] = tiles[tile] ? 1 : 0;
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, kTileCount / 8>>(tiles);
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    store_unaligned(&is_selected_[8 * index], kBitsAsBytes[bytes[index]]);
   }
+}
+
+bool TileFilter::selects_all_links(std::span<const LinkKey> keys) const {
+  std::uint8_t is_selected = 1;
+#pragma clang loop vectorize(disable) unroll_count(8)
+  for (const LinkKey key : keys) {
+    is_selected &= is_selected_[get_tile(key)];
+  }
+  return is_selected != 0;
 }
 
 LayerBuilder TileFilter::make_builder(std::size_t link_count) const {
@@ -154,16 +173,6 @@ void TileFilter::append_selected_links(LinkSpan links, LayerBuilder& builder) co
     }
     builder.commit_links(link_count);
   }
-}
-
-bool are_links_in_tiles(std::span<const LinkKey> keys, const TileSet& tiles) {
-  const auto words = std::bit_cast<TileWords>(tiles);
-  std::uint64_t is_present = 1;
-#pragma clang loop vectorize(disable) unroll_count(4)
-  for (const LinkKey key : keys) {
-    is_present &= words[get_tile(key) / 64] >> get_tile(key) % 64;
-  }
-  return is_present != 0;
 }
 
 LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles) {

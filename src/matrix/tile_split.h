@@ -45,6 +45,8 @@ class TileFilter {
   // Returns a builder sized for the selected part of `link_count` links.
   [[nodiscard]] LayerBuilder make_builder(std::size_t link_count) const;
 
+  [[nodiscard]] bool selects_all_links(std::span<const LinkKey> keys) const;
+
   // `links` must be followed by kLinkPadding accessible entries. Thread-safe.
   void append_selected_links(LinkSpan links, LayerBuilder& builder) const;
 
@@ -52,8 +54,6 @@ class TileFilter {
   std::size_t tile_count_;
   std::array<std::uint8_t, kTileCount> is_selected_;
 };
-
-[[nodiscard]] bool are_links_in_tiles(std::span<const LinkKey> keys, const TileSet& tiles);
 
 // Returns the restriction of `layer` to `tiles`. Takes O(links) time.
 [[nodiscard]] LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles);

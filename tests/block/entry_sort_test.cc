@@ -49,6 +49,36 @@ TEST_P(EntrySortTest, SortsEveryDistributionAndKeepsValuesWithTheirKeys) {
   }
 }
 
+TEST_P(EntrySortTest, SortsLeadingEntriesThatAreOrderedByPrefix) {
+  std::mt19937_64 random(2);
+  for (int trial = 0; trial < 500; ++trial) {
+    const int prefix_bits = random() % 9;
+    // Keys that differ only in their low bits tie in a network that spans several prefixes.
+    const LinkKey mask = random() % 2 == 0 ? UINT64_MAX : (random() << 54) | 0x1FF;
+    std::vector<LinkKey> keys(random() % (trial % 2 == 0 ? 300 : 5000));
+    std::ranges::generate(keys, [&] { return (random() & mask) - (random() % 2); });
+    std::ranges::sort(keys, {}, [&](LinkKey key) { return key & ~(UINT64_MAX >> prefix_bits); });
+    TableEntries entries(keys.size());
+    entries.size = keys.size();
+    std::ranges::copy(keys, entries.keys.get());
+    std::ranges::transform(keys, entries.slice_counts.get(), std::bit_not());
+    TableEntries scratch(keys.size());
+    TableEntries output(keys.size());
+    const std::size_t sorted_count = random() % (keys.size() + 1);
+    sort_leading_entries(entries, sorted_count, prefix_bits, scratch, output);
+
+    std::ranges::sort(std::span(keys).first(sorted_count));
+    ASSERT_EQ(output.size, sorted_count);
+    ASSERT_EQ(entries.size, keys.size() - sorted_count);
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      const TableEntries& arrays = i < sorted_count ? output : entries;
+      const std::size_t index = i < sorted_count ? i : i - sorted_count;
+      ASSERT_EQ(arrays.keys[index], keys[i]) << "trial=" << trial;
+      ASSERT_EQ(arrays.slice_counts[index], ~keys[i]) << "trial=" << trial;
+    }
+  }
+}
+
 INSTANTIATE_FOR_SIMD_TARGETS(EntrySortTest);
 
 }  // namespace

@@ -180,6 +180,22 @@ TEST_F(SplitFrameTest, EagerEncodingSplitsAFrameWhoseFirstFragmentIsSmall) {
                                  &SharedBytes::span));
 }
 
+TEST_F(SplitFrameTest, WholeWindowsOfChangingTrafficJoinToTheUnsplitFrame) {
+  std::vector<PacketHeader> headers;
+  for (int shape = 0; shape < kTrafficShapeCount; ++shape) {
+    std::ranges::copy(make_headers(static_cast<TrafficShape>(shape), 300000, random_),
+                      std::back_inserter(headers));
+  }
+  const HeaderSpan batch = headers;
+  const std::uint64_t offset = kBlockSize - 1000;
+  const SharedBytes unsplit = get_builder().build_frame({offset + 7, offset}, {&batch, 1});
+  for (const auto& split :
+       {get_builder().build_frame({offset + 7, offset}, {&batch, 1}, &splitter_, 1 << 16),
+        build_frame(offset, batch, {BlockLayout::kPairedFragments, &splitter_})}) {
+    EXPECT_TRUE(std::ranges::equal(join_parts(split).value().span(), unsplit.span()));
+  }
+}
+
 TEST_F(SplitFrameTest, TablesAloneAreNeitherValidatedNorDecodedAsAFrame) {
   const SharedBytes tables = build_frame(0, headers_, {.splitter = &splitter_}).front();
   const FrameView frame = *FrameView::parse(tables.span());

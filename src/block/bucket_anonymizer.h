@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "anonymize/crypto_pan.h"
+#include "block/bucket_reader.h"
+#include "block/duplicate_merger.h"
+#include "block/pseudonym_cache.h"
+
+namespace trafmat {
+
+// Reads buckets that are by source prefix. Crypto-PAn maps a prefix to a prefix, so they are read
+// in the order of their pseudonyms. Addresses stay unchanged if `crypto_pan` is null. Must not
+// outlive the buckets.
+class BucketAnonymizer {
+ public:
+  BucketAnonymizer(const EntryBuckets& buckets, const CryptoPan* crypto_pan);
+
+  [[nodiscard]] BucketReader& get_reader() { return reader_; }
+
+  // As BucketReader::read_entries, and then adds most duplicates and anonymizes the keys.
+  void read_distinct_entries(std::size_t entry_count, TableEntries& entries);
+
+  // Overwrites up to kLinkPadding more keys.
+  void anonymize_keys(std::span<LinkKey> keys);
+
+ private:
+  BucketReader reader_;
+  DuplicateMerger merger_;
+  std::optional<PseudonymCache> cache_;
+};
+
+}  // namespace trafmat
