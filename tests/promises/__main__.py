@@ -49,7 +49,7 @@ def parse_arguments():
     commands = parser.add_subparsers(required=True, dest="command")
     run = commands.add_parser("run", parents=[recording], help="inject faults on this machine")
     run.set_defaults(site=None)
-    run.add_argument("--nodes", type=int, default=5, choices=range(3, 65), metavar="3..64")
+    run.add_argument("--nodes", type=int, default=6, choices=range(3, 65), metavar="3..64")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                      type=lambda text: text.split("=", 1), help="a setting for every node")
     run.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)

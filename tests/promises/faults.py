@@ -321,6 +321,18 @@ def replace_disk(context, snapshots):
     yield {"node": node, "snapshot": snapshot}
 
 
+@register_fault("disks_lost_in_turn", is_exclusive=True)
+def erase_disks_in_turn(context):
+    """Erases one disk more than a group of parts tolerates, each once the cluster is healthy."""
+    nodes = context.random.sample(context.get_all_nodes(), REPLICA_COUNT)
+    for node in nodes:
+        context.workload.wait_for_recovery()
+        context.cluster.kill_node(node)
+        context.cluster.machines[node].erase_disk()
+        context.cluster.nodes[node].start_process()
+    yield {"node": nodes[-1], "nodes": nodes}
+
+
 @register_fault("bit_flips", destroys_data=True)
 def flip_bits(context):
     node = context.select_node()

@@ -8,6 +8,7 @@ import struct
 import subprocess
 from pathlib import Path
 
+PART_FILE_PREFIX = "4294967294-"
 DISK_SIZE = 16 << 30
 SECTOR_SIZE = 512
 # Keeps writes unsynchronized for long enough that power losses hit some.
@@ -92,10 +93,12 @@ class Machine:
         subprocess.run(["cp", "-aT", self.shim_directory / name, self.disk], check=True)
 
     def flip_bits(self, random):
-        """Flips bits in the newest and in random segment files. Returns the number of bits."""
+        """Flips bits in new and random segments and part files. Returns the number of bits."""
         paths = sorted(self.disk.rglob("*.segment"), key=lambda path: path.stat().st_mtime)
+        part_paths = [path for path in paths if path.name.startswith(PART_FILE_PREFIX)]
         bit_count = 0
-        for path in paths[-2:] + random.sample(paths, min(4, len(paths))):
+        for path in (paths[-2:] + random.sample(paths, min(4, len(paths)))
+                     + random.sample(part_paths, min(2, len(part_paths)))):
             content = path.read_bytes().rstrip(b"\0")
             offsets = range(len(content))
             with open(path, "r+b") as file:

@@ -38,6 +38,8 @@ def print_coverage(events):
         print(f"{title} ({len(selected)}): {format_counts(event[field] for event in selected)}")
     for field in ["unsynced_operations", "failed_syncs", "flipped_bits", "searched_bytes"]:
         print(f"{field}: {sum(event.get(field, 0) for event in events)}")
+    part_counts = [status.get("parts", 0) for status in select_events(events, "status")]
+    print(f"Most parts stored: {max(part_counts, default=0)}")
     for final in select_events(events, "final"):
         print(f"Headers by feed: {final['next_sequences']}")
     gaps = sorted(list_acknowledgement_gaps(events), reverse=True)[:3]

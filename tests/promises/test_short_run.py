@@ -29,3 +29,10 @@ def test_credential_changes_on_a_slow_disk_do_not_block_queries(tmp_path):
     # With this seed, each fsync takes 8 s.
     events = run_rounds(tmp_path, ["slow_disk"] * 2, "--seed=702", "--set", "worker_threads=1")
     assert len(select_events(events, "recovery")) == 2
+
+
+def test_parts_survive_damaged_disks(tmp_path):
+    rounds = ["kill_tile_owner+collector_killed", "bit_flips", "disks_lost_in_turn"]
+    events = run_rounds(tmp_path, rounds, "--nodes=6", "--rate=400000")
+    assert len(select_events(events, "recovery")) == len(rounds)
+    assert select_events(events, "status")[-1]["parts"] > 0

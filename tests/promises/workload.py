@@ -93,6 +93,7 @@ class Workload:
         self.status = json.loads(response.body)
         self.history.record_event(
             "status", begin=begin, node=connection.node, healthy=self.status["healthy"],
+            parts=sum(node.get("parts", 0) for node in self.status["nodes"]),
             feeds=self.status["feeds"], publisher=self.status["publisher"],
             memory=[[node["peak_resident_bytes"], node["memory_limit_bytes"]]
                     for node in self.status["nodes"] if "peak_resident_bytes" in node])
