@@ -30,6 +30,7 @@ struct AuditRequest {
   // response's oldest_written_offset.
   std::uint64_t answered_counter = 0;
   std::uint64_t valid_floor = 0;
+  std::uint64_t committed_end = 0;
   OffsetRange listed_range;
   std::vector<PartId> removals;
   // Replaces the node's checkpoint. If absent, the response has that checkpoint.

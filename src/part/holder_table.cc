@@ -134,7 +134,9 @@ void HolderTable::call_holder(NodeId node, AuditRequest request,
   request.incarnation = holders_[node].condition.incarnation;
   request.stamp = stamp_;
   request.answered_counter = holders_[node].answered_counter;
-  request.valid_floor = environment_.get_extent().floor;
+  const LogExtent extent = environment_.get_extent();
+  request.valid_floor = extent.floor;
+  request.committed_end = extent.committed_end;
   if (sends_checkpoints_) {
     const std::set<NodeId> storing = list_storing_nodes();
     AuditCheckpoint& checkpoint = request.checkpoint.emplace();

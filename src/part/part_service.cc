@@ -15,6 +15,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kCacheShareDivisor = 8;
+constexpr Duration kIndexChargeInterval = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -23,6 +24,7 @@ class PartService::State {
   State(ServiceContext& context, const LogConfig& config, ClusterView& cluster, LogService& logs,
         PartStore& parts)
       : executor(context.runtime.get_next_executor()),
+        memory(context.memory),
         store(parts),
         cache(context.memory, std::min(config.max_cache_bytes,
                                        context.memory.get_limit_bytes() / kCacheShareDivisor)),
@@ -90,6 +92,14 @@ class PartService::State {
     co_return wire::PartAcknowledgement();
   }
 
+  // The index grows with the retained parts, so the caches must shrink.
+  Task<> charge_index_periodically() {
+    while (true) {
+      const MemoryReservation reservation = memory.force_reserve(store.get_status().index_bytes);
+      co_await sleep_for(kIndexChargeInterval);
+    }
+  }
+
   Task<> scrub_periodically() {
     while (true) {
       co_await store.scrub_parts([this](std::uint64_t byte_count) {
@@ -100,6 +110,7 @@ class PartService::State {
   }
 
   Executor executor;
+  MemoryBudget& memory;
   PartStore& store;
   PartCache cache;
   ClusterAudit audit;
@@ -131,6 +142,7 @@ PartService::~PartService() = default;
 void PartService::start() {
   state_->audit.start(state_->executor);
   spawn_task(state_->executor, state_->scrub_periodically());
+  spawn_task(state_->executor, state_->charge_index_periodically());
 }
 
 PartStore& PartService::get_store() { return state_->store; }

@@ -45,6 +45,7 @@ wire::AuditPartsRequest to_wire(const AuditRequest& request) {
   message.set_stamp_counter(request.stamp.counter);
   message.set_answered_counter(request.answered_counter);
   message.set_valid_floor(request.valid_floor);
+  message.set_committed_end(request.committed_end);
   *message.mutable_listed_range() = to_wire(request.listed_range);
   for (const PartId& id : request.removals) {
     *message.add_removals() = to_wire(id);
@@ -61,6 +62,7 @@ AuditRequest from_wire(const wire::AuditPartsRequest& message) {
                        .stamp = {message.stamp_epoch(), message.stamp_counter()},
                        .answered_counter = message.answered_counter(),
                        .valid_floor = message.valid_floor(),
+                       .committed_end = message.committed_end(),
                        .listed_range = from_wire(message.listed_range())};
   for (const wire::PartId& id : message.removals()) {
     request.removals.push_back(from_wire(id));

@@ -29,6 +29,8 @@ class PartInventory {
   [[nodiscard]] virtual std::vector<PartInfo> list_parts(FeedId feed, OffsetRange valid) const = 0;
   [[nodiscard]] virtual std::vector<FeedId> list_feeds() const = 0;  // Those with a part.
   [[nodiscard]] virtual InventorySummary take_summary(FeedId feed) = 0;
+  // Bounds the parts that a feed's writers can leave ahead of its log, where no audit removes them.
+  virtual void set_committed_end(FeedId feed, std::uint64_t valid_end) = 0;
 
   // These two free the space in the background. Until then, a restart can restore the parts.
   virtual void remove_parts(std::span<const PartId> ids) = 0;

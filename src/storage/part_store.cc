@@ -15,6 +15,8 @@ constexpr std::uint64_t kMinFilesPerQuota = 32;
 // About a second of a slow disk. A writer sends a refused part to another node.
 constexpr std::uint64_t kMaxPendingBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMaxRunBytes = std::uint64_t{2} << 20;
+// An entry of the PartIndex, and one of its file's SegmentIndex.
+constexpr std::uint64_t kIndexBytesPerPart = 80;
 constexpr std::size_t kLoadBatchSize = 32;
 constexpr Duration kReclaimInterval = std::chrono::seconds(1);
 // Dead files that appear within this time share one floor file.
@@ -51,18 +53,19 @@ std::string format_part_id(const PartId& id) {
   return fmt::format("{}/{}/{:016x}/{}", id.feed, id.valid_begin, id.attempt, id.index);
 }
 
-PartStore::PartStore(SegmentStore& segments, Executor executor)
+PartStore::PartStore(SegmentStore& segments, Executor executor, std::uint64_t max_uncommitted_bytes)
     : segments_(segments),
       executor_(std::move(executor)),
+      max_uncommitted_bytes_(max_uncommitted_bytes),
       ingest_appender_(segments, executor_, next_file_, get_max_file_bytes(segments),
                        /*use_reserve=*/false),
       background_appender_(segments, executor_, next_file_, get_max_file_bytes(segments),
                            /*use_reserve=*/true),
       saved_floors_(read_part_floors(segments)) {}
 
-Task<Result<std::unique_ptr<PartStore>>> PartStore::open(SegmentStore& segments,
-                                                         Executor executor) {
-  std::unique_ptr<PartStore> store(new PartStore(segments, executor));
+Task<Result<std::unique_ptr<PartStore>>> PartStore::open(SegmentStore& segments, Executor executor,
+                                                         std::uint64_t max_uncommitted_bytes) {
+  std::unique_ptr<PartStore> store(new PartStore(segments, executor, max_uncommitted_bytes));
   TRAFMAT_CO_TRY(co_await store->load_files());
   spawn_task(executor, store->reclaim_space_continuously());
   co_return store;
@@ -159,6 +162,15 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
     return make_ready_future(
         make_error(ErrorCode::kOverloaded, "pending_bytes={} wait for the disk", pending_bytes_));
   }
+  if (!info.is_relocated) {
+    std::uint64_t& byte_count = uncommitted_bytes_[info.id.feed];
+    if (byte_count >= max_uncommitted_bytes_) {
+      return make_ready_future(make_error(ErrorCode::kOverloaded,
+                                          "feed={} has uncommitted_bytes={} of parts", info.id.feed,
+                                          byte_count));
+    }
+    byte_count += round_up(info.byte_count, kPageSize);
+  }
   const Future<Status> result;
   pending_writes_.emplace(info.id, result);
   pending_bytes_ += info.byte_count;
@@ -226,6 +238,14 @@ void PartStore::mark_committed(const PartId& id) {
   index_.mark_committed(id);
 }
 
+void PartStore::set_committed_end(FeedId feed, std::uint64_t valid_end) {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t& byte_count = uncommitted_bytes_[feed] = 0;
+  for (const PartInfo& part : index_.list_parts(feed, {valid_end, UINT64_MAX})) {
+    byte_count += round_up(part.byte_count, kPageSize);
+  }
+}
+
 void PartStore::remove_parts(std::span<const PartId> ids) {
   const std::lock_guard lock(mutex_);
   for (const PartId& id : ids) {
@@ -262,6 +282,7 @@ PartStoreStatus PartStore::get_status() const {
   const std::lock_guard lock(mutex_);
   PartStoreStatus status{.part_count = index_.get_part_count(),
                          .part_bytes = index_.get_live_bytes(),
+                         .index_bytes = index_.get_part_count() * kIndexBytesPerPart,
                          .scrubbed_bytes = scrubbed_bytes_,
                          .compacted_bytes = compacted_bytes_};
   for (const auto& [feed, summary] : summaries_) {

@@ -16,9 +16,13 @@
 
 namespace trafmat {
 
+// Per feed and node. A feed of 100 MB/s per node reaches it after 10 s without an audit request.
+inline constexpr std::uint64_t kDefaultMaxUncommittedBytes = std::uint64_t{1} << 30;
+
 struct PartStoreStatus {
   std::uint64_t part_count = 0;
   std::uint64_t part_bytes = 0;
+  std::uint64_t index_bytes = 0;         // An estimate of the memory that locates the parts.
   std::uint64_t corrupt_part_count = 0;  // This and the next two are totals since open().
   std::uint64_t scrubbed_bytes = 0;
   std::uint64_t compacted_bytes = 0;
@@ -30,12 +34,14 @@ class PartStore final : public PartInventory {
  public:
   // Reads one directory per file. The result runs tasks on `executor` until that stops; stop it and
   // `segments` before destroying the result.
-  static Task<Result<std::unique_ptr<PartStore>>> open(SegmentStore& segments, Executor executor);
+  static Task<Result<std::unique_ptr<PartStore>>> open(
+      SegmentStore& segments, Executor executor,
+      std::uint64_t max_uncommitted_bytes = kDefaultMaxUncommittedBytes);
 
   // Succeeds once the part is durable. Concurrent writes of all feeds share one sequential write
   // and one fdatasync. Idempotent, but fails with kConflict if the id names other bytes. Also fails
   // with kInvalidArgument, kExpired below the floor, kDiskFull, kIoError, or kOverloaded if too
-  // much is queued.
+  // much is queued, or the feed has `max_uncommitted_bytes` ahead of its log.
   Future<Status> write_part(const PartInfo& info, SharedBytes bytes);
 
   // Verifies a checksum. Fails with kNotFound, kIoError, or kCorrupt, which also removes the part.
@@ -44,6 +50,7 @@ class PartStore final : public PartInventory {
   [[nodiscard]] std::vector<PartInfo> list_parts(FeedId feed, OffsetRange valid) const override;
   [[nodiscard]] std::vector<FeedId> list_feeds() const override;
   [[nodiscard]] InventorySummary take_summary(FeedId feed) override;
+  void set_committed_end(FeedId feed, std::uint64_t valid_end) override;
   void remove_parts(std::span<const PartId> ids) override;
   void raise_floor(FeedId feed, std::uint64_t valid_floor) override;
 
@@ -58,7 +65,7 @@ class PartStore final : public PartInventory {
   [[nodiscard]] PartStoreStatus get_status() const;
 
  private:
-  PartStore(SegmentStore& segments, Executor executor);
+  PartStore(SegmentStore& segments, Executor executor, std::uint64_t max_uncommitted_bytes);
 
   Task<Status> load_files();
   Status check_writable(const PartInfo& info, const SharedBytes& bytes) const;
@@ -82,6 +89,7 @@ class PartStore final : public PartInventory {
 
   SegmentStore& segments_;
   const Executor executor_;
+  const std::uint64_t max_uncommitted_bytes_;
   std::atomic<PartFileNumber> next_file_ = 0;
   PartAppender ingest_appender_;
   // For relocated and compacted parts. They outlive new parts, so they get files of their own.
@@ -96,6 +104,8 @@ class PartStore final : public PartInventory {
   std::map<PartId, Future<Status>> pending_writes_;
   std::uint64_t pending_bytes_ = 0;
   std::map<FeedId, InventorySummary> summaries_;  // Only corrupt_count and oldest_written_offset.
+  // By feed: the parts that were ahead of the log at set_committed_end(), and all later ones.
+  std::map<FeedId, std::uint64_t> uncommitted_bytes_;
   std::uint64_t compacted_bytes_ = 0;
   std::atomic<std::uint64_t> scrubbed_bytes_ = 0;
 };

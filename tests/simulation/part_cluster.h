@@ -36,6 +36,7 @@ class PartNodeState final : public PartInventory {
   }
   [[nodiscard]] std::vector<FeedId> list_feeds() const override { return index.list_feeds(); }
   [[nodiscard]] InventorySummary take_summary(FeedId feed) override;
+  void set_committed_end(FeedId, std::uint64_t) override {}
   void remove_parts(std::span<const PartId> ids) override;
   void raise_floor(FeedId feed, std::uint64_t floor) override { index.raise_floor(feed, floor); }
 

@@ -48,8 +48,10 @@ class PartStoreTest : public testing::Test {
     close_store();
     runtime_.emplace(1);
     segments_ = SegmentStore::open(config_).value();
-    store_ =
-        runtime_->run_blocking(PartStore::open(*segments_, runtime_->get_next_executor())).value();
+    store_ = runtime_
+                 ->run_blocking(PartStore::open(*segments_, runtime_->get_next_executor(),
+                                                max_uncommitted_bytes_))
+                 .value();
   }
 
   Status write_part(const PartInfo& info) { return write_part(info, make_bytes(info)); }
@@ -97,6 +99,7 @@ class PartStoreTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
+  std::uint64_t max_uncommitted_bytes_ = kDefaultMaxUncommittedBytes;
   std::atomic<bool> fails_sync_ = false;
   SegmentStoreConfig config_{.directory = directory_.get_path(),
                              .identity = {7, 9},
@@ -150,6 +153,18 @@ TEST_F(PartStoreTest, RefusesMalformedParts) {
         PartInfo{.valid_end = UINT64_MAX, .byte_count = 1}}) {
     EXPECT_EQ(write_part(info).error().code, ErrorCode::kInvalidArgument);
   }
+}
+
+TEST_F(PartStoreTest, PartsAheadOfTheLogAreBoundedPerFeed) {
+  max_uncommitted_bytes_ = 80'000;
+  reopen_store();
+  ASSERT_OK(write_part(make_info(0, 0)));
+  ASSERT_OK(write_part(make_info(0, 1)));
+  store_->set_committed_end(0, 0);
+  EXPECT_EQ(write_part(make_info(0, 2)).error().code, ErrorCode::kOverloaded);
+  EXPECT_OK(write_part(make_info(1, 0)));
+  store_->set_committed_end(0, kFramePacketCount);
+  EXPECT_OK(write_part(make_info(0, 2)));
 }
 
 TEST_F(PartStoreTest, SlowFeedPinsNoFileAndFloorsSurviveRestart) {
