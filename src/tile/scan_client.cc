@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "matrix/tile_split.h"
 #include "protocol/conversions.h"
 #include "tile/parallel_layers.h"
 #include "tile/tile_config.h"
@@ -11,19 +12,31 @@
 namespace trafmat {
 namespace {
 
-// One replica scans a whole window of this level. Two nodes read each frame that spans a boundary.
+// One node scans a whole window of this level. Two nodes read each frame that spans a boundary.
 constexpr int kStripeLevel = 25;
+
+// Any node can gather parts, so the scans of a feed spread over all owners, as their tiles do.
+std::vector<NodeId> choose_part_scanners(const Placement& placement, const LayerKey& key) {
+  constexpr std::size_t kAttemptCount = 3;
+  const auto stripe = static_cast<std::uint32_t>(key.range.begin >> kStripeLevel);
+  std::vector<NodeId> nodes;
+  for (std::uint32_t attempt = 0; attempt < kAttemptCount && placement.is_formed(); ++attempt) {
+    const LinkKey hash_input = make_link_key(stripe, (attempt * kMaxFeedCount) + key.feed);
+    nodes.push_back(placement.tile_owners[get_tile(hash_input)]);
+  }
+  return nodes;
+}
 
 }  // namespace
 
 Task<Result<LayerPtr>> ScanClient::fetch_layer(LayerKey key, Priority priority) {
   const LayerKey shared_key = get_shared_key(key);
-  if (const Duration delay = moves_.get_rebuild_start_time() - Clock::now();
-      delay > Duration::zero() && !shared_key.tiles.all()) {
-    co_await sleep_for(delay);
+  std::vector<NodeId> nodes;
+  if (parts_.is_split(key.feed, key.range)) {
+    nodes = choose_part_scanners(*cluster_.get_placement(), key);
+  } else {
+    TRAFMAT_CO_ASSIGN(nodes, co_await find_scanners(key, is_rebuild(key, shared_key.tiles)));
   }
-  TRAFMAT_CO_ASSIGN(const std::vector<NodeId> nodes,
-                    co_await find_scanners(key, is_rebuild(key, shared_key.tiles)));
   Result<LayerPtr> layer =
       make_error(ErrorCode::kUnavailable, "no node with frames of feed={} is up", key.feed);
   for (const NodeId node : nodes) {

@@ -5,24 +5,27 @@
 #include "cluster/cluster_view.h"
 #include "log/log_service.h"
 #include "tile/layer_store.h"
+#include "tile/part_reader.h"
 #include "tile/tile_moves.h"
 
 namespace trafmat {
 
-// Gets layers from the LogScanner of a node that has their frames. Confined to one executor.
+// Gets layers from the LogScanner of a node that has their frames, or gathers their parts. Confined
+// to one executor.
 class ScanClient {
  public:
   ScanClient(WorkerPool& workers, const TileConfig& config, ClusterView& cluster, LogService& log,
-             const TileMoves& moves, LayerStore& store)
+             const PartReader& parts, const TileMoves& moves, LayerStore& store)
       : workers_(workers),
         config_(config),
         cluster_(cluster),
         log_(log),
+        parts_(parts),
         moves_(moves),
         store_(store) {}
 
-  // key.range must hold at most 2^kMaxScanLevel packets. Every node tries the replicas of a range
-  // in the same order, so one scan serves them all.
+  // `key` must be within the limits of tile_protocol.h. Every node tries the scanners of a range in
+  // the same order, so one scan serves them all.
   Task<Result<LayerPtr>> fetch_layer(LayerKey key, Priority priority);
 
  private:
@@ -37,6 +40,7 @@ class ScanClient {
   const TileConfig& config_;
   ClusterView& cluster_;
   LogService& log_;
+  const PartReader& parts_;
   const TileMoves& moves_;
   LayerStore& store_;
 };

@@ -7,11 +7,6 @@ namespace trafmat {
 
 void TileMoves::record_placement(const PlacementPtr& placement, TimePoint now) {
   const PlacementPtr previous = std::exchange(placement_, placement);
-  if (std::ranges::any_of(previous->feeds, [&](const FeedInfo& feed) {
-        return previous->is_node_up(feed.leader) && !placement->is_node_up(feed.leader);
-      })) {
-    rebuild_start_time_ = now + kTakeoverPeriod;
-  }
   std::map<NodeId, TileSet> tiles_by_donor;
   TileSet moved_tiles;
   for (std::uint32_t tile = 0; tile < placement->tile_owners.size(); ++tile) {

@@ -13,8 +13,6 @@ namespace trafmat {
 class TileMoves {
  public:
   static constexpr Duration kPeriod = std::chrono::seconds(60);
-  // A rebuild saturates networks and disks, and would make takeovers several times slower.
-  static constexpr Duration kTakeoverPeriod = std::chrono::milliseconds(300);
 
   // The first assignment of the tiles is not a move.
   void record_placement(const PlacementPtr& placement, TimePoint now);
@@ -30,10 +28,6 @@ class TileMoves {
   // from a node that was responsive then and is now.
   [[nodiscard]] std::map<NodeId, TileSet> find_donors(const TileSet& tiles, TimePoint now) const;
 
-  // Returns the time before which moved tiles are not scanned: kTakeoverPeriod after the last
-  // failure of a feed's leader.
-  [[nodiscard]] TimePoint get_rebuild_start_time() const { return rebuild_start_time_; }
-
  private:
   struct Move {
     TimePoint time;
@@ -44,7 +38,6 @@ class TileMoves {
 
   PlacementPtr placement_ = std::make_shared<const Placement>();
   std::vector<Move> moves_;  // Oldest first.
-  TimePoint rebuild_start_time_;
 };
 
 }  // namespace trafmat

@@ -76,7 +76,7 @@ struct TileService::Components {
         scanner(context, config, cluster.get_rpc_server(), log, part_reader, scan_cache,
                 rebuild_cache),
         handoff_server(context, config, cluster.get_rpc_server(), store, deliveries, part_reader),
-        scan_client(context.workers, config, cluster, log, moves, store),
+        scan_client(context.workers, config, cluster, log, part_reader, moves, store),
         compactor(context, config, executor, store),
         handoff_client(context, config, cluster, moves, store, compactor),
         loader(context, config, store, tails, deliveries, compactor, handoff_client, part_reader,

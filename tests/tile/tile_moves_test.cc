@@ -42,18 +42,6 @@ TEST_F(TileMovesTest, SupersetHasTheTilesOfTheSameAndLaterMoves) {
   EXPECT_EQ(moves_.find_moved_superset(0b0101, make_time(3) + TileMoves::kPeriod), TileSet(0b1111));
 }
 
-TEST_F(TileMovesTest, RebuildIsDelayedOnlyByTheFailureOfAFeedLeader) {
-  placement_.feeds = {{.id = 0, .leader = 1}};
-  record_placement(3);
-  placement_.nodes[2].is_up = false;
-  record_placement(4);
-  EXPECT_LE(moves_.get_rebuild_start_time(), make_time(4));
-  placement_.nodes[1].is_up = false;
-  record_placement(5);
-  record_placement(6);
-  EXPECT_EQ(moves_.get_rebuild_start_time(), make_time(5) + TileMoves::kTakeoverPeriod);
-}
-
 TEST_F(TileMovesTest, DonorIsKnownBeforeAndAfterAPlannedMoveButNotAfterItsFailure) {
   const std::map<NodeId, TileSet> expected = {{0, 0b01}};
   placement_.planned_tiles[0] = 1;
