@@ -108,3 +108,44 @@ in a cluster. Alternating runs at a load average near 200:
 | ns per byte, 1,500 bytes | 0.080 to 0.118 | 0.025 to 0.032 |
 | ns per byte, 256 KiB | 0.082 to 0.110 | 0.017 to 0.019 |
 | `collect` of sFlow, ns per packet | 185 (153 to 193) | 99 (90 to 118) |
+
+## Timestamps, loss and more encapsulations
+
+Every packet now carries a timestamp and its wire length, and every sFlow sample a rate and a sequence
+check. The first version paid for that. Figures are ns per packet in a profile of `analyze --threads 1`
+on 8 million packets (4 million samples), one run each on a busy machine.
+
+| Stage | 0.1.0 | First version | Change | After |
+|---|---|---|---|---|
+| pcap parser | 3.9 and 3.3 | 6.6 | A loop for little-endian records, with the resolution as a template argument; the byte-order selects had tripled | 3.3 |
+| Packet decoder | 2.8 and 1.9 | 4.6 | Plain packets in a loop of their own; one load for the EtherType and the version | 2.5 |
+| sFlow sequence tracking | | 19 | A direct-mapped cache before the hash table of data sources, inlined; one bounds check per group of fields | Within the decoder |
+
+CPU ns per packet of the whole command: median and range of five alternating runs.
+
+| Input | 0.1.0 | First version | 0.1.0, second series | After |
+|---|---|---|---|---|
+| pcap | 27 (25 to 30) | 24 (22 to 31) | 25 (19 to 28) | 25 (19 to 29) |
+| pcapng | 24 (22 to 31) | 29 (22 to 31) | 28 (25 to 30) | 28 (27 to 31) |
+| sFlow | 65 (60 to 75) | 88 (74 to 103) | 63 (50 to 92) | 64 (53 to 78) |
+
+Page faults of the allocator are up to 40% of these runs and hide the parsers, which is why the profile
+was needed. By profile, the pcap and pcapng stages remain about 10% above 0.1.0, or 0.6 ns.
+
+Wrong guesses:
+
+- "After MPLS, IPv4 needs a right checksum or length." A public capture has an IPv4 packet with both
+  wrong, and tshark counts it. The first byte 0x45 is now enough: as a MAC address it is a multicast
+  prefix that nothing uses. The reported MAC addresses, 0x48 and 0x4C, claim options and fail both checks.
+- "Leave out egress samples by default if their input port is sampled." It gives the right total for an
+  agent that samples both directions, but changed the reference value of a public capture from 5 to 4.
+  It is `--sflow-direction once`, and the default warns.
+- "A gap in a data source's sample sequence is a loss." One field input numbers the samples of two agents
+  from one counter. A sample gap now counts only after a missing datagram, and never for a source whose
+  sequence has jumped without one.
+- Splitting merged packets of a file by default would need the MTU, which no format records, and would
+  change the reference value of `tso.pcapng`. They are stated as unknown losses instead, and `--mtu` splits
+  them: a 50 MB transfer recorded as 1,121 packets then gave 34,878, as the live capture did.
+
+libarchive reads all five compression formats through one interface, but does not report where a member
+ends, which a pipe needs in order to send only verified data. Each library is called directly instead.

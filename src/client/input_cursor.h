@@ -29,6 +29,12 @@ struct InputPosition {
   [[nodiscard]] std::string serialize() const;
 
   [[nodiscard]] bool has_timestamps() const { return first_timestamp != 0; }
+  // A time range with less than a packet per minute spans separate captures or a step of the clock,
+  // and says nothing about the time between.
+  [[nodiscard]] bool has_continuous_range() const {
+    return has_timestamps() &&
+           (last_timestamp - first_timestamp) / header_count < 60 * kMicrosecondsPerSecond;
+  }
   [[nodiscard]] bool has_same_first_header(const InputPosition& other) const;
   // Returns whether `other` is a later position, and no digest shows that it is in another input.
   [[nodiscard]] bool may_precede(const InputPosition& other) const;

@@ -10,14 +10,6 @@ namespace {
 constexpr std::uint64_t kMaxReorderedPacketCount = std::uint64_t{1} << 16;
 constexpr CaptureTime kMaxReorderTime = kMicrosecondsPerSecond;
 
-// A range with less than a packet per minute spans separate captures or a step of the clock, and
-// says nothing about the time between.
-bool may_contain_excerpt(const InputPosition& end, std::uint64_t packet_count) {
-  return packet_count < end.header_count &&
-         (end.last_timestamp - end.first_timestamp) / end.header_count <
-             60 * kMicrosecondsPerSecond;
-}
-
 }  // namespace
 
 InputMatcher::InputMatcher(const AnonymizationKey& key, std::vector<InputPosition> starting,
@@ -51,13 +43,14 @@ void InputMatcher::advance_past(std::span<const PacketHeader> headers,
 InputMatcher::Outcome InputMatcher::get_outcome() const {
   Outcome outcome{committed_count_, cursor_.get_header_count(), 0,
                   has_diverged_ && committed_count_ == 0};
+  outcome.is_confirmed = is_confirmed_;
   if (cursor_.get_header_count() > committed_count_) {
     outcome.longer_input_count = starting_.empty() ? 0 : starting_.front().header_count;
     // An input that the feed has a part of was accepted beside those that enclose it.
     outcome.ends_within_range =
         !has_starting_match_ && std::ranges::any_of(enclosing_, [&](const EnclosingInput& input) {
-          return input.later_packet_count == 0 &&
-                 may_contain_excerpt(input.end, outcome.compared_count - committed_count_);
+          return input.later_packet_count == 0 && input.end.has_continuous_range() &&
+                 outcome.compared_count - committed_count_ < input.end.header_count;
         });
   }
   return outcome;
@@ -91,6 +84,7 @@ void InputMatcher::compare_starting_inputs() {
         (is_counted && position.header_count == end.header_count)) {
       committed_count_ = position.header_count;
       has_starting_match_ = true;
+      is_confirmed_ = position.has_same_headers(end);
       return true;
     }
     if (is_counted || position.may_precede(end)) {

@@ -22,6 +22,7 @@ class InputMatcher {
     bool has_diverged = false;
     // The input ended within the time range of an earlier one, where no digest can be compared.
     bool ends_within_range = false;
+    bool is_confirmed = true;  // False if only a count of release 0.1.0 gave committed_count.
   };
 
   // `starting` and `enclosing` are the last positions of the two kinds of earlier input. `tail` has
@@ -60,6 +61,7 @@ class InputMatcher {
   std::uint64_t committed_count_ = 0;
   bool has_starting_match_ = false;
   bool has_diverged_ = false;
+  bool is_confirmed_ = true;
 };
 
 }  // namespace trafmat

@@ -8,6 +8,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::string_view kReplayAdvice = "if these are other packets, send them with --replay";
+// Consecutive files overlap slightly if their timestamps come from several queues.
+constexpr CaptureTime kMaxRotationOverlap = kMicrosecondsPerSecond / 10;
 
 template <typename T>
 std::span<const T> take_elements(std::span<const T>& elements, std::uint64_t max_count) {
@@ -79,7 +81,18 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
 }
 
 InputStatistics InputResumer::get_statistics() {
-  return source_ ? source_->get_statistics() : InputStatistics{};
+  InputStatistics statistics = source_ ? source_->get_statistics() : InputStatistics{};
+  statistics.is_resumed_by_count = is_resumed_by_count_;
+  if (cursor_ && resumed_count_ == 0) {
+    const CaptureTime last_timestamp = cursor_->get_tail().get_last_timestamp();
+    statistics.shares_period = std::ranges::any_of(earlier_inputs_, [&](const auto& entry) {
+      const InputPosition& end = entry.second;
+      return end.has_continuous_range() &&
+             std::max(first_timestamp_, end.first_timestamp) + kMaxRotationOverlap <
+                 std::min(last_timestamp, end.last_timestamp);
+    });
+  }
+  return statistics;
 }
 
 std::string InputResumer::advance_cursor(std::size_t header_count) {
@@ -137,6 +150,7 @@ Result<bool> InputResumer::skip_committed_packets() {
   TRAFMAT_ASSIGN(const InputMatcher::Outcome outcome, run_matcher(make_matcher(time)));
   TRAFMAT_TRY(check_outcome(outcome, start));
   TRAFMAT_TRY(seek_to(start + outcome.committed_count));
+  is_resumed_by_count_ |= !outcome.is_confirmed;
   resumed_count_ += outcome.committed_count;
   return outcome.committed_count != 0;
 }

@@ -89,6 +89,7 @@ class InputResumer final : public HeaderSource {
   PacketLoss loss_;
   std::uint64_t resumed_count_ = 0;
   bool follows_new_packet_ = false;
+  bool is_resumed_by_count_ = false;
 };
 
 }  // namespace trafmat

@@ -94,10 +94,14 @@ def test_overlapping_captures_add_only_their_new_packets(send_capture, is_piped)
     assert (answer["unique_links"], answer["max_link_packets"]) == (10_000, 1)
 
 
-def test_other_traffic_of_the_same_period_is_appended(send_capture):
+def test_other_traffic_of_the_same_period_is_appended(send_capture, tmp_path):
     assert send_capture(make_pcap(range(3000))) == 3000
     assert send_capture(make_pcap(range(2000), network=11)) == 2000
     assert send_capture(make_pcap(range(10, 3010), network=12)) == 3000
+    for begin, has_warning in [(20, True), (3020, False)]:
+        (tmp_path / "other").write_bytes(make_pcap(range(begin, begin + 3000), network=13))
+        errors = run_collect(send_capture.cluster, tmp_path / "other").stderr
+        assert ("same period" in errors) == has_warning
 
 
 def test_excerpt_that_cannot_be_verified_is_refused(send_capture):
