@@ -14,7 +14,11 @@ void GroupCopies::add_copy(NodeId node, std::size_t position) {
 
 void GroupCopies::remove_copy(NodeId node, std::size_t position) {
   auto* holding = std::ranges::find(holdings_, node, &Holding::node);
-  if (holding != holdings_.end() && (holding->parts &= ~(PartMask{1} << position)) == 0) {
+  if (holding == holdings_.end()) {
+    return;
+  }
+  holding->parts &= ~(PartMask{1} << position);
+  if (holding->parts == 0) {
     holdings_.erase(holding);
   }
 }

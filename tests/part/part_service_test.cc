@@ -223,6 +223,7 @@ TEST_F(PartServiceTest, RetentionCountsPartsAndRecoveryKeepsItsFloor) {
       wait_until([&] { return read_part_floors(*cluster_->get_log_node(0).store)[0] == floor; }));
 
   std::vector<DiskInventory> inventories;
+  inventories.reserve(options_.node_count);
   for (NodeId node = 0; node < options_.node_count; ++node) {
     inventories.push_back(scan_disk(node, stop_node(node), "", 1).value());
   }
