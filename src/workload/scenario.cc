@@ -109,22 +109,22 @@ double choose_crash_time(const wire::Scenario& scenario) {
   return seal_time - std::min(kCrashLeadSeconds, period / 2);
 }
 
-// The seed selects the feeds. A run shorter than kExchangeSeconds has proportionally earlier times.
+// Each phase takes consecutive feeds, so that they are on different collector machines when those
+// get the feeds in rotation. A run shorter than kExchangeSeconds has proportionally earlier times.
 Status add_attack(wire::Scenario& scenario) {
-  std::vector<FeedId> feeds(scenario.feeds_size());
-  if (feeds.size() <= kAttackTimes.size() * kAttackProfiles.size()) {
+  const std::size_t feed_count = scenario.feeds_size();
+  constexpr std::size_t kAttackedFeedCount = kAttackTimes.size() * kAttackProfiles.size();
+  if (feed_count <= kAttackedFeedCount) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "feed_count={} must exceed the {} attacked feeds", feeds.size(),
-                      kAttackTimes.size() * kAttackProfiles.size());
+                      "feed_count={} must exceed the {} attacked feeds", feed_count,
+                      kAttackedFeedCount);
   }
-  std::iota(feeds.begin(), feeds.end(), 0);
-  std::ranges::sort(feeds, {},
-                    [&](FeedId feed) { return get_random_value(scenario.seed(), feed); });
   const double time_scale = std::min(1.0, scenario.end_time() / kExchangeSeconds);
-  auto next_feed = feeds.begin();
+  std::size_t next_feed = get_random_value(scenario.seed(), feed_count + 1) % feed_count;
   for (std::size_t phase = 0; phase < kAttackTimes.size(); ++phase) {
     for (const TrafficProfile profile : kAttackProfiles) {
-      wire::SimulatedFeed& feed = *scenario.mutable_feeds(static_cast<int>(*next_feed++));
+      wire::SimulatedFeed& feed =
+          *scenario.mutable_feeds(static_cast<int>(next_feed++ % feed_count));
       const auto add_change = [&](double time, std::uint32_t new_profile) {
         wire::ProfileChange& change = *feed.add_profile_changes();
         change.set_time(time * time_scale);
