@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -61,9 +62,9 @@ def start_process(command: list[str], ready_text: str) -> Iterator[subprocess.Po
             process.send_signal(signal.SIGINT)
 
 
-def read_cpu_seconds(pid: int) -> float:
+def read_thread_nanoseconds(pid: int) -> Counter[Path]:
     paths = Path(f"/proc/{pid}/task").glob("*/schedstat")
-    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+    return Counter({path: int(path.read_text().split()[0]) for path in paths})
 
 
 def send_packets(sender_count: int, arguments: argparse.Namespace) -> dict[str, float]:
@@ -95,17 +96,18 @@ def measure_tool(tool: str, sender_count: int, arguments: argparse.Namespace) ->
                        "capture0"]
         ready_text = "collecting" if "collect" in command else "listening"
         process = cleanup.enter_context(start_process(command, ready_text))
-        initial_seconds = read_cpu_seconds(process.pid)
+        initial_times = read_thread_nanoseconds(process.pid)
         result = send_packets(sender_count, arguments)
         time.sleep(2)  # tcpdump's last block is delivered after 1 s.
-        cpu_seconds = read_cpu_seconds(process.pid) - initial_seconds
+        times = (read_thread_nanoseconds(process.pid) - initial_times).values()
         process.send_signal(signal.SIGINT)
         output = process.communicate()[0]
     match = re.search(r"(\d+) packets captured|valid_packets +(\d+)", output)
     assert match is not None, output
     captured_count = int(match[1] or match[2])
     return result | {"lost": result["sent"] - captured_count,
-                     "tool_ns_per_packet": round(1e9 * cpu_seconds / captured_count, 1)}
+                     "tool_ns_per_packet": round(sum(times) / captured_count, 1),
+                     "busiest_thread_ns_per_packet": round(max(times) / captured_count, 1)}
 
 
 def main() -> None:

@@ -11,7 +11,9 @@ Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
     const Status status = parse_packets();
     losses_ = parser_->take_losses();
     take_leading_losses();
-    TRAFMAT_TRY(status);
+    if (!status.ok()) {
+      return status.error();
+    }
   }
   const std::size_t end = losses_.empty() ? packets_.size() : losses_.front().packet_index;
   const std::size_t begin = std::exchange(next_index_, end);

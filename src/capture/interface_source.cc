@@ -40,6 +40,7 @@ class InterfaceSource final : public HeaderSource {
   // The kernel takes tens of milliseconds to close each ring, but can wait for all at once.
   ~InterfaceSource() override {
     std::vector<std::jthread> threads;
+    threads.reserve(rings_.size());
     for (PacketRing& ring : rings_) {
       threads.emplace_back([&ring] { const PacketRing closed = std::move(ring); });
     }

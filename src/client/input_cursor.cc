@@ -3,7 +3,6 @@
 #include <xxh_x86dispatch.h>
 
 #include <algorithm>
-#include <cstring>
 
 namespace trafmat {
 namespace {
@@ -28,8 +27,7 @@ void append_field(const T& field, std::string& output, std::size_t size = sizeof
 
 template <typename T>
 void take_field(std::string_view& input, T& field, std::size_t size = sizeof(T)) {
-  std::memcpy(&field, input.data(), size);
-  input.remove_prefix(size);
+  input.remove_prefix(input.copy(reinterpret_cast<char*>(&field), size));
 }
 
 AesKey encrypt_hash(const AnonymizationKey& key, XXH128_hash_t hash) {

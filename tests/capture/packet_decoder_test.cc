@@ -121,8 +121,8 @@ TEST(PacketDecoderTest, PseudowireIsNotTakenForIpWhateverItsMacAddress) {
   // The second word of the address stands where IPv4 has its length, and IPv6 has it in the third.
   for (std::uint32_t first_word = 0; first_word <= UINT16_MAX; first_word += 0x41) {
     frame.replace(0, 6, encode_u16({static_cast<std::uint16_t>(first_word), 60, 20}));
-    for (const std::string& control_word : {std::string(), encode_u32({7})}) {
-      const std::string packet = label + control_word + frame;
+    for (const std::string& prefix : {label, label + encode_u32({7})}) {  // With a control word.
+      const std::string packet = prefix + frame;
       ASSERT_EQ(decode_bytes(219, packet),
                 make_skipped_header(HeaderStatus::kUnsupportedEncapsulation));
       ASSERT_EQ(decode_bytes(219, packet, true), kHeader) << first_word;

@@ -158,7 +158,7 @@ TEST(SflowTest, PacketSampledAtIngressAndEgressCountsByDirection) {
 TEST(SflowTest, ReassemblesFragmentsInAnyOrderAndUsesAnIncompleteDatagram) {
   const std::string datagram = make_udp_datagram(6343, make_numbered_datagram(1));
   std::vector<std::string> fragments;
-  for (std::uint16_t offset = 0; offset < datagram.size(); offset += 136) {
+  for (std::size_t offset = 0; offset < datagram.size(); offset += 136) {
     const auto field =
         static_cast<std::uint16_t>(offset / 8 + (offset + 136U < datagram.size() ? 0x2000 : 0));
     fragments.push_back(make_ipv4_packet(1, 2, 17, datagram.substr(offset, 136), field));
