@@ -21,6 +21,12 @@ inline constexpr std::size_t kWorkClassCount = 4;
   return priority >= Priority::kQuery ? value - 1 : value;
 }
 
+// Returns the priority of a job that asks for `requested` within `work`.
+[[nodiscard]] constexpr Priority inherit_priority(Priority requested, const WorkAttributes& work) {
+  return requested == Priority::kBackgroundQuery && work.priority != requested ? Priority::kQuery
+                                                                               : requested;
+}
+
 // The scheduling policy of a node's processors and links. Busy classes share the resource by fixed
 // weights. Within a class, the principal with the least recent usage is served, and its items leave
 // in arrival order. Not thread-safe.

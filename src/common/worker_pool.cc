@@ -67,9 +67,7 @@ struct JobGroup {
   void update_attributes() {
     const WorkAttributes attributes = context ? context->get_attributes() : WorkAttributes();
     principal = attributes.principal;
-    priority = is_background(requested_priority) && !is_background(attributes.priority)
-                   ? Priority::kQuery
-                   : requested_priority;
+    priority = inherit_priority(requested_priority, attributes);
   }
 
   const Priority requested_priority;

@@ -75,8 +75,12 @@ IngestService::IngestService(ServiceContext& context, const AnonymizationKey& ke
                           std::bind_front(&IngestService::find_leader, this));
   server.register_handler(kOpenSessionMethod, executor_,
                           std::bind_front(&IngestService::open_session, this));
-  server.register_handler(kAppendFrameMethod, executor_,
-                          std::bind_front(&IngestService::append_frame, this));
+  server.register_handler(
+      kAppendFrameMethod, executor_, [this](RpcRequest<wire::AppendFrameRequest> request) {
+        const WorkContextPtr feed_context =
+            WorkContext::create({Priority::kIngest, get_feed_principal(request.message.feed())});
+        return run_in_context(feed_context, append_frame(std::move(request)));
+      });
   server.register_handler(kCheckBatchesMethod, executor_,
                           std::bind_front(&IngestService::check_batches, this));
   logs.add_writer_listener([this](std::shared_ptr<LogWriter> writer) {

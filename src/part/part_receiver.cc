@@ -82,7 +82,9 @@ Task<RpcResult<wire::PartReceipt>> PartReceiver::handle_write(
   if (bytes.size() < kMinWorkerPartBytes) {
     start_write();
   } else {
-    co_await context_.workers.run(Priority::kIngest, start_write);
+    co_await run_in_context(
+        WorkContext::create({Priority::kIngest, get_feed_principal(info.id.feed)}),
+        context_.workers.run(Priority::kIngest, start_write));
   }
   TRAFMAT_CO_TRY(receipt);
   TRAFMAT_CO_TRY(co_await write.wait());

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "common/summary.h"
@@ -45,8 +44,8 @@ struct StoredSummaryHint {
 // The numeric values are part of the wire format.
 enum class Requester : std::uint8_t {
   kAnalyst = 0,
-  // A newest cut of all feeds with default options. It is admitted first and charged to no one,
-  // because most queries wait for one and the publisher's pace limits their number.
+  // A newest cut of all feeds with default options. It is charged to no analyst, because most
+  // queries wait for one and the publisher's pace limits their number.
   kAllAnalysts = 1,
   kPublisher = 2,  // Bypasses admission control.
 };
@@ -54,7 +53,6 @@ enum class Requester : std::uint8_t {
 struct CutSummaryRequest {
   Cut cut;
   QueryOptions options = {.top_count = kStoredTopCount};
-  std::string analyst;
   Requester requester = Requester::kAnalyst;
   StoredSummaryHint hint;
 };

@@ -68,8 +68,7 @@ std::vector<FeedRange> select_windows(const FollowRequest& request, const Fronti
 
 }  // namespace
 
-Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest request,
-                                                             std::string analyst) {
+Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest request) {
   const TimePoint deadline = Clock::now() + request.wait_timeout;
   TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist(request.selector));
   TRAFMAT_CO_ASSIGN(FrontierView view, co_await resolver_.wait_for_feed_changes());
@@ -84,7 +83,7 @@ Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest reque
     const std::vector<FeedRange> windows =
         select_windows(request, *view.frontier, std::move(feeds), followed.cursor);
     if (!windows.empty()) {
-      TRAFMAT_CO_ASSIGN(followed.windows, co_await describe_windows(request, windows, analyst));
+      TRAFMAT_CO_ASSIGN(followed.windows, co_await describe_windows(request, windows));
       co_return followed;
     }
     if (Clock::now() >= deadline) {
@@ -114,8 +113,7 @@ Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& reque
 }
 
 Task<Result<std::vector<CutSummaryPtr>>> WindowFollower::describe_windows(
-    const FollowRequest& request, const std::vector<FeedRange>& windows,
-    const std::string& analyst) {
+    const FollowRequest& request, const std::vector<FeedRange>& windows) {
   std::vector<CutSummaryPtr> summaries;
   if (!request.options) {
     TRAFMAT_CO_ASSIGN(const std::vector<Window> descriptions,
@@ -128,7 +126,7 @@ Task<Result<std::vector<CutSummaryPtr>>> WindowFollower::describe_windows(
   std::vector<CutSummaryRequest> requests;
   requests.reserve(windows.size());
   for (const FeedRange& window : windows) {
-    requests.push_back({{window}, *request.options, analyst});
+    requests.push_back({{window}, *request.options});
   }
   TRAFMAT_CO_ASSIGN(summaries, co_await summarize_cuts(summaries_, std::move(requests)));
   if (const auto expired = std::ranges::find(summaries, nullptr); expired != summaries.end()) {

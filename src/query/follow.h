@@ -29,13 +29,12 @@ class WindowFollower {
         summaries_(summaries) {}
 
   // Waits up to request.wait_timeout for a window. Returns kExpired instead of skipping one.
-  Task<Result<FollowedWindows>> follow_windows(FollowRequest request, std::string analyst);
+  Task<Result<FollowedWindows>> follow_windows(FollowRequest request);
 
  private:
   Task<Result<FollowCursor>> find_start(const FollowRequest& request, const FrontierView& view);
   Task<Result<std::vector<CutSummaryPtr>>> describe_windows(const FollowRequest& request,
-                                                            const std::vector<FeedRange>& windows,
-                                                            const std::string& analyst);
+                                                            const std::vector<FeedRange>& windows);
 
   EvaluationAdmission& admission_;
   LogService& logs_;

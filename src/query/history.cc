@@ -65,15 +65,15 @@ json::object make_point_json(const HistoryRequest& request, const HistoryPoint& 
 
 }  // namespace
 
-Task<Result<History>> HistoryReader::read_history(HistoryRequest request, std::string analyst) {
+Task<Result<History>> HistoryReader::read_history(HistoryRequest request) {
   TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver_.wait_for_feed_changes());
   History history;
   if (request.selector) {
     TRAFMAT_CO_ASSIGN(history.points, co_await select_points(request, view));
     if (request.peak_source == PeakSource::kWindows) {
-      TRAFMAT_CO_TRY(co_await add_window_peaks(request, analyst, history.points));
+      TRAFMAT_CO_TRY(co_await add_window_peaks(request, history.points));
     }
-    TRAFMAT_CO_TRY(co_await summarize_points(request, analyst, history.points));
+    TRAFMAT_CO_TRY(co_await summarize_points(request, history.points));
   } else {
     for (std::size_t index = 1; index < request.times.size(); ++index) {
       history.points.push_back({.step = {request.times[index - 1], request.times[index]}});
@@ -121,11 +121,10 @@ Task<Result<HistoryReader::Points>> HistoryReader::select_points(const HistoryRe
   co_return points;
 }
 
-Task<Status> HistoryReader::summarize_points(const HistoryRequest& request,
-                                             const std::string& analyst, Points& points) {
+Task<Status> HistoryReader::summarize_points(const HistoryRequest& request, Points& points) {
   std::vector<CutSummaryRequest> requests;
   for (const HistoryPoint& point : points) {
-    requests.push_back(point.selection->make_summary_request(request.options, analyst));
+    requests.push_back(point.selection->make_summary_request(request.options));
   }
   TRAFMAT_CO_ASSIGN(std::vector<CutSummaryPtr> summaries,
                     co_await summarize_cuts(summaries_, std::move(requests)));
@@ -151,8 +150,7 @@ Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History
   co_return Status{};
 }
 
-Task<Status> HistoryReader::add_window_peaks(const HistoryRequest& request,
-                                             const std::string& analyst, Points& points) {
+Task<Status> HistoryReader::add_window_peaks(const HistoryRequest& request, Points& points) {
   const int level = request.selector->level;
   std::uint64_t packet_count = 0;
   for (const HistoryPoint& point : points) {
@@ -174,7 +172,7 @@ Task<Status> HistoryReader::add_window_peaks(const HistoryRequest& request,
   for (HistoryPoint& point : points) {
     for (const auto& [feed, range] : point.sealed_ranges) {
       for (std::uint64_t index = range.begin >> level; index < range.end >> level; ++index) {
-        requests.push_back({{{feed, get_window_range(level, index)}}, options, analyst});
+        requests.push_back({{{feed, get_window_range(level, index)}}, options});
         step_peaks.push_back(&point.peaks);
       }
     }

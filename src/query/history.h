@@ -40,17 +40,15 @@ class HistoryReader {
         publisher_log_(publisher_log),
         summaries_(summaries) {}
 
-  Task<Result<History>> read_history(HistoryRequest request, std::string analyst);
+  Task<Result<History>> read_history(HistoryRequest request);
 
  private:
   using Points = std::vector<HistoryPoint>;
 
   Task<Result<Points>> select_points(const HistoryRequest& request, const FrontierView& view);
-  Task<Status> summarize_points(const HistoryRequest& request, const std::string& analyst,
-                                Points& points);
+  Task<Status> summarize_points(const HistoryRequest& request, Points& points);
   Task<Status> add_interval_peaks(const Frontier& frontier, History& history);
-  Task<Status> add_window_peaks(const HistoryRequest& request, const std::string& analyst,
-                                Points& points);
+  Task<Status> add_window_peaks(const HistoryRequest& request, Points& points);
 
   EvaluationAdmission& admission_;
   SelectorResolver& resolver_;

@@ -80,11 +80,11 @@ class QueryService::State {
         follower(context.evaluations, logs, frontiers, resolver, summaries),
         publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries) {}
 
-  Task<Result<Answer>> find_answer(Selector selector, QueryOptions options, std::string analyst) {
+  Task<Result<Answer>> find_answer(Selector selector, QueryOptions options) {
     TRAFMAT_CO_ASSIGN(const Selection selection, co_await resolver.resolve_selector(selector));
     const TimePoint recheck_time = Clock::now() + recheck_threshold;
-    const Result<CutSummaryPtr> summary = co_await summaries.get_summary(
-        selection.make_summary_request(std::move(options), std::move(analyst)));
+    const Result<CutSummaryPtr> summary =
+        co_await summaries.get_summary(selection.make_summary_request(std::move(options)));
     if (!summary) {
       co_return convert_expiry(selector, summary.error());
     }
@@ -99,11 +99,10 @@ class QueryService::State {
     co_return Answer{selection.make_resolved_cut((*summary)->windows), *summary};
   }
 
-  Task<Result<Answer>> find_answer(TimeRangeSelector selector, QueryOptions options,
-                                   std::string analyst) {
+  Task<Result<Answer>> find_answer(TimeRangeSelector selector, QueryOptions options) {
     Answer answer;
     TRAFMAT_CO_ASSIGN(answer.cut, co_await time_ranges.resolve_range(std::move(selector)));
-    CutSummaryRequest request{answer.cut.get_cut(), std::move(options), std::move(analyst)};
+    CutSummaryRequest request{answer.cut.get_cut(), std::move(options)};
     TRAFMAT_CO_ASSIGN(answer.summary, co_await summaries.get_summary(std::move(request)));
     co_return answer;
   }
@@ -141,15 +140,13 @@ QueryService::QueryService(ServiceContext& context, QueryConfig config, ClusterV
 
 QueryService::~QueryService() = default;
 
-Task<Result<std::string>> QueryService::answer_query(Parameters parameters, std::string analyst) {
+Task<Result<std::string>> QueryService::answer_query(Parameters parameters) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "top", "metrics", "group",
                    "sources", "destinations", "exclude_sources", "exclude_destinations"}));
   TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
   TRAFMAT_CO_ASSIGN(const QueryOptions options, parse_query_options(parameters));
-  const auto find_answer = [&](const auto& value) {
-    return state_->find_answer(value, options, std::move(analyst));
-  };
+  const auto find_answer = [&](const auto& value) { return state_->find_answer(value, options); };
   TRAFMAT_CO_ASSIGN(const Answer answer,
                     co_await run_on(state_->executor, std::visit(find_answer, selector)));
   const auto serialize_body = [&] { return serialize_answer(answer, options); };
@@ -159,22 +156,20 @@ Task<Result<std::string>> QueryService::answer_query(Parameters parameters, std:
   co_return co_await state_->context.workers.run(Priority::kQuery, serialize_body);
 }
 
-Task<Result<std::string>> QueryService::answer_history(Parameters parameters, std::string analyst) {
+Task<Result<std::string>> QueryService::answer_history(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const HistoryRequest request,
                     parse_history_request(parameters, get_unix_micros()));
-  TRAFMAT_CO_ASSIGN(
-      const History history,
-      co_await run_on(state_->executor, state_->history.read_history(request, std::move(analyst))));
+  TRAFMAT_CO_ASSIGN(const History history,
+                    co_await run_on(state_->executor, state_->history.read_history(request)));
   co_return co_await state_->context.workers.run(
       Priority::kQuery, [&] { return serialize_history(request, history); });
 }
 
-Task<Result<std::string>> QueryService::follow_windows(Parameters parameters, std::string analyst) {
+Task<Result<std::string>> QueryService::follow_windows(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const FollowRequest request,
                     parse_follow_request(parameters, get_unix_micros()));
   TRAFMAT_CO_ASSIGN(const FollowedWindows followed,
-                    co_await run_on(state_->executor,
-                                    state_->follower.follow_windows(request, std::move(analyst))));
+                    co_await run_on(state_->executor, state_->follower.follow_windows(request)));
   co_return co_await state_->context.workers.run(
       Priority::kQuery, [&] { return serialize_followed_windows(request, followed); });
 }

@@ -34,11 +34,10 @@ class QueryService {
   ~QueryService();
 
   // Return the JSON body of a 200 response to GET /v1/query, /v1/history, /v1/follow and
-  // /v1/windows. An unknown parameter is kInvalidArgument. `analyst` is the unit of fairness: the
-  // user name, or the client's address and port where there are no credentials.
-  Task<Result<std::string>> answer_query(Parameters parameters, std::string analyst);
-  Task<Result<std::string>> answer_history(Parameters parameters, std::string analyst);
-  Task<Result<std::string>> follow_windows(Parameters parameters, std::string analyst);
+  // /v1/windows. An unknown parameter is kInvalidArgument.
+  Task<Result<std::string>> answer_query(Parameters parameters);
+  Task<Result<std::string>> answer_history(Parameters parameters);
+  Task<Result<std::string>> follow_windows(Parameters parameters);
   Task<Result<std::string>> list_windows(Parameters parameters);
 
   // Resolves the parameters `level`, `index`, `at`, `from`, `to` and `feeds` as answer_query does,

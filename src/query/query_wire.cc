@@ -184,7 +184,6 @@ wire::CutSummaryRequest to_wire(const CutSummaryRequest& request) {
   wire::CutSummaryRequest message;
   *message.mutable_cut() = to_wire(request.cut);
   *message.mutable_options() = encode_query_options(request.options);
-  message.set_analyst(request.analyst);
   message.set_requester(static_cast<std::uint32_t>(request.requester));
   message.set_is_merged_window(request.hint.is_merged_window);
   message.set_summary_version(request.hint.summary_version);
@@ -195,7 +194,6 @@ Result<CutSummaryRequest> from_wire(const wire::CutSummaryRequest& message) {
   TRAFMAT_ASSIGN(QueryOptions options, decode_query_options(message.options()));
   return CutSummaryRequest{.cut = from_wire(message.cut()),
                            .options = std::move(options),
-                           .analyst = message.analyst(),
                            .requester = static_cast<Requester>(message.requester()),
                            .hint = {message.is_merged_window(), message.summary_version()}};
 }

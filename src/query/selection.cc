@@ -25,12 +25,10 @@ Result<std::vector<FeedId>> find_oldest_feeds(const Frontier& frontier, std::siz
 
 }  // namespace
 
-CutSummaryRequest Selection::make_summary_request(QueryOptions options, std::string analyst) const {
-  CutSummaryRequest request{
-      .cut = cut, .options = std::move(options), .analyst = std::move(analyst)};
+CutSummaryRequest Selection::make_summary_request(QueryOptions options) const {
+  CutSummaryRequest request{.cut = cut, .options = std::move(options)};
   if (selector.is_live() && !selector.feeds && has_default_metrics(request.options)) {
     request.requester = Requester::kAllAnalysts;
-    request.analyst.clear();
   }
   const int level = selector.level;
   if (level < kMinStoredLevel || selector.kind == Kind::kOpen) {

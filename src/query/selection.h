@@ -14,8 +14,7 @@ struct Selection {
   Cut cut;
   FrontierPtr frontier;  // The one that it was resolved against.
 
-  [[nodiscard]] CutSummaryRequest make_summary_request(QueryOptions options,
-                                                       std::string analyst) const;
+  [[nodiscard]] CutSummaryRequest make_summary_request(QueryOptions options) const;
 
   // `windows` is the result of look_up_windows for `cut`.
   [[nodiscard]] ResolvedCut make_resolved_cut(std::vector<Window> windows) const;

@@ -13,19 +13,16 @@ Task<HttpResult> respond_with_json(Task<Result<std::string>> answer) {
 
 void add_query_routes(HttpRouter& router, QueryService& queries) {
   router.add_route({.path = "/v1/query", .handler = [&queries](const HttpRequest& request) {
-                      return respond_with_json(
-                          queries.answer_query(request.parameters, request.principal.name));
+                      return respond_with_json(queries.answer_query(request.parameters));
                     }});
   router.add_route({.path = "/v1/history",
                     .estimate_response_memory = estimate_large_response,
                     .handler = [&queries](const HttpRequest& request) {
-                      return respond_with_json(
-                          queries.answer_history(request.parameters, request.principal.name));
+                      return respond_with_json(queries.answer_history(request.parameters));
                     }});
   // A waiting follower must not hold the memory of a large response.
   router.add_route({.path = "/v1/follow", .handler = [&queries](const HttpRequest& request) {
-                      return respond_with_json(
-                          queries.follow_windows(request.parameters, request.principal.name));
+                      return respond_with_json(queries.follow_windows(request.parameters));
                     }});
   router.add_route({.path = "/v1/windows",
                     .estimate_response_memory = estimate_large_response,

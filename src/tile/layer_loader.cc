@@ -191,6 +191,7 @@ Task<Status> LayerLoader::run_load(Load& load) {
 Task<Status> LayerLoader::run_steps(Load& load) {
   Status status;
   while (Load::FeedSteps* const feed = load.choose_feed()) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
     // Newest first: small windows recover soonest, and all owners ask for a range while it is
     // cached.
     const KeyedLayer step = std::move(feed->pending.back());
@@ -289,6 +290,7 @@ Task<Result<LayerPtr>> LayerLoader::read_layer(LayerKey key, const Load& load) {
 }
 
 Task<Result<LayerPtr>> LayerLoader::fetch_if_needed(LayerKey key, const Load& load) {
+  TRAFMAT_CO_TRY(check_not_cancelled());
   if (!load.is_needed(key)) {
     co_return Error{ErrorCode::kUnavailable, "the scan is no longer needed"};
   }

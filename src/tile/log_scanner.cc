@@ -121,6 +121,7 @@ Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, const TileS
 }
 
 Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, TileSet tiles, Priority priority) {
+  TRAFMAT_CO_TRY(check_not_cancelled());
   if (!is_small_scan(key.range)) {
     key.tiles = demand_.choose_scan_tiles(key.tiles, Clock::now());
   }

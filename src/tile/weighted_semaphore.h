@@ -1,32 +1,28 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <deque>
+#include <optional>
 #include <utility>
 
+#include "common/fair_queue.h"
 #include "common/future.h"
-#include "common/worker_pool.h"
 
 namespace trafmat {
 
-// Limits the total weight of running tasks, which start in arrival order. A task heavier than the
-// capacity runs alone. A background task is ordered as if it arrived kBackgroundDelay later.
-// Confined to one executor.
+// Limits the total weight of running tasks, which start in the order of a FairQueue. A task heavier
+// than the capacity runs alone. Unlike FairSemaphore, it never refuses. Confined to one executor.
 class WeightedSemaphore {
  public:
-  explicit WeightedSemaphore(std::uint64_t capacity) : capacity_(capacity) {}
+  explicit WeightedSemaphore(std::uint64_t capacity)
+      : capacity_(capacity), waiters_(static_cast<double>(capacity)) {}
 
   template <typename T>
   Task<T> run_task(std::uint64_t weight, Task<T> task, Priority priority = Priority::kQuery) {
-    const Future<bool> admission;
-    const TimePoint rank =
-        Clock::now() +
-        (priority == Priority::kBackgroundQuery ? kBackgroundDelay : Duration::zero());
-    waiters_.insert(std::ranges::upper_bound(waiters_, rank, {}, &Waiter::rank),
-                    {weight, rank, admission});
+    const WorkAttributes work = get_work_attributes();
+    const Waiter waiter{weight, inherit_priority(priority, work), work.principal};
+    waiters_.push_back(waiter.priority, waiter.principal, waiter);
     admit_waiters();
-    co_await admission.wait();
+    co_await waiter.admission.wait();
     T result = co_await std::move(task);
     running_weight_ -= weight;
     admit_waiters();
@@ -34,26 +30,29 @@ class WeightedSemaphore {
   }
 
  private:
-  static constexpr Duration kBackgroundDelay = std::chrono::seconds(1);
-
   struct Waiter {
     std::uint64_t weight = 0;
-    TimePoint rank;
+    Priority priority = Priority::kQuery;
+    PrincipalId principal = kSharedPrincipal;
     Future<bool> admission;
   };
 
   void admit_waiters() {
-    while (!waiters_.empty() &&
-           (running_weight_ == 0 || running_weight_ + waiters_.front().weight <= capacity_)) {
-      running_weight_ += waiters_.front().weight;
-      waiters_.front().admission.set_value(true);
-      waiters_.pop_front();
+    const TimePoint now = Clock::now();
+    while (std::optional<Waiter> next = waiters_.pop_item(now)) {
+      if (running_weight_ > 0 && running_weight_ + next->weight > capacity_) {
+        waiters_.push_front(next->priority, next->principal, *next);
+        return;
+      }
+      running_weight_ += next->weight;
+      waiters_.charge_cost(next->priority, next->principal, static_cast<double>(next->weight), now);
+      next->admission.set_value(true);
     }
   }
 
   const std::uint64_t capacity_;
   std::uint64_t running_weight_ = 0;
-  std::deque<Waiter> waiters_;
+  FairQueue<Waiter> waiters_;
 };
 
 }  // namespace trafmat

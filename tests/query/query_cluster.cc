@@ -115,9 +115,9 @@ Result<std::string> QueryCluster::send_request(const std::string& target) {
   const NodeId node = choose_node();
   QueryService& service = get_service(node);
   return nodes.get_node(node).run_blocking(
-      target.starts_with("query")     ? service.answer_query(parameters, "analyst")
-      : target.starts_with("history") ? service.answer_history(parameters, "analyst")
-      : target.starts_with("follow")  ? service.follow_windows(parameters, "analyst")
+      target.starts_with("query")     ? service.answer_query(parameters)
+      : target.starts_with("history") ? service.answer_history(parameters)
+      : target.starts_with("follow")  ? service.follow_windows(parameters)
                                       : service.list_windows(parameters));
 }
 

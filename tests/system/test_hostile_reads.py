@@ -105,6 +105,7 @@ def test_disconnect_cancels_queued_and_running_evaluations(cluster, clients):
 
 def test_half_closed_client_still_gets_a_costly_answer(cluster, clients):
     with clients.open_socket() as connection:
-        connection.sendall(clients.encode_request(clients.make_costly_target("query", 21, "at=now")))
+        target = clients.make_costly_target("query", 21, "at=now")
+        connection.sendall(clients.encode_request(target))
         connection.shutdown(socket.SHUT_WR)
         assert connection.makefile("rb").read().startswith(b"HTTP/1.1 200 OK\r\n")
