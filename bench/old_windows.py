@@ -17,7 +17,6 @@ from ingest_paths import Cluster, run_cluster, wait_until
 from scale import read_cpu_seconds
 
 FEED_COUNT = 3
-NODE_COUNT = 6
 REQUESTS = {
     "top 10": "query?feeds=0,1",
     "one source omitted": "query?exclude_sources={source}",
@@ -61,7 +60,7 @@ def main() -> None:
         start_cluster = functools.partial(
             run_cluster, options.binary, Path(directory),
             f"--set=preallocated_memory={options.preallocated_memory}",
-            feed_count=FEED_COUNT, node_count=NODE_COUNT)
+            feed_count=FEED_COUNT, node_count=6)
         with start_cluster() as cluster:
             subprocess.run([options.binary, "simulate", "--cluster", cluster.file, "--rate=50M",
                             "--duration=24.4s", "--seed=1"], capture_output=True, check=True)

@@ -1,6 +1,7 @@
 #include "tile/layer_store.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <ranges>
 #include <utility>
@@ -95,7 +96,7 @@ struct LayerStore::EvictionCandidate {
   double value = 0;
   bool is_old = false;        // Begins before its feed's newest sealed window of kMaxLevel.
   bool is_newest = false;     // Serves the newest window of some level, however long ago it sealed.
-  bool is_redundant = false;  // Superseded, or old and spilled.
+  bool is_redundant = false;  // Superseded and smaller than any merge, or old and spilled.
 };
 
 LayerStore::LayerStore(MemoryBudget& budget, LayerStoreConfig config)
@@ -281,7 +282,7 @@ void LayerStore::trim_cache() {
   for (const EvictionCandidate& candidate : std::views::reverse(candidates)) {
     if (candidate.is_redundant && !candidate.is_newest) {
       redundant_bytes += candidate.byte_count;
-      if (redundant_bytes > config_.max_superseded_bytes) {
+      if (redundant_bytes > config_.max_redundant_bytes) {
         evict_layer(candidate);
       }
     }
@@ -348,6 +349,8 @@ bool LayerStore::is_required(const Feed& feed, const Partition& partition,
 
 void LayerStore::append_candidates(Feed& feed, std::vector<EvictionCandidate>& candidates) const {
   const TimePoint now = Clock::now();
+  const std::uint64_t min_merge_size =
+      config_.cascade_levels.empty() ? 0 : get_window_size(config_.cascade_levels.front());
   const std::uint64_t required_begin = get_newest_window_begin(feed.valid_end, kMaxLevel);
   for (Partition& partition : feed.partitions) {
     auto& [tiles, hierarchy] = partition;
@@ -365,8 +368,9 @@ void LayerStore::append_candidates(Feed& feed, std::vector<EvictionCandidate>& c
               std::max(layer.get_memory_bytes(), layer.get_link_count() * kPackedBytesPerLink) +
               kEntryOverheadBytes,
           .is_old = range.begin < required_begin};
-      candidate.is_redundant = (has_owned_tiles && hierarchy.is_superseded(range)) ||
-                               (candidate.is_old && is_spilled(entry.layer));
+      candidate.is_redundant =
+          (range.size() < min_merge_size && has_owned_tiles && hierarchy.is_superseded(range)) ||
+          (candidate.is_old && is_spilled(entry.layer));
       if (has_owned_tiles && !candidate.is_old) {
         const std::optional<OffsetRange> parent = hierarchy.find_parent_window(range);
         candidate.is_newest = parent && parent->end + parent->size() / 2 > feed.valid_end;
@@ -374,7 +378,10 @@ void LayerStore::append_candidates(Feed& feed, std::vector<EvictionCandidate>& c
       const double rebuilt_link_count =
           static_cast<double>(layer.get_link_count()) +
           kRepeatedLinksPerPacket * tile_share * static_cast<double>(range.size());
-      candidate.value = rebuilt_link_count / static_cast<double>(candidate.byte_count) /
+      // Cuts of higher levels cover more packets, so a given larger layer is used more often.
+      const double use_frequency = std::sqrt(static_cast<double>(range.size()));
+      candidate.value = use_frequency * rebuilt_link_count /
+                        static_cast<double>(candidate.byte_count) /
                         to_seconds(now - entry.use_time + Duration(1));
       candidates.push_back(candidate);
     }

@@ -21,7 +21,7 @@ namespace trafmat {
 struct LayerStoreConfig {
   std::vector<int> cascade_levels;
   std::size_t limit_bytes = 0;
-  std::size_t max_superseded_bytes = SIZE_MAX;
+  std::size_t max_redundant_bytes = SIZE_MAX;
 };
 
 // Disjoint parts that sum to the matrix of a LayerKey.
@@ -35,8 +35,8 @@ struct LayerCover {
 //
 // A layer is *required* if it has owned tiles, is not superseded, and lies in its feed's open or
 // newest sealed window of kMaxLevel. Any other layer stays until its memory is needed. Those that
-// are not referenced elsewhere are then evicted by value: the cost of rebuilding a layer, divided
-// by its size and by the time since its last use.
+// are not referenced elsewhere are then evicted by value, which rises with a layer's range and the
+// cost of rebuilding it, and falls with its bytes and the time since its last use.
 class LayerStore {
  public:
   // Registers a reclaimer with `budget`.
@@ -70,9 +70,9 @@ class LayerStore {
   // Erases the layers of `feed` that end at or before `valid_offset`.
   void erase_layers_before(FeedId feed, std::uint64_t valid_offset);
 
-  // Call it periodically. Superseded layers and the spill files of old windows together keep at
-  // most config.max_superseded_bytes. Old windows also go while less than a quarter of the budget
-  // is free.
+  // Call it periodically. Superseded layers below the first cascade level and the spill files of
+  // old windows together keep at most config.max_redundant_bytes. Old windows also go while less
+  // than a quarter of the budget is free.
   void trim_cache();
   // Evicts about `byte_count` bytes, or everything evictable.
   void evict_bytes(std::size_t byte_count);

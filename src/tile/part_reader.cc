@@ -126,11 +126,16 @@ Task<Result<std::vector<SharedBytes>>> PartReader::read_parts(
 
 Task<Result<std::vector<SharedBytes>>> PartReader::read_local_parts(
     std::span<const PartInfo> committed_parts, TileSet& tiles) {
+  std::vector<Task<Result<SharedBytes>>> reads;
+  for (const PartInfo& info : committed_parts) {
+    reads.push_back(parts_.read_local_part(info.id));
+  }
+  std::vector<Result<SharedBytes>> results = co_await gather_results(std::move(reads));
   std::vector<SharedBytes> parts;
   TileSet frame_tiles;
   for (std::size_t index = 0; index < committed_parts.size() && tiles.any(); ++index) {
     const PartInfo& info = committed_parts[index];
-    TRAFMAT_CO_ASSIGN(SharedBytes bytes, co_await parts_.read_local_part(info.id));
+    TRAFMAT_CO_ASSIGN(SharedBytes bytes, std::move(results[index]));
     TRAFMAT_CO_ASSIGN(const PartView part, PartView::parse(bytes.span()));
     frame_tiles |= part.tiles;
     if ((part.tiles & tiles).any()) {

@@ -23,8 +23,8 @@ struct TileConfig {
 
   // Upper bounds, as shares of the memory budget. Caches yield when the whole budget is used.
   double layer_memory_fraction = 0.6;
-  // For the inputs of finished merges, which the delivery cache replaces (journal/allocator.md).
-  double superseded_layer_fraction = 0.05;
+  // For layers that save little: see LayerStore::trim_cache() and journal/cache-eviction.md.
+  double redundant_layer_fraction = 0.05;
   double delivery_cache_fraction = 0.2;
   double scan_memory_fraction = 0.2;  // For scans of the log.
   double scan_cache_fraction = 0.04;

@@ -62,8 +62,8 @@ struct TileService::Components {
                    get_memory_share(context.memory, config.delivery_cache_fraction)),
         store(context.memory, {.cascade_levels = config.cascade_levels,
                                .limit_bytes = get_store_limit_bytes(config, context.memory),
-                               .max_superseded_bytes = get_memory_share(
-                                   context.memory, config.superseded_layer_fraction)}),
+                               .max_redundant_bytes = get_memory_share(
+                                   context.memory, config.redundant_layer_fraction)}),
         retention(
             cluster.get_node_id(),
             [&log](std::vector<LogId> feeds) {

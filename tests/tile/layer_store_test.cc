@@ -66,19 +66,19 @@ TEST_F(LayerStoreTest, SmallLayerDoesNotHideLargeLayersOfOtherTileSets) {
   EXPECT_TRUE(cover.gaps.empty());
 }
 
-TEST_F(LayerStoreTest, OldestSupersededLayersBeyondTheirLimitAreEvicted) {
-  LayerStore store(budget_, {{23, 27}, kLimitBytes, 3 * make_sized_layer(100)->get_memory_bytes()});
+TEST_F(LayerStoreTest, OnlySmallSupersededLayersHaveTheirOwnLimit) {
+  LayerStore store(budget_, {{23, 27}, kLimitBytes, 2 * make_sized_layer(100)->get_memory_bytes()});
   store.set_owned_tiles(0b0011);
-  const std::vector<LayerKey> kept = {make_key(23, 1), make_key(23, 2), make_key(27, 0),
-                                      make_key(27, 3)};
-  store.insert_layer(make_key(23, 16), make_sized_layer(100));  // Older, but not superseded.
-  store.insert_layer(make_key(23, 0), make_sized_layer(100));
+  const std::vector<LayerKey> kept = {make_key(23, 0), make_key(23, 1), make_key(20, 1),
+                                      make_key(27, 0), make_key(27, 3)};
+  store.insert_layer(make_key(20, 128), make_sized_layer(100));  // Older, but not superseded.
+  store.insert_layer(make_key(20, 0), make_sized_layer(100));
   for (const LayerKey& key : kept) {
     store.insert_layer(key, make_sized_layer(100));
   }
 
   store.trim_cache();
-  EXPECT_EQ(store.find_layer(make_key(23, 0)), nullptr);
+  EXPECT_EQ(store.find_layer(make_key(20, 0)), nullptr);
   EXPECT_EQ(store.get_layer_count(), kept.size() + 1);
 }
 
