@@ -20,7 +20,8 @@ cut members at unreadable offsets when a range began inside a window. Layers hol
 them were already 64-bit: one link of 4,563,415,097 packets in one feed came back exactly from query, drill-down, heat map
 and five export formats.
 
-Three billion packets took 0.54 to 0.63 s and 4.1 to 4.8 core-seconds from layers in memory. With 2 GiB they took 5.3 s and
+Three billion packets took 0.54 to 0.63 s and 4.1 to 4.8 core-seconds from layers in memory. A second run took 0.75 to 1.4 s
+while other work raised the 32-core machine's load average from 17 to between 50 and 137. With 2 GiB they took 5.3 s and
 spilled 2.1 GB, and the node stayed below its limit. The packet limit follows the memory for that reason. Summing in slices
 of time would lift it, but unique links cannot be added across slices.
 
