@@ -38,3 +38,13 @@ Halving the 250 ms limit was rejected. On feeds of 5 million packets/s it shorte
 237, 276 and 258 ms to 239, 199 and 212, but cost 13% more bytes (0.84 against 0.75) and 13% more collector
 CPU time, because it splits level-20 blocks. So a feed below 4 million packets/s still gets one
 acknowledgement per 250 ms. Only the first frame after a pause now ends early, after 5 ms.
+
+## A slow takeover among parts
+
+After a power loss on 28 virtual machines at 1.6 billion packets/s, one log took over in 0.067 s and another in 0.674 s.
+The logs could not show which step was slow. etcd reported reads of 0.16 s in that interval, which explains only a part.
+
+Every step but one already used the first of several nodes to answer. The exception was the copy of the tail, which went
+only to the member that lacked it, and a member often lacks the tail because its disk is stalled. It then waited for that
+disk, for up to 10 s. Segments of manifests are small, so the takeover now also copies the segment to another node after
+100 ms. Whether this was the cause in that run is unknown, so the log line `leading log` now states when each step ended.

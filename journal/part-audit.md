@@ -51,3 +51,8 @@ until the next visit or retention. Reporting every repair as a late write would 
 
 An auditor contacts no node until it sees a manifest, or a node reports parts that nobody audits. Clusters of up to
 four nodes and slow feeds therefore send nothing, and a 400-node cluster opens no connection for them.
+
+On 28 nodes with 64 feeds, the first version sent 2,100 audit requests per second beside 950 frames, and a message cost
+about 100 microseconds of kernel time there. It polled every 2 s, once more for each segment that had rolled, and once more
+for each new floor. A batch now spans segments, a new floor starts the listing that was due anyway, and the interval grows
+with the cluster. The cost is that a leader learns of a corrupt part later.

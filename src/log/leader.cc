@@ -46,7 +46,7 @@ void Leader::set_placement(PlacementPtr placement) {
   for (const MemberProgress& progress : replicator_->get_segments().back().members) {
     const NodeInfo* info = context_.get_placement().find_node(progress.member.node);
     if (info == nullptr || info->incarnation != progress.member.incarnation) {
-      confirm_leadership([](const Status&) {});
+      probe_->probe_all_members([](const Status&) {});
     }
   }
   check_segments();
@@ -167,28 +167,37 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
   return matches;
 }
 
-Result<std::optional<OffsetRange>> Leader::find_part_segment(std::uint64_t valid_offset) const {
+Result<std::vector<OffsetRange>> Leader::find_part_segments(OffsetRange valid,
+                                                            std::size_t limit) const {
   TRAFMAT_TRY(check_chain_loaded());
+  std::vector<OffsetRange> ranges;
+  const auto add_extent = [&](const SegmentExtent& extent) {
+    if (extent.part_bytes > 0 && ranges.size() < limit &&
+        !intersect_ranges(extent.valid, valid).empty()) {
+      ranges.push_back(extent.valid);
+    }
+  };
   const std::deque<StoredSegment>& closed = chain_->get_closed_segments();
   for (auto segment = std::ranges::partition_point(
            closed,
-           [&](const StoredSegment& entry) { return entry.extent.valid.end <= valid_offset; });
-       segment != closed.end(); ++segment) {
-    if (segment->extent.part_bytes > 0) {
-      return segment->extent.valid;
-    }
+           [&](const StoredSegment& entry) { return entry.extent.valid.end <= valid.begin; });
+       segment != closed.end() && segment->extent.valid.begin < valid.end && ranges.size() < limit;
+       ++segment) {
+    add_extent(segment->extent);
   }
+  // An open segment is listed as closed shortly before the replicator drops it.
   for (const SegmentProgress& segment : replicator_->get_segments()) {
-    if (segment.committed.part_bytes > 0 && segment.committed.valid.end > valid_offset) {
-      return segment.committed.valid;
+    if (ranges.empty() || segment.committed.valid.begin >= ranges.back().end) {
+      add_extent(segment.committed);
     }
   }
-  return std::nullopt;
+  return ranges;
 }
 
 // The claim makes every later metadata change of the previous leader fail, so the open segments
 // that it lists are all that need a fence.
 void Leader::claim_epoch(VersionedHead head) {
+  context_.record_step("loaded");
   const Epoch epoch = head.head.epoch + 1;
   takeover_ = std::make_unique<Takeover>(
       context_, head.head, epoch, [this](const Result<RecoveredTail>& tail) {
@@ -204,6 +213,7 @@ void Leader::claim_epoch(VersionedHead head) {
     next.leader = context_.self;
   };
   const auto fence_segments = [this, epoch] {
+    context_.record_step("claimed");
     context_.stamp.epoch = epoch;
     takeover_->fence_segments();
   };
@@ -277,7 +287,7 @@ void Leader::run_periodic_checks() {
   if (environment_.get_time() >= next_probe_time_) {
     next_probe_time_ = environment_.get_time() + kProbeInterval;
     // Members report no fence once they have restarted, or a successor has removed their copies.
-    confirm_leadership(environment_.guard_callback([this](const Status& status) {
+    probe_->probe_all_members(environment_.guard_callback([this](const Status& status) {
       if (!status.ok()) {
         chain_->verify_epoch();
       }

@@ -49,6 +49,7 @@ class Leader {
   // Fails with kUnavailable until the whole chain is loaded.
   Status request_audit(NodeId node);
 
+  [[nodiscard]] const std::string& get_takeover_steps() const { return context_.takeover_steps; }
   [[nodiscard]] LogTail get_tail() const;
   [[nodiscard]] LogStatus get_status() const;
 
@@ -61,9 +62,9 @@ class Leader {
   Result<std::vector<StoredSegment>> find_segments(const SegmentReadRequest& query,
                                                    std::size_t limit) const;
 
-  // Returns the committed valid offsets of the first segment that names parts and ends after
-  // `valid_offset`, or nullopt. Fails with kUnavailable until the whole chain is loaded.
-  Result<std::optional<OffsetRange>> find_part_segment(std::uint64_t valid_offset) const;
+  // Returns the committed valid offsets of the first `limit` segments that name parts and intersect
+  // `valid`. Fails with kUnavailable until the whole chain is loaded.
+  Result<std::vector<OffsetRange>> find_part_segments(OffsetRange valid, std::size_t limit) const;
 
  private:
   void claim_epoch(VersionedHead head);

@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "log/leader_environment.h"
@@ -38,6 +40,13 @@ struct LeaderContext {
   NodeSelector selector;
   RequestStamp stamp;  // Its epoch is 0 until the takeover claims one.
   SpaceTracker space_tracker{config.segment_bytes};
+  TimePoint start_time = environment.get_time();
+  std::string takeover_steps;  // When each step ended, in seconds after start_time.
+
+  void record_step(std::string_view name) {
+    takeover_steps +=
+        fmt::format(" {}={:.3f}", name, to_seconds(environment.get_time() - start_time));
+  }
 
   [[nodiscard]] Epoch get_epoch() const { return stamp.epoch; }
   [[nodiscard]] const Placement& get_placement() const { return selector.get_placement(); }

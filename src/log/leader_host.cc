@@ -144,9 +144,9 @@ void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
     state.extension =
         extension_factory_({executor_, *state.leader, *state.writer, repair_limiter_, placement_});
   }
-  spdlog::info("leading log {}: epoch={} sequence_end={} takeover_seconds={:.3f}",
+  spdlog::info("leading log {}: epoch={} sequence_end={} takeover_seconds={:.3f}{}",
                format_log_id(log), state.writer->get_epoch(), state.writer->get_tail().sequence_end,
-               to_seconds(Clock::now() - state.start_time));
+               to_seconds(Clock::now() - state.start_time), state.leader->get_takeover_steps());
   {
     const std::lock_guard lock(writers_mutex_);
     writers_[log] = state.writer;

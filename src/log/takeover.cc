@@ -13,6 +13,10 @@ namespace {
 // After this long the caller starts over, which also picks up an operator's override.
 constexpr Duration kFenceTimeout = std::chrono::seconds(3);
 
+// A small segment is also copied to a second node if the first has not stored it after this long.
+constexpr Duration kTransferHedgeDelay = std::chrono::milliseconds(100);
+constexpr std::uint64_t kMaxHedgedBytes = std::uint64_t{8} << 20;
+
 std::string describe_members(const OpenSegment& segment, const FenceResponses& responses) {
   std::string text;
   for (const Member& member : segment.members) {
@@ -56,6 +60,7 @@ Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback d
         if (!segment.ok()) {
           return finish_step(segment.error());
         }
+        context_.record_step("created");
         tail_.next_segment = *segment;
         finish_step({});
       });
@@ -143,11 +148,12 @@ void Takeover::handle_timeout() {
 }
 
 void Takeover::adopt_tail() {
+  context_.record_step("fenced");
   environment_.cancel_callbacks();
   for (const OpenSegment& segment : head_.open_segments) {
     adopt_segment(segment);
   }
-  replicate_segment(0, {});
+  replicate_segment(0);
 }
 
 // All open segments have one writer, so equal positions hold equal records. A segment that begins
@@ -170,10 +176,17 @@ void Takeover::adopt_segment(const OpenSegment& segment) {
   tail_.last_record = longest->last_record;
 }
 
-void Takeover::replicate_segment(std::size_t index, std::vector<NodeId> tried_targets) {
+void Takeover::replicate_segment(std::size_t index) {
+  environment_.cancel_callbacks();
+  transfers_.clear();
   if (index == tail_.segments.size()) {
+    context_.record_step("replicated");
     return finish_step({});
   }
+  start_transfer(index);
+}
+
+void Takeover::start_transfer(std::size_t index) {
   StoredSegment& segment = tail_.segments[index];
   std::vector<NodeId> complete_nodes;
   std::vector<NodeId> targets;
@@ -186,35 +199,52 @@ void Takeover::replicate_segment(std::size_t index, std::vector<NodeId> tried_ta
   }
   if (complete_nodes.size() >=
       get_quorum_size(std::min(segment.nodes.size(), context_.get_group_size()))) {
-    return replicate_segment(index + 1, {});
+    return replicate_segment(index + 1);
   }
   // A member needs only the tail; any other node needs the whole segment.
   std::ranges::copy(context_.rank_nodes(segment.id), std::back_inserter(targets));
   std::erase_if(targets, [&](NodeId node) {
-    return contains_node(complete_nodes, node) || contains_node(tried_targets, node);
+    return contains_node(complete_nodes, node) || transfers_.contains(node);
   });
+  if (targets.empty() && has_running_transfer()) {
+    return;
+  }
   if (targets.empty() && is_forced_) {
-    return replicate_segment(index + 1, {});
+    return replicate_segment(index + 1);
   }
   if (targets.empty()) {
-    return finish_step(make_error(ErrorCode::kUnavailable,
-                                  "no node accepts a second copy of segment {}",
-                                  format_segment_id(segment.id)));
+    return abandon_transfers(make_error(ErrorCode::kUnavailable,
+                                        "no node accepts a second copy of segment {}",
+                                        format_segment_id(segment.id)));
   }
   const NodeId target = targets.front();
-  tried_targets.push_back(target);
-  transfer_ = std::make_unique<SegmentTransfer>(
+  transfers_[target] = std::make_unique<SegmentTransfer>(
       context_, segment, target, TransferUrgency::kTakeover,
-      [this, index, target, &segment, tried_targets](const Status& status) {
+      [this, index, target, &segment](const Status& status) {
+        transfers_[target].reset();
         if (status.ok()) {
           responses_.at(segment.id)[target] = CopyState{.id = segment.id, .extent = segment.extent};
           std::erase(segment.nodes, target);
           segment.nodes.insert(segment.nodes.begin(), target);
         } else if (status.error().code == ErrorCode::kCorrupt && !is_forced_) {
-          return finish_step(status);
+          return has_running_transfer() ? void() : abandon_transfers(status);
         }
-        replicate_segment(index, tried_targets);
+        start_transfer(index);
       });
+  // The member that lacks the tail is often the one whose disk is stalled.
+  if (transfers_.size() == 1 && segment.extent.byte_count <= kMaxHedgedBytes) {
+    environment_.schedule_callback(kTransferHedgeDelay, [this, index] { start_transfer(index); });
+  }
+}
+
+bool Takeover::has_running_transfer() const {
+  return std::ranges::any_of(transfers_, [](const auto& entry) { return entry.second != nullptr; });
+}
+
+void Takeover::abandon_transfers(const Status& status) {
+  environment_.cancel_callbacks();
+  transfers_.clear();
+  finish_step(status);
 }
 
 void Takeover::finish_step(const Status& status) {

@@ -49,7 +49,11 @@ class Takeover {
   void handle_timeout();
   void adopt_tail();
   void adopt_segment(const OpenSegment& segment);
-  void replicate_segment(std::size_t index, std::vector<NodeId> tried_targets);
+  void replicate_segment(std::size_t index);
+  // Copies the segment to one more node, or continues with the next segment if a quorum has it.
+  void start_transfer(std::size_t index);
+  [[nodiscard]] bool has_running_transfer() const;
+  void abandon_transfers(const Status& status);
   void finish_step(const Status& status);
 
   LeaderContext& context_;
@@ -59,7 +63,8 @@ class Takeover {
   Callback done_;
   std::map<SegmentId, FenceResponses> responses_;
   RecoveredTail tail_;
-  std::unique_ptr<SegmentTransfer> transfer_;
+  // Of one segment, by target. Null once it has ended.
+  std::map<NodeId, std::unique_ptr<SegmentTransfer>> transfers_;
   std::unique_ptr<SegmentCreation> creation_;
   int running_step_count_ = 2;  // Replication of the tail, and creation of the next segment.
   Status status_;

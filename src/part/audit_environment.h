@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "common/clock.h"
@@ -18,10 +19,10 @@ struct LogExtent {
   std::uint64_t appended_end = 0;  // Includes the records that may still commit in this epoch.
 };
 
-// All manifests that intersect `range`, in order. They belong to one segment.
+// All manifests that intersect `range`, in order.
 struct ManifestBatch {
   OffsetRange range;
-  std::uint64_t segment_begin = 0;  // Identifies the segment.
+  std::set<std::uint64_t> segment_begins;  // Of the segments that have them.
   std::vector<ManifestPtr> manifests;
 };
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "common/clock.h"
 #include "part/repair_planner.h"
@@ -17,7 +18,7 @@ class AuditLedger {
   // The outcome of a visit that found unsettled groups.
   struct UnsettledRange {
     std::uint64_t end = 0;
-    std::uint64_t segment_begin = 0;
+    std::set<std::uint64_t> segment_begins;
     GroupHealth health;
     TimePoint repair_time;  // When to visit it for repair.
   };

@@ -21,33 +21,39 @@ constexpr std::size_t kMaxBatchManifestBytes = std::size_t{128} << 10;
 // Bounds the frames that a batch reads between its manifests.
 constexpr std::size_t kMaxBatchReadBytes = std::size_t{32} << 20;
 
-// `segment` is the first with parts that ends after range.begin.
+constexpr std::size_t kMaxBatchSegmentCount = 16;
+
+// `segments` are the first ones with parts in `range`.
 Task<Result<ManifestBatch>> read_batch(LogService& logs, FeedId feed, OffsetRange range,
-                                       Result<std::optional<OffsetRange>> segment) {
-  if (!segment) {
-    co_return segment.error();
-  }
-  const OffsetRange selected = intersect_ranges(range, segment->value_or(OffsetRange{}));
-  if (selected.empty()) {
-    co_return ManifestBatch{.range = range};
-  }
-  ManifestBatch batch{.range = {range.begin, selected.begin}, .segment_begin = (*segment)->begin};
+                                       Result<std::vector<OffsetRange>> segments) {
+  TRAFMAT_CO_TRY(segments);
+  ManifestBatch batch{.range = {range.begin, range.begin}};
   std::size_t manifest_bytes = 0;
   std::size_t read_bytes = 0;
-  while (batch.range.end < selected.end && manifest_bytes < kMaxBatchManifestBytes &&
-         read_bytes < kMaxBatchReadBytes) {
-    TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
-                      co_await logs.read_by_valid_offset(feed, {batch.range.end, selected.end},
-                                                         kMaxBatchManifestBytes));
-    for (const auto& [metadata, payload] : records) {
-      if (is_manifest_record(payload.span())) {
-        TRAFMAT_CO_ASSIGN(Manifest manifest, parse_manifest_record(payload.span()));
-        batch.manifests.push_back(std::make_shared<const Manifest>(std::move(manifest)));
-        manifest_bytes += payload.size();
+  for (const OffsetRange segment : *segments) {
+    const OffsetRange selected = intersect_ranges(range, segment);
+    batch.range.end = selected.begin;
+    while (batch.range.end < selected.end) {
+      if (manifest_bytes >= kMaxBatchManifestBytes || read_bytes >= kMaxBatchReadBytes) {
+        co_return batch;
       }
-      read_bytes += payload.size();
-      batch.range.end = std::min(metadata.valid.end, selected.end);
+      TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                        co_await logs.read_by_valid_offset(feed, {batch.range.end, selected.end},
+                                                           kMaxBatchManifestBytes));
+      batch.segment_begins.insert(segment.begin);
+      for (const auto& [metadata, payload] : records) {
+        if (is_manifest_record(payload.span())) {
+          TRAFMAT_CO_ASSIGN(Manifest manifest, parse_manifest_record(payload.span()));
+          batch.manifests.push_back(std::make_shared<const Manifest>(std::move(manifest)));
+          manifest_bytes += payload.size();
+        }
+        read_bytes += payload.size();
+        batch.range.end = std::min(metadata.valid.end, selected.end);
+      }
     }
+  }
+  if (segments->size() < kMaxBatchSegmentCount) {
+    batch.range = range;
   }
   co_return batch;
 }
@@ -107,7 +113,8 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
   }
 
   void read_manifests(OffsetRange range, std::function<void(Result<ManifestBatch>)> done) override {
-    run_task(read_batch(owner_.logs_, feed_, range, access_.leader.find_part_segment(range.begin)),
+    run_task(read_batch(owner_.logs_, feed_, range,
+                        access_.leader.find_part_segments(range, kMaxBatchSegmentCount)),
              std::move(done));
   }
 

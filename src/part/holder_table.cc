@@ -10,12 +10,17 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kMinPollInterval = std::chrono::seconds(2);
-constexpr Duration kPollIntervalPerNode = std::chrono::milliseconds(50);
+constexpr Duration kMaxPollInterval = std::chrono::seconds(20);
+// A round costs a message per feed and node, so larger clusters poll less often.
+constexpr Duration kPollIntervalPerNode = std::chrono::milliseconds(250);
+constexpr std::ptrdiff_t kUncountedNodeCount = 4;
 
 }  // namespace
 
 Duration get_poll_interval(const Placement& placement) {
-  return std::max(kMinPollInterval, kPollIntervalPerNode * std::ssize(placement.nodes));
+  return std::clamp<Duration>(
+      kPollIntervalPerNode * (std::ssize(placement.nodes) - kUncountedNodeCount), kMinPollInterval,
+      kMaxPollInterval);
 }
 
 HolderTable::HolderTable(FeedId feed, Epoch epoch, const LogConfig& config,
@@ -135,7 +140,8 @@ void HolderTable::call_holder(NodeId node, AuditRequest request,
   request.stamp = stamp_;
   request.answered_counter = holders_[node].answered_counter;
   const LogExtent extent = environment_.get_extent();
-  request.valid_floor = extent.floor;
+  // If the request fails, the node is polled until it answers.
+  request.valid_floor = holders_[node].announced_floor = extent.floor;
   request.committed_end = extent.committed_end;
   if (sends_checkpoints_) {
     const std::set<NodeId> storing = list_storing_nodes();
@@ -148,8 +154,7 @@ void HolderTable::call_holder(NodeId node, AuditRequest request,
     checkpoint.condition_hash = hash_conditions(checkpoint.nodes);
   }
   const auto handle_response = [this, node, done = std::move(done), counter = stamp_.counter,
-                                incarnation = request.incarnation,
-                                floor = request.valid_floor](Result<AuditResponse> response) {
+                                incarnation = request.incarnation](Result<AuditResponse> response) {
     Holder& holder = holders_[node];
     if (incarnation != holder.condition.incarnation) {
       return done(std::nullopt);
@@ -159,7 +164,6 @@ void HolderTable::call_holder(NodeId node, AuditRequest request,
       holder.is_unresponsive = !response;
     }
     if (response) {
-      holder.announced_floor = std::max(holder.announced_floor, floor);
       holder.answered_counter = std::max(holder.answered_counter, counter);
       record_response(node, *response);
     } else {

@@ -83,10 +83,10 @@ void PartAuditor::add_status(LogStatus& status) const {
     critical_nodes.insert(health.critical_nodes.begin(), health.critical_nodes.end());
     status.repair_pending_bytes += health.missing_bytes;
     if (health.tolerance < holders_.get_required_tolerance()) {
-      degraded_segments.insert(range.segment_begin);
+      degraded_segments.insert(range.segment_begins.begin(), range.segment_begins.end());
     }
     if (health.is_unavailable) {
-      unavailable_segments.insert(range.segment_begin);
+      unavailable_segments.insert(range.segment_begins.begin(), range.segment_begins.end());
     }
   }
   // Until a range has been examined, any node may hold a part that it depends on.
@@ -116,13 +116,15 @@ void PartAuditor::add_status(LogStatus& status) const {
 
 void PartAuditor::run_periodic_checks() {
   const LogExtent extent = environment_.get_extent();
-  if (environment_.get_time() >= tail_time_) {
+  // The listing of the tail also announces a new floor, which saves a round of polls.
+  const bool has_new_floor = std::exchange(floor_, extent.floor) != extent.floor;
+  if (has_new_floor || environment_.get_time() >= tail_time_) {
     tail_time_ = environment_.get_time() + get_poll_interval(holders_.get_placement());
     ledger_.mark_due({tail_begin_, next_tail_begin_});
     tail_begin_ = std::max(tail_begin_, std::exchange(next_tail_begin_, extent.committed_end));
   }
   start_visit();
-  holders_.check_nodes(/*should_poll=*/phase_ == Phase::kActive);
+  holders_.check_nodes(/*should_poll=*/phase_ == Phase::kActive && !(has_new_floor && visit_));
   environment_.schedule_callback(kCheckInterval, [this] { run_periodic_checks(); });
 }
 
@@ -214,7 +216,7 @@ void PartAuditor::handle_listings(ManifestBatch batch,
       repair_time = environment_.get_time() + config_.exclusion_period;
     }
     ledger_.add_unsettled_range(range.begin,
-                                {range.end, batch.segment_begin, plan.health, repair_time});
+                                {range.end, batch.segment_begins, plan.health, repair_time});
   }
   if (visit_->is_outdated || std::ranges::any_of(listings, [this](const auto& entry) {
         return entry.second.role != holders_.get_role(entry.first);

@@ -31,7 +31,8 @@ class PartAuditor {
   // cost nothing.
   void activate();
 
-  // Adds the state of the parts. A segment counts as degraded or unavailable if a group of it is.
+  // Adds the state of the parts. A degraded or unavailable group counts for each segment of its
+  // batch.
   void add_status(LogStatus& status) const;
 
  private:
@@ -66,6 +67,7 @@ class PartAuditor {
   std::uint64_t tail_begin_ = 0;
   std::uint64_t next_tail_begin_ = 0;
   TimePoint tail_time_;
+  std::uint64_t floor_ = 0;  // At the last periodic check.
   // The receipts of the frames below it may be older than the last change of a node.
   std::uint64_t in_flight_end_ = 0;
   std::uint64_t scan_position_ = 0;

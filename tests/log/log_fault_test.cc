@@ -151,6 +151,23 @@ TEST_F(LogFaultTest, FollowerWithBlockedDiskIsReplaced) {
   expect_records(follower, 0, 30);
 }
 
+TEST_F(LogFaultTest, TakeoverCopiesTheTailAroundAStalledMember) {
+  options_.log.segment_bytes = 1 << 30;
+  options_.log.slow_member_timeout = std::chrono::hours(1);
+  start_cluster(5);
+  append_until(1);
+  ASSERT_TRUE(wait_until_repaired());
+  const NodeId follower = find_follower();
+  sync_modes_[follower] = SyncMode::kBlocked;
+  append_until(10);
+
+  stop_node(cluster_->wait_for_leader(0));
+
+  EXPECT_EQ(cluster_->wait_for_writer(0)->get_tail().sequence_end, pattern_.get_sequence(10));
+  sync_modes_[follower] = SyncMode::kNormal;
+  expect_records(follower, 0, 10);
+}
+
 TEST_F(LogFaultTest, LeaderWithFailedSyncKeepsCommittingOnOtherDisks) {
   start_cluster(4);
   append_until(5);

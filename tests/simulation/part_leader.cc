@@ -111,7 +111,7 @@ void PartLeader::read_manifests(OffsetRange range,
   }
   simulator.trace_event("node {} reads [{}, {})", node_, range.begin, range.end);
   cluster_.read_manifest_count += final_extent_ ? 0 : manifests.size();
-  Result<ManifestBatch> batch = ManifestBatch{range, range.begin, std::move(manifests)};
+  Result<ManifestBatch> batch = ManifestBatch{range, {range.begin}, std::move(manifests)};
   if (range.begin < cluster_.floor ||
       simulator.draw_boolean(cluster_.scenario.message_fault_probability)) {
     batch = Error{ErrorCode::kUnavailable, "no copy is readable"};
