@@ -76,7 +76,7 @@ def main() -> None:
                 wait_until_idle(cluster)
                 # The smaller windows cache an eighth of the last one.
                 rows[name] += [time_request(cluster, request, level, index)
-                               for level, index in [(20, 0), (24, 1), (27, 0)]]
+                               for level, index in [(20, 5), (24, 1), (27, 0)]]
     print("| Request | Level 27, cached | Level 20, cold | Level 24, cold | Level 27, cold |")
     for name, cells in rows.items():
         print(f"| {name} | {' | '.join(cells)} |")

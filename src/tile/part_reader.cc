@@ -6,6 +6,7 @@
 
 #include "block/frame_part.h"
 #include "matrix/layer_sum.h"
+#include "part/part_fetcher.h"
 #include "tile/parallel_layers.h"
 
 namespace trafmat {
@@ -107,13 +108,24 @@ Task<Result<KeyedLayer>> PartReader::sum_own_tiles(LayerKey key, Priority priori
   co_return KeyedLayer{key, std::move(layer)};
 }
 
+// A part on this node needs no request, and must not displace recent parts from the cache.
+Task<Result<SharedBytes>> PartReader::read_part(ManifestPtr manifest, std::uint32_t index) {
+  if (manifest->parts[index].node == node_) {
+    Result<SharedBytes> bytes = co_await parts_.read_local_part(manifest->get_part_id(index));
+    if (bytes.ok() && matches_entry(bytes->span(), manifest->parts[index])) {
+      co_return bytes;
+    }
+  }
+  co_return co_await parts_.read_part(std::move(manifest), index);
+}
+
 Task<Result<std::vector<SharedBytes>>> PartReader::read_parts(
     std::span<const ManifestPtr> manifests, const TileSet& tiles) {
   std::vector<Task<Result<SharedBytes>>> reads;
   for (const ManifestPtr& manifest : manifests) {
     for (std::uint32_t index = 0; index < manifest->grouping.data_part_count; ++index) {
       if ((manifest->parts[index].tiles & tiles).any()) {
-        reads.push_back(parts_.read_part(manifest, index));
+        reads.push_back(read_part(manifest, index));
       }
     }
   }

@@ -34,6 +34,7 @@ class PartReader {
   Task<KeyedLayer> read_own_tiles(LayerKey key, Priority priority);
 
  private:
+  Task<Result<SharedBytes>> read_part(ManifestPtr manifest, std::uint32_t index);
   Task<Result<std::vector<SharedBytes>>> read_parts(std::span<const ManifestPtr> manifests,
                                                     const TileSet& tiles);
   // Reads this node's `committed_parts`, and removes from `tiles` those that one of their frames
