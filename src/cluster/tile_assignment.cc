@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <map>
 #include <utility>
 
 #include "cluster/role_candidates.h"
@@ -79,18 +80,31 @@ bool balance_group(const Group& group, const Tiles& unassigned) {
   for (const std::uint32_t tile : unassigned) {
     std::ranges::min(group, compare_load(1))->tiles.push_back(tile);
   }
-  bool has_changed = !unassigned.empty();
+  // A donor's tiles are collected first, so that each receiver gets those of only one or two
+  // donors.
+  std::map<Owner*, Tiles> donated_tiles;
+  std::map<Owner*, std::size_t> received_counts;
   while (!group.empty()) {
     Owner& donor = *std::ranges::max(group, compare_load(0));
     Owner& receiver = *std::ranges::min(group, compare_load(1));
     if ((receiver.tiles.size() + 1) * donor.capacity >= donor.tiles.size() * receiver.capacity) {
       break;
     }
-    receiver.tiles.push_back(donor.tiles.back());
+    donated_tiles[&donor].push_back(donor.tiles.back());
     donor.tiles.pop_back();
-    has_changed = true;
+    receiver.tiles.emplace_back();
+    ++received_counts[&receiver];
   }
-  return has_changed;
+  Tiles moved_tiles;
+  for (const auto& [donor, tiles] : donated_tiles) {
+    moved_tiles.insert(moved_tiles.end(), tiles.begin(), tiles.end());
+  }
+  auto next_tile = moved_tiles.begin();
+  for (const auto& [receiver, count] : received_counts) {
+    std::copy_n(next_tile, count, receiver->tiles.end() - static_cast<std::ptrdiff_t>(count));
+    next_tile += static_cast<std::ptrdiff_t>(count);
+  }
+  return !unassigned.empty() || !moved_tiles.empty();
 }
 
 // Returning a displaced tile restores the tile sets with which the nodes built their older layers.

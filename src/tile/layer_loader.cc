@@ -160,9 +160,10 @@ void LayerLoader::plan_gap(const LayerKey& gap, Load& load) const {
 void LayerLoader::plan_scans(const LayerKey& gap, Load& load) const {
   const int level =
       std::clamp(static_cast<int>(std::bit_width(scan_capacity_)) - 1, kSplitLevel, kMaxScanLevel);
-  // Such a step has as many packets as one of `level`.
+  // Such a step, and the parts that it reads, have as many packets as one of `level`.
+  const std::size_t tile_count = std::max(gap.tiles.count(), store_.get_owned_tiles().count());
   const int split_level =
-      std::min<int>(level + std::bit_width(kTileCount / gap.tiles.count()) - 1, kMaxSplitScanLevel);
+      std::min<int>(level + std::bit_width(kTileCount / tile_count) - 1, kMaxSplitScanLevel);
   for (OffsetRange remainder = gap.range; !remainder.empty();) {
     const auto get_prefix = [&](int prefix_level) {
       return intersect_ranges(remainder,

@@ -21,13 +21,7 @@ constexpr std::size_t kMaxScanBytesPerPacket = 32;
 
 // The frames take a quarter of kMaxScanBytesPerPacket, and only the selected tiles are decoded.
 std::uint64_t get_scan_weight(const LayerKey& key) {
-  return (std::min(key.range.size(), get_window_size(kMaxScanLevel)) +
-          3 * std::min(estimate_packet_count(key), get_window_size(kMaxScanLevel))) /
-         4;
-}
-
-bool is_oversized(const LayerKey& key) {
-  return estimate_packet_count(key) > get_window_size(kMaxScanLevel);
+  return (key.range.size() + 3 * estimate_packet_count(key)) / 4;
 }
 
 // No scan may delay deliveries. Nearly every query waits for a small scan or for moved tiles, so
@@ -59,7 +53,9 @@ LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcSer
       small_scan_packets_(get_scan_capacity(config, context.memory) / 4),
       large_scan_packets_(get_scan_capacity(config, context.memory) * 3 / 4),
       scanned_packets_(context.metrics.get_counter(
-          "tile_scanned_packets_total", "Packets decoded from the log for queries and rebuilds.")) {
+          "tile_scanned_packets_total", "Packets decoded from the log for queries and rebuilds.")),
+      part_scanner_(context, log, parts, rebuild_cache,
+                    get_scan_capacity(config, context.memory) / 2, scanned_packets_) {
   server.register_handler(kTileScanMethod, context.runtime.get_next_executor(),
                           [this](RpcRequest<wire::TileScanRequest> request) {
                             return handle_scan(std::move(request));
@@ -71,7 +67,7 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   const OffsetRange range = from_wire(request.message.range());
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.message.tiles()));
   if (range.begin >= range.end || range.size() > get_window_size(kMaxSplitScanLevel) ||
-      is_oversized({0, range, tiles})) {
+      estimate_packet_count({0, range, tiles}) > get_window_size(kMaxScanLevel)) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "scan range [{}, {}) is empty, or too large for tile_count={}",
                          range.begin, range.end, tiles.count());
@@ -82,15 +78,22 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
   }
   const LayerKey key{request.message.feed(), range, shared_tiles | tiles};
   const Priority priority = get_scan_priority(key, request.message.is_background());
-  if (!is_small_scan(range) && (request.message.is_background() || !key.tiles.all())) {
-    demand_.record_rebuild(key.tiles, Clock::now());
+  std::vector<LayerPtr> layers;
+  if (range.size() > get_window_size(kMaxScanLevel) || parts_.is_split(key.feed, range)) {
+    TRAFMAT_CO_ASSIGN(layers,
+                      co_await part_scanner_.scan_parts({key.feed, range, tiles}, priority));
+  } else {
+    if (!is_small_scan(range) && (request.message.is_background() || !key.tiles.all())) {
+      demand_.record_rebuild(key.tiles, Clock::now());
+    }
+    TRAFMAT_CO_ASSIGN(layers.emplace_back(), co_await get_layer(key, tiles, priority));
   }
-  TRAFMAT_CO_ASSIGN(const LayerPtr layer, co_await get_layer(key, tiles, priority));
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
     return encode_layer(*filter_layer(sum_layers(slices), tiles));
   };
-  TRAFMAT_CO_ASSIGN(Attachments parts, co_await map_key_ranges<SharedBytes>(
-                                           context_.workers, priority, {layer}, encode_slices));
+  TRAFMAT_CO_ASSIGN(Attachments parts,
+                    co_await map_key_ranges<SharedBytes>(context_.workers, priority,
+                                                         std::move(layers), encode_slices));
   co_return RpcResponse<wire::TileScanResponse>({}, std::move(parts));
 }
 
@@ -99,8 +102,8 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priori
                         .find_superset({key.feed, key.range, tiles})
                         .value_or(KeyedLayer());
   while (!scan.layer || !is_subset(tiles, scan.key.tiles)) {
-    TRAFMAT_CO_ASSIGN(scan, co_await running_scans_.run_task({key.feed, key.range},
-                                                             queue_scan(key, tiles, priority)));
+    TRAFMAT_CO_ASSIGN(
+        scan, co_await running_scans_.run_task({key.feed, key.range}, queue_scan(key, priority)));
   }
   // The owners store what they receive, and the next scan reuses the memory.
   if (!is_small_scan(key.range) && demand_.record_served_tiles(scan.key, tiles)) {
@@ -109,40 +112,22 @@ Task<Result<LayerPtr>> LogScanner::get_layer(LayerKey key, TileSet tiles, Priori
   co_return scan.layer;
 }
 
-Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, const TileSet& tiles,
-                                                Priority priority) {
+Task<Result<KeyedLayer>> LogScanner::queue_scan(const LayerKey& key, Priority priority) {
   const std::uint64_t weight = get_scan_weight(key);
   if (is_small_scan(key.range)) {
-    return small_scan_packets_.run_task(weight, build_layer(key, tiles, priority), priority);
+    return small_scan_packets_.run_task(weight, build_layer(key, priority), priority);
   }
-  return reader_.run_scan(
-      {key.feed, key.range},
-      large_scan_packets_.run_task(weight, build_layer(key, tiles, priority), priority));
+  return reader_.run_scan({key.feed, key.range}, large_scan_packets_.run_task(
+                                                     weight, build_layer(key, priority), priority));
 }
 
-Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, TileSet tiles, Priority priority) {
+Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, Priority priority) {
   TRAFMAT_CO_TRY(check_not_cancelled());
   if (!is_small_scan(key.range)) {
     key.tiles = demand_.choose_scan_tiles(key.tiles, Clock::now());
   }
-  Result<std::vector<PartReader::ManifestPtr>> manifests = Error();
-  if (parts_.is_split(key.feed, key.range)) {
-    manifests = co_await parts_.read_manifests(key.feed, key.range);
-  }
-  if (manifests.ok()) {
-    key.tiles &= find_part_tiles(*manifests, tiles);
-  }
-  if (is_oversized(key)) {
-    key.tiles = tiles;
-  }
   LayerStore& cache = is_small_scan(key.range) ? cache_ : rebuild_cache_;
-  LayerCover cover;
-  if (manifests.ok()) {
-    TRAFMAT_CO_ASSIGN(cover.layers, co_await parts_.decode_frames(*manifests, key, priority));
-    scanned_packets_.Increment(static_cast<double>(key.range.size()));
-  } else {
-    cover = (key.tiles.all() ? cache_ : cache).find_cover(key);
-  }
+  LayerCover cover = (key.tiles.all() ? cache_ : cache).find_cover(key);
   for (const KeyedLayer& superset : cover.supersets) {
     TRAFMAT_CO_ASSIGN(cover.layers.emplace_back(),
                       co_await sum_in_parallel(context_.workers, priority, {superset.layer},

@@ -7,7 +7,7 @@
 #include "log/log_service.h"
 #include "rpc/server.h"
 #include "tile/layer_store.h"
-#include "tile/part_reader.h"
+#include "tile/part_scanner.h"
 #include "tile/scan_demand.h"
 #include "tile/scan_reader.h"
 #include "tile/tile_config.h"
@@ -32,9 +32,8 @@ class LogScanner {
   // Returns a layer of key.range that includes `tiles`. Scans `key` unless one is cached.
   Task<Result<LayerPtr>> get_layer(LayerKey key, TileSet tiles, Priority priority);
   // Calls build_layer once the scan fits in memory.
-  Task<Result<KeyedLayer>> queue_scan(const LayerKey& key, const TileSet& tiles, Priority priority);
-  // The result has `tiles`, and those of key.tiles that cost little more.
-  Task<Result<KeyedLayer>> build_layer(LayerKey key, TileSet tiles, Priority priority);
+  Task<Result<KeyedLayer>> queue_scan(const LayerKey& key, Priority priority);
+  Task<Result<KeyedLayer>> build_layer(LayerKey key, Priority priority);
 
   // Appends layers whose sum is the matrix of `key` to `layers`.
   Task<Status> decode_range(LayerKey key, Priority priority, std::vector<LayerPtr>& layers);
@@ -52,6 +51,7 @@ class LogScanner {
   WeightedSemaphore large_scan_packets_;
 
   prometheus::Counter& scanned_packets_;
+  PartScanner part_scanner_;
 };
 
 }  // namespace trafmat

@@ -197,16 +197,4 @@ void PartReader::restrict_to_own_tiles(const Manifest& manifest, TileSet& tiles)
   }
 }
 
-TileSet find_part_tiles(std::span<const PartReader::ManifestPtr> manifests, const TileSet& tiles) {
-  TileSet part_tiles;
-  for (const PartReader::ManifestPtr& manifest : manifests) {
-    for (const ManifestEntry& part : manifest->parts) {
-      if ((part.tiles & tiles).any()) {
-        part_tiles |= part.tiles;
-      }
-    }
-  }
-  return part_tiles;
-}
-
 }  // namespace trafmat

@@ -52,8 +52,4 @@ class PartReader {
   prometheus::Counter& decoded_bytes_;
 };
 
-// Returns the tiles of all parts that have one of `tiles`.
-[[nodiscard]] TileSet find_part_tiles(std::span<const PartReader::ManifestPtr> manifests,
-                                      const TileSet& tiles);
-
 }  // namespace trafmat

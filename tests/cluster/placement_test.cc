@@ -120,6 +120,19 @@ TEST(PlacementTest, ThirdOfAShareMovesToAtMostFourNodes) {
   EXPECT_THAT(receivers, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(4))));
 }
 
+TEST(PlacementTest, FewReceiversGetTilesOfSeveralDonors) {
+  Placement placement = create_formed_placement(std::vector<std::uint32_t>(20, 100), 64);
+  for (const NodeId donor : {4, 8, 15}) {
+    placement.find_node(donor)->capacity_percent = 60;
+  }
+  assign_roles(placement);
+  std::set<std::pair<NodeId, NodeId>> pairs;
+  for (const auto& [tile, receiver] : placement.planned_tiles) {
+    pairs.emplace(placement.tile_owners[tile], receiver);
+  }
+  EXPECT_THAT(pairs, testing::SizeIs(testing::AllOf(testing::Ge(17), testing::Le(19))));
+}
+
 TEST(PlacementTest, OverloadedNodeLosesEveryRoleAtOnceAndKeepsThemOnlyIfAlone) {
   Placement placement = create_formed_placement({100, 100, 100, 100}, 8);
   NodeInfo& node = *placement.find_node(placement.publisher);

@@ -86,6 +86,24 @@ TEST_F(SplitFramesTest, TilesOfTwoLostNodesAreRebuiltFromParity) {
   expect_exact_on_owners(cluster_, {{0, get_window_range(kMinLevel, 9)}});
 }
 
+TEST_F(SplitFramesTest, EachPartIsScannedOnceForAllThatNeedItsTiles) {
+  constexpr std::uint64_t kValidEnd = 3 * kSplitWindow;
+  cluster_.commit_packets(0, kValidEnd, kFrameSize);
+  wait_for_owners(cluster_, kValidEnd);
+  const Cut cut = {{0, {0, kValidEnd}}};
+  // Each node asks for some tiles of every other node's parts.
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    TileSet tiles;
+    for (std::size_t tile = node; tile < kTileCount; tile += 61) {
+      tiles.set(tile);
+    }
+    const auto layers = cluster_.acquire_layers(node, cut, tiles);
+    ASSERT_OK(layers);
+    EXPECT_EQ(compute_fingerprint(*layers), cluster_.compute_expected(cut, tiles));
+  }
+  EXPECT_EQ(cluster_.sum_counters(kScannedPackets), kValidEnd);
+}
+
 TEST_F(SplitFramesTest, RestartedOwnerReloadsFromItsDisk) {
   cluster_.commit_packets(0, 3 * kFrameSize, kFrameSize);
   const NodeId node = (cluster_.get_placement().get_log_leader(0) + 1) % kNodeCount;
