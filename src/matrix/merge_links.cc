@@ -1,7 +1,9 @@
 #include "matrix/merge_links.h"
 
 #include <array>
+#include <cstring>
 #include <limits>
+#include <utility>
 
 #include "common/check.h"
 #include "matrix/compress_links.h"
@@ -160,6 +162,36 @@ HWY_INLINE void add_equal_links(MutableLinkSpan links, std::uint64_t* kept_bitma
   }
 }
 
+// Sums the inputs by copying the runs of `large` between the links of `small`.
+HWY_INLINE std::size_t insert_links(LinkSpan large, LinkSpan small, MutableLinkSpan output) {
+  std::size_t link_count = 0;
+  const auto copy_step = [&]() HWY_ATTR {
+    prefetch_links(large);
+    std::memcpy(output.keys + link_count, large.keys, kStepSize * sizeof(LinkKey));
+    std::memcpy(output.counts + link_count, large.counts, kStepSize * sizeof(std::uint32_t));
+  };
+  for (std::size_t index = 0; index < small.size; ++index) {
+    const LinkKey key = small.keys[index];
+    for (; large.size >= kStepSize && large.keys[kStepSize - 1] < key; link_count += kStepSize) {
+      copy_step();
+      large = large.subspan(kStepSize);
+    }
+    copy_step();
+    const KeyVector keys = hn::Set(kKeyTag, key);
+    const std::size_t smaller_count =
+        hn::CountTrue(kKeyTag, hn::Lt(load_links<true>(large, 0).keys, keys)) +
+        hn::CountTrue(kKeyTag, hn::Lt(load_links<true>(large, kLaneCount).keys, keys));
+    large = large.subspan(smaller_count);
+    link_count += smaller_count;
+    const std::uint32_t match_count = (large.size > 0) & (large.keys[0] == key);
+    output.keys[link_count] = key;
+    output.counts[link_count++] = small.counts[index] + match_count * large.counts[0];
+    large = large.subspan(match_count);
+  }
+  copy_links(large, output.subspan(link_count));
+  return link_count + large.size;
+}
+
 // Removes the last link if it has kSentinelKey, and adds its count to `packet_count`.
 bool remove_sentinel_link(LinkSpan& links, std::uint32_t& packet_count) {
   if (links.size == 0 || links.keys[links.size - 1] != kSentinelKey) {
@@ -175,6 +207,15 @@ std::size_t merge_links_kernel(LinkSpan left_input, LinkSpan right_input, Mutabl
   // Local copies stay in registers; the parameters are in the caller's memory.
   LinkSpan left = left_input;
   LinkSpan right = right_input;
+  // From this ratio on, one mispredicted branch per link of the smaller input costs less than the
+  // merge network. A frame that ends just after a window boundary leaves such an input.
+  constexpr std::size_t kMinInsertionRatio = 20;
+  if (left.size < right.size) {
+    std::swap(left, right);
+  }
+  if (left.size >= kMinInsertionRatio * right.size) {
+    return insert_links(left, right, output);
+  }
   std::uint32_t sentinel_packet_count = 0;
   const bool left_has_sentinel = remove_sentinel_link(left, sentinel_packet_count);
   const bool right_has_sentinel = remove_sentinel_link(right, sentinel_packet_count);

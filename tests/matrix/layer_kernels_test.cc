@@ -91,6 +91,18 @@ TEST_P(LayerKernelTest, TwoSpansOfEveryPartialVectorLengthMatchReference) {
   }
 }
 
+TEST_P(LayerKernelTest, SpansOfVeryDifferentSizesMatchReference) {
+  for (int trial = 0; trial < 600; ++trial) {
+    const int key_bits = std::array{9, 14, 64}[trial % 3];
+    LinkMap expected = generate_links(random_, random_() % 2000, key_bits);
+    const LinkMap small_links = generate_links(random_, 1 + (random_() % 40), key_bits);
+    std::array layers = {build_layer(expected), build_layer(small_links)};
+    std::ranges::shuffle(layers, random_);
+    add_links(small_links, expected);
+    ASSERT_EQ(list_links(sum_layers(layers)), list_links(expected));
+  }
+}
+
 TEST_P(LayerKernelTest, SumOfUnevenLayersMatchesReference) {
   for (const std::size_t layer_count : {0, 1, 2, 3, 8, 17, 2000}) {
     for (const unsigned key_bits : {3, 15, 64}) {
