@@ -16,7 +16,7 @@ struct AcceptedConnection {
 
   Stream stream;
   const Executor first_executor = stream.get_executor();
-  // When the server last began to wait for the client. TimePoint::max() while it is the reverse.
+  // When the server last began to wait for the client. TimePoint::max() prevents an eviction.
   std::atomic<TimePoint> idle_time = Clock::now();
 };
 

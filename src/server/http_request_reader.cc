@@ -16,12 +16,6 @@ constexpr std::uint32_t kMaxHeaderBytes = 64 << 10;
 constexpr std::size_t kUnchargedBodyBytes = std::size_t{16} << 10;
 constexpr Duration kMemoryTimeout = std::chrono::seconds(2);
 
-Error describe_read_error(const boost::system::error_code& error) {
-  const bool exceeds_limit = error == http::error::body_limit || error == http::error::header_limit;
-  return make_error(exceeds_limit ? ErrorCode::kTooLarge : ErrorCode::kInvalidArgument,
-                    "cannot read the HTTP request: {}", error.message());
-}
-
 }  // namespace
 
 // A compressed batch would be taken for headers.
@@ -54,6 +48,14 @@ HttpRequestReader::HttpRequestReader(Stream& stream, std::string_view first_byte
   input_.commit(asio::buffer_copy(input_.prepare(first_bytes.size()), asio::buffer(first_bytes)));
 }
 
+Error HttpRequestReader::record_read_error(const boost::system::error_code& error) {
+  has_ended_ = error == asio::error::eof || error == http::error::end_of_stream ||
+               error == http::error::partial_message;
+  const bool exceeds_limit = error == http::error::body_limit || error == http::error::header_limit;
+  return make_error(exceeds_limit ? ErrorCode::kTooLarge : ErrorCode::kInvalidArgument,
+                    "cannot read the HTTP request: {}", error.message());
+}
+
 Task<std::optional<Status>> HttpRequestReader::read_header(HttpRequestParser& parser) {
   parser.header_limit(kMaxHeaderBytes);
   parser.body_limit(UINT64_MAX);  // Each route has its own limit.
@@ -61,7 +63,8 @@ Task<std::optional<Status>> HttpRequestReader::read_header(HttpRequestParser& pa
   if (!error) {
     co_return Status{};
   }
-  co_return parser.got_some() ? std::optional<Status>(describe_read_error(error)) : std::nullopt;
+  const Error failure = record_read_error(error);
+  co_return parser.got_some() ? std::optional<Status>(failure) : std::nullopt;
 }
 
 Task<Result<HttpRequestBody>> HttpRequestReader::read_body(HttpRequestParser& parser,
@@ -86,11 +89,13 @@ Task<Result<HttpRequestBody>> HttpRequestReader::read_body(HttpRequestParser& pa
 Task<bool> HttpRequestReader::discard_input() {
   input_.clear();
   const asio::mutable_buffer scratch = input_.prepare(kUnchargedBodyBytes);
-  while (true) {
+  // After the end of the input, Asio would wait for another event instead of reporting it again.
+  while (!has_ended_) {
     if (const auto [error, size] = co_await stream_.async_read_some(scratch, kNoThrow); error) {
       co_return error == asio::error::eof;
     }
   }
+  co_return true;
 }
 
 Task<Status> HttpRequestReader::buffer_input(std::size_t byte_count) {
@@ -100,7 +105,7 @@ Task<Status> HttpRequestReader::buffer_input(std::size_t byte_count) {
     const auto [error, size] =
         co_await stream_.async_read_some(input_.prepare(byte_count - input_.size()), kNoThrow);
     if (error) {
-      co_return describe_read_error(error);
+      co_return record_read_error(error);
     }
     input_.commit(size);
   }
@@ -113,7 +118,7 @@ Task<Result<SharedBytes>> HttpRequestReader::read_chunked_body(HttpRequestParser
   while (!parser.is_done()) {
     const auto [error, size] = co_await http::async_read_some(stream_, input_, parser, kNoThrow);
     if (error) {
-      co_return describe_read_error(error);
+      co_return record_read_error(error);
     }
     timeout.record_progress(size);
   }
@@ -130,7 +135,7 @@ Task<Result<SharedBytes>> HttpRequestReader::read_sized_body(std::size_t byte_co
   for (asio::mutable_buffer remainder = target + buffered_bytes; remainder.size() > 0;) {
     const auto [error, size] = co_await stream_.async_read_some(remainder, kNoThrow);
     if (error) {
-      co_return describe_read_error(error);
+      co_return record_read_error(error);
     }
     remainder += size;
     timeout.record_progress(size);

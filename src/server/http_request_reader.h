@@ -43,6 +43,7 @@ class HttpRequestReader {
   Task<bool> discard_input();
 
  private:
+  [[nodiscard]] Error record_read_error(const boost::system::error_code& error);
   Task<Status> buffer_input(std::size_t byte_count);
   Task<Result<SharedBytes>> read_chunked_body(HttpRequestParser& parser);
   Task<Result<SharedBytes>> read_sized_body(std::size_t byte_count);
@@ -51,6 +52,7 @@ class HttpRequestReader {
   FairSemaphore& body_memory_;
   MemoryBudget& budget_;
   boost::beast::flat_buffer input_;
+  bool has_ended_ = false;
 };
 
 }  // namespace trafmat

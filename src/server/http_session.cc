@@ -233,7 +233,9 @@ class HttpSession {
 
   Task<bool> write_next_response() {
     const ExchangePtr exchange = exchanges_.front();
-    connection_.idle_time = TimePoint::max();
+    // A waiting read, such as a long poll, is evicted only after every idle connection.
+    connection_.idle_time =
+        exchange->read_context ? Clock::now() + kHttpIdleTimeout : TimePoint::max();
     while (!exchange->response) {
       if (input_state_ == InputState::kEnded && read_count_ > 0 && !writer_.has_written_probe()) {
         co_await writer_.write_probe();

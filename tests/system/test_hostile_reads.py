@@ -103,6 +103,28 @@ def test_disconnect_cancels_queued_and_running_evaluations(cluster, clients):
     assert read_metric(cluster.api, "query_evaluations_total") < initial_count + request_count
 
 
+def make_long_poll(api):
+    cursor = api.get_json("/v1/follow", level=17)["cursor"]
+    return f"/v1/follow?level=17&wait=30s&cursor={cursor}"
+
+
+def test_disconnect_cancels_a_request_before_any_response(cluster, clients):
+    clients.pipeline_without_reading(make_long_poll(cluster.api), 1, 1)
+    initial_metrics = cluster.api.request("GET", "/metrics").body
+    clients.close()
+
+    def count_refusals(metrics):
+        return re.findall(rb'http_responses_total{code="503"} (\d+)', metrics)
+
+    wait_until(lambda: count_refusals(cluster.api.request("GET", "/metrics").body)
+               != count_refusals(initial_metrics))
+
+
+def test_long_polls_cannot_hold_every_connection(cluster, clients):
+    clients.pipeline_without_reading(make_long_poll(cluster.api), 600, 1)
+    check_service(cluster.api)
+
+
 def test_half_closed_client_still_gets_a_costly_answer(cluster, clients):
     with clients.open_socket() as connection:
         target = clients.make_costly_target("query", 21, "at=now")
