@@ -10,8 +10,8 @@
 namespace trafmat {
 namespace {
 
-// Both steps fit the cache.
-constexpr std::size_t kSplitStepSize = 128 * EntryBuckets::kChunkCapacity;
+// DuplicateMerger adds entries only within a step, and handles steps of up to this size.
+constexpr std::size_t kSplitStepSize = 512 * EntryBuckets::kChunkCapacity;
 constexpr std::size_t kSortStepSize = 8 * EntryBuckets::kChunkCapacity;
 
 // The last bucket of the result takes the entries that are in no part.
