@@ -135,7 +135,7 @@ constexpr std::uint32_t kWordBits = 32;
 
 // Returns the logarithm of 32 bits per entry, or of as few as 4 if that would not fit the cache.
 int choose_index_bits(std::size_t entry_count) {
-  constexpr int kCacheSizeBits = 22;
+  constexpr int kCacheSizeBits = 21;
   const int entry_bits = std::bit_width(entry_count * 3 / 4 | 1);
   return std::min(std::clamp(kCacheSizeBits, entry_bits + 2, entry_bits + 5), kHashRemainderBits);
 }
