@@ -23,7 +23,7 @@ class TotalsEncoder {
   // must outlive the encoder, and every added address must belong to a reducer.
   TotalsEncoder(Axis axis, std::span<const std::uint32_t> partition_boundaries);
 
-  void add_batch(const AddressBatch& batch);
+  void add_batch(const AddressBatch& input);
   void add_totals(AddressHash hash, AddressTotals totals);
 
   // Returns the messages for each reducer.

@@ -99,6 +99,34 @@ TEST(TotalsExchangeTest, DensePartitionsMatchReferenceIncludingTies) {
   }
 }
 
+TEST(TotalsExchangeTest, FloodWithChangingVictimsIsExactAndTakesThreeBytesPerOtherEntry) {
+  constexpr std::size_t kBatchCount = 400;
+  std::mt19937 random(1);
+  std::map<std::uint32_t, AddressTotals> expected;
+  TotalsEncoder encoder(kDestinationAxis, kOneReducer);
+  for (std::size_t batch_index = 0; batch_index < kBatchCount; ++batch_index) {
+    AddressBatch batch;
+    for (; batch.size < AddressBatch::kMaxSize - 3; ++batch.size, ++batch.link_count) {
+      const std::uint32_t address = random() % 2 == 0 ? batch_index / 150 : random();
+      batch.hashes[batch.size] = hash_address(address);
+      batch.totals[batch.size] = pack_totals({1, 1});
+      expected[address] += {1, 1};
+    }
+    encoder.add_batch(batch);
+  }
+  const TotalsMessages messages = std::move(encoder).finish_messages().front();
+  std::size_t byte_count = 0;
+  for (const SharedBytes& message : messages) {
+    byte_count += message.size();
+  }
+  EXPECT_LT(byte_count, expected.size() * kUnitEntryBytes * 9 / 8);
+  // The ranking ends among the singletons.
+  const AxisRanker ranker = reduce_messages(messages, {100, true}).value()[kDestinationAxis];
+  EXPECT_EQ(ranker.by_degree.get_sorted_entries(),
+            rank_by_sorting(expected, &AddressTotals::degree, 100));
+  EXPECT_EQ(ranker.address_count, expected.size());
+}
+
 TEST(TotalsExchangeTest, MalformedBlocksAreRefused) {
   const SharedBytes message = encode_twice(1, {5, 2}).front();
   for (std::size_t size = 1; size < message.size(); ++size) {
