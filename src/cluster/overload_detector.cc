@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
+#include <utility>
 #include <vector>
 
 #include "cluster/capacity_adjustment.h"
@@ -23,6 +24,9 @@ constexpr Duration kMaxHoldTime = std::chrono::minutes(16);
 // A feed may be what overloaded its leader. The LoadController has this long to take tiles from the
 // next one, because moving the feed again would overload every node in turn.
 constexpr Duration kSuspicionTime = std::chrono::seconds(40);
+// Once a node has lost its tiles, their rebuild and the queries about their recent windows make the
+// slower nodes late. Overloading those would add a further rebuild each time.
+constexpr Duration kRebuildTime = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -44,7 +48,17 @@ void OverloadDetector::update_placement(const std::map<NodeId, double>& delays, 
     }
     node.late_time.reset();
   }
-  if (owners.empty()) {
+  const auto unresponsive_count =
+      static_cast<std::size_t>(std::ranges::count_if(placement.nodes, [&](const NodeInfo& node) {
+        return !placement.is_node_responsive(node.id);
+      }));
+  if (unresponsive_count > std::exchange(unresponsive_count_, unresponsive_count)) {
+    rebuild_end_time_ = now + kRebuildTime;
+  }
+  if (owners.empty() || now < rebuild_end_time_) {
+    for (const auto& [delay, id] : owners) {
+      nodes_[id].late_time.reset();
+    }
     return;
   }
   std::ranges::sort(owners, std::greater());

@@ -31,6 +31,8 @@ class OverloadDetector {
   std::map<NodeId, Node> nodes_;
   // The feeds of recently overloaded nodes, and until when they exempt their new leaders.
   std::map<FeedId, TimePoint> suspected_feeds_;
+  std::size_t unresponsive_count_ = 0;  // Of the previous placement.
+  TimePoint rebuild_end_time_ = TimePoint::min();
 };
 
 }  // namespace trafmat

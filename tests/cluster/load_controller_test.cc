@@ -172,12 +172,11 @@ TEST(LoadControllerTest, SaturatedNodeIsRelievedDuringAMoveAndARebuild) {
   EXPECT_TRUE(simulation.placement.get_owned_tiles(2).none());
 }
 
-TEST(LoadControllerTest, RebuildAfterAFailureRelievesNoNode) {
+TEST(LoadControllerTest, RebuildAfterAFailureOverloadsNoNode) {
   LoadSimulation simulation(30, 64);
   simulation.set_node_up(5, false);
   simulation.is_recovering = true;
-  // These rebuild its tiles.
-  std::fill_n(simulation.speeds.begin() + 10, 10, 0.1);
+  simulation.speeds[2] = 0.1;
   simulation.run_steps(10);
   EXPECT_THAT(simulation.relieved_nodes, testing::IsEmpty());
 }

@@ -76,6 +76,15 @@ TEST_F(OverloadDetectorTest, FeedThatDelaysItsLeaderDoesNotOverloadTheNextOneAtO
   }
 }
 
+TEST_F(OverloadDetectorTest, NoNodeIsOverloadedWhileTheTilesOfAnotherAreRebuilt) {
+  placement_.find_node(9)->is_up = false;
+  delays_[2] = 1;
+  EXPECT_THAT(run_for(15s), IsEmpty());
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+  delays_[15] = 1;
+  EXPECT_THAT(run_for(15s), ElementsAre(2));
+}
+
 TEST_F(OverloadDetectorTest, OverloadFromAnotherPublisherEnds) {
   placement_.find_node(4)->is_overloaded = true;
   EXPECT_THAT(run_for(29s), ElementsAre(4));
