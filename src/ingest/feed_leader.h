@@ -42,6 +42,8 @@ class FeedLeader {
 
   // Decides on the consecutive, non-empty `batches` without appending any.
   Task<Result<wire::BatchDecision>> check_batches(std::span<const BatchEntry> batches);
+  // As check_batches, but see AppendFrameRequest::append_id.
+  Task<Result<wire::BatchDecision>> compare_frame(const FrameView& frame, std::uint64_t append_id);
 
   // Returns when the epoch ends, after failing the frames that wait for a predecessor.
   Task<> wait_for_loss();
@@ -49,8 +51,6 @@ class FeedLeader {
  private:
   Status try_append_frame(const wire::AppendFrameRequest& request, const FrameRecord& record);
   Task<Result<wire::BatchDecision>> acknowledge_last_frame(const FrameRecord& record);
-  // As check_batches, but see AppendFrameRequest::append_id.
-  Task<Result<wire::BatchDecision>> compare_frame(const FrameView& frame, std::uint64_t append_id);
   // Waits until the records accepted so far have committed.
   Task<Status> wait_for_commit();
   // `end` must be committed.

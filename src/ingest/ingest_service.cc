@@ -42,12 +42,12 @@ Status check_not_retired(const Placement& placement, FeedId feed) {
   return {};
 }
 
-// Returns `refusal` unless `batches` begin with duplicates. A sender whose acknowledgement was lost
-// would otherwise send them to another feed.
+// Returns `refusal` unless `comparison` finds committed batches. A sender whose acknowledgement was
+// lost would otherwise send them to another feed.
 Task<RpcResult<wire::BatchDecision>> acknowledge_only_duplicates(
-    FeedLeader& leader, std::span<const BatchEntry> batches, Error refusal) {
-  TRAFMAT_CO_ASSIGN(auto decision, co_await leader.check_batches(batches));
-  if (decision.duplicate_count() == 0) {
+    Task<Result<wire::BatchDecision>> comparison, Error refusal) {
+  TRAFMAT_CO_ASSIGN(auto decision, co_await std::move(comparison));
+  if (decision.duplicate_count() == 0 && !decision.appended()) {
     co_return refusal;
   }
   co_return decision;
@@ -143,7 +143,8 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_frame(
                     co_await run_ingest_job(context_.workers, bytes.size(), validate));
   if (const Status status = check_not_retired(*cluster_.get_placement(), request.message.feed());
       !status) {
-    co_return co_await acknowledge_only_duplicates(*leader, record.frame.batches, status.error());
+    co_return co_await acknowledge_only_duplicates(
+        leader->compare_frame(record.frame, request.message.append_id()), status.error());
   }
   TRAFMAT_CO_ASSIGN(auto decision, co_await leader->append_frame(request.message, record));
   decision.set_placement_version(cluster_.get_placement()->version);
@@ -179,7 +180,7 @@ Task<RpcResult<wire::BatchDecision>> IngestService::check_batches(
   TRAFMAT_CO_ASSIGN(const auto entries, parse_batch_entries(request.message));
   if (const Status status = check_not_retired(*cluster_.get_placement(), request.message.feed());
       !status) {
-    co_return co_await acknowledge_only_duplicates(*leader, entries, status.error());
+    co_return co_await acknowledge_only_duplicates(leader->check_batches(entries), status.error());
   }
   TRAFMAT_CO_ASSIGN(auto decision, co_await leader->check_batches(entries));
   co_return decision;

@@ -76,6 +76,11 @@ TEST_F(RawBatchTest, RetryOfAForwardingNodeIsNoDuplicate) {
   cluster.stop_node(first_leader);
   EXPECT_TRUE(is_appended(7));
   EXPECT_FALSE(is_appended(8));
+  ASSERT_OK(node.run_blocking(node.view.retire_feed(0)));
+  TestNode& leader = cluster.get_node(find_leader());
+  ASSERT_OK(leader.run_blocking(leader.view.refresh_placement()));
+  EXPECT_TRUE(is_appended(7));
+  EXPECT_FALSE(is_appended(8));
   expect_log_contents(100);
 }
 
