@@ -19,6 +19,8 @@ constexpr Duration kReadTimeout = std::chrono::seconds(20);
 // starts once the node has answered no read for kStallDelay, or this one for kMaxHedgeDelay.
 constexpr Duration kStallDelay = std::chrono::milliseconds(150);
 constexpr Duration kMaxHedgeDelay = std::chrono::seconds(5);
+// The groups that are being read for reconstruction get this fraction of the budget.
+constexpr std::size_t kMemoryShareDivisor = 8;
 
 }  // namespace
 
@@ -41,6 +43,9 @@ struct PartFetcher::Read {
   std::optional<TimePoint> retry_time;  // When the first attempt failed.
   std::string failures;
   Notifier changed;
+  bool has_requested_reconstruction = false;
+  bool can_reconstruct = false;
+  Future<bool> end;
 
   [[nodiscard]] std::size_t count_members(Member::State state) const {
     return std::ranges::count(members, state, &Member::state);
@@ -48,9 +53,13 @@ struct PartFetcher::Read {
   [[nodiscard]] std::size_t get_required_count() const { return members.size() - kParityPartCount; }
 };
 
+PartFetcher::PartFetcher(ServiceContext& context, ClusterView& cluster)
+    : context_(context),
+      cluster_(cluster),
+      reconstruction_bytes_(context.memory.get_limit_bytes() / kMemoryShareDivisor) {}
+
 Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest> manifest,
                                                   std::uint32_t index) {
-  const Executor executor = co_await asio::this_coro::executor;
   const auto read = std::make_shared<Read>();
   read->manifest = manifest;
   for (const std::uint32_t member :
@@ -58,6 +67,17 @@ Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest
     read->members.push_back({.index = member});
   }
   read->target = &*std::ranges::find(read->members, index, &Member::index);
+  Result<SharedBytes> bytes = co_await complete_read(read);
+  // A request to a stalled node can keep `read` alive until kReadTimeout.
+  for (Member& member : read->members) {
+    member.bytes = {};
+  }
+  read->end.set_value(true);
+  co_return bytes;
+}
+
+Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read) {
+  const Executor executor = co_await asio::this_coro::executor;
   while (read->target->state != Member::State::kPresent) {
     if (read->count_members(Member::State::kPresent) >= read->get_required_count()) {
       co_return co_await reconstruct_target(*read);
@@ -77,7 +97,8 @@ Task<Result<SharedBytes>> PartFetcher::fetch_part(std::shared_ptr<const Manifest
     if (read->count_members(Member::State::kPending) + read->count_members(Member::State::kIdle) ==
         0) {
       co_return make_error(ErrorCode::kUnavailable, "part {} is neither readable nor computable{}",
-                           format_part_id(manifest->get_part_id(index)), read->failures);
+                           format_part_id(read->manifest->get_part_id(read->target->index)),
+                           read->failures);
     }
     const std::uint64_t version = read->changed.get_version();
     start_members(executor, read);
@@ -104,6 +125,17 @@ void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<
   if (is_expected(*read->target)) {
     return;
   }
+  if (!std::exchange(read->has_requested_reconstruction, true)) {
+    // No part of a group is larger than its parity parts.
+    const std::size_t byte_count =
+        read->members.size() * read->manifest->parts[read->members.back().index].byte_count;
+    (void)start_task(
+        executor, reconstruction_bytes_.run_task(byte_count, allow_reconstruction(read, byte_count),
+                                                 Priority::kBackgroundQuery));
+  }
+  if (!read->can_reconstruct) {
+    return;
+  }
   for (const bool accepts_any_node : {false, true}) {
     for (Member& member : read->members) {
       const NodeId node = read->manifest->parts[member.index].node;
@@ -115,6 +147,14 @@ void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<
       }
     }
   }
+}
+
+Task<bool> PartFetcher::allow_reconstruction(std::shared_ptr<Read> read, std::size_t byte_count) {
+  const MemoryReservation reservation =
+      context_.memory.force_reserve(read->end.is_ready() ? 0 : byte_count);
+  read->can_reconstruct = true;
+  read->changed.notify_all();
+  co_return co_await read->end.wait();
 }
 
 bool PartFetcher::is_stalled(NodeId node) const {
@@ -178,7 +218,7 @@ Task<Result<SharedBytes>> PartFetcher::reconstruct_target(const Read& read) {
   std::ranges::transform(read.members, parts.begin(), &Member::bytes);
   const ManifestEntry& entry = read.manifest->parts[read.target->index];
   const auto position = static_cast<std::size_t>(read.target - read.members.data());
-  co_return co_await workers_.run(Priority::kSeal, [&]() -> Result<SharedBytes> {
+  co_return co_await context_.workers.run(Priority::kSeal, [&]() -> Result<SharedBytes> {
     SharedBytes bytes = reconstruct_part(parts, position, entry.byte_count);
     if (!matches_entry(bytes.span(), entry)) {
       return make_error(ErrorCode::kUnavailable, "the computed part {} has a wrong checksum",

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/cluster_view.h"
+#include "common/weighted_semaphore.h"
 #include "part/manifest.h"
 #include "part/part_locator.h"
 
@@ -14,7 +15,7 @@ namespace trafmat {
 // computes the part from the others of its group. Confined to one executor.
 class PartFetcher {
  public:
-  PartFetcher(ClusterView& cluster, WorkerPool& workers) : cluster_(cluster), workers_(workers) {}
+  PartFetcher(ServiceContext& context, ClusterView& cluster);
 
   // Verifies the manifest's checksum. Fails with kExpired or kUnavailable.
   Task<Result<SharedBytes>> fetch_part(std::shared_ptr<const Manifest> manifest,
@@ -29,16 +30,20 @@ class PartFetcher {
     TimePoint time;  // Of its last answer, or of the request that ended an idle period.
   };
 
+  Task<Result<SharedBytes>> complete_read(std::shared_ptr<Read> read);
   // Starts enough requests that the read can complete without the members that are overdue.
   void start_members(const Executor& executor, const std::shared_ptr<Read>& read);
+  // Lets `read` fetch the rest of its group, and charges `byte_count` until it ends.
+  Task<bool> allow_reconstruction(std::shared_ptr<Read> read, std::size_t byte_count);
   [[nodiscard]] bool is_stalled(NodeId node) const;
   [[nodiscard]] bool is_overdue(const Member& member) const;
   Task<> fetch_member(std::shared_ptr<Read> read, Member& member);
   Task<bool> read_from_node(Read& read, Member& member, NodeId node);
   Task<Result<SharedBytes>> reconstruct_target(const Read& read);
 
+  ServiceContext& context_;
   ClusterView& cluster_;
-  WorkerPool& workers_;
+  WeightedSemaphore reconstruction_bytes_;
   PartLocator locator_{cluster_};
   std::map<NodeId, NodeProgress> progress_;
 };

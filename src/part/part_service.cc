@@ -31,7 +31,7 @@ class PartService::State {
         audit(config, cluster, logs, parts),
         scrub_interval(config.scrub_interval),
         scrub_limiter(config.scrub_bytes_per_second),
-        fetcher(cluster, context.workers) {}
+        fetcher(context, cluster) {}
 
   Task<Result<SharedBytes>> read_local_part(PartId id) {
     if (SharedBytes bytes = cache.find_part(id); !bytes.empty()) {

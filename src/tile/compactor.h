@@ -5,10 +5,10 @@
 
 #include "common/notifier.h"
 #include "common/service_context.h"
+#include "common/weighted_semaphore.h"
 #include "tile/layer_store.h"
 #include "tile/spill_directory.h"
 #include "tile/tile_config.h"
-#include "tile/weighted_semaphore.h"
 
 namespace trafmat {
 

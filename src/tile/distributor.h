@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "common/weighted_semaphore.h"
 #include "log/log_service.h"
 #include "tile/delivery_queues.h"
 #include "tile/layer_store.h"
 #include "tile/run_assembler.h"
 #include "tile/tile_routing.h"
-#include "tile/weighted_semaphore.h"
 
 namespace trafmat {
 

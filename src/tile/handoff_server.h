@@ -3,12 +3,12 @@
 #include <vector>
 
 #include "common/service_context.h"
+#include "common/weighted_semaphore.h"
 #include "rpc/server.h"
 #include "tile/delivery_cache.h"
 #include "tile/layer_store.h"
 #include "tile/part_reader.h"
 #include "tile/tile_protocol.h"
-#include "tile/weighted_semaphore.h"
 
 namespace trafmat {
 

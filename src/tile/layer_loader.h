@@ -4,13 +4,13 @@
 #include <vector>
 
 #include "common/single_flight.h"
+#include "common/weighted_semaphore.h"
 #include "tile/compactor.h"
 #include "tile/delivery_cache.h"
 #include "tile/handoff_client.h"
 #include "tile/layer_store.h"
 #include "tile/part_reader.h"
 #include "tile/scan_client.h"
-#include "tile/weighted_semaphore.h"
 
 namespace trafmat {
 

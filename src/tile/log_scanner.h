@@ -4,6 +4,7 @@
 
 #include "common/service_context.h"
 #include "common/single_flight.h"
+#include "common/weighted_semaphore.h"
 #include "log/log_service.h"
 #include "rpc/server.h"
 #include "tile/layer_store.h"
@@ -12,7 +13,6 @@
 #include "tile/scan_reader.h"
 #include "tile/tile_config.h"
 #include "tile/tile_protocol.h"
-#include "tile/weighted_semaphore.h"
 
 namespace trafmat {
 

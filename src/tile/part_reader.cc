@@ -45,13 +45,24 @@ std::uint64_t count_covered_packets(std::span<const PartInfo> parts, OffsetRange
   return packet_count;
 }
 
+// Returns the memory that summing `range` of a part of `frame` takes. The part is read whole.
+std::size_t estimate_sum_bytes(std::size_t part_bytes, OffsetRange frame, OffsetRange range) {
+  // The decoded blocks and their sum, relative to the encoded blocks.
+  constexpr std::size_t kDecodedSizeFactor = 4;
+  return part_bytes +
+         (kDecodedSizeFactor * part_bytes * intersect_ranges(frame, range).size() / frame.size());
+}
+
 }  // namespace
 
-PartReader::PartReader(ServiceContext& context, NodeId node, LogService& log, PartService& parts)
+PartReader::PartReader(ServiceContext& context, const TileConfig& config, Executor executor,
+                       NodeId node, LogService& log, PartService& parts)
     : context_(context),
+      executor_(std::move(executor)),
       node_(node),
       log_(log),
       parts_(parts),
+      running_bytes_(get_memory_share(context.memory, config.scan_memory_fraction)),
       decoded_bytes_(context.metrics.get_counter(
           "tile_decoded_part_bytes_total", "Bytes of parts decoded for queries and rebuilds.")) {}
 
@@ -85,24 +96,51 @@ Task<Result<KeyedLayer>> PartReader::sum_own_tiles(LayerKey key, Priority priori
   }
   std::erase_if(local_parts,
                 [](const PartInfo& part) { return part.is_parity || !part.is_committed; });
-  std::vector<SharedBytes> parts;
-  if (count_covered_packets(local_parts, key.range) == key.range.size()) {
-    TRAFMAT_CO_ASSIGN(parts, co_await read_local_parts(local_parts, key.tiles));
+  const bool is_local = count_covered_packets(local_parts, key.range) == key.range.size();
+  std::vector<ManifestPtr> manifests;
+  std::size_t byte_count = 0;
+  if (is_local) {
+    for (const PartInfo& part : local_parts) {
+      byte_count +=
+          estimate_sum_bytes(part.byte_count, {part.id.valid_begin, part.valid_end}, key.range);
+    }
   } else {
-    TRAFMAT_CO_ASSIGN(const std::vector<ManifestPtr> manifests,
-                      co_await read_manifests(key.feed, key.range));
+    TRAFMAT_CO_ASSIGN(manifests, co_await read_manifests(key.feed, key.range));
     for (const ManifestPtr& manifest : manifests) {
       restrict_to_own_tiles(*manifest, key.tiles);
     }
-    TRAFMAT_CO_ASSIGN(parts, co_await read_parts(manifests, key.tiles));
+    for (const ManifestPtr& manifest : manifests) {
+      for (const ManifestEntry& part : manifest->parts) {
+        if ((part.tiles & key.tiles).any()) {
+          byte_count += estimate_sum_bytes(part.byte_count, manifest->valid, key.range);
+        }
+      }
+    }
   }
+  if (byte_count == 0) {
+    co_return KeyedLayer();
+  }
+  auto read =
+      is_local ? read_local_parts(local_parts, key.tiles) : read_parts(manifests, key.tiles);
+  co_return co_await run_on(
+      executor_,
+      running_bytes_.run_task(
+          byte_count, read_and_sum_parts(std::move(read), key, byte_count, priority), priority));
+}
+
+Task<Result<KeyedLayer>> PartReader::read_and_sum_parts(Task<Result<std::vector<SharedBytes>>> read,
+                                                        const LayerKey& key, std::size_t byte_count,
+                                                        Priority priority) {
+  TRAFMAT_CO_TRY(check_not_cancelled());
+  const MemoryReservation reservation = context_.memory.force_reserve(byte_count);
+  TRAFMAT_CO_ASSIGN(const std::vector<SharedBytes> parts, co_await std::move(read));
   if (key.tiles.none()) {
     co_return KeyedLayer();
   }
-  const std::size_t byte_count = count_bytes(parts);
-  decoded_bytes_.Increment(static_cast<double>(byte_count));
+  const std::size_t part_bytes = count_bytes(parts);
+  decoded_bytes_.Increment(static_cast<double>(part_bytes));
   const auto sum = [&] { return sum_parts(parts, key); };
-  TRAFMAT_CO_ASSIGN(LayerPtr layer, byte_count < kMinWorkerEncodedBytes
+  TRAFMAT_CO_ASSIGN(LayerPtr layer, part_bytes < kMinWorkerEncodedBytes
                                         ? sum()
                                         : co_await context_.workers.run(priority, sum));
   co_return KeyedLayer{key, std::move(layer)};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/service_context.h"
+#include "common/weighted_semaphore.h"
 #include "log/log_service.h"
 #include "part/part_service.h"
 #include "tile/layer_key.h"
@@ -16,7 +17,9 @@ class PartReader {
  public:
   using ManifestPtr = std::shared_ptr<const Manifest>;
 
-  PartReader(ServiceContext& context, NodeId node, LogService& log, PartService& parts);
+  // Calls of read_own_tiles queue for memory on `executor`.
+  PartReader(ServiceContext& context, const TileConfig& config, Executor executor, NodeId node,
+             LogService& log, PartService& parts);
 
   // Whether this node has parts for nearly all of `range`. A hint that reads no file.
   [[nodiscard]] bool is_split(FeedId feed, OffsetRange range) const;
@@ -44,11 +47,17 @@ class PartReader {
   // Removes from `tiles` those of parts that are neither on this node nor mostly within `tiles`.
   void restrict_to_own_tiles(const Manifest& manifest, TileSet& tiles);
   Task<Result<KeyedLayer>> sum_own_tiles(LayerKey key, Priority priority);
+  // Runs `read`, which may restrict key.tiles, and sums its parts. Charges `byte_count` meanwhile.
+  Task<Result<KeyedLayer>> read_and_sum_parts(Task<Result<std::vector<SharedBytes>>> read,
+                                              const LayerKey& key, std::size_t byte_count,
+                                              Priority priority);
 
   ServiceContext& context_;
+  const Executor executor_;
   const NodeId node_;
   LogService& log_;
   PartService& parts_;
+  WeightedSemaphore running_bytes_;  // Confined to executor_.
   prometheus::Counter& decoded_bytes_;
 };
 

@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "common/single_flight.h"
+#include "common/weighted_semaphore.h"
 #include "tile/layer_store.h"
 #include "tile/part_reader.h"
 #include "tile/scan_reader.h"
-#include "tile/weighted_semaphore.h"
 
 namespace trafmat {
 

@@ -71,7 +71,7 @@ struct TileService::Components {
             },
             store, deliveries),
         part_receiver(context, cluster, parts),
-        part_reader(context, cluster.get_node_id(), log, parts),
+        part_reader(context, config, executor, cluster.get_node_id(), log, parts),
         distributor(context, config, cluster, log, scan_cache),
         scanner(context, config, cluster.get_rpc_server(), log, part_reader, scan_cache,
                 rebuild_cache),
