@@ -277,3 +277,11 @@ The model that wrote the server reviewed the changes for 2 and 3.
 - Freshness is measured at the start of a request, and a 503 is always allowed. The check proves that
   no stale 200 is served, not that an answer arrives within 5 s.
 - On one machine, etcd is killed but loses no writes, and a power loss reverts no rename.
+
+## Healthy with an erased member
+
+The fault `disks_lost_in_turn` erases the next disk as soon as the status is healthy. One run then lost two copies of an
+open segment. A member had been erased and restarted within 0.1 s, the leader had rolled, and the older segment was still
+open 1.8 s later. The status counted that member because its node was up and no request to it had failed. It now compares
+the member's incarnation with the placement, and a segment no longer waits for a process that has ended before it closes.
+Why that segment stayed open was not established. The same schedule, and 60 further erased disks, then passed this promise.

@@ -89,7 +89,9 @@ LogStatus Leader::get_status() const {
       const NodeId node = progress.member.node;
       status.members.push_back(node);
       status.storing_nodes.push_back(node);
-      if (progress.is_healthy() && context_.get_placement().is_node_up(node)) {
+      // A restarted member may have an empty disk, although no request to it has failed yet.
+      if (progress.is_healthy() &&
+          context_.get_placement().is_process_up(node, progress.member.incarnation)) {
         healthy.push_back(node);
       }
     }

@@ -125,7 +125,9 @@ bool Replicator::can_close_oldest_segment() const {
   return segment.sequences.empty() ||
          (end <= get_commit_end() &&
           std::ranges::none_of(segment.members, [&](const MemberProgress& progress) {
-            return progress.is_healthy() && progress.acknowledged_end < end;
+            return progress.is_healthy() && progress.acknowledged_end < end &&
+                   context_.get_placement().is_process_up(progress.member.node,
+                                                          progress.member.incarnation);
           }));
 }
 

@@ -26,7 +26,9 @@ constexpr std::size_t kMaxBatchSegmentCount = 16;
 // `segments` are the first ones with parts in `range`.
 Task<Result<ManifestBatch>> read_batch(LogService& logs, FeedId feed, OffsetRange range,
                                        Result<std::vector<OffsetRange>> segments) {
-  TRAFMAT_CO_TRY(segments);
+  if (!segments) {
+    co_return segments.error();
+  }
   ManifestBatch batch{.range = {range.begin, range.begin}};
   std::size_t manifest_bytes = 0;
   std::size_t read_bytes = 0;
