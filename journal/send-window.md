@@ -43,16 +43,18 @@ up to 64 KiB per connection. `MSG_EOR` prevents that. The two fixes were measure
 
 A TLS call of 30 KiB spent 45% in the kernel, half of that in wakeups, and 22% in libcrypto. Writes no
 longer start coroutines, a header shares a TLS record with its data, and a connection has one timer for all
-its calls. CPU microseconds per call with 16 in flight, both ends, two alternating runs:
+its calls. CPU microseconds per call with 16 in flight, both ends, in alternating runs:
 
 | Call | Before | After |
 |---|---|---|
-| TLS, 64 bytes | 20.8, 17.9 | 11.4, 11.2 |
-| TLS, 30 KiB | 78, 73 | 53, 58 |
-| TLS, 1 MiB | 1,378, 1,538 | 1,430, 1,355 |
-| TCP, 30 KiB | 26, 29 | 36, 33 |
+| TLS, 64 bytes (two runs) | 20.8, 17.9 | 11.4, 11.2 |
+| TLS, 30 KiB | 73, 73, 72, 75 | 50, 52, 52, 50 |
+| TLS, 1 MiB | 1,501, 1,530, 1,574, 1,600 | 1,440, 1,516, 1,452, 1,389 |
+| TCP, 30 KiB | 30, 35, 35, 28 | 34, 32, 36, 33 |
+| TCP, 1 MiB | 340, 353, 371, 331 | 385, 446, 389, 413 |
 
-Lone calls varied by a factor of two between runs, and show nothing. The TCP row may be a real loss.
+Without TLS, a large call costs 17% more, probably because it is now written in fragments of 240 KiB. Lone
+calls varied by a factor of two between runs, and show nothing.
 
 Context switches were 8% of the nodes' CPU time in `reference` at 60 million packets/s. Replication
 connections now run on the loops of their caller and handler, parts under 64 KiB are validated on the loop,

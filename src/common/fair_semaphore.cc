@@ -17,6 +17,7 @@ class FairSemaphore::State {
   struct Waiter {
     PrincipalId principal = kSharedPrincipal;
     std::uint64_t weight = 0;
+    TimePoint request_time = Clock::now();
     Future<bool> wakeup;
     bool is_granted = false;
   };
@@ -48,6 +49,9 @@ class FairSemaphore::State {
   bool remove_waiter(WaiterIterator waiter) {
     const std::lock_guard lock(mutex_);
     const bool is_granted = waiter->is_granted;
+    if (const TimePoint now = Clock::now(); !is_granted) {
+      history_.add_usage(waiter->principal, to_seconds(now - waiter->request_time), now);
+    }
     (is_granted ? granted_waiters_ : waiters_).erase(waiter);
     return is_granted;
   }
@@ -109,8 +113,12 @@ class FairSemaphore::State {
     for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
       if (const PrincipalId principal = waiter->principal;
           can_grant(principal, waiter->weight, 0)) {
-        candidates.emplace(std::pair(holds_permit(principal), history_.get_usage(principal, now)),
-                           waiter);
+        // The present wait counts too. Otherwise a crowd whose first requests are still waiting
+        // would go before every client that has ever been served.
+        const double usage =
+            history_.get_usage(principal, now) +
+            (principal == kSharedPrincipal ? 0 : to_seconds(now - waiter->request_time));
+        candidates.emplace(std::pair(holds_permit(principal), usage), waiter);
       }
     }
     for (const auto& [rank, waiter] : candidates) {

@@ -37,7 +37,7 @@ class WorkContextTest : public testing::Test {
   }
 
   template <typename T>
-  T take_result(Future<T> future) {
+  T take_result(const Future<T>& future) {
     services_.runtime.run_blocking(future.wait_until(TimePoint::max()));
     return std::move(future.get_value());
   }
@@ -165,6 +165,21 @@ TEST_F(WorkContextTest, FreedWeightGoesToThePrincipalWithLeastUsage) {
   EXPECT_EQ(semaphore_.get_waiter_count(), 1);
   permit->set_weight(1);
   EXPECT_OK(take_result(frequent));
+}
+
+TEST_F(WorkContextTest, NewRequestOvertakesOnesThatHaveWaitedLongerThanItsUsage) {
+  const TimePoint start_time = Clock::now();
+  ASSERT_OK(take_result(request_permit(3, 1)));
+  const Duration usage = Clock::now() - start_time;
+  Permit full = take_result(request_permit(1, 16)).value();
+  const auto never_served = request_permit(2, 16);
+  flush_event_loop();
+  services_.runtime.run_blocking(sleep_for(usage));
+  const auto occasional = request_permit(3, 16);
+  flush_event_loop();
+  full = {};
+  EXPECT_EQ(semaphore_.get_waiter_count(), 1);
+  EXPECT_OK(take_result(occasional));
 }
 
 TEST_F(WorkContextTest, SemaphoreRefusesExcessWaitersAndDropsCancelledOnes) {

@@ -205,8 +205,8 @@ TEST_P(RpcTest, InterleavedFragmentsOfManyPrincipalsArriveIntact) {
   std::mt19937 random(2);
   std::vector<Attachments> sent(40);
   std::vector<Task<RpcResult<Number>>> calls;
-  for (std::uint32_t index = 0; index < sent.size(); ++index) {
-    sent[index] = {make_random_bytes(random() % (1 << 20), random),
+  for (Attachments& attachments : sent) {
+    attachments = {make_random_bytes(random() % (1 << 20), random),
                    {},
                    make_random_bytes(random() % (1 << 19), random),
                    {}};
