@@ -19,6 +19,8 @@ constexpr std::uint64_t kMaxConcurrentSteps = 64;
 // A requested scan cannot be cancelled, so all loads of a node together request only about as many
 // packets as this many nodes scan at once.
 constexpr std::uint64_t kMaxBusyScannerCount = 16;
+// One load reads about its scan capacity at once, and all loads together this many times as much.
+constexpr std::uint64_t kMaxReadingLoadCount = 3;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr int kMaxAttemptCount = 15;
 
@@ -84,7 +86,8 @@ LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, Laye
       parts_(parts),
       scans_(scans),
       scan_capacity_(get_scan_capacity(config, context.memory)),
-      requested_packets_(kMaxBusyScannerCount * scan_capacity_) {}
+      requested_packets_(kMaxBusyScannerCount * scan_capacity_),
+      unstored_packets_(kMaxReadingLoadCount * scan_capacity_) {}
 
 Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKey> keys,
                                                              Priority priority,
@@ -261,6 +264,9 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
     if (compactor_.can_pin_layer(*layer)) {
       co_return charge_layer(context_.memory, std::move(layer));
     }
+  } else if (get_whole_windows(key.range) == key.range) {
+    co_return co_await unstored_packets_.run_task(estimate_packet_count(key),
+                                                  read_and_pin_windows(key, load), priority);
   } else {
     TRAFMAT_CO_ASSIGN(layer, co_await read_layer(key, load));
   }
@@ -272,11 +278,19 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), priority);
 }
 
+Task<Result<LayerPtr>> LayerLoader::read_and_pin_windows(LayerKey key, const Load& load) {
+  TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await read_layer(key, load));
+  co_return co_await compactor_.add_pinned_layer(key, std::move(layer), load.priority);
+}
+
 Task<Result<LayerPtr>> LayerLoader::read_layer(LayerKey key, const Load& load) {
-  const KeyedLayer own = co_await parts_.read_own_tiles(key, load.priority);
+  KeyedLayer own = co_await parts_.read_own_tiles(key, load.priority);
   key.tiles &= ~own.key.tiles;
   if (key.tiles.none()) {
     co_return own.layer;
+  }
+  if (own.layer) {
+    own.layer = charge_layer(context_.memory, std::move(own.layer));
   }
   Task<Result<LayerPtr>> scan =
       is_small_scan(key.range)

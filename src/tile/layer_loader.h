@@ -44,6 +44,7 @@ class LayerLoader {
   Task<Status> run_steps(Load& load);
   Task<Result<LayerPtr>> run_step(const KeyedLayer& step, const Load& load);
   Task<Result<LayerPtr>> produce_layer(KeyedLayer step, const Load& load);
+  Task<Result<LayerPtr>> read_and_pin_windows(LayerKey key, const Load& load);
   // Reads what it can from the parts on this node, and has the other tiles scanned.
   Task<Result<LayerPtr>> read_layer(LayerKey key, const Load& load);
   Task<Result<LayerPtr>> fetch_if_needed(LayerKey key, const Load& load);
@@ -60,6 +61,7 @@ class LayerLoader {
 
   SingleFlight<LayerKey, Result<LayerPtr>> running_steps_;
   WeightedSemaphore requested_packets_;  // Of large scans.
+  WeightedSemaphore unstored_packets_;   // Of the whole windows that are being read.
 };
 
 }  // namespace trafmat
