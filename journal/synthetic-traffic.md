@@ -73,3 +73,14 @@ lines. Neither change below alters a header.
 
 Cheaper hash functions would remove about 15% of the instructions. They were not tried, because they
 would change the traffic.
+
+## Attacks
+
+A feed's profile changes at a sequence number, so every header is still a pure function and the oracle needs no
+record of the run. The first version drew the attacked feeds at random. With four feeds per collector machine, one run
+put the scan and the flood on the same machine, which then had to send 500 MB/s where it could send 370.
+That measured the test's machines, so the attacked feeds are now consecutive. An exchange that collects several
+attacked links on one machine has that limit too.
+
+The generator was left as it is. It takes 2.5 of 60 ns per packet on separate machines, and I estimate that cheaper
+hashes would save 0.6 at most, while changing the traffic that 0.1.0 was measured with.
