@@ -25,9 +25,10 @@ RUN_OFFSET_STEP = 123_457
 class CollectorProcess:
     """One `trafmat collect` whose input is `count` headers of the feed's stream from `offset`."""
 
-    def __init__(self, context, feed, source, offset, count, has_key):
+    def __init__(self, context, feed, source, offset, count, has_key, spool_directory):
         self.history = context.history
         self.count = count
+        self.spool_directory = spool_directory if has_key else None
         self.fields = {
             "begin": self.history.get_time(), "feed": feed, "offset": offset, "has_key": has_key,
             "input": "stdin" if source == "-" else "file", "killed": False, "contested": False,
@@ -39,7 +40,8 @@ class CollectorProcess:
              BINARY, "collect", "--cluster", bundle / "cluster.json", "--feed", str(feed),
              "--token-file", context.site.get_token_path(f"feed-{feed}"), "--threads", "1",
              "--buffer-size", "64MiB", "--format", "json", "--input-format",
-             "pcap" if self.fields["has_drops"] else "hdr", source],
+             "pcap" if self.fields["has_drops"] else "hdr", source,
+             *(["--spool-dir", self.spool_directory] if self.spool_directory else [])],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.stderr)
 
     def kill_process(self):
@@ -71,9 +73,11 @@ class CollectorDriver:
         # Holds "kill" or "duplicate". A task is done once a collector has succeeded after it.
         self.fault_requests = queue.Queue()
 
-    def start_process(self, source, offset, count):
+    def start_process(self, source, offset, count, spool_directory=None):
+        """Only a collector that has the key uses spool_directory."""
+        has_key = self.random.random() < 0.75
         return CollectorProcess(
-            self.context, self.feed, source, offset, count, has_key=self.random.random() < 0.75)
+            self.context, self.feed, source, offset, count, has_key, spool_directory)
 
     def take_fault_request(self, timeout):
         with contextlib.suppress(queue.Empty):
@@ -141,7 +145,8 @@ class StdinCollectorDriver(CollectorDriver):
     """Keeps a collector supplied through standard input.
 
     Only the next collector's summary tells how many headers a killed or fenced collector
-    committed, so the collector after a fault always reaches the end of its input.
+    committed, so the collector after a fault always reaches the end of its input. The successor of
+    a killed collector also delivers its spool, which must extend the same prefix of its input.
     """
 
     def write_input(self, collector, finished):
@@ -154,18 +159,24 @@ class StdinCollectorDriver(CollectorDriver):
                 rate_limiter.acquire_headers(CHUNK_SIZE)
 
     @contextlib.contextmanager
-    def supply_collector(self):
-        collector = self.start_process("-", self.random.randrange(100) * RUN_OFFSET_STEP, 0)
-        finished = threading.Event()
-        threading.Thread(target=self.write_input, args=(collector, finished), daemon=True).start()
-        yield collector
-        finished.set()
-        collector.wait_for_exit()
+    def supply_collector(self, spool_directory=None):
+        with tempfile.TemporaryDirectory() as directory:
+            offset = self.random.randrange(100) * RUN_OFFSET_STEP
+            collector = self.start_process("-", offset, 0, spool_directory or directory)
+            finished = threading.Event()
+            threading.Thread(
+                target=self.write_input, args=(collector, finished), daemon=True).start()
+            yield collector
+            finished.set()
+            collector.wait_for_exit()
 
     def replace_collector(self, collector, fault):
+        spool_directory = None
         if fault == "kill":
             collector.kill_process()
-        with self.supply_collector() as successor:
+            collector.process.wait()
+            spool_directory = collector.spool_directory
+        with self.supply_collector(spool_directory) as successor:
             if fault == "duplicate":
                 successor.mark_contested(collector)
             time.sleep(1.5)

@@ -224,6 +224,8 @@ def throttle_node(context):
 @register_fault("partition_from_cluster", groups=["peers", "etcd"])
 @register_fault("partition_from_peers", groups=["peers"])
 @register_fault("partition_from_etcd", groups=["etcd"])
+@register_fault("partition_from_clients", keeps_service=False, keeps_queries=True,
+                groups=["clients"])
 def partition_node(context, groups):
     node = context.select_node()
     host, peers = context.split_hosts(node)
@@ -252,6 +254,14 @@ def partition_one_way(context, inbound, port):
     pairs = [(peer, host) if inbound else (host, peer) for peer in peers]
     with context.cluster.network.drop_packets(pairs, port):
         yield {"node": node}
+
+
+@register_fault("slow_link")
+def limit_bandwidth(context):
+    node, rate = context.select_node(), context.random.choice([4, 40])
+    with context.cluster.network.limit_bandwidth(context.cluster.node_hosts[node], rate):
+        time.sleep(5)
+        yield {"node": node, "megabits_per_second": rate}
 
 
 @register_fault("partition_halves", keeps_service=False)
@@ -400,6 +410,18 @@ def skew_clock(context):
 def disturb_collectors(context, request):
     for collector in context.workload.collectors:
         collector.fault_requests.put(request)
+    yield {}
+
+
+@register_fault("collector_killed_in_outage", keeps_service=False)
+def kill_spooling_collectors(context):
+    """Pauses all nodes, so that a collector leaves a spool and its successor has no session."""
+    with contextlib.ExitStack() as stack:
+        for server in context.cluster.nodes:
+            stack.enter_context(server.pause_process())
+        time.sleep(2)
+        stack.enter_context(FAULTS["collector_killed"].inject(context))
+        time.sleep(1)
     yield {}
 
 

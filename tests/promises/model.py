@@ -126,7 +126,7 @@ class Model:
                 yield Violation("exactly_once", f"the file must end at {content.length}", run)
 
     def add_stdin_runs(self, runs):
-        """A failed run owns the headers that precede the next successful run."""
+        """A failed run owns the headers that precede the next successful run's own input."""
         succeeded = [run for run in runs if run["summary"]]
         failed = sorted((run for run in runs if not run["summary"]), key=lambda run: run["begin"])
         for run in sorted(succeeded, key=lambda run: run["summary"]["first_sequence"]):
@@ -137,6 +137,7 @@ class Model:
             if missing_count < 0:
                 yield Violation("durability", f"the log had reached {content.length}", run)
                 return
+            missing_count += run["summary"].get("recovered_packets", 0)
             if missing_count > (predecessors[0]["count"] if predecessors else 0):
                 yield Violation("exactly_once", f"no client sent {missing_count} headers", run)
                 return

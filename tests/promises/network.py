@@ -51,6 +51,19 @@ class Network:
         yield
         run_ip_commands(ROUTER, [f"rule delete {rule}" for rule in rules])
 
+    @contextlib.contextmanager
+    def limit_bandwidth(self, host, megabits_per_second):
+        """Limits each direction of the host's link. Of overlapping calls, the first to end wins."""
+        def replace_queues(*discipline):
+            for namespace, device in [(ROUTER, host), (host, "uplink")]:
+                subprocess.run(["tc", "-netns", namespace, "qdisc", "replace", "dev", device,
+                                "root", *discipline], check=True)
+
+        replace_queues(
+            "tbf", "rate", f"{megabits_per_second}mbit", "burst", "64k", "latency", "200ms")
+        yield
+        replace_queues("pfifo", "limit", "10000")
+
     def partition_hosts(self, side, other_side):
         pairs = [(host, other) for host in side for other in other_side]
         return self.drop_packets(pairs + [pair[::-1] for pair in pairs])

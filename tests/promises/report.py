@@ -39,6 +39,8 @@ def print_coverage(events):
     for field in ["unsynced_operations", "failed_syncs", "flipped_bits", "searched_bytes"]:
         print(f"{field}: {sum(event.get(field, 0) for event in events)}")
     part_counts = [status.get("parts", 0) for status in select_events(events, "status")]
+    summaries = [run["summary"] for run in select_events(events, "collector", exit_code=0)]
+    print("Headers from spools:", sum(summary.get("recovered_packets", 0) for summary in summaries))
     print(f"Most parts stored: {max(part_counts, default=0)}")
     for final in select_events(events, "final"):
         print(f"Headers by feed: {final['next_sequences']}")

@@ -71,6 +71,7 @@ MODIFICATIONS = {
         "concurrent_retry_is_appended": add_event(make_batch(1, 0, 0, 300_000, 0)),
         "file_is_sent_twice": add_to_field("resumed_file", "summary", "next_sequence", amount=1000),
         "log_exceeds_killed_collector_input": set_fields("killed_stdin", count=69_999),
+        "spool_is_delivered_twice": set_fields("next_stdin", "summary", recovered_packets=70_000),
         "counter_is_wrong": add_to_field("status", "feeds", 0, "valid_packets", amount=1),
         "answer_exceeds_log": add_to_field("open", "body", "windows", 0, "sequence_end", amount=9),
     },
