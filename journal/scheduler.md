@@ -57,6 +57,12 @@ large query still waited for a costly one to end. Two thresholds on one semaphor
 much free as you take, and fill only half if you are always busy. The same class admits response memory,
 request bodies and boundary reads.
 
+Usage was first charged only when a permit was released. With 100 costly analysts on three nodes of
+384 MiB, those still waiting for their first slot ranked ahead of everyone: the others' p99 was 19 s for
+the newest merged window, and over 1% of single-feed queries were refused. Counting the present wait, and
+refused ones, gave 0.64 s and 2.8 s, with 13 refusals instead of 25. That still misses 1 s. Ten costly
+analysts on those nodes leave 18 and 159 ms. The peak was 265 MiB. One run each.
+
 Exports held one of three slots and 1/16 of the memory while their client read. They now hold a slot until
 their first byte, and their read-ahead doubles only while the client is waiting for it.
 
@@ -74,6 +80,13 @@ Three nodes of 2 GiB, 2,632 level-17 windows in each of 4 feeds, after a restart
 | `feeds=0-1023` 9,000 times, 1,000 stalled uploads, 8,300 idle connections | 0.23 s | 0.02 s | 1,108 MiB | Ingest paused for 2.3 s; `/healthz` reset |
 
 The last column is from the original reports, and was not measured again.
+
+## Cost
+
+`reference` at 60 million packets/s for 22 s, six nodes of 2 GiB, without the oracle. The nodes' CPU time in
+ns per packet, in alternating runs: 58.9, 58.1 and 60.7 for 0.1.0, and 56.4, 58.1 and 57.3 with the scheduler
+and the new RPC layer on 0.1.0's data path. Query latency followed the machine's load, which rose during the
+runs: the single-feed p99 was 128, 449 and 510 ms, against 87, 717 and 1,365 ms.
 
 ## Noticing a disconnect
 
