@@ -105,3 +105,7 @@ The publisher paces the open frontier by the cost of the levels that `feeds=all`
 named feeds advanced it at no cost, so each got a new cut. It now counts as demand for its level. This
 evaluates a merged cut that nobody may want; pacing by the cost of the named cuts would avoid that, but
 needs every coordinator to report to the publisher.
+
+One scan feed at 1 million packets/s, with 15 such level-27 queries per second for 15 s, one run each: 0.1.0
+evaluated 59 cuts and its nodes used 0.093 core-seconds per query; now they evaluate 10 and use 0.026. No
+query took 1 s in either run.
