@@ -114,7 +114,8 @@ Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFra
     TRAFMAT_CO_ASSIGN(const FrameAction action, state_.classify_frame(request, frame));
     switch (action) {
       case FrameAction::kAppend:
-        if (!are_receipts_current(request.receipts(), *cluster_.get_placement())) {
+        if (!are_receipts_current(request.feed(), frame.valid, request.receipts(),
+                                  *cluster_.get_placement())) {
           wire::BatchDecision decision;
           decision.set_has_outdated_receipts(true);
           co_return decision;

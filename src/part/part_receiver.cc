@@ -9,6 +9,7 @@
 #include "common/tile_runs.h"
 #include "part/part_wire.h"
 #include "part/part_writer.h"
+#include "part/receipts.h"
 
 namespace trafmat {
 namespace {
@@ -91,6 +92,7 @@ Task<RpcResult<wire::PartReceipt>> PartReceiver::handle_write(
   if (!info.is_parity) {
     parts_.cache_part(info.id, bytes);
   }
+  sign_receipt(info.id, info.valid_end, cluster_.get_incarnation(), *receipt);
   co_return std::move(*receipt);
 }
 
@@ -98,7 +100,6 @@ Result<wire::PartReceipt> PartReceiver::validate_part(const PartInfo& info,
                                                       const SharedBytes& bytes) {
   wire::PartReceipt receipt;
   receipt.set_node(cluster_.get_node_id());
-  receipt.set_incarnation(cluster_.get_incarnation());
   receipt.set_byte_count(info.byte_count);
   receipt.set_checksum(compute_part_checksum(bytes.span()));
   const LinearFingerprint fingerprint = compute_linear_fingerprint(bytes.span());

@@ -1,9 +1,12 @@
 #include "part/receipts.h"
 
 #include <algorithm>
+#include <cstring>
 #include <set>
+#include <string>
 #include <vector>
 
+#include "anonymize/key.h"
 #include "block/parity.h"
 #include "common/tile_runs.h"
 
@@ -102,11 +105,32 @@ Result<Manifest> build_manifest(FeedId feed, const FrameView& tables,
   return manifest;
 }
 
-bool are_receipts_current(const wire::FrameReceipts& receipts, const Placement& placement) {
-  return std::ranges::all_of(receipts.receipts(), [&](const wire::PartReceipt& receipt) {
+void sign_receipt(const PartId& id, std::uint64_t valid_end, Incarnation incarnation,
+                  wire::PartReceipt& receipt) {
+  AnonymizationKey key;
+  std::memcpy(key.bytes.data(), &incarnation, sizeof(incarnation));
+  receipt.clear_signature();
+  const std::string message = fmt::format("{} {} {} {} {} {}", id.feed, id.valid_begin, valid_end,
+                                          id.attempt, id.index, receipt.SerializeAsString());
+  receipt.set_signature(load_unaligned<std::uint64_t>(derive_key(key, message).data()));
+}
+
+bool are_receipts_current(FeedId feed, OffsetRange valid, const wire::FrameReceipts& receipts,
+                          const Placement& placement) {
+  PartId id{feed, valid.begin, receipts.attempt()};
+  for (wire::PartReceipt receipt : receipts.receipts()) {
     const NodeInfo* const node = placement.find_node(receipt.node());
-    return node != nullptr && node->incarnation == receipt.incarnation() && !node->is_draining;
-  });
+    if (node == nullptr || node->is_draining) {
+      return false;
+    }
+    const std::uint64_t signature = receipt.signature();
+    sign_receipt(id, valid.end, node->incarnation, receipt);
+    if (receipt.signature() != signature) {
+      return false;
+    }
+    ++id.index;
+  }
+  return true;
 }
 
 }  // namespace trafmat

@@ -15,9 +15,16 @@ namespace trafmat {
 Result<Manifest> build_manifest(FeedId feed, const FrameView& tables,
                                 const wire::FrameReceipts& receipts);
 
-// Whether each receipt is from the run of its node that `placement` lists, and no node is draining.
-// One that has restarted since may have an old disk, and a drained one may be removed at once.
-[[nodiscard]] bool are_receipts_current(const wire::FrameReceipts& receipts,
+// Binds the other fields of `receipt` to its part and to the process that stored it. Only nodes
+// know an incarnation, so a collector cannot commit parts that do not exist.
+void sign_receipt(const PartId& id, std::uint64_t valid_end, Incarnation incarnation,
+                  wire::PartReceipt& receipt);
+
+// Whether each receipt was signed for the frame at `valid` by the process of its node that
+// `placement` lists, and no node is draining. One that has restarted since may have an old disk,
+// and a drained one may be removed at once.
+[[nodiscard]] bool are_receipts_current(FeedId feed, OffsetRange valid,
+                                        const wire::FrameReceipts& receipts,
                                         const Placement& placement);
 
 }  // namespace trafmat

@@ -11,6 +11,7 @@
 #include "common/future.h"
 #include "common/tile_runs.h"
 #include "part/part_placement.h"
+#include "part/part_wire.h"
 #include "part/receipts.h"
 #include "support/test_utilities.h"
 #include "workload/traffic_generator.h"
@@ -33,21 +34,22 @@ PartLayoutPtr make_layout(const Placement& placement) {
   return PartLayout::parse(make_part_layout(placement)).value();
 }
 
-wire::PartReceipt make_receipt(NodeId node, bool is_parity, const SharedBytes& bytes) {
+wire::PartReceipt make_receipt(NodeId node, const wire::WritePartRequest& request,
+                               const SharedBytes& bytes) {
   wire::PartReceipt receipt;
   receipt.set_node(node);
-  receipt.set_incarnation(node + 1);
   receipt.set_byte_count(bytes.size());
   receipt.set_checksum(compute_part_checksum(bytes.span()));
   receipt.set_linear_fingerprint(
       std::string(as_string_view(compute_linear_fingerprint(bytes.span()))));
-  if (!is_parity) {
+  if (!request.is_parity()) {
     const PartView part = PartView::parse(bytes.span()).value();
     receipt.set_tiles(encode_tile_runs(part.tiles));
     for (const std::uint32_t count : validate_and_decode_part(part).value().slice_packet_counts) {
       receipt.add_slice_packet_counts(count);
     }
   }
+  sign_receipt(from_wire(request.id()), request.valid_end(), node + 1, receipt);
   return receipt;
 }
 
@@ -70,7 +72,8 @@ class PartWriterTest : public testing::Test {
         run_on(executor_, writer_.write_parts(layout_, std::span(frame_).subspan(1))));
   }
 
-  Task<RpcResult<wire::PartReceipt>> answer_write(NodeId node, bool is_parity, SharedBytes bytes) {
+  Task<RpcResult<wire::PartReceipt>> answer_write(NodeId node, wire::WritePartRequest request,
+                                                  SharedBytes bytes) {
     written_nodes_.insert(node);
     if (silent_nodes_.contains(node)) {
       co_await sleep_for(std::chrono::hours(1));
@@ -78,7 +81,7 @@ class PartWriterTest : public testing::Test {
     if (refusing_nodes_.contains(node)) {
       co_return make_error(ErrorCode::kDiskFull, "injected failure");
     }
-    co_return make_receipt(node, is_parity, bytes);
+    co_return make_receipt(node, request, bytes);
   }
 
   void expect_refused(const wire::FrameReceipts& receipts, const std::string& reason) {
@@ -98,7 +101,7 @@ class PartWriterTest : public testing::Test {
   std::set<NodeId> written_nodes_;
   PartWriter writer_{context_.workers, 0,
                      [this](const PartNode& node, const auto& request, const CallOptions& options) {
-                       return answer_write(node.id, request.is_parity(), options.attachments[0]);
+                       return answer_write(node.id, request, options.attachments[0]);
                      }};
 };
 
@@ -161,10 +164,27 @@ TEST_F(PartWriterTest, LeaderRefusesReceiptsThatDoNotProveTheFrameDurable) {
     receipts.set_group_count(group_count);
     expect_refused(receipts, "group_count");
   }
+}
 
-  EXPECT_TRUE(are_receipts_current(valid, placement_));
+TEST_F(PartWriterTest, ReceiptsAreCurrentOnlyUnchangedAndForTheirFrameAndProcess) {
+  const wire::FrameReceipts receipts = write_frame().value();
+  const OffsetRange valid = tables_.valid;
+  const auto is_current = [&](const wire::FrameReceipts& candidate) {
+    return are_receipts_current(0, valid, candidate, placement_);
+  };
+  EXPECT_TRUE(is_current(receipts));
+  EXPECT_FALSE(are_receipts_current(1, valid, receipts, placement_));
+  EXPECT_FALSE(are_receipts_current(0, {valid.begin + 1, valid.end}, receipts, placement_));
+  EXPECT_FALSE(are_receipts_current(0, {valid.begin, valid.end + 1}, receipts, placement_));
+
+  std::vector<wire::FrameReceipts> changed(3, receipts);
+  changed[0].set_attempt(receipts.attempt() + 1);
+  changed[1].mutable_receipts()->SwapElements(0, 2);
+  changed[2].mutable_receipts(4)->set_checksum(0);
+  EXPECT_TRUE(std::ranges::none_of(changed, is_current));
+
   ++placement_.nodes[6].incarnation;
-  EXPECT_FALSE(are_receipts_current(valid, placement_));
+  EXPECT_FALSE(is_current(receipts));
 }
 
 TEST(PartPlacementTest, NoChoiceGivesANodeTwoPartsOfOneGroup) {

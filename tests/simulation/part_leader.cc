@@ -40,7 +40,7 @@ void PartLeader::submit_frame(OffsetRange valid, const wire::FrameReceipts& rece
       (pending_.empty() ? cluster_.get_committed_end() : pending_.back().valid.end)) {
     return cluster_.simulator.count_situation("frame of a superseded writer");
   }
-  if (!are_receipts_current(receipts, *placement_) &&
+  if (!are_receipts_current(0, valid, receipts, *placement_) &&
       cluster_.defect != PartDefect::kUncheckedIncarnation) {
     return cluster_.simulator.count_situation("outdated receipt");
   }

@@ -6,6 +6,7 @@
 #include "block/parity.h"
 #include "common/tile_runs.h"
 #include "part/part_placement.h"
+#include "part/receipts.h"
 
 namespace trafmat::simulation {
 namespace {
@@ -64,13 +65,12 @@ class FrameWrite : public std::enable_shared_from_this<FrameWrite> {
       return Error{ErrorCode::kUnavailable, "down"};
     }
     const bool is_parity = placement_->get_grouping().is_parity(index);
+    const PartId id{0, valid_.begin, receipts_.attempt(), index};
     if (!is_parity || cluster_.defect != PartDefect::kUnwrittenParity) {
-      TRAFMAT_TRY(state.store_part(
-          {{0, valid_.begin, receipts_.attempt(), index}, valid_.end, kPartBytes, is_parity}));
+      TRAFMAT_TRY(state.store_part({id, valid_.end, kPartBytes, is_parity}));
     }
     wire::PartReceipt receipt;
     receipt.set_node(node);
-    receipt.set_incarnation(state.incarnation);
     receipt.set_byte_count(kPartBytes);
     receipt.set_linear_fingerprint(std::string(sizeof(LinearFingerprint), '\0'));
     if (!is_parity) {
@@ -80,6 +80,7 @@ class FrameWrite : public std::enable_shared_from_this<FrameWrite> {
         receipt.add_slice_packet_counts(index == 0 ? get_window_size(kMinLevel) : 0);
       }
     }
+    sign_receipt(id, valid_.end, state.incarnation, receipt);
     return receipt;
   }
 
