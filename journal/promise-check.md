@@ -243,6 +243,45 @@ found the first replacement both too weak and unsound, and wrote this one, which
 All 28 seeds and the separate machines then held on 5fa0f89. A seed does not fix the timing, so that does
 not show that the first race was hit again; it has no deterministic test.
 
+## Frames stored as parts
+
+A model that wrote none of the product read the new data path against the design's hazards, and the
+other models' changes to the check. No rule had been weakened. It found no execution that loses, doubles
+or misplaces a packet.
+
+| Added | Why |
+|---|---|
+| A spool for the collector of standard input, and `collector_killed_in_outage` | No fault had left a spool. Its frames must extend the killed collector's prefix exactly. |
+| `partition_from_clients` | A collector now writes to every node, not only to its leader. |
+| `slow_link` | The overload detector and the late-part rule had only met slow processors and disks. |
+
+| Finding | How it was found | Outcome |
+|---|---|---|
+| A first-time batch was a `duplicate` if its feed was retired meanwhile: the leader moved, and the forwarding node's retry took the path for retired feeds, which ignored `append_id` | Seeds 2002, 2004 and 2011, once each | Fixed |
+| Receipts named no part and passed through the collector unsigned, so a faulty one could commit a manifest of parts that no node had | Reading | Fixed: the holder signs each with its incarnation |
+| Queries of scan traffic exceeded `memory_limit` | Reading, then the runs below. The check's 2^17 links cannot show it. | Fixed |
+| A node that restarts but cannot join gives receipts that the leader always refuses | Reading | Not reproduced: the node was marked down before etcd could be stopped. No change. |
+
+### Memory of reads
+
+Nodes with `memory_limit=192MiB` held 48 to 143 million packets of scan traffic, and got about 60 concurrent
+queries of levels 17 to 27. Each cell is the highest peak of any node in MiB, from one run at a load average of 50 to 100.
+"Restarted" kills the nodes in turn and starts them again, which leaves all tiles with the last two.
+
+| Code | 11 nodes, two killed | 11 nodes, restarted | The same, then two killed | 6 nodes, restarted |
+|---|---|---|---|---|
+| 0.1.0 | | 127 | 152 | |
+| 887bb93; with scans on all owners | 224; 201 | | | |
+| Reconstructions limited to 1/8 of the budget | 162 | 273 | 234 | 307 |
+| An owner's reads of parts limited and charged | | 204; 186 | 371; 188 | 227; 243 |
+| Scans decode series of parts (another model's change) | | 229; 233 | 239; 188 | 240 |
+| All loads together limited to three scan capacities | | 172 | 167 | 171 |
+
+The second limit alone gained little. A heap profile then showed 114 of 138 MB in finished layers, which
+concurrent loads held while they waited for the remaining tiles or for a worker to pack them.
+The slowest of those queries took 5 to 16 s on 11 nodes, before and after the limits, and 2.5 to 3.5 s in 0.1.0.
+That was not investigated further.
+
 ## Findings of the first runs
 
 All came from reading the histories, since refusals and delays violate no promise.
