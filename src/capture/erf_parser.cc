@@ -4,9 +4,32 @@
 namespace trafmat {
 namespace {
 
-ErfHeader peek_header(ByteSpan bytes) {
-  ByteReader reader(bytes);
-  return ErfHeader::read_from(reader);
+struct RecordRun {
+  int record_count = 0;
+  std::size_t end_offset = 0;
+};
+
+// Covers up to `max_record_count` records whose headers are in `bytes`. Returns nothing if one of
+// those is not plausible as ERF.
+std::optional<RecordRun> match_leading_records(ByteSpan bytes, int max_record_count) {
+  constexpr CaptureTime kMaxTimeDifference = kMicrosecondsPerSecond * 86400 * 365;
+  RecordRun run;
+  CaptureTime first_time = 0;
+  for (; run.record_count < max_record_count &&
+         run.end_offset + ErfHeader::kFixedBytes <= bytes.size();
+       ++run.record_count) {
+    ByteReader reader(bytes.subspan(run.end_offset));
+    const ErfHeader header = ErfHeader::read_from(reader);
+    const CaptureTime time = header.link_layer ? header.timestamp : first_time;
+    first_time = first_time == 0 ? time : first_time;
+    if ((!header.link_layer && !header.is_metadata) ||
+        header.record_bytes < ErfHeader::kFixedBytes ||
+        std::max(time, first_time) - std::min(time, first_time) > kMaxTimeDifference) {
+      return std::nullopt;
+    }
+    run.end_offset += header.record_bytes;
+  }
+  return run;
 }
 
 class ErfParser final : public CaptureParser {
@@ -39,30 +62,28 @@ void CaptureParser::append_erf_record(ByteSpan record, std::vector<CapturedPacke
   }
 }
 
+bool begins_with_erf_records(ByteSpan bytes, int record_count) {
+  const std::optional<RecordRun> run = match_leading_records(bytes, record_count);
+  return run && run->record_count == record_count;
+}
+
 Result<std::unique_ptr<CaptureParser>> detect_erf_parser(InputBuffer& input) {
   constexpr int kCheckedRecordCount = 3;
-  constexpr CaptureTime kMaxTimeDifference = kMicrosecondsPerSecond * 86400 * 365;
-  std::size_t offset = 0;
-  CaptureTime first_time = 0;
-  for (int index = 0; index < kCheckedRecordCount; ++index) {
-    TRAFMAT_ASSIGN(const bool has_header, input.read_at_least(offset + ErfHeader::kFixedBytes));
-    if (!has_header) {
-      if (index > 1 || input.get_bytes().size() == offset) {
+  while (const std::optional<RecordRun> run =
+             match_leading_records(input.get_bytes(), kCheckedRecordCount)) {
+    if (run->record_count < kCheckedRecordCount) {
+      TRAFMAT_ASSIGN(const bool has_header,
+                     input.read_at_least(run->end_offset + ErfHeader::kFixedBytes));
+      if (has_header) {
+        continue;
+      }
+      if (run->record_count <= 1 && input.get_bytes().size() != run->end_offset) {
         break;
       }
-      return std::unique_ptr<CaptureParser>();
     }
-    const ErfHeader header = peek_header(input.get_bytes().subspan(offset));
-    const CaptureTime time = header.link_layer ? header.timestamp : first_time;
-    first_time = first_time == 0 ? time : first_time;
-    if ((!header.link_layer && !header.is_metadata) ||
-        header.record_bytes < ErfHeader::kFixedBytes ||
-        std::max(time, first_time) - std::min(time, first_time) > kMaxTimeDifference) {
-      return std::unique_ptr<CaptureParser>();
-    }
-    offset += header.record_bytes;
+    return std::make_unique<ErfParser>();
   }
-  return std::make_unique<ErfParser>();
+  return std::unique_ptr<CaptureParser>();
 }
 
 }  // namespace trafmat

@@ -6,8 +6,8 @@
 #include "common/result.h"
 
 // Any bytes are a valid .hdr stream, and any signature is a valid source address. So data is taken
-// for another format only if its signature and its content both say so. Each function looks at up
-// to kProbeBytes from the start of the data.
+// for another format only if its signature and its content both say so. The content is the first
+// kProbeBytes of the data, and the signature of ERF is its first record headers.
 namespace trafmat {
 
 inline constexpr std::size_t kProbeBytes = 4096;

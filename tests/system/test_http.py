@@ -88,7 +88,13 @@ def test_captures_and_compressed_data_are_refused_as_batches(api):
     ethernet = b"".join(
         struct.pack("<4I", 1_800_000_000, index, 60, 60) + random.Random(index).randbytes(60)
         for index in range(100))
-    for body in [file_header + ethernet, gzip.compress(headers[:10].tobytes(), mtime=0),
+    zero_filled = bytes(12) + b"\x08\x00" + random.Random(1).randbytes(20) + bytes(1466)
+    erf = (struct.pack("<2I", 0, 1_800_000_000) + struct.pack(">BB4H", 2, 4, 1518, 0, 1500, 0)
+           + zero_filled) * 10
+    pcap = file_header + (struct.pack("<4I", 1_800_000_000, 0, 1500, 1500) + zero_filled) * 10
+    pcapng = struct.pack("<3IHHqI", 0x0A0D0D0A, 28, 0x1A2B3C4D, 1, 0, -1, 28) + bytes(5000)
+    for body in [file_header + ethernet, erf, pcap, pcapng,
+                 gzip.compress(headers[:10].tobytes(), mtime=0),
                  *(module.compress(headers.tobytes()) for module in [gzip, bz2, lzma])]:
         response = api.request("POST", BATCH_TARGET, body + bytes(-len(body) % 9))
         assert response.status == 400 and "not a .hdr stream" in response.json["message"]
