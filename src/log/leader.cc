@@ -140,12 +140,16 @@ Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadReques
                              select_range(query, replicator_->get_last_committed()).end};
     // The metadata of the last packet below the floor defines the first window's sequence_begin.
     const std::uint64_t margin = is_sequence || query.with_payload ? 0 : 1;
-    const bool is_expired = query.range.begin + margin < stored.begin;
-    if (is_expired || query.range.end > stored.end) {
-      return make_error(is_expired ? ErrorCode::kExpired : ErrorCode::kUnavailable,
-                        "log {} has the {} [{}, {}), not [{}, {})", format_log_id(context_.log),
-                        is_sequence ? "sequence numbers" : "valid offsets", stored.begin,
-                        stored.end, query.range.begin, query.range.end);
+    const char* const unit = is_sequence ? "sequence numbers" : "valid offsets";
+    if (query.range.begin + margin < stored.begin) {
+      return make_error(ErrorCode::kExpired,
+                        "the data has expired: retention deleted the {} below {} of log {}", unit,
+                        stored.begin, format_log_id(context_.log));
+    }
+    if (query.range.end > stored.end) {
+      return make_error(ErrorCode::kUnavailable, "log {} has the {} [{}, {}), not [{}, {})",
+                        format_log_id(context_.log), unit, stored.begin, stored.end,
+                        query.range.begin, query.range.end);
     }
     if (select_range(query, chain_->get_preceding_extent()).contains(query.range.begin)) {
       TRAFMAT_TRY(check_chain_loaded());

@@ -53,8 +53,10 @@ class PartService::State {
       co_return RpcResponse<wire::ReadPartResponse>({}, {std::move(*bytes)});
     }
     if (const std::uint64_t floor = store.get_floor(id.feed); request.valid_end() <= floor) {
-      co_return make_error(ErrorCode::kExpired, "part {} is below valid_floor={}",
-                           format_part_id(id), floor);
+      co_return make_error(
+          ErrorCode::kExpired,
+          "the data has expired: retention deleted part {}, which is below valid_floor={}",
+          format_part_id(id), floor);
     }
     co_return bytes.error();
   }

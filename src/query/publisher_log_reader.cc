@@ -28,7 +28,14 @@ Task<Result<FrontierPtr>> PublisherLogReader::find_frontier(UnixMicros time,
   const Predicate is_later = [time](const Frontier& frontier) { return frontier.time > time; };
   TRAFMAT_CO_ASSIGN(const std::uint64_t next_version,
                     co_await find_first_version(later_version, is_later));
-  co_return co_await read_frontier(next_version - 1);
+  Result<FrontierPtr> frontier = co_await read_frontier(next_version - 1);
+  if (!frontier && frontier.error().code == ErrorCode::kExpired) {
+    co_return make_error(ErrorCode::kExpired,
+                         "time={} has expired: it is beyond summary_retention_size or "
+                         "summary_retention_age; select windows by index, or a later time",
+                         format_time(time));
+  }
+  co_return frontier;
 }
 
 Task<Result<CutSummaryPtr>> PublisherLogReader::find_summary(Cut cut, StoredSummaryHint hint) {

@@ -353,6 +353,27 @@ TEST(QueryServiceTest, ExpiredPacketsAreRefusedInsteadOfOmitted) {
   }
 }
 
+TEST(QueryServiceTest, TimeBeyondTheSummaryRetentionNamesTheSetting) {
+  QueryCluster cluster(
+      {.node_count = 1,
+       .log = {
+           .publisher_retention = {.max_bytes = 1}, .retention_delay = 0s, .segment_bytes = 1}});
+  int window_count = 0;
+  const auto seal_window = [&] {
+    cluster.append_packets(0, get_window_size(kMinLevel));
+    return cluster.wait_for_windows("query?level=17", fmt::format("0:{}", window_count++));
+  };
+  ASSERT_TRUE(seal_window());
+  const std::string target = "query?level=17&at=" + format_current_time();
+  ASSERT_TRUE(wait_until([&] {
+    cluster.nodes.stop_node(0);  // Empties the cache of frontiers.
+    cluster.nodes.start_node(0);
+    return seal_window() && cluster.get_windows(target) == "expired";
+  }));
+  EXPECT_NE(cluster.retry_request(target).error().message.find("summary_retention_age"),
+            std::string::npos);
+}
+
 TEST(QueryServiceTest, PeaksCoverEveryPacketOnceAcrossAPublisherFailover) {
   QueryCluster cluster({.feed_count = 2}, {.publisher = {.peak_interval = 200ms}});
   std::uint64_t packet_count = 0;
