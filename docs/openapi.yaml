@@ -272,7 +272,7 @@ paths:
   /v1/audit:
     get:
       operationId: listAuditRecords
-      summary: Who revealed what. Needs the role operator.
+      summary: Who revealed what. Needs the role operator, and for the pseudonyms also reveal.
       security: [token: []]
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -818,7 +818,7 @@ components:
         mappings: {type: array, items: {$ref: "#/components/schemas/Mapping"}}
     AuditRecord:
       type: object
-      required: [version, time, node, sequence, credential, operation, pseudonyms]
+      required: [version, time, node, sequence, credential, operation]
       properties:
         version: {$ref: "#/components/schemas/Count"}
         time: {type: string, format: date-time}
@@ -826,7 +826,8 @@ components:
         sequence: {$ref: "#/components/schemas/Count"}
         credential: {type: string}
         operation: {type: string, enum: [reveal, anonymize]}
-        pseudonyms: {type: array, items: {$ref: "#/components/schemas/Prefix"}}
+        pseudonyms: {type: array, items: {$ref: "#/components/schemas/Prefix"}, description: Only with the role reveal}
+        pseudonym_count: {type: integer, minimum: 1, description: Only without the role reveal}
     AuditList:
       type: object
       required: [records, unreachable_nodes]

@@ -10,8 +10,11 @@ API and of Python, so the API changed.
 
 **A real address sent to `reveal`.** No node can tell it from a pseudonym, and the audit must say what was
 revealed. Applying Crypto-PAn once more was rejected: anyone who guesses a revealed pseudonym would learn a
-pair of the cluster's map. Records now hold the list in AES-GCM under a derived key. An operator who lists
-them still sees the mistaken value, as one pseudonym among others.
+pair of the cluster's map. Records now hold the list in AES-GCM under a derived key. That left the listing,
+which showed the mistaken value to any operator. Hiding only values that occur in no matrix would need a scan of
+all retained windows, and misjudges expired traffic and prefixes. A digest with a search parameter can be inverted
+by trying all 2^32 values. So the values are listed only to a credential that also has the role `reveal`, which may see any
+real address. The cost: an operator needs that second credential to see what was revealed, and not only by whom.
 
 **Replacing files.** Comparing `-o` with the paths in `cluster.json` misses every key that an analyst's file
 does not name, so the contents decide. No export is exactly 32 bytes long.

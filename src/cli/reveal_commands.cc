@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <iostream>
@@ -80,14 +81,22 @@ struct AuditCommand {
 
   Status run() const {
     TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
+    restrict_standard_output();
     if (format == OutputFormat::kJson) {
       fmt::print("{}\n", body);
       return {};
     }
     const json::value listing = json::parse(body);
-    print_table(make_table(listing.at("records"),
-                           {"time", "node", "credential", "operation", "pseudonyms"}),
+    const json::array& records = listing.at("records").as_array();
+    const bool has_counts = std::ranges::any_of(records, [](const json::value& record) {
+      return record.as_object().contains("pseudonym_count");
+    });
+    print_table(make_table(records, {"time", "node", "credential", "operation",
+                                     has_counts ? "pseudonym_count" : "pseudonyms"}),
                 format);
+    if (has_counts) {
+      fmt::print(stderr, "to list the pseudonyms, use a credential with roles=operator,reveal\n");
+    }
     if (const json::value& nodes = listing.at("unreachable_nodes"); !nodes.as_array().empty()) {
       fmt::print(stderr, "warning: these nodes did not answer: {}\n", format_cell(nodes));
     }

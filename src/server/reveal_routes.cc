@@ -74,6 +74,16 @@ Task<HttpResult> map_prefixes(MappingOperation operation,
   co_return make_json_response({{"mappings", mappings}});
 }
 
+void replace_pseudonyms_with_count(json::object& record) {
+  if (const json::value* pseudonyms = record.if_contains("pseudonyms")) {
+    const std::size_t count = pseudonyms->as_array().size();
+    record.stable_erase("pseudonyms");
+    record["pseudonym_count"] = count;
+  }
+}
+
+// A recorded pseudonym can be a real address that was sent by mistake, so only a credential that
+// may see real addresses gets the values.
 Task<HttpResult> list_audit_records(WorkerPool* workers, AuditLog* audit, AuditCipher cipher,
                                     HttpRequest request) {
   const Parameters& parameters = request.parameters;
@@ -90,7 +100,11 @@ Task<HttpResult> list_audit_records(WorkerPool* workers, AuditLog* audit, AuditC
   co_return co_await workers->run(Priority::kQuery, [&] {
     json::array records;
     for (const std::string& text : listing.records) {
-      cipher.decrypt_pseudonyms(records.emplace_back(json::parse(text)).as_object());
+      json::object& record = records.emplace_back(json::parse(text)).as_object();
+      cipher.decrypt_pseudonyms(record);
+      if (!request.principal.has_role(kRevealRole)) {
+        replace_pseudonyms_with_count(record);
+      }
     }
     return make_json_response({{"records", std::move(records)},
                                {"unreachable_nodes", json::value_from(listing.unreachable_nodes)}});

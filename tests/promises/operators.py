@@ -124,6 +124,7 @@ class CredentialOperator(Operator):
         for name, token in self.tokens.items():
             with self.connect_to(self.random.choice(self.context.site.nodes), token) as connection:
                 self.exceed_role(connection, name)
+        _, self.token = self.add_credential("roles=operator,reveal")
         target = "/v1/audit?limit=1000"
         while records := json.loads(self.retry_request("audit", "GET", target).body)["records"]:
             target = f"/v1/audit?limit=1000&before={min(record['time'] for record in records)}"

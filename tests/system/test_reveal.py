@@ -24,6 +24,12 @@ def connect_to_first_node(cluster):
     return operator, Api(operator.addresses, token), token
 
 
+def connect_as_auditor(operator):
+    """Returns a client that may list the audited pseudonyms, and its token."""
+    token = operator.request("POST", "/v1/credentials/auditor?roles=operator,reveal").json["token"]
+    return Api(operator.addresses, token), token
+
+
 def test_both_directions_are_exact_and_audited_without_real_addresses(start_cluster, tmp_path):
     cluster = start_cluster()
     operator, revealer, token = connect_to_first_node(cluster)
@@ -40,18 +46,20 @@ def test_both_directions_are_exact_and_audited_without_real_addresses(start_clus
     output = run_trafmat("reveal", *options, "--format", "csv", pseudonym, prefix).stdout
     assert output.split() == ["pseudonym,address"] + [",".join(row.values()) for row in expected]
 
-    records = operator.get_json("/v1/audit")["records"]
+    auditor, auditor_token = connect_as_auditor(operator)
+    (tmp_path / "auditor.token").write_text(auditor_token)
+    records = auditor.get_json("/v1/audit")["records"]
     assert [(record["credential"], record["operation"], record["pseudonyms"]) for record in records
             ] == [("ana", name, [pseudonym, prefix]) for name in ("reveal", "anonymize")]
-    assert operator.get_json("/v1/audit", limit=1)["records"] == records[:1]
-    assert operator.get_json("/v1/audit", before=records[0]["time"])["records"] == records[1:]
+    assert auditor.get_json("/v1/audit", limit=1)["records"] == records[:1]
+    assert auditor.get_json("/v1/audit", before=records[0]["time"])["records"] == records[1:]
     paths = [*cluster.directory.rglob("audit.jsonl"), *cluster.directory.rglob("node-*.log")]
     assert len(paths) == 6 and not any("198.51.100." in path.read_text() for path in paths)
 
     cluster.kill_node(0)
     shutil.rmtree(cluster.nodes[0]["data_directory"])
     listing = run_trafmat("audit", "--cluster", cluster.cluster_file, "--format", "json",
-                          "--token-file", cluster.directory / "tokens" / "operator.token").stdout
+                          "--token-file", tmp_path / "auditor.token").stdout
     assert json.loads(listing) == {"records": records, "unreachable_nodes": [0]}
 
 
@@ -109,12 +117,12 @@ def test_nothing_is_revealed_until_two_copies_of_the_audit_record_are_durable(st
 
     paths[1].rmdir()
     wait_until(lambda: revealer.request_once("POST", "/v1/reveal", REVEAL_BODY).status == 200)
-    record = operator.get_json("/v1/audit")["records"][0]
+    record = connect_as_auditor(operator)[0].get_json("/v1/audit")["records"][0]
     assert record["pseudonyms"] == ["1.2.3.4"]
     assert json.loads(paths[1].read_text().splitlines()[-1])["time"] == record["time"]
 
 
-def test_real_address_sent_as_a_pseudonym_reaches_no_disk(start_cluster):
+def test_real_address_sent_as_a_pseudonym_reaches_no_disk_and_no_operator(start_cluster):
     cluster = start_cluster(node_count=1)
     operator, revealer, _ = connect_to_first_node(cluster)
     path = Path(cluster.nodes[0]["data_directory"]) / "audit.jsonl"
@@ -125,5 +133,13 @@ def test_real_address_sent_as_a_pseudonym_reaches_no_disk(start_cluster):
     revealer.request("POST", "/v1/reveal", json.dumps({"pseudonyms": [REAL_ADDRESS]}))
     assert REAL_ADDRESS not in path.read_text()
     assert REAL_ADDRESS.encode().hex() not in path.read_text()
-    new_record, old_record = operator.get_json("/v1/audit")["records"]
+    new_record, old_record = connect_as_auditor(operator)[0].get_json("/v1/audit")["records"]
     assert (new_record["pseudonyms"], old_record) == ([REAL_ADDRESS], unencrypted_record)
+
+    for output_format in ("table", "csv", "json"):
+        listing = run_trafmat(
+            "audit", "--cluster", cluster.cluster_file, "--format", output_format,
+            "--token-file", cluster.directory / "tokens" / "operator.token").stdout
+        assert REAL_ADDRESS not in listing and "1.2.3.4" not in listing
+        assert "pseudonym_count" in listing
+    assert [record["pseudonym_count"] for record in json.loads(listing)["records"]] == [1, 1]
