@@ -7,6 +7,7 @@ namespace {
 struct RecordRun {
   int record_count = 0;
   std::size_t end_offset = 0;
+  bool has_later_timestamp = false;  // Than that of the first packet.
 };
 
 // Covers up to `max_record_count` records whose headers are in `bytes`. Returns nothing if one of
@@ -27,6 +28,7 @@ std::optional<RecordRun> match_leading_records(ByteSpan bytes, int max_record_co
         std::max(time, first_time) - std::min(time, first_time) > kMaxTimeDifference) {
       return std::nullopt;
     }
+    run.has_later_timestamp |= time > first_time;
     run.end_offset += header.record_bytes;
   }
   return run;
@@ -64,7 +66,8 @@ void CaptureParser::append_erf_record(ByteSpan record, std::vector<CapturedPacke
 
 bool begins_with_erf_records(ByteSpan bytes, int record_count) {
   const std::optional<RecordRun> run = match_leading_records(bytes, record_count);
-  return run && run->record_count == record_count;
+  // A repeated byte pattern can form a chain of records too, but with one timestamp.
+  return run && run->record_count == record_count && run->has_later_timestamp;
 }
 
 Result<std::unique_ptr<CaptureParser>> detect_erf_parser(InputBuffer& input) {

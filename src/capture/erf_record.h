@@ -25,7 +25,8 @@ struct ErfHeader {
   std::uint16_t lost_packet_count = 0;  // Since the previous record. Saturates.
 };
 
-// Returns whether `bytes` holds the headers of `record_count` consecutive, plausible records.
+// Returns whether `bytes` holds the headers of `record_count` consecutive, plausible records whose
+// time advances.
 [[nodiscard]] bool begins_with_erf_records(ByteSpan bytes, int record_count);
 
 }  // namespace trafmat

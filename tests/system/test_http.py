@@ -89,8 +89,9 @@ def test_captures_and_compressed_data_are_refused_as_batches(api):
         struct.pack("<4I", 1_800_000_000, index, 60, 60) + random.Random(index).randbytes(60)
         for index in range(100))
     zero_filled = bytes(12) + b"\x08\x00" + random.Random(1).randbytes(20) + bytes(1466)
-    erf = (struct.pack("<2I", 0, 1_800_000_000) + struct.pack(">BB4H", 2, 4, 1518, 0, 1500, 0)
-           + zero_filled) * 10
+    erf = b"".join(
+        struct.pack("<2I", index << 20, 1_800_000_000)
+        + struct.pack(">BB4H", 2, 4, 1518, 0, 1500, 0) + zero_filled for index in range(10))
     pcap = file_header + (struct.pack("<4I", 1_800_000_000, 0, 1500, 1500) + zero_filled) * 10
     pcapng = struct.pack("<3IHHqI", 0x0A0D0D0A, 28, 0x1A2B3C4D, 1, 0, -1, 28) + bytes(5000)
     for body in [file_header + ethernet, erf, pcap, pcapng,
@@ -100,6 +101,11 @@ def test_captures_and_compressed_data_are_refused_as_batches(api):
         assert response.status == 400 and "not a .hdr stream" in response.json["message"]
     headers["source"][0] = 0xA1B2C3D4
     assert api.request("POST", BATCH_TARGET, headers.tobytes()).json["duplicate"] is False
+
+
+def test_repeated_header_that_forms_a_chain_of_erf_records_is_accepted(api):
+    body = struct.pack("<IIB", 0x00120000, 0, 11) * 100  # Type 11 and 18 bytes, as ERF.
+    assert api.request("POST", BATCH_TARGET, body).status == 200
 
 
 @pytest.mark.parametrize("header", ["Expect: 100-continue", "Transfer-Encoding: chunked"])
