@@ -238,11 +238,12 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
       return align_to_window(valid_end, level) > valid_end - valid_count;
     };
     // Ending early at the smaller boundary keeps the timer from splitting a block. While earlier
-    // frames are outstanding, a larger frame's smaller encoding matters more than latency.
+    // frames are outstanding, a larger frame's smaller encoding matters more than latency. A frame
+    // costs a message and a write per tile owner, so a fast feed always fills it.
     const bool is_caught_up = buffered_count == open_group_.get_header_count();
     return reaches_boundary(config_.frame_level) ||
            (reaches_boundary(config_.frame_level - 1) &&
-            (is_caught_up || Clock::now() - open_time_ >= config_.max_batch_delay / 2)) ||
+            Clock::now() - open_time_ >= config_.max_batch_delay / (is_caught_up ? 4 : 2)) ||
            open_group_.get_header_count() > kMaxFrameHeaderCount - kMaxBatchHeaderCount ||
            open_group_.batch_count == kMaxGroupBatchCount;
   }
