@@ -46,9 +46,7 @@ class FrameSender {
                                        LeaderChannel::RetryPredicate should_retry);
 
   // How to split the next frame.
-  [[nodiscard]] PartLayoutPtr get_part_layout() {
-    return appender_.get_channel().get_part_layout();
-  }
+  [[nodiscard]] PartLayoutPtr get_part_layout() { return appender_.get_encoding_layout(); }
 
  private:
   Task<Status> append_group(EncodedGroup& group, const LeaderChannel::RetryPredicate& should_retry);

@@ -11,6 +11,9 @@
 namespace trafmat {
 namespace {
 
+// More than the consecutive small frames that window boundaries and jitter give a steady feed.
+constexpr std::size_t kForcedSplitFrameCount = 4;
+
 bool is_split(const OutgoingFrame& frame) {
   return !frame.request.has_raw_position() && frame.attachments.size() > 1;
 }
@@ -33,8 +36,20 @@ FrameAppender::FrameAppender(WorkerPool& workers, FeedId feed,
       channel_(std::move(channel)),
       part_writer_(workers, feed, make_part_transport(*channel_)) {}
 
+PartLayoutPtr FrameAppender::get_encoding_layout() {
+  const PartLayoutPtr layout = channel_->get_part_layout();
+  if (forced_split_count_ > 0 && layout != copied_layout_) {
+    const auto copy = std::make_shared<PartLayout>(*layout);
+    copy->min_split_bytes = 0;
+    forced_split_layout_ = copy;
+    copied_layout_ = layout;
+  }
+  return forced_split_count_ > 0 ? forced_split_layout_ : layout;
+}
+
 Task<RpcResult<wire::BatchDecision>> FrameAppender::append_frame(
     OutgoingFrame& frame, LeaderChannel::RetryPredicate should_retry) {
+  record_frame_size(frame);
   while (true) {
     if (is_split(frame) && !frame.request.has_receipts()) {
       TRAFMAT_CO_TRY(co_await store_parts(frame));
@@ -55,6 +70,16 @@ Task<RpcResult<wire::BatchDecision>> FrameAppender::append_frame(
     }
     // The layout then omits a node that the leader does not list as up yet.
     (void)co_await channel_->refresh_leader();
+  }
+}
+
+void FrameAppender::record_frame_size(const OutgoingFrame& frame) {
+  // With half the size that starts splitting, a feed near that size does not alternate.
+  const std::size_t byte_count = RpcPayload{.attachments = frame.attachments}.get_byte_count();
+  if (is_split(frame) && 2 * byte_count >= channel_->get_part_layout()->min_split_bytes) {
+    forced_split_count_ = kForcedSplitFrameCount;
+  } else if (forced_split_count_ > 0) {
+    --forced_split_count_;
   }
 }
 

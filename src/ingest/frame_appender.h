@@ -26,17 +26,26 @@ class FrameAppender {
 
   [[nodiscard]] LeaderChannel& get_channel() { return *channel_; }
 
+  // Returns the layout by which to encode the next frame. A few frames after a large one are split
+  // whatever their size, because a range with both kinds of frames is the most costly to read.
+  [[nodiscard]] PartLayoutPtr get_encoding_layout();
+
   // Records the receipts in `frame`, so that a repeated call does not write the parts again.
   Task<RpcResult<wire::BatchDecision>> append_frame(OutgoingFrame& frame,
                                                     LeaderChannel::RetryPredicate should_retry);
 
  private:
+  void record_frame_size(const OutgoingFrame& frame);
+
   // Gives a split `frame` its receipts or, if too few nodes accept parts, makes it whole.
   Task<Status> store_parts(OutgoingFrame& frame);
 
   WorkerPool& workers_;
   std::unique_ptr<LeaderChannel> channel_;
   PartWriter part_writer_;
+  std::size_t forced_split_count_ = 0;  // Of the next frames.
+  PartLayoutPtr copied_layout_;
+  PartLayoutPtr forced_split_layout_;  // copied_layout_ without a minimum size.
 };
 
 }  // namespace trafmat

@@ -160,15 +160,15 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_raw_frame(
   OutgoingFrame frame{.request = std::move(request.message), .timeout = kLeaderCallTimeout};
   frame.request.clear_raw_position();
   frame.request.clear_receipts();
-  TRAFMAT_CO_ASSIGN(frame.attachments,
-                    co_await build_raw_frame(context_, builder_, layouts_.get_layout(), position,
-                                             request.attachments));
-  request.attachments.clear();
   FrameAppender& appender =
       raw_appenders_
           .try_emplace(feed, context_.workers, feed,
                        std::make_unique<PlacementChannel>(cluster_, layouts_, feed))
           .first->second;
+  TRAFMAT_CO_ASSIGN(frame.attachments,
+                    co_await build_raw_frame(context_, builder_, appender.get_encoding_layout(),
+                                             position, request.attachments));
+  request.attachments.clear();
   // The collector retries.
   co_return co_await appender.append_frame(frame, [](const Error&) { return false; });
 }

@@ -95,10 +95,9 @@ Task<RpcResult<wire::BatchDecision>> RawBatchQueue::append_group(
   OutgoingFrame frame{.timeout = kCallTimeout, .connection_index = kConnectionIndex};
   frame.request.set_feed(feed_);
   frame.request.set_append_id(generate_random_id());
-  TRAFMAT_CO_ASSIGN(
-      frame.attachments,
-      co_await build_raw_frame(context_, builder_, appender_.get_channel().get_part_layout(),
-                               position, group));
+  TRAFMAT_CO_ASSIGN(frame.attachments,
+                    co_await build_raw_frame(context_, builder_, appender_.get_encoding_layout(),
+                                             position, group));
   co_return co_await appender_.append_frame(frame,
                                             std::bind_front(&RawBatchQueue::should_retry, this));
 }

@@ -72,6 +72,21 @@ TEST_F(SplitFrameTest, RawBatchIsSplitByTheNodeThatReceivesIt) {
   EXPECT_EQ(count_split_frames(), 1U);
 }
 
+TEST_F(SplitFrameTest, OnlyTheFirstSmallFramesAfterALargeOneAreSplit) {
+  for (const AnonymizationKey* writer_key : {&key, static_cast<const AnonymizationKey*>(nullptr)}) {
+    const auto writer = open_writer(writer_key, {.frame_level = 19}).value();
+    const std::size_t split_count = count_split_frames();
+    submit_batch(*writer);
+    for (const std::uint64_t header_count : {1000, 2, 30, 1000, 1000, 1000}) {
+      ASSERT_OK(context.runtime.run_blocking(writer->flush()));
+      ASSERT_OK(writer->try_submit_batch(make_batch({sequence_end, sequence_end + header_count})));
+      sequence_end += header_count;
+    }
+    expect_acknowledged(*writer);
+    EXPECT_EQ(count_split_frames(), split_count + 5);
+  }
+}
+
 TEST_F(SplitFrameTest, SmallFramesStayWhole) {
   const auto writer = open_writer(&key).value();
   sequence_end = 1000;
