@@ -14,7 +14,7 @@
 #include <thread>
 #include <vector>
 
-#include "capture/capture_decoder.h"
+#include "capture/files/capture_decoder.h"
 #include "common/check.h"
 
 namespace trafmat {

@@ -23,7 +23,7 @@
 #include "matrix/layer_sum.h"
 #include "matrix/packed_links.h"
 #include "matrix/tile_split.h"
-#include "tile/layer_key.h"
+#include "tile/layers/layer_key.h"
 #include "workload/traffic_generator.h"
 
 namespace trafmat {

@@ -7,7 +7,7 @@
 
 #include "rpc/client.h"
 #include "rpc/server.h"
-#include "server/certificate_authority.h"
+#include "server/deployment/certificate_authority.h"
 
 namespace trafmat {
 namespace {

@@ -11,7 +11,7 @@
 #include "matrix/layer_sum.h"
 #include "matrix/packed_links.h"
 #include "matrix/tile_split.h"
-#include "tile/frame_sum.h"
+#include "tile/reading/frame_sum.h"
 #include "tile/tile_config.h"
 #include "workload/traffic_generator.h"
 

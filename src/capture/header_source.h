@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "capture/captured_packet.h"
+#include "capture/decoding/captured_packet.h"
 #include "common/packet_header.h"
 #include "common/packet_loss.h"
 #include "common/result.h"

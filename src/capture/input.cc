@@ -7,11 +7,11 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "capture/header_cache.h"
-#include "capture/interface_source.h"
-#include "capture/network_interface.h"
+#include "capture/decoding/header_cache.h"
+#include "capture/live/interface_source.h"
+#include "capture/live/network_interface.h"
+#include "capture/sampling/udp_listener.h"
 #include "capture/status_counts.h"
-#include "capture/udp_listener.h"
 #include "common/process.h"
 
 namespace trafmat {

@@ -1,7 +1,7 @@
 #include "capture/stream_source.h"
 
-#include "capture/capture_source.h"
-#include "capture/hdr_plausibility.h"
+#include "capture/files/capture_source.h"
+#include "capture/files/hdr_plausibility.h"
 
 namespace trafmat {
 namespace {

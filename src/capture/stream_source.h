@@ -4,9 +4,9 @@
 #include <optional>
 #include <string_view>
 
-#include "capture/byte_source.h"
-#include "capture/compressed_source.h"
-#include "capture/decode_options.h"
+#include "capture/decoding/decode_options.h"
+#include "capture/files/byte_source.h"
+#include "capture/files/compressed_source.h"
 #include "capture/header_source.h"
 
 namespace trafmat {

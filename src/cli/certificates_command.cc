@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "server/deployment_certificates.h"
+#include "server/deployment/deployment_certificates.h"
 
 namespace trafmat {
 namespace {

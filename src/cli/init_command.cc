@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "common/identifiers.h"
-#include "server/deployment.h"
-#include "server/port_layout.h"
+#include "server/deployment/deployment.h"
+#include "server/deployment/port_layout.h"
 
 namespace trafmat {
 namespace {

@@ -11,9 +11,9 @@
 #include "cli/table.h"
 #include "common/runtime.h"
 #include "common/text.h"
-#include "log/recovery.h"
+#include "log/recovery/recovery.h"
 #include "server/data_directory.h"
-#include "server/local_cluster.h"
+#include "server/deployment/local_cluster.h"
 #include "server/node_config.h"
 
 namespace trafmat {

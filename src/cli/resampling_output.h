@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "capture/resampler.h"
+#include "capture/sampling/resampler.h"
 
 namespace trafmat {
 

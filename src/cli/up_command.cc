@@ -5,8 +5,8 @@
 #include "cli/command.h"
 #include "cli/termination_signals.h"
 #include "common/text.h"
-#include "server/local_cluster.h"
-#include "server/port_layout.h"
+#include "server/deployment/local_cluster.h"
+#include "server/deployment/port_layout.h"
 
 namespace trafmat {
 namespace {

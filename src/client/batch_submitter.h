@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "capture/resampler.h"
+#include "capture/sampling/resampler.h"
 #include "client/session_writer.h"
 #include "common/runtime.h"
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "capture/input.h"
-#include "capture/resampler.h"
+#include "capture/sampling/resampler.h"
 #include "client/collector_client.h"
 #include "client/input_resumer.h"
 

@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "anonymize/key.h"
-#include "capture/captured_packet.h"
+#include "capture/decoding/captured_packet.h"
 #include "common/packet_header.h"
 
 struct XXH3_state_s;

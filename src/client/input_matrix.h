@@ -6,7 +6,7 @@
 
 #include "anonymize/crypto_pan.h"
 #include "capture/input.h"
-#include "capture/resampler.h"
+#include "capture/sampling/resampler.h"
 #include "matrix/layer.h"
 
 namespace trafmat {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/etcd_client.h"
-#include "cluster/placement.h"
+#include "cluster/etcd/etcd_client.h"
+#include "cluster/placement/placement.h"
 #include "common/clock.h"
 #include "common/tls_files.h"
 

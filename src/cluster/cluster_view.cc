@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "cluster/membership.h"
-#include "cluster/placement_changes.h"
-#include "cluster/rebalancer.h"
+#include "cluster/placement/placement_changes.h"
+#include "cluster/placement/rebalancer.h"
 
 namespace trafmat {
 namespace {

@@ -7,8 +7,8 @@
 #include <string_view>
 
 #include "cluster/cluster_config.h"
-#include "cluster/etcd_client.h"
-#include "cluster/placement.h"
+#include "cluster/etcd/etcd_client.h"
+#include "cluster/placement/placement.h"
 #include "common/service_context.h"
 #include "rpc/client.h"
 #include "rpc/server.h"

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "cluster/cluster_config.h"
-#include "cluster/etcd_client.h"
-#include "cluster/peer_transport.h"
-#include "cluster/placement_cache.h"
+#include "cluster/etcd/etcd_client.h"
+#include "cluster/placement/placement_cache.h"
+#include "cluster/relay/peer_transport.h"
 
 namespace trafmat {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <iterator>
 
-#include "cluster/placement_changes.h"
-#include "cluster/placement_codec.h"
+#include "cluster/placement/placement_changes.h"
+#include "cluster/placement/placement_codec.h"
 
 namespace trafmat {
 namespace {

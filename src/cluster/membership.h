@@ -4,9 +4,9 @@
 
 #include <vector>
 
+#include "cluster/liveness/peer_monitor.h"
 #include "cluster/member_context.h"
-#include "cluster/peer_monitor.h"
-#include "cluster/placement_replicator.h"
+#include "cluster/placement/placement_replicator.h"
 #include "common/future.h"
 
 namespace trafmat {

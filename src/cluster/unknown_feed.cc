@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-#include "cluster/cluster_record.h"
+#include "cluster/etcd/cluster_record.h"
 #include "common/future.h"
 
 namespace trafmat {

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "cluster/relay_groups.h"
+#include "cluster/relay/relay_groups.h"
 #include "common/async.h"
 #include "common/cut.h"
 #include "common/result.h"

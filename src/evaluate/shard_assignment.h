@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "common/cut.h"
 #include "common/tile_set.h"
 #include "evaluate/evaluator.h"

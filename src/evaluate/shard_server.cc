@@ -16,7 +16,7 @@
 #include "evaluate/wire_format.h"
 #include "matrix/layer_sum.h"
 #include "protocol/conversions.h"
-#include "tile/parallel_layers.h"
+#include "tile/layers/parallel_layers.h"
 
 namespace trafmat {
 namespace {

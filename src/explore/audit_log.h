@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "common/result.h"
 #include "common/worker_pool.h"
 

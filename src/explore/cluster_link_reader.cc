@@ -5,7 +5,7 @@
 
 #include "evaluate/wire_format.h"
 #include "explore/export_protocol.h"
-#include "tile/parallel_layers.h"
+#include "tile/layers/parallel_layers.h"
 
 namespace trafmat {
 

@@ -7,7 +7,7 @@
 #include "explore/layer_link_reader.h"
 #include "explore/shard_messages.h"
 #include "protocol/conversions.h"
-#include "tile/parallel_layers.h"
+#include "tile/layers/parallel_layers.h"
 
 namespace trafmat {
 namespace {

@@ -10,7 +10,7 @@
 #include "explore/shard_messages.h"
 #include "protocol/conversions.h"
 #include "tile/layer_source.h"
-#include "tile/parallel_layers.h"
+#include "tile/layers/parallel_layers.h"
 
 namespace trafmat {
 namespace {

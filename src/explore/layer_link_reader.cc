@@ -7,7 +7,7 @@
 #include "common/future.h"
 #include "common/text.h"
 #include "explore/scan_jobs.h"
-#include "tile/parallel_layers.h"
+#include "tile/layers/parallel_layers.h"
 
 namespace trafmat {
 namespace {

@@ -7,7 +7,7 @@
 #include "explore/link_transform.h"
 #include "explore/scan_jobs.h"
 #include "matrix/link_selector.h"
-#include "tile/parallel_layers.h"
+#include "tile/layers/parallel_layers.h"
 
 namespace trafmat {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "capture/hdr_plausibility.h"
+#include "capture/files/hdr_plausibility.h"
 #include "cluster/unknown_feed.h"
 #include "ingest/batch_rules.h"
 #include "ingest/raw_batch_queue.h"

@@ -4,8 +4,8 @@
 #include <memory>
 #include <utility>
 
-#include "log/metadata_store.h"
-#include "log/replica_service.h"
+#include "log/metadata/metadata_store.h"
+#include "log/replica/replica_service.h"
 #include "log/task_callback.h"
 
 namespace trafmat {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
-#include "log/leader_environment.h"
+#include "log/leader/leader_environment.h"
 
 namespace trafmat {
 

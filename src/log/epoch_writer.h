@@ -6,8 +6,8 @@
 #include <mutex>
 #include <vector>
 
-#include "log/leader.h"
-#include "log/log_writer.h"
+#include "log/leader/leader.h"
+#include "log/leader/log_writer.h"
 
 namespace trafmat {
 

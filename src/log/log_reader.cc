@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "log/leader_client.h"
-#include "log/node_selector.h"
+#include "log/leader/leader_client.h"
+#include "log/leader/node_selector.h"
 #include "log/wire_format.h"
 
 namespace trafmat {

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "log/copy_reader.h"
+#include "log/leader/record_cache.h"
 #include "log/log_types.h"
-#include "log/record_cache.h"
+#include "log/replica/copy_reader.h"
 
 namespace trafmat {
 

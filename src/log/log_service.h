@@ -9,10 +9,10 @@
 #include "common/log_record.h"
 #include "common/result.h"
 #include "common/service_context.h"
-#include "log/leader_extension.h"
+#include "log/leader/leader_extension.h"
+#include "log/leader/log_writer.h"
 #include "log/log_config.h"
 #include "log/log_types.h"
-#include "log/log_writer.h"
 
 namespace trafmat {
 

@@ -7,7 +7,7 @@
 
 #include "common/clock.h"
 #include "common/cut.h"
-#include "log/metadata.h"
+#include "log/metadata/metadata.h"
 
 namespace trafmat {
 

@@ -4,9 +4,9 @@
 #include <utility>
 #include <vector>
 
-#include "log/leader_server.h"
-#include "log/replica_service.h"
-#include "log/scrubber.h"
+#include "log/leader/leader_server.h"
+#include "log/maintenance/scrubber.h"
+#include "log/replica/replica_service.h"
 #include "log/wire_format.h"
 
 namespace trafmat {

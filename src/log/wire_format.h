@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "log/log_types.h"
-#include "log/replica_messages.h"
+#include "log/replica/replica_messages.h"
 #include "protocol/conversions.h"
 #include "protocol/log.pb.h"
 #include "rpc/method.h"

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "log/replica_messages.h"
+#include "log/replica/replica_messages.h"
 #include "storage/part_inventory.h"
 
 // The protocol between a feed's leader and the nodes that hold its parts. Requests may be lost,

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "log/log_types.h"
-#include "log/rate_limiter.h"
+#include "log/maintenance/rate_limiter.h"
 #include "part/audit_ledger.h"
 #include "part/holder_table.h"
 

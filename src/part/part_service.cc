@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "common/single_flight.h"
-#include "log/rate_limiter.h"
+#include "log/maintenance/rate_limiter.h"
 #include "part/cluster_audit.h"
 #include "part/part_cache.h"
 #include "part/part_fetcher.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "block/frame.h"
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "part/manifest.h"
 #include "protocol/part.pb.h"
 

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "part/manifest.h"
 
 // Compares manifests with the parts that nodes hold. Performs no I/O.

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "query/frontier.h"
 #include "query/frontier_pacer.h"
 #include "query/tail_tracker.h"

@@ -5,7 +5,7 @@
 #include <array>
 #include <cmath>
 
-#include "cluster/relay_groups.h"
+#include "cluster/relay/relay_groups.h"
 #include "query/query_wire.h"
 #include "query/window_lookup.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "server/cluster_status.h"
+#include "server/status/cluster_status.h"
 
 namespace trafmat {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cluster/cluster_view.h"
 #include "log/log_service.h"
-#include "log/saved_membership.h"
+#include "log/recovery/saved_membership.h"
 #include "storage/segment_store.h"
 
 namespace trafmat {

@@ -14,8 +14,8 @@
 #include "common/list_text.h"
 #include "common/text.h"
 #include "rpc/address.h"
+#include "server/deployment/toml_editor.h"
 #include "server/feed_name_table.h"
-#include "server/toml_editor.h"
 
 namespace trafmat {
 namespace {

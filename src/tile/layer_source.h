@@ -3,7 +3,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "common/async.h"
 #include "common/cut.h"
 #include "common/future.h"

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "cluster/relay_groups.h"
+#include "cluster/relay/relay_groups.h"
 #include "common/clock.h"
 #include "common/memory_budget.h"
 

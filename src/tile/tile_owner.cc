@@ -10,7 +10,7 @@
 #include "matrix/layer_sum.h"
 #include "matrix/tile_split.h"
 #include "protocol/conversions.h"
-#include "tile/parallel_layers.h"
+#include "tile/layers/parallel_layers.h"
 
 namespace trafmat {
 namespace {

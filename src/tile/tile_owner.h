@@ -9,11 +9,11 @@
 #include "cluster/cluster_view.h"
 #include "common/notifier.h"
 #include "part/part_receiver.h"
-#include "tile/compactor.h"
-#include "tile/distributor.h"
-#include "tile/fragment_assembler.h"
-#include "tile/layer_loader.h"
-#include "tile/repartitioner.h"
+#include "tile/delivery/distributor.h"
+#include "tile/delivery/fragment_assembler.h"
+#include "tile/layers/compactor.h"
+#include "tile/layers/layer_loader.h"
+#include "tile/moves/repartitioner.h"
 #include "tile/tile_protocol.h"
 
 namespace trafmat {

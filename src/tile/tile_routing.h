@@ -3,10 +3,10 @@
 #include <map>
 #include <vector>
 
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "matrix/tile_split.h"
-#include "tile/delivery_queues.h"
-#include "tile/layer_key.h"
+#include "tile/delivery/delivery_queues.h"
+#include "tile/layers/layer_key.h"
 
 namespace trafmat {
 

@@ -5,12 +5,12 @@
 #include <functional>
 #include <utility>
 
-#include "tile/distributor.h"
-#include "tile/handoff_server.h"
-#include "tile/log_scanner.h"
-#include "tile/move_preparer.h"
-#include "tile/placement_history.h"
-#include "tile/retention_watcher.h"
+#include "tile/delivery/distributor.h"
+#include "tile/layers/retention_watcher.h"
+#include "tile/moves/handoff_server.h"
+#include "tile/moves/move_preparer.h"
+#include "tile/moves/placement_history.h"
+#include "tile/reading/log_scanner.h"
 #include "tile/tile_owner.h"
 
 namespace trafmat {

@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "anonymize/key.h"
-#include "server/local_cluster.h"
+#include "server/deployment/local_cluster.h"
 #include "workload/feed_schedule.h"
 #include "workload/load_driver.h"
 #include "workload/run_record.h"

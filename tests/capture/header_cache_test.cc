@@ -1,4 +1,4 @@
-#include "capture/header_cache.h"
+#include "capture/decoding/header_cache.h"
 
 #include <gmock/gmock.h>
 

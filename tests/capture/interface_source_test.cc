@@ -1,4 +1,4 @@
-#include "capture/interface_source.h"
+#include "capture/live/interface_source.h"
 
 #include <fcntl.h>
 #include <linux/if_tun.h>

@@ -1,8 +1,8 @@
-#include "capture/packet_decoder.h"
+#include "capture/decoding/packet_decoder.h"
 
 #include <gtest/gtest.h>
 
-#include "capture/link_decoder.h"
+#include "capture/decoding/link_decoder.h"
 #include "support/capture_samples.h"
 
 namespace trafmat {

@@ -1,4 +1,4 @@
-#include "capture/resampler.h"
+#include "capture/sampling/resampler.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include "capture/udp_listener.h"
+#include "capture/sampling/udp_listener.h"
 #include "common/port_range.h"
 #include "support/capture_samples.h"
 #include "support/test_utilities.h"

@@ -1,4 +1,4 @@
-#include "cluster/etcd_client.h"
+#include "cluster/etcd/etcd_client.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 
 #include "common/runtime.h"
 #include "rpc/listener.h"
-#include "server/certificate_authority.h"
+#include "server/deployment/certificate_authority.h"
 #include "support/test_etcd.h"
 
 namespace trafmat {

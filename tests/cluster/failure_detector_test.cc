@@ -1,10 +1,10 @@
-#include "cluster/failure_detector.h"
+#include "cluster/liveness/failure_detector.h"
 
 #include <gmock/gmock.h>
 
 #include <functional>
 
-#include "cluster/placement_changes.h"
+#include "cluster/placement/placement_changes.h"
 #include "support/seeds.h"
 
 namespace trafmat {

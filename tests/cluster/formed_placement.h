@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "cluster/placement_changes.h"
-#include "cluster/role_assignment.h"
+#include "cluster/placement/placement_changes.h"
+#include "cluster/placement/role_assignment.h"
 
 namespace trafmat {
 

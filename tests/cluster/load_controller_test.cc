@@ -1,4 +1,4 @@
-#include "cluster/load_controller.h"
+#include "cluster/load/load_controller.h"
 
 #include <gmock/gmock.h>
 
@@ -8,7 +8,7 @@
 #include <set>
 
 #include "cluster/formed_placement.h"
-#include "cluster/overload_detector.h"
+#include "cluster/load/overload_detector.h"
 #include "support/seeds.h"
 
 namespace trafmat {

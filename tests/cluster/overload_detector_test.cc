@@ -1,4 +1,4 @@
-#include "cluster/overload_detector.h"
+#include "cluster/load/overload_detector.h"
 
 #include <gmock/gmock.h>
 

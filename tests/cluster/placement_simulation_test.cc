@@ -4,7 +4,7 @@
 #include <random>
 
 #include "cluster/formed_placement.h"
-#include "cluster/placement_codec.h"
+#include "cluster/placement/placement_codec.h"
 #include "support/seeds.h"
 
 namespace trafmat {

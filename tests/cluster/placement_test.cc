@@ -1,4 +1,4 @@
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 
 #include <gmock/gmock.h>
 
@@ -6,9 +6,9 @@
 #include <set>
 
 #include "cluster/formed_placement.h"
-#include "cluster/placement_changes.h"
-#include "cluster/placement_codec.h"
-#include "cluster/role_assignment.h"
+#include "cluster/placement/placement_changes.h"
+#include "cluster/placement/placement_codec.h"
+#include "cluster/placement/role_assignment.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {

@@ -1,4 +1,4 @@
-#include "cluster/relay_groups.h"
+#include "cluster/relay/relay_groups.h"
 
 #include <gtest/gtest.h>
 

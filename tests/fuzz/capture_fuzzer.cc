@@ -1,4 +1,4 @@
-#include "capture/packet_decoder.h"
+#include "capture/decoding/packet_decoder.h"
 #include "fuzz/fuzz_target.h"
 #include "support/capture_samples.h"
 

@@ -1,4 +1,4 @@
-#include "log/copy_reader.h"
+#include "log/replica/copy_reader.h"
 
 #include <gmock/gmock.h>
 

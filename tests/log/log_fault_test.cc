@@ -3,9 +3,9 @@
 #include <cerrno>
 #include <thread>
 
-#include "log/leader_context.h"
+#include "log/leader/leader_context.h"
 #include "log/log_fixture.h"
-#include "log/recovery.h"
+#include "log/recovery/recovery.h"
 
 namespace trafmat {
 namespace {

@@ -1,7 +1,7 @@
 #include <cstdlib>
 
 #include "log/log_fixture.h"
-#include "log/metadata_store.h"
+#include "log/metadata/metadata_store.h"
 
 namespace trafmat {
 namespace {

@@ -1,4 +1,4 @@
-#include "log/node_selector.h"
+#include "log/leader/node_selector.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "log/record_cache.h"
+#include "log/leader/record_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "log/recovery.h"
+#include "log/recovery/recovery.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
 #include "common/file.h"
-#include "log/chain_reconstruction.h"
+#include "log/recovery/chain_reconstruction.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {

@@ -1,4 +1,4 @@
-#include "log/replica.h"
+#include "log/replica/replica.h"
 
 #include <deque>
 #include <memory>

@@ -1,4 +1,4 @@
-#include "log/retention.h"
+#include "log/maintenance/retention.h"
 
 #include <gtest/gtest.h>
 

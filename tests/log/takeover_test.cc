@@ -1,4 +1,4 @@
-#include "log/takeover.h"
+#include "log/leader/takeover.h"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "block/parity.h"
-#include "log/recovery.h"
+#include "log/recovery/recovery.h"
 #include "storage/segment_format.h"
 #include "support/log_cluster.h"
 #include "support/test_utilities.h"

@@ -8,7 +8,7 @@
 #include <boost/beast/http/write.hpp>
 
 #include "rpc/listener.h"
-#include "server/certificate_authority.h"
+#include "server/deployment/certificate_authority.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {

@@ -11,7 +11,7 @@
 #include "rpc/client.h"
 #include "rpc/server.h"
 #include "rpc/wire_format.h"
-#include "server/certificate_authority.h"
+#include "server/deployment/certificate_authority.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {

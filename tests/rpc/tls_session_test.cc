@@ -8,7 +8,7 @@
 #include <ctime>
 #include <random>
 
-#include "server/certificate_authority.h"
+#include "server/deployment/certificate_authority.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "block/frame.h"
-#include "log/metadata.h"
+#include "log/metadata/metadata.h"
 #include "simulation/scenario.h"
 
 namespace trafmat::simulation {

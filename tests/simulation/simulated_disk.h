@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "log/replica.h"
+#include "log/replica/replica.h"
 #include "simulation/scenario.h"
 
 namespace trafmat::simulation {

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "log/leader_environment.h"
+#include "log/leader/leader_environment.h"
 #include "simulation/simulated_network.h"
 
 namespace trafmat::simulation {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "ingest/feed_state.h"
-#include "log/leader.h"
+#include "log/leader/leader.h"
 #include "simulation/history.h"
 #include "simulation/simulated_network.h"
 

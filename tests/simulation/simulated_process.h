@@ -3,8 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "log/leader.h"
-#include "log/replica.h"
+#include "log/leader/leader.h"
+#include "log/replica/replica.h"
 #include "simulation/simulated_ingest.h"
 
 namespace trafmat::simulation {

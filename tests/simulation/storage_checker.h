@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "log/chain_reconstruction.h"
+#include "log/recovery/chain_reconstruction.h"
 #include "simulation/simulated_cluster.h"
 
 namespace trafmat::simulation {

@@ -7,7 +7,7 @@
 #include <array>
 #include <numeric>
 
-#include "capture/ip_packet.h"
+#include "capture/decoding/ip_packet.h"
 
 namespace trafmat {
 namespace {

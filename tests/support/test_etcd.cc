@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/etcd_client.h"
+#include "cluster/etcd/etcd_client.h"
 #include "common/runtime.h"
 
 namespace trafmat {

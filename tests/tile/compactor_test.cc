@@ -1,4 +1,4 @@
-#include "tile/compactor.h"
+#include "tile/layers/compactor.h"
 
 #include <gtest/gtest.h>
 

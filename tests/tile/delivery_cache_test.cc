@@ -1,4 +1,4 @@
-#include "tile/delivery_cache.h"
+#include "tile/delivery/delivery_cache.h"
 
 #include <gtest/gtest.h>
 

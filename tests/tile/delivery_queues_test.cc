@@ -1,4 +1,4 @@
-#include "tile/delivery_queues.h"
+#include "tile/delivery/delivery_queues.h"
 
 #include <gtest/gtest.h>
 

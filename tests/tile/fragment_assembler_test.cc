@@ -1,4 +1,4 @@
-#include "tile/fragment_assembler.h"
+#include "tile/delivery/fragment_assembler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "tile/layer_store.h"
+#include "tile/layers/layer_store.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "tile/placement_history.h"
+#include "tile/moves/placement_history.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "tile/retention_watcher.h"
+#include "tile/layers/retention_watcher.h"
 
 #include <gtest/gtest.h>
 

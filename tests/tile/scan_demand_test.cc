@@ -1,4 +1,4 @@
-#include "tile/scan_demand.h"
+#include "tile/reading/scan_demand.h"
 
 #include <gtest/gtest.h>
 

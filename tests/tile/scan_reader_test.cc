@@ -1,10 +1,10 @@
-#include "tile/scan_reader.h"
+#include "tile/reading/scan_reader.h"
 
 #include <gtest/gtest.h>
 
 #include "support/test_utilities.h"
-#include "tile/frame_sum.h"
 #include "tile/layer_fingerprint.h"
+#include "tile/reading/frame_sum.h"
 #include "tile/tile_cluster.h"
 
 namespace trafmat {

@@ -1,4 +1,4 @@
-#include "tile/spill_directory.h"
+#include "tile/layers/spill_directory.h"
 
 #include <gtest/gtest.h>
 

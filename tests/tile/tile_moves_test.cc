@@ -1,4 +1,4 @@
-#include "tile/tile_moves.h"
+#include "tile/moves/tile_moves.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "capture/decoding/captured_packet.h"
+#include "capture/decoding/ip_packet.h"
+
+namespace trafmat {
+
+// Returns the outermost network header, after link-layer headers, tags, MPLS labels and PPPoE.
+// With `decapsulates`, it also continues through Ethernet pseudowires, TRILL and NSH.
+[[nodiscard]] NetworkPacket find_network_packet(const CapturedPacket& packet,
+                                                bool decapsulates = false);
+
+}  // namespace trafmat

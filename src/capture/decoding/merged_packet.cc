@@ -1,0 +1,70 @@
+#include "capture/decoding/merged_packet.h"
+
+#include <algorithm>
+
+namespace trafmat {
+namespace {
+
+constexpr std::size_t kMaxJumboBytes = 9216;
+
+// Returns 0 if the length is unknown.
+std::size_t get_transport_header_bytes(std::uint8_t protocol, ByteSpan captured) {
+  constexpr std::size_t kTcpLengthOffset = 12;
+  if (protocol == kTcpProtocol && captured.size() > kTcpLengthOffset) {
+    return static_cast<std::size_t>(captured[kTcpLengthOffset] >> 4) * 4;
+  }
+  return protocol == kUdpProtocol ? kUdpHeaderBytes : 0;
+}
+
+// A jumbo frame from the wire is complete. In a merged packet, the host leaves the IPv4 length 0,
+// or only the pseudo-header's sum in the checksum field.
+bool is_left_to_offload(const NetworkPacket& packet, const IpPayload& payload) {
+  if (packet.status == HeaderStatus::kValid && boost::endian::load_big_u16(&packet.bytes[2]) == 0) {
+    return true;
+  }
+  const std::size_t checksum_offset = payload.protocol == kTcpProtocol ? 16 : 6;
+  if (payload.bytes.size() < checksum_offset + 2) {
+    return false;
+  }
+  const std::uint16_t checksum = boost::endian::load_big_u16(&payload.bytes[checksum_offset]);
+  // Some drivers leave the length out of the sum.
+  return checksum == sum_checksum_words(payload.addresses, payload.protocol + payload.wire_bytes) ||
+         checksum == sum_checksum_words(payload.addresses, payload.protocol);
+}
+
+}  // namespace
+
+std::optional<std::size_t> count_wire_packets(const NetworkPacket& packet, std::uint32_t mtu) {
+  const std::optional<IpPayload> payload = find_ip_payload(packet);
+  if (!payload || payload->is_fragment()) {
+    return 1;
+  }
+  const std::size_t total_bytes = payload->header_bytes + payload->wire_bytes;
+  if (total_bytes <= (mtu != 0 ? mtu : kEthernetMtu)) {
+    return 1;
+  }
+  const bool is_tcp = payload->protocol == kTcpProtocol;
+  const std::size_t header_bytes =
+      payload->header_bytes + get_transport_header_bytes(payload->protocol, payload->bytes);
+  if (is_tcp && mtu > header_bytes) {
+    return count_segments(kTcpProtocol, payload->bytes, payload->wire_bytes, mtu - header_bytes);
+  }
+  const bool is_merged =
+      total_bytes > kMaxJumboBytes ||
+      ((is_tcp || payload->protocol == kUdpProtocol) && is_left_to_offload(packet, *payload));
+  return is_merged ? std::nullopt : std::optional<std::size_t>(1);
+}
+
+std::optional<std::size_t> count_segments(std::uint8_t protocol, ByteSpan captured,
+                                          std::size_t wire_bytes, std::size_t segment_bytes) {
+  // A corrupt length must not expand one record into millions. Linux merges up to 512 KiB.
+  constexpr std::size_t kMaxMergedBytes = std::size_t{1} << 20;
+  const std::size_t header_bytes = get_transport_header_bytes(protocol, captured);
+  if (header_bytes == 0 || segment_bytes == 0 || wire_bytes <= header_bytes ||
+      wire_bytes > kMaxMergedBytes) {
+    return std::nullopt;
+  }
+  return (wire_bytes - header_bytes + segment_bytes - 1) / segment_bytes;
+}
+
+}  // namespace trafmat

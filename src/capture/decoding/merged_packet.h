@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "capture/decoding/ip_packet.h"
+
+// Segmentation and receive offload show a capture one large packet for many on the wire.
+namespace trafmat {
+
+inline constexpr std::uint32_t kEthernetMtu = 1500;
+
+// Returns the number of packets on the wire that `packet` stands for, or nullopt if it is merged
+// from an unknown number. `mtu` is the link's, or 0 if that is unknown.
+[[nodiscard]] std::optional<std::size_t> count_wire_packets(const NetworkPacket& packet,
+                                                            std::uint32_t mtu);
+
+// Returns the number of segments with up to `segment_bytes` of data in a TCP or UDP packet, of
+// which `captured` is a prefix of the `wire_bytes` from the transport header on. Returns nullopt if
+// `captured` lacks the header's length.
+[[nodiscard]] std::optional<std::size_t> count_segments(std::uint8_t protocol, ByteSpan captured,
+                                                        std::size_t wire_bytes,
+                                                        std::size_t segment_bytes);
+
+}  // namespace trafmat

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+#include "capture/decoding/captured_packet.h"
+#include "capture/decoding/ip_packet.h"
+#include "common/packet_header.h"
+
+namespace trafmat {
+
+// Returns the network packet that counts: the outermost, or with `decapsulates` the innermost.
+[[nodiscard]] NetworkPacket find_counted_packet(const CapturedPacket& packet, bool decapsulates);
+
+// The fast path: returns an IPv4 header without options that is raw, or follows Ethernet and at
+// most one VLAN tag. Returns null for any other packet.
+[[nodiscard, gnu::always_inline]] inline const std::uint8_t* find_plain_ipv4_header(
+    const CapturedPacket& packet) {
+  const ByteSpan bytes = packet.bytes;
+  if (packet.link_layer == LinkLayer::kEthernet && bytes.size() >= 14 + kMinIpv4HeaderBytes)
+      [[likely]] {
+    // The little-endian constants are the EtherTypes 0x8100 and 0x0800, then the header's 0x45.
+    const std::size_t offset = load_unaligned<std::uint16_t>(&bytes[12]) == 0x0081 ? 18 : 14;
+    const bool is_plain =
+        (load_unaligned<std::uint32_t>(&bytes[offset - 2]) & 0xFFFFFF) == 0x450008 &&
+        bytes.size() >= offset + kMinIpv4HeaderBytes;
+    return is_plain ? &bytes[offset] : nullptr;
+  }
+  const bool is_plain = packet.link_layer == LinkLayer::kRawIp &&
+                        bytes.size() >= kMinIpv4HeaderBytes && bytes[0] == 0x45;
+  return is_plain ? bytes.data() : nullptr;
+}
+
+// Returns the addresses of find_counted_packet(). If that is not IPv4, they are 0 and the status
+// gives the reason.
+[[nodiscard, gnu::always_inline]] inline PacketHeader decode_packet(const CapturedPacket& packet,
+                                                                    bool decapsulates = false) {
+  const std::uint8_t* ipv4_header = find_plain_ipv4_header(packet);
+  if (ipv4_header != nullptr && !decapsulates) [[likely]] {
+    return read_ipv4_addresses(ipv4_header);
+  }
+  return find_counted_packet(packet, decapsulates).get_header();
+}
+
+}  // namespace trafmat

@@ -1,0 +1,88 @@
+#include "capture/files/capture_decoder.h"
+
+#include <algorithm>
+
+#include "capture/decoding/merged_packet.h"
+#include "capture/decoding/packet_decoder.h"
+
+namespace trafmat {
+namespace {
+
+// The fast path: decodes the leading packets that are plain and at most `max_wire_bytes` long, and
+// returns their number.
+std::size_t decode_plain_packets(std::span<const CapturedPacket> packets,
+                                 std::size_t max_wire_bytes, PacketHeader* headers,
+                                 CaptureTime* timestamps) {
+  const CaptureTime* const first_timestamp = timestamps;
+  for (const CapturedPacket& packet : packets) {
+    const std::uint8_t* ipv4_header = find_plain_ipv4_header(packet);
+    if (ipv4_header == nullptr || packet.get_wire_bytes() > max_wire_bytes) [[unlikely]] {
+      break;
+    }
+    *timestamps++ = packet.timestamp;
+    *headers++ = read_ipv4_addresses(ipv4_header);
+  }
+  return static_cast<std::size_t>(timestamps - first_timestamp);
+}
+
+}  // namespace
+
+std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packets,
+                                           HeaderBatch& batch) {
+  constexpr std::size_t kMaxAddedHeaderCount = std::size_t{1} << 18;
+  constexpr std::size_t kTaggedEthernetBytes = 18;
+  const std::size_t max_plain_bytes = options_.decapsulates ? 0 : kTaggedEthernetBytes + get_mtu();
+  const auto resize_batch = [&](std::size_t size) {
+    batch.headers.resize(size);
+    batch.timestamps.resize(size);
+  };
+  resize_batch(packets.size());
+  const std::uint64_t initial_merged_count = merged_packet_count_;
+  std::size_t packet_count = 0;
+  std::size_t added_count = 0;  // The headers beyond one per packet.
+  while (merged_packet_count_ == initial_merged_count && added_count <= kMaxAddedHeaderCount) {
+    packet_count += decode_plain_packets(packets.subspan(packet_count), max_plain_bytes,
+                                         batch.headers.data() + packet_count + added_count,
+                                         batch.timestamps.data() + packet_count + added_count);
+    if (packet_count == packets.size()) {
+      break;
+    }
+    const std::size_t index = packet_count + added_count;
+    const CapturedPacket& packet = packets[packet_count++];
+    const NetworkPacket network = find_counted_packet(packet, options_.decapsulates);
+    const std::size_t count = count_headers(network);
+    if (count > 1) {
+      added_count += count - 1;
+      resize_batch(packets.size() + added_count);
+    }
+    std::fill_n(&batch.headers[index], count, network.get_header());
+    std::fill_n(&batch.timestamps[index], count, packet.timestamp);
+  }
+  resize_batch(packet_count + added_count);
+  probe_.inspect_packets(packets.first(packet_count));
+  return packet_count;
+}
+
+void CaptureDecoder::add_statistics(InputStatistics& statistics) const {
+  statistics.merged_packet_count += merged_packet_count_;
+  statistics.undecoded_payload = probe_.find_dominant_payload(options_.decapsulates);
+}
+
+std::size_t CaptureDecoder::get_mtu() const {
+  return options_.mtu != 0 ? options_.mtu : kEthernetMtu;
+}
+
+std::size_t CaptureDecoder::count_headers(const NetworkPacket& network) {
+  if (network.bytes.size() + network.uncaptured_bytes <= get_mtu()) {
+    return 1;
+  }
+  const std::optional<std::size_t> count = count_wire_packets(network, options_.mtu);
+  // A skipped packet belongs to no window, however many it stands for.
+  if (!count && network.status == HeaderStatus::kValid) {
+    ++merged_packet_count_;
+    ++loss_.unknown_loss_count;
+  }
+  return count.value_or(1);
+}
+
+}  // namespace trafmat

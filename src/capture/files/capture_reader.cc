@@ -1,0 +1,83 @@
+#include "capture/files/capture_reader.h"
+
+namespace trafmat {
+
+Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
+  if (!parser_) {
+    TRAFMAT_TRY(select_parser());
+  }
+  take_leading_losses();
+  if (next_index_ == packets_.size()) {
+    const Status status = parse_packets();
+    losses_ = parser_->take_losses();
+    take_leading_losses();
+    if (!status.ok()) {
+      return status.error();
+    }
+  }
+  const std::size_t end = losses_.empty() ? packets_.size() : losses_.front().packet_index;
+  const std::size_t begin = std::exchange(next_index_, end);
+  return std::span(packets_).subspan(begin, end - begin);
+}
+
+Status CaptureReader::parse_packets() {
+  packets_.clear();
+  next_index_ = 0;
+  for (bool has_more = true; has_more;) {
+    ByteSpan bytes = input_.get_bytes();
+    const Status status = parser_->parse_records(bytes, packets_);
+    input_.consume_bytes(input_.get_bytes().size() - bytes.size());
+    if (!packets_.empty()) {
+      break;  // The next call reports any error.
+    }
+    if (!status.ok()) {
+      return make_error(status.error().code, "{} (after {} packets)", status.error().message,
+                        packet_count_);
+    }
+    TRAFMAT_ASSIGN(has_more, input_.read_more());
+  }
+  packet_count_ += packets_.size();
+  return {};
+}
+
+void CaptureReader::take_leading_losses() {
+  for (; !losses_.empty() && losses_.front().packet_index == next_index_; losses_.pop_front()) {
+    loss_ += losses_.front().loss;
+    drop_count_ += losses_.front().loss.packet_count;
+  }
+}
+
+InputStatistics CaptureReader::get_statistics() const {
+  InputStatistics statistics = input_.get_statistics();
+  statistics.first_timestamp = parser_ ? parser_->get_first_timestamp() : 0;
+  statistics.recorded_drop_count = drop_count_;
+  return statistics;
+}
+
+Status CaptureReader::select_parser() {
+  constexpr std::size_t kMinFileBytes = 24;
+  TRAFMAT_ASSIGN(const bool has_file_header, input_.read_at_least(kMinFileBytes));
+  if (!has_file_header) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not a pcap or pcapng capture: {} bytes are too few for a file header",
+                      input_.get_bytes().size());
+  }
+  const auto magic = load_unaligned<std::uint32_t>(input_.get_bytes().data());
+  parser_ = make_pcap_parser(magic);
+  if (!parser_) {
+    parser_ = make_pcapng_parser(magic);
+  }
+  if (!parser_) {
+    TRAFMAT_ASSIGN(parser_, detect_erf_parser(input_));
+  }
+  if (!parser_) {
+    // The message omits the bytes, which are a real address if this is a .hdr stream.
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not a pcap or pcapng capture: unknown magic number, and no ERF records; a "
+                      ".hdr stream needs "
+                      "--input-format hdr");
+  }
+  return {};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,107 @@
+#include "capture/files/hdr_plausibility.h"
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "capture/files/decompressor.h"
+#include "capture/files/erf_record.h"
+#include "capture/status_counts.h"
+
+namespace trafmat {
+namespace {
+
+std::span<const PacketHeader> get_probed_headers(ByteSpan bytes) {
+  return {reinterpret_cast<const PacketHeader*>(bytes.data()),
+          std::min(bytes.size(), kProbeBytes) / sizeof(PacketHeader)};
+}
+
+std::uint64_t count_undefined_statuses(ByteSpan bytes) {
+  StatusCounts counts{};
+  add_status_counts(get_probed_headers(bytes), counts);
+  return counts.back();
+}
+
+// Returns whether there are at least two records, of which a third or more have no defined status.
+bool has_many_undefined_statuses(ByteSpan bytes) {
+  const std::size_t header_count = get_probed_headers(bytes).size();
+  return header_count >= 2 && 3 * count_undefined_statuses(bytes) >= header_count;
+}
+
+bool has_capture_signature(ByteSpan bytes) {
+  static constexpr auto kSignatures = std::to_array<std::string_view>({
+      "\xA1\xB2\xC3\xD4", "\xD4\xC3\xB2\xA1", "\xA1\xB2\x3C\x4D", "\x4D\x3C\xB2\xA1",  // pcap
+      "\n\r\r\n",                                                                      // pcapng
+  });
+  return std::ranges::count(kSignatures, as_string_view(bytes).substr(0, 4)) != 0;
+}
+
+// Returns whether `bytes` also has the fields that follow a capture's signature: the version of
+// pcap or the byte-order magic of pcapng. ERF has only its chain of records.
+bool has_capture_structure(ByteSpan bytes) {
+  using std::string_view_literals::operator""sv;
+  constexpr int kErfRecordCount = 8;
+  if (!has_capture_signature(bytes) || bytes.size() < 12) {
+    return begins_with_erf_records(bytes, kErfRecordCount);
+  }
+  const std::string_view version = as_string_view(bytes).substr(4, 4);
+  const std::string_view magic = as_string_view(bytes).substr(8, 4);
+  return bytes[0] == '\n' ? magic == "\x1A\x2B\x3C\x4D" || magic == "\x4D\x3C\x2B\x1A"
+                          : version == "\0\2\0\4"sv || version == "\2\0\4\0"sv;
+}
+
+// Tells corrupt compressed data from a .hdr stream that begins with the signature. That of gzip is
+// short, so its other header fields must also have values that RFC 1952 defines.
+bool resembles_compressed_data(ByteSpan bytes, const CompressionFormat& format) {
+  if (!has_many_undefined_statuses(bytes)) {
+    return false;
+  }
+  const bool has_known_flags = bytes[3] < 32 && (bytes[8] == 0 || bytes[8] == 2 || bytes[8] == 4);
+  const bool has_known_system = bytes[9] < 20 || bytes[9] == 255;
+  return format.name != "gzip" || (has_known_flags && has_known_system);
+}
+
+}  // namespace
+
+bool has_foreign_signature(ByteSpan bytes) {
+  return has_capture_signature(bytes) || find_compression_by_signature(bytes) != nullptr;
+}
+
+bool is_compressed_content(ByteSpan bytes) {
+  const CompressionFormat* format = find_compression_by_signature(bytes);
+  if (format == nullptr) {
+    return false;
+  }
+  const std::unique_ptr<Decompressor> decompressor = format->make_decompressor();
+  std::array<std::uint8_t, kProbeBytes> output{};
+  bool has_output = false;
+  for (ByteSpan probe = bytes.first(std::min(bytes.size(), kProbeBytes)); !probe.empty();) {
+    const Result<std::size_t> count = decompressor->decompress_bytes(probe, output);
+    if (!count.ok()) {
+      return resembles_compressed_data(bytes, *format);
+    }
+    if (!decompressor->is_within_member()) {
+      return true;
+    }
+    has_output |= *count != 0;
+  }
+  return has_output || resembles_compressed_data(bytes, *format);
+}
+
+Status check_hdr_content(ByteSpan bytes) {
+  const CompressionFormat* format = find_compression_by_signature(bytes);
+  // Nothing is decompressed, so that untrusted data costs little.
+  const bool has_foreign_content = has_foreign_signature(bytes) &&
+                                   has_many_undefined_statuses(bytes) &&
+                                   (format == nullptr || resembles_compressed_data(bytes, *format));
+  // Most bytes of a capture can be zero, which is a defined status. One undefined status is still
+  // required, because packets on the wire can imitate any structure but cannot cause that.
+  if (has_foreign_content ||
+      (has_capture_structure(bytes) && count_undefined_statuses(bytes) != 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not a .hdr stream but a capture or compressed data");
+  }
+  return {};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,121 @@
+#include "capture/files/capture_parser.h"
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint32_t kMicrosecondMagic = 0xA1B2C3D4;
+constexpr std::uint32_t kNanosecondMagic = 0xA1B23C4D;
+constexpr std::size_t kFileHeaderBytes = 24;
+constexpr std::size_t kRecordHeaderBytes = 16;
+// Four times libpcap's largest snapshot length for the supported link types.
+constexpr std::size_t kMaxPacketBytes = std::size_t{1} << 20;
+
+bool is_pcap_magic(std::uint32_t magic) {
+  return magic == kMicrosecondMagic || magic == kNanosecondMagic;
+}
+
+bool is_magic_of_either_order(std::uint32_t magic) {
+  return is_pcap_magic(magic) || is_pcap_magic(boost::endian::endian_reverse(magic));
+}
+
+bool is_file_header(ByteSpan bytes) {
+  return is_magic_of_either_order(load_unaligned<std::uint32_t>(bytes.data()));
+}
+
+// Also reads concatenated files, as `zcat *.pcap.gz` writes them.
+class PcapParser final : public CaptureParser {
+ public:
+  Status parse_records(ByteSpan& __restrict bytes, std::vector<CapturedPacket>& packets) override {
+    for (parse_plain_records(bytes, packets); bytes.size() >= kRecordHeaderBytes;
+         parse_plain_records(bytes, packets)) {
+      const std::size_t captured_bytes = load_field<std::uint32_t>(bytes, 8);
+      // Where a record has its length, a file header has a reserved field that is 0.
+      if (!has_file_header_ || (captured_bytes == 0 && is_file_header(bytes))) [[unlikely]] {
+        if (bytes.size() < kFileHeaderBytes) {
+          break;
+        }
+        TRAFMAT_TRY(parse_file_header(bytes));
+        bytes = bytes.subspan(kFileHeaderBytes);
+        continue;
+      }
+      if (captured_bytes > kMaxPacketBytes) {
+        // The message omits the length, which is packet data if the previous length was wrong.
+        return make_error(ErrorCode::kInvalidArgument,
+                          "corrupt pcap record: the captured length exceeds {}", kMaxPacketBytes);
+      }
+      if (bytes.size() < kRecordHeaderBytes + captured_bytes) {
+        break;
+      }
+      record_first_timestamp(bytes, 0);
+      const ByteSpan packet = bytes.subspan(kRecordHeaderBytes, captured_bytes);
+      if (link_layer_ == LinkLayer::kErf) [[unlikely]] {
+        append_erf_record(packet, packets);
+      } else {
+        append_packet(link_layer_, packet, load_field<std::uint32_t>(bytes, 12),
+                      convert_time(load_field<std::uint32_t>(bytes, 0),
+                                   load_field<std::uint32_t>(bytes, 4), has_nanoseconds_),
+                      packets);
+      }
+      bytes = bytes.subspan(kRecordHeaderBytes + captured_bytes);
+    }
+    return {};
+  }
+
+ private:
+  static CaptureTime convert_time(std::uint32_t seconds, std::uint32_t fraction,
+                                  bool has_nanoseconds) {
+    return seconds * kMicrosecondsPerSecond + (has_nanoseconds ? fraction / 1000 : fraction);
+  }
+
+  void parse_plain_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) const {
+    if (has_first_timestamp() && !is_big_endian() && link_layer_ != LinkLayer::kErf) {
+      bytes = has_nanoseconds_ ? parse_little_endian_records<true>(link_layer_, bytes, packets)
+                               : parse_little_endian_records<false>(link_layer_, bytes, packets);
+    }
+  }
+
+  // The fast path: parses the leading records that are complete, valid and not empty, and returns
+  // the remaining bytes.
+  template <bool HasNanoseconds>
+  static ByteSpan parse_little_endian_records(LinkLayer link_layer, ByteSpan bytes,
+                                              std::vector<CapturedPacket>& packets) {
+    while (bytes.size() >= kRecordHeaderBytes) {
+      const auto load_word = [&](std::size_t offset) {
+        return load_unaligned<std::uint32_t>(&bytes[offset]);
+      };
+      const std::size_t captured_bytes = load_word(8);
+      if (captured_bytes - 1 >= std::min(kMaxPacketBytes, bytes.size() - kRecordHeaderBytes))
+          [[unlikely]] {
+        break;
+      }
+      append_packet(link_layer, bytes.subspan(kRecordHeaderBytes, captured_bytes), load_word(12),
+                    convert_time(load_word(0), load_word(4), HasNanoseconds), packets);
+      bytes = bytes.subspan(kRecordHeaderBytes + captured_bytes);
+    }
+    return bytes;
+  }
+
+  Status parse_file_header(ByteSpan header) {
+    set_big_endian(!is_pcap_magic(load_unaligned<std::uint32_t>(header.data())));
+    if (const auto version = load_field<std::uint16_t>(header, 4); version != 2) {
+      return make_error(ErrorCode::kInvalidArgument, "unsupported pcap major version {}", version);
+    }
+    // The upper half of the field describes frame check sequences.
+    TRAFMAT_ASSIGN(link_layer_, get_link_layer(load_field<std::uint32_t>(header, 20) & 0xFFFF));
+    has_nanoseconds_ = load_field<std::uint32_t>(header, 0) == kNanosecondMagic;
+    has_file_header_ = true;
+    return {};
+  }
+
+  bool has_file_header_ = false;
+  bool has_nanoseconds_ = false;
+  LinkLayer link_layer_ = LinkLayer::kEthernet;
+};
+
+}  // namespace
+
+std::unique_ptr<CaptureParser> make_pcap_parser(std::uint32_t magic) {
+  return is_magic_of_either_order(magic) ? std::make_unique<PcapParser>() : nullptr;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,197 @@
+#include "capture/live/interface_source.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+#include <vector>
+
+#include "capture/files/capture_decoder.h"
+#include "capture/live/network_interface.h"
+#include "capture/live/packet_ring.h"
+#include "common/clock.h"
+
+namespace trafmat {
+namespace {
+
+// Room for 20 tags and labels, or for two tunnels.
+constexpr std::uint32_t kSnapshotBytes = 128;
+constexpr std::uint32_t kTunnelSnapshotBytes = 256;
+// Reading a ring evicts layer 0 from the cache, so each batch should pay for reloading it.
+constexpr std::size_t kMaxReadHeaderCount = 1 << 16;
+constexpr Duration kMaxBatchDelay = std::chrono::milliseconds(50);
+// While packets arrive, looking at the rings this often costs less than a wake-up for each block.
+constexpr Duration kScanInterval = std::chrono::milliseconds(4);
+constexpr Duration kInterfaceCheckInterval = std::chrono::milliseconds(200);
+
+class InterfaceSource final : public HeaderSource {
+ public:
+  InterfaceSource(NetworkInterface interface, std::vector<PacketRing> rings,
+                  const DecodeOptions& options, const StopFlag& stop)
+      : interface_(std::move(interface)), rings_(std::move(rings)), decoder_(options), stop_(stop) {
+    for (const PacketRing& ring : rings_) {
+      poll_requests_.push_back({.fd = ring.get_descriptor(), .events = POLLIN});
+    }
+  }
+
+  // The kernel takes tens of milliseconds to close each ring, but can wait for all at once.
+  ~InterfaceSource() override {
+    std::vector<std::jthread> threads;
+    threads.reserve(rings_.size());
+    for (PacketRing& ring : rings_) {
+      threads.emplace_back([&ring] { const PacketRing closed = std::move(ring); });
+    }
+  }
+
+  Result<std::span<const PacketHeader>> read_headers() override {
+    headers_.clear();
+    while (true) {
+      if (stop_ && !is_stopped_) {
+        TRAFMAT_TRY(stop_capture());
+      }
+      const TimePoint deadline = Clock::now() + kMaxBatchDelay;
+      read_blocks();
+      while (headers_.size() < kMaxReadHeaderCount && !stop_ && Clock::now() < deadline) {
+        std::this_thread::sleep_for(kScanInterval);
+        read_blocks();
+      }
+      if (Clock::now() >= next_check_time_) {
+        next_check_time_ = Clock::now() + kInterfaceCheckInterval;
+        add_drops(interface_.take_drop_count());
+        TRAFMAT_TRY(headers_.empty() ? interface_.check_existence() : Status{});
+      }
+      if (!headers_.empty() || is_stopped_) {
+        return headers_;
+      }
+      wait_for_block();
+    }
+  }
+
+  PacketLoss take_loss() override { return std::exchange(loss_, {}); }
+
+  InputStatistics get_statistics() override {
+    InputStatistics statistics{.kernel_drop_count = drop_count_,
+                               .merged_packet_count = merged_count_};
+    decoder_.add_statistics(statistics);
+    return statistics;
+  }
+
+ private:
+  // Returns null if no ring has a block ready.
+  PacketRing* find_oldest_block() {
+    PacketRing* oldest = nullptr;
+    std::uint64_t oldest_time = UINT64_MAX;
+    for (PacketRing& ring : rings_) {
+      if (const std::uint64_t time = ring.find_next_block_time().value_or(UINT64_MAX);
+          time < oldest_time) {
+        oldest = &ring;
+        oldest_time = time;
+      }
+    }
+    return oldest;
+  }
+
+  void read_blocks() {
+    while (headers_.size() < kMaxReadHeaderCount) {
+      PacketRing* ring = find_oldest_block();
+      if (ring == nullptr) {
+        return;
+      }
+      packets_.clear();
+      const std::size_t merged_count = ring->read_block(packets_);
+      merged_count_ += merged_count;
+      loss_.unknown_loss_count += merged_count;
+      for (std::span<const CapturedPacket> packets = packets_; !packets.empty();) {
+        packets = packets.subspan(decoder_.decode_packets(packets, block_));
+        headers_.insert(headers_.end(), block_.headers.begin(), block_.headers.end());
+      }
+      ring->release_block();
+      // Only a ring with blocks to read drops packets, so none goes unnoticed.
+      add_drops(ring->take_drop_count());
+    }
+  }
+
+  void wait_for_block() {
+    poll(poll_requests_.data(), poll_requests_.size(), kStopPollMilliseconds);
+    for (const pollfd& request : poll_requests_) {
+      // Every ring reports once that the interface went down. Reading the error clears it.
+      if (int error = 0; (request.revents & POLLERR) != 0) {
+        socklen_t size = sizeof(error);
+        getsockopt(request.fd, SOL_SOCKET, SO_ERROR, &error, &size);
+        loss_.unknown_loss_count += &request == poll_requests_.data() ? 1 : 0;
+      }
+    }
+  }
+
+  Status stop_capture() {
+    is_stopped_ = true;
+    for (PacketRing& ring : rings_) {
+      TRAFMAT_TRY(ring.set_snapshot_length(0));
+    }
+    add_drops(interface_.take_drop_count());
+    next_check_time_ = TimePoint::max();
+    std::this_thread::sleep_for(
+        std::chrono::milliseconds(4 * PacketRing::kBlockTimeoutMilliseconds));
+    return {};
+  }
+
+  void add_drops(std::uint64_t count) {
+    drop_count_ += count;
+    loss_.packet_count += count;
+  }
+
+  NetworkInterface interface_;
+  std::vector<PacketRing> rings_;
+  std::vector<pollfd> poll_requests_;
+  CaptureDecoder decoder_;
+  const StopFlag& stop_;
+  bool is_stopped_ = false;
+  TimePoint next_check_time_;
+
+  std::vector<CapturedPacket> packets_;
+  HeaderBatch block_;
+  std::vector<PacketHeader> headers_;
+  PacketLoss loss_;
+  std::uint64_t drop_count_ = 0;
+  std::uint64_t merged_count_ = 0;
+};
+
+}  // namespace
+
+RingLayout RingLayout::choose_for_machine() {
+  constexpr std::size_t kMinRingBytes = std::size_t{8} << 20;
+  constexpr std::size_t kMinTotalBytes = std::size_t{128} << 20;
+  // Interrupts arrive on any CPU, whichever ones this process may use.
+  const auto count = static_cast<std::size_t>(std::clamp(sysconf(_SC_NPROCESSORS_ONLN), 1L, 64L));
+  return {count, std::max(kMinRingBytes, kMinTotalBytes / count)};
+}
+
+Result<std::unique_ptr<HeaderSource>> open_interface_source(const std::string& name,
+                                                            const StopFlag& stop,
+                                                            const DecodeOptions& options,
+                                                            RingLayout layout) {
+  TRAFMAT_ASSIGN(NetworkInterface interface, NetworkInterface::open_for_capture(name));
+  std::vector<PacketRing> rings;
+  std::optional<std::uint16_t> group_id;
+  while (rings.size() < layout.ring_count) {
+    TRAFMAT_ASSIGN(PacketRing ring,
+                   PacketRing::open_socket(interface.get_index(),
+                                           layout.ring_bytes / PacketRing::kBlockBytes));
+    TRAFMAT_ASSIGN(group_id, ring.join_group(group_id));
+    rings.push_back(std::move(ring));
+  }
+  // Until it has joined the group, each ring would get its own copy of every packet.
+  for (PacketRing& ring : rings) {
+    TRAFMAT_TRY(
+        ring.set_snapshot_length(options.decapsulates ? kTunnelSnapshotBytes : kSnapshotBytes));
+  }
+  // The kernel states which packets are merged, so no size is suspect.
+  const DecodeOptions ring_options{.decapsulates = options.decapsulates, .mtu = INT32_MAX};
+  return std::make_unique<InterfaceSource>(std::move(interface), std::move(rings), ring_options,
+                                           stop);
+}
+
+}  // namespace trafmat

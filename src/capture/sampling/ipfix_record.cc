@@ -1,0 +1,144 @@
+#include "capture/sampling/ipfix_record.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint16_t kVariableLength = UINT16_MAX;
+
+enum Element : std::uint16_t {
+  kSamplingInterval = 34,
+  kSamplerId = 48,
+  kSamplerRandomInterval = 50,
+  kSelectorId = 302,
+  kSamplingPacketInterval = 305,
+  kSamplingPacketSpace = 306,
+  kSamplingSize = 309,
+  kSamplingPopulation = 310,
+  kSamplingProbability = 311,
+  kDataLinkFrameSize = 312,
+  kIpHeaderPacketSection = 313,
+  kDataLinkFrameSection = 315,
+  kSectionExportedOctets = 410,
+};
+
+ByteSpan read_field(ByteReader& reader, std::size_t length) {
+  if (length == kVariableLength) {
+    length = reader.read_u8();
+    length = length == UINT8_MAX ? reader.read_u16() : length;
+  }
+  return reader.read_bytes(length);
+}
+
+// An exporter may shorten any integer.
+std::uint64_t parse_unsigned(ByteSpan bytes) {
+  std::uint64_t value = 0;
+  for (const std::uint8_t byte : bytes) {
+    value = value << 8 | byte;
+  }
+  return value;
+}
+
+double parse_float(ByteSpan bytes) {
+  const std::uint64_t bits = parse_unsigned(bytes);
+  return bytes.size() == sizeof(float) ? std::bit_cast<float>(static_cast<std::uint32_t>(bits))
+                                       : std::bit_cast<double>(bits);
+}
+
+// `selected` packets of each `selected + skipped`, or of each `population`, are sampled.
+struct SamplingParameters {
+  [[nodiscard]] std::uint32_t compute_rate() const {
+    if (population == 0 && !skipped) {
+      // Some exporters put the rate itself in samplingPacketInterval.
+      return static_cast<std::uint32_t>(std::clamp<double>(selected, 0, UINT32_MAX));
+    }
+    const double rate =
+        skipped ? 1 + *skipped / selected : population / (selected != 0 ? selected : 1);
+    return rate >= 1 && rate <= UINT32_MAX ? static_cast<std::uint32_t>(std::llround(rate)) : 0;
+  }
+
+  double selected = 0;
+  std::optional<double> skipped;
+  double population = 0;
+};
+
+}  // namespace
+
+IpfixTemplate IpfixTemplate::read_from(ByteReader& reader, std::size_t field_count,
+                                       bool is_options) {
+  constexpr std::uint16_t kHasEnterprise = 0x8000;
+  IpfixTemplate layout{.is_options = is_options};
+  reader.skip_bytes(is_options ? 2 : 0);  // The number of scope fields.
+  for (; field_count > 0 && !reader.is_overrun(); --field_count) {
+    Field field{reader.read_u16(), reader.read_u16()};
+    if ((field.element & kHasEnterprise) != 0) {
+      reader.skip_bytes(4);
+      field.element = 0;
+    }
+    if (field.length != 0) {
+      layout.fields.push_back(field);
+      layout.min_record_bytes += field.length == kVariableLength ? 1 : field.length;
+    }
+  }
+  return layout;
+}
+
+IpfixRecord IpfixRecord::read_from(ByteReader& reader, const IpfixTemplate& layout) {
+  IpfixRecord record;
+  SamplingParameters sampling;
+  std::size_t wire_bytes = 0;
+  std::size_t exported_bytes = SIZE_MAX;
+  for (const IpfixTemplate::Field& field : layout.fields) {
+    const ByteSpan value = read_field(reader, field.length);
+    switch (field.element) {
+      case kDataLinkFrameSection:
+      case kIpHeaderPacketSection:
+        if (!value.empty() && (!record.packet || field.element == kDataLinkFrameSection)) {
+          record.packet.emplace(
+              field.element == kDataLinkFrameSection ? LinkLayer::kEthernet : LinkLayer::kRawIp,
+              value);
+        }
+        break;
+      case kDataLinkFrameSize:
+        wire_bytes = parse_unsigned(value);
+        break;
+      case kSectionExportedOctets:
+        exported_bytes = parse_unsigned(value);
+        break;
+      case kSamplerId:
+      case kSelectorId:
+        record.selector_id = parse_unsigned(value);
+        break;
+      case kSamplingInterval:
+      case kSamplerRandomInterval:
+      case kSamplingPopulation:
+        sampling.population = static_cast<double>(parse_unsigned(value));
+        break;
+      case kSamplingPacketInterval:
+      case kSamplingSize:
+        sampling.selected = static_cast<double>(parse_unsigned(value));
+        break;
+      case kSamplingPacketSpace:
+        sampling.skipped = static_cast<double>(parse_unsigned(value));
+        break;
+      case kSamplingProbability:
+        sampling = {.selected = parse_float(value), .population = 1};
+        break;
+      default:
+        break;
+    }
+  }
+  if (record.packet) {
+    // A section of fixed length is padded.
+    const ByteSpan section = record.packet->bytes;
+    record.packet.emplace(LinkLayer{record.packet->link_layer},
+                          section.first(std::min(section.size(), exported_bytes)), wire_bytes);
+  }
+  record.sampling_rate = sampling.compute_rate();
+  return record;
+}
+
+}  // namespace trafmat

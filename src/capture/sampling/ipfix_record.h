@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "capture/decoding/captured_packet.h"
+#include "capture/files/byte_reader.h"
+
+// Templates and data records of IPFIX (RFC 7011), with the elements of packet sampling (RFC 5477)
+// and of link-layer sections (RFC 7133).
+namespace trafmat {
+
+struct IpfixTemplate {
+  // Consumes the part of a template record after its id and `field_count`.
+  static IpfixTemplate read_from(ByteReader& reader, std::size_t field_count, bool is_options);
+
+  struct Field {
+    std::uint16_t element = 0;  // 0 for an enterprise's own.
+    std::uint16_t length = 0;
+  };
+
+  std::vector<Field> fields;
+  std::size_t min_record_bytes = 0;
+  bool is_options = false;
+};
+
+struct IpfixRecord {
+  // The result is meaningless if `reader` is then overrun.
+  static IpfixRecord read_from(ByteReader& reader, const IpfixTemplate& layout);
+
+  std::optional<CapturedPacket> packet;
+  std::optional<std::uint64_t> selector_id;
+  std::uint32_t sampling_rate = 0;  // 0 if the record states none.
+};
+
+}  // namespace trafmat

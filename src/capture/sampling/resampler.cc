@@ -1,0 +1,84 @@
+#include "capture/sampling/resampler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+void Resampler::choose_rate(std::span<const std::uint32_t> rates, std::uint32_t earlier_rate) {
+  if (!has_rate()) {
+    rate_ = rates.empty() ? 1 : std::ranges::min(rates);
+    rate_ = earlier_rate > 1 ? std::min(rate_, earlier_rate) : rate_;
+  }
+}
+
+Resampler::Step Resampler::resample(std::span<const PacketHeader> headers,
+                                    std::span<const std::uint32_t> rates) {
+  choose_rate(rates);
+  headers = headers.first(std::min(headers.size(), kMaxOutputCount));
+  if (rates.empty() && rate_ == 1 && !statistics_.is_sampled) {
+    return {headers.size(), headers};
+  }
+  statistics_.is_sampled = true;
+  if (!rates.empty() &&
+      std::ranges::count(rates.first(headers.size()), rate_) == std::ssize(headers)) {
+    statistics_.represented_packet_count +=
+        std::uint64_t{rate_} *
+        static_cast<std::uint64_t>(std::ranges::count_if(
+            headers, [](const PacketHeader& header) { return header.status == 0; }));
+    return {headers.size(), headers};
+  }
+  output_.clear();
+  std::size_t index = 0;
+  for (; index < headers.size() && output_.size() + kMaxCopyCount <= kMaxOutputCount; ++index) {
+    append_copies(headers[index], rates.empty() ? 1 : rates[index]);
+  }
+  return {index, output_};
+}
+
+void Resampler::append_copies(const PacketHeader& header, std::uint32_t rate) {
+  statistics_.represented_packet_count += header.status == 0 ? rate : 0;
+  if (rate == rate_) {
+    output_.push_back(header);
+  } else if (rate > kMaxCopyCount * rate_) {
+    wire_loss_.packet_count += rate;
+  } else {
+    ++(rate < rate_ ? statistics_.thinned_sample_count : statistics_.repeated_sample_count);
+    // A counter instead of a random draw would alias with periodic traffic.
+    output_.insert(output_.end(), (rate + (random_() % rate_)) / rate_, header);
+  }
+}
+
+PacketLoss Resampler::take_loss() {
+  const PacketLoss total = get_statistics().loss;
+  return total - std::exchange(taken_loss_, total);
+}
+
+ResamplingStatistics Resampler::get_statistics() const {
+  ResamplingStatistics statistics = statistics_;
+  statistics.sampling_rate = get_rate();
+  statistics.loss = {(wire_loss_.packet_count + get_rate() - 1) / get_rate(),
+                     wire_loss_.unknown_loss_count};
+  return statistics;
+}
+
+Result<std::span<const PacketHeader>> ResamplingReader::read_headers(HeaderSource& source) {
+  while (true) {
+    if (pending_headers_.empty()) {
+      TRAFMAT_ASSIGN(pending_headers_, source.read_headers());
+      pending_rates_ = source.get_sampling_rates();
+      resampler_.add_loss(source.take_loss());
+      if (pending_headers_.empty()) {
+        return pending_headers_;
+      }
+    }
+    const Resampler::Step step = resampler_.resample(pending_headers_, pending_rates_);
+    pending_headers_ = pending_headers_.subspan(step.consumed_count);
+    pending_rates_ = pending_rates_.subspan(std::min(step.consumed_count, pending_rates_.size()));
+    if (!step.headers.empty()) {
+      return step.headers;
+    }
+  }
+}
+
+}  // namespace trafmat

@@ -1,0 +1,189 @@
+#include "capture/sampling/udp_listener.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <chrono>
+#include <utility>
+
+#include "common/clock.h"
+#include "common/text.h"
+
+namespace trafmat {
+namespace {
+
+constexpr int kReceiveBufferBytes = 64 << 20;  // The kernel caps it at net.core.rmem_max.
+constexpr int kMaxDatagramsPerRead = 1024;
+// Exceeds what the receive buffer can hold.
+constexpr int kMaxQueuedDatagramCount = kReceiveBufferBytes / 128;
+// How long headers wait for the datagrams that would fill a gap, or show the size of a drop.
+constexpr std::chrono::milliseconds kGapTimeout(100);
+
+union SocketAddress {
+  [[nodiscard]] IpAddress get_ip_address() const {
+    return make_ip_address(
+        generic.sa_family == AF_INET
+            ? ByteSpan(reinterpret_cast<const std::uint8_t*>(&ipv4.sin_addr), sizeof(in_addr))
+            : ByteSpan(ipv6.sin6_addr.s6_addr));
+  }
+
+  sockaddr_in6 ipv6;
+  sockaddr_in ipv4;
+  sockaddr generic;
+};
+
+class UdpListener final : public BatchSource {
+ public:
+  UdpListener(FileDescriptor socket, std::vector<IpNetwork> senders,
+              std::unique_ptr<SampleDecoder> decoder, const StopFlag& stop)
+      : socket_(std::move(socket)),
+        senders_(std::move(senders)),
+        decoder_(std::move(decoder)),
+        stop_(stop) {}
+
+  Result<std::span<const PacketHeader>> read_headers() override {
+    batch_.clear_headers();
+    while (batch_.headers.empty() && !is_at_end_) {
+      TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(socket_.get(), stop_));
+      is_at_end_ = !is_readable;
+      TRAFMAT_TRY(receive_datagrams(is_at_end_ ? kMaxQueuedDatagramCount : kMaxDatagramsPerRead));
+      TRAFMAT_TRY(measure_loss());
+    }
+    return batch_.headers;
+  }
+
+  InputStatistics get_statistics() override {
+    InputStatistics statistics{.kernel_drop_count = read_drop_count()};
+    statistics.samples.emplace(decoder_->get_statistics()).ignored_packet_count += refused_count_;
+    return statistics;
+  }
+
+ private:
+  Status receive_datagrams(int max_count) {
+    is_drained_ = false;
+    for (int index = 0; index < max_count; ++index) {
+      SocketAddress source{};
+      socklen_t source_size = sizeof(source);
+      const ssize_t size = recvfrom(socket_.get(), datagram_.data(), datagram_.size(), MSG_DONTWAIT,
+                                    &source.generic, &source_size);
+      if (size < 0) {
+        is_drained_ = true;
+        return errno == EAGAIN ? Status{} : make_system_error(errno, "recvfrom");
+      }
+      const IpAddress sender = source.get_ip_address();
+      if (senders_.empty() || std::ranges::any_of(senders_, [&](const IpNetwork& network) {
+            return network.contains_address(sender);
+          })) {
+        decoder_->decode_datagram(sender, {datagram_.data(), static_cast<std::size_t>(size)},
+                                  batch_);
+      } else {
+        ++refused_count_;
+      }
+    }
+    return {};
+  }
+
+  // The exporters' sequence numbers measure what the socket dropped, but only once later datagrams
+  // arrive. A drop that they have not shown by then is a loss of unknown size.
+  Status measure_loss() {
+    const std::uint64_t drop_count = is_drained_ ? read_drop_count() : measured_drop_count_;
+    const auto has_unmeasured_drops = [&] {
+      return drop_count - measured_drop_count_ >
+             decoder_->get_statistics().missing_count - measured_missing_count_;
+    };
+    const TimePoint deadline = Clock::now() + kGapTimeout;
+    while (!is_at_end_ && (decoder_->has_open_gaps() || has_unmeasured_drops()) &&
+           Clock::now() < deadline) {
+      pollfd request{.fd = socket_.get(), .events = POLLIN};
+      poll(&request, 1, static_cast<int>(kGapTimeout.count() / 10));
+      TRAFMAT_TRY(receive_datagrams(kMaxDatagramsPerRead));
+    }
+    if (decoder_->has_open_gaps()) {
+      decoder_->close_gaps();
+    }
+    if (drop_count != measured_drop_count_) {
+      batch_.loss.unknown_loss_count += has_unmeasured_drops() ? 1 : 0;
+      measured_drop_count_ = drop_count;
+      measured_missing_count_ = decoder_->get_statistics().missing_count;
+    }
+    batch_.loss += decoder_->take_loss();
+    return {};
+  }
+
+  [[nodiscard]] std::uint64_t read_drop_count() const {
+    std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
+    socklen_t size = sizeof(counters);
+    getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size);
+    return counters[SK_MEMINFO_DROPS];
+  }
+
+  FileDescriptor socket_;
+  std::vector<IpNetwork> senders_;
+  std::unique_ptr<SampleDecoder> decoder_;
+  const StopFlag& stop_;
+  bool is_at_end_ = false;
+  bool is_drained_ = false;
+  std::uint64_t refused_count_ = 0;
+  // The socket's drops and the decoder's missing datagrams when the two were last compared.
+  std::uint64_t measured_drop_count_ = 0;
+  std::uint64_t measured_missing_count_ = 0;
+  std::array<std::uint8_t, UINT16_MAX> datagram_{};
+};
+
+Result<SocketAddress> parse_listen_address(std::string_view address) {
+  const std::size_t colon = address.rfind(':');
+  if (colon == std::string_view::npos || address.ends_with(']')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the listen address needs a port, as in udp://:6343");
+  }
+  TRAFMAT_ASSIGN(const auto port, parse_integer("port", address.substr(colon + 1), 1, UINT16_MAX));
+  const std::string_view host = colon == 0 ? "127.0.0.1" : address.substr(0, colon);
+  SocketAddress local{};
+  if (host.starts_with('[') && host.ends_with(']')) {
+    TRAFMAT_ASSIGN(const IpNetwork network,
+                   IpNetwork::parse_text("listen address", host.substr(1, host.size() - 2)));
+    local.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(static_cast<std::uint16_t>(port))};
+    std::ranges::copy(network.address, local.ipv6.sin6_addr.s6_addr);
+  } else {
+    TRAFMAT_ASSIGN(const std::uint32_t ipv4_address, parse_address("listen address", host));
+    local.ipv4 = {AF_INET, htons(static_cast<std::uint16_t>(port)), {htonl(ipv4_address)}};
+  }
+  return local;
+}
+
+bool is_loopback(const IpAddress& address) {
+  return std::ranges::any_of(std::array{"127.0.0.0/8", "::1"}, [&](std::string_view text) {
+    return IpNetwork::parse_text("loopback", text)->contains_address(address);
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<HeaderSource>> open_udp_listener(std::string_view address,
+                                                        std::vector<IpNetwork> senders,
+                                                        std::unique_ptr<SampleDecoder> decoder,
+                                                        const StopFlag& stop) {
+  TRAFMAT_ASSIGN(const SocketAddress local, parse_listen_address(address));
+  if (!is_loopback(local.get_ip_address()) && senders.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "listening on an address other than loopback requires --sflow-sender");
+  }
+  FileDescriptor descriptor(socket(local.generic.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const auto set_option = [&](int level, int name, int value) {
+    return setsockopt(descriptor.get(), level, name, &value, sizeof(value)) == 0;
+  };
+  if (descriptor.get() < 0 || !set_option(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes) ||
+      (local.generic.sa_family == AF_INET6 && !set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
+      bind(descriptor.get(), &local.generic, sizeof(local)) != 0) {
+    return make_system_error(errno, "cannot listen");
+  }
+  return std::make_unique<UdpListener>(std::move(descriptor), std::move(senders),
+                                       std::move(decoder), stop);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "cluster/cluster_config.h"
+#include "cluster/etcd/etcd_client.h"
+#include "cluster/placement/placement.h"
+
+namespace trafmat {
+
+// A cluster's identity and placement, as stored in etcd.
+struct ClusterRecord {
+  std::uint64_t cluster_id = 0;
+  std::uint64_t key_fingerprint = 0;
+  Placement placement;
+  EtcdRevision revision = 0;  // Of the stored record that this one was read from; 0 if none.
+};
+
+Task<Result<std::optional<ClusterRecord>>> read_cluster_record(EtcdClient& etcd);
+
+// Stores `record` if the stored one still has record.revision, and returns whether it did.
+Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record);
+
+// Returns the stored placement's version, or 0, by reading a few bytes.
+Task<Result<std::uint64_t>> read_placement_version(EtcdClient& etcd);
+
+// Returns the stored record, creating it if `config` permits. See ClusterView::initialize().
+Task<Result<ClusterRecord>> open_cluster_record(EtcdClient& etcd, ClusterConfig config);
+
+// Returns a random value other than 0.
+[[nodiscard]] std::uint64_t generate_random_id();
+
+}  // namespace trafmat

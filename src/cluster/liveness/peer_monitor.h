@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_methods.h"
+#include "cluster/liveness/failure_detector.h"
+#include "cluster/member_context.h"
+#include "cluster/placement/placement_replicator.h"
+
+namespace trafmat {
+
+// Drives a FailureDetector: exchanges its heartbeats and probes, and commits its verdicts. Use it
+// on the context's executor.
+class PeerMonitor {
+ public:
+  PeerMonitor(const MemberContext& context, PlacementReplicator& replicator);
+
+  void start();
+  void report_unresponsive(NodeId node);
+  void record_etcd_poll(bool succeeded);
+
+  // Asks `witness` to send a heartbeat to `target`.
+  Task<ProbeOutcome> request_probe(NodeId witness, NodeId target);
+
+  // Installs the peer's placement if it is newer.
+  Task<HeartbeatOutcome> exchange_heartbeat(NodeId node, Duration timeout);
+
+  // The nodes that were unreachable when this node last tried to mark itself down.
+  [[nodiscard]] const std::vector<NodeId>& get_disconnected_nodes() const {
+    return disconnected_nodes_;
+  }
+
+ private:
+  Task<RpcResult<wire::PeerHeartbeatResponse>> handle_heartbeat(wire::PeerHeartbeatRequest request);
+  Task<RpcResult<wire::PeerProbeResponse>> handle_probe(NodeId target);
+  Task<> run_timer();
+  Task<> run_heartbeat(NodeId node);
+  Task<> run_probe(IndirectProbe probe);
+  void execute_actions();
+  Task<> commit_verdict();
+
+  const MemberContext& context_;
+  PlacementReplicator& replicator_;
+  FailureDetector detector_;
+  prometheus::Histogram& heartbeat_latency_;
+  bool is_started_ = false;
+  bool is_committing_ = false;
+  std::vector<NodeId> disconnected_nodes_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "cluster/load/load_sample.h"
+#include "cluster/placement/placement.h"
+
+namespace trafmat {
+
+// Derives the nodes' capacities and the feeds' weights from their load, by the rules in
+// docs/membership.md. Performs no I/O: identical calls produce identical results. Not thread-safe.
+class LoadController {
+ public:
+  // Adds a sample that was taken under `placement`, and changes capacity_percent, load_percent
+  // and FeedInfo::weight where the samples of these roles disagree with
+  // them. The caller then applies assign_roles(). Takes O(tiles + nodes + feeds) map lookups.
+  void adjust_placement(LoadSample sample, Placement& placement);
+
+ private:
+  Placement sampled_placement_;
+  std::vector<LoadSample> samples_;  // The latest under its roles, oldest first.
+  // The numbers of samples until one counts, and until load_percent may change.
+  std::size_t skip_count_ = 0;
+  std::size_t load_update_delay_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/placement/placement.h"
+#include "common/clock.h"
+
+namespace trafmat {
+
+// Takes every role from a node that delays the whole cluster, and gives it a small share again
+// later. Every query waits for every tile owner, so such a node costs more than rebuilding its
+// tiles does. Performs no I/O. Not thread-safe.
+class OverloadDetector {
+ public:
+  // `delays` has the seconds that work waits at each node; a missing entry means 0. Sets or clears
+  // is_overloaded, and gives a node that becomes overloaded the lowest capacity_percent. The caller
+  // then applies assign_roles().
+  void update_placement(const std::map<NodeId, double>& delays, TimePoint now,
+                        Placement& placement);
+
+ private:
+  struct Node {
+    std::optional<TimePoint> late_time;     // Since when it has been late in every sample.
+    std::optional<TimePoint> release_time;  // Of its current or last overload.
+    Duration hold_time{};                   // How long that overload lasts.
+  };
+
+  void start_overload(NodeId id, const Placement& placement, TimePoint now);
+
+  std::map<NodeId, Node> nodes_;
+  // The feeds of recently overloaded nodes, and until when they exempt their new leaders.
+  std::map<FeedId, TimePoint> suspected_feeds_;
+  std::size_t unresponsive_count_ = 0;  // Of the previous placement.
+  TimePoint rebuild_end_time_ = TimePoint::min();
+};
+
+}  // namespace trafmat

@@ -1,0 +1,256 @@
+#include "cluster/placement/rebalancer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "cluster/placement/placement_changes.h"
+#include "cluster/relay/relay_groups.h"
+#include "common/future.h"
+#include "protocol/conversions.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The interval grows with the cluster, so the publisher sends at most 200 requests per second.
+constexpr Duration kSampleIntervalPerNode = 5ms;
+// A node that takes longer counts as fully utilized, and as having this delay.
+constexpr Duration kCallTimeout = 500ms;
+constexpr int kSamplesPerBalanceInterval = 4;
+constexpr Duration kPollInterval = 50ms;
+// Tiles then move although their receivers are unprepared.
+constexpr Duration kPreparationTimeout = 30s;
+// A move would add work to a running rebuild, so it waits up to this much longer for its end.
+constexpr Duration kRecoveryTimeout = 3min;
+
+void log_adjustments(const Placement& before, const Placement& after) {
+  for (const NodeInfo& node : after.nodes) {
+    const NodeInfo& previous = *before.find_node(node.id);
+    if (previous.capacity_percent != node.capacity_percent ||
+        previous.is_overloaded != node.is_overloaded) {
+      spdlog::info("node={} goes from capacity_percent={} to {}, with is_overloaded={}", node.id,
+                   previous.capacity_percent, node.capacity_percent, node.is_overloaded);
+    }
+  }
+  for (const FeedInfo& feed : after.feeds) {
+    if (feed != *before.find_feed(feed.id)) {
+      spdlog::info("feed={} gets leader={} and weight={}", feed.id, feed.leader, feed.weight);
+    }
+  }
+}
+
+}  // namespace
+
+Rebalancer::Rebalancer(const MemberContext& context, PlacementReplicator& replicator,
+                       WorkerPool& workers)
+    : context_(context),
+      replicator_(replicator),
+      workers_(workers),
+      utilization_(context.metrics.get_gauge(
+          "worker_utilization",
+          "The share of the last load sample for which the workers had jobs.")) {
+  context_.server.register_handler(kNodeLoadMethod, context_.executor,
+                                   [this](const auto&) { return measure_load(); });
+  context_.server.register_handler(kPreparedTilesMethod,
+                                   [this](const auto&) { return get_prepared_tiles(); });
+}
+
+void Rebalancer::start() { spawn_task(context_.executor, run_coordinator()); }
+
+void Rebalancer::record_feed_bytes(FeedId feed, std::size_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  feed_bytes_[feed] += byte_count;
+}
+
+void Rebalancer::record_delivery_start(NodeId owner) {
+  const std::lock_guard lock(mutex_);
+  deliveries_[owner].start_time = Clock::now();
+}
+
+void Rebalancer::record_delivery_end(NodeId owner) {
+  const std::lock_guard lock(mutex_);
+  Deliveries& deliveries = deliveries_[owner];
+  deliveries.total_time += Clock::now() - *std::exchange(deliveries.start_time, std::nullopt);
+  ++deliveries.count;
+}
+
+void Rebalancer::set_prepared_tiles(const TileSet& tiles) {
+  const std::lock_guard lock(mutex_);
+  prepared_tiles_ = tiles;
+}
+
+Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
+  const TimePoint now = Clock::now();
+  const Duration busy_time = workers_.get_busy_time();
+  const double seconds =
+      to_seconds(std::max<Duration>(now - std::exchange(measurement_time_, now), 1ms));
+  wire::NodeLoadResponse response;
+  response.set_utilization(to_seconds(busy_time - std::exchange(busy_time_, busy_time)) / seconds);
+  response.set_is_recovering(is_recovering_);
+  response.set_queueing_seconds(to_seconds(workers_.get_queueing_delay(Priority::kSeal)));
+  utilization_.Set(response.utilization());
+  const std::lock_guard lock(mutex_);
+  for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {
+    (*response.mutable_feed_byte_rates())[feed] = static_cast<double>(byte_count) / seconds;
+  }
+  // The time of a relayed delivery says little about its two ends.
+  const bool is_direct = !uses_relays(*context_.placements.get_placement());
+  for (auto& [owner, deliveries] : deliveries_) {
+    if (is_direct && (deliveries.count > 0 || deliveries.start_time)) {
+      (*response.mutable_delivery_seconds())[owner] =
+          to_seconds(std::max(deliveries.total_time / std::max<std::int64_t>(deliveries.count, 1),
+                              now - deliveries.start_time.value_or(now)));
+    }
+    deliveries = {.start_time = deliveries.start_time};
+  }
+  co_return response;
+}
+
+Task<RpcResult<wire::PreparedTilesResponse>> Rebalancer::get_prepared_tiles() {
+  wire::PreparedTilesResponse response;
+  const std::lock_guard lock(mutex_);
+  response.set_tiles(encode_tile_set(prepared_tiles_));
+  co_return response;
+}
+
+Task<> Rebalancer::run_coordinator() {
+  TimePoint preparation_deadline = TimePoint::max();
+  while (true) {
+    const PlacementPtr placement = context_.placements.get_placement();
+    const bool is_coordinator =
+        placement->publisher == context_.config.node_id && context_.is_listed_up(*placement);
+    const bool has_moves = is_coordinator && !placement->planned_tiles.empty();
+    preparation_deadline = has_moves
+                               ? std::min(preparation_deadline, Clock::now() + kPreparationTimeout)
+                               : TimePoint::max();
+    Status status;
+    if (has_moves || (is_coordinator && context_.config.balance_interval > Duration::zero())) {
+      status = co_await run_interval(placement, preparation_deadline);
+    } else {
+      co_await context_.placements.wait_for_placement(placement->version, TimePoint::max());
+    }
+    if (!status.ok()) {
+      spdlog::debug("cannot rebalance: {}", status.error().message);
+      co_await sleep_for(
+          std::max<Duration>(500ms, kSampleIntervalPerNode * std::ssize(placement->nodes)));
+    }
+  }
+}
+
+Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparation_deadline) {
+  const bool follows_load = context_.config.balance_interval > Duration::zero();
+  const TimePoint end_time =
+      Clock::now() + std::max(follows_load
+                                  ? context_.config.balance_interval / kSamplesPerBalanceInterval
+                                  : kCallTimeout,
+                              kSampleIntervalPerNode * std::ssize(placement->nodes));
+  bool is_move_due = Clock::now() >= preparation_deadline;
+  if (placement->planned_tiles.empty()) {
+    co_await context_.placements.wait_for_placement(placement->version, end_time);
+  } else if (!is_move_due) {
+    is_move_due = co_await wait_for_receivers(placement, end_time);
+  }
+  if (context_.placements.get_placement() != placement) {
+    co_return Status{};
+  }
+  TRAFMAT_CO_ASSIGN(LoadSample sample, co_await collect_sample(placement));
+  Placement edited = *placement;
+  if (is_move_due &&
+      (!sample.is_recovering || Clock::now() >= preparation_deadline + kRecoveryTimeout)) {
+    spdlog::info("moving tile_count={}", placement->planned_tiles.size());
+    apply_planned_moves(edited);
+  } else if (follows_load) {
+    follow_load(std::move(sample), edited);
+    log_adjustments(*placement, edited);
+  }
+  if (edited == *placement) {
+    co_await context_.placements.wait_for_placement(placement->version, end_time);
+    co_return Status{};
+  }
+  co_return co_await commit_placement(std::move(edited));
+}
+
+void Rebalancer::follow_load(LoadSample sample, Placement& placement) {
+  overloads_.update_placement(sample.delays, Clock::now(), placement);
+  samples_.push_back(std::move(sample));
+  if (samples_.size() == kSamplesPerBalanceInterval ||
+      kSampleIntervalPerNode * std::ssize(placement.nodes) * std::ssize(samples_) >=
+          context_.config.balance_interval) {
+    controller_.adjust_placement(average_samples(std::exchange(samples_, {})), placement);
+  }
+}
+
+Task<bool> Rebalancer::wait_for_receivers(PlacementPtr placement, TimePoint deadline) {
+  std::set<NodeId> receivers;
+  for (const auto& [tile, receiver] : placement->planned_tiles) {
+    receivers.insert(receiver);
+  }
+  for (const NodeId receiver : receivers) {
+    while (!co_await check_prepared(receiver, placement->get_planned_tiles(receiver))) {
+      const PlacementPtr latest = co_await context_.placements.wait_for_placement(
+          placement->version, Clock::now() + kPollInterval);
+      if (latest != placement || Clock::now() >= deadline) {
+        co_return false;
+      }
+    }
+  }
+  co_return true;
+}
+
+Task<bool> Rebalancer::check_prepared(NodeId receiver, TileSet tiles) {
+  const auto response = co_await context_.peers.call(receiver, kPreparedTilesMethod,
+                                                     wire::PreparedTilesRequest(), kCallTimeout);
+  if (!response.ok()) {
+    co_return false;
+  }
+  const Result<TileSet> prepared_tiles = decode_tile_set(response->message.tiles());
+  co_return prepared_tiles.ok() && (tiles & ~*prepared_tiles).none();
+}
+
+Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
+  const std::vector<NodeId> nodes = placement->get_up_nodes();
+  std::vector<Task<RpcResult<wire::NodeLoadResponse>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    calls.push_back(
+        context_.peers.call(node, kNodeLoadMethod, wire::NodeLoadRequest(), kCallTimeout));
+  }
+  LoadSample sample;
+  DeliveryTimes delivery_times;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeId node = nodes[index];
+    auto result = co_await std::move(calls[index]);
+    if (!result.ok() && result.error().code == ErrorCode::kTimeout) {
+      sample.utilizations[node] = 1;
+      sample.delays[node] = to_seconds(kCallTimeout);
+      continue;
+    }
+    TRAFMAT_CO_ASSIGN(const auto response, std::move(result));
+    sample.is_recovering = sample.is_recovering || response.message.is_recovering();
+    sample.delays[node] = response.message.queueing_seconds();
+    sample.utilizations[node] = response.message.utilization();
+    for (const auto& [feed, byte_rate] : response.message.feed_byte_rates()) {
+      sample.feed_byte_rates[feed] += byte_rate;
+    }
+    for (const auto& [owner, seconds] : response.message.delivery_seconds()) {
+      delivery_times[{node, owner}] = seconds;
+    }
+  }
+  add_delivery_times(delivery_times, sample);
+  co_return sample;
+}
+
+Task<Status> Rebalancer::commit_placement(Placement edited) {
+  co_return co_await replicator_.commit_change([&edited](Placement& next) {
+    if (next.version == edited.version) {
+      next = edited;
+    }
+    return Status{};
+  });
+}
+
+}  // namespace trafmat

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "cluster/load/load_controller.h"
+#include "cluster/load/overload_detector.h"
+#include "cluster/member_context.h"
+#include "cluster/placement/placement_replicator.h"
+#include "common/worker_pool.h"
+
+namespace trafmat {
+
+// Reports this node's load and prepared tiles. On the publisher's node, it also drives an
+// OverloadDetector and a LoadController, and completes planned moves once their receivers are
+// prepared. Thread-safe.
+class Rebalancer {
+ public:
+  Rebalancer(const MemberContext& context, PlacementReplicator& replicator, WorkerPool& workers);
+
+  void start();
+
+  // As in ClusterView.
+  void record_feed_bytes(FeedId feed, std::size_t byte_count);
+  void record_delivery_start(NodeId owner);
+  void record_delivery_end(NodeId owner);
+  void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
+  void set_prepared_tiles(const TileSet& tiles);
+
+ private:
+  // The requests to one tile owner since measurement_time_.
+  struct Deliveries {
+    Duration total_time{};
+    std::int64_t count = 0;
+    std::optional<TimePoint> start_time;  // Of the one in flight.
+  };
+
+  Task<RpcResult<wire::NodeLoadResponse>> measure_load();
+  Task<RpcResult<wire::PreparedTilesResponse>> get_prepared_tiles();
+
+  Task<> run_coordinator();
+  // Waits for one sample interval, then completes the planned moves or follows the load. Returns
+  // early if `placement` is replaced.
+  Task<Status> run_interval(PlacementPtr placement, TimePoint preparation_deadline);
+  // Returns false at `deadline`, or if `placement` is replaced.
+  Task<bool> wait_for_receivers(PlacementPtr placement, TimePoint deadline);
+  Task<bool> check_prepared(NodeId receiver, TileSet tiles);
+  Task<Result<LoadSample>> collect_sample(PlacementPtr placement);
+  void follow_load(LoadSample sample, Placement& placement);
+  // Does nothing if the version from which `edited` was copied has been replaced.
+  Task<Status> commit_placement(Placement edited);
+
+  const MemberContext& context_;
+  PlacementReplicator& replicator_;
+  WorkerPool& workers_;
+  prometheus::Gauge& utilization_;
+  std::atomic<bool> is_recovering_ = false;
+  OverloadDetector overloads_;
+  LoadController controller_;
+  std::vector<LoadSample> samples_;  // Of the current balance interval.
+  TimePoint measurement_time_ = Clock::now();
+  Duration busy_time_{};  // At measurement_time_.
+
+  std::mutex mutex_;                          // Guards the following members.
+  std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.
+  std::map<NodeId, Deliveries> deliveries_;
+  TileSet prepared_tiles_ = get_all_tiles();
+};
+
+}  // namespace trafmat

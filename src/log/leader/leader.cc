@@ -1,0 +1,319 @@
+#include "log/leader/leader.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
+// Probing an idle log reveals a fence, a restarted member or a failed disk.
+constexpr Duration kProbeInterval = std::chrono::seconds(2);
+
+}  // namespace
+
+Leader::Leader(LogId log, Member self, const LogConfig& config, PlacementPtr placement,
+               LeaderEnvironment& environment, RateLimiter& repair_limiter, Callbacks callbacks)
+    : context_{log,         self,           config,
+               environment, repair_limiter, NodeSelector(self.node, std::move(placement))},
+      environment_(environment),
+      callbacks_(std::move(callbacks)) {
+  environment_.load_head(log, [this](Result<VersionedHead> head) {
+    head.ok() ? claim_epoch(std::move(*head)) : stop_leading(head.error());
+  });
+}
+
+Leader::~Leader() {
+  // Pending confirmations must not start new requests.
+  environment_.cancel_callbacks();
+  repairer_.reset();
+  if (probe_) {
+    probe_->fail_requests(make_error(ErrorCode::kNotLeader, "epoch {} of log {} has ended",
+                                     context_.get_epoch(), format_log_id(context_.log)));
+  }
+}
+
+void Leader::set_placement(PlacementPtr placement) {
+  const PlacementPtr previous = context_.selector.exchange_placement(std::move(placement));
+  if (!is_ready() || previous->nodes == context_.get_placement().nodes) {
+    return;
+  }
+  if (repairer_) {
+    repairer_->get_auditor().handle_placement_change(*previous);
+  }
+  // Either side may be stale, so only the member itself can tell whether it restarted.
+  for (const MemberProgress& progress : replicator_->get_segments().back().members) {
+    const NodeInfo* info = context_.get_placement().find_node(progress.member.node);
+    if (info == nullptr || info->incarnation != progress.member.incarnation) {
+      probe_->probe_all_members([](const Status&) {});
+    }
+  }
+  check_segments();
+}
+
+void Leader::append_records(std::vector<LogRecord> records) {
+  replicator_->append_records(std::move(records));
+}
+
+Status Leader::request_audit(NodeId node) {
+  TRAFMAT_TRY(check_chain_loaded());
+  repairer_->get_auditor().request_audit(node);
+  return {};
+}
+
+LogTail Leader::get_tail() const {
+  const RecordMetadata& last = replicator_->get_last_committed();
+  return {.epoch = context_.get_epoch(),
+          .sequence_end = last.sequences.end,
+          .valid_end = last.valid.end,
+          .time = last.time,
+          .checkpoint = last.checkpoint,
+          .valid_floor = chain_->get_head().valid_floor,
+          .sequence_floor = chain_->get_head().sequence_floor};
+}
+
+LogStatus Leader::get_status() const {
+  LogStatus status{.log = context_.log,
+                   .leader = context_.self.node,
+                   .tail = get_tail(),
+                   .pending_bytes = replicator_->get_pending_bytes(),
+                   .stored_bytes = get_stored_bytes()};
+  if (const Status quorum = check_quorum(); !quorum.ok()) {
+    status.problem = quorum.error().message;
+  }
+  for (const SegmentProgress& segment : replicator_->get_segments()) {
+    std::vector<NodeId> healthy;
+    status.members.clear();
+    for (const MemberProgress& progress : segment.members) {
+      const NodeId node = progress.member.node;
+      status.members.push_back(node);
+      status.storing_nodes.push_back(node);
+      // A restarted member may have an empty disk, although no request to it has failed yet.
+      if (progress.is_healthy() &&
+          context_.get_placement().is_process_up(node, progress.member.incarnation)) {
+        healthy.push_back(node);
+      }
+    }
+    ++status.segment_count;
+    status.degraded_segment_count += healthy.size() < context_.get_group_size() ? 1 : 0;
+    if (healthy.size() <= get_quorum_size(segment.members.size())) {
+      std::ranges::copy(healthy, std::back_inserter(status.critical_nodes));
+    }
+  }
+  status.segment_count += chain_->get_closed_segments().size();
+  if (!repairer_ || !repairer_->try_add_status(status)) {
+    // Until every closed segment has been examined, any node may hold a last copy.
+    ++status.degraded_segment_count;
+    status.storing_nodes.clear();
+    std::ranges::transform(context_.get_placement().nodes, std::back_inserter(status.storing_nodes),
+                           &NodeInfo::id);
+    status.critical_nodes = status.storing_nodes;
+  }
+  return status;
+}
+
+Status Leader::check_quorum() const {
+  const SegmentProgress* segment = replicator_->find_stalled_segment();
+  if (segment == nullptr) {
+    return {};
+  }
+  Error error = make_error(ErrorCode::kUnavailable, "log {} has no write quorum",
+                           format_log_id(context_.log));
+  for (const MemberProgress& progress : segment->members) {
+    if (progress.error) {
+      error.message += fmt::format("; node {}: {}", progress.member.node, progress.error->message);
+      if (progress.error->code == ErrorCode::kDiskFull) {
+        error.code = ErrorCode::kDiskFull;
+      }
+    }
+  }
+  return error;
+}
+
+Result<std::vector<StoredSegment>> Leader::find_segments(const SegmentReadRequest& query,
+                                                         std::size_t limit) const {
+  const LogHead& head = chain_->get_head();
+  if (query.key != RecordKey::kTime) {
+    const bool is_sequence = query.key == RecordKey::kSequence;
+    const OffsetRange stored{is_sequence ? head.sequence_floor : head.valid_floor,
+                             select_range(query, replicator_->get_last_committed()).end};
+    // The metadata of the last packet below the floor defines the first window's sequence_begin.
+    const std::uint64_t margin = is_sequence || query.with_payload ? 0 : 1;
+    const char* const unit = is_sequence ? "sequence numbers" : "valid offsets";
+    if (query.range.begin + margin < stored.begin) {
+      return make_error(ErrorCode::kExpired,
+                        "the data has expired: retention deleted the {} below {} of log {}", unit,
+                        stored.begin, format_log_id(context_.log));
+    }
+    if (query.range.end > stored.end) {
+      return make_error(ErrorCode::kUnavailable, "log {} has the {} [{}, {}), not [{}, {})",
+                        format_log_id(context_.log), unit, stored.begin, stored.end,
+                        query.range.begin, query.range.end);
+    }
+    if (select_range(query, chain_->get_preceding_extent()).contains(query.range.begin)) {
+      TRAFMAT_TRY(check_chain_loaded());
+    }
+  }
+  std::vector<StoredSegment> open_segments;
+  for (const SegmentProgress& segment : replicator_->get_segments()) {
+    if (!segment.committed.empty()) {
+      open_segments.push_back(segment.describe_committed());
+    }
+  }
+  std::vector<StoredSegment> matches;
+  match_segments(chain_->get_closed_segments(), query, limit, matches);
+  match_segments(open_segments, query, limit, matches);
+  if (query.key == RecordKey::kTime && matches.empty()) {
+    TRAFMAT_TRY(check_chain_loaded());
+    return make_error(head.sequence_floor == 0 ? ErrorCode::kNotFound : ErrorCode::kExpired,
+                      "log {} has no record at or before {}", format_log_id(context_.log),
+                      format_time(query.time));
+  }
+  return matches;
+}
+
+Result<std::vector<OffsetRange>> Leader::find_part_segments(OffsetRange valid,
+                                                            std::size_t limit) const {
+  TRAFMAT_TRY(check_chain_loaded());
+  std::vector<OffsetRange> ranges;
+  const auto add_extent = [&](const SegmentExtent& extent) {
+    if (extent.part_bytes > 0 && ranges.size() < limit &&
+        !intersect_ranges(extent.valid, valid).empty()) {
+      ranges.push_back(extent.valid);
+    }
+  };
+  const std::deque<StoredSegment>& closed = chain_->get_closed_segments();
+  for (auto segment = std::ranges::partition_point(
+           closed,
+           [&](const StoredSegment& entry) { return entry.extent.valid.end <= valid.begin; });
+       segment != closed.end() && segment->extent.valid.begin < valid.end && ranges.size() < limit;
+       ++segment) {
+    add_extent(segment->extent);
+  }
+  // An open segment is listed as closed shortly before the replicator drops it.
+  for (const SegmentProgress& segment : replicator_->get_segments()) {
+    if (ranges.empty() || segment.committed.valid.begin >= ranges.back().end) {
+      add_extent(segment.committed);
+    }
+  }
+  return ranges;
+}
+
+// The claim makes every later metadata change of the previous leader fail, so the open segments
+// that it lists are all that need a fence.
+void Leader::claim_epoch(VersionedHead head) {
+  context_.record_step("loaded");
+  const Epoch epoch = head.head.epoch + 1;
+  takeover_ = std::make_unique<Takeover>(
+      context_, head.head, epoch, [this](const Result<RecoveredTail>& tail) {
+        takeover_.reset();
+        tail.ok() ? start_writing(*tail) : stop_leading(tail.error());
+      });
+  chain_ = std::make_unique<SegmentChain>(
+      context_, std::move(head),
+      SegmentChain::Callbacks{[this] { continue_startup(); },
+                              [this](const Error& error) { stop_leading(error); }});
+  const auto set_leader = [this, epoch](LogHead& next) {
+    next.epoch = epoch;
+    next.leader = context_.self;
+  };
+  const auto fence_segments = [this, epoch] {
+    context_.record_step("claimed");
+    context_.stamp.epoch = epoch;
+    takeover_->fence_segments();
+  };
+  chain_->submit_change({.edit_head = set_leader, .on_applied = fence_segments});
+}
+
+void Leader::start_writing(const RecoveredTail& tail) {
+  const auto handle_fence = [this] {
+    stop_leading(make_error(ErrorCode::kNotLeader, "another leader has fenced epoch {} of log {}",
+                            context_.get_epoch(), format_log_id(context_.log)));
+  };
+  replicator_ = std::make_unique<Replicator>(
+      context_, tail.last_record,
+      Replicator::Callbacks{callbacks_.on_commit, [this] { check_segments(); }, handle_fence});
+  roller_ = std::make_unique<SegmentRoller>(
+      context_, *chain_, *replicator_,
+      [this](const SegmentProgress& segment) {
+        if (repairer_) {
+          repairer_->add_closed_segment(segment);
+        }
+      },
+      [this] { probe_->allow_confirmations(); });
+  roller_->record_takeover(tail, [this] { continue_startup(); });
+}
+
+// Runs when the takeover is recorded and after each loaded batch, in either order.
+void Leader::continue_startup() {
+  const bool is_recorded = replicator_ && !replicator_->get_segments().empty();
+  if (is_stopped_ || !is_recorded || !chain_->has_newest_segments()) {
+    return;
+  }
+  const bool was_ready = is_ready();
+  if (!was_ready) {
+    probe_ = std::make_unique<LeadershipProbe>(context_, *replicator_);
+  }
+  if (chain_->is_loaded()) {
+    repairer_ = std::make_unique<Repairer>(context_, *chain_, *probe_);
+    retention_ = std::make_unique<RetentionEnforcer>(context_, *chain_,
+                                                     [this] { repairer_->refresh_health(); });
+  }
+  if (!was_ready) {
+    callbacks_.on_ready();
+    run_periodic_checks();
+  }
+}
+
+Status Leader::check_chain_loaded() const {
+  if (chain_->is_loaded()) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the new leader of log {} is loading older segments",
+                    format_log_id(context_.log));
+}
+
+void Leader::check_segments() {
+  if (!is_ready()) {
+    return;
+  }
+  roller_->check_segments();
+  if (callbacks_.on_change) {
+    callbacks_.on_change();
+  }
+}
+
+void Leader::run_periodic_checks() {
+  replicator_->check_lagging_members();
+  check_segments();
+  if (retention_) {
+    retention_->enforce_limits(replicator_->get_last_committed().valid.end, get_stored_bytes());
+  }
+  if (environment_.get_time() >= next_probe_time_) {
+    next_probe_time_ = environment_.get_time() + kProbeInterval;
+    // Members report no fence once they have restarted, or a successor has removed their copies.
+    probe_->probe_all_members(environment_.guard_callback([this](const Status& status) {
+      if (!status.ok()) {
+        chain_->verify_epoch();
+      }
+    }));
+  }
+  environment_.schedule_callback(kCheckInterval, [this] { run_periodic_checks(); });
+}
+
+void Leader::stop_leading(const Error& reason) {
+  if (!std::exchange(is_stopped_, true)) {
+    environment_.finish_with([on_stopped = callbacks_.on_stopped, reason] { on_stopped(reason); });
+  }
+}
+
+std::uint64_t Leader::get_stored_bytes() const {
+  std::uint64_t byte_count = chain_->get_closed_bytes();
+  for (const SegmentProgress& segment : replicator_->get_segments()) {
+    byte_count += segment.committed.get_stored_bytes();
+  }
+  return byte_count;
+}
+
+}  // namespace trafmat

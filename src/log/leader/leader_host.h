@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "log/cluster_environment.h"
+#include "log/epoch_writer.h"
+#include "log/leader/boundary_index.h"
+#include "log/leader/leader.h"
+#include "log/log_service.h"
+
+namespace trafmat {
+
+// Returns the ids of all feeds, followed by kPublisherLog.
+[[nodiscard]] std::vector<LogId> list_logs(const Placement& placement);
+
+// Runs a Leader for each log that the placement assigns to this node, and starts a new one when
+// it stops. Confined to `executor`, except for find_writer.
+class LeaderHost {
+ public:
+  LeaderHost(const Executor& executor, const LogConfig& config, ClusterView& cluster);
+
+  void add_writer_listener(LogService::WriterListener listener);
+  void add_commit_listener(LogService::CommitListener listener);
+  void set_extension_factory(LeaderExtensionFactory factory) {
+    extension_factory_ = std::move(factory);
+  }
+
+  void set_placement(PlacementPtr placement);
+
+  [[nodiscard]] std::shared_ptr<LogWriter> find_writer(LogId log) const;
+
+  // Returns the ready Leader of `log`, valid until the caller suspends, or kUnavailable.
+  Result<Leader*> find_leader(LogId log);
+
+  // `log` must have a ready Leader.
+  [[nodiscard]] LogStatus get_status(LogId log) const;
+  // Of the ready Leaders.
+  [[nodiscard]] std::vector<LogStatus> get_statuses() const;
+
+  // Returns a boundary that the current epoch has committed recently.
+  [[nodiscard]] std::optional<Boundary> find_recent_boundary(BoundaryKey key) const;
+
+ private:
+  struct AssignedLog {
+    std::unique_ptr<Leader> leader;              // Null between attempts.
+    std::shared_ptr<EpochWriter> writer;         // Set while the leader is ready.
+    std::unique_ptr<LeaderExtension> extension;  // Likewise, for a feed.
+    BoundaryIndex boundaries;
+    std::string problem;  // Why the previous Leader stopped.
+    TimePoint start_time;
+    Duration restart_delay{};
+  };
+
+  void start_leader(LogId log);
+  void handle_ready(LogId log, AssignedLog& state);
+  void handle_commit(LogId log, AssignedLog& state, const LogRecord& record);
+  void stop_leader(LogId log, AssignedLog& state, const Error& reason);
+
+  Executor executor_;
+  LogConfig config_;
+  Member self_;
+  ClusterEnvironment environment_;
+  RateLimiter repair_limiter_;
+  PlacementPtr placement_;
+  std::vector<LogService::WriterListener> writer_listeners_;
+  std::vector<LogService::CommitListener> commit_listeners_;
+  LeaderExtensionFactory extension_factory_;
+  std::map<LogId, AssignedLog> logs_;
+
+  mutable std::mutex writers_mutex_;
+  std::map<LogId, std::shared_ptr<LogWriter>> writers_;
+};
+
+}  // namespace trafmat

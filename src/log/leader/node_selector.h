@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <vector>
+
+#include "cluster/placement/placement.h"
+#include "common/clock.h"
+#include "log/metadata/metadata.h"
+
+namespace trafmat {
+
+// Orders the sources of a read: `self`, then the nodes that are up, of which
+// overloaded ones come last, then the rest. Stable.
+void sort_by_proximity(std::vector<NodeId>& nodes, NodeId self, const Placement& placement);
+
+// Chooses the nodes that store a leader's segments. Its choices affect liveness only.
+class NodeSelector {
+ public:
+  NodeSelector(NodeId self, PlacementPtr placement)
+      : self_(self), placement_(std::move(placement)) {}
+
+  // Returns the previous placement.
+  PlacementPtr exchange_placement(PlacementPtr placement);
+  [[nodiscard]] const Placement& get_placement() const { return *placement_; }
+
+  // Avoids `node` until `deadline`, or until it restarts or rejoins.
+  void exclude_node(NodeId node, TimePoint deadline) { excluded_until_[node] = deadline; }
+
+  // Whether `node` is up, not draining and not excluded.
+  [[nodiscard]] bool is_preferred(NodeId node, TimePoint now) const;
+
+  // The size of the largest replica group that consists of preferred nodes.
+  [[nodiscard]] std::size_t get_preferred_group_size(TimePoint now) const;
+
+  // Returns all nodes: the preferred ones, then others that are up, then the rest. Within each
+  // class this node is first, which saves a transfer, and the others follow in a weighted
+  // pseudo-random order that depends only on `segment`.
+  [[nodiscard]] std::vector<NodeId> rank_nodes(SegmentId segment, TimePoint now) const;
+
+ private:
+  NodeId self_;
+  PlacementPtr placement_;
+  std::map<NodeId, TimePoint> excluded_until_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,119 @@
+#include "log/leader/segment_creation.h"
+
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(50);
+constexpr std::size_t kMaxDeclinedCount = 6;
+
+}  // namespace
+
+SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentHeader header,
+                                 SegmentId newest_segment, bool is_urgent, Callback done)
+    : context_(context),
+      environment_(context.environment),
+      header_(std::move(header)),
+      newest_segment_(newest_segment),
+      is_urgent_(is_urgent),
+      done_(std::move(done)),
+      segment_{.id = id} {
+  const std::vector<NodeId> nodes = context.rank_nodes(id);
+  candidates_.assign(nodes.begin(), nodes.end());
+  request_copies();
+}
+
+// A node that is not preferred joins only to complete a quorum, and then even with a full disk.
+void SegmentCreation::request_copies() {
+  const std::size_t group_size = context_.get_group_size();
+  while (!candidates_.empty()) {
+    const NodeId node = candidates_.front();
+    const std::size_t limit =
+        context_.is_preferred(node) ? group_size : get_quorum_size(group_size);
+    if (segment_.members.size() + pending_nodes_.size() >= limit) {
+      break;
+    }
+    candidates_.pop_front();
+    pending_nodes_.push_back(node);
+    environment_.call_replica(
+        node,
+        {.operation = ReplicaOperation::kCreate,
+         .segment = segment_.id,
+         .newest_segment = newest_segment_,
+         .is_urgent = !context_.is_preferred(node),
+
+         .header = header_,
+         .min_free_bytes = get_min_free_bytes(node)},
+        context_.get_placement().is_node_up(node) ? kDiskTimeout : kControlTimeout,
+        [this, node](const Result<ReplicaResponse>& response) { handle_response(node, response); });
+  }
+  if (pending_nodes_.empty()) {
+    finish_creation();
+  }
+}
+
+// Returns 0 unless a preferred node that has not been asked yet can replace `node`.
+std::uint64_t SegmentCreation::get_min_free_bytes(NodeId node) const {
+  const bool has_alternative = !candidates_.empty() && context_.is_preferred(candidates_.front()) &&
+                               !contains_node(declined_nodes_, candidates_.front());
+  return !is_urgent_ && has_alternative && declined_nodes_.size() < kMaxDeclinedCount
+             ? context_.space_tracker.draw_min_free_bytes(segment_.id, node)
+             : 0;
+}
+
+void SegmentCreation::defer_candidate(NodeId node) {
+  candidates_.insert(
+      std::ranges::find_if_not(candidates_,
+                               [this](NodeId other) { return context_.is_preferred(other); }),
+      node);
+}
+
+void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>& response) {
+  std::erase(pending_nodes_, node);
+  if (response.ok()) {
+    context_.space_tracker.record_space(node, response->space);
+    segment_.members.insert(
+        node == context_.self.node ? segment_.members.begin() : segment_.members.end(),
+        {node, response->incarnation});
+    if (segment_.members.size() == get_quorum_size(context_.get_group_size())) {
+      environment_.schedule_callback(
+          is_urgent_ ? kUrgentGracePeriod : context_.config.slow_member_timeout,
+          [this] { finish_creation(); });
+    }
+  } else if (response.error().code == ErrorCode::kOverloaded &&
+             declined_nodes_.size() < kMaxDeclinedCount + context_.get_group_size()) {
+    declined_nodes_.push_back(node);
+    defer_candidate(node);
+  } else {
+    last_error_ = make_error(response.error().code, "node {}: {}", node, response.error().message);
+    const bool was_preferred = context_.is_preferred(node);
+    context_.exclude_node(node);
+    if (last_error_.code == ErrorCode::kConflict) {
+      return finish_creation();
+    }
+    if (last_error_.code == ErrorCode::kDiskFull && was_preferred) {
+      defer_candidate(node);
+    }
+  }
+  request_copies();
+}
+
+void SegmentCreation::finish_creation() {
+  for (const NodeId node : pending_nodes_) {
+    context_.remove_copy(node, segment_.id);
+    if (!is_urgent_) {
+      context_.exclude_node(node);
+    }
+  }
+  Result<OpenSegment> result = segment_;
+  if (segment_.members.size() < get_quorum_size(context_.get_group_size()) ||
+      last_error_.code == ErrorCode::kConflict) {
+    context_.remove_copies(segment_);
+    result = make_error(last_error_.code, "cannot form a replica group: {}", last_error_.message);
+  }
+  environment_.finish_with([done = done_, result] { done(result); });
+}
+
+}  // namespace trafmat

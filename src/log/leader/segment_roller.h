@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "log/leader/replicator.h"
+#include "log/leader/segment_creation.h"
+#include "log/leader/takeover.h"
+#include "log/metadata/segment_chain.h"
+
+namespace trafmat {
+
+// Opens and closes the segments of a writer. A roll creates the copies and lists the segment in
+// etcd while records still go to its predecessor, so no acknowledgement waits for either step.
+class SegmentRoller {
+ public:
+  // `on_closed` is called for each segment with records, as soon as the chain lists it as closed.
+  // `on_takeover_stored` is called once a quorum of disks shows where the takeover ended the log.
+  SegmentRoller(LeaderContext& context, SegmentChain& chain, Replicator& replicator,
+                std::function<void(const SegmentProgress&)> on_closed,
+                std::function<void()> on_takeover_stored)
+      : context_(context),
+        chain_(chain),
+        replicator_(replicator),
+        on_closed_(std::move(on_closed)),
+        on_takeover_stored_(std::move(on_takeover_stored)) {}
+
+  // Closes the segments of earlier epochs and opens the first of this one, in one change.
+  void record_takeover(const RecoveredTail& tail, std::function<void()> done);
+
+  // Starts a roll if the newest segment is full, a better replica group is available or no segment
+  // shows the takeover's end. Closes the oldest segment if it is finished.
+  void check_segments();
+
+ private:
+  [[nodiscard]] bool needs_takeover_end() const;
+  void report_takeover_stored();
+  [[nodiscard]] bool should_roll() const;
+  [[nodiscard]] bool is_segment_full(const SegmentProgress& segment) const;
+  [[nodiscard]] bool can_improve_group(const SegmentProgress& segment) const;
+  void start_roll();
+  void open_segment(const OpenSegment& segment);
+  void finish_roll(Duration delay);
+  void close_oldest_segment();
+  void finish_close();
+
+  LeaderContext& context_;
+  SegmentChain& chain_;
+  Replicator& replicator_;
+  std::function<void(const SegmentProgress&)> on_closed_;
+  std::function<void()> on_takeover_stored_;   // Null once it was called.
+  std::unique_ptr<SegmentCreation> creation_;  // Set while a roll is in progress.
+  SegmentHeader header_;
+  std::uint64_t last_index_ = 0;
+  TimePoint next_roll_time_;
+  bool is_closing_ = false;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,264 @@
+#include "log/leader/takeover.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "log/recovery/chain_reconstruction.h"
+
+namespace trafmat {
+
+namespace {
+
+// After this long the caller starts over, which also picks up an operator's override.
+constexpr Duration kFenceTimeout = std::chrono::seconds(3);
+
+// A small segment is also copied to a second node if the first has not stored it after this long.
+constexpr Duration kTransferHedgeDelay = std::chrono::milliseconds(100);
+constexpr std::uint64_t kMaxHedgedBytes = std::uint64_t{8} << 20;
+
+std::string describe_members(const OpenSegment& segment, const FenceResponses& responses) {
+  std::string text;
+  for (const Member& member : segment.members) {
+    const auto response = responses.find(member.node);
+    const char* state = response == responses.end()     ? "is unreachable"
+                        : !response->second             ? "lost its copy"
+                        : response->second->is_original ? "is fenced"
+                        : response->second->is_corrupt  ? "has a corrupt copy"
+                                                        : "restarted";
+    text += fmt::format("{}node {} {}", text.empty() ? "" : ", ", member.node, state);
+  }
+  return text;
+}
+
+}  // namespace
+
+bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses) {
+  std::size_t original_count = 0;
+  std::size_t intact_count = 0;
+  for (const auto& [node, copy] : responses) {
+    original_count += copy && copy->is_original ? 1 : 0;
+    intact_count += copy && (copy->is_original || !copy->is_corrupt) ? 1 : 0;
+  }
+  const std::size_t member_count = segment.members.size();
+  const std::size_t required_count = member_count - get_quorum_size(member_count) + 1;
+  return original_count >= required_count ||
+         (responses.size() == member_count && intact_count >= required_count);
+}
+
+Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback done)
+    : context_(context),
+      environment_(context.environment),
+      head_(std::move(head)),
+      is_forced_(environment_.get_wall_time() < head_.forced_takeover_deadline),
+      done_(std::move(done)),
+      tail_{.last_record = head_.last_closed_record} {
+  creation_ = std::make_unique<SegmentCreation>(
+      context_, SegmentId{context_.log, epoch, 0},
+      SegmentHeader{.commit_end = head_.last_closed_record.sequences.end}, head_.newest_segment,
+      /*is_urgent=*/true, [this](const Result<OpenSegment>& segment) {
+        if (!segment.ok()) {
+          return finish_step(segment.error());
+        }
+        context_.record_step("created");
+        tail_.next_segment = *segment;
+        finish_step({});
+      });
+}
+
+void Takeover::fence_segments() {
+  if (head_.open_segments.empty()) {
+    return adopt_tail();
+  }
+  for (const OpenSegment& segment : head_.open_segments) {
+    responses_[segment.id] = {};
+    for (const Member& member : segment.members) {
+      fence_member(segment.id, member);
+    }
+  }
+  environment_.schedule_callback(kFenceTimeout, [this] { handle_timeout(); });
+}
+
+void Takeover::fence_member(SegmentId segment, Member member) {
+  environment_.call_replica(
+      member.node,
+      {.operation = ReplicaOperation::kFenceOpen,
+       .segment = segment,
+       .newest_segment = head_.newest_segment,
+       .stamp = context_.issue_stamp()},
+      kControlTimeout, [this, segment, member](Result<ReplicaResponse> response) {
+        if (!response.ok() && response.error().code == ErrorCode::kConflict) {
+          environment_.cancel_callbacks();
+          return finish_step(make_error(ErrorCode::kConflict, "node {}: {}", member.node,
+                                        response.error().message));
+        }
+        if (!response.ok()) {
+          return environment_.schedule_callback(
+              kRetryDelay, [this, segment, member] { fence_member(segment, member); });
+        }
+        std::optional<CopyState>& copy = responses_[segment][member.node];
+        if (!response->copies.empty()) {
+          copy = std::move(response->copies.front());
+          copy->is_original = copy->is_original && response->incarnation == member.incarnation;
+        }
+        if (try_discard_corrupt_copies()) {
+          adopt_tail();
+        }
+      });
+}
+
+const OpenSegment* Takeover::find_unfenced_segment() const {
+  for (const OpenSegment& segment : head_.open_segments) {
+    if (!is_fence_complete(segment, responses_.at(segment.id))) {
+      return &segment;
+    }
+  }
+  return nullptr;
+}
+
+// A corrupt copy may end with an uncommitted record that is readable nowhere.
+bool Takeover::try_discard_corrupt_copies() {
+  std::map<SegmentId, FenceResponses> remaining = responses_;
+  for (const OpenSegment& segment : head_.open_segments) {
+    for (auto& [node, copy] : remaining.at(segment.id)) {
+      if (copy && copy->is_corrupt) {
+        copy.reset();
+      }
+    }
+    if (!is_fence_complete(segment, remaining.at(segment.id))) {
+      return false;
+    }
+  }
+  responses_ = std::move(remaining);
+  return true;
+}
+
+void Takeover::handle_timeout() {
+  if (is_forced_ || find_unfenced_segment() == nullptr) {
+    return adopt_tail();
+  }
+  environment_.cancel_callbacks();
+  const OpenSegment& segment = *find_unfenced_segment();
+  finish_step(make_error(
+      ErrorCode::kUnavailable,
+      "cannot determine the end of segment {}: {}; start the missing nodes, or, if their data is "
+      "lost, run `trafmat recover --force-takeover {}`",
+      format_segment_id(segment.id), describe_members(segment, responses_.at(segment.id)),
+      format_log_id(context_.log)));
+}
+
+void Takeover::adopt_tail() {
+  context_.record_step("fenced");
+  environment_.cancel_callbacks();
+  for (const OpenSegment& segment : head_.open_segments) {
+    adopt_segment(segment);
+  }
+  replicate_segment(0);
+}
+
+// All open segments have one writer, so equal positions hold equal records. A segment that begins
+// before the end of its predecessor began at the writer's commit point and supersedes the rest. One
+// that begins after it holds nothing committed, because records commit in order.
+void Takeover::adopt_segment(const OpenSegment& segment) {
+  const CopyState* longest = nullptr;
+  for (const auto& [node, copy] : responses_.at(segment.id)) {
+    if (copy && !copy->extent.empty() &&
+        (longest == nullptr || copy->extent.sequences.end > longest->extent.sequences.end)) {
+      longest = &*copy;
+    }
+  }
+  if (longest == nullptr || longest->extent.sequences.begin > tail_.last_record.sequences.end) {
+    return;
+  }
+  const SegmentExtent& extent = longest->extent;
+  TRAFMAT_CHECK(extent.sequences.begin >= head_.last_closed_record.sequences.end);
+  splice_segment(tail_.segments, {segment.id, extent, segment.get_nodes()});
+  tail_.last_record = longest->last_record;
+}
+
+void Takeover::replicate_segment(std::size_t index) {
+  environment_.cancel_callbacks();
+  transfers_.clear();
+  if (index == tail_.segments.size()) {
+    context_.record_step("replicated");
+    return finish_step({});
+  }
+  start_transfer(index);
+}
+
+void Takeover::start_transfer(std::size_t index) {
+  StoredSegment& segment = tail_.segments[index];
+  std::vector<NodeId> complete_nodes;
+  std::vector<NodeId> targets;
+  for (const auto& [node, copy] : responses_.at(segment.id)) {
+    if (copy && copy->covers(segment.extent.sequences.end)) {
+      complete_nodes.push_back(node);
+    } else if (copy && !copy->is_corrupt) {
+      targets.push_back(node);
+    }
+  }
+  if (complete_nodes.size() >=
+      get_quorum_size(std::min(segment.nodes.size(), context_.get_group_size()))) {
+    return replicate_segment(index + 1);
+  }
+  // A member needs only the tail; any other node needs the whole segment.
+  std::ranges::copy(context_.rank_nodes(segment.id), std::back_inserter(targets));
+  std::erase_if(targets, [&](NodeId node) {
+    return contains_node(complete_nodes, node) || transfers_.contains(node);
+  });
+  if (targets.empty() && has_running_transfer()) {
+    return;
+  }
+  if (targets.empty() && is_forced_) {
+    return replicate_segment(index + 1);
+  }
+  if (targets.empty()) {
+    return abandon_transfers(make_error(ErrorCode::kUnavailable,
+                                        "no node accepts a second copy of segment {}",
+                                        format_segment_id(segment.id)));
+  }
+  const NodeId target = targets.front();
+  transfers_[target] = std::make_unique<SegmentTransfer>(
+      context_, segment, target, TransferUrgency::kTakeover,
+      [this, index, target, &segment](const Status& status) {
+        transfers_[target].reset();
+        if (status.ok()) {
+          responses_.at(segment.id)[target] = CopyState{.id = segment.id, .extent = segment.extent};
+          std::erase(segment.nodes, target);
+          segment.nodes.insert(segment.nodes.begin(), target);
+        } else if (status.error().code == ErrorCode::kCorrupt && !is_forced_) {
+          return has_running_transfer() ? void() : abandon_transfers(status);
+        }
+        start_transfer(index);
+      });
+  // The member that lacks the tail is often the one whose disk is stalled.
+  if (transfers_.size() == 1 && segment.extent.byte_count <= kMaxHedgedBytes) {
+    environment_.schedule_callback(kTransferHedgeDelay, [this, index] { start_transfer(index); });
+  }
+}
+
+bool Takeover::has_running_transfer() const {
+  return std::ranges::any_of(transfers_, [](const auto& entry) { return entry.second != nullptr; });
+}
+
+void Takeover::abandon_transfers(const Status& status) {
+  environment_.cancel_callbacks();
+  transfers_.clear();
+  finish_step(status);
+}
+
+void Takeover::finish_step(const Status& status) {
+  if (!status.ok()) {
+    status_ = status;
+  }
+  if (--running_step_count_ > 0) {
+    return;
+  }
+  if (!status_.ok()) {
+    context_.remove_copies(tail_.next_segment);
+  }
+  const auto result = status_.ok() ? Result<RecoveredTail>(tail_) : status_.error();
+  environment_.finish_with([done = done_, result] { done(result); });
+}
+
+}  // namespace trafmat

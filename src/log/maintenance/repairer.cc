@@ -1,0 +1,186 @@
+#include "log/maintenance/repairer.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+constexpr Duration kPassDelay = std::chrono::milliseconds(200);  // Batches changes.
+constexpr Duration kPassInterval = std::chrono::seconds(1);      // While repairs are outstanding.
+constexpr Duration kBatchInterval = std::chrono::milliseconds(5);
+
+void merge_nodes(std::set<NodeId> nodes, std::vector<NodeId>& output) {
+  nodes.insert(output.begin(), output.end());
+  output.assign(nodes.begin(), nodes.end());
+}
+
+}  // namespace
+
+Repairer::Repairer(LeaderContext& context, SegmentChain& chain, LeadershipProbe& probe)
+    : context_(context),
+      environment_(context.environment),
+      chain_(chain),
+      auditor_(context, chain, probe, [this] { refresh_health(); }),
+      survey_(context, chain, auditor_, [this] { handle_scan(); }) {
+  refresh_health();
+}
+
+void Repairer::add_closed_segment(const SegmentProgress& segment) {
+  for (const MemberProgress& progress : segment.members) {
+    // A dropped member may have lost what it acknowledged.
+    auditor_.set_copy_complete(
+        segment.id, progress.member,
+        !progress.is_dropped && progress.acknowledged_end >= segment.sequences.end);
+    if (progress.is_dropped || !context_.is_preferred(progress.member.node)) {
+      auditor_.request_audit(progress.member.node);  // Its whole disk may have failed.
+    }
+  }
+  refresh_health();
+}
+
+bool Repairer::try_add_status(LogStatus& status) const {
+  const std::optional<ChainHealth>& health = survey_.get_health();
+  if (!health) {
+    return false;
+  }
+  status.degraded_segment_count += health->degraded_segment_count;
+  status.unavailable_segment_count += health->unavailable_segment_count;
+  status.repair_pending_bytes += health->repair_pending_bytes;
+  status.repaired_bytes = repaired_bytes_ + (transfer_ ? transfer_->get_transferred_bytes() : 0);
+  merge_nodes(health->storing_nodes, status.storing_nodes);
+  merge_nodes(health->critical_nodes, status.critical_nodes);
+  return true;
+}
+
+std::optional<NodeId> Repairer::select_target(const StoredSegment& segment) const {
+  const std::vector<NodeId> damaged = auditor_.find_copies(segment, CopyHealth::kDamaged);
+  const std::size_t expected_count = auditor_.find_permanent_copies(segment).size() +
+                                     auditor_.find_copies(segment, CopyHealth::kUnconfirmed).size();
+  const bool has_source =
+      !damaged.empty() || !auditor_.find_copies(segment, CopyHealth::kComplete).empty();
+  if (expected_count >= context_.get_group_size() || !has_source) {
+    return std::nullopt;
+  }
+  // The leader is last: it already gets a copy of every new segment.
+  std::vector<NodeId> candidates = context_.rank_nodes(segment.id);
+  std::erase(candidates, context_.self.node);
+  candidates.push_back(context_.self.node);
+  std::erase_if(candidates, [&](NodeId node) { return contains_node(segment.nodes, node); });
+  // A damaged copy usually lacks only its tail.
+  candidates.insert(candidates.begin(), damaged.begin(), damaged.end());
+  std::erase_if(candidates, [this](NodeId node) { return !context_.is_preferred(node); });
+  // A node's exclusion can expire between passes although its disk still fails.
+  const auto target = std::ranges::min_element(candidates, {}, [&](NodeId node) {
+    const auto failure = transfer_failure_times_.find(node);
+    return std::pair(failure == transfer_failure_times_.end() ? TimePoint::min() : failure->second,
+                     context_.space_tracker.lacks_space(segment.id, node));
+  });
+  return target == candidates.end() ? std::nullopt : std::optional(*target);
+}
+
+void Repairer::handle_scan() {
+  is_queue_outdated_ = true;
+  schedule_pass(kPassDelay);
+}
+
+void Repairer::schedule_pass(Duration delay) {
+  if (!std::exchange(is_pass_scheduled_, true)) {
+    environment_.schedule_callback(delay, [this] { start_pass(); });
+  }
+}
+
+void Repairer::start_pass() {
+  is_pass_scheduled_ = false;
+  if (std::exchange(is_queue_outdated_, false) || queue_.empty()) {
+    queue_.clear();
+    for (const std::vector<SegmentId>& segments : survey_.get_health()->unsettled_segments) {
+      queue_.insert(queue_.end(), segments.begin(), segments.end());
+    }
+  }
+  if (!queue_.empty()) {
+    schedule_pass(kPassInterval);
+  } else {
+    transfer_failure_times_.clear();
+  }
+  if (!is_repairing_) {
+    repair_next_segment();
+  }
+}
+
+void Repairer::repair_next_segment() {
+  is_repairing_ = true;
+  for (std::size_t count = 0; !queue_.empty(); ++count) {
+    if (count == context_.config.segment_batch_size) {
+      return environment_.schedule_callback(kBatchInterval, [this] { repair_next_segment(); });
+    }
+    const StoredSegment* segment = chain_.find_closed_segment(queue_.front());
+    queue_.pop_front();
+    if (segment == nullptr || auditor_.is_settled(*segment)) {
+      continue;
+    }
+    auditor_.set_segment_in_repair(segment->id);
+    if (auditor_.find_permanent_copies(*segment).size() >= context_.get_group_size()) {
+      return record_copies(segment->id, std::nullopt);
+    }
+    if (const std::optional<NodeId> target = select_target(*segment)) {
+      return start_transfer(*segment, *target);
+    }
+  }
+  auditor_.set_segment_in_repair(std::nullopt);
+  is_repairing_ = false;
+}
+
+void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
+  transfer_ = std::make_unique<SegmentTransfer>(
+      context_, segment, target, TransferUrgency::kBackground,
+      [this, id = segment.id](const Status& status) {
+        const Member member = transfer_->get_target();
+        repaired_bytes_ += transfer_->get_transferred_bytes();
+        transfer_.reset();
+        const StoredSegment* current = chain_.find_closed_segment(id);
+        if (!status.ok() || current == nullptr) {
+          transfer_failure_times_[member.node] = environment_.get_time();
+          auditor_.request_audit(member.node);  // Removes a partial copy once it is unnecessary.
+          return repair_next_segment();
+        }
+        context_.close_copy(member.node, id, current->extent.sequences);
+        auditor_.set_copy_complete(id, member, true);
+        record_copies(id, member);
+      });
+}
+
+void Repairer::record_copies(SegmentId id, std::optional<Member> added) {
+  const StoredSegment& current = *chain_.find_closed_segment(id);
+  StoredSegment segment = current;
+  if (added && !contains_node(segment.nodes, added->node)) {
+    segment.nodes.push_back(added->node);
+  }
+  std::vector<NodeId> unlisted = segment.nodes;
+  if (std::vector<NodeId> permanent = auditor_.find_permanent_copies(segment);
+      permanent.size() >= context_.get_group_size()) {
+    permanent.resize(context_.get_group_size());
+    segment.nodes = std::move(permanent);
+  }
+  std::erase_if(unlisted, [&](NodeId node) { return contains_node(segment.nodes, node); });
+  const auto finish_repair = [this, id, added, unlisted] {
+    // An audit after a restart of the node ignored the copy if it was not listed yet.
+    if (added) {
+      auditor_.set_copy_complete(id, *added, true);
+    }
+    refresh_health();
+    for (const NodeId node : unlisted) {
+      context_.remove_copy(node, id);
+    }
+    repair_next_segment();
+  };
+  if (segment == current) {
+    return finish_repair();
+  }
+  chain_.submit_change({.closed_segments = {segment}, .on_applied = finish_repair});
+}
+
+}  // namespace trafmat

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+
+#include "log/log_config.h"
+#include "log/maintenance/rate_limiter.h"
+#include "log/replica/replica_service.h"
+
+namespace trafmat {
+
+// Reads this node's copies in the background, so that the Replica learns of corruption, and asks
+// leaders to audit the node when a copy is corrupt or may be obsolete. Confined to the executor of
+// `replica`.
+class Scrubber {
+ public:
+  Scrubber(const LogConfig& config, ClusterView& cluster, ReplicaService& replica)
+      : interval_(config.scrub_interval),
+        limiter_(config.scrub_bytes_per_second),
+        cluster_(cluster),
+        replica_(replica) {}
+
+  void start(const Executor& executor);
+
+  [[nodiscard]] std::uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
+
+ private:
+  Task<> scrub_periodically();
+  Task<> scrub_copy(SegmentId id, OffsetRange sequences);
+  Task<> request_audits_periodically();
+
+  Duration interval_;
+  RateLimiter limiter_;
+  ClusterView& cluster_;
+  ReplicaService& replica_;
+  std::set<LogId> unaudited_logs_;
+  std::uint64_t scrubbed_bytes_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,98 @@
+#include "log/metadata/metadata_store.h"
+
+#include <string>
+#include <vector>
+
+#include "log/wire_format.h"
+
+namespace trafmat {
+
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kMaxUpdateSegments = 120;  // A transaction has at most 128 operations.
+
+std::string format_log_prefix(LogId log) { return fmt::format("/trafmat/logs/{}/", log); }
+
+std::string format_head_key(LogId log) { return format_log_prefix(log) + "head"; }
+
+std::string format_segment_key(LogId log, std::uint64_t sequence_begin) {
+  return fmt::format("{}segments/{:020}", format_log_prefix(log), sequence_begin);
+}
+
+Error make_format_error(const EtcdEntry& entry) {
+  return make_error(ErrorCode::kCorrupt, "etcd key {} does not hold format version {}", entry.key,
+                    kFormatVersion);
+}
+
+}  // namespace
+
+Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log) {
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(format_head_key(log)));
+  if (!entry) {
+    co_return VersionedHead{};
+  }
+  wire::log::LogHead head;
+  if (!head.ParseFromString(entry->value) || head.format_version() != kFormatVersion) {
+    co_return make_format_error(*entry);
+  }
+  co_return VersionedHead{entry->mod_revision, from_wire(head)};
+}
+
+Task<Result<std::vector<StoredSegment>>> load_closed_segments(EtcdClient& etcd, LogId log,
+                                                              OffsetRange sequences) {
+  EtcdKeyRange keys{format_segment_key(log, sequences.begin),
+                    format_segment_key(log, sequences.end)};
+  TRAFMAT_CO_ASSIGN(const EtcdRangeResult range, co_await etcd.get_range(std::move(keys)));
+  std::vector<StoredSegment> segments;
+  wire::log::StoredSegment message;
+  for (const EtcdEntry& entry : range.entries) {
+    if (!message.ParseFromString(entry.value)) {
+      co_return make_format_error(entry);
+    }
+    segments.push_back(from_wire(message));
+  }
+  co_return segments;
+}
+
+Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
+                                                              MetadataUpdate update) {
+  const LogId log = update.log;
+  wire::log::LogHead head = to_wire(update.head);
+  head.set_format_version(kFormatVersion);
+  EtcdTransaction transaction;
+  transaction.conditions.push_back({format_head_key(log), update.expected_revision});
+  transaction.puts.push_back({format_head_key(log), head.SerializeAsString()});
+  for (const StoredSegment& segment : update.closed_segments) {
+    transaction.puts.push_back({format_segment_key(log, segment.extent.sequences.begin),
+                                to_wire(segment).SerializeAsString()});
+  }
+  if (update.deletes_expired_segments) {
+    transaction.deletes.push_back(
+        {format_segment_key(log, 0), format_segment_key(log, update.head.sequence_floor)});
+  }
+  TRAFMAT_CO_ASSIGN(const EtcdTransactionResult result,
+                    co_await etcd.commit_transaction(std::move(transaction)));
+  co_return result.succeeded ? std::optional(result.revision) : std::nullopt;
+}
+
+Task<Status> overwrite_log_metadata(EtcdClient& etcd, LogId log, LogMetadata metadata) {
+  EtcdTransaction deletion{.deletes = {EtcdKeyRange::from_prefix(format_log_prefix(log))}};
+  TRAFMAT_CO_TRY(co_await etcd.commit_transaction(std::move(deletion)));
+  std::vector<StoredSegment>& remaining = metadata.closed_segments;
+  MetadataUpdate update{.log = log, .head = metadata.head};
+  do {
+    const auto first = remaining.end() - std::min(remaining.size(), kMaxUpdateSegments);
+    update.closed_segments.assign(first, remaining.end());
+    remaining.erase(first, remaining.end());
+    TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, update));
+    if (!revision) {
+      co_return make_error(ErrorCode::kConflict, "a running node changed log {} in etcd",
+                           format_log_id(log));
+    }
+    update.expected_revision = *revision;
+  } while (!remaining.empty());
+  co_return Status{};
+}
+
+}  // namespace trafmat

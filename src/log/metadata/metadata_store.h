@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cluster/etcd/etcd_client.h"
+#include "log/metadata/metadata.h"
+
+// Stores log metadata in etcd, under "/trafmat/logs/". LeaderEnvironment states the contracts.
+namespace trafmat {
+
+Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log);
+
+Task<Result<std::vector<StoredSegment>>> load_closed_segments(EtcdClient& etcd, LogId log,
+                                                              OffsetRange sequences);
+
+Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
+                                                              MetadataUpdate update);
+
+// Replaces all of a log's metadata in several transactions. No node may be running.
+Task<Status> overwrite_log_metadata(EtcdClient& etcd, LogId log, LogMetadata metadata);
+
+}  // namespace trafmat

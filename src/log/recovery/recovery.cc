@@ -1,0 +1,256 @@
+#include "log/recovery/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "cluster/placement/placement_changes.h"
+#include "common/file.h"
+#include "common/runtime.h"
+#include "log/metadata/metadata_store.h"
+#include "log/recovery/chain_reconstruction.h"
+#include "log/replica/replica_service.h"
+#include "log/wire_format.h"
+#include "protocol/query.pb.h"
+
+namespace trafmat {
+
+namespace {
+
+constexpr std::uint32_t kInventoryVersion = 4;
+constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
+constexpr UnixMicros kForcedTakeoverMicros = 60'000'000;
+
+// Retirement is permanent, so an uncommitted record proves it too.
+std::vector<FeedId> read_retired_feeds(SegmentStore& store) {
+  std::vector<SegmentInfo> segments = store.list_segments();
+  Runtime runtime(1);
+  wire::PublisherRecord newest;
+  for (; !segments.empty() && segments.back().id.log == kPublisherLog; segments.pop_back()) {
+    const SegmentInfo& segment = segments.back();
+    const auto records = runtime.run_blocking(
+        store.read_records(segment.id, {.range = segment.last_record.sequences}));
+    if (records.ok() && !records->empty() &&
+        newest.ParseFromArray(records->back().payload.data(),
+                              static_cast<int>(records->back().payload.size()))) {
+      break;
+    }
+  }
+  store.stop();
+  runtime.stop();
+  std::vector<FeedId> feeds;
+  for (const auto& entry : newest.frontier().feeds()) {
+    if (entry.is_retired()) {
+      feeds.push_back(entry.feed());
+    }
+  }
+  return feeds;
+}
+
+// Fails unless the disks have segments, and all belong to one cluster.
+Result<StoreIdentity> find_identity(const std::vector<DiskInventory>& inventories) {
+  const auto first = std::ranges::find_if(
+      inventories, [](const DiskInventory& inventory) { return !inventory.copies.empty(); });
+  if (first == inventories.end()) {
+    return make_error(ErrorCode::kNotFound, "none of the {} disks has a segment",
+                      inventories.size());
+  }
+  for (const DiskInventory& inventory : inventories) {
+    if ((!inventory.copies.empty() && inventory.identity != first->identity) ||
+        (inventory.membership && inventory.membership->cluster_id != first->identity.cluster_id)) {
+      return make_error(ErrorCode::kConflict, "nodes {} and {} belong to different clusters",
+                        first->node, inventory.node);
+    }
+  }
+  return first->identity;
+}
+
+void restore_nodes(Placement& placement, const std::vector<DiskInventory>& inventories) {
+  for (const DiskInventory& inventory : inventories) {
+    const std::optional<SavedMembership>& saved = inventory.membership;
+    if (saved && saved->placement_version >= placement.version) {
+      // Versions keep increasing, so that a later recovery also finds the newest membership.
+      placement.version = saved->placement_version + 1;
+      placement.nodes.clear();
+      for (const NodeId node : saved->nodes) {
+        placement.nodes.push_back(
+            {.id = node, .is_draining = std::ranges::count(saved->draining_nodes, node) != 0});
+      }
+    }
+  }
+  // A node may have joined and stored records before any disk saved the membership.
+  for (const DiskInventory& inventory : inventories) {
+    if (!inventory.membership && !inventory.copies.empty() &&
+        placement.find_node(inventory.node) == nullptr) {
+      placement.nodes.push_back({.id = inventory.node});
+      std::ranges::sort(placement.nodes, {}, &NodeInfo::id);
+    }
+  }
+}
+
+// Adds the feeds that joined after the cluster was created, and retires feeds.
+Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inventories) {
+  for (const DiskInventory& inventory : inventories) {
+    for (const CopyState& copy : inventory.copies) {
+      if (copy.id.log != kPublisherLog) {
+        TRAFMAT_TRY(apply_feed_addition(placement, copy.id.log));
+      }
+    }
+  }
+  for (const DiskInventory& inventory : inventories) {
+    for (const FeedId feed : inventory.retired_feeds) {
+      if (placement.find_feed(feed) == nullptr) {
+        TRAFMAT_TRY(apply_feed_addition(placement, feed));
+      }
+      TRAFMAT_TRY(apply_feed_retirement(placement, feed));
+    }
+  }
+  return {};
+}
+
+// A disk without records counts as present only if it states that it has lost none.
+std::set<NodeId> list_missing_disks(const Placement& placement,
+                                    const std::vector<DiskInventory>& inventories) {
+  std::set<NodeId> nodes;
+  for (const NodeInfo& node : placement.nodes) {
+    nodes.insert(node.id);
+  }
+  for (const DiskInventory& inventory : inventories) {
+    const bool has_records = std::ranges::any_of(
+        inventory.copies, [](const CopyState& copy) { return !copy.extent.empty(); });
+    if (has_records || (inventory.membership && !inventory.membership->is_repair_pending)) {
+      nodes.erase(inventory.node);
+    }
+  }
+  return nodes;
+}
+
+}  // namespace
+
+Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segment_directory,
+                                const std::filesystem::path& membership_file,
+                                std::uint64_t key_fingerprint) {
+  TRAFMAT_ASSIGN(const auto store,
+                 SegmentStore::open({.directory = segment_directory,
+                                     .identity = {.key_fingerprint = key_fingerprint}}));
+  return DiskInventory{node,
+                       store->get_identity(),
+                       list_stored_copies(*store),
+                       read_retired_feeds(*store),
+                       read_membership(membership_file),
+                       read_part_floors(*store)};
+}
+
+Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory) {
+  wire::log::DiskInventory message;
+  message.set_format_version(kInventoryVersion);
+  message.set_node(inventory.node);
+  message.set_cluster_id(inventory.identity.cluster_id);
+  message.set_key_fingerprint(inventory.identity.key_fingerprint);
+  for (const CopyState& copy : inventory.copies) {
+    *message.add_copies() = to_wire(copy);
+  }
+  message.mutable_retired_feeds()->Add(inventory.retired_feeds.begin(),
+                                       inventory.retired_feeds.end());
+  if (inventory.membership) {
+    *message.mutable_membership() = to_wire(*inventory.membership);
+  }
+  message.mutable_part_floors()->insert(inventory.part_floors.begin(), inventory.part_floors.end());
+  message.set_copy_count(inventory.copies.size());
+  return write_file_atomically(path, message.SerializeAsString());
+}
+
+Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
+  TRAFMAT_ASSIGN(const std::string bytes, read_file(path, kMaxInventoryBytes));
+  wire::log::DiskInventory message;
+  if (!message.ParseFromString(bytes) || message.format_version() != kInventoryVersion ||
+      !message.has_copy_count() ||
+      std::cmp_not_equal(message.copy_count(), message.copies_size())) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a complete inventory of version {}",
+                      path.string(), kInventoryVersion);
+  }
+  DiskInventory inventory{message.node(), {message.cluster_id(), message.key_fingerprint()}};
+  for (const wire::log::CopyState& copy : message.copies()) {
+    inventory.copies.push_back(from_wire(copy));
+  }
+  inventory.retired_feeds.assign(message.retired_feeds().begin(), message.retired_feeds().end());
+  inventory.part_floors.insert(message.part_floors().begin(), message.part_floors().end());
+  if (message.has_membership()) {
+    inventory.membership = from_wire(message.membership());
+  }
+  return inventory;
+}
+
+Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories,
+                                   InitialClusterSize initial_size) {
+  Placement placement = create_initial_placement(initial_size.node_count, initial_size.feed_count);
+  TRAFMAT_ASSIGN(const StoreIdentity identity, find_identity(inventories));
+  restore_nodes(placement, inventories);
+  TRAFMAT_TRY(restore_feeds(placement, inventories));
+  RecoveryPlan plan{.cluster = {identity.cluster_id, identity.key_fingerprint, placement}};
+  if (const std::set<NodeId> missing = list_missing_disks(placement, inventories);
+      missing.size() > 1) {
+    plan.risks.push_back(fmt::format(
+        "only {} of {} nodes supplied their disks; those of nodes {} are missing or erased",
+        placement.nodes.size() - missing.size(), placement.nodes.size(), fmt::join(missing, ", ")));
+  }
+  std::map<LogId, SegmentCopies> copies;
+  for (const DiskInventory& inventory : inventories) {
+    for (const CopyState& copy : inventory.copies) {
+      copies[copy.id.log][copy.id][inventory.node] = copy;
+    }
+  }
+  for (const auto& [log, log_copies] : copies) {
+    ReconstructedLog reconstructed = reconstruct_log(log_copies);
+    for (const OffsetRange range : reconstructed.omitted) {
+      plan.risks.push_back(
+          fmt::format("the sequence numbers [{}, {}) of log {} are missing or separated by a gap",
+                      range.begin, range.end, format_log_id(log)));
+    }
+    plan.logs[log] = std::move(reconstructed.metadata);
+  }
+  // Parts are deleted at the valid floor, which can be past the start of the oldest segment.
+  for (const DiskInventory& inventory : inventories) {
+    for (const auto& [feed, floor] : inventory.part_floors) {
+      const auto log = plan.logs.find(feed);
+      if (log != plan.logs.end() && floor <= log->second.head.last_closed_record.valid.end) {
+        log->second.head.valid_floor = std::max(log->second.head.valid_floor, floor);
+      }
+    }
+  }
+  return plan;
+}
+
+Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan) {
+  const Error conflict{ErrorCode::kConflict,
+                       "etcd already holds a cluster; recovery needs an etcd without data"};
+  TRAFMAT_CO_ASSIGN(const auto existing, co_await read_cluster_record(etcd));
+  if (existing) {
+    co_return conflict;
+  }
+  for (auto& [log, metadata] : plan.logs) {
+    TRAFMAT_CO_TRY(co_await overwrite_log_metadata(etcd, log, std::move(metadata)));
+  }
+  TRAFMAT_CO_ASSIGN(const bool is_stored, co_await replace_cluster_record(etcd, plan.cluster));
+  co_return is_stored ? Status{} : conflict;
+}
+
+Task<Status> force_takeover(EtcdClient& etcd, LogId log) {
+  while (true) {
+    TRAFMAT_CO_ASSIGN(const VersionedHead current, co_await load_log_head(etcd, log));
+    if (current.revision == 0) {
+      co_return make_error(ErrorCode::kNotFound, "log {} does not exist", format_log_id(log));
+    }
+    MetadataUpdate update{log, current.revision, current.head};
+    ++update.head.version;
+    update.head.forced_takeover_deadline = get_unix_micros() + kForcedTakeoverMicros;
+    TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, std::move(update)));
+    if (revision) {
+      co_return Status{};
+    }
+  }
+}
+
+}  // namespace trafmat

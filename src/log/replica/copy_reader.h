@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "log/log_types.h"
+#include "log/metadata/metadata.h"
+#include "log/replica/replica_messages.h"
+
+namespace trafmat {
+
+// Reads a segment from the first of its copies to answer. It starts with the nearest, and asks the
+// next when a read fails or is slow. Confined to one executor.
+class CopyReader {
+ public:
+  explicit CopyReader(ClusterView& cluster) : cluster_(cluster) {}
+
+  // Ignores query.sequence_limit. Returns kUnavailable if every copy fails.
+  Task<Result<std::vector<LogRecord>>> read_records(StoredSegment segment,
+                                                    SegmentReadRequest query);
+
+ private:
+  struct Read;
+
+  void sort_copies(std::vector<NodeId>& nodes);
+  Task<> read_copy(std::shared_ptr<Read> read, NodeId node);
+
+  ClusterView& cluster_;
+  std::size_t hedged_count_ = 0;  // Unanswered reads that are waiting for several copies.
+  std::map<NodeId, TimePoint> slow_until_;
+};
+
+}  // namespace trafmat

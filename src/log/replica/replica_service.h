@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "log/replica/replica.h"
+#include "storage/segment_store.h"
+
+namespace trafmat {
+
+// Sends `request` before returning, like ClusterView::call.
+Task<Result<ReplicaResponse>> send_replica_request(ClusterView& cluster, NodeId node,
+                                                   const ReplicaRequest& request, Duration timeout);
+
+[[nodiscard]] std::vector<CopyState> list_stored_copies(const SegmentStore& store);
+
+// Runs this node's Replica over a SegmentStore and serves it by RPC. Confined to `executor`.
+class ReplicaService final : private ReplicaDisk {
+ public:
+  ReplicaService(Executor executor, ClusterView& cluster, SegmentStore& store);
+
+  Task<Result<ReplicaResponse>> execute_request(ReplicaRequest request);
+
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
+
+ private:
+  [[nodiscard]] bool is_full() const override { return store_.is_full(); }
+  [[nodiscard]] DiskSpace get_space() const override;
+  void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
+  void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
+                      Callback done) override;
+  void close_segment(SegmentId id, Callback done) override;
+  void remove_segment(SegmentId id, Callback done) override;
+  void read_records(SegmentId id, SegmentReadRequest query, ReadCallback done) override;
+
+  Executor executor_;
+  SegmentStore& store_;
+  Replica replica_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,131 @@
+#include "log/replica/segment_transfer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trafmat {
+
+namespace {
+
+// Each chunk waits for a read and a sync, so a takeover copies a lagging member's tail in few.
+std::size_t get_chunk_bytes(const LogConfig& config, TransferUrgency urgency) {
+  constexpr std::size_t kMinChunkBytes = std::size_t{4} << 20;
+  return std::max(kMinChunkBytes,
+                  urgency == TransferUrgency::kTakeover ? config.max_pending_bytes / 2 : 0);
+}
+
+}  // namespace
+
+SegmentTransfer::SegmentTransfer(LeaderContext& context, StoredSegment segment, NodeId target,
+                                 TransferUrgency urgency, StatusCallback done)
+    : context_(context),
+      environment_(context.environment),
+      segment_(std::move(segment)),
+      target_{.node = target},
+      urgency_(urgency),
+      done_(std::move(done)),
+      next_sequence_(segment_.extent.sequences.begin) {
+  std::erase(segment_.nodes, target);
+  sort_by_proximity(segment_.nodes, context.self.node, context.get_placement());
+  call_target({.operation = ReplicaOperation::kFence},
+              [this](const ReplicaResponse& response) { inspect_copy(response); });
+}
+
+void SegmentTransfer::inspect_copy(const ReplicaResponse& response) {
+  target_.incarnation = response.incarnation;
+  context_.space_tracker.record_space(target_.node, response.space);
+  for (const CopyState& copy : response.copies) {
+    is_verifying_sources_ =
+        !copy.covers(segment_.extent.sequences.end) && (copy.is_corrupt || copy.is_closed);
+    if (!is_verifying_sources_) {
+      next_sequence_ = std::max(next_sequence_, copy.extent.sequences.end);
+    }
+  }
+  continue_transfer();
+}
+
+void SegmentTransfer::continue_transfer() {
+  if (next_sequence_ < segment_.extent.sequences.end) {
+    return read_records(0);
+  }
+  if (!is_verifying_sources_) {
+    return finish_transfer({});
+  }
+  is_verifying_sources_ = false;
+  next_sequence_ = segment_.extent.sequences.begin;
+  call_target({.operation = ReplicaOperation::kRemove},
+              [this](const ReplicaResponse&) { continue_transfer(); });
+}
+
+void SegmentTransfer::read_records(std::size_t attempt_count) {
+  if (attempt_count == segment_.nodes.size()) {
+    return finish_transfer(make_error(ErrorCode::kCorrupt,
+                                      "no reachable copy of segment {} has sequence {} intact",
+                                      format_segment_id(segment_.id), next_sequence_));
+  }
+  const std::uint64_t end = segment_.extent.sequences.end;
+  environment_.call_replica(segment_.nodes.front(),
+                            {.operation = ReplicaOperation::kRead,
+                             .segment = segment_.id,
+                             .is_urgent = urgency_ == TransferUrgency::kTakeover,
+                             .query = {.range = {next_sequence_, end},
+                                       .sequence_limit = end,
+                                       .max_bytes = get_chunk_bytes(context_.config, urgency_)}},
+                            kDiskTimeout, [this, attempt_count](Result<ReplicaResponse> response) {
+                              if (response.ok()) {
+                                return write_records(std::move(response->records));
+                              }
+                              std::ranges::rotate(segment_.nodes, segment_.nodes.begin() + 1);
+                              read_records(attempt_count + 1);
+                            });
+}
+
+void SegmentTransfer::write_records(std::vector<LogRecord> records) {
+  SegmentExtent extent;
+  for (const LogRecord& record : records) {
+    extent.add_record(record);
+  }
+  next_sequence_ = extent.sequences.end;
+  const auto pace_transfer = [this, byte_count = extent.byte_count](const ReplicaResponse&) {
+    const Duration delay =
+        urgency_ == TransferUrgency::kBackground
+            ? context_.repair_limiter.charge_bytes(byte_count, environment_.get_time())
+            : Duration::zero();
+    environment_.schedule_callback(delay, [this] { continue_transfer(); });
+  };
+  if (is_verifying_sources_) {
+    return pace_transfer({});
+  }
+  transferred_bytes_ += extent.byte_count;
+  call_target({.operation = ReplicaOperation::kRestore,
+               .records = std::move(records),
+               .is_urgent = urgency_ == TransferUrgency::kTakeover},
+              pace_transfer);
+}
+
+void SegmentTransfer::call_target(ReplicaRequest request,
+                                  std::function<void(const ReplicaResponse&)> next_step) {
+  request.segment = segment_.id;
+  request.incarnation = target_.incarnation;
+  request.sequences = segment_.extent.sequences;
+  request.stamp = context_.issue_stamp();
+  const Duration timeout =
+      request.operation == ReplicaOperation::kFence ? kControlTimeout : kDiskTimeout;
+  environment_.call_replica(
+      target_.node, std::move(request), timeout,
+      [this, next_step = std::move(next_step)](const Result<ReplicaResponse>& response) {
+        if (response.ok()) {
+          return next_step(*response);
+        }
+        context_.exclude_node(target_.node);
+        finish_transfer(make_error(ErrorCode::kUnavailable, "cannot copy segment {} to node {}: {}",
+                                   format_segment_id(segment_.id), target_.node,
+                                   response.error().message));
+      });
+}
+
+void SegmentTransfer::finish_transfer(const Status& status) {
+  environment_.finish_with([done = done_, status] { done(status); });
+}
+
+}  // namespace trafmat

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "log/leader/leader_context.h"
+
+namespace trafmat {
+
+enum class TransferUrgency : std::uint8_t {
+  kTakeover,    // At full speed, and into the disk reserve.
+  kBackground,  // Rate-limited.
+};
+
+// Makes one node's copy of a segment complete and durable, reading the missing records from the
+// other nodes of `segment`. A corrupt copy is deleted only after every record has been read intact
+// from other copies.
+class SegmentTransfer {
+ public:
+  // `done` gets kCorrupt if some record is readable on no source. It may destroy this object.
+  SegmentTransfer(LeaderContext& context, StoredSegment segment, NodeId target,
+                  TransferUrgency urgency, StatusCallback done);
+
+  // The process whose copy was inspected.
+  [[nodiscard]] Member get_target() const { return target_; }
+  [[nodiscard]] std::uint64_t get_transferred_bytes() const { return transferred_bytes_; }
+
+ private:
+  void inspect_copy(const ReplicaResponse& response);
+  void continue_transfer();
+  void read_records(std::size_t attempt_count);
+  void write_records(std::vector<LogRecord> records);
+  void call_target(ReplicaRequest request, std::function<void(const ReplicaResponse&)> next_step);
+  void finish_transfer(const Status& status);
+
+  LeaderContext& context_;
+  ScopedEnvironment environment_;
+  StoredSegment segment_;  // `nodes` holds the sources, the next one to try first.
+  Member target_;
+  TransferUrgency urgency_;
+  StatusCallback done_;
+  std::uint64_t next_sequence_;
+  std::uint64_t transferred_bytes_ = 0;
+  bool is_verifying_sources_ = false;
+};
+
+}  // namespace trafmat

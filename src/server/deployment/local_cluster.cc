@@ -1,0 +1,329 @@
+#include "server/deployment/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "anonymize/key.h"
+#include "common/runtime.h"
+#include "rpc/http_connection.h"
+#include "server/deployment/certificate_authority.h"
+#include "server/deployment/etcd_settings.h"
+#include "server/deployment/initial_secrets.h"
+#include "server/deployment/port_layout.h"
+#include "server/feed_name_table.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+using Path = std::filesystem::path;
+
+constexpr Duration kStartupTimeout = 180s;
+
+Status check_running(ChildProcess& process, const Path& log_path) {
+  const std::optional<int> exit_code = process.wait_for_exit(0s);
+  if (!exit_code) {
+    return {};
+  }
+  const Result<std::string> log = read_text_file(log_path);
+  return make_error(ErrorCode::kUnavailable, "{} ended with exit_code={}; last line of {}:\n{}",
+                    log_path.stem().string(), *exit_code, log_path.string(),
+                    log ? log->substr(log->rfind('\n') + 1) : log.error().message);
+}
+
+// Returns the resources of one of `node_count` nodes that share the machine.
+NodeConfig compute_resource_share(std::uint32_t node_count) {
+  const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
+  // More workers than a node's share would make the kernel, which
+  // knows no job priorities, choose between ingest and queries.
+  return {.memory_limit_bytes = std::max<std::uint64_t>(
+              get_physical_memory_bytes() / 2 / node_count, kMinMemoryLimitBytes),
+          .worker_thread_count = std::max(2U, std::min(cpu_count, cpu_count / node_count + 1)),
+          .io_thread_count = std::clamp(cpu_count / (2 * node_count), 1U, 8U)};
+}
+
+// Keeps each value that differs from `old_share`, because the operator has set it.
+void replace_resource_share(const NodeConfig& old_share, const NodeConfig& new_share,
+                            NodeConfig& config) {
+  const auto replace_field = [&](auto field) {
+    if (config.*field == 0 || config.*field == old_share.*field) {
+      config.*field = new_share.*field;
+    }
+  };
+  replace_field(&NodeConfig::memory_limit_bytes);
+  replace_field(&NodeConfig::worker_thread_count);
+  replace_field(&NodeConfig::io_thread_count);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LocalCluster>> LocalCluster::start(LocalClusterOptions options) {
+  options.directory =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(options.directory));
+  options.executable = std::filesystem::weakly_canonical(options.executable);
+  TRAFMAT_TRY(FeedNameTable::create_initial(options.feed_names));
+  options.feed_count = std::max<std::uint32_t>(options.feed_count, options.feed_names.size());
+  auto cluster = std::make_unique<LocalCluster>(std::move(options));
+  TRAFMAT_TRY(cluster->lock_directory());
+  TRAFMAT_TRY(cluster->load_node_configs());
+  TRAFMAT_TRY(cluster->prepare_key());
+  TRAFMAT_TRY(cluster->assign_addresses());
+  TRAFMAT_TRY(cluster->write_node_configs());
+  for (std::size_t member = 0; member < cluster->etcd_.size(); ++member) {
+    TRAFMAT_TRY(cluster->start_etcd(member));
+  }
+  if (!cluster->options_.starts_nodes) {
+    return cluster;
+  }
+  for (NodeId node = 0; node < cluster->nodes_.size(); ++node) {
+    TRAFMAT_TRY(cluster->start_node(node));
+  }
+  TRAFMAT_TRY(cluster->wait_until_serving());
+  TRAFMAT_TRY(write_cluster_file(cluster->get_cluster_file_path(), cluster->cluster_file_));
+  return cluster;
+}
+
+LocalCluster::~LocalCluster() {
+  if (directory_lock_.get() >= 0) {
+    std::error_code ignored;
+    std::filesystem::remove(get_cluster_file_path(), ignored);
+    std::filesystem::remove_all(options_.directory / "sockets", ignored);
+  }
+  // All nodes stop at once, so that none reacts to the loss of the others.
+  for (const ChildProcess& node : nodes_) {
+    node.send_signal(SIGTERM);
+  }
+  for (ChildProcess& node : nodes_) {
+    node.send_signal(SIGCONT);
+    node.wait_for_exit(5s);
+  }
+}
+
+Path LocalCluster::get_cluster_file_path() const { return options_.directory / "cluster.json"; }
+
+Path LocalCluster::get_node_log_path(NodeId node) const {
+  return options_.directory / "logs" / fmt::format("node-{}.log", node);
+}
+
+Path LocalCluster::get_etcd_log_path(std::size_t member) const {
+  return options_.directory / "logs" / fmt::format("etcd-{}.log", member);
+}
+
+Path LocalCluster::get_config_path(NodeId node) const {
+  return options_.directory / "config" / fmt::format("node-{}.toml", node);
+}
+
+Status LocalCluster::lock_directory() {
+  TRAFMAT_TRY(make_directories(options_.directory / "logs"));
+  TRAFMAT_ASSIGN(FileDescriptor directory, open_file(options_.directory, O_RDONLY | O_DIRECTORY));
+  if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kConflict, "a cluster is already running in {}",
+                      options_.directory.string());
+  }
+  directory_lock_ = std::move(directory);
+  std::filesystem::remove(get_cluster_file_path());
+  return {};
+}
+
+Result<NodeConfig> LocalCluster::create_initial_config() const {
+  const Path config_directory = get_config_path(0).parent_path();
+  NodeConfig config{.credentials_file = config_directory / "credentials.json"};
+  config.cluster.initial_node_count = options_.node_count;
+  config.cluster.initial_feed_count = std::max(options_.feed_count, 1U);
+  // Without mutual TLS, etcd would accept requests from any web page in a local browser.
+  config.cluster.etcd_tls = get_tls_files(config_directory);
+  TRAFMAT_TRY(ensure_credentials(
+      config.credentials_file, options_.directory / "tokens",
+      {{.name = "reveal", .roles = {std::string(kAnalystRole), std::string(kRevealRole)}}}));
+  return config;
+}
+
+Status LocalCluster::load_node_configs() {
+  NodeId existing_count = 0;
+  while (std::filesystem::exists(get_config_path(existing_count))) {
+    ++existing_count;
+  }
+  // Each start renews the certificate for etcd.
+  const Path config_directory = get_config_path(0).parent_path();
+  if (existing_count == 0 || std::filesystem::exists(config_directory / "ca-key.pem")) {
+    TRAFMAT_TRY(issue_certificate(config_directory, {"127.0.0.1"}, config_directory));
+  }
+  if (options_.node_count == 0) {
+    options_.node_count = existing_count > 0 ? existing_count : 3;
+  }
+  if (options_.node_count < existing_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} holds {} nodes, more than node_count={}",
+                      options_.directory.string(), existing_count, options_.node_count);
+  }
+  TRAFMAT_ASSIGN(const NodeConfig new_node_config, existing_count > 0
+                                                       ? read_node_config(get_config_path(0))
+                                                       : create_initial_config());
+  for (NodeId node = 0; node < options_.node_count; ++node) {
+    NodeConfig& config = node_configs_.emplace_back(new_node_config);
+    config.cluster.node_id = node;
+    config.data_directory = options_.directory / fmt::format("node-{}", node);
+    if (node < existing_count) {
+      TRAFMAT_ASSIGN(config, read_node_config(get_config_path(node)));
+    }
+    replace_resource_share(compute_resource_share(std::max(existing_count, 1U)),
+                           compute_resource_share(options_.node_count), config);
+    if (options_.memory_limit_bytes != 0) {
+      config.memory_limit_bytes = options_.memory_limit_bytes;
+    }
+    TRAFMAT_TRY(apply_settings(options_.settings, config));
+  }
+  return {};
+}
+
+Status LocalCluster::prepare_key() {
+  Path key_file = node_configs_.front().key_file;
+  if (!options_.key_file.empty()) {
+    TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(options_.key_file));
+    if (const auto existing_key = load_key_file(key_file); existing_key && *existing_key != key) {
+      return make_error(ErrorCode::kConflict, "key_file={} differs from the cluster's key in {}",
+                        options_.key_file.string(), key_file.string());
+    }
+    key_file = std::filesystem::absolute(options_.key_file);
+  } else if (key_file.empty()) {
+    key_file = options_.directory / "key";
+    TRAFMAT_TRY(ensure_key_file(key_file));
+  }
+  cluster_file_.key_file = key_file;
+  for (NodeConfig& config : node_configs_) {
+    config.key_file = key_file;
+  }
+  return {};
+}
+
+Status LocalCluster::assign_addresses() {
+  ports_.first_port = options_.base_port;
+  if (options_.base_port == 0) {
+    TRAFMAT_ASSIGN(ports_, reserve_port_range(PortLayout::count_ports(options_.node_count)));
+  }
+  const PortLayout layout{ports_.first_port};
+  TRAFMAT_TRY(layout.check_capacity(options_.node_count));
+  const auto format_loopback = [](std::size_t port) { return fmt::format("127.0.0.1:{}", port); };
+  std::vector<std::string> endpoints;
+  etcd_.resize(get_etcd_member_count(node_configs_.front().cluster.initial_node_count));
+  for (std::size_t member = 0; member < etcd_.size(); ++member) {
+    endpoints.push_back(format_loopback(layout.get_etcd_client_port(member)));
+    cluster_file_.etcd.push_back({.client_address = endpoints.back()});
+  }
+  nodes_.resize(options_.node_count);
+  for (NodeId node = 0; node < options_.node_count; ++node) {
+    // Another cluster on these ports would answer the readiness checks.
+    TRAFMAT_TRY(check_port_is_free(layout.get_http_port(node)));
+    ClusterConfig& cluster = node_configs_[node].cluster;
+    cluster.etcd_endpoints = endpoints;
+    cluster.http_address = format_loopback(layout.get_http_port(node));
+    cluster.rpc_address = format_loopback(layout.get_rpc_port(node));
+    cluster_file_.nodes.push_back({.id = node,
+                                   .http_address = cluster.http_address,
+                                   .rpc_address = cluster.rpc_address,
+                                   .config_path = get_config_path(node),
+                                   .data_directory = node_configs_[node].data_directory});
+  }
+  return {};
+}
+
+Status LocalCluster::write_node_configs() const {
+  for (NodeId node = 0; node < node_configs_.size(); ++node) {
+    TRAFMAT_TRY(write_node_config(get_config_path(node), node_configs_[node], options_.directory));
+  }
+  return {};
+}
+
+Status LocalCluster::start_node(NodeId node) {
+  ClusterFileNode& entry = cluster_file_.nodes.at(node);
+  TRAFMAT_ASSIGN(nodes_[node],
+                 ChildProcess::start({options_.executable, "node", "--config", entry.config_path},
+                                     get_node_log_path(node)));
+  entry.pid = nodes_[node].get_pid();
+  return {};
+}
+
+Status LocalCluster::start_etcd(std::size_t member) {
+  ClusterFileEtcdMember& entry = cluster_file_.etcd.at(member);
+  EtcdMember settings{.index = member,
+                      .data_directory = options_.directory / fmt::format("etcd-{}", member),
+                      .client_url = "https://" + entry.client_address,
+                      .listen_client_url = "https://" + entry.client_address,
+                      .tls = node_configs_.front().cluster.etcd_tls};
+  // etcd stores its peer URLs. Unix sockets, which it creates in its working directory, stay valid
+  // when the cluster reopens on other ports.
+  for (std::size_t index = 0; index < etcd_.size(); ++index) {
+    settings.peer_urls.push_back(fmt::format("unix://localhost:{}", index + 1));
+  }
+  settings.listen_peer_url = settings.peer_urls[member];
+  const Path socket_directory = options_.directory / "sockets";
+  TRAFMAT_TRY(make_directories(socket_directory));
+  std::vector<std::string> arguments = {"env", "--chdir", socket_directory, "etcd"};
+  for (const auto& [flag, value] : get_etcd_flags(settings)) {
+    arguments.push_back(fmt::format("--{}={}", flag, value));
+  }
+  TRAFMAT_ASSIGN(etcd_[member], ChildProcess::start(arguments, get_etcd_log_path(member)));
+  entry.pid = etcd_[member].get_pid();
+  return {};
+}
+
+Status LocalCluster::check_processes_running() {
+  for (std::size_t member = 0; member < etcd_.size(); ++member) {
+    TRAFMAT_TRY(check_running(etcd_[member], get_etcd_log_path(member)));
+  }
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    TRAFMAT_TRY(check_running(nodes_[node], get_node_log_path(node)));
+  }
+  return {};
+}
+
+Status LocalCluster::wait_until_serving() {
+  for (const ClusterFileNode& node : cluster_file_.nodes) {
+    TRAFMAT_TRY(retry_request(node, "GET", "/healthz"));
+  }
+  const ClusterFileNode& first_node = cluster_file_.nodes.front();
+  for (FeedId feed = node_configs_.front().cluster.initial_feed_count; feed < options_.feed_count;
+       ++feed) {
+    TRAFMAT_TRY(retry_request(first_node, "PUT", fmt::format("/v1/feeds/{}", feed)));
+  }
+  for (FeedId feed = 0; feed < options_.feed_names.size(); ++feed) {
+    TRAFMAT_TRY(retry_request(
+        first_node, "PUT",
+        fmt::format("/v1/feeds/{}/name?name={}", feed, options_.feed_names[feed]), true));
+  }
+  return retry_request(first_node, "GET", "/v1/ready");
+}
+
+Status LocalCluster::retry_request(const ClusterFileNode& node, const std::string& method,
+                                   const std::string& target, bool requires_success) {
+  const auto send_request = [&]() -> Task<Result<HttpClientResponse>> {
+    HttpConnection connection(node.http_address);
+    co_return co_await connection.execute_request({.method = method, .target = target}, 5s);
+  };
+  Runtime runtime(1);
+  const TimePoint deadline = Clock::now() + kStartupTimeout;
+  while (true) {
+    const Result<HttpClientResponse> response = runtime.run_blocking(send_request());
+    if (response && response->status < 500) {
+      return response->status == 200 || !requires_success
+                 ? Status()
+                 : make_error(ErrorCode::kInvalidArgument, "{} {}: {}", method, target,
+                              response->body);
+    }
+    TRAFMAT_TRY(check_processes_running());
+    if (options_.is_cancelled()) {
+      return make_error(ErrorCode::kUnavailable, "interrupted before the cluster was ready");
+    }
+    if (Clock::now() >= deadline) {
+      return make_error(ErrorCode::kTimeout, "node={} is not ready after {} s (see {}): {}",
+                        node.id, to_seconds(kStartupTimeout), get_node_log_path(node.id).string(),
+                        response ? response->body : response.error().message);
+    }
+    std::this_thread::sleep_for(25ms);
+  }
+}
+
+}  // namespace trafmat

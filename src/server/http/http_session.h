@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string_view>
+
+#include "common/fair_semaphore.h"
+#include "common/service_context.h"
+#include "server/http/http_connection_table.h"
+#include "server/http/http_router.h"
+
+namespace trafmat {
+
+inline constexpr Duration kHttpIdleTimeout = std::chrono::minutes(10);
+
+// What the connections of one server share.
+struct HttpResources {
+  ServiceContext& context;
+  const HttpRouter& router;
+  // From the admission of a request until its handler ends.
+  FairSemaphore body_memory{"memory for its body", context.memory.get_limit_bytes() / 2};
+  // From the admission of a request until its response is sent.
+  std::size_t response_memory_bytes = context.memory.get_limit_bytes() / 8;
+  FairSemaphore response_memory{"memory for its response", response_memory_bytes};
+};
+
+// Serves the requests of `connection`, which begin with `first_bytes`, until it ends. Each handler
+// runs in a work context of its own, and those of reads are cancelled if the client disconnects.
+Task<> serve_http_requests(HttpResources& resources, AcceptedConnection& connection,
+                           std::string_view first_bytes);
+
+}  // namespace trafmat

@@ -1,0 +1,54 @@
+#include "common/packet_header.h"
+#include "common/text.h"
+#include "ingest/ingest_service.h"
+#include "server/routes/routes.h"
+
+namespace trafmat {
+namespace {
+
+RawBatchPipeline& get_pipeline(IngestService& ingest, std::any& connection_state) {
+  using PipelinePtr = std::shared_ptr<RawBatchPipeline>;
+  if (!connection_state.has_value()) {
+    connection_state = PipelinePtr(ingest.make_raw_pipeline());
+  }
+  return *std::any_cast<PipelinePtr&>(connection_state);
+}
+
+Task<HttpResult> post_batch(IngestService* ingest, HttpRequest request) {
+  TRAFMAT_CO_ASSIGN(const FeedId feed,
+                    parse_integer("feed", request.path_argument, 0, kPublisherLog - 1));
+  if (!request.principal.can_write_feed(feed)) {
+    co_return make_error(ErrorCode::kPermissionDenied, "credential={} cannot write to feed={}",
+                         request.principal.name, feed);
+  }
+  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {"first_sequence"}));
+  TRAFMAT_CO_ASSIGN(const auto text, get_required_parameter(request.parameters, "first_sequence"));
+  TRAFMAT_CO_ASSIGN(const std::uint64_t first_sequence, parse_integer("first_sequence", text));
+
+  RawBatchPipeline& pipeline = get_pipeline(*ingest, *request.connection_state);
+  const Result<BatchOutcome> outcome =
+      co_await pipeline.submit_batch(feed, first_sequence, std::move(request.body)).wait();
+  if (outcome && !outcome->refusal) {
+    co_return make_json_response(
+        {{"next_sequence", outcome->next_sequence}, {"duplicate", outcome->duplicate}});
+  }
+  HttpResponse response =
+      outcome ? make_error_response(*outcome->refusal, {{"next_sequence", outcome->next_sequence}})
+              : make_error_response(outcome.error());
+  // Only a new connection proves that a batch was sent after the client read this response.
+  response.ends_connection = true;
+  co_return response;
+}
+
+}  // namespace
+
+void add_batch_routes(HttpRouter& router, IngestService& ingest) {
+  router.add_route({.method = "POST",
+                    .path = "/v1/feeds/*/batches",
+                    .role = "",
+                    .max_body_bytes = kMaxBatchHeaderCount * sizeof(PacketHeader),
+                    .priority = Priority::kIngest,
+                    .handler = std::bind_front(post_batch, &ingest)});
+}
+
+}  // namespace trafmat

@@ -1,0 +1,68 @@
+#include <boost/json/value_from.hpp>
+
+#include "common/list_text.h"
+#include "common/text.h"
+#include "server/credential_table.h"
+#include "server/routes/routes.h"
+#include "server/table_store.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+Task<HttpResult> list_credentials(CredentialStore* store, HttpRequest request) {
+  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
+  json::array credentials;
+  for (const Principal& principal : store->get_table()->list_principals()) {
+    credentials.emplace_back(json::object{{"name", principal.name},
+                                          {"roles", json::value_from(principal.roles)},
+                                          {"feeds", json::value_from(principal.feeds)}});
+  }
+  co_return make_json_response({{"credentials", credentials}});
+}
+
+Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
+  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {"roles", "feeds"}));
+  Principal principal{.name = request.path_argument,
+                      .roles = split_list(request.parameters["roles"])};
+  std::erase(principal.roles, "");
+  if (request.parameters.contains("feeds")) {
+    TRAFMAT_CO_ASSIGN(principal.feeds,
+                      parse_id_list("feeds", request.parameters["feeds"], kMaxFeedCount - 1));
+  }
+  std::string token;
+  TRAFMAT_CO_TRY(co_await store->update_table([&](CredentialTable& table) -> Status {
+    TRAFMAT_ASSIGN(token, table.add_credential(principal));
+    return {};
+  }));
+  co_return make_json_response({{"token", token}});
+}
+
+Task<HttpResult> remove_credential(CredentialStore* store, HttpRequest request) {
+  if (request.path_argument == request.principal.name) {
+    co_return make_error(ErrorCode::kConflict,
+                         "credential={} cannot remove itself; use another operator credential",
+                         request.principal.name);
+  }
+  TRAFMAT_CO_TRY(co_await store->update_table(
+      [&](CredentialTable& table) { return table.remove_credential(request.path_argument); }));
+  co_return make_json_response({});
+}
+
+}  // namespace
+
+void add_credential_routes(HttpRouter& router, CredentialStore& credentials) {
+  const auto add_route = [&](const char* method, const char* path, auto handler) {
+    router.add_route({.method = method,
+                      .path = path,
+                      .authentication = Authentication::kAlways,
+                      .role = kOperatorRole,
+                      .handler = std::bind_front(handler, &credentials)});
+  };
+  add_route("GET", "/v1/credentials", list_credentials);
+  add_route("POST", "/v1/credentials/*", add_credential);
+  add_route("DELETE", "/v1/credentials/*", remove_credential);
+}
+
+}  // namespace trafmat

@@ -1,0 +1,34 @@
+#include "query/query_service.h"
+#include "server/routes/routes.h"
+
+namespace trafmat {
+namespace {
+
+Task<HttpResult> respond_with_json(Task<Result<std::string>> answer) {
+  TRAFMAT_CO_ASSIGN(std::string body, co_await std::move(answer));
+  co_return HttpResponse{.body = SharedBytes::from_string(std::move(body))};
+}
+
+}  // namespace
+
+void add_query_routes(HttpRouter& router, QueryService& queries) {
+  router.add_route({.path = "/v1/query", .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(queries.answer_query(request.parameters));
+                    }});
+  router.add_route({.path = "/v1/history",
+                    .estimate_response_memory = estimate_large_response,
+                    .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(queries.answer_history(request.parameters));
+                    }});
+  // A waiting follower must not hold the memory of a large response.
+  router.add_route({.path = "/v1/follow", .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(queries.follow_windows(request.parameters));
+                    }});
+  router.add_route({.path = "/v1/windows",
+                    .estimate_response_memory = estimate_large_response,
+                    .handler = [&queries](const HttpRequest& request) {
+                      return respond_with_json(queries.list_windows(request.parameters));
+                    }});
+}
+
+}  // namespace trafmat

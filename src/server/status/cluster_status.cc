@@ -1,0 +1,169 @@
+#include "server/status/cluster_status.h"
+
+#include <algorithm>
+#include <boost/json/value_from.hpp>
+
+#include "common/packet_header.h"
+#include "ingest/feed_checkpoint.h"
+#include "protocol/checkpoint_totals.h"
+#include "query/query_config.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+// Without an answer from its leader, a log's counts are unknown rather than 0.
+bool is_reported(const LogStatus& log) { return log.tail.epoch != 0; }
+
+bool may_list_node(const std::vector<LogStatus>& logs, std::vector<NodeId> LogStatus::* list,
+                   NodeId node) {
+  return std::ranges::any_of(logs, [&](const LogStatus& log) {
+    return !is_reported(log) || std::ranges::find(log.*list, node) != (log.*list).end();
+  });
+}
+
+std::string_view get_node_state(const NodeInfo& node, const Placement& placement,
+                                const std::vector<LogStatus>& logs) {
+  if (node.is_draining && !may_store_segments(logs, node.id) &&
+      placement.get_owned_tiles(node.id).none()) {
+    return "drained";
+  }
+  if (!node.is_up) {
+    return "down";
+  }
+  return node.is_draining ? "draining" : "up";
+}
+
+double get_idle_seconds(const LogStatus& log) {
+  return static_cast<double>(std::max<UnixMicros>(get_unix_micros() - log.tail.time, 0)) / 1e6;
+}
+
+std::string_view get_feed_state(const FeedInfo& feed, const LogStatus& log) {
+  if (feed.is_retired) {
+    return "retired";
+  }
+  if (!log.problem.empty()) {
+    return "unavailable";
+  }
+  return get_idle_seconds(log) > to_seconds(PublisherConfig().silence_threshold) ? "silent"
+                                                                                 : "active";
+}
+
+void append_packet_counts(const LogTail& tail, json::object& output) {
+  output["next_sequence"] = tail.sequence_end;
+  output["seen_packets"] = tail.sequence_end;
+  output["valid_packets"] = tail.valid_end;
+  output["skipped_packets"] = tail.sequence_end - tail.valid_end;
+  const FeedTotals totals = CheckpointTotals(tail.checkpoint).get_at_end().value_or(FeedTotals{});
+  output["lost_packets"] = totals.loss.packet_count;
+  output["unknown_losses"] = totals.loss.unknown_loss_count;
+  output["sampling_rate"] = totals.sampling_rate;
+  if (const Result<StatusCounts> counts = parse_status_counts(tail.checkpoint)) {
+    json::object& reasons = output["skipped_by_reason"].emplace_object();
+    for (std::size_t status = 1; status < counts->size(); ++status) {
+      reasons[kHeaderStatusNames[status]] = (*counts)[status];
+    }
+  }
+}
+
+json::object describe_node(const NodeInfo& node, const Placement& placement,
+                           const std::vector<LogStatus>& logs, const NodeReports& reports) {
+  json::object output{{"id", node.id},
+                      {"http_address", node.http_address},
+                      {"state", get_node_state(node, placement, logs)},
+                      {"safe_to_stop", !may_list_node(logs, &LogStatus::critical_nodes, node.id)},
+                      {"weight", node.weight},
+                      {"capacity_percent", node.capacity_percent}};
+  if (const auto report = reports.find(node.id); report != reports.end()) {
+    for (const auto& [key, value] : report->second) {
+      output[key] = value;
+    }
+  }
+  return output;
+}
+
+}  // namespace
+
+json::value convert_problem(const std::string& problem) {
+  return problem.empty() ? json::value() : json::value(problem);
+}
+
+bool may_store_segments(const std::vector<LogStatus>& logs, NodeId node) {
+  return may_list_node(logs, &LogStatus::storing_nodes, node);
+}
+
+json::object describe_log(const LogStatus& log) {
+  json::object output{{"leader", log.leader == kNoNode ? json::value() : json::value(log.leader)},
+                      {"problem", convert_problem(log.problem)}};
+  if (is_reported(log)) {
+    output["epoch"] = log.tail.epoch;
+    output["replicas"] = json::value_from(log.members);
+    output["pending_bytes"] = log.pending_bytes;
+    output["stored_bytes"] = log.stored_bytes;
+    output["segments"] = log.segment_count;
+    output["degraded_segments"] = log.degraded_segment_count;
+    output["unavailable_segments"] = log.unavailable_segment_count;
+    output["repair_pending_bytes"] = log.repair_pending_bytes;
+    output["repaired_bytes"] = log.repaired_bytes;
+  }
+  return output;
+}
+
+json::object describe_feed(const FeedInfo& feed, const LogStatus& log, const NodeReports& reports) {
+  json::object output = describe_log(log);
+  output["feed"] = feed.id;
+  output["state"] = get_feed_state(feed, log);
+  output["retired"] = feed.is_retired;
+  if (!is_reported(log)) {
+    return output;
+  }
+  append_packet_counts(log.tail, output);
+  output["retention_floor"] = log.tail.valid_floor;
+  if (log.tail.sequence_end > 0) {
+    output["last_acknowledged"] = format_time(log.tail.time);
+    output["idle_seconds"] = get_idle_seconds(log);
+  }
+  const auto report = reports.find(log.leader);
+  if (report != reports.end() && report->second.contains("feed_lag_seconds")) {
+    const json::object& lags = report->second.at("feed_lag_seconds").as_object();
+    if (const json::value* lag = lags.if_contains(std::to_string(feed.id))) {
+      output["lag_seconds"] = *lag;
+    }
+  }
+  return output;
+}
+
+json::object describe_cluster(std::uint64_t cluster_id, const Placement& placement,
+                              const std::vector<LogStatus>& logs, const NodeReports& reports) {
+  bool is_healthy = true;
+  json::array nodes;
+  for (const NodeInfo& node : placement.nodes) {
+    json::object status = describe_node(node, placement, logs, reports);
+    is_healthy &= status["state"] == "drained" || (node.is_up && status["problem"].is_null());
+    nodes.emplace_back(std::move(status));
+  }
+  json::array feeds;
+  json::object publisher;
+  std::uint64_t degraded_segment_count = 0;
+  std::uint64_t repair_pending_bytes = 0;
+  for (const LogStatus& log : logs) {
+    if (log.log == kPublisherLog) {
+      publisher = describe_log(log);
+    } else if (const FeedInfo* feed = placement.find_feed(log.log)) {
+      feeds.emplace_back(describe_feed(*feed, log, reports));
+    }
+    is_healthy &= log.problem.empty();
+    degraded_segment_count += log.degraded_segment_count;
+    repair_pending_bytes += log.repair_pending_bytes;
+  }
+  return {{"cluster_id", fmt::format("{:016x}", cluster_id)},
+          {"healthy", is_healthy && degraded_segment_count == 0},
+          {"degraded_segments", degraded_segment_count},
+          {"repair_pending_bytes", repair_pending_bytes},
+          {"publisher", publisher},
+          {"nodes", nodes},
+          {"feeds", feeds}};
+}
+
+}  // namespace trafmat

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/placement/placement.h"
+#include "log/log_types.h"
+
+// Derives the document of GET /v1/status from the reports of nodes and log leaders.
+namespace trafmat {
+
+using NodeReports = std::map<NodeId, boost::json::object>;
+
+// Returns null for an empty string.
+[[nodiscard]] boost::json::value convert_problem(const std::string& problem);
+
+// False only if every log's leader has confirmed that `node` stores none of its segments.
+[[nodiscard]] bool may_store_segments(const std::vector<LogStatus>& logs, NodeId node);
+
+[[nodiscard]] boost::json::object describe_log(const LogStatus& log);
+[[nodiscard]] boost::json::object describe_feed(const FeedInfo& feed, const LogStatus& log,
+                                                const NodeReports& reports);
+[[nodiscard]] boost::json::object describe_cluster(std::uint64_t cluster_id,
+                                                   const Placement& placement,
+                                                   const std::vector<LogStatus>& logs,
+                                                   const NodeReports& reports);
+
+}  // namespace trafmat

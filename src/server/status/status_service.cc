@@ -1,0 +1,226 @@
+#include "server/status/status_service.h"
+
+#include <unistd.h>
+
+#include <boost/json.hpp>
+
+#include "cluster/cluster_view.h"
+#include "cluster/relay/relay_groups.h"
+#include "common/future.h"
+#include "common/process.h"
+#include "log/log_service.h"
+#include "protocol/server.pb.h"
+#include "query/query_service.h"
+#include "server/feed_name_table.h"
+#include "server/status/cluster_status.h"
+#include "server/status/etcd_monitor.h"
+#include "server/status/status_warnings.h"
+#include "server/table_store.h"
+#include "storage/part_store.h"
+#include "tile/tile_service.h"
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+constexpr RpcMethod<wire::NodeStatusRequest, wire::NodeStatusResponse> kNodeStatusMethod{
+    "server.node_status"};
+constexpr RpcMethod<wire::NodeStatusRequest, wire::NodeStatusResponse> kClusterStatusMethod{
+    "server.cluster_status", TrafficClass::kBulk};
+constexpr Duration kNodeStatusTimeout = std::chrono::seconds(2);
+
+// Adds a series for each number and Boolean in `status`, and one that tells whether it has a
+// problem.
+void export_status_fields(const json::object& status, std::string_view subject,
+                          const prometheus::Labels& labels, Metrics& metrics) {
+  for (const auto& [key, value] : status) {
+    const auto set_gauge = [&](double number) {
+      metrics
+          .get_gauge(
+              fmt::format("{}_{}", subject, std::string_view(key)),
+              fmt::format("The field {} of a {} in /v1/status.", std::string_view(key), subject),
+              labels)
+          .Set(number);
+    };
+    if (key == "problem") {
+      set_gauge(value.is_null() ? 0 : 1);
+    } else if (value.is_bool()) {
+      set_gauge(value.get_bool() ? 1 : 0);
+    } else if (value.is_number() && key != subject) {
+      set_gauge(value.to_number<double>());
+    }
+  }
+}
+
+}  // namespace
+
+StatusService::StatusService(StatusSources sources) : sources_(sources) {
+  sources_.cluster.get_rpc_server().register_handler(
+      kNodeStatusMethod, sources_.context.runtime.get_next_executor(),
+      [this](RpcRequest<wire::NodeStatusRequest>) -> Task<RpcResult<wire::NodeStatusResponse>> {
+        wire::NodeStatusResponse response;
+        response.set_json(json::serialize(co_await get_node_status()));
+        co_return response;
+      });
+  sources_.cluster.get_rpc_server().register_handler(
+      kClusterStatusMethod,
+      [this](RpcRequest<wire::NodeStatusRequest>) -> Task<RpcResult<wire::NodeStatusResponse>> {
+        wire::NodeStatusResponse response;
+        response.set_json(json::serialize(co_await collect_cluster_status()));
+        co_return response;
+      });
+}
+
+Task<json::object> StatusService::get_node_status() {
+  const ReplicaStatus replicas = co_await sources_.logs.get_replica_status();
+  const QueryStatus queries = co_await sources_.queries.get_status();
+  const ClusterViewStatus view = sources_.cluster.get_status();
+  const SegmentStoreStatus store = sources_.store.get_status();
+  const PartStoreStatus parts = sources_.parts.get_status();
+  const WorkerPool& workers = sources_.context.workers;
+  const TileStatus tiles = sources_.tiles.get_status();
+  const Result<ProcessUsage> read_usage = read_process_usage(getpid());
+  const ProcessUsage usage = read_usage ? *read_usage : ProcessUsage();
+
+  json::object feed_lags;
+  const PlacementPtr placement = sources_.cluster.get_placement();
+  for (const FeedInfo& feed : placement->feeds) {
+    if (feed.leader == sources_.cluster.get_node_id()) {
+      feed_lags[std::to_string(feed.id)] = to_seconds(sources_.tiles.get_delivery_lag(feed.id));
+    }
+  }
+  json::object status{
+      {"id", sources_.cluster.get_node_id()},
+      {"version", TRAFMAT_VERSION},
+      {"problem", convert_problem(read_usage ? replicas.problem : read_usage.error().message)},
+      {"etcd_reachable", view.is_etcd_reachable},
+      {"cpu_seconds", usage.user_cpu_seconds + usage.system_cpu_seconds},
+      {"system_cpu_seconds", usage.system_cpu_seconds},
+      {"ingest_cpu_seconds", to_seconds(workers.get_cpu_time(Priority::kIngest))},
+      {"seal_cpu_seconds", to_seconds(workers.get_cpu_time(Priority::kSeal))},
+      {"query_cpu_seconds", to_seconds(workers.get_cpu_time(Priority::kQuery))},
+      {"threads", usage.thread_count},
+      {"peer_connections", view.outgoing_connection_count},
+      {"resident_bytes", usage.resident_bytes},
+      {"ingest_delay_seconds", to_seconds(workers.get_queueing_delay(Priority::kIngest))},
+      {"seal_delay_seconds", to_seconds(workers.get_queueing_delay(Priority::kSeal))},
+      {"query_delay_seconds", to_seconds(workers.get_queueing_delay(Priority::kQuery))},
+      {"peak_resident_bytes", get_peak_resident_bytes()},
+      {"memory_used_bytes", sources_.context.memory.get_used_bytes()},
+      {"memory_limit_bytes", sources_.memory_limit_bytes},
+      {"memory_budget_bytes", sources_.context.memory.get_limit_bytes()},
+      {"disk_used_bytes", store.file_bytes},
+      {"disk_available_bytes", store.available_bytes},
+      {"disk_written_bytes", store.written_bytes},
+      {"disk_full", store.is_full},
+      {"segments", store.segment_count},
+      {"corrupt_segments", replicas.corrupt_segment_count},
+      {"parts", parts.part_count},
+      {"part_bytes", parts.part_bytes},
+      {"corrupt_parts", parts.corrupt_part_count},
+      {"compacted_bytes", parts.compacted_bytes},
+      {"scrubbed_bytes", replicas.scrubbed_bytes + parts.scrubbed_bytes},
+      {"tiles", tiles.owned_tile_count},
+      {"tile_memory_bytes", tiles.memory_bytes},
+      {"tile_spilled_bytes", tiles.spilled_bytes},
+      {"rebuilding_tiles", tiles.is_rebuilding},
+      {"running_evaluations", queries.running_evaluation_count},
+      {"queued_evaluations", queries.queued_evaluation_count},
+      {"feed_lag_seconds", feed_lags}};
+  if (sources_.certificate_expiry) {
+    status["certificate_remaining_seconds"] =
+        (*sources_.certificate_expiry - get_unix_micros()) / 1'000'000;
+  }
+  co_return status;
+}
+
+// In a large cluster, only the publisher's node keeps a connection to every node.
+Task<json::object> StatusService::get_cluster_status() {
+  if (const PlacementPtr placement = sources_.cluster.get_placement(); uses_relays(*placement)) {
+    if (const auto response =
+            co_await sources_.cluster.call(placement->publisher, kClusterStatusMethod, {})) {
+      co_return json::parse(response->message.json()).as_object();
+    }
+  }
+  co_return co_await collect_cluster_status();
+}
+
+Task<json::object> StatusService::collect_cluster_status() {
+  const PlacementPtr placement = sources_.cluster.get_placement();
+  std::map<NodeId, Task<RpcResult<wire::NodeStatusResponse>>> calls;
+  for (const NodeInfo& node : placement->nodes) {
+    if (node.is_up) {
+      calls.emplace(node.id, sources_.cluster.call(node.id, kNodeStatusMethod, {},
+                                                   {.timeout = kNodeStatusTimeout}));
+    }
+  }
+  const auto etcd_members =
+      start_task(co_await asio::this_coro::executor, sources_.etcd.describe_members());
+  const std::vector<LogStatus> logs = co_await sources_.logs.get_log_statuses();
+  NodeReports reports;
+  for (auto& [node, call] : calls) {
+    const auto response = co_await std::move(call);
+    reports[node] = response ? json::parse(response->message.json()).as_object()
+                             : json::object{{"problem", response.error().message}};
+  }
+  json::object status =
+      describe_cluster(sources_.cluster.get_cluster_id(), *placement, logs, reports);
+  json::array etcd = co_await etcd_members.wait();
+  status["etcd"] = std::move(etcd);
+  const auto names = sources_.feed_names.get_table();
+  for (json::value& feed : status["feeds"].as_array()) {
+    names->append_names_json(feed.at("feed").to_number<FeedId>(), feed.as_object());
+  }
+  append_status_warnings(status);
+  co_return status;
+}
+
+Task<std::string> StatusService::get_metrics_text() {
+  // A new registry for each scrape drops the series of feeds that moved to another leader.
+  Metrics snapshot;
+  const NodeReports reports = {{sources_.cluster.get_node_id(), co_await get_node_status()}};
+  export_status_fields(reports.begin()->second, "node", {}, snapshot);
+  const std::vector<LogStatus> logs = co_await sources_.logs.get_local_log_statuses();
+  const PlacementPtr placement = sources_.cluster.get_placement();
+  const auto names = sources_.feed_names.get_table();
+  for (const LogStatus& log : logs) {
+    if (const FeedInfo* feed = placement->find_feed(log.log)) {
+      prometheus::Labels labels = {{"feed", std::to_string(log.log)}};
+      if (const std::string_view name = names->get_name(log.log); !name.empty()) {
+        labels["feed_name"] = name;
+      }
+      export_status_fields(describe_feed(*feed, log, reports), "feed", labels, snapshot);
+    } else {
+      export_status_fields(describe_log(log), "publisher", {}, snapshot);
+    }
+  }
+  // One node reports for the cluster, so that etcd is not asked once per node.
+  if (placement->publisher == sources_.cluster.get_node_id()) {
+    for (const json::value& member : co_await sources_.etcd.describe_members()) {
+      export_status_fields(member.as_object(), "etcd",
+                           {{"member", member.at("etcd_address").as_string().c_str()}}, snapshot);
+    }
+  }
+  co_await sources_.queries.export_metrics(snapshot);
+  co_return sources_.context.metrics.serialize_text() + snapshot.serialize_text();
+}
+
+Status StatusService::check_joined() const {
+  if (!sources_.cluster.get_status().is_joined) {
+    return make_error(ErrorCode::kUnavailable, "this node has not joined the cluster");
+  }
+  return {};
+}
+
+Task<Status> StatusService::check_logs_writable() {
+  TRAFMAT_CO_TRY(check_joined());
+  for (const LogStatus& log : co_await sources_.logs.get_log_statuses()) {
+    if (!log.problem.empty()) {
+      co_return make_error(ErrorCode::kUnavailable, "log={}: {}", log.log, log.problem);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace trafmat

@@ -1,0 +1,73 @@
+#include "server/status/status_warnings.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/value.hpp>
+#include <set>
+
+namespace trafmat {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::int64_t kSecondsPerDay = 86'400;
+constexpr std::int64_t kCertificateWarningDays = 60;
+
+void check_etcd_members(const json::array& members, json::array& warnings) {
+  for (const json::value& member : members) {
+    if (const json::string* problem = member.at("problem").if_string()) {
+      warnings.emplace_back(fmt::format(
+          "etcd member {}: {}", member.at("etcd_address").as_string().c_str(), problem->c_str()));
+    }
+  }
+}
+
+void check_nodes(const json::array& nodes, json::array& warnings) {
+  std::set<std::string> versions;
+  std::vector<std::int64_t> expiring_nodes;
+  std::int64_t min_remaining_days = kCertificateWarningDays;
+  for (const json::value& node : nodes) {
+    if (const json::value* version = node.as_object().if_contains("version")) {
+      versions.emplace(version->as_string());
+    }
+    if (const json::value* seconds =
+            node.as_object().if_contains("certificate_remaining_seconds")) {
+      if (const auto days = seconds->to_number<std::int64_t>() / kSecondsPerDay;
+          days < kCertificateWarningDays) {
+        expiring_nodes.push_back(node.at("id").to_number<std::int64_t>());
+        min_remaining_days = std::min(min_remaining_days, days);
+      }
+    }
+  }
+  if (versions.size() > 1) {
+    warnings.emplace_back(
+        fmt::format("the nodes run different versions: {}", fmt::join(versions, ", ")));
+  }
+  if (!expiring_nodes.empty()) {
+    warnings.emplace_back(fmt::format("the certificates of nodes={} expire, the first in {} days",
+                                      fmt::join(expiring_nodes, ","), min_remaining_days));
+  }
+}
+
+}  // namespace
+
+void append_status_warnings(json::object& status) {
+  const auto is_unreported = [](const json::value& log) {
+    return !log.as_object().contains("degraded_segments");
+  };
+  const std::int64_t unreported_count =
+      std::ranges::count_if(status.at("feeds").as_array(), is_unreported) +
+      (is_unreported(status.at("publisher")) ? 1 : 0);
+  json::array warnings;
+  if (unreported_count > 0) {
+    warnings.emplace_back(fmt::format(
+        "degraded_segments and repair_pending_bytes omit {} logs whose leaders did not report",
+        unreported_count));
+  }
+  check_etcd_members(status.at("etcd").as_array(), warnings);
+  check_nodes(status.at("nodes").as_array(), warnings);
+  status["unreported_logs"] = unreported_count;
+  status["warnings"] = std::move(warnings);
+}
+
+}  // namespace trafmat

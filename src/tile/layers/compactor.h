@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+
+#include "common/notifier.h"
+#include "common/service_context.h"
+#include "common/weighted_semaphore.h"
+#include "tile/layers/layer_store.h"
+#include "tile/layers/spill_directory.h"
+#include "tile/tile_config.h"
+
+namespace trafmat {
+
+// Keeps a LayerStore compact: runs the cascade, packs high-cardinality layers, and spills required
+// layers that do not fit. The inputs of a merge serve queries
+// until it ends. Confined to `executor`, except get_spilled_bytes().
+class Compactor {
+ public:
+  // Registers a reclaimer that spills.
+  Compactor(ServiceContext& context, const TileConfig& config, Executor executor,
+            LayerStore& store);
+
+  // Stores `layer` and starts the merge that it completes. Returns its stored form.
+  LayerPtr add_layer(const LayerKey& key, LayerPtr layer);
+
+  // Whether `layer` fits in the budget, after reclaiming, with room left for evaluating it.
+  [[nodiscard]] bool can_pin_layer(const Layer& layer);
+
+  // As add_layer, for a caller that keeps the result: spills `layer` itself if memory is short.
+  // Returns kDiskFull if it fits neither on disk nor in memory.
+  Task<Result<LayerPtr>> add_pinned_layer(LayerKey key, LayerPtr layer, Priority priority);
+
+  // Returns when no merge within one of `keys` is pending, or at `deadline`.
+  Task<> wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline);
+
+  // Returns when no spill is in progress, or at `deadline`.
+  Task<> wait_for_spills(TimePoint deadline);
+
+  [[nodiscard]] std::uint64_t get_spilled_bytes() const { return spills_.get_spilled_bytes(); }
+
+ private:
+  void start_merge(const LayerKey& input_key);
+  Task<> run_merge(LayerKey input_key, std::list<LayerKey>::iterator output_key,
+                   std::uint64_t link_count);
+  Task<Status> merge_layers(LayerKey input_key);
+  Task<Result<LayerPtr>> compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs);
+
+  Task<LayerPtr> pack_if_high_cardinality(LayerKey key, LayerPtr layer, Priority priority);
+
+  // Starts spilling unless the store is within `target_bytes` or a spill is running. Thread-safe.
+  void start_spills(std::size_t target_bytes);
+  Task<> spill_largest_layers(std::size_t target_bytes);
+  Task<Result<LayerPtr>> spill_layer(KeyedLayer input, Priority priority);
+
+  ServiceContext& context_;
+  const Executor executor_;
+  LayerStore& store_;
+  SpillDirectory spills_;
+
+  WeightedSemaphore merge_slots_;
+  std::list<LayerKey> pending_merges_;
+  Notifier merge_finished_;
+  std::atomic<bool> is_spilling_ = false;
+  Notifier spills_finished_;
+
+  prometheus::Counter& merged_links_;
+  prometheus::Counter& spill_failures_;
+};
+
+}  // namespace trafmat

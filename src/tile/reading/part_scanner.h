@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/single_flight.h"
+#include "common/weighted_semaphore.h"
+#include "tile/layers/layer_store.h"
+#include "tile/reading/part_reader.h"
+#include "tile/reading/scan_reader.h"
+
+namespace trafmat {
+
+// Scans ranges whose frames are mostly split. It decodes and caches whole *series*: the parts of
+// consecutive frames that have equal tiles. However the tiles have moved since, each series is
+// therefore read once for all its owners. Confined to one executor.
+class PartScanner {
+ public:
+  // The running scans hold at most `packet_capacity` packets.
+  PartScanner(ServiceContext& context, LogService& log, PartReader& parts, LayerStore& cache,
+              std::uint64_t packet_capacity, prometheus::Counter& scanned_packets);
+
+  // Returns layers whose sum is the matrix of `key`.
+  Task<Result<std::vector<LayerPtr>>> scan_parts(LayerKey key, Priority priority);
+
+ private:
+  struct Series {
+    LayerKey key;
+    std::vector<PartReader::ManifestPtr> manifests;
+  };
+
+  // Returns the series of `manifests` that have one of key.tiles, within key.range.
+  [[nodiscard]] static std::vector<Series> list_series(
+      const std::vector<PartReader::ManifestPtr>& manifests, const LayerKey& key);
+
+  Task<Status> scan_gap(LayerKey gap, Priority priority, std::vector<LayerPtr>& layers);
+  Task<Result<LayerPtr>> read_tiles(Series series, TileSet tiles, Priority priority);
+  Task<Result<LayerPtr>> decode_series(const Series& series, Priority priority);
+
+  ServiceContext& context_;
+  ScanReader reader_;
+  PartReader& parts_;
+  LayerStore& cache_;
+  WeightedSemaphore running_packets_;
+  prometheus::Counter& scanned_packets_;
+  SingleFlight<FeedRange, Result<ScanInput>> running_reads_;
+  SingleFlight<LayerKey, Result<LayerPtr>> running_series_;
+};
+
+}  // namespace trafmat
