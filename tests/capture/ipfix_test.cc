@@ -7,22 +7,16 @@ namespace {
 
 using testing::ElementsAre;
 
-std::string make_set(std::uint16_t id, const std::string& records) {
-  return encode_u16({id, static_cast<std::uint16_t>(4 + records.size())}) + records;
-}
-
 std::string make_message(std::uint32_t sequence, const std::string& sets,
                          std::uint32_t sender = 1) {
-  return make_udp_frame(encode_u16({10, static_cast<std::uint16_t>(16 + sets.size())}) +
-                            encode_u32({0, sequence, 1}) + sets,
-                        sender);
+  return make_udp_frame(make_ipfix_message(sequence, sets), sender);
 }
 
 // Template 256: an enterprise's field, selectorId and a dataLinkFrameSection of variable length.
 // Options template 257: selectorId, samplingPacketInterval and samplingPacketSpace.
 std::string make_templates() {
-  return make_set(2, encode_u16({256, 3, 0x8000 | 315, 2, 0, 2636, 302, 2, 315, 0xFFFF})) +
-         make_set(3, encode_u16({257, 3, 1, 302, 2, 305, 2, 306, 2}));
+  return make_ipfix_set(2, encode_u16({256, 3, 0x8000 | 315, 2, 0, 2636, 302, 2, 315, 0xFFFF})) +
+         make_ipfix_set(3, encode_u16({257, 3, 1, 302, 2, 305, 2, 306, 2}));
 }
 
 std::string make_sample(std::uint16_t selector, std::uint32_t source) {
@@ -35,31 +29,31 @@ DecodedInput decode_messages(const std::vector<std::string>& messages) {
 
 // Starts a sequence with the rate 1:100 in record 0 and a sample in record 1.
 std::string make_first_message(std::uint32_t sequence = 0) {
-  return make_message(sequence, make_templates() + make_set(257, encode_u16({1, 1, 99})) +
-                                    make_set(256, make_sample(1, 1)));
+  return make_message(sequence, make_templates() + make_ipfix_set(257, encode_u16({1, 1, 99})) +
+                                    make_ipfix_set(256, make_sample(1, 1)));
 }
 
 std::string make_data_message(std::uint32_t sequence) {
-  return make_message(sequence, make_set(256, make_sample(1, 2) + make_sample(1, 3)));
+  return make_message(sequence, make_ipfix_set(256, make_sample(1, 2) + make_sample(1, 3)));
 }
 
 TEST(IpfixTest, EachSelectorHasItsOwnRate) {
   const std::string long_sample =
       encode_u16({0, 2}) + '\xFF' + encode_u16({34}) + make_ipv4_frame(2, 9);
-  const DecodedInput input = decode_messages(
-      {make_message(0, make_templates() + make_set(257, encode_u16({1, 1, 99, 2, 2, 998})) +
-                           make_set(256, make_sample(1, 1) + long_sample + std::string(3, 0)))});
+  const DecodedInput input = decode_messages({make_message(
+      0, make_templates() + make_ipfix_set(257, encode_u16({1, 1, 99, 2, 2, 998})) +
+             make_ipfix_set(256, make_sample(1, 1) + long_sample + std::string(3, 0)))});
   EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 9, 0}, PacketHeader{2, 9, 0}));
   EXPECT_THAT(input.sampling_rates, ElementsAre(100, 500));
   EXPECT_EQ(input.total_loss, PacketLoss{});
 }
 
 TEST(IpfixTest, ReadsIpSectionOfFixedLengthWithItsOwnRate) {
-  const DecodedInput input = decode_messages(
-      {make_message(0, make_set(2, encode_u16({256, 3, 34, 4, 313, 24, 410, 2})) +
-                           make_set(256, encode_u32({4096}) + make_ipv4_header(1, 2) +
-                                             encode_u16({0, 0, 20}) + encode_u32({4096}) +
-                                             make_ipv4_header(1, 0) + encode_u16({0, 0, 16})))});
+  const DecodedInput input = decode_messages({make_message(
+      0, make_ipfix_set(2, encode_u16({256, 3, 34, 4, 313, 24, 410, 2})) +
+             make_ipfix_set(256, encode_u32({4096}) + make_ipv4_header(1, 2) +
+                                     encode_u16({0, 0, 20}) + encode_u32({4096}) +
+                                     make_ipv4_header(1, 0) + encode_u16({0, 0, 16})))});
   EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 2, 0}, PacketHeader{0, 0, 3}));
   EXPECT_THAT(input.sampling_rates, ElementsAre(4096, 4096));
 }
@@ -81,8 +75,8 @@ TEST(IpfixTest, RecordsBeforeTheirTemplateAreLost) {
   EXPECT_EQ(decode_messages({make_data_message(0), make_first_message(2)}).total_loss,
             (PacketLoss{200, 0}));
   // Each exporter has its own templates.
-  const DecodedInput input =
-      decode_messages({make_first_message(), make_message(2, make_set(256, make_sample(1, 2)), 7)});
+  const DecodedInput input = decode_messages(
+      {make_first_message(), make_message(2, make_ipfix_set(256, make_sample(1, 2)), 7)});
   EXPECT_EQ(input.headers.size(), 1U);
   EXPECT_EQ(input.total_loss, (PacketLoss{0, 1}));
 }

@@ -12,7 +12,12 @@ std::vector<std::string> make_seed_inputs() {
       make_pcapng_block(1, encode_u32({0x00010000, 0})) +
       make_pcapng_block(6, encode_u32({0, 0, 0, packet.size(), 0}) + packet) +
       make_pcapng_block(3, encode_u32({packet.size()}) + packet);
-  return {packet, pcap, pcapng, compress_gzip(pcap)};
+  const std::string erf = encode_u32({0, 1, 0x02000000 | (18 + packet.size()), packet.size()}) +
+                          encode_u16({0}) + packet;
+  const std::string gre = make_ipv4_packet(1, 2, 47, encode_u16({0, 0x6558}) + packet);
+  const std::string vxlan =
+      make_ipv4_packet(1, 2, 17, make_udp_datagram(4789, encode_u32({0x08000000, 0}) + packet));
+  return {packet, pcap, pcapng, compress_gzip(pcap), erf, gre, vxlan};
 }
 
 void test_input(ByteSpan input) {

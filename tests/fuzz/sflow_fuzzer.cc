@@ -22,10 +22,6 @@ void test_input(ByteSpan input) {
   batch.clear_headers();
   decoder->decode_datagram({}, as_byte_span(kIntactDatagram), batch);
   TRAFMAT_CHECK(headers.size() == (as_string_view(input) == kIntactDatagram ? 0 : 2));
-
-  batch.clear_headers();
-  make_ipfix_decoder({.decapsulates = true})->decode_datagram({}, input, batch);
-  TRAFMAT_CHECK(headers.size() <= input.size());
 }
 
 }  // namespace trafmat

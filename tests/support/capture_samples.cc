@@ -116,6 +116,15 @@ std::string make_sflow_datagram(std::uint32_t agent, std::uint32_t sequence,
   return encode_u32({5, 1, agent, 0, sequence, uptime_ms}) + encode_list(samples);
 }
 
+std::string make_ipfix_set(std::uint16_t id, const std::string& records) {
+  return encode_u16({id, static_cast<std::uint16_t>(4 + records.size())}) + records;
+}
+
+std::string make_ipfix_message(std::uint32_t sequence, const std::string& sets) {
+  return encode_u16({10, static_cast<std::uint16_t>(16 + sets.size())}) +
+         encode_u32({0, sequence, 1}) + sets;
+}
+
 std::string compress_gzip(const std::string& bytes) {
   z_stream stream{};
   TRAFMAT_CHECK(deflateInit2(&stream, 1, Z_DEFLATED, MAX_WBITS + 16, 8, Z_DEFAULT_STRATEGY) ==

@@ -49,6 +49,9 @@ struct FlowSampleFields {
                                               const std::vector<std::string>& samples,
                                               std::uint32_t uptime_ms = 1000);
 
+[[nodiscard]] std::string make_ipfix_set(std::uint16_t id, const std::string& records);
+[[nodiscard]] std::string make_ipfix_message(std::uint32_t sequence, const std::string& sets);
+
 // The member has every optional header field.
 [[nodiscard]] std::string compress_gzip(const std::string& bytes);
 
