@@ -105,7 +105,8 @@ class OperationCaller:
 
 def test_document_is_valid_and_has_the_paths_of_the_source_code():
     jsonschema.validate(DOCUMENT, json.loads(OPENAPI_SCHEMA_PATH.read_text()))
-    sources = [*SOURCE_DIRECTORY.glob("src/server/routes/*_routes.cc"), *SOURCE_DIRECTORY.glob("web/*.cc")]
+    sources = [
+        *SOURCE_DIRECTORY.glob("src/server/routes/*_routes.cc"), *SOURCE_DIRECTORY.glob("web/*.cc")]
     literals = re.findall(r'"(/[\w/*.-]*)"', "".join(
         line for source in sources for line in source.open() if "EMBED_TEXT_FILE" not in line))
     computed_paths = {"/v1/reveal", "/v1/anonymize"}
