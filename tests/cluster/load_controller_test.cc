@@ -33,7 +33,7 @@ class LoadSimulation {
       Placement next = placement;
       if (placement.planned_tiles.empty() || is_recovering || random() % 2 != 0) {
         const LoadSample sample = take_sample();
-        overloads_.update_placement(sample.delays, now_, next);
+        overloads_.update_placement(sample, now_, next);
         controller_.adjust_placement(sample, next);
       } else {
         apply_planned_moves(next);

@@ -16,10 +16,12 @@ class OverloadDetectorTest : public testing::Test {
   // Samples every 250 ms, and returns the overloaded nodes. A node without roles has no delay.
   std::vector<NodeId> run_for(Duration duration) {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 250ms) {
-      std::map<NodeId, double> delays = delays_;
-      std::erase_if(delays,
+      LoadSample sample;
+      sample.delays = delays_;
+      sample.is_recovering = is_recovering_;
+      std::erase_if(sample.delays,
                     [&](const auto& entry) { return placement_.is_node_overloaded(entry.first); });
-      detector_.update_placement(delays, now_, placement_);
+      detector_.update_placement(sample, now_, placement_);
       assign_roles(placement_);
     }
     std::vector<NodeId> nodes = placement_.get_up_nodes();
@@ -29,6 +31,7 @@ class OverloadDetectorTest : public testing::Test {
 
   Placement placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 64);
   std::map<NodeId, double> delays_;
+  bool is_recovering_ = false;
   OverloadDetector detector_;
   TimePoint now_;
 };
@@ -83,6 +86,15 @@ TEST_F(OverloadDetectorTest, NoNodeIsOverloadedWhileTheTilesOfAnotherAreRebuilt)
   EXPECT_THAT(run_for(1s), ElementsAre(2));
   delays_[15] = 1;
   EXPECT_THAT(run_for(15s), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, SlowRebuildIsNotRestartedByAnOverload) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_[2] = 1;
+  EXPECT_THAT(run_for(120s), IsEmpty());
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
 }
 
 TEST_F(OverloadDetectorTest, OverloadFromAnotherPublisherEnds) {

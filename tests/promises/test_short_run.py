@@ -1,6 +1,6 @@
 import subprocess
 
-from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS
+from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, is_sanitizer_build
 from promises.history import read_history, select_events
 from promises.traffic import FEED_COUNT
 
@@ -10,6 +10,8 @@ ROUNDS = [
 
 
 def run_rounds(directory, rounds, *options):
+    if is_sanitizer_build():  # The resident size includes the sanitizer's own memory.
+        options = (*options, "--ignore=bounded_memory")
     # Freshness is the only promise that is stated in seconds.
     subprocess.run(
         [SOURCE_DIRECTORY / "scripts" / "check-promises.sh", "run", directory, "--nodes=4",

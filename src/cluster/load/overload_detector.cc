@@ -26,12 +26,13 @@ constexpr Duration kMaxHoldTime = std::chrono::minutes(16);
 constexpr Duration kSuspicionTime = std::chrono::seconds(40);
 // Once a node has lost its tiles, their rebuild and the queries about their recent windows make the
 // slower nodes late. Overloading those would add a further rebuild each time.
-constexpr Duration kRebuildTime = std::chrono::seconds(15);
+constexpr Duration kMinRebuildTime = std::chrono::seconds(15);
 
 }  // namespace
 
-void OverloadDetector::update_placement(const std::map<NodeId, double>& delays, TimePoint now,
+void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                                         Placement& placement) {
+  const auto& delays = sample.delays;
   std::vector<std::pair<double, NodeId>> owners;
   std::size_t overloaded_count = 0;
   for (NodeInfo& info : placement.nodes) {
@@ -53,9 +54,11 @@ void OverloadDetector::update_placement(const std::map<NodeId, double>& delays, 
         return !placement.is_node_responsive(node.id);
       }));
   if (unresponsive_count > std::exchange(unresponsive_count_, unresponsive_count)) {
-    rebuild_end_time_ = now + kRebuildTime;
+    rebuild_end_time_ = now + kMinRebuildTime;
+  } else if (rebuild_end_time_ && now >= *rebuild_end_time_ && !sample.is_recovering) {
+    rebuild_end_time_.reset();
   }
-  if (owners.empty() || now < rebuild_end_time_) {
+  if (owners.empty() || rebuild_end_time_) {
     for (const auto& [delay, id] : owners) {
       nodes_[id].late_time.reset();
     }

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "cluster/load/load_sample.h"
 #include "cluster/placement/placement.h"
 #include "common/clock.h"
 
@@ -13,11 +14,10 @@ namespace trafmat {
 // tiles does. Performs no I/O. Not thread-safe.
 class OverloadDetector {
  public:
-  // `delays` has the seconds that work waits at each node; a missing entry means 0. Sets or clears
-  // is_overloaded, and gives a node that becomes overloaded the lowest capacity_percent. The caller
-  // then applies assign_roles().
-  void update_placement(const std::map<NodeId, double>& delays, TimePoint now,
-                        Placement& placement);
+  // A node without an entry in `sample.delays` has no delay. Sets or clears is_overloaded, and
+  // gives a node that becomes overloaded the lowest capacity_percent. The caller then applies
+  // assign_roles().
+  void update_placement(const LoadSample& sample, TimePoint now, Placement& placement);
 
  private:
   struct Node {
@@ -32,7 +32,9 @@ class OverloadDetector {
   // The feeds of recently overloaded nodes, and until when they exempt their new leaders.
   std::map<FeedId, TimePoint> suspected_feeds_;
   std::size_t unresponsive_count_ = 0;  // Of the previous placement.
-  TimePoint rebuild_end_time_ = TimePoint::min();
+  // Set from a node's failure or overload until its tiles are rebuilt, and at least until this
+  // time.
+  std::optional<TimePoint> rebuild_end_time_;
 };
 
 }  // namespace trafmat

@@ -175,7 +175,7 @@ Task<Status> Rebalancer::run_interval(PlacementPtr placement, TimePoint preparat
 }
 
 void Rebalancer::follow_load(LoadSample sample, Placement& placement) {
-  overloads_.update_placement(sample.delays, Clock::now(), placement);
+  overloads_.update_placement(sample, Clock::now(), placement);
   samples_.push_back(std::move(sample));
   if (samples_.size() == kSamplesPerBalanceInterval ||
       kSampleIntervalPerNode * std::ssize(placement.nodes) * std::ssize(samples_) >=
