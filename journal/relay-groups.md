@@ -46,7 +46,7 @@ only for a warm process: an idle node spends about 0.4 ms per heartbeat, much of
 
 ## On 400 machines
 
-[docs/scaling.md](../docs/scaling.md) has the results. A rehearsal on 52 machines with 16 feeds had a
+[scaling-0.1.0.md](scaling-0.1.0.md) has the results. A rehearsal on 52 machines with 16 feeds had a
 query p99 of 0.47 s without the scan feed and 4.2 s with it. Full exchanges then got their own
 connections; that gain was not measured.
 

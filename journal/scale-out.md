@@ -4,7 +4,7 @@
 
 The goal was a valid `exchange` run at 2 billion packets/s on at most 256 cores. Nothing had run at
 speed on more than one machine. A first round reached 1 billion and a second 2 billion;
-[docs/scaling.md](../docs/scaling.md) has the final figures.
+[scaling-0.1.0.md](scaling-0.1.0.md) has the final figures.
 Time allowed one run per step, so most steps combine several changes, and only
 the counters can be attributed to a single one.
 

@@ -87,7 +87,9 @@ Task<RpcResult<wire::PartReceipt>> PartReceiver::handle_write(
         WorkContext::create({Priority::kIngest, get_feed_principal(info.id.feed)}),
         context_.workers.run(Priority::kIngest, start_write));
   }
-  TRAFMAT_CO_TRY(receipt);
+  if (!receipt.ok()) {
+    co_return receipt.error();
+  }
   TRAFMAT_CO_TRY(co_await write.wait());
   if (!info.is_parity) {
     parts_.cache_part(info.id, bytes);

@@ -1,9 +1,9 @@
-# Scaling on separate machines
+# Release 0.1.0 on separate machines
 
-On 32 unselected machines of 8 cores, the [`exchange` scenario](benchmarking.md) was valid at its full
+On 32 unselected machines of 8 cores, the [`exchange` scenario](../docs/benchmarking.md) was valid at its full
 **2 billion packets/s in two of four runs**, with 64 feeds, 300 analysts, three copies and TLS: 51 to
 52 ns of CPU time per packet and a query p99 of at most 0.54 s. In the other two, the scan feed fell more
-than 2 s behind. [sizing.md](sizing.md) derives requirements from these runs.
+than 2 s behind.
 
 ## Setup
 
@@ -12,7 +12,7 @@ than 2 s behind. [sizing.md](sizing.md) derives requirements from these runs.
   sending, each carried 84 to 526 MB/s.
 - **Each collector runs on the machine of its feed's leader**, which saves 0.78 of 3.4 network bytes
   per packet. The scan feed has a dedicated machine. Core counts include collectors, etcd and analysts.
-- The settings are [below](#repeating-a-run). Memory is touched before the traffic starts, which is not
+- Memory is touched before the traffic starts, which is not
   counted.
 - CPU time excludes the tunnel, which the busy share includes.
 
@@ -34,8 +34,6 @@ The limit is the network of the scan's machine, which must send about 316 MB/s. 
 not move to a faster machine.
 
 ## Other sizes
-
-![Rate against cores](scaling.png)
 
 These runs of 120 s used earlier commits. The larger ones used the fastest of 42 machines, by a 4 s test
 of network and processor. Memory settings varied, and runs below 128 cores had no `dedicated_feeds` or
@@ -67,7 +65,7 @@ the tunnel. The first condition to fail is the backlog, at a leader with a conge
 ## Unequal machines
 
 Eight machines of 8 cores and two of 4 had the same `weight`, so only the
-[balancer](membership.md#following-the-load) could tell them apart. Each run had 19 feeds and lasted 50 s
+balancer could tell them apart. Each run had 19 feeds and lasted 50 s
 after `--warm-up 40s`, on a development version shortly before commit `e3e02ae`.
 
 | Traffic | Balancer | Worst query p99 | Slowest seal to answer | Refused | Result |
@@ -112,7 +110,7 @@ bench/scale.py --nodes 8,32,128,400 --idle-seconds 2 -- reference --rate 16M --d
 
 One run each of commit `2b08ca7` on 32 Zen 5 cores, with 64 feeds, 300 analysts, 192 MiB per node and
 default settings. At this low rate, queries and idle work are most of the CPU time per packet. Above
-48 nodes, calls go through [relay groups](membership.md#relay-groups).
+48 nodes, calls go through [relay groups](../docs/membership.md#relay-groups).
 
 | Nodes | 8 | 32 | 128 | 400 |
 |---|---|---|---|---|
@@ -176,13 +174,5 @@ destinations.
   the machines that had been busiest had `weight=1`. **One run with default settings at 384 million
   collapsed**: queries stalled and nodes were marked down 77 times.
 - The code was a development version shortly before commit `0ada671`. The
-  [fixes that followed](../journal/relay-groups.md#on-400-machines) have run only on one machine.
+  [fixes that followed](relay-groups.md#on-400-machines) have run only on one machine.
 
-## Repeating a run
-
-[benchmarking.md](benchmarking.md#with-one-command) has the commands. The plot needs Debian's
-`python3-matplotlib`.
-
-```sh
-/usr/bin/python3 bench/plot_scaling.py docs/scaling.csv docs/scaling.png
-```
