@@ -52,6 +52,7 @@ bool is_single_fragment(const AssembledWindow& window) {
 
 LayerPtr sum_terms(const AssembledWindow& window) {
   std::vector<LayerPtr> layers;
+  layers.reserve(window.terms.size());
   for (const auto& [fragment, tiles] : window.terms) {
     layers.push_back(tiles == fragment.key.tiles ? fragment.layer
                                                  : filter_layer(fragment.layer, tiles));

@@ -1,4 +1,4 @@
-#include "capture/sample_decoder.h"
+#include "capture/sampling/sample_decoder.h"
 #include "fuzz/fuzz_target.h"
 #include "support/capture_samples.h"
 

@@ -90,7 +90,8 @@ LogRecord TileCluster::build_record(FeedId feed, OffsetRange range) {
   TestNode& node = cluster_.get_node(feeds_[feed].leader);
   PartWriter writer(node.context.workers, feed,
                     [&](const PartNode& holder, const auto& request, CallOptions options) {
-                      return node.view.call(holder.id, kWritePartMethod, request, options);
+                      return node.view.call(holder.id, kWritePartMethod, request,
+                                            std::move(options));
                     });
   const wire::FrameReceipts receipts =
       node.run_blocking(writer.write_parts(layout_, std::span(frame).subspan(1))).value();

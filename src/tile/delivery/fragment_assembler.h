@@ -49,8 +49,8 @@ class FragmentAssembler {
 
   void add_fragment(Fragment fragment);
 
-  // Records that `feed` has reached `valid_end`, and that fragments below it may never arrive.
-  void abandon_before(FeedId feed, std::uint64_t valid_end);
+  // Records that feed `id` has reached `valid_end`, and that fragments below it may never arrive.
+  void abandon_before(FeedId id, std::uint64_t valid_end);
 
   [[nodiscard]] Output take_output(TimePoint now);
 
