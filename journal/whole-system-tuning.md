@@ -25,7 +25,7 @@ evaluated at the moment it sealed, before its last merge.
 | Timing conditions | Missed | Met |
 
 The rates differ, so this overstates the gain. The fair comparison, of all changes since the baseline,
-is in `docs/performance.md`: 93 to 107 ns against 70 to 71.
+is in `performance-0.1.0.md`: 93 to 107 ns against 70 to 71.
 
 Frontier evaluations also start earlier (2.5 and 6.5 s instead of 3 and 7.5 s), because they now
 yield. That was not measured by itself. It allows 42 instead of 34 rounds per minute.
@@ -101,7 +101,7 @@ without the preallocation's CPU time. Defaults now carry 360 million at 50 ns, w
 420 million failed with 20 cores busy, when etcd logged fsyncs of up to 1.8 s on the shared disk. A
 `simultaneous-seal` run at 324 million failed in the same way, and its repetition was valid. A second run
 at 360 million, started by the peer comparison, exited with 1; the script discarded its report, and now
-keeps it. A third was valid at 42 ns. docs/performance.md lists all of these runs.
+keeps it. A third was valid at 42 ns. performance-0.1.0.md lists all of these runs.
 
 On Zen 3, the valid runs of 1e5f14f took about 5% more CPU time than those of 278c6ac, on other
 instances of that machine: `reference` 62 against 58 to 59 ns, `uneven` 54 to 56 against 52 to 53, and
