@@ -282,6 +282,49 @@ concurrent loads held while they waited for the remaining tiles or for a worker 
 The slowest of those queries took 5 to 16 s on 11 nodes, before and after the limits, and 2.5 to 3.5 s in 0.1.0.
 That was not investigated further.
 
+### Runs with parts
+
+| Commit | Seeds (nodes) | Faults | Violations |
+|---|---|---|---|
+| 7e7efca, 887bb93 | 2001 (6), 2002 (8), 2003 (5), 2004 (3), 2011 (7), 2012 (6) | 259 | The duplicate flag, three times |
+| Four builds during the fixes | 2021 (8), 2022 (4), 2031 (5), 2032 (7), 2051 (8), 2052 (6), 2061 (3), 2062 (7) | 363 | None |
+| Before ab3e85d | 2041 (6), the new faults | 17 | The check was wrong: `first_sequence` precedes the spooled headers, which its model did not count yet. With them, the record passes. |
+| 898e20f, frozen | The twelve below, at once, at a load average of up to 153 | 563 | None |
+
+The final runs had 209,841 acknowledgements, 89,658 answers to queries, 14,285 to ranges, peaks and followers,
+4,225 runs of `collect` and 10.5 billion headers, of which 5.6 million came from spools. Power losses hit 402
+unsynchronized operations. Seed 2101 injected each fault singly; the others had `--random-faults 47`.
+
+| Seed | Nodes | Other options | Most parts |
+|---|---|---|---|
+| 2101 | 6 | | 9,291 |
+| 2002 | 8 | `--rate 800000` | 40,571 |
+| 2004; 2107 | 3; 4 | | 0 |
+| 2011 | 7 | `--rate 800000`, `memory_limit=256MiB` | 66,560 |
+| 2105 | 5 | `memory_limit=192MiB` | 3,560 |
+| 2106 | 6 | `--stdin-rate 2000000`, `retention_size=16MiB`, `segment_size=2MiB` | 7,925 |
+| 2108 | 8 | `segment_size=1MiB` | 4,693 |
+| 2109; 2112 | 5; 8 | | 2,140; 10,437 |
+| 2110 | 7 | `segment_size=256MiB` | 16,534 |
+| 2111 | 6 | `repair_delay=20s` | 5,295 |
+
+New kinds of fault change the sequence that a seed draws. So seeds 2002, 2004 and 2011 did not repeat their earlier
+faults, and a unit test covers the duplicate flag.
+
+### Seed 105 on one core again
+
+Eight nodes, etcd and the clients were pinned to one core, which other work also used, at a load average of 20 to 150.
+The last two rows pass the 72 faults that 0.1.0 draws for this seed as `--rounds`. All three violated `recovery` at level 27.
+No answer was wrong.
+
+| Commit | Faults until then | Longest late rebuild | Cause |
+|---|---|---|---|
+| 887bb93 | 32 | 165 s | The overload detector took the tiles of three nodes in turn during one rebuild. This run also had the duplicate flag, for one pipeline of three batches. |
+| dac590b | 50 | 241 s | The same with four nodes: its fixed pause of 15 s was far shorter than a rebuild. |
+| 898e20f | 32 | 236 s | The detector now waits for the rebuild, and overloaded no node near the timeout. Filling the disks paused each node for long enough to be marked down, `slow_cpu` followed, and six nodes were still rebuilding at the timeout. |
+
+So the detector prolonged the rebuilds, but a lack of CPU time suffices. The violation remains open.
+
 ## Findings of the first runs
 
 All came from reading the histories, since refusals and delays violate no promise.
