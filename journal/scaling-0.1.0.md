@@ -35,6 +35,10 @@ not move to a faster machine.
 
 ## Other sizes
 
+![Rate against cores](scaling-0.1.0.png)
+
+`bench/plot_scaling.py journal/scaling-0.1.0.csv journal/scaling-0.1.0.png` draws this, with Debian's `python3-matplotlib`.
+
 These runs of 120 s used earlier commits. The larger ones used the fastest of 42 machines, by a 4 s test
 of network and processor. Memory settings varied, and runs below 128 cores had no `dedicated_feeds` or
 `preferred_feeds`.
@@ -175,4 +179,3 @@ destinations.
   collapsed**: queries stalled and nodes were marked down 77 times.
 - The code was a development version shortly before commit `0ada671`. The
   [fixes that followed](relay-groups.md#on-400-machines) have run only on one machine.
-
