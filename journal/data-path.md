@@ -63,18 +63,18 @@ The next thing to try is a local parity per half group (8 + 2 local + 1 global):
 
 ## The final runs collapsed
 
-Short runs, and two of three 120 s rehearsals of `52437e3`, met every timing condition. The third had a 6 s backlog.
+Two of three 120 s rehearsals of `52437e3` met every timing condition. The third had a 6 s backlog.
 On `898e20f`, 11 of 12 runs with defaults were invalid ([docs/scaling.md](../docs/scaling.md)). The code was frozen, so nothing
 below has been fixed.
 
 - In six of the seven `exchange` runs the scan's collector fell behind from the first seconds. Its machine needs 290 to 330 MB/s,
-  and sent 270 to 300.
+  and the three that I looked at sent 270 to 300.
 - In ten runs a node was marked overloaded, as early as 1 s into the run, and all ten had a query outage. In at least two, slow queries
   came first. One run without balancing had an outage too, so the detector is a trigger and not the only cause.
 - In one outage, examined in detail, the rebuilds took 9 to 129 s instead of under 2 s. Scans fell from 365 to about 30 million
   packets/s with half the cores idle, and 900 to 2,900 deliveries per second were dropped, each of which needs a scan. One
   node received 180 MB/s against 135 for the others, including 20 to 35 MB/s of deliveries. My reading: its parts were
-  late, were written elsewhere, and came back to it as deliveries, so a slow link gets its bytes twice. Four other outages also had one or two such nodes.
+  late, were written elsewhere, and came back to it as deliveries, so a slow link gets its bytes twice. Three other outages also had one or two such nodes.
 - That node was never marked overloaded. `94fbe81`, the only change of behaviour after the rehearsals, suspends the detector
   until every node has finished rebuilding, with no upper bound. It may have made the outages permanent; runs with repeated overloads also failed.
 - Retention of 25 s deleted the windows that the backlog of queries still needed.
