@@ -25,15 +25,17 @@ def extract_fixture(version, directory):
         shutil.copy(path, directory / "cluster" / "config")
 
 
-@pytest.mark.parametrize("loses_etcd", [False, True])
+@pytest.mark.parametrize("lost_directories", [None, "etcd-*", "node-1"])
 @pytest.mark.parametrize("version", VERSIONS)
 def test_data_directory_keeps_its_answers_and_continues(
-        start_cluster, tmp_path, version, loses_etcd):
+        start_cluster, tmp_path, version, lost_directories):
     extract_fixture(version, tmp_path)
-    if loses_etcd:
-        shutil.rmtree(tmp_path / "cluster" / "etcd-0")
+    node_count = len(list(tmp_path.glob("cluster/node-*")))
+    for directory in tmp_path.glob(f"cluster/{lost_directories}") if lost_directories else []:
+        shutil.rmtree(directory)
+    if lost_directories == "etcd-*":
         run_trafmat("recover", "--data-dir", tmp_path / "cluster")
-    cluster = start_cluster(node_count=2, feed_count=2)
+    cluster = start_cluster(node_count=node_count, feed_count=2)
     api = cluster.api
     api.headers = {"Authorization": f"Bearer {cluster.read_token('fixture')}"}
 
@@ -50,7 +52,7 @@ def test_data_directory_keeps_its_answers_and_continues(
     assert outcome["duplicate"]
     assert api.post_batch(1, outcome["next_sequence"], make_headers(0, 10)).status == 200
     wait_until(lambda: api.get_status()["healthy"])
-    assert [node["corrupt_segments"] for node in api.get_status()["nodes"]] == [0, 0]
+    assert [node["corrupt_segments"] for node in api.get_status()["nodes"]] == [0] * node_count
 
 
 def test_binary_packages_and_changelog_have_one_version():

@@ -16,11 +16,18 @@ from harness.reference import HEADER, check_answer, make_headers
 
 FIXTURE_DIRECTORY = Path(__file__).parent
 REPEATED_BATCH_SIZE = 100
+# The fewest nodes that store a frame as parts, and enough random links for such a frame.
+NODE_COUNT = 5
+RANDOM_LINK_COUNT = 45_000
 
 
 def make_traffic():
-    """Returns each feed's headers. Feed 0 seals a level-24 window, whose summary is stored."""
-    scan, flood, uniform = (np.zeros(count, HEADER) for count in (1 << 14, 1 << 14, 2000))
+    """Returns each feed's headers.
+
+    Feed 0 seals a level-24 window, whose summary is stored. Feed 1 has whole and split frames.
+    """
+    scan, flood, uniform = (
+        np.zeros(count, HEADER) for count in (1 << 14, 1 << 14, RANDOM_LINK_COUNT))
     scan["destination"] = flood["source"] = np.arange(1 << 14)
     uniform["source"], uniform["destination"] = np.random.default_rng(0).integers(
         0, 1 << 32, (2, len(uniform)))
@@ -30,11 +37,12 @@ def make_traffic():
 
 
 def send_traffic(cluster, traffic, input_path):
-    """Leaves closed and open segments of two epochs, and a retired feed."""
+    """Leaves closed and open segments of two epochs, parts, and a retired and a named feed."""
     cluster.api.send_headers(1, traffic[1], end=REPEATED_BATCH_SIZE)
     assert cluster.api.request("PUT", "/v1/feeds/2").status == 200
     cluster.api.send_headers(2, traffic[2])
     assert cluster.api.request("DELETE", "/v1/feeds/2").status == 200
+    assert cluster.api.request("PUT", "/v1/feeds/0/name?name=amsterdam").status == 200
     collect = ["collect", "--cluster", cluster.cluster_file, "--feed", 0, input_path]
     traffic[0][:3_000_000].tofile(input_path)
     run_trafmat(*collect)
@@ -45,6 +53,8 @@ def send_traffic(cluster, traffic, input_path):
     cluster.api.send_headers(1, traffic[1], begin=REPEATED_BATCH_SIZE)
     wait_until(lambda: [window["sequence_end"] for window in cluster.api.query(
         level=27, index="open", feeds="0-2")["windows"]] == list(map(len, traffic)))
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    assert all(node["parts"] for node in cluster.api.get_status()["nodes"])
 
 
 def record_audit(cluster):
@@ -61,6 +71,7 @@ def read_answers(cluster, traffic):
     cluster.api.query(level=24)
     time = cluster.api.get_json("/v1/history", level=24)["points"][-1]["time"]
     selectors = [f"level=24&at={time}", "level=17&index=0&feeds=0-2", "level=20&index=2&feeds=0",
+                 "level=18&index=0&feeds=1",
                  *(f"level=27&index=open&feeds={feed}" for feed in range(3))]
     answers = {}
     for selector in selectors:
@@ -68,7 +79,7 @@ def read_answers(cluster, traffic):
         check_answer(answer, cluster.key, traffic, top=3)
         answer.pop("silent_feeds", None)
         answers[f"/v1/query?{selector}&top=3"] = answer
-    for target in ("/v1/windows?level=17&limit=2", "/v1/audit", "/v1/credentials"):
+    for target in ("/v1/windows?level=17&limit=2", "/v1/audit", "/v1/credentials", "/v1/feeds"):
         answers[target] = cluster.api.request("GET", target).json
     target = "/v1/export?level=27&index=open&feeds=0-2"
     export = cluster.api.request("GET", target)
@@ -86,7 +97,7 @@ def write_fixture(directory):
     version = read_version()
     traffic = make_traffic()
     cluster = Cluster(directory / "cluster")
-    cluster.start("--nodes", 2, "--feeds", 2, "--memory-limit", "512MiB",
+    cluster.start("--nodes", NODE_COUNT, "--feeds", 2, "--memory-limit", "512MiB",
                   "--set", "worker_threads=2", "--set", "io_threads=1")
     try:
         send_traffic(cluster, traffic, directory / "input.hdr")
