@@ -64,7 +64,7 @@ The next thing to try is a local parity per half group (8 + 2 local + 1 global):
 ## The final runs collapsed
 
 Two of three 120 s rehearsals of `52437e3` met every timing condition. The third had a 6 s backlog.
-On `898e20f`, 11 of 12 runs with defaults were invalid ([docs/scaling.md](../docs/scaling.md)). The code was frozen, so nothing
+On `898e20f`, 11 of 12 runs with defaults were invalid ([the runs](scaling-898e20f.md)). The code was frozen, so nothing
 below has been fixed.
 
 - In six of the seven `exchange` runs the scan's collector fell behind from the first seconds. Its machine needs 290 to 330 MB/s,

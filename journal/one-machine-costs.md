@@ -5,7 +5,7 @@
 The aim was `reference` at 450 million packets/s and 0.7 of release 0.1.0's CPU time, with no other shape 20% worse.
 Neither number was reached. At 320 million for 32 s on an idle AVX2 machine, `7e7efca` took 58, 58 and 57 ns per packet
 against 74, 58 and 56. Parts removed 5 ns of splits and deliveries, but added 2 ns in collectors, 1 in validation and
-2 in queries. Apart from the generator, no symbol had more than 3.5 ns. The final figures are in docs/performance.md.
+2 in queries. Apart from the generator, no symbol had more than 3.5 ns. The final figures are in [performance-898e20f.md](performance-898e20f.md).
 
 ## Windows with both kinds of frames
 
