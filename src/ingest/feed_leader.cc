@@ -85,6 +85,9 @@ FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogSe
 Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     const wire::OpenSessionRequest& request) {
   if (request.has_expected_sequence() && request.expected_sequence() != state_.get_end().sequence) {
+    // The end of a replaced leader is stale, and the refusal is permanent.
+    TRAFMAT_CO_TRY(co_await wait_for_commit());
+    TRAFMAT_CO_TRY(co_await writer_->confirm_leadership());
     co_return make_error(ErrorCode::kFenced, "another writer has appended, which fenced this one");
   }
   wire::OpenSessionResponse response;

@@ -77,6 +77,15 @@ TEST_F(FeedWriterTest, NewWriterFencesTheOldOne) {
   expect_log_contents(300);
 }
 
+TEST_F(FeedWriterTest, OnlyALeaderWithAQuorumRefusesAnUnexpectedSequence) {
+  const FeedWriterConfig config{.expected_sequence = 5, .retry_timeout = std::chrono::seconds(2)};
+  EXPECT_EQ(open_writer(&key, {.expected_sequence = 5}).error().code, ErrorCode::kFenced);
+  const NodeId leader = find_leader();
+  cluster.stop_node((leader + 1) % 3);
+  cluster.stop_node((leader + 2) % 3);
+  EXPECT_EQ(open_writer(&key, config).error().code, ErrorCode::kTimeout);
+}
+
 TEST_F(FeedWriterTest, WrongKeyOrFeedIsRefusedWithoutFencing) {
   const auto writer = open_writer(&key).value();
   const AnonymizationKey other_key{{9}};
