@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstdint>
 #include <string_view>
 
@@ -19,6 +20,13 @@ using IpAddress = std::array<std::uint8_t, 16>;
   }
   return {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF, bytes[0], bytes[1], bytes[2], bytes[3]};
 }
+
+struct UdpEndpoint {
+  auto operator<=>(const UdpEndpoint&) const = default;
+
+  IpAddress address{};
+  std::uint16_t port = 0;
+};
 
 struct IpNetwork {
   // Accepts an IPv4 or IPv6 address with an optional "/LENGTH". The error names `name`.

@@ -132,6 +132,27 @@ TEST(InterfaceSourceTest, MergedPacketCountsAsItsSegments) {
   });
 }
 
+TEST(InterfaceSourceTest, MergedPacketThatTheKernelCannotDescribeIsLostAndNotInvented) {
+  run_with_tap([](FileDescriptor device) {
+    const StopFlag stop = true;
+    const auto source = open_interface_source("tap0", stop, {}, {1, 1 << 20}).value();
+    // UDP fragmentation offload, which a ring's offload header cannot express.
+    const std::array<std::uint16_t, 5> offload = {0x0301, 42, 1000, 34, 6};
+    write_tcp_frame(device, 1, 10);
+    ASSERT_OK(write_all(
+        device.get(),
+        as_byte_span(std::string(reinterpret_cast<const char*>(offload.data()), sizeof(offload)) +
+                     make_udp_frame(std::string(3000, 0), 2))));
+    write_tcp_frame(device, 3, 10);
+    const DecodedInput input = read_all_headers(*source);
+    EXPECT_EQ(list_sources(input), (std::vector<std::uint32_t>{1, 3}));
+    EXPECT_EQ(input.total_loss, (PacketLoss{1, 0}));
+    for (const PacketHeader header : input.headers) {
+      EXPECT_NE(static_cast<HeaderStatus>(header.status), HeaderStatus::kTruncated);
+    }
+  });
+}
+
 TEST(InterfaceSourceTest, PacketsThatOverflowOneRingComeFromTheOthersInOrder) {
   run_with_tap([](FileDescriptor device) {
     cpu_set_t cpus{};

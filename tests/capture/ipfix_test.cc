@@ -81,6 +81,31 @@ TEST(IpfixTest, RecordsBeforeTheirTemplateAreLost) {
   EXPECT_EQ(input.total_loss, (PacketLoss{0, 1}));
 }
 
+TEST(IpfixTest, EachSourcePortHasItsOwnTemplatesAndSequence) {
+  constexpr std::size_t kSourcePortOffset = 34;
+  std::string other_session = make_message(900, make_ipfix_set(2, encode_u16({256, 1, 313, 20})) +
+                                                    make_ipfix_set(256, make_ipv4_header(7, 8)));
+  other_session.replace(kSourcePortOffset, 2, encode_u16({50001}));
+  const DecodedInput input =
+      decode_messages({make_first_message(), other_session, make_data_message(2)});
+  EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 9, 0}, PacketHeader{7, 8, 0},
+                                         PacketHeader{2, 9, 0}, PacketHeader{3, 9, 0}));
+  EXPECT_EQ(input.total_loss, PacketLoss{});
+}
+
+TEST(IpfixTest, SectionWithAnOffsetOrOfAnotherLinkTypeIsSkipped) {
+  // dataLinkFrameType, sectionOffset and dataLinkFrameSection.
+  std::string records;
+  for (const std::string& fields : {encode_u16({1, 0}), encode_u16({1, 4}), encode_u16({2, 0})}) {
+    records += fields + make_ipv4_frame(1, 2);
+  }
+  const DecodedInput input = decode_messages(
+      {make_message(0, make_ipfix_set(2, encode_u16({256, 3, 408, 2, 409, 2, 315, 34})) +
+                           make_ipfix_set(256, records))});
+  EXPECT_THAT(input.headers,
+              ElementsAre(PacketHeader{1, 2, 0}, PacketHeader{0, 0, 5}, PacketHeader{0, 0, 5}));
+}
+
 TEST(IpfixTest, DuplicateMessageCountsOnce) {
   EXPECT_EQ(decode_messages({make_first_message(), make_data_message(2), make_data_message(2)})
                 .headers.size(),

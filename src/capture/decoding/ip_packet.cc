@@ -73,13 +73,15 @@ std::optional<IpPayload> find_ip_payload(const NetworkPacket& packet) {
 
 std::optional<UdpDatagram> find_udp_datagram(const IpPayload& payload) {
   ByteReader reader(payload.bytes);
-  const auto destination_port = static_cast<std::uint16_t>(reader.read_u32());
+  const std::uint16_t source_port = reader.read_u16();
+  const std::uint16_t destination_port = reader.read_u16();
   const std::size_t datagram_bytes = reader.read_u32() >> 16;
   if (payload.protocol != kUdpProtocol || payload.fragment_offset != 0 || reader.is_overrun() ||
       datagram_bytes < kUdpHeaderBytes) {
     return std::nullopt;
   }
-  return UdpDatagram{destination_port, reader.read_bytes(datagram_bytes - kUdpHeaderBytes)};
+  return UdpDatagram{source_port, destination_port,
+                     reader.read_bytes(datagram_bytes - kUdpHeaderBytes)};
 }
 
 std::uint16_t sum_checksum_words(ByteSpan bytes, std::uint64_t initial) {

@@ -50,6 +50,7 @@ struct IpPayload {
 [[nodiscard]] std::optional<IpPayload> find_ip_payload(const NetworkPacket& packet);
 
 struct UdpDatagram {
+  std::uint16_t source_port = 0;
   std::uint16_t destination_port = 0;
   ByteSpan payload;  // The captured part.
 };

@@ -88,10 +88,11 @@ class SampleCaptureSource final : public BatchSource {
   }
 
   void decode_payload(const IpPayload& payload) {
-    const std::optional<UdpDatagram> datagram = find_udp_datagram(payload);
+    const UdpDatagram datagram = find_udp_datagram(payload).value_or(UdpDatagram{});
     decoder_->decode_datagram(
-        make_ip_address(payload.addresses.first(payload.addresses.size() / 2)),
-        datagram ? datagram->payload : ByteSpan(), batch_);
+        {make_ip_address(payload.addresses.first(payload.addresses.size() / 2)),
+         datagram.source_port},
+        datagram.payload, batch_);
     batch_.timestamps.resize(batch_.headers.size(), timestamp_);
   }
 

@@ -39,6 +39,11 @@ Status set_option(const FileDescriptor& socket, int level, int name, const T& va
   return {};
 }
 
+// The kernel reserves a record before it fills the offload header. If that cannot describe the
+// packet (SCTP, UDP fragmentation, and UDP segmentation before Linux 6.2), it counts a drop, and
+// leaves stale bytes in the record, except for tp_next_offset and tp_status.
+bool is_written(const tpacket3_hdr& header) { return (header.tp_status & TP_STATUS_USER) != 0; }
+
 // For a link other than Ethernet, the kernel has already found the network header.
 [[gnu::noinline]] CapturedPacket remove_link_header(const CapturedPacket& packet,
                                                     std::size_t header_bytes,
@@ -144,7 +149,9 @@ std::optional<std::uint64_t> PacketRing::find_next_block_time() const {
   // The block's own first timestamp is when it was opened, which can be long before any packet.
   const auto& first =
       *reinterpret_cast<const tpacket3_hdr*>(get_next_block() + block.offset_to_first_pkt);
-  return block.num_pkts == 0 ? 0 : std::uint64_t{first.tp_sec} * 1'000'000'000 + first.tp_nsec;
+  return block.num_pkts == 0 || !is_written(first)
+             ? 0
+             : std::uint64_t{first.tp_sec} * 1'000'000'000 + first.tp_nsec;
 }
 
 std::size_t PacketRing::read_block(std::vector<CapturedPacket>& packets) const {
@@ -159,6 +166,10 @@ std::size_t PacketRing::read_block(std::vector<CapturedPacket>& packets) const {
       __builtin_prefetch(record + kPrefetchDistanceBytes + offset);
     }
     const auto& header = *reinterpret_cast<const tpacket3_hdr*>(record);
+    if (!is_written(header)) [[unlikely]] {
+      record += header.tp_next_offset;
+      continue;
+    }
     const auto& link =
         *reinterpret_cast<const sockaddr_ll*>(record + TPACKET_ALIGN(sizeof(header)));
     const std::uint8_t* bytes = record + header.tp_mac;

@@ -20,7 +20,11 @@ constexpr std::size_t kMaxStateCount = std::size_t{1} << 22;
 constexpr std::uint32_t kMaxLateRecordCount = 1 << 12;
 constexpr std::uint32_t kMaxWrappingGap = 1 << 24;
 
-// One observation domain of one exporter. Its sequence numbers count data records.
+constexpr PacketHeader kUnsupportedHeader{
+    .status = static_cast<std::uint8_t>(HeaderStatus::kUnsupportedEncapsulation)};
+
+// One observation domain of one transport session, which includes the source port (RFC 7011,
+// section 8.4). Its sequence numbers count data records.
 struct Domain {
   std::map<std::uint16_t, IpfixTemplate> templates;
   std::map<std::uint64_t, std::uint32_t> selector_rates;
@@ -42,16 +46,20 @@ class IpfixDecoder final : public SampleDecoder {
  public:
   explicit IpfixDecoder(const DecodeOptions& options) : options_(options) {}
 
-  void decode_datagram(const IpAddress& sender, ByteSpan datagram, HeaderBatch& batch) override {
+  void decode_datagram(const UdpEndpoint& sender, ByteSpan datagram, HeaderBatch& batch) override {
     ByteReader reader(datagram);
     const std::uint16_t version = reader.read_u16();
     const std::size_t message_bytes = reader.read_u16();
     reader.skip_bytes(4);  // The export time.
     const std::uint32_t sequence = reader.read_u32();
     const std::pair key(sender, reader.read_u32());
-    if (version != kVersion || reader.is_overrun() || message_bytes < kMessageHeaderBytes ||
-        (domains_.size() == kMaxExporterCount && !domains_.contains(key))) {
+    if (version != kVersion || reader.is_overrun() || message_bytes < kMessageHeaderBytes) {
       ++statistics_.ignored_packet_count;
+      return;
+    }
+    if (domains_.size() == kMaxExporterCount && !domains_.contains(key)) {
+      ++statistics_.ignored_packet_count;
+      ++loss_.unknown_loss_count;
       return;
     }
     // Two exporters can send equal templates in the same second, so only data is a duplicate.
@@ -147,7 +155,9 @@ class IpfixDecoder final : public SampleDecoder {
         const std::uint32_t rate = find_sampling_rate(record, domain);
         record_sampling_rate(rate);
         domain.sample_weight = std::max(rate, 1U);
-        batch.headers.push_back(decode_packet(*record.packet, options_.decapsulates));
+        batch.headers.push_back(record.is_supported
+                                    ? decode_packet(*record.packet, options_.decapsulates)
+                                    : kUnsupportedHeader);
         batch.sampling_rates.push_back(domain.sample_weight);
       } else {
         ++statistics_.headerless_sample_count;
@@ -212,7 +222,7 @@ class IpfixDecoder final : public SampleDecoder {
   }
 
   DecodeOptions options_;
-  std::map<std::pair<IpAddress, std::uint32_t>, Domain> domains_;
+  std::map<std::pair<UdpEndpoint, std::uint32_t>, Domain> domains_;
   std::size_t state_count_ = 0;
 };
 

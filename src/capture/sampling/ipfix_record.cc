@@ -8,6 +8,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint16_t kVariableLength = UINT16_MAX;
+constexpr std::uint64_t kEthernetFrameType = 1;
 
 enum Element : std::uint16_t {
   kSamplingInterval = 34,
@@ -22,6 +23,8 @@ enum Element : std::uint16_t {
   kDataLinkFrameSize = 312,
   kIpHeaderPacketSection = 313,
   kDataLinkFrameSection = 315,
+  kDataLinkFrameType = 408,
+  kSectionOffset = 409,
   kSectionExportedOctets = 410,
 };
 
@@ -91,6 +94,8 @@ IpfixRecord IpfixRecord::read_from(ByteReader& reader, const IpfixTemplate& layo
   SamplingParameters sampling;
   std::size_t wire_bytes = 0;
   std::size_t exported_bytes = SIZE_MAX;
+  std::uint64_t frame_type = 0;  // 0 if the record states none.
+  std::uint64_t section_offset = 0;
   for (const IpfixTemplate::Field& field : layout.fields) {
     const ByteSpan value = read_field(reader, field.length);
     switch (field.element) {
@@ -104,6 +109,12 @@ IpfixRecord IpfixRecord::read_from(ByteReader& reader, const IpfixTemplate& layo
         break;
       case kDataLinkFrameSize:
         wire_bytes = parse_unsigned(value);
+        break;
+      case kDataLinkFrameType:
+        frame_type = parse_unsigned(value);
+        break;
+      case kSectionOffset:
+        section_offset = parse_unsigned(value);
         break;
       case kSectionExportedOctets:
         exported_bytes = parse_unsigned(value);
@@ -132,6 +143,8 @@ IpfixRecord IpfixRecord::read_from(ByteReader& reader, const IpfixTemplate& layo
     }
   }
   if (record.packet) {
+    record.is_supported = section_offset == 0 && (frame_type <= kEthernetFrameType ||
+                                                  record.packet->link_layer == LinkLayer::kRawIp);
     // A section of fixed length is padded.
     const ByteSpan section = record.packet->bytes;
     record.packet.emplace(LinkLayer{record.packet->link_layer},

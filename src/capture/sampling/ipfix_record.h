@@ -30,6 +30,8 @@ struct IpfixRecord {
   static IpfixRecord read_from(ByteReader& reader, const IpfixTemplate& layout);
 
   std::optional<CapturedPacket> packet;
+  // False if `packet` does not begin with its first header, or is a frame other than Ethernet.
+  bool is_supported = true;
   std::optional<std::uint64_t> selector_id;
   std::uint32_t sampling_rate = 0;  // 0 if the record states none.
 };

@@ -22,7 +22,8 @@ class SampleDecoder {
 
   // Appends a header and a sampling rate to `batch` for each sampled packet. Accepts arbitrary
   // bytes. A copy of a recent datagram appends nothing.
-  virtual void decode_datagram(const IpAddress& sender, ByteSpan datagram, HeaderBatch& batch) = 0;
+  virtual void decode_datagram(const UdpEndpoint& sender, ByteSpan datagram,
+                               HeaderBatch& batch) = 0;
 
   // A gap in an exporter's sequence stays open for a while, because a late datagram may fill it.
   [[nodiscard]] bool has_open_gaps() const { return open_gap_count_ != 0; }

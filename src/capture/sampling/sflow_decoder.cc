@@ -89,7 +89,7 @@ class SflowDecoder final : public SampleDecoder {
  public:
   explicit SflowDecoder(const DecodeOptions& options) : options_(options) {}
 
-  void decode_datagram(const IpAddress& sender, ByteSpan datagram, HeaderBatch& batch) override {
+  void decode_datagram(const UdpEndpoint& sender, ByteSpan datagram, HeaderBatch& batch) override {
     ByteReader reader(datagram);
     const std::uint32_t version = reader.read_u32();
     const std::uint32_t address_type = reader.read_u32();
@@ -111,7 +111,7 @@ class SflowDecoder final : public SampleDecoder {
     SflowStream* stream = nullptr;
     if (agent != nullptr) {
       agent->max_sequence = std::max(agent->max_sequence, sequence);
-      stream = find_stream(*agent, sender);
+      stream = find_stream(*agent, sender.address);
     }
     if (stream != nullptr) {
       open_gap_count_ -= stream->has_open_gap() ? 1 : 0;

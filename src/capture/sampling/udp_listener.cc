@@ -32,6 +32,10 @@ union SocketAddress {
             : ByteSpan(ipv6.sin6_addr.s6_addr));
   }
 
+  [[nodiscard]] std::uint16_t get_port() const {
+    return ntohs(generic.sa_family == AF_INET ? ipv4.sin_port : ipv6.sin6_port);
+  }
+
   sockaddr_in6 ipv6;
   sockaddr_in ipv4;
   sockaddr generic;
@@ -79,8 +83,8 @@ class UdpListener final : public BatchSource {
       if (senders_.empty() || std::ranges::any_of(senders_, [&](const IpNetwork& network) {
             return network.contains_address(sender);
           })) {
-        decoder_->decode_datagram(sender, {datagram_.data(), static_cast<std::size_t>(size)},
-                                  batch_);
+        decoder_->decode_datagram({sender, source.get_port()},
+                                  {datagram_.data(), static_cast<std::size_t>(size)}, batch_);
       } else {
         ++refused_count_;
       }
