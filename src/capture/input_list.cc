@@ -84,8 +84,9 @@ Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
 Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& stop) {
   while (!stop) {
     if (queue_.empty()) {
-      TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_changed_files());
-      for (const std::string& path : paths) {
+      TRAFMAT_ASSIGN(const auto files, list_changed_files());
+      queued_inodes_ = {files.begin(), files.end()};
+      for (const auto& [path, inode] : files) {
         // If it is gone or unsupported, reading it says so.
         const Result<Input> input = Input::resolve(path, settings_);
         queue_.push_back(input.ok() ? *input : Input{.name = path});
@@ -106,19 +107,29 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
           return check_growth(path, inode);
         };
       }
-      return std::optional(std::move(input));
     }
+    return std::optional(std::move(input));
   }
   return std::optional<Input>();
+}
+
+bool DirectoryFollower::has_successor(const std::string& path) const {
+  const Result<std::vector<std::string>> paths = list_files(directory_);
+  return paths.ok() && std::ranges::any_of(*paths, [&](const std::string& other) {
+           struct stat status{};
+           return other != path &&
+                  (remove_compression_suffix(other) == path ||
+                   (stat(other.c_str(), &status) == 0 && status.st_ino == queued_inodes_.at(path)));
+         });
 }
 
 DirectoryFollower::FileVersion DirectoryFollower::get_version(const struct stat& status) {
   return {status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
 }
 
-Result<std::vector<std::string>> DirectoryFollower::list_changed_files() {
+Result<std::vector<std::pair<std::string, ino_t>>> DirectoryFollower::list_changed_files() {
   TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_files(directory_));
-  std::vector<std::string> changed_paths;
+  std::vector<std::pair<std::string, ino_t>> changed_files;
   std::map<std::string, FileVersion> remaining_versions;
   for (const std::string& path : paths) {
     struct stat status{};
@@ -129,11 +140,11 @@ Result<std::vector<std::string>> DirectoryFollower::list_changed_files() {
     const bool is_ready =
         status.st_size != 0 && (find_compression_by_suffix(path) == nullptr || is_idle(status));
     if (is_ready && (entry == remaining_versions.end() || entry->second != get_version(status))) {
-      changed_paths.push_back(path);
+      changed_files.emplace_back(path, status.st_ino);
     }
   }
   read_versions_ = std::move(remaining_versions);
-  return changed_paths;
+  return changed_files;
 }
 
 // The source is at the end of the file, and reads once more after a result of false.
@@ -150,7 +161,7 @@ bool DirectoryFollower::check_growth(const std::string& path, ino_t inode) {
   if (!queue_.empty()) {
     return false;
   }
-  const Result<std::vector<std::string>> others = list_changed_files();
+  const auto others = list_changed_files();
   return others.ok() && others->empty();
 }
 

@@ -26,20 +26,25 @@ class DirectoryFollower {
 
   // Waits for a file that is new, or has changed since it was returned, and returns nullopt after a
   // stop request. The input grows with its file, until that is idle and another one is waiting. It
-  // must be read before the next call.
+  // must be read before the next call, and can have been deleted since it was listed.
   Result<std::optional<Input>> wait_for_input(const StopFlag& stop);
+
+  // Returns whether the directory has the file of the last input under another name, or compressed.
+  [[nodiscard]] bool has_successor(const std::string& path) const;
 
  private:
   // The inode, the size and the modification time.
   using FileVersion = std::tuple<ino_t, off_t, time_t, std::int64_t>;
 
   static FileVersion get_version(const struct stat& status);
-  Result<std::vector<std::string>> list_changed_files();
+  // Returns their paths and inodes.
+  Result<std::vector<std::pair<std::string, ino_t>>> list_changed_files();
   bool check_growth(const std::string& path, ino_t inode);
 
   std::string directory_;
   InputSettings settings_;
   std::map<std::string, FileVersion> read_versions_;  // By path.
+  std::map<std::string, ino_t> queued_inodes_;        // By path.
   std::vector<Input> queue_;                          // The next one is last.
 };
 

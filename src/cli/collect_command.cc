@@ -195,13 +195,14 @@ struct CollectCommand {
     CollectProgress progress;
     StopFlag stop = false;
     InputCollector collector(context.runtime, collector_client, stop, sampling_rate, replays);
-    const auto send_input = [&](const Input& input) -> Status {
+    const auto make_config = [&](const Input& input) -> Result<FeedWriterConfig> {
       TRAFMAT_ASSIGN(FeedWriterConfig config, make_writer_config(input));
       config.on_retry = [&](const Error& cause) { progress.report_retry(cause); };
-      return collector.collect_input(input, std::move(config), token);
+      return config;
     };
-    std::future<Status> result = std::async(
-        std::launch::async, [&] { return inputs.collect_inputs(collector, send_input, stop); });
+    std::future<Status> result = std::async(std::launch::async, [&] {
+      return inputs.collect_inputs(collector, make_config, token, stop);
+    });
     monitor_collection(collector, result, progress, stop);
 
     Status status = result.get();

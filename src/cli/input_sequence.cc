@@ -37,14 +37,16 @@ Result<InputSequence> InputSequence::create(const std::vector<std::string>& name
   return sequence;
 }
 
-Status InputSequence::collect_inputs(const InputCollector& collector,
-                                     const std::function<Status(const Input&)>& collect_input,
-                                     const StopFlag& stop) {
-  const auto collect_next_input = [&](const Input& input) {
+Status InputSequence::collect_inputs(
+    InputCollector& collector,
+    const std::function<Result<FeedWriterConfig>(const Input&)>& make_config,
+    const InputCollector::Token& token, const StopFlag& stop) {
+  const auto collect_next_input = [&](const Input& input) -> Status {
     if (!reports_.empty()) {
       print_input_warnings(reports_.back().input, reports_.back().statistics);
     }
-    Status status = collect_input(input);
+    TRAFMAT_ASSIGN(FeedWriterConfig config, make_config(input));
+    Status status = collector.collect_input(input, std::move(config), token);
     reports_.push_back(collector.get_status().current);
     return status;
   };
@@ -70,7 +72,14 @@ Status InputSequence::collect_inputs(const InputCollector& collector,
     if (!is_caused_by_file(status.error()) || !status.error().message.starts_with(input->name)) {
       return status;
     }
-    fmt::print(stderr, "warning: {}; continuing with the next file\n", status.error().message);
+    if (status.error().code == ErrorCode::kNotFound && follower_->has_successor(input->name)) {
+      continue;
+    }
+    fmt::print(stderr,
+               "warning: {}; recording a loss of unknown size, and continuing with the next file\n",
+               status.error().message);
+    TRAFMAT_ASSIGN(FeedWriterConfig config, make_config(*input));
+    TRAFMAT_TRY(collector.record_unread_packets(status.error(), std::move(config), token));
   }
   return {};
 }

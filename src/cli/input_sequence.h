@@ -20,12 +20,12 @@ class InputSequence {
   // Whether only a signal ends the sequence.
   [[nodiscard]] bool is_live() const { return follower_ || inputs_.front().is_live(); }
 
-  // Calls `collect_input`, which must use `collector`, for each input, and prints the warnings of
-  // all but the last. A list ends at its first error. A directory continues after a file that
-  // cannot be used, and reads it again if it changes.
-  Status collect_inputs(const InputCollector& collector,
-                        const std::function<Status(const Input&)>& collect_input,
-                        const StopFlag& stop);
+  // Passes each input to `collector`, and prints the warnings of all but the last. A list ends at
+  // its first error. A directory records a file that cannot be used as a loss, continues, and reads
+  // that file again if it changes.
+  Status collect_inputs(InputCollector& collector,
+                        const std::function<Result<FeedWriterConfig>(const Input&)>& make_config,
+                        const InputCollector::Token& token, const StopFlag& stop);
 
   // For a directory, only the newest ones.
   [[nodiscard]] const std::deque<InputReport>& get_reports() const { return reports_; }

@@ -45,6 +45,12 @@ Status BatchSubmitter::finish_input() {
   return submit_held_batch();
 }
 
+Status BatchSubmitter::submit_loss(PacketLoss loss, std::string cursor) {
+  following_loss_ += loss;
+  cursor_ = std::move(cursor);
+  return finish_input();
+}
+
 Status BatchSubmitter::choose_sampling_rate(std::span<const std::uint32_t> rates) {
   if (!rates.empty()) {
     TRAFMAT_TRY(runtime_.run_blocking(writer_.wait_for_session(Clock::now() + kStallTimeout)));

@@ -38,6 +38,9 @@ class BatchSubmitter {
   // Submits the held batch and the loss that follows it.
   Status finish_input();
 
+  // Submits a loss that belongs to no input's headers, with `cursor` as its position.
+  Status submit_loss(PacketLoss loss, std::string cursor);
+
   // Of the submitted headers.
   [[nodiscard]] const StatusCounts& get_status_counts() const { return status_counts_; }
   // The headers that the buffer had no room for.

@@ -66,4 +66,16 @@ Status set_input_aliases(const Input& input, CaptureTime first_timestamp,
   return {};
 }
 
+std::vector<std::uint64_t> compute_failure_aliases(const Input& input,
+                                                   const InputStatistics& statistics,
+                                                   const Error& error) {
+  const Result<std::vector<std::uint64_t>> aliases = compute_file_aliases(input);
+  if (!aliases.ok()) {
+    return {};
+  }
+  // A ring of files reuses inodes, but not timestamps.
+  return {hash_alias(input, fmt::format("failure of {} from {}: {}", aliases->back(),
+                                        statistics.first_timestamp, error.message))};
+}
+
 }  // namespace trafmat

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "capture/input.h"
 #include "client/feed_writer.h"
@@ -15,5 +16,10 @@ namespace trafmat {
 // less a compression suffix, and of its inode. Any other stream has none.
 Status set_input_aliases(const Input& input, CaptureTime first_timestamp,
                          const InputStatistics& statistics, FeedWriterConfig& config);
+
+// Returns an alias of `error` in this file, or none if the file no longer exists.
+[[nodiscard]] std::vector<std::uint64_t> compute_failure_aliases(const Input& input,
+                                                                 const InputStatistics& statistics,
+                                                                 const Error& error);
 
 }  // namespace trafmat

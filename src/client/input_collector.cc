@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "client/batch_submitter.h"
+#include "client/input_aliases.h"
 
 namespace trafmat {
 namespace {
@@ -36,6 +37,25 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   update_input_statistics();
   TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
   return read_status;
+}
+
+Status InputCollector::record_unread_packets(const Error& error, FeedWriterConfig config,
+                                             const Token& token) {
+  config.input_aliases = compute_failure_aliases(input_, get_status().current.statistics, error);
+  TRAFMAT_TRY(open_writer(std::move(config), token));
+  if (!writer_->get_status().input_cursors.empty()) {
+    return {};
+  }
+  BatchSubmitter submitter(runtime_, *writer_, resampler_, {});
+  TRAFMAT_TRY(
+      submitter.submit_loss({.unknown_loss_count = 1},
+                            has_aliases_ ? InputCursor({}).compute_position().serialize() : ""));
+  {
+    const std::lock_guard lock(mutex_);
+    std::ranges::transform(status_.status_counts, submitter.get_status_counts(),
+                           status_.status_counts.begin(), std::plus{});
+  }
+  return runtime_.run_blocking(writer_->flush());
 }
 
 CollectionStatus InputCollector::get_status() const {

@@ -54,6 +54,10 @@ class InputCollector {
   // acknowledgement of the preceding headers. Each call has a session of its own.
   Status collect_input(Input input, FeedWriterConfig config, const Token& token);
 
+  // Adds a loss of unknown size to the feed after collect_input() has returned `error`, unless an
+  // earlier run did so for the same error in the same file. Blocks until it is acknowledged.
+  Status record_unread_packets(const Error& error, FeedWriterConfig config, const Token& token);
+
   // Thread-safe.
   [[nodiscard]] CollectionStatus get_status() const;
 

@@ -7,14 +7,14 @@ from harness.processes import BINARY, run_trafmat, wait_until
 
 
 @contextlib.contextmanager
-def open_collector(cluster, *arguments):
-    """Starts `collect` on feed 0, waits until its session is open, and kills it on exit."""
+def open_collector(cluster, *arguments, first_message=b"collecting"):
+    """Starts `collect` on feed 0, by default waits for its session, and kills it on exit."""
     process = subprocess.Popen(
         [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0", *arguments],
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
     )
     try:
-        assert any(line.startswith(b"collecting") for line in process.stderr)
+        assert any(line.startswith(first_message) for line in process.stderr)
         yield process
     finally:
         process.kill()

@@ -4,6 +4,7 @@ import bz2
 import gzip
 import json
 import lzma
+import os
 import struct
 import subprocess
 
@@ -11,7 +12,7 @@ import pytest
 from harness.collection import (
     open_collector, query_whole_feed, run_collect, wait_for_seen_packets,
 )
-from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat
+from harness.processes import SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat, wait_until
 
 FIELD_DIRECTORY = SOURCE_DIRECTORY.parent / "shared" / "field-inputs"
 METRICS = ["valid_packets", "unique_links", "unique_sources", "unique_destinations",
@@ -50,6 +51,10 @@ def make_pcapng(indexes, drop_count=0):
         time = divmod(FIRST_SECOND * 10**6 + index // 3 * 1000, 1 << 32)
         blocks.append(make_block(6, struct.pack("<5I", 0, *time, 20, 20) + make_ip_header(index)))
     return b"".join(blocks) + make_block(5, struct.pack("<3IHHQ", 0, 0, 0, 5, 8, drop_count))
+
+
+def read_feed_status(cluster):
+    return cluster.api.get_status()["feeds"][0]
 
 
 @pytest.fixture
@@ -154,7 +159,6 @@ def test_follower_sends_growing_and_rotated_files_once(start_cluster, tmp_path):
         with open_collector(cluster, "--follow", directory) as follower:
             wait_for_seen_packets(cluster, 100)
             file.write(first[24 + 36 * 100 + 7:])
-            (directory / "notes.txt").write_text("x" * 100)
             (directory / "1.pcap").write_bytes(make_pcap(range(200, 300)))
             wait_for_seen_packets(cluster, 300)
             (directory / "1.pcap.gz").write_bytes(gzip.compress(make_pcap(range(200, 300))))
@@ -167,8 +171,40 @@ def test_follower_sends_growing_and_rotated_files_once(start_cluster, tmp_path):
             run_collect(cluster, tmp_path / "other.pcap")
             (directory / "2.pcap").write_bytes(make_pcap(range(360, 400)))
             _, errors = follower.communicate(timeout=TIMEOUT_SECONDS)
-    assert b"fenced" in errors and b"notes.txt: not a pcap" in errors
+    assert b"fenced" in errors
     assert query_whole_feed(cluster, 360)["max_link_packets"] == 1
+
+
+def test_follower_records_each_unreadable_file_as_one_loss(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    directory = tmp_path / "ring"
+    directory.mkdir()
+    (directory / "0.pcap").write_bytes(bytes(100))
+    (directory / "1.pcap").write_bytes(make_pcap(range(100)) + b"\xFF" * 100)
+    (directory / "2.pcap.gz").write_bytes(gzip.compress(make_pcap(range(100, 150)))[:-20])
+    os.utime(directory / "2.pcap.gz", (FIRST_SECOND, FIRST_SECOND))
+    for run in (1, 2):  # The second run reads the same files again.
+        (directory / f"intact-{run}.pcap").write_bytes(make_pcap(range(run * 200, run * 200 + 10)))
+        with open_collector(cluster, "--follow", directory, first_message=b"warning"):
+            wait_until(lambda: read_feed_status(cluster).get("valid_packets") == 100 + 10 * run)
+        assert read_feed_status(cluster)["unknown_losses"] == 3
+
+
+@pytest.mark.parametrize("new_name, loss_count", [("renamed.pcap", 0), (".hidden", 1)])
+def test_follower_records_a_file_that_is_removed_before_its_turn(
+        start_cluster, tmp_path, new_name, loss_count):
+    cluster = start_cluster(node_count=1)
+    directory = tmp_path / "ring"
+    directory.mkdir()
+    for index in range(3):
+        (directory / f"{index}.pcap").write_bytes(make_pcap(range(index * 30, index * 30 + 30)))
+    cluster.kill_node(0)
+    # Its first retry follows the listing.
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        (directory / "1.pcap").rename(directory / new_name)
+        cluster.restart_node(0)
+        wait_until(lambda: read_feed_status(cluster).get("valid_packets") == 90 - 30 * loss_count)
+    assert read_feed_status(cluster)["unknown_losses"] == loss_count
 
 
 @pytest.mark.parametrize("protocol, payload, advice", [
