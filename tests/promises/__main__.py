@@ -3,9 +3,10 @@
 import argparse
 import contextlib
 import os
+import signal
 import sys
 import tempfile
-import time
+import threading
 from pathlib import Path
 
 from promises.checker import PROMISES, check_history
@@ -41,6 +42,8 @@ def parse_arguments():
     recording.add_argument("--seed", type=int, default=1)
     recording.add_argument("--rate", type=int, default=400_000, help="headers/s of one feed")
     recording.add_argument("--stdin-rate", type=int, help="headers/s of feed 3; default: --rate")
+    recording.add_argument("--scans", action="store_true",
+                           help="feeds 0 and 3 have a hot row, a hot column and 2^20 links")
     recording.add_argument("--recovery-timeout", type=float, default=120, metavar="SECONDS")
     recording.add_argument("--clock-error", type=float, default=1, metavar="SECONDS",
                            help="the tolerance of at=TIME")
@@ -59,7 +62,8 @@ def parse_arguments():
                         default=[[name] for name in FAULTS], help="default: each fault singly")
     record = commands.add_parser("record", parents=[recording], help="load an existing cluster")
     record.add_argument("--site", type=Path, required=True, help="the output of `trafmat init`")
-    record.add_argument("--duration", type=float, default=300, metavar="SECONDS")
+    record.add_argument("--duration", type=float, default=300, metavar="SECONDS",
+                        help="the time for faults; SIGUSR1 ends it early")
     record.add_argument("--has-retention", action="store_true", help="the nodes delete old data")
     check = commands.add_parser("check", parents=[common], help="check a recorded history again")
     check.add_argument("--site", type=Path, help="default: OUTPUT_DIRECTORY/site")
@@ -77,7 +81,7 @@ def create_history(arguments, has_retention):
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     return HistoryWriter(
         arguments.output_directory / HISTORY_NAME, seed=arguments.seed,
-        clock_error=arguments.clock_error, has_retention=has_retention)
+        clock_error=arguments.clock_error, has_retention=has_retention, has_scans=arguments.scans)
 
 
 def read_key(arguments):
@@ -85,7 +89,8 @@ def read_key(arguments):
 
 
 def create_workload(arguments, history):
-    context = ClientContext(Site(arguments.site), history, Traffic(arguments.seed), arguments.seed)
+    traffic = Traffic(arguments.seed, arguments.scans)
+    context = ClientContext(Site(arguments.site), history, traffic, arguments.seed)
     return Workload(context, arguments.rate, arguments.stdin_rate or arguments.rate,
                     arguments.recovery_timeout)
 
@@ -111,12 +116,15 @@ def record_local_cluster(arguments):
 def record_existing_cluster(arguments):
     history = create_history(arguments, arguments.has_retention)
     workload = create_workload(arguments, history)
+    faults_ended = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: faults_ended.set())
     with contextlib.suppress(RecoveryTimeout):
         workload.start_clients()
         print(f"The clients are running. Inject faults for {arguments.duration} s.", flush=True)
-        time.sleep(arguments.duration)
+        faults_ended.wait(arguments.duration)
         history.record_event("fault", begin=0, name="external")
         workload.wait_for_recovery()
+        workload.probe_seal_latency(["external"])
         workload.stop_clients()
         workload.read_final_state()
     history.close()
@@ -133,7 +141,8 @@ def main():
     elif arguments.command == "record":
         record_existing_cluster(arguments)
     events = read_history(history_path)
-    violations = check_history(events, Traffic(events[0]["seed"]), read_key(arguments))
+    traffic = Traffic(events[0]["seed"], events[0]["has_scans"])
+    violations = check_history(events, traffic, read_key(arguments))
     print_report(events, violations)
     return int(any(violation.promise not in arguments.ignore for violation in violations))
 

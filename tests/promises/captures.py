@@ -42,13 +42,15 @@ def make_packet_blocks(stream, begin, end):
     return blocks.tobytes()
 
 
-def write_capture(path, stream, offset, count):
-    with open(path, "wb") as file:
-        file.write(make_block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1)))
-        file.write(make_block(1, struct.pack("<HHI", RAW_IP_LINK_TYPE, 0, 0)))
-        begin, total = offset, 0
-        for end, drop_count in list_drops(offset, count):
+def encode_capture(stream, begin, end, drops):
+    """Returns a file of the headers [begin, end), with those of `drops` that follow one of them."""
+    blocks = [make_block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1)),
+              make_block(1, struct.pack("<HHI", RAW_IP_LINK_TYPE, 0, 0))]
+    total = 0
+    for offset, drop_count in drops:
+        if begin < offset <= end:
             total += drop_count
-            file.write(make_packet_blocks(stream, begin, end))
-            file.write(make_block(5, struct.pack("<12xHHQ4x", SYSTEM_DROPS_OPTION, 8, total)))
-            begin = end
+            blocks += [make_packet_blocks(stream, begin, offset),
+                       make_block(5, struct.pack("<12xHHQ4x", SYSTEM_DROPS_OPTION, 8, total))]
+            begin = offset
+    return b"".join([*blocks, make_packet_blocks(stream, begin, end)])

@@ -20,11 +20,15 @@ def may_be_stale(use, events):
         for fault in select_events(events, "fault"))
 
 
+def get_restart_time(events):
+    """Returns when all nodes lost power before the final state was read."""
+    return min((event["end"] for event in select_events(events, "restart")), default=math.inf)
+
+
 def check_credential(name, events):
     addition = find_change(select_events(events, "add_credential", credential=name))
     removal = find_change(select_events(events, "remove_credential", credential=name), (200, 404))
-    restart_time = min((event["end"] for event in select_events(events, "restart")),
-                       default=math.inf)
+    restart_time = get_restart_time(events)
     revoking_nodes = set()
     for use in select_events(events, "use_credential", credential=name):
         if use["operation"] == "forbidden" and use["status"] not in (0, 401, 403, 429, 503):

@@ -7,7 +7,7 @@ from promises.model import Violation
 # Statuses besides 429 and 503. A retry finds the effect of an attempt whose response was lost.
 OPERATOR_STATUSES = {
     "add_feed": [], "retire_feed": [], "add_credential": [409], "remove_credential": [404],
-    "audit": []}
+    "audit": [], "name_feed": [409], "use_name": [400]}
 
 
 def check_refusal(event, allowed_statuses):

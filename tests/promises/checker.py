@@ -6,6 +6,7 @@ from promises.check_following import check_following, parse_followed_queries
 from promises.check_ingest import check_ingest
 from promises.check_listings import check_listings
 from promises.check_loss import check_loss
+from promises.check_names import check_names
 from promises.check_order import check_order
 from promises.check_peaks import check_peaks
 from promises.check_ranges import check_ranges
@@ -19,9 +20,10 @@ from promises.query import parse_queries
 PROMISES = [
     "durability", "exactly_once", "batch_rules", "collector_retries", "window_bounds",
     "exact_answers", "complete_answers", "stated_loss", "immutable_answers", "monotonic_prefixes",
-    "past_times", "freshness", "listings", "time_ranges", "peaks", "following", "retention",
-    "credentials", "audit", "no_leaks", "explicit_refusals", "bounded_memory", "no_crashes",
-    "recovery"]
+    "past_times", "freshness", "seal_latency", "listings", "time_ranges", "peaks", "following",
+    "retention", "feed_names", "credentials", "audit", "no_leaks", "explicit_refusals",
+    "bounded_memory", "no_crashes", "recovery"]
+MAX_SEAL_LATENCY_SECONDS = 5
 
 
 def is_refusal_to_start(crash, events):
@@ -42,6 +44,12 @@ def check_liveness(events):
         yield Violation("recovery", f"timeout while waiting for {event['expected']}", event)
     if not timeouts and not select_events(events, "final"):
         yield Violation("recovery", "the history ends before the final state is read", events[-1])
+
+
+def check_seal_latency(events):
+    for probe in select_events(events, "seal_probe"):
+        if (seconds := probe["end"] - probe["begin"]) > MAX_SEAL_LATENCY_SECONDS:
+            yield Violation("seal_latency", f"a window was answered after {seconds=:.1f}", probe)
 
 
 def check_memory(events):
@@ -69,8 +77,10 @@ def check_history(events, traffic, key):
         *check_peaks(events, model, oracle),
         *check_following(events, model),
         *check_retention(events, queries, model),
+        *check_names(events),
         *check_access(events, key),
         *check_refusals(events, queries, model),
+        *check_seal_latency(events),
         *check_memory(events),
         *check_liveness(events)]
     return sorted(violations, key=lambda violation: violation.event["line"])

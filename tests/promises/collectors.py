@@ -12,12 +12,15 @@ import time
 from pathlib import Path
 
 from harness.processes import BINARY
-from promises.captures import write_capture
+from promises.captures import DROP_INTERVAL, encode_capture, list_drops
 from promises.client import RateLimiter
 
 CHUNK_SIZE = 30_011
 # Of the files without a compressed copy, this share is a capture that records drops.
 CAPTURE_SHARE = 0.6
+# Of those captures, this share is rotated in a directory that `collect --follow` reads.
+FOLLOWED_SHARE = 0.25
+ROTATED_FILE_COUNT = 4
 # Separates the stream offsets of successive standard input collectors.
 RUN_OFFSET_STEP = 123_457
 
@@ -25,14 +28,14 @@ RUN_OFFSET_STEP = 123_457
 class CollectorProcess:
     """One `trafmat collect` whose input is `count` headers of the feed's stream from `offset`."""
 
-    def __init__(self, context, feed, source, offset, count, has_key, spool_directory):
+    def __init__(self, context, feed, source, offset, count, has_key, spool_directory, follows):
         self.history = context.history
         self.count = count
         self.spool_directory = spool_directory if has_key else None
         self.fields = {
             "begin": self.history.get_time(), "feed": feed, "offset": offset, "has_key": has_key,
             "input": "stdin" if source == "-" else "file", "killed": False, "contested": False,
-            "has_drops": Path(source).suffix == ".pcapng"}
+            "has_drops": Path(source).suffix == ".pcapng" or Path(source).is_dir()}
         self.stderr = tempfile.TemporaryFile("w+")
         bundle = context.site.directory / ("collector" if has_key else "client")
         self.process = subprocess.Popen(
@@ -40,7 +43,7 @@ class CollectorProcess:
              BINARY, "collect", "--cluster", bundle / "cluster.json", "--feed", str(feed),
              "--token-file", context.site.get_token_path(f"feed-{feed}"), "--threads", "1",
              "--buffer-size", "64MiB", "--format", "json", "--input-format",
-             "pcap" if self.fields["has_drops"] else "hdr", source,
+             "pcap" if self.fields["has_drops"] else "hdr", source, *["--follow"] * follows,
              *(["--spool-dir", self.spool_directory] if self.spool_directory else [])],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.stderr)
 
@@ -73,11 +76,11 @@ class CollectorDriver:
         # Holds "kill" or "duplicate". A task is done once a collector has succeeded after it.
         self.fault_requests = queue.Queue()
 
-    def start_process(self, source, offset, count, spool_directory=None):
+    def start_process(self, source, offset, count, spool_directory=None, follows=False):
         """Only a collector that has the key uses spool_directory."""
         has_key = self.random.random() < 0.75
         return CollectorProcess(
-            self.context, self.feed, source, offset, count, has_key, spool_directory)
+            self.context, self.feed, source, offset, count, has_key, spool_directory, follows)
 
     def take_fault_request(self, timeout):
         with contextlib.suppress(queue.Empty):
@@ -90,6 +93,7 @@ class FileCollectorDriver(CollectorDriver):
     def __init__(self, context, feed, rate):
         super().__init__(context, feed, rate)
         self.format_random = context.make_random(f"file formats {feed}")
+        self.rotation_random = context.make_random(f"rotation {feed}")
 
     def write_file(self, directory, content):
         """Returns its path and sometimes that of a compressed copy, which is the same input."""
@@ -99,6 +103,46 @@ class FileCollectorDriver(CollectorDriver):
             paths.append(paths[0].with_suffix(".hdr.gz"))
             paths[1].write_bytes(gzip.compress(content, compresslevel=0))
         return paths
+
+    def write_growing_file(self, path, content):
+        """Appends in pieces that end within blocks. Then renames, compresses or keeps the file."""
+        random = self.rotation_random
+        with open(path, "wb", buffering=0) as file:
+            for end in [*sorted(random.sample(range(len(content)), 2)), len(content)]:
+                file.write(content[file.tell():end])
+                time.sleep(random.choice([0, 0.05, 0.4]))
+        if random.random() < 0.3:
+            path.rename(path.with_suffix(".old"))
+        elif random.random() < 0.5:
+            path.with_suffix(".pcapng.gz").write_bytes(gzip.compress(content, compresslevel=0))
+            path.unlink()
+
+    def rotate_captures(self, directory, offset, count):
+        """Writes captures while followers read them and are killed. None sees the last file."""
+        random, drops = self.rotation_random, list_drops(offset, count)
+        # A drop at the end of a followed file may commit with either neighbouring packet.
+        boundaries = sorted(end for end in random.sample(
+            range(offset + 1, offset + count), ROTATED_FILE_COUNT - 1) if end % DROP_INTERVAL)
+        files = [(directory / f"{begin}.pcapng", encode_capture(self.stream, begin, end, drops))
+                 for begin, end in itertools.pairwise([offset, *boundaries, offset + count])]
+        while len(files) > 1:
+            follower = self.start_process(directory, offset, count, follows=True)
+            for _ in range(random.randint(1, len(files) - 1)):
+                self.write_growing_file(*files.pop(0))
+            time.sleep(random.uniform(0, 1.5))
+            follower.kill_process()
+            follower.wait_for_exit()
+        self.write_growing_file(*files[0])
+
+    def write_captures(self, directory, offset, count):
+        """Returns the input that has them."""
+        path = Path(directory, "input.pcapng")
+        if self.rotation_random.random() < FOLLOWED_SHARE:
+            self.rotate_captures(path.parent, offset, count)
+            return path.parent
+        path.write_bytes(
+            encode_capture(self.stream, offset, offset + count, list_drops(offset, count)))
+        return path
 
     def send_file(self, paths, offset, count):
         sources = itertools.cycle(self.random.sample(paths, len(paths)))
@@ -135,8 +179,8 @@ class FileCollectorDriver(CollectorDriver):
             with tempfile.TemporaryDirectory() as directory:
                 paths = self.write_file(directory, self.stream.read_bytes(offset, count))
                 if len(paths) == 1 and self.format_random.random() < CAPTURE_SHARE:
-                    paths = [paths[0].rename(paths[0].with_suffix(".pcapng"))]
-                    write_capture(paths[0], self.stream, offset, count)
+                    paths[0].unlink()
+                    paths = [self.write_captures(directory, offset, count)]
                 self.send_file(paths, offset, count)
             offset += count
 

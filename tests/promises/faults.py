@@ -264,6 +264,15 @@ def limit_bandwidth(context):
         yield {"node": node, "megabits_per_second": rate}
 
 
+@register_fault("slow_client_link", keeps_service=False)
+def limit_client_bandwidth(context):
+    """Delays all parts of every collector, which no other node can remedy."""
+    rate = context.random.choice([10, 40])
+    with context.cluster.network.limit_bandwidth(CLIENT_HOST, rate):
+        time.sleep(5)
+        yield {"megabits_per_second": rate}
+
+
 @register_fault("partition_halves", keeps_service=False)
 def partition_halves(context):
     cluster = context.cluster
@@ -341,6 +350,18 @@ def erase_disks_in_turn(context):
         context.cluster.machines[node].erase_disk()
         context.cluster.nodes[node].start_process()
     yield {"node": nodes[-1], "nodes": nodes}
+
+
+@register_fault("parts_lost_on_two_nodes", keeps_service=False, destroys_data=True)
+def erase_parts_of_two_nodes(context):
+    """A group of parts tolerates two lost disks at once. The logs, which tolerate one, stay."""
+    nodes = context.random.sample(context.get_all_nodes(), 2)
+    for node in nodes:
+        context.cluster.kill_node(node)
+    file_count = sum(context.cluster.machines[node].erase_parts() for node in nodes)
+    for node in nodes:
+        context.cluster.nodes[node].start_process()
+    yield {"nodes": nodes, "erased_files": file_count}
 
 
 @register_fault("bit_flips", destroys_data=True)

@@ -4,7 +4,7 @@ import bisect
 from dataclasses import dataclass
 
 import numpy as np
-from promises.traffic import LINK_COUNT, Stream
+from promises.traffic import Stream
 
 
 @dataclass(frozen=True)
@@ -47,8 +47,9 @@ class FeedContent:
         return extent.valid_base + extent.stream.count_valid_before(sequence + extent.shift)
 
     def count_links_before(self, sequence):
+        """Returns the valid packets of each link, or the scalar 0 for an empty prefix."""
         if sequence == 0:
-            return np.zeros(LINK_COUNT, np.int32)
+            return 0
         extent = self.find_extent(sequence)
         return extent.link_base + extent.stream.count_links_before(sequence + extent.shift)
 

@@ -4,7 +4,7 @@ import json
 import threading
 import time
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 
 class HistoryWriter:

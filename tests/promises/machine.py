@@ -81,6 +81,13 @@ class Machine:
     def erase_disk(self):
         subprocess.run(["find", self.disk, "-mindepth", "1", "-delete"], check=True)
 
+    def erase_parts(self):
+        """Returns the number of deleted files."""
+        paths = list(self.disk.rglob(f"{PART_FILE_PREFIX}*"))
+        for path in paths:
+            path.unlink()
+        return len(paths)
+
     def save_snapshot(self, name):
         shutil.rmtree(self.shim_directory / name, ignore_errors=True)
         subprocess.run(

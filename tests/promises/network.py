@@ -10,10 +10,14 @@ CLIENT_HOST = "client"
 ROUTER = "router"
 
 
+def select_namespace(host):
+    """Returns the options with which `ip` and `tc` act on the host."""
+    return [] if host == CLIENT_HOST else ["-netns", host]
+
+
 def run_ip_commands(host, commands):
-    namespace = [] if host == CLIENT_HOST else ["-netns", host]
-    subprocess.run(["ip", *namespace, "-batch", "-"], input="\n".join(commands) + "\n", text=True,
-                   check=True)
+    subprocess.run(["ip", *select_namespace(host), "-batch", "-"],
+                   input="\n".join(commands) + "\n", text=True, check=True)
 
 
 class Network:
@@ -56,8 +60,8 @@ class Network:
         """Limits each direction of the host's link. Of overlapping calls, the first to end wins."""
         def replace_queues(*discipline):
             for namespace, device in [(ROUTER, host), (host, "uplink")]:
-                subprocess.run(["tc", "-netns", namespace, "qdisc", "replace", "dev", device,
-                                "root", *discipline], check=True)
+                subprocess.run(["tc", *select_namespace(namespace), "qdisc", "replace", "dev",
+                                device, "root", *discipline], check=True)
 
         replace_queues(
             "tbf", "rate", f"{megabits_per_second}mbit", "burst", "64k", "latency", "200ms")

@@ -1,4 +1,4 @@
-"""Clients that add and retire feeds, and create, use and revoke credentials."""
+"""Clients that add, retire and name feeds, and create, use and revoke credentials."""
 
 import contextlib
 import ipaddress
@@ -13,6 +13,7 @@ from promises.traffic import FEED_COUNT, GAP_SEQUENCE
 
 # The real addresses that are sent for anonymization belong to this many of the heaviest links.
 MAPPED_LINK_COUNT = 8
+NAME_COUNT = 3 * FEED_COUNT
 
 
 class Operator:
@@ -75,6 +76,35 @@ class FeedOperator(Operator):
             self.retry_request("retire_feed", "DELETE", f"/v1/feeds/{feed}", feed=feed)
             sender.is_retired = True
             thread.join()
+
+
+class NameOperator(Operator):
+    """Renames the permanent feeds, gives their former names to others, and selects them by name."""
+
+    def __init__(self, context):
+        super().__init__(context, "name operator")
+        self.names = []
+
+    def use_name(self, name):
+        with self.connect_to(self.random.choice(self.context.site.nodes), self.token) as connection:
+            self.send_request(connection, "use_name", "GET",
+                              f"/v1/windows?level=17&limit=1&feeds={name}", name=name)
+
+    def run_renames(self):
+        while not self.context.stopping.wait(self.random.uniform(0, 4)):
+            name = f"link-{self.random.randrange(NAME_COUNT)}"
+            feed = self.random.randrange(FEED_COUNT)
+            response = self.retry_request(
+                "name_feed", "PUT", f"/v1/feeds/{feed}/name?name={name}", feed=feed, name=name)
+            if response.status == 200 and name not in self.names:
+                self.names.append(name)
+            if self.names:
+                self.use_name(name if name in self.names else self.names[-1])
+                self.use_name(self.random.choice(self.names))
+
+    def read_final_state(self):
+        for name in self.names:
+            self.use_name(name)
 
 
 class CredentialOperator(Operator):

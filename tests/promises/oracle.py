@@ -7,7 +7,6 @@ import numpy as np
 from harness.reference import anonymize_addresses
 from promises.exports import RECORD, compute_digest
 from promises.query import FILTERS
-from promises.traffic import LINK_COUNT
 
 HEAT_MAP_BITS = 4
 
@@ -54,6 +53,7 @@ class Oracle:
 
     def __init__(self, traffic, key, contents):
         self.contents = contents
+        self.link_count = len(traffic.sources)
         self.axes = {
             name: Axis(anonymize_addresses(key, getattr(traffic, name)).astype(np.int64))
             for name in ["sources", "destinations"]}
@@ -66,7 +66,7 @@ class Oracle:
 
     def count_links(self, cut, parameters):
         """Returns the packets of each link that passes the filters."""
-        counts = np.zeros(LINK_COUNT, np.int64)
+        counts = np.zeros(self.link_count, np.int64)
         for window in cut:
             counts += self.count_range(*window)
         for name in parameters.keys() & FILTERS:

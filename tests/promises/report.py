@@ -47,7 +47,7 @@ def print_coverage(events):
     gaps = sorted(list_acknowledgement_gaps(events), reverse=True)[:3]
     print("Longest acknowledgement gaps:", ", ".join(
         f"{duration:.1f} s (feed {feed} at {begin:.0f} s)" for duration, begin, feed in gaps))
-    for event_type in ["failover", "recovery"]:
+    for event_type in ["failover", "recovery", "seal_probe"]:
         durations = sorted(
             (event["end"] - event["begin"], "+".join(event["names"]))
             for event in select_events(events, event_type))

@@ -214,6 +214,13 @@ def make_added_feed_events():
         "retired_feed_batch": make_batch(7, 4, 140_000, 1, 0, 404, error="not_found")}
 
 
+def make_name_events():
+    return {
+        "first_name": make_request(1, "name_feed", feed=0, name="ams"),
+        "moved_name": make_request(3, "name_feed", feed=1, name="ams"),
+        "use_name": make_request(5, "use_name", body={"feeds": [{"feed": 1}]}, name="ams")}
+
+
 def make_credential_events():
     pseudonym = str(ipaddress.IPv4Address(int(anonymize_addresses(KEY, np.uint32([1]))[0])))
     mapping = {"address": "0.0.0.1", "pseudonym": pseudonym}
@@ -270,7 +277,9 @@ def make_named_events():
         **make_listing_events(),
         **make_time_events(),
         **make_added_feed_events(),
+        **make_name_events(),
         **make_credential_events(),
+        "seal_probe": {"type": "seal_probe", "begin": 10, "end": 15, "names": []},
         "final": {"type": "final", "next_sequences": [len(headers) for headers in HEADERS]},
     }
 

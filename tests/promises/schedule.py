@@ -89,6 +89,7 @@ def run_round(context, names):
     if "bit_flips" in names:
         wait_for_scrub(workload)
     history.record_event("recovery", begin=begin, names=names)
+    workload.probe_seal_latency(names)
 
 
 def run_rounds(cluster, workload, rounds, seed):

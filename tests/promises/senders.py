@@ -1,5 +1,6 @@
 """HTTP batch senders."""
 
+import bisect
 import contextlib
 import itertools
 import queue
@@ -47,6 +48,7 @@ class BatchSender:
         self.random = context.make_random(f"sender {feed}")
         self.rate_limiter = RateLimiter(context, rate)
         self.acknowledged = []
+        self.acknowledgement_times = []
         self.next_sequence = 0
         self.connection = self.make_connection()
 
@@ -83,6 +85,7 @@ class BatchSender:
             was_retired = self.is_retired
             statuses = self.send_batches(self.connection, batches)
             count = len(list(itertools.takewhile(lambda status: status == 200, statuses)))
+            self.acknowledgement_times += [self.context.history.get_time()] * count
             self.acknowledged += batches[:count]
             batches = batches[count:]
             if batches or self.random.random() < 0.05:
@@ -95,6 +98,13 @@ class BatchSender:
                     batches[0] = self.change_content(batches[0])
                 time.sleep(0.05)
         return True
+
+    def find_acknowledgement_time(self, sequence_end):
+        """Returns when the headers before sequence_end were acknowledged, or None."""
+        count = len(self.acknowledged)
+        index = bisect.bisect_left(
+            self.acknowledged, sequence_end, hi=count, key=lambda batch: batch.first + batch.count)
+        return self.acknowledgement_times[index] if index < count else None
 
     def draw_batch_size(self):
         return self.random.randint(1, self.max_batch_size) if self.random.random() < 0.8 else 1

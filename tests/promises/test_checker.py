@@ -148,6 +148,7 @@ MODIFICATIONS = {
         "revocation_is_late": set_fields("revoked", status=403),
         "revocation_is_late_after_a_fault": use_revoked_credential(38.1),
     },
+    "seal_latency": {"answer_is_late": set_fields("seal_probe", end=15.1)},
     "listings": {
         "window_is_not_listed": set_fields("window_list", "parameters", limit=2),
         "feed_is_not_listed": set_fields("window_list", "parameters", feeds="0,1"),
@@ -185,6 +186,11 @@ MODIFICATIONS = {
     "retention": {
         "expired_without_retention": set_fields("not_sealed", status=410),
         "floor_without_retention": set_fields("status", "feeds", 0, retention_floor=1 << 27),
+    },
+    "feed_names": {
+        "former_feed_is_selected": set_fields("use_name", "body", "feeds", 0, feed=0),
+        "name_is_unknown": set_fields("use_name", status=400, body={"error": "invalid_argument"}),
+        "refused_rename_applies": set_fields("moved_name", status=409),
     },
     "credentials": {
         "role_is_exceeded": set_fields("forbidden", status=200),

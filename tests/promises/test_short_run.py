@@ -12,11 +12,12 @@ ROUNDS = [
 def run_rounds(directory, rounds, *options):
     if is_sanitizer_build():  # The resident size includes the sanitizer's own memory.
         options = (*options, "--ignore=bounded_memory")
-    # Freshness is the only promise that is stated in seconds.
+    # Only freshness and seal_latency are stated in seconds.
     subprocess.run(
         [SOURCE_DIRECTORY / "scripts" / "check-promises.sh", "run", directory, "--nodes=4",
          "--rate=200000", f"--recovery-timeout={TIMEOUT_SECONDS}", *options,
-         f"--clock-error={TIMEOUT_SECONDS}", "--ignore=freshness", "--rounds", *rounds], check=True)
+         f"--clock-error={TIMEOUT_SECONDS}", "--ignore=freshness", "--ignore=seal_latency",
+         "--rounds", *rounds], check=True)
     return read_history(directory / "history.jsonl")
 
 

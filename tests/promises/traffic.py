@@ -3,7 +3,11 @@
 import numpy as np
 from harness.reference import HEADER
 
-LINK_COUNT = 1 << 17
+BACKBONE_LINK_COUNT = 1 << 17
+# More than PERIOD, so that no link of a scan repeats within a period.
+SCAN_LINK_COUNT = 1 << 20
+# With scans, one stream of HTTP batches and one of `collect` carry them.
+SCAN_STREAMS = (0, 3)
 # A prime, so that no two windows of a stream have the same content.
 PERIOD = 1_000_003
 CHECKPOINT_INTERVAL = 1 << 16
@@ -20,21 +24,31 @@ def draw_heavy_tailed(generator, limit, count):
     return np.exp(generator.random(count) * np.log(limit + 1)).astype(np.uint64) - np.uint64(1)
 
 
-def make_links(generator):
-    """Returns the source and destination arrays of LINK_COUNT distinct links."""
-    mask = np.uint64(0xFFFFFFFF)
-    sources = draw_heavy_tailed(generator, 1 << 15, 2 * LINK_COUNT) * np.uint64(2654435761)
-    destinations = ~(draw_heavy_tailed(generator, 1 << 15, 2 * LINK_COUNT) * np.uint64(2246822519))
-    keys = np.unique(sources << np.uint64(32) | destinations & mask)
-    keys = generator.choice(keys, LINK_COUNT, replace=False)
-    return (keys >> np.uint64(32)).astype(np.uint32), (keys & mask).astype(np.uint32)
+def make_backbone_links(generator):
+    """Returns BACKBONE_LINK_COUNT distinct link keys."""
+    count = 2 * BACKBONE_LINK_COUNT
+    sources = draw_heavy_tailed(generator, 1 << 15, count) * np.uint64(2654435761)
+    destinations = ~(draw_heavy_tailed(generator, 1 << 15, count) * np.uint64(2246822519))
+    keys = np.unique(sources << np.uint64(32) | destinations & np.uint64(0xFFFFFFFF))
+    return generator.choice(keys, BACKBONE_LINK_COUNT, replace=False)
+
+
+def add_scan_links(generator, keys):
+    """Appends a hot row, a hot column and random pairs, up to SCAN_LINK_COUNT distinct keys."""
+    sources, destinations = generator.integers(0, 1 << 32, (2, SCAN_LINK_COUNT), np.uint64)
+    sources[0::3], destinations[1::3] = sources[0], destinations[1]
+    new_keys = np.setdiff1d(sources << np.uint64(32) | destinations, keys)
+    return np.concatenate(
+        [keys, generator.choice(new_keys, SCAN_LINK_COUNT - len(keys), replace=False)])
 
 
 class Stream:
     """PERIOD random headers, repeated. An offset counts valid and invalid headers."""
 
-    def __init__(self, generator, sources, destinations):
-        links = draw_heavy_tailed(generator, LINK_COUNT, PERIOD).astype(np.int64)
+    def __init__(self, generator, sources, destinations, is_scan):
+        self.link_count = len(sources)
+        links = (generator.permutation(self.link_count)[:PERIOD] if is_scan
+                 else draw_heavy_tailed(generator, BACKBONE_LINK_COUNT, PERIOD).astype(np.int64))
         invalid = generator.random(PERIOD) < INVALID_SHARE
         headers = np.zeros(PERIOD, HEADER)
         headers["source"], headers["destination"] = sources[links], destinations[links]
@@ -42,7 +56,7 @@ class Stream:
         self.encoded = memoryview(headers.tobytes())
         self.valid_prefix = np.concatenate([[0], np.cumsum(~invalid)])
         self.period_valid_count = int(self.valid_prefix[-1])
-        self.links = np.where(invalid, LINK_COUNT, links)
+        self.links = np.where(invalid, self.link_count, links)
         self.period_counts = self.count_links_in_period(0, PERIOD)
         self.checkpoints = [
             self.count_links_in_period(0, end) for end in range(0, PERIOD, CHECKPOINT_INTERVAL)]
@@ -68,8 +82,8 @@ class Stream:
         return periods * PERIOD + int(np.searchsorted(self.valid_prefix, remainder + 1))
 
     def count_links_in_period(self, begin, end):
-        counts = np.bincount(self.links[begin:end], minlength=LINK_COUNT)
-        return counts[:LINK_COUNT].astype(np.int32)
+        counts = np.bincount(self.links[begin:end], minlength=self.link_count)
+        return counts[:self.link_count].astype(np.int32)
 
     def count_links_before(self, offset):
         """Returns the valid packets of each link before offset."""
@@ -82,8 +96,14 @@ class Stream:
 class Traffic:
     """Streams over one set of links, so that feeds share links."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, has_scans=False):
         generator = np.random.default_rng(seed)
-        self.sources, self.destinations = make_links(generator)
+        self.has_scans = has_scans
+        keys = make_backbone_links(generator)
+        if has_scans:
+            keys = add_scan_links(generator, keys)
+        self.sources = (keys >> np.uint64(32)).astype(np.uint32)
+        self.destinations = keys.astype(np.uint32)
         self.streams = [
-            Stream(generator, self.sources, self.destinations) for _ in range(FEED_COUNT + 1)]
+            Stream(generator, self.sources, self.destinations, has_scans and index in SCAN_STREAMS)
+            for index in range(FEED_COUNT + 1)]

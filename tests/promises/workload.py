@@ -8,7 +8,7 @@ from promises.analysts import Analyst, send_queries
 from promises.client import OPERATOR_CREDENTIAL
 from promises.collectors import FileCollectorDriver, StdinCollectorDriver
 from promises.connection import Connection
-from promises.operators import CredentialOperator, FeedOperator
+from promises.operators import CredentialOperator, FeedOperator, NameOperator
 from promises.senders import BatchSender
 from promises.time_analysts import Follower, RangeAnalyst
 from promises.traffic import FEED_COUNT
@@ -18,7 +18,10 @@ from promises.traffic import FEED_COUNT
 ANALYST_INTERVALS_SECONDS = [0.25, 2]
 # Larger clusters get the total query rate of this many nodes.
 FULL_RATE_NODE_COUNT = 8
+# The oracle needs several times as long for each answer of scan traffic.
+SCAN_INTERVAL_FACTOR = 4
 RANGE_INTERVAL_SECONDS = 0.5
+PROBE_LEVEL = 17
 READ_BACK_LEVEL = 23
 
 
@@ -41,6 +44,7 @@ class Workload:
             FileCollectorDriver(context, 2, rate), StdinCollectorDriver(context, 3, stdin_rate)]
         self.feed_operator = FeedOperator(context, rate)
         self.credential_operator = CredentialOperator(context)
+        self.name_operator = NameOperator(context)
         self.range_analyst = RangeAnalyst(context, "range analyst")
         self.followers = [Follower(context, 17, "none"), Follower(context, 20, "default")]
         self.status = None
@@ -58,6 +62,7 @@ class Workload:
             start_client(sender.run_appends)
             start_client(sender.run_repeats)
         scale = max(1, len(self.context.site.nodes) / FULL_RATE_NODE_COUNT)
+        scale *= SCAN_INTERVAL_FACTOR if self.context.traffic.has_scans else 1
         for node in self.context.site.nodes:
             for interval in ANALYST_INTERVALS_SECONDS:
                 start_client(Analyst(self.context, node, interval).run_queries, interval * scale)
@@ -66,6 +71,7 @@ class Workload:
             start_client(follower.run_requests)
         start_client(self.feed_operator.run_feeds)
         start_client(self.credential_operator.run_credentials)
+        start_client(self.name_operator.run_renames)
 
     def wait_until(self, description, condition):
         """Returns the first true result of condition(), or records a timeout and raises."""
@@ -149,6 +155,19 @@ class Workload:
             self.wait_for_answers([node])
         self.wait_until("a healthy cluster", self.is_healthy)
 
+    def probe_seal_latency(self, fault_names):
+        """Records how long the next window of feed 0 takes to be answered, singly and merged."""
+        sender, stream = self.senders[0], self.context.traffic.streams[0]
+        index = stream.count_valid_before(sender.next_sequence) >> PROBE_LEVEL
+        begin = self.wait_until("a new window of feed 0", lambda: sender.find_acknowledgement_time(
+            stream.find_end(index + 1 << PROBE_LEVEL)))
+        self.query_until_answered({"level": PROBE_LEVEL, "feeds": "0", "index": str(index)})
+        self.query_until_answered(
+            {"level": PROBE_LEVEL, "at": "now"}, accept=lambda answer: any(
+                window["feed"] == 0 and window["index"] >= index
+                for window in answer.get("windows", [])))
+        self.history.record_event("seal_probe", begin=begin, names=fault_names)
+
     def stop_clients(self):
         """Returns once every header that was sent to a running client is acknowledged."""
         self.context.stopping.set()
@@ -180,6 +199,7 @@ class Workload:
         repeatable = self.context.repeatable_queries
         for endpoint, parameters in self.random.sample(repeatable, min(100, len(repeatable))):
             self.query_until_answered(parameters, endpoint=endpoint)
-        self.context.start_client(self.credential_operator.read_final_state)
+        for operator in [self.credential_operator, self.name_operator]:
+            self.context.start_client(operator.read_final_state)
         self.stop_clients()
         self.history.record_event("final", next_sequences=positions)
