@@ -22,6 +22,7 @@ from promises.traffic import Traffic
 from promises.workload import RecoveryTimeout, Workload
 
 HISTORY_NAME = "history.jsonl"
+STATUS_INTERVAL_SECONDS = 1
 
 
 def parse_round(text):
@@ -121,7 +122,9 @@ def record_existing_cluster(arguments):
     with contextlib.suppress(RecoveryTimeout):
         workload.start_clients()
         print(f"The clients are running. Inject faults for {arguments.duration} s.", flush=True)
-        faults_ended.wait(arguments.duration)
+        deadline = history.get_time() + arguments.duration
+        while not faults_ended.wait(STATUS_INTERVAL_SECONDS) and history.get_time() < deadline:
+            workload.fetch_status()
         history.record_event("fault", begin=0, name="external")
         workload.wait_for_recovery()
         workload.probe_seal_latency(["external"])
