@@ -32,6 +32,7 @@ class FairSemaphore::State {
     const std::lock_guard lock(mutex_);
     if (can_grant(principal, weight, history_.get_usage(principal, Clock::now()))) {
       grant_weight(principal, weight);
+      is_shedding_ &= !waiters_.empty();
       return std::nullopt;
     }
     const auto own_count =
@@ -43,6 +44,25 @@ class FairSemaphore::State {
                         resource_name_, own_count, waiters_.size());
     }
     return waiters_.insert(waiters_.end(), {principal, weight});
+  }
+
+  [[nodiscard]] bool is_shedding() {
+    const std::lock_guard lock(mutex_);
+    return is_shedding_;
+  }
+
+  // Also refuses the waiters that have exceeded kSheddingTimeout.
+  void start_shedding() {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(is_shedding_, true)) {
+      return;
+    }
+    const TimePoint now = Clock::now();
+    for (const Waiter& waiter : waiters_) {
+      if (waiter.request_time + kSheddingTimeout <= now) {
+        waiter.wakeup.set_value(true);
+      }
+    }
   }
 
   // Returns whether the waiter was granted its weight.
@@ -137,7 +157,8 @@ class FairSemaphore::State {
   std::uint64_t used_weight_ = 0;
   std::size_t permit_count_ = 0;
   std::unordered_map<PrincipalId, std::size_t> permit_counts_;  // None is 0.
-  UsageHistory history_;                                        // In seconds.
+  bool is_shedding_ = false;
+  UsageHistory history_;  // In seconds.
   std::list<Waiter> waiters_;
   std::list<Waiter> granted_waiters_;  // Until they resume.
 };
@@ -175,11 +196,19 @@ Task<Result<FairSemaphore::Permit>> FairSemaphore::acquire_permit(std::uint64_t 
   permit.request_time_ = Clock::now();
   TRAFMAT_CO_ASSIGN(const auto waiter, state_->request_weight(permit.principal_, weight));
   if (waiter) {
-    co_await (*waiter)->wakeup.wait_unless_cancelled(permit.request_time_ + timeout);
+    const Future<bool>& wakeup = (*waiter)->wakeup;
+    const TimePoint start_time = permit.request_time_;
+    if (!co_await wakeup.wait_unless_cancelled(start_time + std::min(timeout, kSheddingTimeout)) &&
+        !state_->is_shedding()) {
+      co_await wakeup.wait_unless_cancelled(start_time + timeout);
+    }
     if (!state_->remove_waiter(*waiter)) {
       TRAFMAT_CO_TRY(check_not_cancelled());
-      co_return make_error(ErrorCode::kOverloaded, "the request waited {} s for {}",
-                           to_seconds(timeout), state_->get_resource_name());
+      if (timeout > kSheddingTimeout) {
+        state_->start_shedding();
+      }
+      co_return make_error(ErrorCode::kOverloaded, "the request waited {:.1f} s for {}",
+                           to_seconds(Clock::now() - start_time), state_->get_resource_name());
     }
   }
   permit.state_ = state_;

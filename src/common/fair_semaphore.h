@@ -17,12 +17,16 @@ namespace trafmat {
 // A principal that has held or awaited permits for most of the last seconds can fill only half of
 // the capacity, so costly loops never block occasional requests. Among the waiters that fit, the
 // principal with the least such time goes first.
+//
+// From the first timeout until a request finds the queue empty, every wait is limited to
+// kSheddingTimeout. A long queue would add no throughput, and keep its clients from cheap requests.
 class FairSemaphore {
   class State;
 
  public:
   static constexpr std::size_t kMaxWaitersPerPrincipal = 64;
   static constexpr std::size_t kMaxWaiterCount = 2048;
+  static constexpr Duration kSheddingTimeout = std::chrono::milliseconds(250);
 
   // Holds its weight until destruction. May outlive the semaphore.
   class Permit {

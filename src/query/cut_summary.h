@@ -44,8 +44,8 @@ struct StoredSummaryHint {
 // The numeric values are part of the wire format.
 enum class Requester : std::uint8_t {
   kAnalyst = 0,
-  // A newest cut of all feeds with default options. It is charged to no analyst, because most
-  // queries wait for one and the publisher's pace limits their number.
+  // A newest cut of all feeds with default options. It is charged to no analyst and needs no
+  // admission, because most queries wait for one and the publisher's pace limits their number.
   kAllAnalysts = 1,
   kPublisher = 2,  // Bypasses admission control.
 };

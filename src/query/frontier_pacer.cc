@@ -9,9 +9,6 @@
 namespace trafmat {
 namespace {
 
-// While this many rounds are unfinished, candidates are published without evaluation.
-constexpr std::size_t kMaxUnfinishedRounds = 2;
-
 // A round of small cuts spends its time waiting for messages, which is not charged.
 constexpr Duration kMaxChargePerPacket = std::chrono::nanoseconds(5);
 
@@ -84,10 +81,6 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
   }
   candidate_ = Candidate{.round_id = ++last_round_id_, .tails = tails};
   EvaluationRound round{kind_, last_round_id_, list_cuts(next, demand)};
-  if (running_rounds_.size() >= kMaxUnfinishedRounds) {
-    next_start_time_ = now + limits_.evaluation;
-    return std::nullopt;
-  }
   if (round.cuts.empty()) {
     return std::nullopt;
   }

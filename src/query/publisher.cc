@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <map>
 
 #include "common/retry.h"
@@ -15,6 +16,11 @@ namespace {
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kCommitWaitTimeout = std::chrono::seconds(1);
 constexpr UnixMicros kUnindexedMicros = 60'000'000;
+
+// Archiving and peaks yield to rebuilds and to the next frontier, which queries are waiting for.
+WorkContextPtr create_archive_context() {
+  return WorkContext::create({.principal = get_analyst_principal("/archive")});
+}
 
 PublisherTime read_clocks() { return {Clock::now(), get_unix_micros()}; }
 
@@ -56,6 +62,8 @@ struct Publisher::Session {
   PublisherState state;
   Notifier input_received;
   Notifier actions_started;
+  std::map<FrontierKind, std::deque<WorkContextPtr>> round_contexts;  // The last two, oldest first.
+  std::map<int, WorkContextPtr> archive_contexts;                     // The last one, by level.
 };
 
 Publisher::Publisher(ServiceContext& context, Executor executor, const PublisherConfig& config,
@@ -140,7 +148,8 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
                writer->get_epoch());
   const auto session = std::make_shared<Session>(writer, config_, published);
   session_ = session;
-  spawn_task(executor_, record_peaks(session, published));
+  spawn_task(bind_work_context(executor_, create_archive_context()),
+             record_peaks(session, published));
   while (!session->has_ended()) {
     const std::uint64_t input_version = session->input_received.get_version();
     PublisherState& state = session->get_current_state();
@@ -186,10 +195,22 @@ void Publisher::start_actions(const SessionPtr& session, PublisherActions action
     }
   }
   for (EvaluationRound& round : actions.rounds) {
-    spawn_task(executor_, evaluate_round(session, std::move(round)));
+    std::deque<WorkContextPtr>& contexts = session->round_contexts[round.kind];
+    const WorkContextPtr context = contexts.emplace_back(WorkContext::create({}));
+    spawn_task(bind_work_context(executor_, context), evaluate_round(session, std::move(round)));
+    if (contexts.size() > 2) {
+      contexts.front()->cancel();
+      contexts.pop_front();
+    }
+  }
+  for (const int level : actions.overtaken_archive_levels) {
+    session->archive_contexts.at(level)->cancel();
   }
   for (ArchiveEvaluation& evaluation : actions.archive_evaluations) {
-    spawn_task(executor_, evaluate_window(session, std::move(evaluation)));
+    const WorkContextPtr context = create_archive_context();
+    session->archive_contexts[evaluation.level] = context;
+    spawn_task(bind_work_context(executor_, context),
+               evaluate_window(session, std::move(evaluation)));
   }
 }
 

@@ -82,6 +82,7 @@ PublisherActions PublisherState::take_actions() {
     }
     Frontier committed = *published_;
     advance_sealed_ends(tracker_.get_tails(), committed);
+    actions.overtaken_archive_levels = archiver_.list_overtaken_levels(committed);
     actions.archive_evaluations = archiver_.start_evaluations(committed, now_.monotonic);
   }
   if (!pending_) {

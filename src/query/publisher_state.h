@@ -22,7 +22,8 @@ struct PublisherActions {
   std::optional<TailPoll> poll;
   std::vector<EvaluationRound> rounds;
   std::vector<ArchiveEvaluation> archive_evaluations;
-  std::optional<PublisherRecord> record;  // Append it to the publisher's log.
+  std::vector<int> overtaken_archive_levels;  // Cancel their running evaluations.
+  std::optional<PublisherRecord> record;      // Append it to the publisher's log.
 };
 
 // The publisher during one epoch of its log. Performs no I/O: identical constructor arguments and

@@ -40,14 +40,16 @@ struct PublisherConfig {
 struct QueryConfig {
   PublisherConfig publisher;
 
-  // A query is refused after this long. Its evaluation continues, and a retry finds the result.
+  // A query is refused after this long. Its evaluation then waits retry_timeout for a retry.
   Duration small_cut_timeout = std::chrono::seconds(8);
   Duration large_cut_timeout = std::chrono::seconds(30);
+  Duration retry_timeout = std::chrono::seconds(5);
 
   // A query waits this long for a confirmed, fresh frontier.
   Duration frontier_timeout = std::chrono::seconds(3);
-  // `now`, `latest` and `open` are resolved again after an evaluation this long, and refused if
-  // their cut has changed.
+  // A waiting query for `now`, `latest` or `open` checks this often whether its cut is superseded.
+  // The summary of such a cut is no answer from recheck_threshold after its selection.
+  Duration recheck_interval = std::chrono::milliseconds(250);
   Duration recheck_threshold = std::chrono::seconds(5);
   // The share of the memory limit that caches summaries.
   double cache_fraction = 1.0 / 128;

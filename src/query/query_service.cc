@@ -8,6 +8,7 @@
 #include "query/follow.h"
 #include "query/history.h"
 #include "query/publisher.h"
+#include "query/selected_summary.h"
 #include "query/selector_resolver.h"
 #include "query/summary_provider.h"
 #include "query/time_range.h"
@@ -61,11 +62,11 @@ Error convert_expiry(const Selector& selector, Error error) {
 // Confined to `executor`.
 class QueryService::State {
  public:
-  State(ServiceContext& service_context, const QueryConfig& config, ClusterView& cluster,
+  State(ServiceContext& service_context, const QueryConfig& query_config, ClusterView& cluster,
         LogService& log_service, Evaluator& evaluator)
       : context(service_context),
         logs(log_service),
-        recheck_threshold(config.recheck_threshold),
+        config(query_config),
         executor(context.runtime.get_query_executor()),
         publisher_log(logs, context.memory, kFrontierCacheBytes),
         frontiers(executor, cluster, publisher_log,
@@ -81,22 +82,13 @@ class QueryService::State {
         publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries) {}
 
   Task<Result<Answer>> find_answer(Selector selector, QueryOptions options) {
-    TRAFMAT_CO_ASSIGN(const Selection selection, co_await resolver.resolve_selector(selector));
-    const TimePoint recheck_time = Clock::now() + recheck_threshold;
-    const Result<CutSummaryPtr> summary =
-        co_await summaries.get_summary(selection.make_summary_request(std::move(options)));
-    if (!summary) {
-      co_return convert_expiry(selector, summary.error());
+    const Result<SelectedSummary> selected =
+        co_await get_selected_summary(config, resolver, summaries, selector, std::move(options));
+    if (!selected) {
+      co_return convert_expiry(selector, selected.error());
     }
-    if (selector.is_live() && Clock::now() >= recheck_time) {
-      TRAFMAT_CO_ASSIGN(const Selection current, co_await resolver.resolve_selector(selector));
-      if (current.cut != selection.cut) {
-        co_return make_error(ErrorCode::kUnavailable,
-                             "newer windows were published during an evaluation of over {} s",
-                             to_seconds(recheck_threshold));
-      }
-    }
-    co_return Answer{selection.make_resolved_cut((*summary)->windows), *summary};
+    const auto& [selection, summary] = *selected;
+    co_return Answer{selection.make_resolved_cut(summary->windows), summary};
   }
 
   Task<Result<Answer>> find_answer(TimeRangeSelector selector, QueryOptions options) {
@@ -122,7 +114,7 @@ class QueryService::State {
 
   ServiceContext& context;
   LogService& logs;
-  Duration recheck_threshold;
+  QueryConfig config;
   Executor executor;
   PublisherLogReader publisher_log;
   FrontierClient frontiers;

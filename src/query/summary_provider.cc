@@ -56,10 +56,18 @@ bool is_large(const CutSummaryRequest& request) {
   return estimate_cost(request) > EvaluationAdmission::kLargeCostPackets;
 }
 
-// No analyst is charged for a cut that most of them wait for.
-WorkContextPtr choose_work_context(Requester requester) {
-  return requester == Requester::kAllAnalysts ? WorkContext::create({.priority = Priority::kQuery})
-                                              : get_work_context();
+// Returns a child of the current context. No analyst is charged for a cut that most of them await.
+WorkContextPtr create_waiter_context(Requester requester) {
+  WorkContextPtr context = WorkContext::create_shared(get_work_context());
+  if (requester == Requester::kAllAnalysts) {
+    context->merge_attributes({.priority = Priority::kQuery, .deadline = TimePoint::min()});
+  }
+  return context;
+}
+
+Task<> cancel_after_timeout(WorkContextPtr context, Duration timeout) {
+  co_await sleep_for(timeout);
+  context->cancel();
 }
 
 std::size_t count_entry_bytes(const QueryOptions& options, const CutSummary& value) {
@@ -140,19 +148,23 @@ SummaryProvider::SummaryProvider(ServiceContext& context, Executor executor,
 Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest request) {
   TRAFMAT_CO_TRY(check_not_cancelled());
   request.options.top_count = round_top_count(request);
-  const Outcome outcome =
-      share_request(forwarded_requests_, request, &SummaryProvider::ask_coordinator);
+  const WorkContextPtr context = create_waiter_context(request.requester);
+  const Outcome outcome = [&] {
+    const WorkScope scope(context);
+    return share_request(forwarded_requests_, request, &SummaryProvider::ask_coordinator);
+  }();
   const Duration timeout =
       is_large(request) ? config_.large_cut_timeout : config_.small_cut_timeout;
-  // The publisher counts its unfinished evaluations, so it waits for their end.
-  if (request.requester != Requester::kPublisher &&
-      !co_await outcome.wait_unless_cancelled(Clock::now() + timeout)) {
+  // The publisher cancels the evaluations that it no longer needs.
+  if (!co_await outcome.wait_unless_cancelled(
+          request.requester == Requester::kPublisher ? TimePoint::max() : Clock::now() + timeout)) {
     TRAFMAT_CO_TRY(check_not_cancelled());
+    spawn_task(executor_, cancel_after_timeout(context, config_.retry_timeout));
     co_return make_error(ErrorCode::kTimeout,
                          "the evaluation is still running after {} s; repeat the query",
                          to_seconds(timeout));
   }
-  co_return co_await outcome.wait();
+  co_return outcome.get_value();
 }
 
 Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, FrontierPtr current) {
@@ -206,7 +218,6 @@ SummaryProvider::Outcome SummaryProvider::share_request(
     outcome.set_value(std::move(cached));
     return outcome;
   }
-  const WorkScope scope(choose_work_context(request.requester));
   return pending.start_task(executor_, key, cache_result(key, (this->*produce)(request)));
 }
 
@@ -218,7 +229,9 @@ Task<Result<CutSummaryPtr>> SummaryProvider::cache_result(Key key,
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::ask_coordinator(CutSummaryRequest request) {
-  // If the coordinator fails, every node tries the same substitute, and then evaluates by itself.
+  // If the coordinator fails, every node tries the same substitute. After that it evaluates only a
+  // small ad hoc cut by itself: any other would be evaluated by all nodes at once.
+  const bool may_evaluate_locally = request.requester == Requester::kAnalyst && !is_large(request);
   NodeId failed_node = kNoNode;
   for (int attempt = 0; attempt < 2; ++attempt) {
     const NodeId node = choose_coordinator(request, failed_node);
@@ -230,9 +243,11 @@ Task<Result<CutSummaryPtr>> SummaryProvider::ask_coordinator(CutSummaryRequest r
                                                           cluster_.get_node_id(), node)
                                                     : node;
     Result<CutSummaryPtr> summary = co_await send_request(request, next_hop, node);
-    if (summary || summary.error().code != ErrorCode::kUnavailable) {
+    if (summary || summary.error().code != ErrorCode::kUnavailable ||
+        (attempt == 1 && !may_evaluate_locally)) {
       co_return summary;
     }
+    TRAFMAT_CO_TRY(check_not_cancelled());
     failed_node = node;
   }
   co_return co_await coordinate_request(request);
@@ -242,9 +257,10 @@ Task<Result<CutSummaryPtr>> SummaryProvider::send_request(const CutSummaryReques
                                                           NodeId next_hop, NodeId coordinator) {
   wire::CutSummaryRequest message = to_wire(request);
   message.set_coordinator(coordinator);
-  TRAFMAT_CO_ASSIGN(const auto response,
-                    co_await cluster_.call(next_hop, kSummarizeCutMethod, message,
-                                           {.timeout = config_.large_cut_timeout}));
+  // The call outlasts its first waiter, because it carries the cancellation.
+  const Duration timeout = config_.large_cut_timeout + 2 * config_.retry_timeout;
+  TRAFMAT_CO_ASSIGN(const auto response, co_await cluster_.call(next_hop, kSummarizeCutMethod,
+                                                                message, {.timeout = timeout}));
   co_return from_wire(response.message);
 }
 
@@ -282,8 +298,10 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
     // The evaluation becomes more urgent if an analyst joins it.
     co_return co_await evaluate_cut(request.cut, request.options, Priority::kBackgroundQuery);
   }
-  TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
-                    co_await admission_.admit_evaluation(estimate_cost(request)));
+  FairSemaphore::Permit permit;
+  if (request.requester == Requester::kAnalyst) {
+    TRAFMAT_CO_ASSIGN(permit, co_await admission_.admit_evaluation(estimate_cost(request)));
+  }
   co_return co_await evaluate_cut(request.cut, request.options, Priority::kQuery);
 }
 

@@ -45,6 +45,18 @@ std::vector<ArchiveEvaluation> WindowArchiver::start_evaluations(const Frontier&
   return evaluations;
 }
 
+std::vector<int> WindowArchiver::list_overtaken_levels(const Frontier& committed) const {
+  std::vector<int> levels;
+  for (int level = kMinStoredLevel; level <= kMaxLevel; ++level) {
+    const LevelProgress& progress = levels_[level - kMinStoredLevel];
+    if (progress.next_start_time == TimePoint::max() &&
+        is_skipped(committed.get_merged_cut(level, progress.next_index), committed)) {
+      levels.push_back(level);
+    }
+  }
+  return levels;
+}
+
 void WindowArchiver::complete_evaluation(int level, const Result<CutSummaryPtr>& result,
                                          TimePoint now) {
   LevelProgress& progress = levels_[level - kMinStoredLevel];

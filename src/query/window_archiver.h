@@ -29,6 +29,9 @@ class WindowArchiver {
   [[nodiscard]] std::vector<ArchiveEvaluation> start_evaluations(const Frontier& committed,
                                                                  TimePoint now);
 
+  // Returns the levels whose running evaluation is of a window that would now be skipped.
+  [[nodiscard]] std::vector<int> list_overtaken_levels(const Frontier& committed) const;
+
   // An evaluation that failed with a retryable error is repeated; other errors skip the window.
   void complete_evaluation(int level, const Result<CutSummaryPtr>& result, TimePoint now);
 

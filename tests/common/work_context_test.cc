@@ -182,6 +182,22 @@ TEST_F(WorkContextTest, NewRequestOvertakesOnesThatHaveWaitedLongerThanItsUsage)
   EXPECT_OK(take_result(occasional));
 }
 
+TEST_F(WorkContextTest, SemaphoreShedsWaitersFromATimeoutUntilItsQueueIsEmpty) {
+  Permit full = take_result(request_permit(1, 16)).value();
+  const Future<Result<Permit>> earlier = request_permit(2, 1);
+  EXPECT_EQ(take_result(request_permit(3, 1, 2 * FairSemaphore::kSheddingTimeout)).error().code,
+            ErrorCode::kOverloaded);
+  EXPECT_EQ(take_result(earlier).error().code, ErrorCode::kOverloaded);
+  EXPECT_EQ(take_result(request_permit(4, 1)).error().code, ErrorCode::kOverloaded);
+
+  full = {};
+  full = take_result(request_permit(5, 16)).value();
+  const Future<Result<Permit>> later = request_permit(6, 1);
+  EXPECT_FALSE(services_.runtime.run_blocking(later.wait_for(2 * FairSemaphore::kSheddingTimeout)));
+  full = {};
+  EXPECT_OK(take_result(later));
+}
+
 TEST_F(WorkContextTest, SemaphoreRefusesExcessWaitersAndDropsCancelledOnes) {
   const Permit full = take_result(request_permit(1, 16)).value();
   const WorkContextPtr context = make_analyst_context(2);

@@ -43,12 +43,15 @@ TEST_F(PublisherStateTest, CostlyFrontiersAreRareButNeverStale) {
   EXPECT_EQ(observations.stale_count + observations.blocked_count, 0u);
 }
 
-TEST_F(PublisherStateTest, EvaluationsThatNeverEndNeitherDelayFrontiersNorAccumulate) {
+TEST_F(PublisherStateTest, EvaluationsThatNeverEndNeitherDelayFrontiersNorStopLaterRounds) {
   simulation_.conditions.evaluation_delay = 10h;
   const auto observations = simulation_.run_for(60s);
   EXPECT_EQ(observations.stale_count, 0u);
-  EXPECT_EQ(observations.round_count, 4u);
-  EXPECT_LE(observations.record_count, 40u);
+  // Each kind of frontier has two rounds per publication limit.
+  const PublisherConfig config;
+  EXPECT_NEAR(observations.round_count,
+              2 * (60s / config.sealed_lag.publication + 60s / config.open_lag.publication), 4);
+  EXPECT_LE(observations.record_count, observations.round_count);
 }
 
 TEST_F(PublisherStateTest, IdleFeedsBecomeSilentAndThenNothingIsWritten) {

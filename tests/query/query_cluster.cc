@@ -23,10 +23,14 @@ struct QueryNode : LogNode {
 
 Task<Result<Summary>> FakeEvaluator::evaluate(Cut cut, QueryOptions options, Priority) {
   // The publisher's intervals end at times that no test controls.
-  call_count += options.top_count == 1 ? 0 : 1;
-  while (is_paused) {
+  const int weight = options.top_count == 1 ? 0 : 1;
+  call_count += weight;
+  running_count += weight;
+  while ((is_paused || cut.front().range.end <= paused_end) && check_not_cancelled()) {
     co_await sleep_for(std::chrono::milliseconds(1));
   }
+  running_count -= weight;
+  TRAFMAT_CO_TRY(check_not_cancelled());
   if (is_failing) {
     co_return make_error(ErrorCode::kUnavailable, "injected failure");
   }

@@ -15,8 +15,11 @@ class FakeEvaluator final : public Evaluator {
  public:
   Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override;
 
-  std::atomic<int> call_count = 0;  // Without the intervals of the peaks.
+  // The counts omit the intervals of the peaks.
+  std::atomic<int> call_count = 0;
+  std::atomic<int> running_count = 0;
   std::atomic<bool> is_paused = false;
+  std::atomic<std::uint64_t> paused_end = 0;  // Also pauses the cuts that end by this offset.
   std::atomic<bool> is_failing = false;
 };
 

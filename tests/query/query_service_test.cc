@@ -266,6 +266,90 @@ TEST(QueryServiceTest, CutThatIsSupersededDuringASlowEvaluationIsRefused) {
   EXPECT_EQ(result.get().error().code, ErrorCode::kUnavailable);
 }
 
+// Frontiers are published without waiting long for their evaluation.
+QueryConfig make_stall_config() {
+  QueryConfig config{.small_cut_timeout = 1h, .large_cut_timeout = 1h, .frontier_timeout = 1h};
+  config.publisher.sealed_lag = {.evaluation = 20ms, .publication = 50ms, .refusal = 1h};
+  config.recheck_interval = 10ms;
+  config.recheck_threshold = 100ms;
+  return config;
+}
+
+TEST(QueryServiceTest, StalledQueriesMoveToTheNewestCutAndObsoleteEvaluationsStop) {
+  constexpr std::uint64_t kStalledWindowCount = 6;
+  QueryCluster cluster({}, make_stall_config());
+  cluster.evaluator.paused_end = kStalledWindowCount * kWindow;
+  std::vector<std::future<std::string>> results;
+  for (std::uint64_t index = 0; index < kStalledWindowCount; ++index) {
+    cluster.append_packets(0, kWindow);
+    EXPECT_TRUE(wait_for_published_window(cluster, 17, index));
+    results.push_back(
+        std::async(std::launch::async, [&] { return cluster.get_windows("query?level=17"); }));
+  }
+  for (std::uint64_t index = kStalledWindowCount; index < kStalledWindowCount + 2; ++index) {
+    cluster.append_packets(0, kWindow);
+    EXPECT_TRUE(wait_for_published_window(cluster, 17, index));
+  }
+  EXPECT_TRUE(wait_until([&] {
+    return cluster.evaluator.running_count == 0 &&
+           std::ranges::all_of(results, [](const std::future<std::string>& result) {
+             return result.wait_for(0s) == std::future_status::ready;
+           });
+  }));
+  cluster.evaluator.paused_end = 0;
+  for (auto& result : results) {
+    EXPECT_THAT(result.get(), testing::AnyOf("0:6", "0:7"));
+  }
+}
+
+TEST(QueryServiceTest, ArchivingAbandonsAWindowThatItsFeedHasOvertaken) {
+  QueryCluster cluster({}, make_stall_config());
+  cluster.evaluator.paused_end = get_window_size(24);
+  cluster.append_packets(0, get_window_size(24));
+  ASSERT_TRUE(wait_for_published_window(cluster, 24, 0));
+  for (std::uint64_t index = 0; index < 3; ++index) {
+    cluster.append_packets(0, get_window_size(27));
+    ASSERT_TRUE(wait_for_published_window(cluster, 27, index));
+  }
+  EXPECT_TRUE(wait_until([&] { return cluster.evaluator.running_count == 0; }));
+}
+
+TEST(QueryServiceTest, EvaluationOutlivesItsQueryOnlyUntilTheRetryTimeout) {
+  for (const Duration retry_timeout : {Duration(1h), Duration(0s)}) {
+    QueryCluster cluster({.node_count = 1},
+                         {.small_cut_timeout = 50ms, .retry_timeout = retry_timeout});
+    cluster.append_packets(0, kWindow);
+    ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+    const int call_count = cluster.evaluator.call_count;
+    cluster.evaluator.is_paused = true;
+    const std::string target = "query?level=17&index=0&metrics=all";
+    EXPECT_EQ(cluster.send_request(target).error().code, ErrorCode::kTimeout);
+    if (retry_timeout == 0s) {
+      EXPECT_TRUE(wait_until([&] { return cluster.evaluator.running_count == 0; }));
+    } else {
+      EXPECT_EQ(cluster.send_request(target).error().code, ErrorCode::kTimeout);
+      cluster.evaluator.is_paused = false;
+      EXPECT_EQ(cluster.get_windows(target), "0:0");
+      EXPECT_EQ(cluster.evaluator.call_count, call_count + 1);
+    }
+  }
+}
+
+TEST(QueryServiceTest, FailingSharedCutIsNotEvaluatedByEveryNode) {
+  constexpr int kNodeCount = 5;
+  QueryCluster cluster({.node_count = kNodeCount});
+  cluster.evaluator.is_failing = true;
+  cluster.append_packets(0, 5);
+  ASSERT_TRUE(wait_until([&] { return !cluster.send_request("query?level=17&index=open"); }));
+  const int call_count = cluster.evaluator.call_count;
+  for (int index = 0; index < kNodeCount; ++index) {
+    EXPECT_EQ(cluster.send_request("query?level=17&index=open").error().code,
+              ErrorCode::kUnavailable);
+  }
+  // The coordinator and its substitute, for each query and for a round of the publisher.
+  EXPECT_LE(cluster.evaluator.call_count - call_count, 2 * (kNodeCount + 1));
+}
+
 TEST(QueryServiceTest, FailedEvaluationIsNotCachedAndDoesNotDelayTheFrontier) {
   QueryCluster cluster({});
   cluster.evaluator.is_failing = true;
