@@ -90,10 +90,11 @@ struct ExploreService::State {
                                  ExportSink& sink) {
     boost::json::object description;
     append_cut_json(cut, description);
-    // The bytes of an export do not depend on when, or by which selector, its cut was requested.
-    description.stable_erase("silent_feeds");
-    if (cut.missing_feeds && cut.missing_feeds->empty()) {
-      description.stable_erase("missing_feeds");
+    // Without empty lists, the bytes do not depend on the selector that chose the cut.
+    for (const char* name : {"silent_feeds", "missing_feeds"}) {
+      if (const auto* feeds = description.if_contains(name); feeds && feeds->as_array().empty()) {
+        description.stable_erase(name);
+      }
     }
     ClusterLinkReader reader(cluster, layers, cut.get_cut(), options.selection, jobs);
     Status status =

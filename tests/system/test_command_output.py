@@ -43,6 +43,8 @@ def test_every_csv_states_its_cut_and_the_absent_feeds(cluster):
     for command in (["query"], ["drill-down", "1.2.3.4"], ["export", "--statistics"]):
         values = {row["metric"]: row["value"] for row in read_csv(*command, "--level", 17)}
         assert expected.items() <= values.items(), command
+    export = cluster.api.get_json("/v1/export", level=17, format="json")
+    assert 0 in export["silent_feeds"] and export["missing_feeds"] == [1, 2]
     assert read_csv("history", "--level", 17)[-1]["missing_feeds"] == "1 2"
     assert expected["windows/0/time_begin"] in run_trafmat("query", "--level", 17).stdout
 
