@@ -76,8 +76,8 @@ void DirectWrite::add_bytes(std::uint64_t offset, SharedBytes bytes) {
   pieces_.push_back({offset, std::move(bytes)});
 }
 
-Result<SharedBytes> DirectWrite::write_to(int descriptor) const {
-  std::size_t staged_bytes = round_up(end_offset_, kPageSize) - begin_offset_;
+Result<SharedBytes> DirectWrite::write_to(int descriptor, std::size_t zero_bytes) const {
+  std::size_t staged_bytes = round_up(end_offset_, kPageSize) - begin_offset_ + zero_bytes;
   for (const Piece& piece : pieces_) {
     staged_bytes -= piece.count_uncopied_bytes();
   }

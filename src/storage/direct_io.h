@@ -42,9 +42,10 @@ class DirectWrite {
   // Adds `bytes` at `offset` >= get_end_offset(). The gap, if any, is filled with zeros.
   void add_bytes(std::uint64_t offset, SharedBytes bytes);
 
-  // Writes everything, padded with zeros to a page boundary. Returns the bytes of the last page if
-  // it is partial; a write that continues this one must start with them.
-  Result<SharedBytes> write_to(int descriptor) const;
+  // Writes everything, padded with zeros to a page boundary, and then `zero_bytes`, a multiple of
+  // the page size. Returns the bytes of the last page if it is partial; a write that continues this
+  // one must start with them.
+  Result<SharedBytes> write_to(int descriptor, std::size_t zero_bytes = 0) const;
 
  private:
   struct Piece {

@@ -5,14 +5,28 @@
 namespace trafmat {
 namespace {
 
-// A write costs about the same CPU time whatever its size, so a fast disk must not get one for
-// each part. See journal/part-store.md.
-constexpr Duration kMinWriteInterval = std::chrono::milliseconds(4);
+constexpr Duration kIntervalPerFeed = std::chrono::milliseconds(1);
+constexpr Duration kActivityPeriod = std::chrono::seconds(1);
 
 }  // namespace
 
+void WritePacer::record_part(FeedId feed, TimePoint now) {
+  if (now >= period_end_) {
+    previous_feeds_ = now < period_end_ + kActivityPeriod ? current_feeds_ : FeedSet();
+    current_feeds_.reset();
+    period_end_ = now + kActivityPeriod;
+  }
+  current_feeds_.set(feed);
+}
+
+Duration WritePacer::get_interval() const {
+  const auto feed_count = static_cast<int>((current_feeds_ | previous_feeds_).count());
+  return std::min(max_interval_, kIntervalPerFeed * std::max(feed_count - 1, 0));
+}
+
 void PartAppender::append_part(Write write) {
   std::unique_lock lock(mutex_);
+  pacer_.record_part(write.info.id.feed, Clock::now());
   queued_.push_back(std::move(write));
   if (running_.empty() && queued_.size() == 1) {
     schedule_write(std::move(lock));
@@ -45,7 +59,7 @@ void PartAppender::schedule_write(std::unique_lock<std::mutex> lock) {
 }
 
 void PartAppender::start_write(std::unique_lock<std::mutex> lock) {
-  next_write_time_ = Clock::now() + kMinWriteInterval;
+  next_write_time_ = Clock::now() + pacer_.get_interval();
   if (!file_) {
     file_ = prepared_file_ ? *std::exchange(prepared_file_, std::nullopt) : create_file();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <cstdint>
 #include <functional>
 #include <mutex>
@@ -10,6 +11,26 @@
 #include "storage/part_file.h"
 
 namespace trafmat {
+
+// Chooses the minimum time between two writes. A sync costs the same CPU and disk time whatever its
+// size, so parts wait for those of other feeds, in proportion to the number of active feeds. See
+// journal/disk-roofline.md. Performs no I/O. Not thread-safe.
+class WritePacer {
+ public:
+  explicit WritePacer(Duration max_interval) : max_interval_(max_interval) {}
+
+  // Requires feed < kMaxFeedCount.
+  void record_part(FeedId feed, TimePoint now);
+  [[nodiscard]] Duration get_interval() const;
+
+ private:
+  using FeedSet = std::bitset<kMaxFeedCount>;
+
+  Duration max_interval_;
+  FeedSet current_feeds_;  // Those with a part in the period that ends at period_end_.
+  FeedSet previous_feeds_;
+  TimePoint period_end_;
+};
 
 // Appends parts to a series of part files. The parts that arrive during one write, or shortly
 // after its start, share the next write and its fdatasync. A file is created before it is needed
@@ -25,12 +46,13 @@ class PartAppender {
 
   // Draws the numbers of its files from `next_file`.
   PartAppender(SegmentStore& store, Executor executor, std::atomic<PartFileNumber>& next_file,
-               std::uint64_t max_file_bytes, bool use_reserve)
+               std::uint64_t max_file_bytes, bool use_reserve, Duration max_write_interval)
       : store_(store),
         executor_(std::move(executor)),
         next_file_(next_file),
         max_file_bytes_(max_file_bytes),
-        use_reserve_(use_reserve) {}
+        use_reserve_(use_reserve),
+        pacer_(max_write_interval) {}
 
   void append_part(Write write);
 
@@ -53,6 +75,7 @@ class PartAppender {
   const bool use_reserve_;
 
   mutable std::mutex mutex_;
+  WritePacer pacer_;
   std::vector<Write> queued_;
   // While it is not empty, only the thread that completes it changes it, file_ and file_parts_.
   std::vector<Write> running_;

@@ -14,6 +14,9 @@ constexpr std::uint64_t kMaxFileBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMinFilesPerQuota = 32;
 // About a second of a slow disk. A writer sends a refused part to another node.
 constexpr std::uint64_t kMaxPendingBytes = std::uint64_t{64} << 20;
+constexpr Duration kMaxIngestWriteInterval = std::chrono::milliseconds(16);
+// Compaction and repair wait for each batch, so this interval bounds their throughput.
+constexpr Duration kMaxBackgroundWriteInterval = std::chrono::milliseconds(4);
 constexpr std::uint64_t kMaxRunBytes = std::uint64_t{2} << 20;
 // An entry of the PartIndex, and one of its file's SegmentIndex.
 constexpr std::uint64_t kIndexBytesPerPart = 80;
@@ -58,9 +61,9 @@ PartStore::PartStore(SegmentStore& segments, Executor executor, std::uint64_t ma
       executor_(std::move(executor)),
       max_uncommitted_bytes_(max_uncommitted_bytes),
       ingest_appender_(segments, executor_, next_file_, get_max_file_bytes(segments),
-                       /*use_reserve=*/false),
+                       /*use_reserve=*/false, kMaxIngestWriteInterval),
       background_appender_(segments, executor_, next_file_, get_max_file_bytes(segments),
-                           /*use_reserve=*/true),
+                           /*use_reserve=*/true, kMaxBackgroundWriteInterval),
       saved_floors_(read_part_floors(segments)) {}
 
 Task<Result<std::unique_ptr<PartStore>>> PartStore::open(SegmentStore& segments, Executor executor,

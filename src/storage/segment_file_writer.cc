@@ -15,6 +15,11 @@ namespace {
 // A file doubles in size, in steps within these bounds.
 constexpr std::uint64_t kMinGrowthBytes = 64 << 10;
 constexpr std::uint64_t kMaxGrowthBytes = 16 << 20;
+// The first write of a preallocated block changes the file's extents, which the sync must also
+// write. Appends up to this size therefore write zeros ahead, and the next ones only overwrite.
+// See journal/disk-roofline.md.
+constexpr std::uint64_t kMaxSmallAppendBytes = 8 << 10;
+constexpr std::uint64_t kMaxZeroBytes = 128 << 10;
 
 }  // namespace
 
@@ -31,6 +36,7 @@ Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_heade
   TRAFMAT_ASSIGN(file_, spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
                               : open_file(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL));
   file_bytes_ = spare ? spare->byte_count : 0;
+  initialized_end_ = file_bytes_;
   Result<SegmentIndex> index = initialize_file(log_header, spare);
   if (!index) {
     ::unlink(path.c_str());
@@ -74,8 +80,15 @@ Result<std::vector<std::uint64_t>> SegmentFileWriter::append_records(
   }
   const std::uint64_t write_end = round_up(output.get_end_offset(), kPageSize);
   TRAFMAT_TRY(preallocate_space(write_end, use_reserve));
-  TRAFMAT_ASSIGN(partial_page_, output.write_to(file_->get()));
-  TRAFMAT_TRY(directory_.sync_file(file_->get(), write_end - write_begin));
+  const bool is_small = output.get_end_offset() - index.records_end <= kMaxSmallAppendBytes;
+  // Bounded by `write_end`, so that a segment with few records writes few zeros.
+  const std::uint64_t zero_bytes =
+      is_small && write_end > initialized_end_
+          ? std::min({kMaxZeroBytes, write_end, (file_bytes_ - write_end) / kPageSize * kPageSize})
+          : 0;
+  TRAFMAT_ASSIGN(partial_page_, output.write_to(file_->get(), zero_bytes));
+  TRAFMAT_TRY(directory_.sync_file(file_->get(), write_end + zero_bytes - write_begin));
+  initialized_end_ = std::max(initialized_end_, write_end + zero_bytes);
   return record_ends;
 }
 

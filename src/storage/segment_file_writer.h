@@ -40,6 +40,7 @@ class SegmentFileWriter {
   StoreDirectory& directory_;
   SegmentId id_;
   std::uint64_t file_bytes_ = 0;
+  std::uint64_t initialized_end_ = 0;  // The blocks below this offset have been written.
   std::optional<FileDescriptor> file_;
   SharedBytes partial_page_;  // The durable bytes after the last page boundary.
 };

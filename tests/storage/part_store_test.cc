@@ -226,6 +226,20 @@ TEST_F(PartStoreTest, FailedSyncStopsTheWritesOfPartsAndSegments) {
   EXPECT_EQ(verify_parts(0), 2U);
 }
 
+TEST(WritePacerTest, IntervalFollowsTheNumberOfActiveFeeds) {
+  const TimePoint start;
+  WritePacer pacer(16ms);
+  pacer.record_part(0, start);
+  pacer.record_part(0, start);
+  EXPECT_EQ(pacer.get_interval(), 0ms);
+  for (FeedId feed = 0; feed < 64; ++feed) {
+    pacer.record_part(feed, start + feed * 20ms);
+    EXPECT_EQ(pacer.get_interval(), std::min(feed, 16U) * 1ms);
+  }
+  pacer.record_part(5, start + 4s);
+  EXPECT_EQ(pacer.get_interval(), 0ms);
+}
+
 TEST(CompactionPolicyTest, CopiesOnlyWhenSpaceIsNeededOrTheFileHasStoppedShrinking) {
   std::vector<PartFileUsage> files = {{0, 40, 60}, {1, 20, 80}, {2, 80, 20}, {3, 500, 0}};
   const TimePoint start;
