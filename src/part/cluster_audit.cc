@@ -149,21 +149,17 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
 };
 
 ClusterAudit::ClusterAudit(const LogConfig& config, ClusterView& cluster, LogService& logs,
-                           PartInventory& inventory)
+                           PartStore& store)
     : config_(config),
       cluster_(cluster),
       logs_(logs),
-      holder_(cluster.get_incarnation(), inventory) {
+      store_(store),
+      holder_(cluster.get_incarnation(), store) {
   logs.set_leader_extension(
       [this](const LeaderAccess& access) { return std::make_unique<FeedAudit>(*this, access); });
   cluster.get_rpc_server().register_handler(
-      kAuditPartsMethod,
-      [this](
-          RpcRequest<wire::AuditPartsRequest> call) -> Task<RpcResult<wire::AuditPartsResponse>> {
-        const std::lock_guard lock(holder_mutex_);
-        TRAFMAT_CO_ASSIGN(const AuditResponse response,
-                          holder_.handle_request(from_wire(call.message)));
-        co_return to_wire(response);
+      kAuditPartsMethod, [this](const RpcRequest<wire::AuditPartsRequest>& call) {
+        return serve_audit(from_wire(call.message));
       });
   cluster.get_rpc_server().register_handler(kRequestAuditMethod,
                                             [this](RpcRequest<wire::RequestAuditRequest> call)
@@ -177,6 +173,17 @@ ClusterAudit::ClusterAudit(const LogConfig& config, ClusterView& cluster, LogSer
 
 void ClusterAudit::start(const Executor& executor) {
   spawn_task(executor, request_audits_periodically());
+}
+
+// The holder checks the request's stamp after the wait, so a delayed request is still refused.
+Task<RpcResult<wire::AuditPartsResponse>> ClusterAudit::serve_audit(AuditRequest request) {
+  PartSelection selection{.frames = {{request.feed, request.listed_range},
+                                     {request.feed, {request.committed_end, UINT64_MAX}}}};
+  std::ranges::transform(request.removals, std::back_inserter(selection.frames), get_frame_start);
+  TRAFMAT_CO_ASSIGN(const PartPin pin, co_await store_.pin_parts(std::move(selection)));
+  const std::lock_guard lock(holder_mutex_);
+  TRAFMAT_CO_ASSIGN(const AuditResponse response, holder_.handle_request(request));
+  co_return to_wire(response);
 }
 
 Task<> ClusterAudit::request_audits_periodically() {

@@ -7,6 +7,8 @@
 #include "cluster/cluster_view.h"
 #include "log/log_service.h"
 #include "part/part_holder.h"
+#include "protocol/part_storage.pb.h"
+#include "storage/part_store.h"
 
 namespace trafmat {
 
@@ -15,19 +17,20 @@ namespace trafmat {
 class ClusterAudit {
  public:
   // Registers RPC handlers and the leader extension of `logs`.
-  ClusterAudit(const LogConfig& config, ClusterView& cluster, LogService& logs,
-               PartInventory& inventory);
+  ClusterAudit(const LogConfig& config, ClusterView& cluster, LogService& logs, PartStore& store);
 
   void start(const Executor& executor);
 
  private:
   class FeedAudit;
 
+  Task<RpcResult<wire::AuditPartsResponse>> serve_audit(AuditRequest request);
   Task<> request_audits_periodically();
 
   const LogConfig config_;
   ClusterView& cluster_;
   LogService& logs_;
+  PartStore& store_;
   std::mutex holder_mutex_;
   PartHolder holder_;
   // By feed: whether a holder has asked for an audit since the feed's auditor last looked.

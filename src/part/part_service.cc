@@ -62,6 +62,8 @@ class PartService::State {
   }
 
   Task<RpcResult<wire::LocatePartsResponse>> serve_location(wire::LocatePartsRequest request) {
+    PartSelection selection{.frames = {{request.feed(), from_wire(request.valid())}}};
+    TRAFMAT_CO_ASSIGN(const PartPin pin, co_await store.pin_parts(std::move(selection)));
     wire::LocatePartsResponse response;
     for (const PartInfo& part : store.list_parts(request.feed(), from_wire(request.valid()))) {
       if (part.is_relocated) {

@@ -222,8 +222,10 @@ class Node::Services {
     store_config.write_thread_count = std::min(store_config.write_thread_count, 2 * worker_count);
     store_config.read_thread_count = std::min(store_config.read_thread_count, worker_count);
     TRAFMAT_ASSIGN(store_, SegmentStore::open(std::move(store_config)));
-    TRAFMAT_ASSIGN(part_store_, context_.runtime.run_blocking(PartStore::open(
-                                    *store_, context_.runtime.get_next_executor())));
+    TRAFMAT_ASSIGN(part_store_,
+                   context_.runtime.run_blocking(PartStore::open(
+                       *store_, context_.runtime.get_next_executor(),
+                       PartStoreLimits::from_memory_budget(context_.memory.get_limit_bytes()))));
     return directory_.set_cluster_id(cluster_->get_cluster_id());
   }
 

@@ -50,6 +50,20 @@ std::optional<RecordLocation> LocalSegment::locate_records(
   return index_ ? std::optional(index_->locate_records(request)) : std::nullopt;
 }
 
+void LocalSegment::release_index() {
+  const std::lock_guard lock(mutex_);
+  if (index_ && index_->info.is_closed) {
+    index_->release_entries();
+  }
+}
+
+void LocalSegment::restore_index(SegmentIndex loaded) {
+  const std::lock_guard lock(mutex_);
+  if (index_ && index_->info.is_closed && loaded.salt == index_->salt && !loaded.entries.empty()) {
+    index_->entries = std::move(loaded.entries);
+  }
+}
+
 void LocalSegment::submit_operation(SegmentOperation operation, WorkerPool& threads) {
   std::unique_lock lock(mutex_);
   queue_.push_back(std::move(operation));

@@ -40,6 +40,10 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
   [[nodiscard]] std::optional<RecordLocation> locate_records(
       const SegmentReadRequest& request) const;
 
+  // These two do nothing unless the segment is closed. `loaded` is from load_segment_file().
+  void release_index();
+  void restore_index(SegmentIndex loaded);
+
  private:
   void schedule_next_group(WorkerPool& threads);
   std::vector<SegmentOperation> take_next_group();
@@ -56,7 +60,8 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
   SegmentFileWriter writer_;  // Used only by the thread that executes operations.
 
   mutable std::mutex mutex_;
-  // Changed only by the thread that executes operations, which reads it without the mutex.
+  // Changed only by the thread that executes operations, which reads it without the mutex. That
+  // thread does not read the entries of a closed segment, which any thread may replace.
   std::optional<SegmentIndex> index_;
   std::deque<SegmentOperation> queue_;
   bool is_scheduled_ = false;

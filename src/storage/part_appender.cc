@@ -1,5 +1,6 @@
 #include "storage/part_appender.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace trafmat {
@@ -7,8 +8,18 @@ namespace {
 
 constexpr Duration kIntervalPerFeed = std::chrono::milliseconds(1);
 constexpr Duration kActivityPeriod = std::chrono::seconds(1);
+constexpr std::uint64_t kMinFileBytes = std::uint64_t{64} << 20;
+constexpr std::uint64_t kMaxFileBytes = std::uint64_t{256} << 20;
+constexpr std::uint64_t kMinFilesPerQuota = 32;
+constexpr std::uint64_t kTargetFileCount = 256;
 
 }  // namespace
+
+std::uint64_t choose_part_file_bytes(const SegmentStore& store) {
+  return std::min(
+      std::clamp(store.get_status().file_bytes / kTargetFileCount, kMinFileBytes, kMaxFileBytes),
+      store.get_config().quota_bytes / kMinFilesPerQuota);
+}
 
 void WritePacer::record_part(FeedId feed, TimePoint now) {
   if (now >= period_end_) {
@@ -112,6 +123,7 @@ void PartAppender::finish_write(const Status& status) {
 
 PartFileNumber PartAppender::create_file() {
   const PartFileNumber file = next_file_++;
+  max_file_bytes_ = choose_part_file_bytes(store_);
   store_.create_segment(make_part_file_id(file), {}, max_file_bytes_);
   return file;
 }

@@ -12,6 +12,10 @@
 
 namespace trafmat {
 
+// Returns the size at which a new part file ends. A large store has larger files, because each file
+// takes memory.
+[[nodiscard]] std::uint64_t choose_part_file_bytes(const SegmentStore& store);
+
 // Chooses the minimum time between two writes. A sync costs the same CPU and disk time whatever its
 // size, so parts wait for those of other feeds, in proportion to the number of active feeds. See
 // journal/disk-roofline.md. Performs no I/O. Not thread-safe.
@@ -46,11 +50,10 @@ class PartAppender {
 
   // Draws the numbers of its files from `next_file`.
   PartAppender(SegmentStore& store, Executor executor, std::atomic<PartFileNumber>& next_file,
-               std::uint64_t max_file_bytes, bool use_reserve, Duration max_write_interval)
+               bool use_reserve, Duration max_write_interval)
       : store_(store),
         executor_(std::move(executor)),
         next_file_(next_file),
-        max_file_bytes_(max_file_bytes),
         use_reserve_(use_reserve),
         pacer_(max_write_interval) {}
 
@@ -71,7 +74,6 @@ class PartAppender {
   SegmentStore& store_;
   const Executor executor_;
   std::atomic<PartFileNumber>& next_file_;
-  const std::uint64_t max_file_bytes_;
   const bool use_reserve_;
 
   mutable std::mutex mutex_;
@@ -83,6 +85,7 @@ class PartAppender {
   std::optional<PartFileNumber> prepared_file_;
   std::vector<PartInfo> file_parts_;
   std::uint64_t file_bytes_ = 0;
+  std::uint64_t max_file_bytes_ = 0;  // Chosen whenever a file is created.
   bool should_close_ = false;
   TimePoint next_write_time_;
 };

@@ -96,6 +96,9 @@ Task<Result<std::vector<LocatedPart>>> load_part_file(SegmentStore& store, Segme
   if (file.sequences.empty()) {
     co_return parts;
   }
+  if (file.is_closed) {
+    co_await store.restore_index(file.id);
+  }
   const bool has_directory = file.last_record.checkpoint.empty();
   if (has_directory) {
     store.close_segment(file.id);

@@ -5,7 +5,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "storage/part_file.h"
@@ -19,7 +21,13 @@ struct PartFileUsage {
   std::uint64_t dead_bytes = 0;
 };
 
-// Locates a node's parts, in about 45 bytes of memory each. Performs no I/O. Not thread-safe.
+// Returns the number of offsets of `selection` that are in any of `ranges`, which must be sorted.
+[[nodiscard]] std::uint64_t count_covered_offsets(std::span<const OffsetRange> ranges,
+                                                  OffsetRange selection);
+
+// Locates a node's parts. A loaded file has an entry for each part. An unloaded one has only an
+// extent for each feed and two bits for each part, and no function that takes a PartId or returns
+// parts sees them. Performs no I/O. Not thread-safe.
 class PartIndex {
  public:
   // Whether an entry can represent `info`.
@@ -40,6 +48,24 @@ class PartIndex {
   // Returns false if `file` has a live part.
   bool try_remove_file(PartFileNumber file);
 
+  // Drops the entries of `file`, which must get no further part. It has `record_count` records.
+  void unload_file(PartFileNumber file, std::size_t record_count);
+  // Restores the entries of an unloaded file from `parts`, which are all that could be read.
+  // Returns the feeds that may have lost a part. Does nothing for any other file.
+  std::vector<FeedId> load_file(PartFileNumber file, std::span<const LocatedPart> parts);
+
+  [[nodiscard]] bool is_unloaded(PartFileNumber file) const;
+  // Whether `file` may have a part whose frame intersects `frames`.
+  [[nodiscard]] bool intersects_file(PartFileNumber file, const FeedRange& frames) const;
+  // Returns the unloaded files that may have a part whose frame intersects `frames`.
+  [[nodiscard]] std::vector<PartFileNumber> list_unloaded_files(const FeedRange& frames) const;
+  // The loaded files with a part, in the order in which they were added or loaded.
+  [[nodiscard]] const std::vector<PartFileNumber>& get_loaded_files() const {
+    return loaded_files_;
+  }
+  // Returns the number of offsets of `frames` that a part covers. An extent counts in full.
+  [[nodiscard]] std::uint64_t estimate_covered_packets(const FeedRange& frames) const;
+
   [[nodiscard]] std::optional<LocatedPart> find_part(const PartId& id) const;
   // Returns the parts whose frames intersect `valid`, sorted by id.
   [[nodiscard]] std::vector<PartInfo> list_parts(FeedId feed, OffsetRange valid) const;
@@ -48,12 +74,20 @@ class PartIndex {
   [[nodiscard]] std::vector<PartFileUsage> list_files() const;
   [[nodiscard]] std::vector<FeedId> list_feeds() const;  // Those with a part.
 
-  // The lowest valid_begin of the parts of `feed`, or UINT64_MAX.
+  // At most the lowest valid_begin of the parts of `feed`, or UINT64_MAX if it has none.
   [[nodiscard]] std::uint64_t get_oldest_offset(FeedId feed) const;
   [[nodiscard]] std::uint64_t get_floor(FeedId feed) const;
   [[nodiscard]] const PartFloors& get_floors() const { return floors_; }
+  // These two count an extent in full until the floor passes its end.
   [[nodiscard]] std::uint64_t get_part_count() const { return part_count_; }
   [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_; }
+  [[nodiscard]] std::uint64_t get_live_bytes(PartFileNumber file) const {
+    return files_.at(file).usage.live_bytes;
+  }
+  // Estimates of the memory that the loaded files take beyond what all files take, and of the
+  // latter. Both include the share of the SegmentStore.
+  [[nodiscard]] std::uint64_t get_entry_bytes() const;
+  [[nodiscard]] std::uint64_t get_extent_bytes() const;
 
  private:
   struct Entry {
@@ -77,19 +111,45 @@ class PartIndex {
   struct Feed {
     absl::btree_set<Entry> entries;
     std::uint64_t max_valid_count = 0;
+    // The valid.end and the file of each extent of an unloaded file that has live parts.
+    absl::btree_set<std::pair<std::uint64_t, PartFileNumber>> unloaded_extents;
+    std::uint64_t max_extent_size = 0;
+  };
+
+  // The parts of one feed in one file.
+  struct Extent {
+    FeedId feed = 0;
+    std::uint32_t part_count = 0;  // This and byte_count are 0 while the file is loaded.
+    std::uint64_t byte_count = 0;
+    OffsetRange valid;  // Contains their frames.
   };
 
   struct File {
     PartFileUsage usage;
-    // By feed, the range of the valid_begin of the parts that the file has had.
-    std::map<FeedId, OffsetRange> begins;
+    std::vector<Extent> extents;  // Sorted by feed.
+    // By record. Both are empty while the file is loaded.
+    std::vector<bool> is_live;
+    std::vector<bool> is_committed;
+
+    [[nodiscard]] bool is_unloaded() const { return !is_live.empty(); }
+    [[nodiscard]] const Extent* find_extent(FeedId feed) const;
+    // Adds the extent if it is absent.
+    [[nodiscard]] Extent& get_extent(FeedId feed);
+    [[nodiscard]] std::uint64_t count_memory_bytes() const;
   };
 
   void release_entry(const Entry& entry);
+  // Removes `extent` from the unloaded extents, and counts its parts as dead.
+  void release_extent(PartFileNumber file, Extent& extent);
+  void release_parts(PartFileNumber file, std::uint64_t part_count, std::uint64_t byte_count);
+  void restore_part(const LocatedPart& part);
 
   std::map<FeedId, Feed> feeds_;
   std::map<PartFileNumber, File> files_;
+  std::vector<PartFileNumber> loaded_files_;
   PartFloors floors_;
+  std::uint64_t entry_count_ = 0;
+  std::uint64_t unloaded_file_bytes_ = 0;  // The sum of their count_memory_bytes().
   std::uint64_t part_count_ = 0;
   std::uint64_t live_bytes_ = 0;
 };

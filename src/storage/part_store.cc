@@ -10,24 +10,16 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint64_t kMaxFileBytes = std::uint64_t{64} << 20;
-constexpr std::uint64_t kMinFilesPerQuota = 32;
 // About a second of a slow disk. A writer sends a refused part to another node.
 constexpr std::uint64_t kMaxPendingBytes = std::uint64_t{64} << 20;
 constexpr Duration kMaxIngestWriteInterval = std::chrono::milliseconds(16);
 // Compaction and repair wait for each batch, so this interval bounds their throughput.
 constexpr Duration kMaxBackgroundWriteInterval = std::chrono::milliseconds(4);
 constexpr std::uint64_t kMaxRunBytes = std::uint64_t{2} << 20;
-// An entry of the PartIndex, and one of its file's SegmentIndex.
-constexpr std::uint64_t kIndexBytesPerPart = 80;
-constexpr std::size_t kLoadBatchSize = 32;
+constexpr std::size_t kLoadBatchSize = 8;
 constexpr Duration kReclaimInterval = std::chrono::seconds(1);
 // Dead files that appear within this time share one floor file.
 constexpr Duration kReclaimDelay = std::chrono::milliseconds(100);
-
-std::uint64_t get_max_file_bytes(const SegmentStore& segments) {
-  return std::min(kMaxFileBytes, segments.get_config().quota_bytes / kMinFilesPerQuota);
-}
 
 DiskPressure get_disk_pressure(const SegmentStore& segments) {
   if (segments.is_full()) {
@@ -56,19 +48,21 @@ std::string format_part_id(const PartId& id) {
   return fmt::format("{}/{}/{:016x}/{}", id.feed, id.valid_begin, id.attempt, id.index);
 }
 
-PartStore::PartStore(SegmentStore& segments, Executor executor, std::uint64_t max_uncommitted_bytes)
+PartStore::PartStore(SegmentStore& segments, Executor executor, PartStoreLimits limits)
     : segments_(segments),
       executor_(std::move(executor)),
-      max_uncommitted_bytes_(max_uncommitted_bytes),
-      ingest_appender_(segments, executor_, next_file_, get_max_file_bytes(segments),
+      limits_(limits),
+      ingest_appender_(segments, executor_, next_file_,
                        /*use_reserve=*/false, kMaxIngestWriteInterval),
-      background_appender_(segments, executor_, next_file_, get_max_file_bytes(segments),
+      background_appender_(segments, executor_, next_file_,
                            /*use_reserve=*/true, kMaxBackgroundWriteInterval),
-      saved_floors_(read_part_floors(segments)) {}
+      saved_floors_(read_part_floors(segments)),
+      loader_(segments, executor_, mutex_, index_, limits.max_entry_bytes,
+              [this](FeedId feed) { ++summaries_[feed].corrupt_count; }) {}
 
 Task<Result<std::unique_ptr<PartStore>>> PartStore::open(SegmentStore& segments, Executor executor,
-                                                         std::uint64_t max_uncommitted_bytes) {
-  std::unique_ptr<PartStore> store(new PartStore(segments, executor, max_uncommitted_bytes));
+                                                         PartStoreLimits limits) {
+  std::unique_ptr<PartStore> store(new PartStore(segments, executor, limits));
   TRAFMAT_CO_TRY(co_await store->load_files());
   spawn_task(executor, store->reclaim_space_continuously());
   co_return store;
@@ -86,7 +80,7 @@ Task<Status> PartStore::load_files() {
       floor_files_.push_back(file.id);
     } else {
       // The records after the damage are unreadable.
-      index_.add_file(number, file.is_damaged ? kMaxFileBytes : 0);
+      index_.add_file(number, file.is_damaged ? choose_part_file_bytes(segments_) : 0);
       files.push_back(std::move(file));
     }
   }
@@ -100,6 +94,7 @@ Task<Status> PartStore::load_files() {
       TRAFMAT_CO_TRY(parts.ok() ? Status{} : parts.error());
       std::ranges::for_each(*parts, [this](const LocatedPart& part) { index_.add_part(part); });
     }
+    loader_.unload_excess();
   }
   co_return Status{};
 }
@@ -121,7 +116,8 @@ Future<Status> PartStore::write_part(const PartInfo& info, SharedBytes bytes) {
     return make_ready_future(std::move(status));
   }
   std::unique_lock lock(mutex_);
-  if (pending_writes_.contains(info.id) || index_.find_part(info.id)) {
+  if (pending_writes_.contains(info.id) || index_.find_part(info.id) ||
+      !index_.list_unloaded_files(get_frame_start(info.id)).empty()) {
     lock.unlock();
     return start_task(executor_, repeat_write(info, std::move(bytes)));
   }
@@ -130,6 +126,8 @@ Future<Status> PartStore::write_part(const PartInfo& info, SharedBytes bytes) {
 
 // A committed manifest may name the stored part, so other bytes must never replace it.
 Task<Status> PartStore::repeat_write(PartInfo info, SharedBytes bytes) {
+  PartSelection selection{.frames = {get_frame_start(info.id)}};
+  TRAFMAT_CO_ASSIGN(const PartPin pin, co_await pin_parts(std::move(selection)));
   while (true) {
     const Result<SharedBytes> stored = co_await read_part(info.id);
     std::unique_lock lock(mutex_);
@@ -161,13 +159,19 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
     return make_ready_future(make_error(ErrorCode::kExpired, "part {} is below valid_floor={}",
                                         format_part_id(info.id), floor));
   }
+  if (is_index_full()) {
+    return make_ready_future(
+        make_error(ErrorCode::kDiskFull,
+                   "the index of parts has reached max_extent_bytes={}; raise memory_limit",
+                   limits_.max_extent_bytes));
+  }
   if (pending_bytes_ >= kMaxPendingBytes) {
     return make_ready_future(
         make_error(ErrorCode::kOverloaded, "pending_bytes={} wait for the disk", pending_bytes_));
   }
   if (!info.is_relocated) {
     std::uint64_t& byte_count = uncommitted_bytes_[info.id.feed];
-    if (byte_count >= max_uncommitted_bytes_) {
+    if (byte_count >= limits_.max_uncommitted_bytes) {
       return make_ready_future(make_error(ErrorCode::kOverloaded,
                                           "feed={} has uncommitted_bytes={} of parts", info.id.feed,
                                           byte_count));
@@ -197,6 +201,8 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
 }
 
 Task<Result<SharedBytes>> PartStore::read_part(PartId id) {
+  PartSelection selection{.frames = {get_frame_start(id)}};
+  TRAFMAT_CO_ASSIGN(const PartPin pin, co_await pin_parts(std::move(selection)));
   while (const std::optional<LocatedPart> part = find_part(id)) {
     const auto records = co_await read_part_records(segments_, part->position, 1);
     if (records) {
@@ -219,6 +225,15 @@ Task<Result<SharedBytes>> PartStore::read_part(PartId id) {
     co_return Error{ErrorCode::kCorrupt, error.message};
   }
   co_return make_error(ErrorCode::kNotFound, "no part {}", format_part_id(id));
+}
+
+bool PartStore::is_index_full() const {
+  return index_.get_extent_bytes() >= limits_.max_extent_bytes;
+}
+
+std::uint64_t PartStore::estimate_covered_packets(const FeedRange& frames) const {
+  const std::lock_guard lock(mutex_);
+  return index_.estimate_covered_packets(frames);
 }
 
 std::optional<LocatedPart> PartStore::find_part(const PartId& id) const {
@@ -276,7 +291,7 @@ InventorySummary PartStore::take_summary(FeedId feed) {
   InventorySummary& summary = summaries_[feed];
   return {.corrupt_count = summary.corrupt_count,
           .has_failed_disk = !disk.failure.empty(),
-          .is_full = disk.is_full,
+          .is_full = disk.is_full || is_index_full(),
           .oldest_offset = index_.get_oldest_offset(feed),
           .oldest_written_offset = std::exchange(summary.oldest_written_offset, UINT64_MAX)};
 }
@@ -285,7 +300,7 @@ PartStoreStatus PartStore::get_status() const {
   const std::lock_guard lock(mutex_);
   PartStoreStatus status{.part_count = index_.get_part_count(),
                          .part_bytes = index_.get_live_bytes(),
-                         .index_bytes = index_.get_part_count() * kIndexBytesPerPart,
+                         .index_bytes = index_.get_entry_bytes() + index_.get_extent_bytes(),
                          .scrubbed_bytes = scrubbed_bytes_,
                          .compacted_bytes = compacted_bytes_};
   for (const auto& [feed, summary] : summaries_) {
@@ -331,6 +346,8 @@ Task<std::vector<Result<SharedBytes>>> PartStore::read_run(std::span<const Locat
 
 Task<> PartStore::scrub_parts(std::function<Duration(std::uint64_t)> get_delay) {
   for (const PartFileUsage& usage : list_files()) {
+    PartSelection selection{.file = usage.file};
+    const Result<PartPin> pin = co_await pin_parts(std::move(selection));
     for (const std::vector<LocatedPart>& run : list_runs(usage.file)) {
       co_await read_run(run);
       scrubbed_bytes_ += count_run_bytes(run);
@@ -342,6 +359,7 @@ Task<> PartStore::scrub_parts(std::function<Duration(std::uint64_t)> get_delay) 
 Task<> PartStore::reclaim_space_continuously() {
   CompactionPolicy policy;
   while (true) {
+    loader_.unload_excess();
     const std::uint64_t version = parts_removed_.get_version();
     const std::optional<PartFileNumber> file =
         policy.select_file(list_files(), get_disk_pressure(segments_), Clock::now());
@@ -356,6 +374,14 @@ Task<> PartStore::reclaim_space_continuously() {
 Task<bool> PartStore::copy_live_parts(PartFileNumber file) {
   ingest_appender_.finish_file(file);
   background_appender_.finish_file(file);
+  if (const std::lock_guard lock(mutex_); index_.get_live_bytes(file) == 0) {
+    co_return true;
+  }
+  PartSelection selection{.file = file};
+  const Result<PartPin> pin = co_await pin_parts(std::move(selection));
+  if (!pin) {
+    co_return false;
+  }
   std::vector<Future<Status>> writes;
   std::uint64_t queued_bytes = 0;
   const auto runs = list_runs(file);

@@ -11,13 +11,23 @@
 
 #include "common/future.h"
 #include "storage/part_appender.h"
-#include "storage/part_index.h"
+#include "storage/part_index_loader.h"
 #include "storage/part_inventory.h"
 
 namespace trafmat {
 
-// Per feed and node. A feed of 100 MB/s per node reaches it after 10 s without an audit request.
-inline constexpr std::uint64_t kDefaultMaxUncommittedBytes = std::uint64_t{1} << 30;
+struct PartStoreLimits {
+  // Per feed. A feed of 100 MB/s per node reaches it after 10 s without an audit request.
+  std::uint64_t max_uncommitted_bytes = std::uint64_t{1} << 30;
+  // The memory for the entries of single parts. Only open and pinned files can exceed it.
+  std::uint64_t max_entry_bytes = std::uint64_t{64} << 20;
+  // The memory for the extents of all files. At this size the store counts as full.
+  std::uint64_t max_extent_bytes = UINT64_MAX;
+
+  [[nodiscard]] static PartStoreLimits from_memory_budget(std::uint64_t budget_bytes) {
+    return {.max_entry_bytes = budget_bytes / 64, .max_extent_bytes = budget_bytes / 4};
+  }
+};
 
 struct PartStoreStatus {
   std::uint64_t part_count = 0;
@@ -34,9 +44,8 @@ class PartStore final : public PartInventory {
  public:
   // Reads one directory per file. The result runs tasks on `executor` until that stops; stop it and
   // `segments` before destroying the result.
-  static Task<Result<std::unique_ptr<PartStore>>> open(
-      SegmentStore& segments, Executor executor,
-      std::uint64_t max_uncommitted_bytes = kDefaultMaxUncommittedBytes);
+  static Task<Result<std::unique_ptr<PartStore>>> open(SegmentStore& segments, Executor executor,
+                                                       PartStoreLimits limits = {});
 
   // Succeeds once the part is durable. Concurrent writes of all feeds share one sequential write
   // and one fdatasync. Idempotent, but fails with kConflict if the id names other bytes. Also fails
@@ -46,6 +55,14 @@ class PartStore final : public PartInventory {
 
   // Verifies a checksum. Fails with kNotFound, kIoError, or kCorrupt, which also removes the part.
   Task<Result<SharedBytes>> read_part(PartId id);
+
+  // list_parts(), remove_parts(), mark_committed() and set_committed_end() are certain to see only
+  // the parts that are pinned. Reads no directory unless the selection has old parts.
+  Task<Result<PartPin>> pin_parts(PartSelection selection) {
+    return loader_.pin_parts(std::move(selection));
+  }
+  // Needs no pin. Can count the whole frames between old parts too.
+  [[nodiscard]] std::uint64_t estimate_covered_packets(const FeedRange& frames) const;
 
   [[nodiscard]] std::vector<PartInfo> list_parts(FeedId feed, OffsetRange valid) const override;
   [[nodiscard]] std::vector<FeedId> list_feeds() const override;
@@ -65,7 +82,7 @@ class PartStore final : public PartInventory {
   [[nodiscard]] PartStoreStatus get_status() const;
 
  private:
-  PartStore(SegmentStore& segments, Executor executor, std::uint64_t max_uncommitted_bytes);
+  PartStore(SegmentStore& segments, Executor executor, PartStoreLimits limits);
 
   Task<Status> load_files();
   Status check_writable(const PartInfo& info, const SharedBytes& bytes) const;
@@ -74,6 +91,7 @@ class PartStore final : public PartInventory {
   Future<Status> start_write(const PartInfo& info, SharedBytes bytes,
                              std::unique_lock<std::mutex> lock);
 
+  [[nodiscard]] bool is_index_full() const;  // Requires mutex_.
   [[nodiscard]] std::optional<LocatedPart> find_part(const PartId& id) const;
   [[nodiscard]] std::vector<PartFileUsage> list_files() const;
   // Returns the live parts of `file` in runs that each take one read.
@@ -89,7 +107,7 @@ class PartStore final : public PartInventory {
 
   SegmentStore& segments_;
   const Executor executor_;
-  const std::uint64_t max_uncommitted_bytes_;
+  const PartStoreLimits limits_;
   std::atomic<PartFileNumber> next_file_ = 0;
   PartAppender ingest_appender_;
   // For relocated and compacted parts. They outlive new parts, so they get files of their own.
@@ -101,6 +119,7 @@ class PartStore final : public PartInventory {
 
   mutable std::mutex mutex_;
   PartIndex index_;
+  PartIndexLoader loader_;
   std::map<PartId, Future<Status>> pending_writes_;
   std::uint64_t pending_bytes_ = 0;
   std::map<FeedId, InventorySummary> summaries_;  // Only corrupt_count and oldest_written_offset.
@@ -109,6 +128,11 @@ class PartStore final : public PartInventory {
   std::uint64_t compacted_bytes_ = 0;
   std::atomic<std::uint64_t> scrubbed_bytes_ = 0;
 };
+
+// Returns a range that the frame of the part intersects.
+[[nodiscard]] inline FeedRange get_frame_start(const PartId& id) {
+  return {id.feed, {id.valid_begin, id.valid_begin + 1}};
+}
 
 [[nodiscard]] std::string format_part_id(const PartId& id);
 

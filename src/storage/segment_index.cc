@@ -50,6 +50,11 @@ void SegmentIndex::add_record(const RecordMetadata& metadata, std::uint64_t reco
   records_end = record_end;
 }
 
+void SegmentIndex::release_entries() {
+  entries.resize(std::min<std::size_t>(entries.size(), 1));
+  entries.shrink_to_fit();
+}
+
 RecordLocation SegmentIndex::locate_records(const SegmentReadRequest& request) const {
   if (entries.empty()) {
     return {};

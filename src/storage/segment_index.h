@@ -38,6 +38,9 @@ struct SegmentIndex {
   // Adds the record that occupies the file offsets [records_end, record_end).
   void add_record(const RecordMetadata& metadata, std::uint64_t record_end);
 
+  // Keeps only the first entry. Results stay correct, but every read scans from the first record.
+  void release_entries();
+
   // Returns a file range that contains every match. Takes O(log n) time.
   [[nodiscard]] RecordLocation locate_records(const SegmentReadRequest& request) const;
 };

@@ -64,6 +64,10 @@ std::vector<Result<LoadedSegment>> load_segment_files(const std::filesystem::pat
       for (std::size_t index = next_index++; index < ids.size(); index = next_index++) {
         segments[index] =
             load_segment_file(directory / format_segment_name(ids[index]), ids[index]);
+        if (segments[index] && ids[index].log == kPartLog &&
+            segments[index]->index.info.is_closed) {
+          segments[index]->index.release_entries();
+        }
       }
     });
   }
@@ -239,6 +243,28 @@ Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
       });
   co_await result.wait_until(TimePoint::max());
   co_return std::move(result.get_value());
+}
+
+void SegmentStore::release_index(SegmentId id) {
+  if (const auto segment = state_->find_segment(id)) {
+    segment->release_index();
+  }
+}
+
+Task<> SegmentStore::restore_index(SegmentId id) {
+  const auto segment = state_->find_segment(id);
+  if (!segment) {
+    co_return;
+  }
+  const Future<bool> completion;
+  state_->read_threads.post(Priority::kSeal, [=, path = state_->directory.get_path(id)] {
+    // After an error the index stays released, and reads report the errors of their own records.
+    if (Result<LoadedSegment> loaded = load_segment_file(path, id)) {
+      segment->restore_index(std::move(loaded->index));
+    }
+    completion.set_value(true);
+  });
+  co_await completion.wait();
 }
 
 std::vector<SegmentInfo> SegmentStore::list_segments() const { return state_->list_files(false); }

@@ -88,6 +88,11 @@ class SegmentStore {
   // unknown segment and kCorrupt for a checksum mismatch.
   Task<Result<std::vector<LogRecord>>> read_records(SegmentId id, SegmentReadRequest request);
 
+  // Frees the record index of a closed segment, which is then read from its first record until
+  // restore_index() has read the footer again. open() releases the indexes of closed part files.
+  void release_index(SegmentId id);
+  Task<> restore_index(SegmentId id);
+
   // A segment is listed once its creation is durable. The lists are sorted by id. The first has
   // the segments of logs, and the second those of kPartLog.
   [[nodiscard]] std::vector<SegmentInfo> list_segments() const;

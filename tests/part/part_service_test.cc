@@ -33,6 +33,8 @@ class PartServiceTest : public testing::Test {
 
   PartStore& get_store(NodeId node) { return *cluster_->get_log_node(node).part_store; }
   std::size_t count_parts(NodeId node) {
+    const Result<PartPin> pin = cluster_->get_node(node).run_blocking(
+        get_store(node).pin_parts({.frames = {{0, {0, UINT64_MAX}}}}));
     return get_store(node).list_parts(0, {0, UINT64_MAX}).size();
   }
 

@@ -48,10 +48,9 @@ class PartStoreTest : public testing::Test {
     close_store();
     runtime_.emplace(1);
     segments_ = SegmentStore::open(config_).value();
-    store_ = runtime_
-                 ->run_blocking(PartStore::open(*segments_, runtime_->get_next_executor(),
-                                                max_uncommitted_bytes_))
-                 .value();
+    store_ =
+        runtime_->run_blocking(PartStore::open(*segments_, runtime_->get_next_executor(), limits_))
+            .value();
   }
 
   Status write_part(const PartInfo& info) { return write_part(info, make_bytes(info)); }
@@ -72,8 +71,19 @@ class PartStoreTest : public testing::Test {
     }
   }
 
+  PartPin pin_parts(FeedId feed, OffsetRange valid) {
+    return runtime_->run_blocking(store_->pin_parts({.frames = {{feed, valid}}})).value();
+  }
+
+  // Makes the store unload every closed file that is not pinned.
+  void reopen_without_entries() {
+    limits_.max_entry_bytes = 0;
+    reopen_store();
+  }
+
   // Returns the number of parts of `feed`.
   std::size_t verify_parts(FeedId feed) {
+    const PartPin pin = pin_parts(feed, {0, UINT64_MAX});
     const std::vector<PartInfo> parts = store_->list_parts(feed, {0, UINT64_MAX});
     for (const PartInfo& info : parts) {
       const Result<SharedBytes> bytes = runtime_->run_blocking(store_->read_part(info.id));
@@ -99,7 +109,7 @@ class PartStoreTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  std::uint64_t max_uncommitted_bytes_ = kDefaultMaxUncommittedBytes;
+  PartStoreLimits limits_;
   std::atomic<bool> fails_sync_ = false;
   SegmentStoreConfig config_{.directory = directory_.get_path(),
                              .identity = {7, 9},
@@ -156,7 +166,7 @@ TEST_F(PartStoreTest, RefusesMalformedParts) {
 }
 
 TEST_F(PartStoreTest, PartsAheadOfTheLogAreBoundedPerFeed) {
-  max_uncommitted_bytes_ = 80'000;
+  limits_.max_uncommitted_bytes = 80'000;
   reopen_store();
   ASSERT_OK(write_part(make_info(0, 0)));
   ASSERT_OK(write_part(make_info(0, 1)));
@@ -224,6 +234,106 @@ TEST_F(PartStoreTest, FailedSyncStopsTheWritesOfPartsAndSegments) {
   EXPECT_EQ(write_part(make_info(0, 3)).error().code, ErrorCode::kIoError);
   EXPECT_FALSE(runtime_->run_blocking(segments_->create_segment({0, 1, 0}, "").wait()));
   EXPECT_EQ(verify_parts(0), 2U);
+}
+
+TEST_F(PartStoreTest, ClosedFilesKeepNoEntryPerPartInMemory) {
+  constexpr std::uint64_t kPartCount = 20'000;
+  reopen_without_entries();
+  for (std::uint64_t begin = 0; begin < kPartCount; begin += 500) {
+    Future<Status> write;
+    for (std::uint64_t index = begin; index < begin + 500; ++index) {
+      const PartInfo info = make_info(index % 4, index / 4, 500);
+      write = store_->write_part(info, make_bytes(info));
+    }
+    ASSERT_OK(runtime_->run_blocking(write.wait()));
+  }
+  EXPECT_TRUE(wait_until([&] { return store_->get_status().index_bytes < 15 * kPartCount; }));
+  reopen_store();
+  EXPECT_TRUE(wait_until([&] { return store_->get_status().index_bytes < 2 * kPartCount; }));
+  EXPECT_EQ(store_->get_status().part_count, kPartCount);
+  EXPECT_EQ(store_->estimate_covered_packets({1, {50, 400'000}}), 399'950U);
+  EXPECT_EQ(store_->take_summary(1).oldest_offset, 0U);
+  EXPECT_THAT(store_->list_feeds(), testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(verify_parts(1), kPartCount / 4);
+}
+
+TEST_F(PartStoreTest, PartOfAnUnloadedFileIsNotReplacedByOtherBytes) {
+  write_frames(1, {0, 100});
+  reopen_without_entries();
+  ASSERT_THAT(store_->list_parts(0, {100, 101}), testing::IsEmpty());
+  EXPECT_EQ(write_part(make_info(0, 1, 9'000), make_bytes(make_info(0, 2, 9'000))).error().code,
+            ErrorCode::kConflict);
+  EXPECT_EQ(verify_parts(0), 100U);
+}
+
+TEST_F(PartStoreTest, DeletedUnloadedFileIsReportedAsCorruption) {
+  write_frames(1, {0, 100});
+  reopen_without_entries();
+  std::filesystem::remove(config_.directory / format_segment_name(make_part_file_id(0)));
+  runtime_->run_blocking(store_->scrub_parts([](std::uint64_t) { return Duration::zero(); }));
+  EXPECT_EQ(store_->take_summary(0).corrupt_count, 1U);
+  EXPECT_LT(verify_parts(0), 100U);
+  write_frames(1, {0, 100});
+  EXPECT_EQ(verify_parts(0), 100U);
+}
+
+TEST_F(PartStoreTest, FullIndexRefusesPartsUntilFilesExpire) {
+  limits_.max_extent_bytes = 8'000;
+  reopen_without_entries();
+  std::uint64_t frame = 0;
+  Status status;
+  while ((status = write_part(make_info(0, frame, 200'000)))) {
+    ++frame;
+  }
+  EXPECT_EQ(status.error().code, ErrorCode::kDiskFull);
+  EXPECT_FALSE(segments_->is_full());
+  EXPECT_TRUE(store_->take_summary(0).is_full);
+  store_->raise_floor(0, frame * kFramePacketCount);
+  EXPECT_TRUE(wait_until([&] { return write_part(make_info(0, frame)).ok(); }));
+}
+
+// Random writes, relocations, removals and floors, while files are unloaded and compacted.
+TEST_F(PartStoreTest, PinnedListsEqualThoseOfAMap) {
+  constexpr FeedId kFeedCount = 3;
+  config_.quota_bytes = 16 << 20;
+  reopen_without_entries();
+  std::mt19937_64 random(1);
+  std::map<PartId, PartInfo> expected;
+  std::array<std::uint64_t, kFeedCount> frame_ends{};
+  for (int step = 0; step < 2500; ++step) {
+    const auto feed = static_cast<FeedId>(random() % 8 / 3);
+    const std::uint64_t first_frame = store_->get_floor(feed) / kFramePacketCount;
+    const std::uint64_t action = random() % 100;
+    const bool is_new = action < 60 || first_frame == frame_ends[feed];
+    const std::uint64_t frame =
+        is_new ? frame_ends[feed]++ : first_frame + (random() % (frame_ends[feed] - first_frame));
+    PartInfo info = make_info(feed, frame, 9'000);
+    const OffsetRange range{info.id.valid_begin, info.valid_end + (random() % 5'000)};
+    const PartPin pin = is_new ? nullptr : pin_parts(feed, range);
+    if (is_new || action < 68) {
+      info.is_relocated = !is_new;
+      ASSERT_OK(write_part(info));
+      expected.try_emplace(info.id, info).first->second.is_relocated = info.is_relocated;
+    } else if (action < 76) {
+      store_->remove_parts({&info.id, 1});
+      expected.erase(info.id);
+    } else if (action < 84 && expected.contains(info.id)) {
+      store_->mark_committed(info.id);
+      expected[info.id].is_committed = true;
+    } else if (action == 84 && feed != 2) {
+      store_->raise_floor(feed, info.id.valid_begin);
+      expected.erase(expected.lower_bound({feed}), expected.lower_bound(info.id));
+    } else {
+      std::vector<PartInfo> parts;
+      for (auto entry = expected.lower_bound(info.id);
+           entry != expected.lower_bound({feed, range.end}); ++entry) {
+        parts.push_back(entry->second);
+      }
+      ASSERT_EQ(store_->list_parts(feed, range), parts) << "step=" << step;
+    }
+  }
+  EXPECT_EQ(verify_parts(0) + verify_parts(1) + verify_parts(2), expected.size());
+  EXPECT_EQ(store_->take_summary(2).corrupt_count, 0U);
 }
 
 TEST(WritePacerTest, IntervalFollowsTheNumberOfActiveFeeds) {

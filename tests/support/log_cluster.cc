@@ -28,8 +28,10 @@ LogNode::LogNode(TestNode& node, const LogConfig& log_config, SegmentStoreConfig
   store_config.identity = {node.view.get_cluster_id(), node.view.get_config().key_fingerprint};
   store = SegmentStore::open(store_config).value();
   node.stop_disk_threads = [this] { store->stop(); };
-  part_store =
-      node.run_blocking(PartStore::open(*store, node.context.runtime.get_next_executor())).value();
+  // Every closed file is unloaded, so that a caller without a pin fails its tests.
+  part_store = node.run_blocking(PartStore::open(*store, node.context.runtime.get_next_executor(),
+                                                 {.max_entry_bytes = 0}))
+                   .value();
   logs = make_log_service(node.context, log_config, node.view, *store);
   parts = std::make_unique<PartService>(node.context, log_config, node.view, *logs, *part_store);
 }

@@ -34,15 +34,11 @@ std::size_t count_bytes(std::span<const SharedBytes> parts) {
 
 // Returns the number of offsets of `range` in the frames of `parts`, which are sorted.
 std::uint64_t count_covered_packets(std::span<const PartInfo> parts, OffsetRange range) {
-  std::uint64_t packet_count = 0;
+  std::vector<OffsetRange> frames;
   for (const PartInfo& part : parts) {
-    const OffsetRange overlap = intersect_ranges(range, {part.id.valid_begin, part.valid_end});
-    if (!overlap.empty()) {
-      packet_count += overlap.size();
-      range.begin = overlap.end;
-    }
+    frames.push_back({part.id.valid_begin, part.valid_end});
   }
-  return packet_count;
+  return count_covered_offsets(frames, range);
 }
 
 // Returns the memory that summing `range` of a part of `frame` takes. The part is read whole.
@@ -68,8 +64,7 @@ PartReader::PartReader(ServiceContext& context, const TileConfig& config, Execut
 
 bool PartReader::is_split(FeedId feed, OffsetRange range) const {
   // A few parts may have been late, and then are on other nodes.
-  return 4 * count_covered_packets(parts_.get_store().list_parts(feed, range), range) >
-         3 * range.size();
+  return 4 * parts_.get_store().estimate_covered_packets({feed, range}) > 3 * range.size();
 }
 
 Task<Result<std::vector<LayerPtr>>> PartReader::decode_frames(
@@ -90,6 +85,8 @@ Task<KeyedLayer> PartReader::read_own_tiles(LayerKey key, Priority priority) {
 }
 
 Task<Result<KeyedLayer>> PartReader::sum_own_tiles(LayerKey key, Priority priority) {
+  PartSelection selection{.frames = {{key.feed, key.range}}};
+  TRAFMAT_CO_ASSIGN(const PartPin pin, co_await parts_.get_store().pin_parts(std::move(selection)));
   std::vector<PartInfo> local_parts = parts_.get_store().list_parts(key.feed, key.range);
   if (local_parts.empty()) {
     co_return KeyedLayer();
