@@ -16,7 +16,7 @@ namespace trafmat {
 class CollectorClient {
  public:
   // With cluster.key_file, frames are built on context.workers and real addresses stay in this
-  // process. Without it, raw batches are sent and the feed's leader anonymizes them.
+  // process. Without it, raw batches are sent and the nodes anonymize them.
   static Result<std::unique_ptr<CollectorClient>> create(ServiceContext& context,
                                                          const ClusterFile& cluster);
 

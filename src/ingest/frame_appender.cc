@@ -21,10 +21,7 @@ bool is_split(const OutgoingFrame& frame) {
 PartTransport make_part_transport(LeaderChannel& channel) {
   return
       [&channel](const PartNode& node, const wire::WritePartRequest& request, CallOptions options) {
-        RpcPayload payload = serialize_payload(request, std::move(options.attachments));
-        return RpcClient::parse_response<wire::PartReceipt>(
-            channel.send_to_node(node, {kWritePartMethod.name, kWritePartMethod.traffic_class,
-                                        std::move(payload), std::move(options)}));
+        return channel.call_node(node, kWritePartMethod, request, std::move(options));
       };
 }
 
@@ -34,7 +31,8 @@ FrameAppender::FrameAppender(WorkerPool& workers, FeedId feed,
                              std::unique_ptr<LeaderChannel> channel)
     : workers_(workers),
       channel_(std::move(channel)),
-      part_writer_(workers, feed, make_part_transport(*channel_)) {}
+      part_writer_(workers, feed, make_part_transport(*channel_)),
+      raw_router_(feed, *channel_) {}
 
 PartLayoutPtr FrameAppender::get_encoding_layout() {
   const PartLayoutPtr layout = channel_->get_part_layout();
@@ -50,6 +48,14 @@ PartLayoutPtr FrameAppender::get_encoding_layout() {
 Task<RpcResult<wire::BatchDecision>> FrameAppender::append_frame(
     OutgoingFrame& frame, LeaderChannel::RetryPredicate should_retry) {
   record_frame_size(frame);
+  if (const std::optional<PartNode> builder = choose_builder(frame)) {
+    const CallOptions options{frame.timeout, frame.attachments, frame.connection_index};
+    auto response = co_await raw_router_.send_frame(*builder, frame.request, options);
+    // A permanent error must come from the leader, because a builder's placement can be outdated.
+    if (response.ok() || (is_retryable(response.error().code) && !should_retry(response.error()))) {
+      co_return response;
+    }
+  }
   while (true) {
     if (is_split(frame) && !frame.request.has_receipts()) {
       TRAFMAT_CO_TRY(co_await store_parts(frame));
@@ -71,6 +77,13 @@ Task<RpcResult<wire::BatchDecision>> FrameAppender::append_frame(
     // The layout then omits a node that the leader does not list as up yet.
     (void)co_await channel_->refresh_leader();
   }
+}
+
+std::optional<PartNode> FrameAppender::choose_builder(OutgoingFrame& frame) {
+  if (!frame.request.has_raw_position() || std::exchange(frame.is_retry, true)) {
+    return std::nullopt;
+  }
+  return raw_router_.choose_builder(RpcPayload{.attachments = frame.attachments}.get_byte_count());
 }
 
 void FrameAppender::record_frame_size(const OutgoingFrame& frame) {

@@ -4,6 +4,7 @@
 
 #include "common/worker_pool.h"
 #include "ingest/leader_channel.h"
+#include "ingest/raw_frame_router.h"
 #include "part/part_writer.h"
 #include "protocol/ingest.pb.h"
 
@@ -16,10 +17,12 @@ struct OutgoingFrame {
   Attachments attachments;
   Duration timeout{};  // Of one call to the leader.
   std::uint32_t connection_index = 0;
+  bool is_retry = false;  // Set by the first append_frame() of a raw frame.
 };
 
 // Commits one feed's frames. A whole frame goes to the leader. The parts of a split frame go to
-// their holders, and the leader gets only the tables and the receipts. Confined to one executor.
+// their holders, and the leader gets only the tables and the receipts. A raw frame goes to any
+// node, and its retries to the leader. Confined to one executor.
 class FrameAppender {
  public:
   FrameAppender(WorkerPool& workers, FeedId feed, std::unique_ptr<LeaderChannel> channel);
@@ -35,6 +38,7 @@ class FrameAppender {
                                                     LeaderChannel::RetryPredicate should_retry);
 
  private:
+  [[nodiscard]] std::optional<PartNode> choose_builder(OutgoingFrame& frame);
   void record_frame_size(const OutgoingFrame& frame);
 
   // Gives a split `frame` its receipts or, if too few nodes accept parts, makes it whole.
@@ -43,6 +47,7 @@ class FrameAppender {
   WorkerPool& workers_;
   std::unique_ptr<LeaderChannel> channel_;
   PartWriter part_writer_;
+  RawFrameRouter raw_router_;
   std::size_t forced_split_count_ = 0;  // Of the next frames.
   PartLayoutPtr copied_layout_;
   PartLayoutPtr forced_split_layout_;  // copied_layout_ without a minimum size.

@@ -42,6 +42,13 @@ Status check_not_retired(const Placement& placement, FeedId feed) {
   return {};
 }
 
+Status check_credential(const Caller& caller, FeedId feed) {
+  if (!caller.can_write_feed(feed)) {
+    return make_error(ErrorCode::kPermissionDenied, "the credential does not grant feed={}", feed);
+  }
+  return {};
+}
+
 // Returns `refusal` unless `comparison` finds committed batches. A sender whose acknowledgement was
 // lost would otherwise send them to another feed.
 Task<RpcResult<wire::BatchDecision>> acknowledge_only_duplicates(
@@ -69,6 +76,8 @@ IngestService::IngestService(ServiceContext& context, const AnonymizationKey& ke
       cluster_(cluster),
       logs_(logs),
       throttle_(std::move(throttle)),
+      raw_frame_bytes_(context.metrics.get_counter(
+          "ingest_raw_frame_bytes_total", "Bytes of raw headers from collectors without the key.")),
       executor_(context.runtime.get_next_executor()) {
   RpcServer& server = cluster.get_rpc_server();
   server.register_handler(kFindFeedLeaderMethod,
@@ -127,11 +136,11 @@ Task<RpcResult<wire::OpenSessionResponse>> IngestService::open_session(
 
 Task<RpcResult<wire::BatchDecision>> IngestService::append_frame(
     RpcRequest<wire::AppendFrameRequest> request) {
-  TRAFMAT_CO_ASSIGN(const auto leader,
-                    co_await acquire_leader(request.message.feed(), *request.caller));
   if (request.message.has_raw_position()) {
     co_return co_await append_raw_frame(std::move(request));
   }
+  TRAFMAT_CO_ASSIGN(const auto leader,
+                    co_await acquire_leader(request.message.feed(), *request.caller));
   if (request.attachments.size() != 1) {
     co_return make_error(ErrorCode::kInvalidArgument, "request has {} frames instead of 1",
                          request.attachments.size());
@@ -154,23 +163,46 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_frame(
 Task<RpcResult<wire::BatchDecision>> IngestService::append_raw_frame(
     RpcRequest<wire::AppendFrameRequest> request) {
   const FeedId feed = request.message.feed();
-  cluster_.record_feed_bytes(feed, RpcPayload{.attachments = request.attachments}.get_byte_count());
-  const FeedPosition position{request.message.raw_position().sequence(),
-                              request.message.raw_position().valid_offset()};
-  OutgoingFrame frame{.request = std::move(request.message), .timeout = kLeaderCallTimeout};
-  frame.request.clear_raw_position();
-  frame.request.clear_receipts();
+  TRAFMAT_CO_TRY(check_credential(*request.caller, feed));
+  TRAFMAT_CO_ASSIGN(const NodeId leader, find_feed_leader(*cluster_.get_placement(), feed));
+  const std::size_t byte_count = RpcPayload{.attachments = request.attachments}.get_byte_count();
+  if (leader == cluster_.get_node_id()) {
+    cluster_.record_feed_bytes(feed, byte_count);
+  }
   FrameAppender& appender =
       raw_appenders_
           .try_emplace(feed, context_.workers, feed,
                        std::make_unique<PlacementChannel>(cluster_, layouts_, feed))
           .first->second;
+  // A collector stays within one window, but for the frames that it has abandoned.
+  std::size_t& pending_bytes = pending_raw_bytes_[feed];
+  if (pending_bytes >= 2 * choose_window_bytes(context_.memory.get_limit_bytes())) {
+    co_return make_error(ErrorCode::kOverloaded, "feed={} has pending_bytes={} of raw frames", feed,
+                         pending_bytes);
+  }
+  raw_frame_bytes_.Increment(static_cast<double>(byte_count));
+  pending_bytes += byte_count;
+  auto response = co_await build_and_append_frame(appender, std::move(request));
+  pending_bytes -= byte_count;
+  co_return response;
+}
+
+Task<RpcResult<wire::BatchDecision>> IngestService::build_and_append_frame(
+    FrameAppender& appender, RpcRequest<wire::AppendFrameRequest> request) {
+  const FeedPosition position{request.message.raw_position().sequence(),
+                              request.message.raw_position().valid_offset()};
+  OutgoingFrame frame{.request = std::move(request.message),
+                      .timeout = kLeaderCallTimeout,
+                      .connection_index = kRawFrameConnectionIndex};
+  frame.request.clear_raw_position();
+  frame.request.clear_receipts();
   TRAFMAT_CO_ASSIGN(frame.attachments,
                     co_await build_raw_frame(context_, builder_, appender.get_encoding_layout(),
                                              position, request.attachments));
   request.attachments.clear();
-  // The collector retries.
-  co_return co_await appender.append_frame(frame, [](const Error&) { return false; });
+  const TimePoint deadline = Clock::now() + kRawFrameRetryTimeout;
+  co_return co_await appender.append_frame(
+      frame, [deadline](const Error& error) { return should_retry_raw_frame(error, deadline); });
 }
 
 Task<RpcResult<wire::BatchDecision>> IngestService::check_batches(
@@ -204,10 +236,7 @@ Task<> IngestService::lead_feed(std::shared_ptr<LogWriter> writer) {
 
 Task<Result<std::shared_ptr<FeedLeader>>> IngestService::acquire_leader(FeedId feed,
                                                                         const Caller& caller) {
-  if (!caller.can_write_feed(feed)) {
-    co_return make_error(ErrorCode::kPermissionDenied, "the credential does not grant feed={}",
-                         feed);
-  }
+  TRAFMAT_CO_TRY(check_credential(caller, feed));
   const PlacementPtr placement = cluster_.get_placement();
   const FeedInfo* info = placement->find_feed(feed);
   const bool is_assigned = info != nullptr && info->leader == cluster_.get_node_id();

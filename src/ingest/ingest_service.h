@@ -43,9 +43,12 @@ class IngestService {
   Task<> lead_feed(std::shared_ptr<LogWriter> writer);
   // Checks that `caller` may write to `feed`, and waits briefly for a takeover in progress.
   Task<Result<std::shared_ptr<FeedLeader>>> acquire_leader(FeedId feed, const Caller& caller);
-  // Does what a collector with the key would have done with the raw batches of `request`.
+  // Does what a collector with the key would have done with the raw batches of `request`. This
+  // node need not lead the feed.
   Task<RpcResult<wire::BatchDecision>> append_raw_frame(
       RpcRequest<wire::AppendFrameRequest> request);
+  Task<RpcResult<wire::BatchDecision>> build_and_append_frame(
+      FrameAppender& appender, RpcRequest<wire::AppendFrameRequest> request);
   [[nodiscard]] Result<FrameRecord> validate_record(const wire::AppendFrameRequest& request,
                                                     const SharedBytes& bytes) const;
   [[nodiscard]] Status check_key_fingerprint(KeyFingerprint fingerprint) const;
@@ -57,11 +60,13 @@ class IngestService {
   LogService& logs_;
   IngestThrottle throttle_;
   PartLayoutCache layouts_{cluster_};
+  prometheus::Counter& raw_frame_bytes_;
 
   Executor executor_;  // Confines the members below.
   std::map<FeedId, Result<std::shared_ptr<FeedLeader>>> leaders_;
   Notifier leaders_changed_;
   std::map<FeedId, FrameAppender> raw_appenders_;
+  std::map<FeedId, std::size_t> pending_raw_bytes_;
 };
 
 }  // namespace trafmat

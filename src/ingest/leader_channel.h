@@ -37,6 +37,16 @@ class LeaderChannel {
                         std::move(should_retry)));
   }
 
+  // Calls `node` once. The task does not refer to the arguments or to this object.
+  template <typename Request, typename Response>
+  Task<RpcResult<Response>> call_node(const PartNode& node,
+                                      const RpcMethod<Request, Response>& method,
+                                      const Request& request, CallOptions options) {
+    RpcPayload payload = serialize_payload(request, std::move(options.attachments));
+    return RpcClient::parse_response<Response>(send_to_node(
+        node, {method.name, method.traffic_class, std::move(payload), std::move(options)}));
+  }
+
   // Never null. Has no nodes until the first lookup.
   [[nodiscard]] virtual PartLayoutPtr get_part_layout() const = 0;
 

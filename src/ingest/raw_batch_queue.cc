@@ -11,8 +11,6 @@
 namespace trafmat {
 namespace {
 
-// Covers a leader failover, so that most clients never see one.
-constexpr Duration kRetryTimeout = std::chrono::seconds(3);
 // A node that is cut off never learns of a new leader, so its client must soon try another node.
 constexpr Duration kCallTimeout =
     kFrameAdmissionTimeout + kFrameCommitTimeout + std::chrono::milliseconds(500);
@@ -20,8 +18,6 @@ constexpr Duration kCallTimeout =
 // group keeps the rate up while commits are slow.
 constexpr std::uint64_t kTargetGroupHeaderCount = get_window_size(kBlockLevel + 2);
 static_assert(kTargetGroupHeaderCount + kMaxBatchHeaderCount <= kMaxFrameHeaderCount);
-// Frames that wait for tile credit must not fill the connection that carries the tiles.
-constexpr std::uint32_t kConnectionIndex = 0x100;
 
 }  // namespace
 
@@ -36,7 +32,7 @@ Task<> RawBatchQueue::process_batch(RawBatch batch) {
     batch_added_.notify_all();
     co_return;
   }
-  deadline_ = Clock::now() + kRetryTimeout;
+  deadline_ = Clock::now() + kRawFrameRetryTimeout;
   while (!batches_.empty()) {
     std::optional<FeedPosition> position;
     if (log_end_ && log_end_->sequence == batches_.front().sequences.begin) {
@@ -84,15 +80,13 @@ std::vector<SharedBytes> RawBatchQueue::get_next_group() const {
   return group;
 }
 
-// Backpressure is passed on to the client instead of being retried.
 bool RawBatchQueue::should_retry(const Error& error) const {
-  return error.code != ErrorCode::kOverloaded && error.code != ErrorCode::kDiskFull &&
-         Clock::now() < deadline_;
+  return should_retry_raw_frame(error, deadline_);
 }
 
 Task<RpcResult<wire::BatchDecision>> RawBatchQueue::append_group(
     FeedPosition position, std::span<const SharedBytes> group) {
-  OutgoingFrame frame{.timeout = kCallTimeout, .connection_index = kConnectionIndex};
+  OutgoingFrame frame{.timeout = kCallTimeout, .connection_index = kRawFrameConnectionIndex};
   frame.request.set_feed(feed_);
   frame.request.set_append_id(generate_random_id());
   TRAFMAT_CO_ASSIGN(frame.attachments,
@@ -119,7 +113,7 @@ Task<RpcResult<wire::BatchDecision>> RawBatchQueue::check_group(
     }
   });
   co_return co_await appender_.get_channel().call(
-      kCheckBatchesMethod, request, {kCallTimeout, {}, kConnectionIndex},
+      kCheckBatchesMethod, request, {kCallTimeout, {}, kRawFrameConnectionIndex},
       std::bind_front(&RawBatchQueue::should_retry, this));
 }
 
@@ -158,7 +152,7 @@ void RawBatchQueue::fail_batches(Result<BatchOutcome> failure) {
 void RawBatchQueue::finish_first_batch(Result<BatchOutcome> outcome) {
   batches_.front().outcome.set_value(std::move(outcome));
   batches_.pop_front();
-  deadline_ = Clock::now() + kRetryTimeout;
+  deadline_ = Clock::now() + kRawFrameRetryTimeout;
 }
 
 }  // namespace trafmat

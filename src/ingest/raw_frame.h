@@ -10,6 +10,17 @@
 
 namespace trafmat {
 
+// For a node's calls to the leader. Covers a failover, so that most clients never see one.
+inline constexpr Duration kRawFrameRetryTimeout = std::chrono::seconds(3);
+// Frames that wait for tile credit must not fill the connection that carries the tiles.
+inline constexpr std::uint32_t kRawFrameConnectionIndex = 0x100;
+
+// Backpressure is passed on to the client instead of being retried.
+[[nodiscard]] inline bool should_retry_raw_frame(const Error& error, TimePoint deadline) {
+  return error.code != ErrorCode::kOverloaded && error.code != ErrorCode::kDiskFull &&
+         Clock::now() < deadline;
+}
+
 // `batch` must hold whole .hdr records.
 [[nodiscard]] inline HeaderSpan as_header_span(const SharedBytes& batch) {
   return {reinterpret_cast<const PacketHeader*>(batch.data()), batch.size() / sizeof(PacketHeader)};

@@ -72,6 +72,29 @@ TEST_F(SplitFrameTest, RawBatchIsSplitByTheNodeThatReceivesIt) {
   EXPECT_EQ(count_split_frames(), 1U);
 }
 
+TEST_F(SplitFrameTest, FramesWithoutTheKeyAreBuiltByAllNodesAndSurviveABuilderCrash) {
+  const auto writer = open_writer(nullptr, {.frame_level = 19}).value();
+  const auto submit_frames = [&] {
+    for (int frame = 0; frame < 6; ++frame) {
+      ASSERT_OK(context.runtime.run_blocking(writer->wait_for_capacity(kBatchSize)));
+      submit_batch(*writer);
+    }
+  };
+  submit_frames();
+  ASSERT_OK(context.runtime.run_blocking(writer->flush()));
+  for (NodeId node = 0; node < 6; ++node) {
+    Metrics& metrics = cluster.get_node(node).context.metrics;
+    EXPECT_GE(metrics.get_counter("ingest_raw_frame_bytes_total", "").Value(),
+              kBatchSize * sizeof(PacketHeader));
+  }
+  const NodeId builder = (find_leader() + 1) % 6;
+  submit_frames();
+  cluster.stop_node(builder);
+  ASSERT_OK(context.runtime.run_blocking(writer->flush()));
+  cluster.start_node(builder);
+  expect_acknowledged(*writer);
+}
+
 TEST_F(SplitFrameTest, OnlyTheFirstSmallFramesAfterALargeOneAreSplit) {
   for (const AnonymizationKey* writer_key : {&key, static_cast<const AnonymizationKey*>(nullptr)}) {
     const auto writer = open_writer(writer_key, {.frame_level = 19}).value();
