@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "block/frame_builder.h"
 #include "common/cut.h"
@@ -11,7 +12,7 @@
 #include "evaluate/simulated_shard_group.h"
 #include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
 #include "workload/traffic_generator.h"
 
@@ -24,7 +25,6 @@ struct Input {
   std::vector<TrafficProfile> feeds;
   int layer_level = 23;
   std::size_t layers_per_feed = 1;
-  bool packs_scans = false;
   std::size_t node_count = 6;
   std::size_t shard_count = 1;
 
@@ -68,11 +68,9 @@ const ShardLayers& get_shards(const Input& input) {
       const std::vector<LayerPtr> layers = generate_layers(
           TrafficGenerator(1, feed, input.feeds[feed]),
           get_window_range(input.layer_level, index % input.layers_per_feed), input);
-      const bool is_scan =
-          input.feeds[feed] == TrafficProfile::kScan || input.feeds[feed] == TrafficProfile::kFlood;
       for (std::size_t shard = 0; shard < layers.size(); ++shard) {
         shards[shard][index] =
-            input.packs_scans && is_scan ? pack_layer(layers[shard]) : layers[shard];
+            input.layer_level > kBlockWindowLevel ? pack_layer(layers[shard]) : layers[shard];
       }
     }));
   }
@@ -85,6 +83,9 @@ double report_time_per_link(benchmark::State& state,
   const auto link_count = static_cast<double>(
       std::transform_reduce(shards.begin(), shards.end(), 0UL, std::plus(), count_stored_links));
   state.counters["links"] = link_count;
+  for (const LayerPtr& layer : shards | std::views::join) {
+    state.counters["stored_bytes"] += static_cast<double>(layer->get_memory_bytes()) / link_count;
+  }
   state.counters["per_link"] = benchmark::Counter(
       link_count, benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert);
   return link_count;
@@ -119,7 +120,7 @@ void measure_stored_sum(benchmark::State& state, const Input& input) {
   const std::vector<LayerPtr>& layers = get_shards(input).front();
   for ([[maybe_unused]] auto iteration : state) {
     for (const KeyRange range : partition_key_space(layers, std::size_t{1} << 19)) {
-      benchmark::DoNotOptimize(sum_layers(load_key_range(layers, range).value()));
+      benchmark::DoNotOptimize(sum_and_pack_layers(slice_key_range(layers, range).value()));
     }
   }
   report_time_per_link(state, {&layers, 1});
@@ -141,18 +142,21 @@ bool register_benchmarks() {
   std::vector<TrafficProfile> attack = mixed;
   attack.resize(exchange.size(), kBackbone);
   const std::vector<std::pair<std::string, Input>> inputs = {
-      {"exchange_1x23", {{kBackbone}, 22, 2, true, 32, 32}},
-      {"exchange_1x25", {{kBackbone}, 25, 1, true, 32, 32}},
-      {"exchange_64x20", {exchange, 20, 1, true, 32, 32}},
-      {"exchange_64x23", {exchange, 22, 2, true, 32, 32}},
-      {"exchange_attack_64x20", {attack, 20, 1, true, 32, 32}},
-      {"exchange_attack_64x23", {attack, 22, 2, true, 32, 32}},
-      {"exchange_subset_2x24", {{kScan, kBackbone}, 22, 4, true, 32, 32}},
-      {"exchange_churn_1x25", {{kChurn}, 25, 1, true, 32, 32}},
-      {"exchange_scan_1x23", {{kScan}, 22, 2, true, 32, 32}},
-      {"exchange_scan_1x26", {{kScan}, 22, 16, true, 32, 32}},
-      {"exchange_flood_1x26", {{kFlood}, 22, 16, true, 32, 32}},
-      {"backbone_16x17", {backbone, 17, 1, false, 1}},
+      {"exchange_1x23", {{kBackbone}, 22, 2, 32, 32}},
+      {"exchange_1x25", {{kBackbone}, 25, 1, 32, 32}},
+      {"exchange_64x20", {exchange, 20, 1, 32, 32}},
+      {"exchange_64x23", {exchange, 22, 2, 32, 32}},
+      {"exchange_attack_64x20", {attack, 20, 1, 32, 32}},
+      {"exchange_attack_64x23", {attack, 22, 2, 32, 32}},
+      {"exchange_subset_2x24", {{kScan, kBackbone}, 22, 4, 32, 32}},
+      {"exchange_churn_1x25", {{kChurn}, 25, 1, 32, 32}},
+      {"exchange_scan_1x23", {{kScan}, 22, 2, 32, 32}},
+      {"exchange_scan_1x26", {{kScan}, 22, 16, 32, 32}},
+      {"exchange_flood_1x26", {{kFlood}, 22, 16, 32, 32}},
+      {"backbone_4x20", {{kBackbone}, 20, 4}},
+      {"backbone_8x22", {{kBackbone}, 22, 8}},
+      {"one_of_22_64x24", {exchange, 22, 4, 22}},
+      {"backbone_16x17", {backbone, 17, 1, 1}},
       {"backbone_1x20", {{kBackbone}, 20}},
       {"backbone_1x23", {{kBackbone}, 23}},
       {"backbone_16x20", {backbone, 20}},
@@ -167,11 +171,11 @@ bool register_benchmarks() {
       {"scan_1x26", {{kScan}, 23, 8}},
       {"scan_1x27", {{kScan}, 27}},
       {"flood_1x26", {{kFlood}, 23, 8}},
-      {"packed_mixed_16x24", {mixed, 22, 4, true}},
-      {"packed_scan_1x23", {{kScan}, 22, 2, true}},
-      {"packed_scan_1x27", {{kScan}, 22, 32, true}},
-      {"packed_flood_1x27", {{kFlood}, 22, 32, true}},
-      {"packed_scan_4x25", {{4, kScan}, 20, 32, true}}};
+      {"cascaded_mixed_16x24", {mixed, 22, 4}},
+      {"cascaded_scan_1x23", {{kScan}, 22, 2}},
+      {"cascaded_scan_1x27", {{kScan}, 22, 32}},
+      {"cascaded_flood_1x27", {{kFlood}, 22, 32}},
+      {"cascaded_scan_4x25", {{4, kScan}, 20, 32}}};
   for (const auto& [name, input] : inputs) {
     register_case(name + "/top10", &measure_evaluation, input, QueryOptions{});
     register_case(name + "/top100", &measure_evaluation, input, QueryOptions{kStoredTopCount});

@@ -21,7 +21,7 @@
 #include "matrix/hierarchy.h"
 #include "matrix/key_range.h"
 #include "matrix/layer_sum.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
 #include "tile/layers/layer_key.h"
 #include "workload/traffic_generator.h"

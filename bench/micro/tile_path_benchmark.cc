@@ -9,7 +9,7 @@
 #include "block/layer_codec.h"
 #include "matrix/key_range.h"
 #include "matrix/layer_sum.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
 #include "tile/reading/frame_sum.h"
 #include "tile/tile_config.h"

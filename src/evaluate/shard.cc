@@ -202,7 +202,7 @@ Shard::Shard(std::vector<LayerPtr> layers, const QueryOptions& options, JobConte
       stored_link_count_(count_stored_links(layers_)),
       filters_{LinkSelector(kSourceAxis, options.source_filter),
                LinkSelector(kDestinationAxis, options.destination_filter)} {
-  std::ranges::partition(std::ranges::partition(layers_, std::not_fn(&Layer::is_packed)),
+  std::ranges::partition(std::ranges::partition(layers_, std::not_fn(is_flat_or_spilled)),
                          std::not_fn(is_spilled));
 }
 
@@ -349,12 +349,12 @@ void Shard::create_sketches() {
   if (options_.top_count > AxisSketch::kMaxTopCount || options_.count_unique_addresses) {
     return;
   }
-  // Packed layers usually hold a scan. A common sample would have too few of the other links.
-  const auto packed_begin = std::ranges::find_if(layers_, &Layer::is_packed);
+  // A common sample with a scan would have too few of the other links.
+  const auto flat_begin = std::ranges::find_if(layers_, is_flat_or_spilled);
   std::vector<LinkSample> samples;
   std::size_t sample_size = 0;
   for (const std::span<const LayerPtr> layers :
-       {std::span(layers_.begin(), packed_begin), std::span(packed_begin, layers_.end())}) {
+       {std::span(layers_.begin(), flat_begin), std::span(flat_begin, layers_.end())}) {
     const std::size_t stride =
         std::max(AxisSketch::choose_sample_stride(count_stored_links(layers), options_.top_count),
                  std::ranges::any_of(layers, is_spilled) ? PackedLinks::kBlockLinkCount : 1);

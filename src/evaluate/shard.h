@@ -82,7 +82,7 @@ class Shard {
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
   Task<Status> run_pass(Pass pass);
 
-  std::vector<LayerPtr> layers_;  // Plain, then packed, then spilled.
+  std::vector<LayerPtr> layers_;  // The flat ones follow the others, and the spilled ones are last.
   QueryOptions options_;
   JobContext context_;
   std::uint32_t prefix_mask_;

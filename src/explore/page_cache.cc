@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 
 namespace trafmat {
 

@@ -13,8 +13,11 @@ namespace {
 // A key range must fit the cache, and hold enough links per layer to amortize visiting the layer.
 constexpr std::size_t kRangeLinksPerLayer = 128;
 constexpr std::size_t kMinRangeLinkCount = 2048;
-constexpr std::size_t kMaxRangeLinkCount = 10240;
+constexpr std::size_t kMaxRangeLinkCount = 16000;
 constexpr std::size_t kStepLinkCount = 512;
+// In links. What hundreds of layers prefetch must stay in the cache until it is read.
+constexpr std::size_t kMinPrefetchDistance = 128;
+constexpr std::ptrdiff_t kPrefetchedReaderCount = 3;
 constexpr std::size_t kFilteredStepLinkCount = 8192;
 // Hashing this many links takes about as long as the prefetches that reading them has started.
 constexpr std::size_t kHashedLinkCount = 64;
@@ -76,7 +79,8 @@ void stream_column_sum(std::span<const LayerPtr> layers, const ColumnConsumer& c
   readers.reserve(layers.size());
   for (const LayerPtr& layer : layers) {
     const std::size_t run_link_count = layer->get_link_count() / range_ends.size();
-    readers.emplace_back(*layer, std::min(2 * run_link_count + 64, kMinRangeLinkCount));
+    readers.emplace_back(*layer,
+                         std::min(run_link_count / 2 + kMinPrefetchDistance, kMinRangeLinkCount));
   }
   ColumnBuffer buffer;
   DuplicateFinder finder;
@@ -85,6 +89,7 @@ void stream_column_sum(std::span<const LayerPtr> layers, const ColumnConsumer& c
     finder.start_keys(range_link_count);
     std::size_t hashed_count = 0;
     for (auto reader = readers.begin(); reader != readers.end();) {
+      reader[std::min(kPrefetchedReaderCount, readers.end() - reader - 1)].prefetch_links();
       reader += reader->read_links(kStepLinkCount, buffer, last_key) < kStepLinkCount ? 1 : 0;
       if (const LinkColumns links = buffer.get_links();
           links.size >= hashed_count + 2 * kHashedLinkCount) {

@@ -57,7 +57,7 @@ namespace {
 HWY_EXPORT(compute_slots);
 HWY_EXPORT(list_chained_keys);
 
-constexpr std::size_t kMinSlotsPerKey = 6;
+constexpr std::size_t kMinSlotsPerKey = 4;
 // A table is replaced if it gets this many times the expected keys.
 constexpr std::size_t kMaxOverloadFactor = 3;
 

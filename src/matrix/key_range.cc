@@ -10,6 +10,7 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kSamplesPerRange = 32;
+constexpr std::size_t kPrefetchedLayerCount = 2;
 
 std::span<const LayerChunk> find_chunks(const Layer& layer, KeyRange range) {
   const std::span<const LayerChunk> chunks = layer.get_chunks();
@@ -19,6 +20,16 @@ std::span<const LayerChunk> find_chunks(const Layer& layer, KeyRange range) {
   const auto begin = std::ranges::upper_bound(chunks, range.first, {}, get_first_key);
   const auto end = std::ranges::upper_bound(chunks, range.last, {}, get_first_key);
   return {begin == chunks.begin() ? begin : begin - 1, end};
+}
+
+void prefetch_range_ends(const Layer& layer, KeyRange range) {
+  if (!layer.is_packed()) {
+    return;
+  }
+  if (const std::span<const LayerChunk> chunks = find_chunks(layer, range); !chunks.empty()) {
+    chunks.front().get_packed_links().prefetch_block(range.first);
+    chunks.back().get_packed_links().prefetch_block(range.last);
+  }
 }
 
 LayerPtr slice_chunks(std::span<const LayerChunk> chunks, KeyRange range) {
@@ -37,6 +48,11 @@ LayerPtr slice_chunks(std::span<const LayerChunk> chunks, KeyRange range) {
 Result<LayerPtr> slice_packed_chunks(std::span<const LayerChunk> chunks, KeyRange range) {
   std::vector<LayerChunk> slices;
   for (const LayerChunk& chunk : chunks) {
+    const bool is_interior = &chunk != &chunks.front() && &chunk != &chunks.back();
+    if (is_interior && chunk.get_packed_links().is_in_memory()) {
+      slices.push_back(chunk);
+      continue;
+    }
     TRAFMAT_ASSIGN(LayerChunk slice, chunk.get_packed_links().slice_links(range.first, range.last));
     if (slice.links.size > 0) {
       slices.push_back(std::move(slice));
@@ -95,12 +111,18 @@ std::vector<KeyRange> partition_key_space(std::span<const LayerPtr> layers,
 Result<std::vector<LayerPtr>> slice_key_range(std::span<const LayerPtr> layers, KeyRange range) {
   std::vector<LayerPtr> slices;
   slices.reserve(layers.size());
-  for (const LayerPtr& layer : layers) {
+  for (std::size_t index = 0; index < layers.size(); ++index) {
+    if (index + kPrefetchedLayerCount < layers.size() && range != KeyRange{}) {
+      prefetch_range_ends(*layers[index + kPrefetchedLayerCount], range);
+    }
+    const LayerPtr& layer = layers[index];
     LayerPtr slice;
-    if (layer->is_packed()) {
+    if (range == KeyRange{} && !is_spilled(layer)) {
+      slice = layer;
+    } else if (layer->is_packed()) {
       TRAFMAT_ASSIGN(slice, slice_packed_chunks(find_chunks(*layer, range), range));
     } else {
-      slice = range == KeyRange{} ? layer : slice_chunks(find_chunks(*layer, range), range);
+      slice = slice_chunks(find_chunks(*layer, range), range);
     }
     if (!slice->empty()) {
       slices.push_back(std::move(slice));

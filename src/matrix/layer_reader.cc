@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "matrix/packed_links.h"
+#include "common/check.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "matrix/layer_reader.cc"
@@ -32,14 +32,13 @@ class ColumnUnpacker {
     column_.bytes += index * column.bits / 8;
   }
 
-  HWY_INLINE Words unpack_vector(std::size_t prefetch_bytes) {
+  HWY_INLINE Words unpack_vector() {
     const Words lane_bits = hn::Add(hn::Mul(hn::Iota(kTag, 0), hn::Set(kTag, column_.bits)),
                                     hn::Set(kTag, bit_offset_));
     const auto word_indexes = hn::IndicesFromVec(kTag, hn::ShiftRight<5>(lane_bits));
     const Words shifts = hn::And(lane_bits, hn::Set(kTag, 31));
     const Words low = hn::TableLookupLanes(load_bytes(column_.bytes), word_indexes);
     const Words high = hn::TableLookupLanes(load_bytes(column_.bytes + 4), word_indexes);
-    prefetch_to_l2(column_.bytes + prefetch_bytes);
     // Eight values fill whole bytes, so wide vectors reuse the indexes and shifts.
     if constexpr (kLaneCount % 8 == 0) {
       column_.bytes += kLaneCount / 8 * column_.bits;
@@ -60,7 +59,7 @@ class ColumnUnpacker {
 
 // The next three functions call visit(sources, destinations, load_counts, index, remaining_count)
 // for each vector of `size` links, until it returns false. Lanes from `remaining_count` on hold no
-// links.
+// links. A visitor calls load_counts() once for every vector, or never.
 
 template <typename Visitor>
 HWY_INLINE void visit_plain_links(LinkSpan links, std::size_t prefetch_distance, Visitor visit) {
@@ -79,25 +78,32 @@ HWY_INLINE void visit_plain_links(LinkSpan links, std::size_t prefetch_distance,
 }
 
 template <typename Visitor>
-HWY_INLINE void visit_packed_links(const PackedLinks& packed, std::size_t position,
-                                   std::size_t size, std::size_t prefetch_distance, Visitor visit) {
+HWY_INLINE void visit_packed_links(PackedLinks::View packed, std::size_t position, std::size_t size,
+                                   std::size_t prefetch_distance, Visitor visit) {
   constexpr std::size_t kBlockSize = PackedLinks::kBlockLinkCount;
   constexpr std::size_t kTypicalLinkBytes = 8;
-  const std::size_t prefetch_bytes = (prefetch_distance + kBlockSize / 2) * kTypicalLinkBytes;
+  const std::size_t prefetch_bytes = prefetch_distance * kTypicalLinkBytes;
   for (std::size_t begin = 0; begin < size;) {
+    const std::size_t block_index = (position + begin) / kBlockSize;
     const std::size_t block_offset = (position + begin) % kBlockSize;
     const std::size_t end = std::min(size, begin + kBlockSize - block_offset);
-    const PackedLinks::BlockColumns block = packed.get_columns((position + begin) / kBlockSize);
+    const PackedLinks::BlockColumns block = packed.get_columns(block_index);
+    __builtin_prefetch(packed.blocks + block_index + 8);
     ColumnUnpacker sources(block.sources, block_offset);
     ColumnUnpacker destinations(block.destinations, block_offset);
+    ColumnUnpacker counts(block.counts, block_offset);
+    const auto load_counts = [&]() HWY_ATTR { return counts.unpack_vector(); };
+    // The prefetches advance as if the columns were interleaved, so they skip no cache line.
+    const std::size_t link_bits = block.sources.bits + block.destinations.bits + block.counts.bits;
+    const std::uint8_t* prefetched =
+        block.sources.bytes + prefetch_bytes + block_offset * link_bits / 8;
     for (std::size_t index = begin; index < end; index += kLaneCount) {
-      const auto load_counts = [&]() HWY_ATTR {
-        return block.counts.bits == 0 ? hn::Set(kTag, 1)
-                                      : ColumnUnpacker(block.counts, block_offset + index - begin)
-                                            .unpack_vector(prefetch_bytes);
-      };
-      if (!visit(sources.unpack_vector(prefetch_bytes), destinations.unpack_vector(prefetch_bytes),
-                 load_counts, index, end - index)) {
+      for (std::size_t offset = 0; offset < kLaneCount * kBytesPerLink; offset += 64) {
+        prefetch_to_l2(prefetched + offset);
+      }
+      prefetched += kLaneCount * link_bits / 8;
+      if (!visit(sources.unpack_vector(), destinations.unpack_vector(), load_counts, index,
+                 end - index)) {
         return;
       }
     }
@@ -106,24 +112,22 @@ HWY_INLINE void visit_packed_links(const PackedLinks& packed, std::size_t positi
 }
 
 template <typename Visitor>
-HWY_INLINE void visit_links(const LayerChunk& chunk, std::size_t link_index, std::size_t size,
+HWY_INLINE void visit_links(const ChunkCursor& cursor, std::size_t size,
                             std::size_t prefetch_distance, Visitor visit) {
-  if (chunk.is_packed()) {
-    const PackedLinks& packed = chunk.get_packed_links();
-    visit_packed_links(packed, packed.get_first_position() + link_index, size, prefetch_distance,
-                       visit);
+  if (cursor.links.keys == nullptr) {
+    visit_packed_links(cursor.packed, cursor.position, size, prefetch_distance, visit);
   } else {
-    visit_plain_links(chunk.links.subspan(link_index, size), prefetch_distance, visit);
+    visit_plain_links(cursor.links.subspan(0, size), prefetch_distance, visit);
   }
 }
 
-HWY_INLINE std::pair<LinkKey, std::uint32_t> get_link(const LayerChunk& chunk, std::size_t index) {
-  if (!chunk.is_packed()) {
-    return {chunk.links.keys[index], chunk.links.counts[index]};
+HWY_INLINE std::pair<LinkKey, std::uint32_t> get_link(const ChunkCursor& cursor,
+                                                      std::size_t index) {
+  if (cursor.links.keys != nullptr) {
+    return {cursor.links.keys[index], cursor.links.counts[index]};
   }
-  const PackedLinks& packed = chunk.get_packed_links();
-  const std::size_t position = packed.get_first_position() + index;
-  return {packed.get_key(position), packed.get_count(position)};
+  const std::size_t position = cursor.position + index;
+  return {cursor.packed.get_key(position), cursor.packed.get_count(position)};
 }
 
 // Stores first_indexes[i] + j for each set bit j of masks[i]. Overwrites both inputs.
@@ -147,16 +151,16 @@ HWY_INLINE std::span<std::uint32_t> list_matches(std::span<std::uint32_t> first_
   return {output, output_end};
 }
 
-// The two kernels read up to `size` links from `link_index` on, and return the number of copies.
+// The two kernels read up to `size` links at `cursor`, and return the number of copies.
 
-HWY_FLATTEN std::size_t copy_links_through(const LayerChunk& chunk, std::size_t link_index,
-                                           std::size_t size, std::size_t prefetch_distance,
-                                           LinkKey last_key, const MutableLinkColumns& columns) {
+HWY_FLATTEN std::size_t copy_links_through(const ChunkCursor& cursor, std::size_t size,
+                                           std::size_t prefetch_distance, LinkKey last_key,
+                                           const MutableLinkColumns& columns) {
   const MutableLinkColumns output = columns;
   const Words last_source = hn::Set(kTag, get_source(last_key));
   const Words last_destination = hn::Set(kTag, get_destination(last_key));
   const std::uint32_t* const prefetched_counts =
-      chunk.is_packed() ? output.counts : chunk.links.counts + link_index + prefetch_distance;
+      cursor.links.keys == nullptr ? output.counts : cursor.links.counts + prefetch_distance;
   std::size_t link_count = size;
   const auto copy_vector = [&](Words sources, Words destinations, auto load_counts,
                                std::size_t index, std::size_t remaining_count) HWY_ATTR {
@@ -174,12 +178,12 @@ HWY_FLATTEN std::size_t copy_links_through(const LayerChunk& chunk, std::size_t 
     link_count = lane < remaining_count ? index + lane : size;
     return link_count == size;
   };
-  visit_links(chunk, link_index, size, prefetch_distance, copy_vector);
+  visit_links(cursor, size, prefetch_distance, copy_vector);
   return link_count;
 }
 
-HWY_FLATTEN std::size_t copy_matching_links(const LayerChunk& chunk, std::size_t link_index,
-                                            std::size_t size, std::size_t prefetch_distance,
+HWY_FLATTEN std::size_t copy_matching_links(const ChunkCursor& cursor, std::size_t size,
+                                            std::size_t prefetch_distance,
                                             const PerAxis<BlockBloomFilter>& filters,
                                             const MutableLinkColumns& columns) {
   const MutableLinkColumns output = columns;
@@ -203,13 +207,13 @@ HWY_FLATTEN std::size_t copy_matching_links(const LayerChunk& chunk, std::size_t
     vector_masks[vector_count++] = bits;
     return true;
   };
-  visit_links(chunk, link_index, size, prefetch_distance, filter_vector);
+  visit_links(cursor, size, prefetch_distance, filter_vector);
 
   // The indexes of the matches take the place of their sources at first.
   const std::span match_indexes =
       list_matches({vector_indexes, vector_count}, vector_masks, output.sources);
   for (std::size_t match = 0; match < match_indexes.size(); ++match) {
-    const auto [key, count] = get_link(chunk, link_index + match_indexes[match]);
+    const auto [key, count] = get_link(cursor, match_indexes[match]);
     output.sources[match] = get_source(key);
     output.destinations[match] = get_destination(key);
     output.counts[match] = count;
@@ -228,32 +232,60 @@ namespace {
 HWY_EXPORT(copy_links_through);
 HWY_EXPORT(copy_matching_links);
 
+ChunkCursor open_chunk(const LayerChunk& chunk) {
+  if (!chunk.is_packed()) {
+    return {.links = chunk.links};
+  }
+  const PackedLinks& packed = chunk.get_packed_links();
+  TRAFMAT_CHECK(packed.is_in_memory());
+  return {chunk.links, packed.get_view(), packed.get_first_position()};
+}
+
+void skip_links(ChunkCursor& cursor, std::size_t link_count) {
+  if (LinkSpan& links = cursor.links; links.keys != nullptr) {
+    links = links.subspan(link_count);
+    cursor.next_addresses = {links.keys, links.keys + 24, links.counts + 48, links.counts};
+    return;
+  }
+  cursor.position += link_count;
+  cursor.links.size -= link_count;
+  if (cursor.links.size > 0) {
+    const std::size_t block_index = cursor.position / PackedLinks::kBlockLinkCount;
+    const PackedLinks::BlockColumns block = cursor.packed.get_columns(block_index);
+    const auto get_address = [&](const PackedColumn& column) {
+      return column.bytes + cursor.position % PackedLinks::kBlockLinkCount * column.bits / 8;
+    };
+    cursor.next_addresses = {get_address(block.sources), get_address(block.destinations),
+                             get_address(block.counts), cursor.packed.blocks + block_index};
+  }
+}
+
 }  // namespace
 
 template <typename ChunkReader>
 std::size_t LayerReader::read_chunks(std::size_t max_link_count, ChunkReader read_chunk) {
   std::size_t total_count = 0;
-  while (!chunks_.empty() && total_count < max_link_count) {
-    const LayerChunk& chunk = chunks_.front();
-    TRAFMAT_CHECK(!chunk.is_packed() || chunk.get_packed_links().is_in_memory());
+  while (total_count < max_link_count && (cursor_.links.size > 0 || !later_chunks_.empty())) {
+    if (cursor_.links.size == 0) {
+      cursor_ = open_chunk(later_chunks_.front());
+      later_chunks_ = later_chunks_.subspan(1);
+    }
     const std::size_t link_count =
-        read_chunk(chunk, std::min(max_link_count - total_count, chunk.links.size - link_index_));
+        read_chunk(std::min(max_link_count - total_count, cursor_.links.size));
     total_count += link_count;
-    link_index_ += link_count;
-    if (link_index_ < chunk.links.size) {
+    skip_links(cursor_, link_count);
+    if (cursor_.links.size > 0) {
       break;
     }
-    chunks_ = chunks_.subspan(1);
-    link_index_ = 0;
   }
   return total_count;
 }
 
 std::size_t LayerReader::read_links(std::size_t max_link_count, ColumnBuffer& output,
                                     LinkKey last_key) {
-  return read_chunks(max_link_count, [&](const LayerChunk& chunk, std::size_t size) {
+  return read_chunks(max_link_count, [&](std::size_t size) {
     const std::size_t link_count = HWY_DYNAMIC_DISPATCH(copy_links_through)(
-        chunk, link_index_, size, prefetch_distance_, last_key, output.reserve_links(size));
+        cursor_, size, prefetch_distance_, last_key, output.reserve_links(size));
     output.set_size(output.size() + link_count);
     return link_count;
   });
@@ -261,9 +293,9 @@ std::size_t LayerReader::read_links(std::size_t max_link_count, ColumnBuffer& ou
 
 std::size_t LayerReader::read_matching_links(std::size_t max_link_count, ColumnBuffer& output,
                                              const PerAxis<BlockBloomFilter>& filters) {
-  return read_chunks(max_link_count, [&](const LayerChunk& chunk, std::size_t size) {
+  return read_chunks(max_link_count, [&](std::size_t size) {
     const std::size_t match_count = HWY_DYNAMIC_DISPATCH(copy_matching_links)(
-        chunk, link_index_, size, prefetch_distance_, filters, output.reserve_links(size));
+        cursor_, size, prefetch_distance_, filters, output.reserve_links(size));
     output.set_size(output.size() + match_count);
     return size;
   });

@@ -2,97 +2,183 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <vector>
 
+#include "matrix/layer_reader.h"
 #include "matrix/merge_links.h"
+#include "matrix/packed_builder.h"
 
 namespace trafmat {
 namespace {
 
 // The input, scratch and output of one batch fit in a 512 KiB cache.
 constexpr std::size_t kMaxBatchLinkCount = 12288;
+// Packed layers also pass through buffers.
+constexpr std::size_t kMaxPackedBatchLinkCount = 6144;
 constexpr std::size_t kMinBatchLinkCount = 1024;
 
-// The unread links of a layer.
-struct LayerCursor {
-  LinkSpan links;  // The remainder of the current chunk.
-  std::span<const LayerChunk> later_chunks;
-  std::size_t link_count = 0;
+// Uninitialized arrays of a fixed size.
+class LinkScratch {
+ public:
+  explicit LinkScratch(std::size_t capacity)
+      : builder_(capacity), links_(builder_.reserve_links(capacity)) {}
 
-  LinkSpan take_links(std::size_t count) {
-    const LinkSpan taken = links.subspan(0, count);
-    links = links.subspan(count);
-    link_count -= count;
-    if (links.size == 0 && !later_chunks.empty()) {
-      links = later_chunks.front().links;
-      later_chunks = later_chunks.subspan(1);
-    }
-    return taken;
-  }
+  [[nodiscard]] MutableLinkSpan get_links() const { return links_; }
+
+ private:
+  LayerBuilder builder_;
+  MutableLinkSpan links_;
 };
 
-// Moves every link up to a common key from `cursors` to `batch`: at least one link, and at most
-// `max_link_count`, which must not be less than cursors.size(). Returns their number.
-std::size_t take_batch(std::vector<LayerCursor>& cursors, std::size_t remaining_link_count,
-                       std::size_t max_link_count, std::vector<LinkSpan>& batch) {
-  const double share = static_cast<double>(max_link_count - cursors.size()) /
-                       static_cast<double>(remaining_link_count);
-  const auto get_limit = [&](const LayerCursor& cursor) {
-    return std::min(cursor.links.size,
-                    1 + static_cast<std::size_t>(share * static_cast<double>(cursor.link_count)));
+// The unread links of a layer.
+class LayerCursor {
+ public:
+  // Unpacks up to `buffer_size` links of a packed layer at a time.
+  LayerCursor(const Layer& layer, std::size_t buffer_size) : link_count_(layer.get_link_count()) {
+    if (layer.is_packed()) {
+      unpacker_ = {LayerReader(layer, buffer_size), LinkScratch(buffer_size)};
+    } else {
+      later_chunks_ = layer.get_chunks();
+    }
+  }
+
+  [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
+
+  // Returns the next 1 to `max_link_count` links.
+  LinkSpan peek_links(std::size_t max_link_count, ColumnBuffer& columns) {
+    if (unpacker_ && links_.size < std::min(max_link_count, link_count_)) {
+      unpack_links(columns);
+    } else if (links_.size == 0) {
+      links_ = later_chunks_.front().links;
+      later_chunks_ = later_chunks_.subspan(1);
+    }
+    return links_.subspan(0, std::min(links_.size, max_link_count));
+  }
+
+  // `link_count` must not exceed the size of the last result of peek_links().
+  void skip_links(std::size_t link_count) {
+    links_ = links_.subspan(link_count);
+    link_count_ -= link_count;
+  }
+
+ private:
+  struct Unpacker {
+    LayerReader reader;
+    LinkScratch buffer;
   };
-  LinkKey last_key = std::numeric_limits<LinkKey>::max();
-  for (const LayerCursor& cursor : cursors) {
-    if (const std::size_t limit = get_limit(cursor); limit < cursor.link_count) {
-      last_key = std::min(last_key, cursor.links.keys[limit - 1]);
+
+  void unpack_links(ColumnBuffer& columns) {
+    constexpr std::size_t kStepLinkCount = 512;
+    const MutableLinkSpan buffer = unpacker_->buffer.get_links();
+    copy_links(links_, buffer);
+    std::size_t size = links_.size;
+    for (const std::size_t end = std::min(buffer.size, link_count_); size < end;) {
+      columns.set_size(0);
+      unpacker_->reader.read_links(std::min(kStepLinkCount, end - size), columns);
+      copy_columns(columns.get_links(), buffer.subspan(size));
+      size += columns.size();
+    }
+    links_ = buffer.first(size);
+  }
+
+  LinkSpan links_;  // The remainder of the current chunk or of the buffer.
+  std::span<const LayerChunk> later_chunks_;
+  std::optional<Unpacker> unpacker_;
+  std::size_t link_count_;
+};
+
+// Produces the sum of layers in key order, one batch at a time.
+class BatchMerger {
+ public:
+  BatchMerger(std::span<const LayerPtr> layers, std::size_t max_batch_size)
+      : link_count_(count_stored_links(layers)),
+        slack_(layers.size()),
+        scratch_(std::min(link_count_, max_batch_size) + slack_) {
+    cursors_.reserve(layers.size());
+    for (const LayerPtr& layer : layers) {
+      if (const std::size_t link_count = layer->get_link_count(); link_count > 0) {
+        const std::size_t share = link_count * max_batch_size / link_count_;
+        cursors_.emplace_back(*layer, std::min(link_count, share + share / 4 + kLinkPadding));
+      }
     }
   }
-  batch.clear();
-  std::size_t link_count = 0;
-  for (LayerCursor& cursor : cursors) {
-    const std::size_t count =
-        restrict_links(cursor.links.subspan(0, get_limit(cursor)), 0, last_key).size;
-    if (count > 0) {
-      batch.push_back(cursor.take_links(count));
-      link_count += count;
-    }
+
+  [[nodiscard]] bool has_links() const { return link_count_ > 0; }
+  [[nodiscard]] std::size_t get_max_output_size() const { return scratch_.get_links().size; }
+  [[nodiscard]] std::size_t get_min_output_size() const {
+    return std::min(link_count_, kMinBatchLinkCount) + slack_;
   }
-  std::erase_if(cursors, [](const LayerCursor& cursor) { return cursor.link_count == 0; });
-  return link_count;
-}
+
+  // Returns the next links of the sum, which are in `output` or valid until the next call.
+  LinkSpan merge_batch(MutableLinkSpan output) {
+    take_batch(std::min(output.size, get_max_output_size()));
+    return sum_link_spans(batch_, output, scratch_.get_links());
+  }
+
+ private:
+  // Moves every link up to a common key from the cursors to the batch: at least one link, and at
+  // most `max_link_count`.
+  void take_batch(std::size_t max_link_count) {
+    std::erase_if(cursors_, [](const LayerCursor& cursor) { return cursor.get_link_count() == 0; });
+    const double share =
+        static_cast<double>(max_link_count - slack_) / static_cast<double>(link_count_);
+    LinkKey last_key = std::numeric_limits<LinkKey>::max();
+    batch_.clear();
+    for (LayerCursor& cursor : cursors_) {
+      const LinkSpan links = batch_.emplace_back(cursor.peek_links(
+          1 + static_cast<std::size_t>(share * static_cast<double>(cursor.get_link_count())),
+          columns_));
+      if (links.size < cursor.get_link_count()) {
+        last_key = std::min(last_key, links.keys[links.size - 1]);
+      }
+    }
+    for (std::size_t index = 0; index < cursors_.size(); ++index) {
+      batch_[index] = restrict_links(batch_[index], 0, last_key);
+      cursors_[index].skip_links(batch_[index].size);
+      link_count_ -= batch_[index].size;
+    }
+    std::erase_if(batch_, [](LinkSpan links) { return links.size == 0; });
+  }
+
+  std::size_t link_count_;  // Unread.
+  std::size_t slack_;       // take_batch() rounds each cursor's share up.
+  LinkScratch scratch_;
+  std::vector<LayerCursor> cursors_;
+  std::vector<LinkSpan> batch_;
+  ColumnBuffer columns_;
+};
 
 }  // namespace
 
 LayerPtr sum_layers(std::span<const LayerPtr> layers) {
   if (layers.size() == 1) {
-    return layers.front();
+    return unpack_layer(layers.front());
   }
-  std::vector<LayerCursor> cursors;
-  for (const LayerPtr& layer : layers) {
-    if (!layer->empty()) {
-      const std::span<const LayerChunk> chunks = layer->get_chunks();
-      cursors.push_back({chunks.front().links, chunks.subspan(1), layer->get_link_count()});
-    }
-  }
-  std::size_t remaining_link_count = count_stored_links(layers);
-  const std::size_t slack = cursors.size();  // take_batch rounds each cursor's share up.
-
-  LayerBuilder scratch_builder(kMaxBatchLinkCount + slack);
-  const MutableLinkSpan scratch = scratch_builder.reserve_links(kMaxBatchLinkCount + slack);
-  LayerBuilder builder(remaining_link_count + slack);
-  std::vector<LinkSpan> batch;
-  while (!cursors.empty()) {
-    const MutableLinkSpan output =
-        builder.reserve_links(std::min(remaining_link_count, kMinBatchLinkCount) + slack);
-    remaining_link_count -=
-        take_batch(cursors, remaining_link_count, std::min(output.size, scratch.size), batch);
-    const LinkSpan sum = sum_link_spans(batch, output, scratch);
-    if (batch.size() == 1) {
+  BatchMerger merger(layers, kMaxBatchLinkCount);
+  LayerBuilder builder(count_stored_links(layers) + layers.size());
+  while (merger.has_links()) {
+    const MutableLinkSpan output = builder.reserve_links(merger.get_min_output_size());
+    const LinkSpan sum = merger.merge_batch(output);
+    if (sum.keys != output.keys) {
       copy_links(sum, output);
     }
     builder.commit_links(sum.size);
   }
   return builder.finish_layer();
+}
+
+LayerPtr sum_and_pack_layers(std::span<const LayerPtr> layers) {
+  if (layers.size() == 1) {
+    return pack_layer(layers.front());
+  }
+  BatchMerger merger(layers, kMaxPackedBatchLinkCount);
+  const LinkScratch output(merger.get_max_output_size());
+  PackedLayerBuilder builder(count_stored_links(layers));
+  while (merger.has_links()) {
+    builder.append_links(merger.merge_batch(output.get_links()));
+  }
+  return std::move(builder).finish_layer();
 }
 
 }  // namespace trafmat

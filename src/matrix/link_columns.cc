@@ -76,11 +76,14 @@ void copy_keys(const LinkColumns& links, LinkKey* keys) {
   HWY_DYNAMIC_DISPATCH(copy_keys_kernel)(links, keys);
 }
 
+void copy_columns(const LinkColumns& links, MutableLinkSpan output) {
+  copy_keys(links, output.keys);
+  std::copy_n(links.counts, links.size, output.counts);
+}
+
 void append_columns(const LinkColumns& links, LayerBuilder& builder) {
   if (links.size > 0) {
-    const MutableLinkSpan output = builder.reserve_links(links.size);
-    copy_keys(links, output.keys);
-    std::copy_n(links.counts, links.size, output.counts);
+    copy_columns(links, builder.reserve_links(links.size));
     builder.commit_links(links.size);
   }
 }

@@ -67,6 +67,9 @@ class ColumnBuffer {
 // Writes the key of each link to `keys`.
 void copy_keys(const LinkColumns& links, LinkKey* keys);
 
+// `output` must have space for `links`, which must have no extra packets.
+void copy_columns(const LinkColumns& links, MutableLinkSpan output);
+
 // `links` must continue the key order of `builder`, and have no extra packets.
 void append_columns(const LinkColumns& links, LayerBuilder& builder);
 

@@ -43,6 +43,11 @@ class PackedLinks {
     LinkKey first_key = 0;
     std::uint32_t byte_offset = 0;
     std::array<std::uint8_t, 3> column_bits = {};  // Sources, destinations, counts.
+
+    [[nodiscard]] std::size_t get_end_offset() const {
+      const std::size_t link_bits = column_bits[0] + column_bits[1] + column_bits[2];
+      return byte_offset + sizeof(std::uint32_t) + link_bits * kBlockLinkCount / 8;
+    }
   };
 
   struct BlockColumns {
@@ -51,11 +56,38 @@ class PackedLinks {
     PackedColumn counts;
   };
 
+  // The blocks of a chunk in memory. Does not own them.
+  struct View {
+    const Block* blocks = nullptr;
+    const std::uint8_t* bytes = nullptr;
+
+    [[nodiscard]] BlockColumns get_columns(std::size_t block_index) const {
+      constexpr std::size_t kBytesPerBit = kBlockLinkCount / 8;
+      const Block& block = blocks[block_index];
+      const auto [source_bits, destination_bits, count_bits] = block.column_bits;
+      const std::uint8_t* const header = bytes + block.byte_offset;
+      const std::uint8_t* const sources = header + sizeof(std::uint32_t);
+      const std::uint8_t* const destinations = sources + source_bits * kBytesPerBit;
+      return {{sources, source_bits, get_source(block.first_key)},
+              {destinations, destination_bits, load_unaligned<std::uint32_t>(header)},
+              {destinations + destination_bits * kBytesPerBit, count_bits, 1}};
+    }
+    [[nodiscard]] LinkKey get_key(std::size_t position) const {
+      const BlockColumns columns = get_columns(position / kBlockLinkCount);
+      return make_link_key(columns.sources.get_value(position % kBlockLinkCount),
+                           columns.destinations.get_value(position % kBlockLinkCount));
+    }
+    [[nodiscard]] std::uint32_t get_count(std::size_t position) const {
+      return get_columns(position / kBlockLinkCount).counts.get_value(position % kBlockLinkCount);
+    }
+  };
+
   // Returns `length` bytes at `offset` of the blocks. Must be thread-safe.
   using ByteReader = std::function<Result<SharedBytes>(std::size_t offset, std::size_t length)>;
 
-  // Returns a packed chunk with the blocks in memory. `links` must not be empty.
-  [[nodiscard]] static LayerChunk pack_links(LinkSpan links);
+  // Returns a packed chunk with the blocks in memory. `bytes` include the padding.
+  [[nodiscard]] static LayerChunk make_chunk(std::span<const Block> blocks, SharedBytes bytes,
+                                             std::size_t link_count, std::uint64_t packet_count);
 
   // Returns an equal packed chunk whose blocks come from `reader`, which must supply the bytes of
   // read_bytes(). Only its index counts as memory.
@@ -67,6 +99,9 @@ class PackedLinks {
   // Its blocks are in memory: shared with this chunk, or read from its file.
   Result<LayerChunk> slice_links(LinkKey first_key, LinkKey last_key) const;
 
+  // Prefetches what slice_links() reads to locate `key`.
+  void prefetch_block(LinkKey key) const;
+
   // No link of the chunk has a smaller key, and every link of an earlier chunk has.
   [[nodiscard]] LinkKey get_lower_bound() const { return blocks_.front().first_key; }
 
@@ -75,9 +110,12 @@ class PackedLinks {
   [[nodiscard]] LinkKey sample_key(std::size_t index, std::size_t stride) const {
     const std::size_t position = begin_position_ + index;
     return stride < kBlockLinkCount && is_in_memory()
-               ? get_key(position)
+               ? get_view().get_key(position)
                : blocks_[position / kBlockLinkCount].first_key;
   }
+
+  // A slice has the value of its chunk.
+  [[nodiscard]] double get_packets_per_link() const { return packets_per_link_; }
 
   [[nodiscard]] bool is_in_memory() const { return !reader_; }
 
@@ -85,35 +123,19 @@ class PackedLinks {
   // get_first_position() + i in the blocks.
   [[nodiscard]] std::size_t get_first_position() const { return begin_position_; }
 
-  // The next three functions require the blocks to be in memory.
-  [[nodiscard]] LinkKey get_key(std::size_t position) const {
-    const BlockColumns columns = get_columns(position / kBlockLinkCount);
-    return make_link_key(columns.sources.get_value(position % kBlockLinkCount),
-                         columns.destinations.get_value(position % kBlockLinkCount));
-  }
-  [[nodiscard]] std::uint32_t get_count(std::size_t position) const {
-    return get_columns(position / kBlockLinkCount).counts.get_value(position % kBlockLinkCount);
-  }
-  [[nodiscard]] BlockColumns get_columns(std::size_t block_index) const {
-    constexpr std::size_t kBytesPerBit = kBlockLinkCount / 8;
-    const Block& block = blocks_[block_index];
-    __builtin_prefetch(&blocks_[std::min(block_index + 4, blocks_.size() - 1)]);
-    const auto [source_bits, destination_bits, count_bits] = block.column_bits;
-    const std::uint8_t* const header = bytes_.data() + block.byte_offset;
-    const std::uint8_t* const sources = header + sizeof(std::uint32_t);
-    const std::uint8_t* const destinations = sources + source_bits * kBytesPerBit;
-    return {{sources, source_bits, get_source(block.first_key)},
-            {destinations, destination_bits, load_unaligned<std::uint32_t>(header)},
-            {destinations + destination_bits * kBytesPerBit, count_bits, 1}};
-  }
+  // Requires the blocks to be in memory.
+  [[nodiscard]] View get_view() const { return {blocks_.data(), bytes_.data()}; }
 
  private:
+  // Returns the last block that starts at or before `key`, or the first block.
+  [[nodiscard]] std::vector<Block>::const_iterator find_block(LinkKey key) const;
   Result<SharedBytes> read_byte_range(std::size_t offset, std::size_t length) const;
 
   std::vector<Block> blocks_;
   std::size_t begin_position_ = 0;
   std::size_t end_position_ = 0;
   std::size_t byte_count_ = 0;
+  double packets_per_link_ = 1;
   SharedBytes bytes_;
   ByteReader reader_;  // Replaces bytes_ if set.
 };
@@ -123,7 +145,10 @@ class PackedLinks {
   return layer->is_packed() && !layer->get_chunks().front().get_packed_links().is_in_memory();
 }
 
-// Returns the packed form of `layer`, which may be packed already. Takes O(links) time.
-[[nodiscard]] LayerPtr pack_layer(const LayerPtr& layer);
+// A matrix with more links per packet, such as that of a scan, is flat.
+inline constexpr double kMinFlatLinksPerPacket = 0.7;
+
+// Whether `layer` is packed, and is flat or spilled. A sum of such layers seldom saves memory.
+[[nodiscard]] bool is_flat_or_spilled(const LayerPtr& layer);
 
 }  // namespace trafmat

@@ -3,7 +3,7 @@
 #include "common/service_context.h"
 #include "evaluate/simulated_shard_group.h"
 #include "evaluate/summarize_layers.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
 #include "support/reference_matrix.h"
 #include "support/simd_targets.h"

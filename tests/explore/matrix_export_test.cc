@@ -4,7 +4,7 @@
 
 #include "common/service_context.h"
 #include "explore/layer_link_reader.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "support/reference_matrix.h"
 #include "support/test_utilities.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/service_context.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "support/reference_matrix.h"
 #include "support/test_utilities.h"
 

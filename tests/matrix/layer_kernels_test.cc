@@ -9,7 +9,7 @@
 #include "matrix/key_range.h"
 #include "matrix/layer_sum.h"
 #include "matrix/merge_links.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
 #include "support/simd_targets.h"
 
@@ -116,8 +116,27 @@ TEST_P(LayerKernelTest, SumOfUnevenLayersMatchesReference) {
       }
       ASSERT_EQ(list_links(sum_layers(layers)), list_links(expected))
           << "layer_count=" << layer_count << " key_bits=" << key_bits;
+      for (LayerPtr& layer : layers) {
+        layer = random_() % 4 == 0 ? layer : pack_layer(layer);
+      }
+      ASSERT_EQ(list_links(sum_layers(layers)), list_links(expected));
+      const LayerPtr packed_sum = sum_and_pack_layers(layers);
+      ASSERT_EQ(packed_sum->is_packed(), !expected.empty());
+      ASSERT_EQ(load_links(packed_sum, {}), list_links(expected));
     }
   }
+}
+
+TEST(PackedLayerTest, IsFlatOnlyWithNearlyOneLinkPerPacket) {
+  LinkMap links;
+  for (LinkKey key = 0; key < 1000; ++key) {
+    links[key] = 1;
+  }
+  links[0] = 400;
+  EXPECT_FALSE(is_flat_or_spilled(build_layer(links)));
+  EXPECT_TRUE(is_flat_or_spilled(pack_layer(build_layer(links))));
+  links[0] = 500;
+  EXPECT_FALSE(is_flat_or_spilled(pack_layer(build_layer(links))));
 }
 
 TEST(LayerBuilderTest, UnknownSizeLeavesLittleMemoryUnused) {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "matrix/key_range.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "support/reference_matrix.h"
 #include "support/simd_targets.h"
 

@@ -57,7 +57,7 @@ TEST_F(CompactorTest, OverlappingWindowsCascadeToTheLastLevel) {
   const std::uint64_t expected = add_windows(kWindowPacketCount / 8, 3);
   const std::vector<LayerPtr> layers = wait_for_layers(4);
   EXPECT_EQ(compute_fingerprint(layers), expected);
-  EXPECT_FALSE(layers.front()->is_packed());
+  EXPECT_TRUE(layers.front()->is_packed());
 }
 
 TEST_F(CompactorTest, DistinctLinksAreHeldOnceAndPacked) {

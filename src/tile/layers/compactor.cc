@@ -19,8 +19,10 @@ constexpr std::uint64_t kMaxConcurrentMerges = 4;
 // spends most of its time waiting for threads, and whole slots would limit the rate of merges.
 constexpr std::uint64_t kLinksPerMergeSlot = std::uint64_t{1} << 19;
 
-// Packed layers are merged only if their sum has at most this share of their links.
-constexpr double kMaxPackedSumRatio = 0.7;
+// Flat layers are merged only if their sum has at most this share of their links.
+constexpr double kMaxFlatSumRatio = 0.7;
+// The blocks and allocations of a smaller packed layer would cost most of what packing saves.
+constexpr std::size_t kMinPackedLinkCount = 1024;
 
 // Estimates, from a few key ranges, the links of the sum of `layers` divided by their own links.
 Result<double> estimate_sum_ratio(const std::vector<LayerPtr>& layers) {
@@ -31,7 +33,7 @@ Result<double> estimate_sum_ratio(const std::vector<LayerPtr>& layers) {
   std::size_t input_link_count = 1;
   std::size_t sum_link_count = 0;
   for (std::size_t index = kRangeStride / 2; index < ranges.size(); index += kRangeStride) {
-    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_key_range(layers, ranges[index]));
+    TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, slice_key_range(layers, ranges[index]));
     input_link_count += count_stored_links(slices);
     sum_link_count += sum_layers(slices)->get_link_count();
   }
@@ -59,9 +61,10 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor
   });
 }
 
-Task<LayerPtr> Compactor::pack_if_high_cardinality(LayerKey key, LayerPtr layer,
-                                                   Priority priority) {
-  if (layer->is_packed() || !has_high_cardinality(key, *layer)) {
+Task<LayerPtr> Compactor::pack_lasting_layer(LayerKey key, LayerPtr layer, Priority priority) {
+  const bool is_large_sum = key.range.size() > get_window_size(kSplitLevel) &&
+                            layer->get_link_count() >= kMinPackedLinkCount;
+  if (layer->is_packed() || !(is_large_sum || has_high_cardinality(key, *layer))) {
     co_return layer;
   }
   co_return *co_await sum_in_parallel(context_.workers, priority, {layer}, {.packs_result = true});
@@ -83,7 +86,7 @@ bool Compactor::can_pin_layer(const Layer& layer) {
 
 Task<Result<LayerPtr>> Compactor::add_pinned_layer(LayerKey key, LayerPtr layer,
                                                    Priority priority) {
-  layer = co_await pack_if_high_cardinality(key, std::move(layer), priority);
+  layer = co_await pack_lasting_layer(key, std::move(layer), priority);
   // A pinned layer stays in memory even after the store spills it, so the budget decides.
   MemoryBudget& budget = context_.memory;
   if (can_pin_layer(*layer)) {
@@ -165,11 +168,11 @@ Task<Status> Compactor::merge_layers(LayerKey input_key) {
 }
 
 Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs) {
-  if (std::ranges::any_of(inputs, &Layer::is_packed)) {
+  if (std::ranges::any_of(inputs, is_flat_or_spilled)) {
     const auto estimate_ratio = [&] { return estimate_sum_ratio(inputs); };
     TRAFMAT_CO_ASSIGN(const double sum_ratio,
                       co_await context_.workers.run(Priority::kSeal, estimate_ratio));
-    if (sum_ratio > kMaxPackedSumRatio) {
+    if (sum_ratio > kMaxFlatSumRatio) {
       co_return make_error(ErrorCode::kTooLarge, "sum_ratio={:.2f} saves too little", sum_ratio);
     }
   }
@@ -181,9 +184,10 @@ Task<Result<LayerPtr>> Compactor::compute_sum(LayerKey output_key, std::vector<L
   TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                     co_await context_.memory.reserve(max_sum_bytes, Duration::zero()));
   merged_links_.Increment(static_cast<double>(count_stored_links(inputs)));
-  TRAFMAT_CO_ASSIGN(LayerPtr sum,
-                    co_await sum_in_parallel(context_.workers, Priority::kSeal, std::move(inputs)));
-  co_return co_await pack_if_high_cardinality(output_key, std::move(sum), Priority::kSeal);
+  const SumOptions options{.packs_result = count_stored_links(inputs) >= kMinPackedLinkCount};
+  TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, Priority::kSeal,
+                                                           std::move(inputs), options));
+  co_return co_await pack_lasting_layer(output_key, std::move(sum), Priority::kSeal);
 }
 
 void Compactor::start_spills(std::size_t target_bytes) {

@@ -12,7 +12,7 @@
 
 namespace trafmat {
 
-// Keeps a LayerStore compact: runs the cascade, packs high-cardinality layers, and spills required
+// Keeps a LayerStore compact: runs the cascade, packs layers, and spills required
 // layers that do not fit. The inputs of a merge serve queries
 // until it ends. Confined to `executor`, except get_spilled_bytes().
 class Compactor {
@@ -46,7 +46,9 @@ class Compactor {
   Task<Status> merge_layers(LayerKey input_key);
   Task<Result<LayerPtr>> compute_sum(LayerKey output_key, std::vector<LayerPtr> inputs);
 
-  Task<LayerPtr> pack_if_high_cardinality(LayerKey key, LayerPtr layer, Priority priority);
+  // Packs `layer` unless it is small, or a split window that is not flat, which a merge will
+  // replace.
+  Task<LayerPtr> pack_lasting_layer(LayerKey key, LayerPtr layer, Priority priority);
 
   // Starts spilling unless the store is within `target_bytes` or a spill is running. Thread-safe.
   void start_spills(std::size_t target_bytes);

@@ -7,7 +7,7 @@
 #include "common/bytes.h"
 #include "common/cut.h"
 #include "common/tile_set.h"
-#include "matrix/layer.h"
+#include "matrix/packed_links.h"
 #include "tile/tile_config.h"
 
 namespace trafmat {
@@ -61,12 +61,12 @@ inline void append_key(std::vector<LayerKey>& keys, const LayerKey& key) {
   return sealed_end - std::min(sealed_end, get_window_size(level));
 }
 
-// Whether `layer` has nearly one link per packet, as in a scan. Such layers are stored packed.
+// Whether `layer` has nearly one link per packet, as in a scan.
 [[nodiscard]] inline bool has_high_cardinality(const LayerKey& key, const Layer& layer) {
-  constexpr double kMinLinksPerPacket = 0.7;
   const double expected_packet_count =
       static_cast<double>(key.range.size() * key.tiles.count()) / kTileCount;
-  return static_cast<double>(layer.get_link_count()) > kMinLinksPerPacket * expected_packet_count;
+  return static_cast<double>(layer.get_link_count()) >
+         kMinFlatLinksPerPacket * expected_packet_count;
 }
 
 }  // namespace trafmat

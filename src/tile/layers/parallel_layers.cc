@@ -2,7 +2,7 @@
 
 #include "block/layer_codec.h"
 #include "matrix/layer_sum.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 #include "matrix/tile_split.h"
 
 namespace trafmat {
@@ -10,6 +10,9 @@ namespace trafmat {
 Task<Result<LayerPtr>> sum_in_parallel(WorkerPool& workers, Priority priority,
                                        std::vector<LayerPtr> layers, SumOptions options) {
   const auto sum_slices = [&](const std::vector<LayerPtr>& slices) {
+    if (options.packs_result && options.tiles.all()) {
+      return sum_and_pack_layers(slices);
+    }
     const LayerPtr sum = filter_layer(sum_layers(slices), options.tiles);
     return options.packs_result ? pack_layer(sum) : sum;
   };

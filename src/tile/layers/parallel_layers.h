@@ -10,6 +10,7 @@
 #include "common/tile_set.h"
 #include "common/worker_pool.h"
 #include "matrix/key_range.h"
+#include "matrix/packed_links.h"
 #include "tile/layers/layer_store.h"
 
 // Layer operations that run as short jobs on a WorkerPool. They accept packed layers.
@@ -33,19 +34,20 @@ Task<Result<std::vector<T>>> map_in_parallel(WorkerPool& workers, Priority prior
   co_return values;
 }
 
-// Returns `function(slices)` for the slices of `layers` in each of a sequence of key ranges.
+// Returns `function(slices)` for the slices of `layers` in each of a sequence of key ranges. The
+// slices are in memory, and may be packed.
 template <typename T, typename Function>
 Task<Result<std::vector<T>>> map_key_ranges(WorkerPool& workers, Priority priority,
                                             std::vector<LayerPtr> layers, Function function) {
   constexpr std::size_t kJobLinkCount = std::size_t{1} << 19;  // About 2 ms of work.
   if (count_stored_links(layers) < kMinWorkerLinkCount &&
-      std::ranges::none_of(layers, &Layer::is_packed)) {
+      std::ranges::none_of(layers, is_spilled)) {
     co_return std::vector<T>(1, function(layers));
   }
   const std::vector<KeyRange> ranges = partition_key_space(layers, kJobLinkCount);
   co_return co_await map_in_parallel<T>(
       workers, priority, ranges.size(), [&](std::size_t index) -> Result<T> {
-        TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, load_key_range(layers, ranges[index]));
+        TRAFMAT_ASSIGN(const std::vector<LayerPtr> slices, slice_key_range(layers, ranges[index]));
         return function(slices);
       });
 }

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "common/file.h"
-#include "matrix/packed_links.h"
+#include "matrix/packed_builder.h"
 
 namespace trafmat {
 namespace {
@@ -108,8 +108,7 @@ Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
                                              const std::function<void()>& on_read_error) {
   TRAFMAT_ASSIGN(const std::shared_ptr<File> file, get_writable_file());
   std::vector<LayerChunk> chunks;
-  for (const LayerChunk& chunk : layer.get_chunks()) {
-    const LayerChunk packed = chunk.is_packed() ? chunk : PackedLinks::pack_links(chunk.links);
+  const auto spill_chunk = [&](const LayerChunk& packed) -> Status {
     TRAFMAT_ASSIGN(const SharedBytes bytes, packed.get_packed_links().read_bytes());
     TRAFMAT_ASSIGN(Extent extent, file->append_bytes(bytes.span()));
     chunks.push_back(packed.get_packed_links().relocate_bytes(
@@ -120,6 +119,14 @@ Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
           }
           return result;
         }));
+    return {};
+  };
+  // Packing one chunk at a time needs little memory.
+  for (const LayerChunk& chunk : layer.get_chunks()) {
+    const LayerPtr packed = pack_layer(std::make_shared<const Layer>(std::vector{chunk}));
+    for (const LayerChunk& packed_chunk : packed->get_chunks()) {
+      TRAFMAT_TRY(spill_chunk(packed_chunk));
+    }
   }
   return std::make_shared<const Layer>(std::move(chunks));
 }

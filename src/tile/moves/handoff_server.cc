@@ -14,10 +14,10 @@
 namespace trafmat {
 namespace {
 
-// Packed layers have nearly one link per packet.
-bool is_packed(const LayerCover& cover) {
-  return std::ranges::any_of(cover.layers, &Layer::is_packed) ||
-         std::ranges::any_of(cover.supersets, &Layer::is_packed, &KeyedLayer::layer);
+// Flat layers have nearly one link per packet.
+bool is_flat(const LayerCover& cover) {
+  return std::ranges::any_of(cover.layers, is_flat_or_spilled) ||
+         std::ranges::any_of(cover.supersets, is_flat_or_spilled, &KeyedLayer::layer);
 }
 
 Status check_link_count(std::uint64_t link_count, std::uint64_t max_link_count) {
@@ -79,7 +79,7 @@ Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key,
                                                            std::uint64_t max_link_count,
                                                            Priority priority) {
   LayerCover cover = store_.find_cover(key);
-  if (is_packed(cover)) {
+  if (is_flat(cover)) {
     TRAFMAT_CO_TRY(check_link_count(estimate_packet_count(key), max_link_count));
   }
   for (const LayerKey& gap : std::exchange(cover.gaps, {})) {

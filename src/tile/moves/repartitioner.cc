@@ -42,7 +42,7 @@ Task<> Repartitioner::run_passes() {
 
 Task<Status> Repartitioner::continue_cascade(LayerKey foreign_key) {
   const LayerPtr layer = store_.find_layer(foreign_key);
-  if (!layer || layer->is_packed() ||
+  if (!layer || is_flat_or_spilled(layer) ||
       foreign_key.range.size() >= get_window_size(config_.cascade_levels.back())) {
     co_return Status{};
   }
@@ -52,8 +52,8 @@ Task<Status> Repartitioner::continue_cascade(LayerKey foreign_key) {
 Task<Status> Repartitioner::replace_layer(LayerKey foreign_key) {
   const LayerPtr layer = store_.find_layer(foreign_key);
   LayerKey key{foreign_key.feed, foreign_key.range, owned_tiles_};
-  // A sum of packed layers saves nothing, so those only lose the tiles that moved away.
-  if ((layer && layer->is_packed()) || !store_.find_cover(key).gaps.empty()) {
+  // A sum of flat layers saves nothing, so those only lose the tiles that moved away.
+  if ((layer && is_flat_or_spilled(layer)) || !store_.find_cover(key).gaps.empty()) {
     key.tiles &= foreign_key.tiles;
   }
   if (key == foreign_key) {
