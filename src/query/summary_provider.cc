@@ -257,10 +257,9 @@ Task<Result<CutSummaryPtr>> SummaryProvider::send_request(const CutSummaryReques
                                                           NodeId next_hop, NodeId coordinator) {
   wire::CutSummaryRequest message = to_wire(request);
   message.set_coordinator(coordinator);
-  // The call outlasts its first waiter, because it carries the cancellation.
-  const Duration timeout = config_.large_cut_timeout + 2 * config_.retry_timeout;
-  TRAFMAT_CO_ASSIGN(const auto response, co_await cluster_.call(next_hop, kSummarizeCutMethod,
-                                                                message, {.timeout = timeout}));
+  TRAFMAT_CO_ASSIGN(const auto response, co_await cluster_.call_while_responsive(
+                                             next_hop, kSummarizeCutMethod, message,
+                                             {.timeout = config_.small_cut_timeout}));
   co_return from_wire(response.message);
 }
 

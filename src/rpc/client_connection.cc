@@ -66,7 +66,7 @@ void ClientConnection::send_request(std::uint64_t call_id, PendingCall& pending)
         call.context->subscribe([executor = executor_, connection = weak_from_this(), call_id] {
           asio::post(executor, [connection, call_id] {
             if (const auto self = connection.lock()) {
-              self->send_update(call_id);
+              self->send_update(call_id, /*has_expired=*/false);
             }
           });
         });
@@ -77,14 +77,16 @@ void ClientConnection::send_request(std::uint64_t call_id, PendingCall& pending)
 }
 
 // The update uses the lane of its request, so that it cannot arrive first.
-void ClientConnection::send_update(std::uint64_t call_id) {
-  if (const auto entry = pending_calls_.find(call_id); entry != pending_calls_.end()) {
-    channel_->send_envelope({.call_id = call_id,
-                             .payload = RpcPayload{},
-                             .work = entry->second.call.context->get_attributes(),
-                             .is_update = true},
-                            entry->second.lane);
+void ClientConnection::send_update(std::uint64_t call_id, bool has_expired) {
+  const auto entry = pending_calls_.find(call_id);
+  if (entry == pending_calls_.end() || !entry->second.subscription) {
+    return;
   }
+  WorkAttributes work = entry->second.call.context->get_attributes();
+  work.is_cancelled |= has_expired;
+  channel_->send_envelope(
+      {.call_id = call_id, .payload = RpcPayload{}, .work = work, .is_update = true},
+      entry->second.lane);
 }
 
 void ClientConnection::schedule_expiry(TimePoint deadline) {
@@ -110,6 +112,7 @@ void ClientConnection::expire_calls() {
     if (pending.deadline > now) {
       next_deadline = std::min(next_deadline, pending.deadline);
     } else {
+      send_update(call_id, /*has_expired=*/true);
       complete_call(call_id, make_error(ErrorCode::kTimeout, "{} to {}: no response in {:.3f} s",
                                         pending.call.method_name, address_,
                                         to_seconds(pending.call.timeout)));

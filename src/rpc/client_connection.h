@@ -43,7 +43,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   void start_call(OutgoingCall call);
   void send_request(std::uint64_t call_id, PendingCall& pending);
-  void send_update(std::uint64_t call_id);
+  void send_update(std::uint64_t call_id, bool has_expired);
   void schedule_expiry(TimePoint deadline);
   void expire_calls();
   void complete_call(std::uint64_t call_id, Result<RpcPayload> response);

@@ -194,6 +194,16 @@ TEST_P(RpcTest, HandlerFollowsTheWorkContextOfItsCaller) {
   EXPECT_THAT(runtime_.run_blocking(std::move(call)).error().message, HasSubstr("cancelled"));
 }
 
+TEST_P(RpcTest, TimeoutCancelsAReadButNotItsCaller) {
+  ASSERT_OK(execute_call(kEchoMethod));
+  const WorkContextPtr context = WorkContext::create({Priority::kQuery});
+  auto call = (WorkScope(context), client_->call(address_, kWaitMethod, make_number(0), {10ms}));
+  EXPECT_EQ(runtime_.run_blocking(std::move(call)).error().code, ErrorCode::kTimeout);
+  const WorkContextPtr remote = runtime_.run_blocking(server_->handler_context.wait());
+  EXPECT_TRUE(wait_until([&] { return remote->is_cancelled(); }));
+  EXPECT_FALSE(context->is_cancelled());
+}
+
 TEST_P(RpcTest, LostConnectionCancelsItsReads) {
   auto call = (WorkScope(WorkContext::create({Priority::kQuery})), start_call(kWaitMethod));
   const WorkContextPtr remote = runtime_.run_blocking(server_->handler_context.wait());
