@@ -1,6 +1,7 @@
 #include "capture/input_list.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <chrono>
 #include <cstring>
 #include <filesystem>
@@ -61,6 +62,13 @@ bool is_idle(const struct stat& status) {
   return std::chrono::abs(age) >= kIdleTime;
 }
 
+// A compressed file cannot be verified while it grows.
+bool is_being_compressed(const std::string& path) {
+  struct stat status{};
+  return find_compression_by_suffix(path) != nullptr && stat(path.c_str(), &status) == 0 &&
+         !is_idle(status);
+}
+
 }  // namespace
 
 Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
@@ -94,7 +102,7 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
       queue_ = sort_by_first_timestamp(std::move(queue_));
       std::ranges::reverse(queue_);
     }
-    if (queue_.empty()) {
+    if (queue_.empty() || is_being_compressed(queue_.back().name)) {
       std::this_thread::sleep_for(std::chrono::milliseconds(kStopPollMilliseconds));
       continue;
     }
@@ -113,7 +121,8 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
   return std::optional<Input>();
 }
 
-bool DirectoryFollower::has_successor(const std::string& path) const {
+bool DirectoryFollower::find_successor(const std::string& path) {
+  queue_.clear();
   const Result<std::vector<std::string>> paths = list_files(directory_);
   return paths.ok() && std::ranges::any_of(*paths, [&](const std::string& other) {
            struct stat status{};
@@ -131,20 +140,28 @@ Result<std::vector<std::pair<std::string, ino_t>>> DirectoryFollower::list_chang
   TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_files(directory_));
   std::vector<std::pair<std::string, ino_t>> changed_files;
   std::map<std::string, FileVersion> remaining_versions;
+  bool is_listing_current = true;
   for (const std::string& path : paths) {
     struct stat status{};
     if (stat(path.c_str(), &status) != 0) {
+      if (errno != ENOENT) {
+        return make_system_error(errno, path);
+      }
+      is_listing_current = false;
       continue;
     }
     const auto entry = remaining_versions.insert(read_versions_.extract(path)).position;
+    // Later files wait for a compressed one only if they cannot follow its original instead.
     const bool is_ready =
-        status.st_size != 0 && (find_compression_by_suffix(path) == nullptr || is_idle(status));
+        status.st_size != 0 && !(is_being_compressed(path) &&
+                                 std::ranges::count(paths, remove_compression_suffix(path)) > 0);
     if (is_ready && (entry == remaining_versions.end() || entry->second != get_version(status))) {
       changed_files.emplace_back(path, status.st_ino);
     }
   }
   read_versions_ = std::move(remaining_versions);
-  return changed_files;
+  // The next listing has the new name of a file that was renamed meanwhile.
+  return is_listing_current ? changed_files : decltype(changed_files)();
 }
 
 // The source is at the end of the file, and reads once more after a result of false.

@@ -29,8 +29,9 @@ class DirectoryFollower {
   // must be read before the next call, and can have been deleted since it was listed.
   Result<std::optional<Input>> wait_for_input(const StopFlag& stop);
 
-  // Returns whether the directory has the file of the last input under another name, or compressed.
-  [[nodiscard]] bool has_successor(const std::string& path) const;
+  // Call it if the file of the last input is gone. Returns whether the directory has it under
+  // another name, or compressed. That file then precedes the later ones.
+  [[nodiscard]] bool find_successor(const std::string& path);
 
  private:
   // The inode, the size and the modification time.

@@ -72,7 +72,7 @@ Status InputSequence::collect_inputs(
     if (!is_caused_by_file(status.error()) || !status.error().message.starts_with(input->name)) {
       return status;
     }
-    if (status.error().code == ErrorCode::kNotFound && follower_->has_successor(input->name)) {
+    if (status.error().code == ErrorCode::kNotFound && follower_->find_successor(input->name)) {
       continue;
     }
     fmt::print(stderr,

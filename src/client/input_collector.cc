@@ -41,6 +41,7 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
 
 Status InputCollector::record_unread_packets(const Error& error, FeedWriterConfig config,
                                              const Token& token) {
+  config.spool_directory.clear();
   config.input_aliases = compute_failure_aliases(input_, get_status().current.statistics, error);
   TRAFMAT_TRY(open_writer(std::move(config), token));
   if (!writer_->get_status().input_cursors.empty()) {

@@ -190,6 +190,19 @@ def test_follower_records_each_unreadable_file_as_one_loss(start_cluster, tmp_pa
         assert read_feed_status(cluster)["unknown_losses"] == 3
 
 
+def test_follower_sends_a_newly_compressed_file_before_later_ones(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    directory = tmp_path / "ring"
+    directory.mkdir()
+    (directory / "1.pcap").write_bytes(make_pcap(range(30, 60)))
+    (directory / "0.pcap.gz").write_bytes(gzip.compress(make_pcap(range(30))))
+    with open_collector(cluster, "--follow", "--format=json", directory) as follower:
+        wait_for_seen_packets(cluster, 60)
+        follower.terminate()
+        report = follower.communicate(timeout=TIMEOUT_SECONDS)[0].decode()
+    assert report.index("0.pcap.gz") < report.index("1.pcap")
+
+
 @pytest.mark.parametrize("new_name, loss_count", [("renamed.pcap", 0), (".hidden", 1)])
 def test_follower_records_a_file_that_is_removed_before_its_turn(
         start_cluster, tmp_path, new_name, loss_count):
