@@ -65,10 +65,12 @@ struct AdminCommand {
   }
 
   Status run() const {
+    if (request.method == "POST") {  // Its token is returned only once.
+      TRAFMAT_TRY(restrict_standard_output());
+    }
     TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
     const boost::json::object response = boost::json::parse(body).as_object();
     if (const auto* token = response.if_contains("token")) {
-      restrict_standard_output();
       fmt::print("{}\n", format_cell(*token));
     } else if (const auto* credentials = response.if_contains("credentials")) {
       print_table(make_table(*credentials, {"name", "roles", "feeds"}), OutputFormat::kTable);

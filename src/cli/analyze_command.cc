@@ -66,7 +66,7 @@ struct AnalyzeCommand {
                    resolve_inputs(input_names, input_options.settings));
     std::unique_ptr<CryptoPan> crypto_pan;
     if (shows_real_addresses) {
-      restrict_standard_output();
+      TRAFMAT_TRY(restrict_standard_output());
     } else {
       TRAFMAT_ASSIGN(const AnonymizationKey key, select_key());
       crypto_pan = std::make_unique<CryptoPan>(key);

@@ -55,7 +55,7 @@ struct MappingCommand {
                    client.send_request({.method = "POST",
                                         .path = kHasRealInput ? "/v1/anonymize" : "/v1/reveal",
                                         .body = json::serialize(document)}));
-    restrict_standard_output();
+    TRAFMAT_TRY(restrict_standard_output());
     if (format == OutputFormat::kJson) {
       fmt::print("{}\n", body);
     } else {
@@ -81,7 +81,7 @@ struct AuditCommand {
 
   Status run() const {
     TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
-    restrict_standard_output();
+    TRAFMAT_TRY(restrict_standard_output());
     if (format == OutputFormat::kJson) {
       fmt::print("{}\n", body);
       return {};

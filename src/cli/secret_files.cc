@@ -1,7 +1,6 @@
 #include "cli/secret_files.h"
 
 #include <absl/strings/ascii.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -45,13 +44,14 @@ std::string_view identify_secret_file(const std::filesystem::path& path) {
 
 }  // namespace
 
-void restrict_standard_output() {
+Status restrict_standard_output() {
   struct stat state{};
   if (::fstat(STDOUT_FILENO, &state) == 0 && S_ISREG(state.st_mode) &&
       (state.st_mode & (S_IRWXG | S_IRWXO)) != 0 &&
       ::fchmod(STDOUT_FILENO, state.st_mode & S_IRWXU) != 0) {
-    spdlog::warn("{}", make_system_error(errno, "cannot make standard output private").message);
+    return make_system_error(errno, "cannot make the file of standard output private");
   }
+  return {};
 }
 
 Status check_file_is_replaceable(const std::filesystem::path& path) {

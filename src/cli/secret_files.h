@@ -8,7 +8,8 @@
 namespace trafmat {
 
 // If standard output is a regular file, removes the permissions of its group and of other users.
-void restrict_standard_output();
+// After an error, nothing secret may be printed.
+Status restrict_standard_output();
 
 // Returns kInvalidArgument if `path` holds an anonymization key, a token, a certificate, a private
 // key, or the description of a cluster or its credentials.

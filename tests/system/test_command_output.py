@@ -125,3 +125,14 @@ def test_lists_may_have_spaces_and_a_bad_entry_is_named(cluster):
                          "--format", "csv", input="\ufeff198.18.0.1\r\n198.18.0.2, 198.18.0.3\r\n")
     assert [row["address"] for row in csv.DictReader(output.stdout.splitlines())] == [
         "198.18.0.1", "198.18.0.2", "198.18.0.3"]
+
+
+def test_no_secret_goes_to_a_file_that_cannot_be_made_private(cluster):
+    for name, *command in [("operator", "admin", "add-credential", "ana", "--roles=analyst"),
+                           ("reveal", "reveal", "1.2.3.4")]:
+        # Everyone can read this regular file, and not even root can change its mode.
+        with open("/proc/self/comm", "w") as output:
+            result = subprocess.run(
+                [BINARY, *command, "--token-file", cluster.directory / "tokens" / f"{name}.token"],
+                stdout=output, stderr=subprocess.PIPE, text=True)
+        assert result.returncode == 1 and "standard output private" in result.stderr
