@@ -88,6 +88,7 @@ Task<> TableStore<Table>::poll_for_changes() {
   const Executor executor = co_await asio::this_coro::executor;
   while (true) {
     co_await sleep_for(get_poll_interval());
+    disk_thread_.post(Priority::kIngest, [this] { save_table(); });  // Retries a failed save.
     // A poll that was lost in a partition must not delay the next one until it times out.
     spawn_task(executor, synchronize_if_changed());
   }
@@ -188,7 +189,9 @@ void TableStore<Table>::save_table() {
     return;
   }
   if (const Status status = write_file_atomically(saved_file_, table->serialize()); !status) {
-    spdlog::warn("cannot save the {}: {}", name_, status.error().message);
+    if (std::exchange(unsaved_table_, table) != table) {
+      spdlog::warn("cannot save the {}, retrying: {}", name_, status.error().message);
+    }
     return;
   }
   saved_table_ = std::move(table);

@@ -63,7 +63,9 @@ class TableStore {
   std::atomic<EtcdRevision> known_revision_ = 0;
   mutable std::mutex table_mutex_;
   std::shared_ptr<const Table> table_ = std::make_shared<Table>();
-  std::shared_ptr<const Table> saved_table_ = table_;  // Confined to save_table().
+  // These two are confined to save_table().
+  std::shared_ptr<const Table> saved_table_ = table_;
+  std::shared_ptr<const Table> unsaved_table_;  // The last one that could not be saved.
 };
 
 }  // namespace trafmat

@@ -91,3 +91,13 @@ def test_collector_credential_can_resolve_but_not_change_a_name(named_deployment
     make_headers(0, 10).tofile(tmp_path / "input.hdr")
     named_deployment.run_as("feed-1", "collect", "--feed", "fra", tmp_path / "input.hdr")
     assert named_deployment.connect_as("ana").get_status()["feeds"][1]["seen_packets"] == 10
+
+
+def test_names_are_saved_once_the_disk_accepts_them(start_cluster):
+    cluster = start_cluster(node_count=1)
+    path = cluster.directory / "node-0" / "feed-names.json"
+    path.mkdir()
+    assert cluster.api.request("PUT", "/v1/feeds/0/name?name=ams").status == 200
+    path.rmdir()
+    wait_until(path.exists)
+    assert "ams" in path.read_text()
