@@ -63,7 +63,7 @@ std::optional<InputPosition> InputPosition::parse_bytes(std::string_view seriali
     take_field(serialized, position.tail_digests);
   }
   position.prefix_digests = serialized;
-  return position;
+  return position.has_timestamps() == is_timed ? std::optional(position) : std::nullopt;
 }
 
 std::string InputPosition::serialize() const {

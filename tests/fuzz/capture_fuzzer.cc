@@ -1,8 +1,38 @@
+#include <bzlib.h>
+#include <lz4frame.h>
+#include <lzma.h>
+#include <zstd.h>
+
 #include "capture/decoding/packet_decoder.h"
 #include "fuzz/fuzz_target.h"
 #include "support/capture_samples.h"
 
 namespace trafmat {
+namespace {
+
+// Returns two members of each format, because a decompressor is reset between them.
+std::vector<std::string> compress_in_every_format(std::string bytes) {
+  std::vector<std::string> streams = {compress_gzip(bytes) + compress_gzip(bytes)};
+  std::string buffer(1 << 17, 0);
+  const auto add_stream = [&](std::size_t size) {
+    streams.push_back(buffer.substr(0, size) + buffer.substr(0, size));
+  };
+  add_stream(ZSTD_compress(buffer.data(), buffer.size(), bytes.data(), bytes.size(), 1));
+  add_stream(LZ4F_compressFrame(buffer.data(), buffer.size(), bytes.data(), bytes.size(), nullptr));
+  auto bzip2_size = static_cast<unsigned>(buffer.size());
+  TRAFMAT_CHECK(BZ2_bzBuffToBuffCompress(buffer.data(), &bzip2_size, bytes.data(), bytes.size(), 1,
+                                         0, 0) == BZ_OK);
+  add_stream(bzip2_size);
+  std::size_t xz_size = 0;
+  TRAFMAT_CHECK(lzma_easy_buffer_encode(0, LZMA_CHECK_CRC32, nullptr, as_byte_span(bytes).data(),
+                                        bytes.size(),
+                                        reinterpret_cast<std::uint8_t*>(buffer.data()), &xz_size,
+                                        buffer.size()) == LZMA_OK);
+  add_stream(xz_size);
+  return streams;
+}
+
+}  // namespace
 
 std::vector<std::string> make_seed_inputs() {
   const std::string packet = make_udp_frame(make_sflow_datagram(1, 1, {}));
@@ -17,7 +47,9 @@ std::vector<std::string> make_seed_inputs() {
   const std::string gre = make_ipv4_packet(1, 2, 47, encode_u16({0, 0x6558}) + packet);
   const std::string vxlan =
       make_ipv4_packet(1, 2, 17, make_udp_datagram(4789, encode_u32({0x08000000, 0}) + packet));
-  return {packet, pcap, pcapng, compress_gzip(pcap), erf, gre, vxlan};
+  std::vector<std::string> seeds = compress_in_every_format(pcap);
+  seeds.insert(seeds.end(), {packet, pcap, pcapng, erf, gre, vxlan});
+  return seeds;
 }
 
 void test_input(ByteSpan input) {
