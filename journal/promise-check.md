@@ -367,3 +367,40 @@ open segment. A member had been erased and restarted within 0.1 s, the leader ha
 open 1.8 s later. The status counted that member because its node was up and no request to it had failed. It now compares
 the member's incarnation with the placement, and a segment no longer waits for a process that has ended before it closes.
 Why that segment stayed open was not established. The same schedule, and 60 further erased disks, then passed this promise.
+
+## The list for release 0.2.0
+
+A model that wrote none of the server listed the promises of the brief and of `docs/` again, and compared them with the check.
+
+| Unchecked promise | Now |
+|---|---|
+| A sealed window is answered within 5 s. A 503 had always been allowed. | `seal_latency`: after each recovery, the next window of feed 0 is timed, by index and in `at=now`. The slowest took 3.8 s, with scans on nodes of 256 MiB at a load average of 47. |
+| `collect --follow` sends each packet once, through growth, renames, compression and kills | A quarter of feed 2's captures are rotated in a directory. |
+| Feed names survive faults | `feed_names`: an operator moves 12 names among four feeds. |
+| Parts survive two lost disks at once. The logs tolerate one, so no fault had tried it. | `parts_lost_on_two_nodes` deletes only the part files. |
+| Exact answers for a hot row, a hot column and traffic without repeated links | `--scans`: two streams are permutations of 2^20 links. The dense oracle takes several times as long, so the analysts ask a quarter as often. |
+| A collector's own link is slow | `slow_client_link` |
+
+Two new faults change the sequence that each seed draws. `silent_feeds` stays unchecked: with clock skew and a frontier that
+may lag, the history allows almost any value.
+
+| Finding | How | Fix |
+|---|---|---|
+| A leader that was cut off told a collector's second file that it was fenced, from its own stale end of the log. The collector exited, and the packaged one stays down. | Seed 3002, six times in one `partition_from_cluster`. No earlier client had sent two files in one run. | The leader confirms its leadership first. |
+| `--follow` sent later files before one that had been compressed under a second ago. Nothing was lost, but windows had other packets. | Seeds 3101, 3104 and 3106 | The queue waits for that file. Withholding the whole listing instead would starve a directory that rotates faster than once a second. |
+| An unreadable followed file only warned | Reading the warnings | It is one of `unknown_losses`, recorded under an alias of the failure so that a restart does not repeat it. Exiting was rejected: the restart meets the same file, while rotation deletes the later ones. |
+| A secret was printed after `fchmod` had failed; a failed save of the credentials was never retried | The same | An error; a retry at each poll |
+| Two IPFIX sessions of one host shared templates. `sectionOffset` and `dataLinkFrameType` were ignored. | Against RFC 7011 and RFC 7133 from memory, then reproduced in unit tests | Keyed by source port; such records are skipped. |
+| `tpacket_rcv` reserves a record, and abandons it if it cannot fill the offload header. The reader took its stale bytes for a packet. | Reading `af_packet.c`. Not reproduced: the test passed before the fix on this machine's Linux 7.3. | Records without `TP_STATUS_USER` are skipped. |
+
+The uses of ISA-L's erasure codes and of the five decompressors gave no finding.
+
+Three warnings remain in place of a value that the input does not determine: sFlow samples of both directions count twice
+without `--sflow-direction`, an IPFIX exporter that states no rate counts as unsampled, and tunnels count by their outer addresses.
+
+### The upgrade
+
+Six nodes of 0.1.0 with TLS held 80 million packets of `scan`, `flood`, `backbone` and `churn`, and were stopped under load. Of 252
+recorded queries, drill-downs, heat maps, exports and histories, 200 had the same bytes after the upgrade, and again after 80 million more packets,
+a restart and a lost disk. The 51 with `group` differed only by the `/24` after each address, and the history had its new fields. The changelog
+has a step for both.
