@@ -21,16 +21,19 @@ constexpr std::size_t kReturnedMemoryDivisor = 16;
 
 struct CutParts {
   Cut whole_windows;  // What the tile owners hold.
-  Cut tails;          // The ends of the ranges, which are only in the log.
+  Cut tails;          // Both ends of the ranges, which are only in the log.
 };
 
 CutParts separate_tails(const Cut& cut) {
   CutParts parts;
   for (const auto& [feed, range] : cut) {
-    const std::uint64_t tail_begin = std::max(range.begin, align_to_window(range.end, kSplitLevel));
-    parts.whole_windows.push_back({feed, {range.begin, tail_begin}});
-    if (tail_begin < range.end) {
-      parts.tails.push_back({feed, {tail_begin, range.end}});
+    const OffsetRange windows = get_whole_windows(range);
+    parts.whole_windows.push_back({feed, windows});
+    for (const OffsetRange tail :
+         {OffsetRange{range.begin, windows.begin}, OffsetRange{windows.end, range.end}}) {
+      if (!tail.empty()) {
+        parts.tails.push_back({feed, tail});
+      }
     }
   }
   return parts;

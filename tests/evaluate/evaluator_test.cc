@@ -30,8 +30,10 @@ struct SharedMatrix {
   }
 
   std::vector<LayerPtr> layers;
+  std::uint64_t cut_begin = 0;
   std::atomic<Fault> fault = Fault::kNone;  // Of kFaultyNode.
   std::atomic<int> request_count = 0;
+  std::atomic<int> head_request_count = 0;
   std::atomic<int> tail_request_count = 0;
   std::atomic<int> held_layer_count = 0;
 };
@@ -43,10 +45,17 @@ class FakeLayerSource final : public LayerSource {
   Task<Result<std::vector<LayerPtr>>> acquire_layers(Cut cut, TileSet tiles,
                                                      Priority /*priority*/) override {
     std::vector<LayerPtr> parts;
-    const bool has_tail = cut.front().range.contains(matrix_.count_packets() - 1);
+    const auto has_offset = [&](std::uint64_t offset) {
+      return std::ranges::any_of(cut, [&](const FeedRange& entry) {
+        return entry.range.contains(matrix_.cut_begin + offset);
+      });
+    };
+    const bool has_head = has_offset(0);
+    const bool has_tail = has_offset(matrix_.count_packets() - 1);
+    matrix_.head_request_count += has_head ? 1 : 0;
     matrix_.tail_request_count += has_tail ? 1 : 0;
     for (const LayerPtr& layer : matrix_.layers) {
-      if (&layer == &matrix_.layers.back() ? !has_tail : !cut.front().range.contains(0)) {
+      if (&layer == &matrix_.layers.back() ? !has_tail : !has_head) {
         continue;
       }
       const LayerPtr part = filter_layer(layer, tiles);
@@ -106,7 +115,7 @@ class EvaluatorTest : public testing::Test {
   }
 
   Future<Result<Summary>> start_evaluation(NodeId coordinator, const QueryOptions& options = {}) {
-    const Cut cut = {{0, {0, matrix_.count_packets()}}};
+    const Cut cut = {{0, {matrix_.cut_begin, matrix_.cut_begin + matrix_.count_packets()}}};
     TestNode& node = cluster_.get_node(coordinator);
     return start_task(
         node.context.runtime.get_next_executor(),
@@ -283,6 +292,13 @@ TEST_F(RelayedEvaluatorTest, EachGroupReadsTheTailOnce) {
   generate_matrix(reference::Shape::kScan, 50'000);
   EXPECT_EQ(wait_for_result(start_evaluation(0)).value(), compute_expected());
   EXPECT_EQ(matrix_.tail_request_count, 3);
+}
+
+TEST_F(RelayedEvaluatorTest, EachGroupReadsAPartialFirstWindowOnce) {
+  generate_matrix(reference::Shape::kScan, 50'000);
+  matrix_.cut_begin = get_window_size(20) - 1;
+  EXPECT_EQ(wait_for_result(start_evaluation(0)).value(), compute_expected());
+  EXPECT_EQ(matrix_.head_request_count, 3);
 }
 
 TEST_F(RelayedEvaluatorTest, MembersKeepTheirShardsWhileAnotherGroupIsSlow) {
