@@ -17,6 +17,8 @@
 
 // Null in sanitizer builds, which do not link jemalloc.
 #pragma weak mallctl
+#pragma weak mallocx
+#pragma weak dallocx
 
 namespace trafmat {
 namespace {
@@ -30,6 +32,10 @@ constexpr std::size_t kChargeUnitBytes = std::size_t{1} << 20;
 // buffers for the largest frame can be allocated between two polls.
 constexpr std::uint64_t kMinHeadroomBytes = std::uint64_t{96} << 20;
 constexpr ssize_t kNoDecay = -1;
+// A small node returns a free extent of this size at once. jemalloc does so only with a decay time.
+// See journal/allocator.md.
+constexpr std::size_t kSmallNodePurgedExtentBytes = std::size_t{1} << 20;
+constexpr ssize_t kSmallNodeDecayMs = 10'000;
 // Freed pages are returned once they have been the majority of the resident size for this long.
 constexpr Duration kSurplusTimeout = std::chrono::seconds(15);
 
@@ -44,6 +50,20 @@ void set_decay_time(ssize_t decay_ms) {
     mallctl(fmt::format("arena.{}.dirty_decay_ms", arena).c_str(), nullptr, nullptr, &decay_ms,
             sizeof(decay_ms));
   }
+}
+
+// Returns false if jemalloc, before version 5.3, lacks the setting.
+bool set_purged_extent_size(std::size_t byte_count) {
+  for (unsigned arena = 0; arena < read_arena_count(); ++arena) {
+    // Creates the arena if no thread has used it yet.
+    const int flags = MALLOCX_ARENA(arena) | MALLOCX_TCACHE_NONE;
+    dallocx(mallocx(1, flags), flags);
+    if (mallctl(fmt::format("arena.{}.oversize_threshold", arena).c_str(), nullptr, nullptr,
+                &byte_count, sizeof(byte_count)) != 0) {
+      return false;
+    }
+  }
+  return true;
 }
 
 // The size of the freed pages that have not been returned.
@@ -70,7 +90,7 @@ std::int64_t read_resident_bytes() {
 // Returns the freed pages after the load has dropped.
 class SurplusPurger {
  public:
-  void check_surplus(std::int64_t resident_bytes) {
+  void check_surplus(std::int64_t resident_bytes, ssize_t usual_decay_ms) {
     const TimePoint now = Clock::now();
     if (now < next_check_time_) {
       return;
@@ -80,7 +100,7 @@ class SurplusPurger {
       purge_time_ = now + kSurplusTimeout;
     } else if (now >= purge_time_) {
       set_decay_time(0);
-      set_decay_time(kNoDecay);
+      set_decay_time(usual_decay_ms);
     }
   }
 
@@ -146,8 +166,10 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
   const auto purge_bytes = static_cast<std::int64_t>(
       memory_limit_bytes - std::max(memory_limit_bytes / 8, kMinHeadroomBytes));
   // One largest batch takes a small node from below `purge_bytes` to its limit between two polls.
-  const ssize_t usual_decay_ms =
-      memory_limit_bytes < 4 * kMinHeadroomBytes && preallocated_bytes == 0 ? 0 : kNoDecay;
+  ssize_t usual_decay_ms = kNoDecay;
+  if (memory_limit_bytes < 4 * kMinHeadroomBytes && preallocated_bytes == 0) {
+    usual_decay_ms = set_purged_extent_size(kSmallNodePurgedExtentBytes) ? kSmallNodeDecayMs : 0;
+  }
   set_decay_time(usual_decay_ms);
   std::chrono::milliseconds interval = kMaxPollInterval;
   bool is_near_limit = false;
@@ -167,7 +189,7 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
         charges.push_back(budget.force_reserve(kChargeUnitBytes));
       }
     }
-    surplus_purger.check_surplus(resident_bytes);
+    surplus_purger.check_surplus(resident_bytes, usual_decay_ms);
     const bool is_busy = resident_bytes != std::exchange(previous_resident_bytes, resident_bytes);
     // An idle node backs off, however much memory it holds.
     interval = is_busy && resident_bytes > target_bytes / 2
