@@ -65,7 +65,7 @@ SharedBytes build_single_batch_frame(HeaderSpan headers) {
   return get_builder().build_frame({}, {&headers, 1});
 }
 
-EntryBuckets run_link_table(HeaderSpan headers) {
+CountedPackets run_link_table(HeaderSpan headers) {
   LinkTable table(kBlockSize);
   StatusCounts status_counts{};
   for (std::size_t slice = 0; slice < kMaxSliceCount; ++slice) {
@@ -126,9 +126,9 @@ void time_builder_stages(benchmark::State& state) {
     timer.finish_stage("count_valid");
     benchmark::DoNotOptimize(get_builder().compute_batch_digest(headers));
     timer.finish_stage("digest");
-    const EntryBuckets buckets = run_link_table(headers);
+    CountedPackets packets = run_link_table(headers);
     timer.finish_stage("table");
-    BlockLinks links = extract_links(buckets, &get_builder().get_crypto_pan());
+    BlockLinks links = extract_links(std::move(packets), &get_builder().get_crypto_pan());
     timer.finish_stage("anonymize_and_sort");
     BlockWriter(BlockScope::kFrame)
         .add_fragment({{0, kBlockSize}, std::move(links)}, BlockLayout::kSingleFragments);

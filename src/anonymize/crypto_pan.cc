@@ -51,16 +51,10 @@ class CryptoPan::Implementation {
   }
 
   void anonymize_group(const PrefixTable* table, std::span<std::uint32_t> addresses) const {
-    if (table != nullptr) {
-      // The cache misses overlap the AES calls.
-#pragma GCC unroll 8
-      for (const std::uint32_t address : addresses) {
-        table->prefetch_entry(address);
-      }
-    }
     Group flips;
     kernel_->compute_flips(addresses, table != nullptr ? PrefixTable::kPrefixBits : 0, 32,
-                           flips.data());
+                           flips.data(),
+                           table != nullptr ? table->get_entries() : PrefetchedTable{});
     if (table != nullptr) {
       table->anonymize_prefixes(addresses);
     }

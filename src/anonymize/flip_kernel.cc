@@ -25,7 +25,7 @@ class OpenSslKernel final : public FlipKernel {
   OpenSslKernel(const AesKey& key, const AesBlock& pad) : cipher_(key), pad_(pad) {}
 
   void compute_flips(std::span<const std::uint32_t> addresses, int first_bit, int end_bit,
-                     std::uint32_t* flips) const override {
+                     std::uint32_t* flips, PrefetchedTable /*table*/) const override {
     const auto pad_word = load_unaligned<std::uint32_t>(pad_.data());
     std::array<AesBlock, kMaxAddressCount> blocks;
     std::fill_n(flips, addresses.size(), 0);
@@ -142,8 +142,8 @@ class X86Kernel final : public FlipKernel {
   X86Kernel(const AesKey& key, const AesBlock& pad) : schedule_(key, pad) {}
 
   void compute_flips(std::span<const std::uint32_t> addresses, int first_bit, int end_bit,
-                     std::uint32_t* flips) const override {
-    kComputeFlips(schedule_, addresses, first_bit, end_bit, flips);
+                     std::uint32_t* flips, PrefetchedTable table) const override {
+    kComputeFlips(schedule_, addresses, first_bit, end_bit, flips, table);
   }
 
  private:

@@ -13,11 +13,16 @@ inline Words load_words(const void* words) {
 }
 
 inline void compute_flips(const KeySchedule& schedule, std::span<const std::uint32_t> addresses,
-                          int first_bit, int end_bit, std::uint32_t* flips) {
+                          int first_bit, int end_bit, std::uint32_t* flips, PrefetchedTable table) {
   // Eight independent states hide a latency of 4 cycles at 2 instructions per cycle.
   constexpr std::size_t kVectorCount = 2;
   constexpr std::size_t kLaneCount = sizeof(Words) / sizeof(std::uint32_t);
   static_assert(FlipKernel::kAddressMultiple % (kVectorCount * kLaneCount) == 0);
+
+  // A burst of prefetches would exceed the processor's outstanding misses. At this rate they end
+  // after half of the rounds.
+  constexpr std::size_t kPrefetchesPerBit = kVectorCount * kLaneCount / 4;
+  std::span unfetched = addresses.first(table.entries != nullptr ? addresses.size() : 0);
 
   for (std::size_t offset = 0; offset < addresses.size(); offset += kVectorCount * kLaneCount) {
     std::array<std::uint32_t, kVectorCount * kLaneCount> differences;  // Address XOR pad.
@@ -26,6 +31,13 @@ inline void compute_flips(const KeySchedule& schedule, std::span<const std::uint
     }
     Words results[kVectorCount] = {};
     for (int bit = first_bit; bit < end_bit; ++bit) {
+      if (!unfetched.empty()) {
+#pragma GCC unroll 8
+        for (const std::uint32_t address : unfetched.first<kPrefetchesPerBit>()) {
+          table.prefetch_entry(address);
+        }
+        unfetched = unfetched.subspan(kPrefetchesPerBit);
+      }
       Words states[kVectorCount][kColumnCount];
 #pragma GCC unroll 8
       for (std::size_t i = 0; i < kVectorCount * kColumnCount; ++i) {

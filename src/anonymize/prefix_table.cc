@@ -50,7 +50,7 @@ void visit_flips(const FlipKernel& kernel, int bit, Visitor visit) {
     for (std::size_t i = 0; i < addresses.size(); ++i) {
       addresses[i] = (first_prefix + i) << (32 - bit);
     }
-    kernel.compute_flips(addresses, bit, bit + 1, flips.data());
+    kernel.compute_flips(addresses, bit, bit + 1, flips.data(), {});
     for (std::size_t i = 0; i < std::min(addresses.size(), prefix_count); ++i) {
       visit(first_prefix + i, std::uint64_t{flips[i]});
     }
@@ -72,7 +72,7 @@ WordGroup compute_trees(const FlipKernel& kernel, std::uint32_t first_index) {
     }
     WordGroup flips;
     const int bit = PrefixTable::kIndexBits + level;
-    kernel.compute_flips(addresses, bit, bit + 1, flips.data());
+    kernel.compute_flips(addresses, bit, bit + 1, flips.data(), {});
     for (std::size_t i = 0; i < trees.size(); ++i) {
       trees[i] |= flips[i] << node;
     }

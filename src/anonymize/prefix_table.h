@@ -21,9 +21,7 @@ class PrefixTable {
   // FlipKernel::kMaxAddressCount.
   void anonymize_prefixes(std::span<std::uint32_t> addresses) const;
 
-  void prefetch_entry(std::uint32_t address) const {
-    __builtin_prefetch(&entries_[address >> (32 - kIndexBits)]);
-  }
+  [[nodiscard]] PrefetchedTable get_entries() const { return {entries_.data(), 32 - kIndexBits}; }
 
  private:
   // One entry per prefix of kIndexBits, so that an address costs one cache miss. The high half

@@ -1,12 +1,9 @@
 #include "block/bucket_anonymizer.h"
 
 #include <algorithm>
-#include <vector>
 
 namespace trafmat {
-namespace {
 
-// Returns the prefixes of `prefix_bits` bits, in the order of their pseudonyms.
 std::vector<std::uint32_t> sort_prefixes(int prefix_bits, const CryptoPan* crypto_pan) {
   const int shift = 32 - prefix_bits;
   std::vector<std::uint32_t> addresses(std::size_t{1} << prefix_bits);
@@ -23,10 +20,8 @@ std::vector<std::uint32_t> sort_prefixes(int prefix_bits, const CryptoPan* crypt
   return prefixes;
 }
 
-}  // namespace
-
 BucketAnonymizer::BucketAnonymizer(const EntryBuckets& buckets, const CryptoPan* crypto_pan)
-    : reader_(buckets, sort_prefixes(buckets.get_index_bits(), crypto_pan)) {
+    : reader_(buckets.list_chunks(sort_prefixes(buckets.get_index_bits(), crypto_pan))) {
   if (crypto_pan != nullptr) {
     cache_.emplace(*crypto_pan, buckets.count_entries());
   }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "anonymize/crypto_pan.h"
 #include "block/bucket_reader.h"
@@ -10,6 +11,11 @@
 #include "block/pseudonym_cache.h"
 
 namespace trafmat {
+
+// Returns the prefixes of `prefix_bits` bits, in the order of their pseudonyms if `crypto_pan` is
+// set.
+[[nodiscard]] std::vector<std::uint32_t> sort_prefixes(int prefix_bits,
+                                                       const CryptoPan* crypto_pan);
 
 // Reads buckets that are by source prefix. Crypto-PAn maps a prefix to a prefix, so they are read
 // in the order of their pseudonyms. Addresses stay unchanged if `crypto_pan` is null. Must not

@@ -1,6 +1,7 @@
 #include "block/bucket_reader.h"
 
 #include <algorithm>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "block/bucket_reader.cc"
@@ -14,7 +15,8 @@ namespace trafmat::HWY_NAMESPACE {
 namespace {
 
 // Also prefetches a later chunk.
-void append_chunk(EntryBuckets::Chunk chunk, const TableEntry* later_chunk, TableEntries& entries) {
+void append_chunk(std::span<const TableEntry> chunk, const TableEntry* later_chunk,
+                  TableEntries& entries) {
   const KeyTag d;
   LinkKey* const output_keys = &entries.keys[entries.size];
   PackedSliceCounts* const output_counts = &entries.slice_counts[entries.size];
@@ -47,16 +49,10 @@ constexpr std::size_t kMaxL2PrefetchDistance = 48;
 
 }  // namespace
 
-BucketReader::BucketReader(const EntryBuckets& buckets) {
-  for (std::size_t index = 0; index < buckets.get_bucket_count(); ++index) {
-    bucket_sizes_.push_back(buckets.list_chunks(index, chunks_));
-  }
-}
-
-BucketReader::BucketReader(const EntryBuckets& buckets,
-                           std::span<const std::uint32_t> bucket_indexes) {
-  for (const std::uint32_t index : bucket_indexes) {
-    bucket_sizes_.push_back(buckets.list_chunks(index, chunks_));
+BucketReader::BucketReader(ChunkedBuckets::ChunkList list)
+    : chunks_(std::move(list.chunks)), bucket_sizes_(std::move(list.bucket_bytes)) {
+  for (std::size_t& size : bucket_sizes_) {
+    size /= sizeof(TableEntry);
   }
 }
 
@@ -69,7 +65,9 @@ void BucketReader::append_entries(std::size_t entry_count, TableEntries& entries
   previous_read_count_ = read_count_;
   for (const std::size_t size = entries.size + entry_count; entries.size < size; ++read_count_) {
     const std::size_t later_index = std::min(read_count_ + kL1PrefetchDistance, chunks_.size() - 1);
-    HWY_DYNAMIC_DISPATCH(append_chunk)(chunks_[read_count_], chunks_[later_index].data(), entries);
+    HWY_DYNAMIC_DISPATCH(append_chunk)(get_elements<TableEntry>(chunks_[read_count_]),
+                                       get_elements<TableEntry>(chunks_[later_index]).data(),
+                                       entries);
   }
   prefetched_count_ = std::max(prefetched_count_, read_count_);
 }
@@ -78,7 +76,7 @@ void BucketReader::prefetch_chunks(std::size_t chunk_count) {
   const std::size_t end = std::min(
       {prefetched_count_ + chunk_count, read_count_ + kMaxL2PrefetchDistance, chunks_.size()});
   for (; prefetched_count_ < end; ++prefetched_count_) {
-    const auto bytes = std::as_bytes(chunks_[prefetched_count_]);
+    const ByteSpan bytes = chunks_[prefetched_count_];
     for (std::size_t offset = 0; offset < bytes.size(); offset += 64) {
       __builtin_prefetch(&bytes[offset], 0, 2);
     }

@@ -13,19 +13,16 @@ namespace trafmat {
 // Copies the entries of buckets into parallel arrays. Must not outlive the buckets.
 class BucketReader {
  public:
-  // Reads the buckets in the order of their indexes.
-  explicit BucketReader(const EntryBuckets& buckets);
-  // Reads the buckets in the order of `bucket_indexes`.
-  BucketReader(const EntryBuckets& buckets, std::span<const std::uint32_t> bucket_indexes);
+  // `list` is a result of EntryBuckets::list_chunks().
+  explicit BucketReader(ChunkedBuckets::ChunkList list);
 
   // In reading order.
   [[nodiscard]] std::span<const std::size_t> get_bucket_sizes() const { return bucket_sizes_; }
 
   // Returns the key of an unread entry of the current bucket.
   [[nodiscard]] LinkKey get_key(std::size_t entry_index) const {
-    return chunks_[read_count_ + entry_index / EntryBuckets::kChunkCapacity]
-                  [entry_index % EntryBuckets::kChunkCapacity]
-                      .key;
+    const ByteSpan chunk = chunks_[read_count_ + entry_index / EntryBuckets::kChunkCapacity];
+    return get_elements<TableEntry>(chunk)[entry_index % EntryBuckets::kChunkCapacity].key;
   }
 
   // Replaces `entries` with the next ones of the current bucket. `entry_count` must be the rest of
@@ -35,7 +32,7 @@ class BucketReader {
   void append_entries(std::size_t entry_count, TableEntries& entries);
 
   // The chunks that the last call has read.
-  [[nodiscard]] std::span<const EntryBuckets::Chunk> get_last_chunks() const {
+  [[nodiscard]] std::span<const ByteSpan> get_last_chunks() const {
     return std::span(chunks_).first(read_count_).subspan(previous_read_count_);
   }
 
@@ -43,7 +40,7 @@ class BucketReader {
   void prefetch_chunks(std::size_t chunk_count);
 
  private:
-  std::vector<EntryBuckets::Chunk> chunks_;
+  std::vector<ByteSpan> chunks_;
   std::vector<std::size_t> bucket_sizes_;
   std::size_t read_count_ = 0;  // Of chunks_.
   std::size_t previous_read_count_ = 0;

@@ -63,6 +63,8 @@ HWY_EXPORT(look_up_references);
 constexpr std::size_t kLinksPerSample = 4;
 constexpr std::size_t kMinSampleSize = 1024;
 constexpr std::size_t kMaxSampleSize = 65536;
+// A sample of this many times kMinSampleSize is taken only if the smallest one has a repeat.
+constexpr std::size_t kMinPilotRatio = 4;
 constexpr std::uint32_t kMinVoteCount = 2;
 // The dictionary must cover one link in this many.
 constexpr std::size_t kMaxLinksPerHit = 32;
@@ -75,17 +77,32 @@ std::uint32_t hash_destination(std::uint32_t destination, std::uint32_t index_ma
 
 }  // namespace
 
-DestinationDictionary::DestinationDictionary(std::span<const LinkSpan> runs, std::size_t link_count)
-    : slots_(std::min(std::bit_ceil(link_count / 4), std::size_t{1} << kMaxSlotBits)) {
+DestinationDictionary::DestinationDictionary(std::span<const LinkSpan> runs,
+                                             std::size_t link_count) {
   const std::size_t sample_size =
       std::clamp(link_count / kLinksPerSample, kMinSampleSize, kMaxSampleSize);
+  if (sample_size >= kMinPilotRatio * kMinSampleSize) {
+    sample_runs(runs, link_count, kMinSampleSize, kMinSampleSize);
+    if (std::ranges::max(slots_, {}, &Slot::value).value < kMinVoteCount) {
+      return;
+    }
+  }
+  const std::size_t slot_count =
+      std::min(std::bit_ceil(link_count / 4), std::size_t{1} << kMaxSlotBits);
+  assign_references(sample_runs(runs, link_count, sample_size, slot_count));
+}
+
+std::size_t DestinationDictionary::sample_runs(std::span<const LinkSpan> runs,
+                                               std::size_t link_count, std::size_t sample_size,
+                                               std::size_t slot_count) {
+  slots_.assign(slot_count, {});
   std::size_t vote_count = 0;
   for (const LinkSpan& run : runs) {
     const std::size_t size = std::min(run.size, run.size * sample_size / link_count + 1);
     count_votes({run.keys, size});
     vote_count += size;
   }
-  assign_references(vote_count);
+  return vote_count;
 }
 
 // Runs the Boyer-Moore majority vote in each slot. Uses masks, since matches are unpredictable.

@@ -31,6 +31,9 @@ class DestinationDictionary {
   void find_references(std::span<const LinkKey> keys, std::uint32_t* references) const;
 
  private:
+  // Replaces the slots with the votes of about `sample_size` links. Returns their number.
+  std::size_t sample_runs(std::span<const LinkSpan> runs, std::size_t link_count,
+                          std::size_t sample_size, std::size_t slot_count);
   void count_votes(std::span<const LinkKey> keys);
   void assign_references(std::size_t vote_count);
 

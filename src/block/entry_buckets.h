@@ -1,12 +1,14 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
+#include <variant>
 
+#include "block/chunked_buckets.h"
 #include "block/slice.h"
-#include "common/bytes.h"
 #include "matrix/layer.h"
 
 namespace trafmat {
@@ -16,85 +18,91 @@ struct alignas(16) TableEntry {
   LinkKey key;
 };
 
-// Table entries, divided into lists that are small enough to be processed inside the cache.
-class EntryBuckets {
- public:
-  static constexpr std::size_t kChunkCapacity = 128;
+// Returns how many bits of the source divide `max_count` entries into lists that are small enough
+// to be processed inside the cache.
+[[nodiscard]] constexpr int choose_prefix_bits(std::size_t max_count) {
+  constexpr int kMaxPrefixBits = 8;
+  constexpr std::size_t kMaxBucketSize = 8192;
+  return std::min<int>(std::bit_width(max_count / kMaxBucketSize), kMaxPrefixBits);
+}
 
-  // Consecutive entries of one bucket, at the start of an array of kChunkCapacity.
-  using Chunk = std::span<const TableEntry>;
+// Buckets of TableEntry elements.
+class EntryBuckets : public ChunkedBuckets {
+ public:
+  static constexpr std::size_t kChunkCapacity = kChunkBytes / sizeof(TableEntry);
 
   // `max_entry_count` determines the number of buckets, a power of two.
-  explicit EntryBuckets(std::size_t max_entry_count);
-  EntryBuckets(std::size_t max_entry_count, std::size_t bucket_count);
+  explicit EntryBuckets(std::size_t max_entry_count)
+      : EntryBuckets(max_entry_count, std::size_t{1} << choose_prefix_bits(max_entry_count)) {}
+  EntryBuckets(std::size_t max_entry_count, std::size_t bucket_count)
+      : ChunkedBuckets(max_entry_count * sizeof(TableEntry), bucket_count) {}
 
-  // Appends each entry to the bucket get_bucket_index(key). Inline, so that it is compiled for the
-  // caller's SIMD target.
+  // Appends each entry to the bucket get_bucket_index(key).
   template <typename Function>
   [[gnu::always_inline]] void append_entries(std::span<const LinkKey> keys,
                                              const PackedSliceCounts* slice_counts,
                                              Function get_bucket_index) {
     using EntryVector [[gnu::vector_size(sizeof(TableEntry))]] = std::uint64_t;  // One store.
-    TableEntry** const ends = ends_.data();
-#pragma GCC unroll 4
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      const LinkKey key = keys[i];
-      const std::size_t bucket_index = get_bucket_index(key);
-      TableEntry* const entry = ends[bucket_index]++;
-      store_unaligned(entry, EntryVector{slice_counts[i], key});
-      __builtin_prefetch(entry + 64 / sizeof(TableEntry));  // The next cache line.
-      if (reinterpret_cast<std::uintptr_t>(entry + 1) % kChunkBytes == 0) [[unlikely]] {
-        finish_chunk(bucket_index);
-      }
-    }
+    append_elements(
+        keys.size(), [=](std::size_t i) { return get_bucket_index(keys[i]); },
+        [=](std::size_t i) { return EntryVector{slice_counts[i], keys[i]}; });
   }
 
   // Appends each entry to the bucket whose index is a prefix of its source.
   [[gnu::always_inline]] void append_by_prefix(std::span<const LinkKey> keys,
                                                const PackedSliceCounts* slice_counts) {
     append_entries(keys, slice_counts,
-                   [shift = 32 - index_bits_](LinkKey key) { return key >> 32 >> shift; });
+                   [shift = 32 - get_index_bits()](LinkKey key) { return key >> 32 >> shift; });
   }
 
-  [[nodiscard]] std::size_t get_bucket_count() const { return ends_.size(); }
-  [[nodiscard]] std::size_t count_entries() const;
-
-  // Takes chunks of another object that are no longer needed, and so saves cache misses. The other
-  // object must then be passed to adopt_storage().
-  void reuse_chunks(std::span<const Chunk> chunks);
-  void adopt_storage(EntryBuckets other);
-
-  // The base-2 logarithm of the bucket count, rounded down.
-  [[nodiscard]] int get_index_bits() const { return index_bits_; }
-
-  // Appends the bucket's non-empty chunks to `chunks`, in order, and returns its entry count.
-  std::size_t list_chunks(std::size_t bucket_index, std::vector<Chunk>& chunks) const;
-
- private:
-  static constexpr std::size_t kChunkBytes = kChunkCapacity * sizeof(TableEntry);
-
-  struct FullChunk {
-    const TableEntry* entries;
-    std::uint32_t previous_number;  // Of the same bucket's previous chunk.
-  };
-
-  static std::size_t count_open_entries(const TableEntry* end) {
-    return reinterpret_cast<std::uintptr_t>(end) % kChunkBytes / sizeof(TableEntry);
-  }
-
-  // Returns an array that is aligned to kChunkBytes.
-  TableEntry* allocate_chunk();
-  void finish_chunk(std::size_t bucket_index);
-
-  int index_bits_;
-  std::size_t slab_bytes_;
-  std::vector<ByteBuffer> slabs_;
-  std::span<std::uint8_t> free_bytes_;  // Of the last slab.
-  std::vector<TableEntry*> reused_chunks_;
-  // A chunk's number is its index plus 1, and 0 means none.
-  std::vector<FullChunk> full_chunks_;
-  std::vector<std::uint32_t> last_chunk_numbers_;  // By bucket.
-  std::vector<TableEntry*> ends_;                  // Of each bucket's open chunk.
+  [[nodiscard]] std::size_t count_entries() const { return count_bytes() / sizeof(TableEntry); }
 };
+
+// One packet in half the bytes of a TableEntry: its key without the first kSliceIndexBits bits,
+// followed by the index of its slice.
+using PacketWord = std::uint64_t;
+inline constexpr int kSliceIndexBits = std::bit_width(kMaxSliceCount - 1);
+
+// Buckets of PacketWord elements, by a source prefix that includes the bits that they omit.
+class PacketBuckets : public ChunkedBuckets {
+ public:
+  static constexpr int kMinPrefixBits = 5;
+
+  explicit PacketBuckets(std::size_t max_packet_count)
+      : ChunkedBuckets(
+            max_packet_count * sizeof(PacketWord),
+            std::size_t{1} << std::max(choose_prefix_bits(max_packet_count), kMinPrefixBits)) {}
+
+  [[gnu::always_inline]] void append_packets(std::span<const LinkKey> keys,
+                                             std::size_t slice_index) {
+    append_elements(
+        keys.size(),
+        [keys, shift = 64 - get_index_bits()](std::size_t i) { return keys[i] >> shift; },
+        [=](std::size_t i) { return PacketWord{keys[i] << kSliceIndexBits | slice_index}; });
+  }
+
+  // `bucket_first_key` is get_first_key() of the bucket that holds `word`.
+  [[nodiscard]] static constexpr LinkKey get_key(PacketWord word, LinkKey bucket_first_key) {
+    return word >> kSliceIndexBits | bucket_first_key;
+  }
+  [[nodiscard]] LinkKey get_first_key(std::size_t bucket_index) const {
+    return LinkKey{bucket_index} << (64 - get_index_bits());
+  }
+
+  [[nodiscard]] std::size_t count_entries() const { return count_bytes() / sizeof(PacketWord); }
+};
+
+// The packets of a fragment by source prefix. They are single packets if few of them repeat a link.
+using CountedPackets = std::variant<EntryBuckets, PacketBuckets>;
+
+[[nodiscard]] inline std::size_t count_entries(const CountedPackets& packets) {
+  return std::visit([](const auto& buckets) { return buckets.count_entries(); }, packets);
+}
+
+// Returns the elements of a chunk of buckets.
+template <typename Element>
+[[nodiscard]] std::span<const Element> get_elements(ByteSpan chunk) {
+  return {reinterpret_cast<const Element*>(chunk.data()), chunk.size() / sizeof(Element)};
+}
 
 }  // namespace trafmat

@@ -1,7 +1,7 @@
-// Sorts parallel key and value arrays by a vectorized quicksort, and small ranges by a sorting
-// network. Each partition copies its range between the input and the scratch arrays. The keys of a
-// small range usually share their high bits, which leaves space for an index, so the network sorts
-// plain 64-bit words.
+// Sorts keys, or parallel key and value arrays, by a vectorized quicksort, and small ranges by a
+// sorting network. Each partition copies its range between the input and the scratch arrays. The
+// keys of a small range usually share their high bits, which leaves space for an index, so the
+// network sorts plain 64-bit words.
 #include "block/entry_sort.h"
 
 #include <algorithm>
@@ -37,7 +37,18 @@ constexpr std::uint64_t kMaxNetworkKeySpan = ((kMaxWord - kMinWord) >> kIndexBit
 using RowTag = hn::RebindToFloat<KeyTag>;
 using Row = hn::Vec<RowTag>;
 
+struct WordPointer {
+  static constexpr bool kHasValues = false;
+
+  WordPointer operator+(std::size_t offset) const { return {keys + offset}; }
+
+  std::uint64_t* keys;  // At most kMaxSortedWord.
+};
+static_assert(kMaxSortedWord < kMaxWord - kMinWord);
+
 struct EntryPointer {
+  static constexpr bool kHasValues = true;
+
   EntryPointer operator+(std::size_t offset) const { return {keys + offset, values + offset}; }
 
   LinkKey* keys;
@@ -46,10 +57,11 @@ struct EntryPointer {
 
 // The entries at `current` must be sorted into `output`. Ranges finish in key order, so each may
 // overwrite a vector after its output.
+template <typename Pointer>
 struct SortRange {
-  EntryPointer current;
-  EntryPointer spare;
-  EntryPointer output;
+  Pointer current;
+  Pointer spare;
+  Pointer output;
   std::size_t size;
   LinkKey min_key;  // Inclusive bounds.
   LinkKey max_key;
@@ -136,10 +148,32 @@ HWY_INLINE void repair_order(EntryPointer entries, std::size_t size) {
   }
 }
 
+// Requires size <= kRowCount * kLaneCount.
+template <std::size_t kRowCount>
+HWY_NOINLINE void sort_small_range(const SortRange<WordPointer>& range) {
+  const KeyTag d;
+  const auto [input, spare, output, size, min_key, max_key] = range;
+  Row rows[kRowCount];
+  HWY_UNROLL(16)
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    const Keys words =
+        hn::LoadU(d, input.keys + std::min(row * kLaneCount, size)) + hn::Set(d, kMinWord);
+    const auto in_range = hn::Lt(hn::Iota(d, row * kLaneCount), hn::Set(d, size));
+    rows[row] = hn::BitCast(RowTag(), hn::IfThenElse(in_range, words, hn::Set(d, kMaxWord)));
+  }
+  run_network<kRowCount * kLaneCount>(rows);
+  transpose_rows(rows);
+  HWY_UNROLL(16)
+  for (std::size_t row = 0; row < kRowCount; ++row) {
+    hn::StoreU(hn::BitCast(d, rows[row]) - hn::Set(d, kMinWord), d,
+               output.keys + std::min(row * kLaneCount, size));
+  }
+}
+
 // Requires size <= kRowCount * kLaneCount. If max_key - min_key exceeds kMaxNetworkKeySpan, the
 // network ignores up to kIndexBits + 2 low bits of the keys.
 template <std::size_t kRowCount>
-HWY_NOINLINE void sort_small_range(const SortRange& range) {
+HWY_NOINLINE void sort_small_range(const SortRange<EntryPointer>& range) {
   const KeyTag d;
   const auto [input, spare, output, size, min_key, max_key] = range;
   const int shift = std::bit_width((max_key - min_key) / (kMaxNetworkKeySpan + 1));
@@ -186,14 +220,17 @@ HWY_NOINLINE void sort_small_range(const SortRange& range) {
 // Copies the entries with keys <= `pivot` to the start of `output` and the others to its end.
 // Returns the number of the former. Both ends receive every entry, and later stores replace the
 // surplus copies.
-HWY_INLINE std::size_t partition_entries(EntryPointer input, EntryPointer output, std::size_t size,
+template <typename Pointer>
+HWY_INLINE std::size_t partition_entries(Pointer input, Pointer output, std::size_t size,
                                          LinkKey pivot) {
   std::size_t lower_end = 0;
   if (size < 2 * kLaneCount) {
     for (std::size_t i = 0; i < size; ++i) {
       const std::size_t upper_index = lower_end + size - i - 1;
       output.keys[lower_end] = output.keys[upper_index] = input.keys[i];
-      output.values[lower_end] = output.values[upper_index] = input.values[i];
+      if constexpr (Pointer::kHasValues) {
+        output.values[lower_end] = output.values[upper_index] = input.values[i];
+      }
       lower_end += input.keys[i] <= pivot ? 1 : 0;
     }
     return lower_end;
@@ -205,13 +242,22 @@ HWY_INLINE std::size_t partition_entries(EntryPointer input, EntryPointer output
                                      std::size_t offset) HWY_ATTR {
     static_assert(hn::CompressIsPartition<std::uint64_t>::value);
     hn::StoreU(hn::CompressNot(keys, is_upper), d, output.keys + offset);
-    hn::StoreU(hn::CompressNot(values, is_upper), d, output.values + offset);
+    if constexpr (Pointer::kHasValues) {
+      hn::StoreU(hn::CompressNot(values, is_upper), d, output.values + offset);
+    }
+  };
+  const auto load_values = [&]([[maybe_unused]] std::size_t offset) HWY_ATTR {
+    if constexpr (Pointer::kHasValues) {
+      return hn::LoadU(d, input.values + offset);
+    } else {
+      return hn::Zero(d);
+    }
   };
   // Taking the partial vector first leaves whole vectors of space between the two ends.
   const std::size_t partial_size = size % kLaneCount;
   {
     const Keys keys = hn::LoadU(d, input.keys);
-    const Keys values = hn::LoadU(d, input.values);
+    const Keys values = load_values(0);
     const auto is_lower = hn::AndNot(hn::Gt(keys, pivots), hn::FirstN(d, partial_size));
     store_partitioned(keys, values, hn::Not(is_lower), 0);
     store_partitioned(keys, values, hn::AndNot(is_lower, hn::FirstN(d, partial_size)),
@@ -223,8 +269,7 @@ HWY_INLINE std::size_t partition_entries(EntryPointer input, EntryPointer output
       remaining_count,
       [&](std::size_t i, auto) HWY_ATTR {
         const Keys keys = hn::LoadU(d, input.keys + partial_size + i);
-        return EntryLanes{keys, hn::LoadU(d, input.values + partial_size + i),
-                          hn::Gt(keys, pivots)};
+        return EntryLanes{keys, load_values(partial_size + i), hn::Gt(keys, pivots)};
       },
       [&](const EntryLanes& lanes) HWY_ATTR {
         remaining_count -= kLaneCount;
@@ -237,34 +282,37 @@ HWY_INLINE std::size_t partition_entries(EntryPointer input, EntryPointer output
 
 // Returns an iterated median of 3^kDepth randomly sampled keys.
 template <int kDepth>
-HWY_INLINE LinkKey sample_median(const SortRange& range, std::uint32_t& random_state) {
+HWY_INLINE LinkKey sample_median(std::span<const LinkKey> keys, std::uint32_t& random_state) {
   if constexpr (kDepth == 0) {
     random_state += 0x9E3779B9;
-    return range.current.keys[random_state * range.size >> 32];
+    return keys[random_state * keys.size() >> 32];
   } else {
-    const LinkKey first = sample_median<kDepth - 1>(range, random_state);
-    const LinkKey second = sample_median<kDepth - 1>(range, random_state);
-    const LinkKey third = sample_median<kDepth - 1>(range, random_state);
+    const LinkKey first = sample_median<kDepth - 1>(keys, random_state);
+    const LinkKey second = sample_median<kDepth - 1>(keys, random_state);
+    const LinkKey third = sample_median<kDepth - 1>(keys, random_state);
     return std::max(std::min(first, second), std::min(std::max(first, second), third));
   }
 }
 
-void sort_range(SortRange range, std::uint32_t random_state, int depth) {
+template <typename Pointer>
+void sort_range(SortRange<Pointer> range, std::uint32_t random_state, int depth) {
   constexpr int kMaxSampledDepth = 32;
   for (; range.size > 1 && range.min_key < range.max_key; ++depth) {
     if (range.size <= kNetworkSize) {
-      (range.size <= kNetworkSize / 2 ? sort_small_range<kMaxRowCount / 2>
-                                      : sort_small_range<kMaxRowCount>)(range);
-      return;
+      return range.size <= kNetworkSize / 2 ? sort_small_range<kMaxRowCount / 2>(range)
+                                            : sort_small_range<kMaxRowCount>(range);
     }
     // Both parts get narrower bounds, so equal keys terminate after two more partitions. Halving
     // the bounds limits the recursion depth.
-    const LinkKey pivot = depth < kMaxSampledDepth
-                              ? std::min(sample_median<2>(range, random_state), range.max_key - 1)
-                              : std::midpoint(range.min_key, range.max_key);
+    const LinkKey pivot =
+        depth < kMaxSampledDepth
+            ? std::min(sample_median<2>({range.current.keys, range.size}, random_state),
+                       range.max_key - 1)
+            : std::midpoint(range.min_key, range.max_key);
     const std::size_t lower_size = partition_entries(range.current, range.spare, range.size, pivot);
-    sort_range({range.spare, range.current, range.output, lower_size, range.min_key, pivot},
-               random_state, depth + 1);
+    sort_range<Pointer>(
+        {range.spare, range.current, range.output, lower_size, range.min_key, pivot}, random_state,
+        depth + 1);
     range = {range.spare + lower_size,
              range.current + lower_size,
              range.output + lower_size,
@@ -273,7 +321,9 @@ void sort_range(SortRange range, std::uint32_t random_state, int depth) {
              range.max_key};
   }
   std::copy_n(range.current.keys, range.size, range.output.keys);
-  std::copy_n(range.current.values, range.size, range.output.values);
+  if constexpr (Pointer::kHasValues) {
+    std::copy_n(range.current.values, range.size, range.output.values);
+  }
 }
 
 EntryPointer get_pointer(TableEntries& arrays) {
@@ -292,9 +342,11 @@ HWY_INLINE std::size_t count_leading_keys(std::span<const LinkKey> keys, LinkKey
   return keys.size();
 }
 
-// Each range holds the whole prefixes that fit the network, or a single larger one.
-void sort_prefix_runs(TableEntries& entries, std::size_t entry_count, int prefix_bits,
-                      TableEntries& scratch, TableEntries& output) {
+// Each range holds the whole prefixes that fit the network, or a single larger one. Calls
+// start_range(size) before it sorts one.
+template <typename Pointer, typename Function>
+HWY_INLINE void sort_prefix_runs(Pointer entries, std::size_t entry_count, int prefix_bits,
+                                 Pointer scratch, Pointer output, Function start_range) {
   const LinkKey suffix_mask = UINT64_MAX >> prefix_bits;
   for (std::size_t begin = 0; begin < entry_count;) {
     std::span<const LinkKey> keys(&entries.keys[begin], entry_count - begin);
@@ -305,19 +357,46 @@ void sort_prefix_runs(TableEntries& entries, std::size_t entry_count, int prefix
           keys, std::max(next_key - (next_key > 0 ? 1 : 0), min_key | suffix_mask)));
     }
     const LinkKey max_key = keys.back() | suffix_mask;
-    sort_range({get_pointer(entries) + begin, get_pointer(scratch), get_pointer(output) + begin,
-                keys.size(), min_key, max_key},
-               0, 0);
+    start_range(keys.size());
+    sort_range<Pointer>({entries + begin, scratch, output + begin, keys.size(), min_key, max_key},
+                        0, 0);
     begin += keys.size();
   }
+}
+
+void sort_entry_runs(TableEntries& entries, std::size_t entry_count, int prefix_bits,
+                     TableEntries& scratch, TableEntries& output) {
+  sort_prefix_runs(get_pointer(entries), entry_count, prefix_bits, get_pointer(scratch),
+                   get_pointer(output), [](std::size_t) {});
+}
+
+void sort_word_runs(std::span<std::uint64_t> words, int prefix_bits, std::uint64_t* scratch,
+                    std::uint64_t* output, std::span<const ByteSpan> later_chunks) {
+  ByteSpan unfetched;
+  const auto prefetch_words = [&](std::size_t word_count) {
+    constexpr std::size_t kLineBytes = 64;
+    std::size_t line_count =
+        std::min(word_count, kNetworkSize) * sizeof(std::uint64_t) / kLineBytes;
+    for (++line_count; line_count > 0 && (!unfetched.empty() || !later_chunks.empty());
+         --line_count) {
+      if (unfetched.empty()) {
+        unfetched = later_chunks.front();
+        later_chunks = later_chunks.subspan(1);
+      }
+      prefetch_to_l2(unfetched.data());
+      unfetched = unfetched.subspan(std::min(kLineBytes, unfetched.size()));
+    }
+  };
+  sort_prefix_runs(WordPointer{words.data()}, words.size(), prefix_bits, WordPointer{scratch},
+                   WordPointer{output}, prefetch_words);
 }
 
 void sort_arrays(TableEntries& entries, LinkKey min_key, LinkKey max_key, TableEntries& scratch,
                  TableEntries& output) {
   output.size = std::exchange(entries.size, 0);
-  sort_range({get_pointer(entries), get_pointer(scratch), get_pointer(output), output.size, min_key,
-              max_key},
-             0, 0);
+  sort_range<EntryPointer>({get_pointer(entries), get_pointer(scratch), get_pointer(output),
+                            output.size, min_key, max_key},
+                           0, 0);
 }
 
 }  // namespace
@@ -328,7 +407,8 @@ HWY_AFTER_NAMESPACE();
 namespace trafmat {
 
 HWY_EXPORT(sort_arrays);
-HWY_EXPORT(sort_prefix_runs);
+HWY_EXPORT(sort_entry_runs);
+HWY_EXPORT(sort_word_runs);
 
 void sort_entries(TableEntries& entries, LinkKey min_key, LinkKey max_key, TableEntries& scratch,
                   TableEntries& output) {
@@ -337,7 +417,7 @@ void sort_entries(TableEntries& entries, LinkKey min_key, LinkKey max_key, Table
 
 void sort_leading_entries(TableEntries& entries, std::size_t entry_count, int prefix_bits,
                           TableEntries& scratch, TableEntries& output) {
-  HWY_DYNAMIC_DISPATCH(sort_prefix_runs)(entries, entry_count, prefix_bits, scratch, output);
+  HWY_DYNAMIC_DISPATCH(sort_entry_runs)(entries, entry_count, prefix_bits, scratch, output);
   output.size = entry_count;
   entries.size -= entry_count;
   if (entry_count > 0) {
@@ -345,6 +425,11 @@ void sort_leading_entries(TableEntries& entries, std::size_t entry_count, int pr
     std::shift_left(entries.slice_counts.get(), &entries.slice_counts[entry_count + entries.size],
                     entry_count);
   }
+}
+
+void sort_words(std::span<std::uint64_t> words, int prefix_bits, std::uint64_t* scratch,
+                std::uint64_t* output, std::span<const ByteSpan> later_chunks) {
+  HWY_DYNAMIC_DISPATCH(sort_word_runs)(words, prefix_bits, scratch, output, later_chunks);
 }
 
 }  // namespace trafmat

@@ -1,9 +1,11 @@
 #include "block/frame_encoder.h"
 
 #include <utility>
+#include <variant>
 
 #include "block/frame_tables.h"
 #include "block/link_extraction.h"
+#include "block/packet_extraction.h"
 #include "block/part_extraction.h"
 
 namespace trafmat {
@@ -24,7 +26,7 @@ SharedBytes concatenate_bytes(ByteSpan header, ByteSpan blocks) {
 }  // namespace
 
 void FrameEncoder::add_fragment(CountedFragment fragment) {
-  entry_count_ += fragment.entries.count_entries();
+  entry_count_ += count_entries(fragment.packets);
   held_fragments_.push_back(std::move(fragment));
 }
 
@@ -64,24 +66,33 @@ void FrameEncoder::write_held_fragments(const std::function<void(std::size_t)>& 
     writers_.emplace_back(is_split() ? BlockScope::kPart : BlockScope::kFrame);
   }
   if (!is_split()) {
-    for (const auto& [valid, entries] : fragments) {
-      BlockLinks links = extract_links(entries, &crypto_pan_);
+    for (auto& [valid, packets] : fragments) {
+      BlockLinks links = extract_links(std::move(packets), &crypto_pan_);
       const BlockLayout layout = choose_layout(valid, links.entries.size);
       writers_.front().add_fragment({valid, std::move(links)}, layout);
     }
     finish_writer(0);
     return;
   }
-  std::vector<PartExtractor> extractors;
+  std::vector<std::variant<PartExtractor, PacketExtractor>> extractors;
   extractors.reserve(fragments.size());
   for (CountedFragment& fragment : fragments) {
-    extractors.emplace_back(std::move(fragment.entries), &crypto_pan_, *encoding_.splitter);
+    if (auto* const buckets = std::get_if<PacketBuckets>(&fragment.packets)) {
+      extractors.emplace_back(
+          PacketExtractor(std::move(*buckets), &crypto_pan_, encoding_.splitter));
+    } else {
+      extractors.emplace_back(PartExtractor(std::get<EntryBuckets>(std::move(fragment.packets)),
+                                            &crypto_pan_, *encoding_.splitter));
+    }
   }
   for (std::size_t part = 0; part < writers_.size(); ++part) {
     for (std::size_t index = 0; index < fragments.size(); ++index) {
       const OffsetRange valid = fragments[index].valid;
-      writers_[part].add_fragment({valid, extractors[index].extract_next_part()},
-                                  choose_layout(valid, extractors[index].get_entry_count()));
+      const auto write_fragment = [&](auto& extractor) {
+        writers_[part].add_fragment({valid, extractor.extract_next_part()},
+                                    choose_layout(valid, extractor.get_entry_count()));
+      };
+      std::visit(write_fragment, extractors[index]);
     }
     finish_writer(part);
   }

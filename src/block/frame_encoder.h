@@ -23,7 +23,7 @@ struct FrameEncoding {
 // The output of a LinkTable for one fragment.
 struct CountedFragment {
   OffsetRange valid;
-  EntryBuckets entries;
+  CountedPackets packets;
 };
 
 // Anonymizes and encodes the consecutive fragments of one frame. Not thread-safe.

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "block/bucket_anonymizer.h"
 #include "block/duplicate_merger.h"
 #include "block/entry_sort.h"
+#include "block/packet_extraction.h"
 
 namespace trafmat {
 namespace {
@@ -96,7 +98,7 @@ class LinkExtractor {
       cells.append_entries({step.keys.get(), step.size}, step.slice_counts.get(), grid);
     }
 
-    BucketReader cell_reader(cells);
+    BucketReader cell_reader(cells.list_chunks());
     const std::span<const std::size_t> sizes = cell_reader.get_bucket_sizes();
     SortArrays arrays(std::ranges::max(sizes));
     DuplicateMerger merger;
@@ -118,8 +120,11 @@ class LinkExtractor {
 
 }  // namespace
 
-BlockLinks extract_links(const EntryBuckets& buckets, const CryptoPan* crypto_pan) {
-  return LinkExtractor(buckets, crypto_pan).extract_links();
+BlockLinks extract_links(CountedPackets packets, const CryptoPan* crypto_pan) {
+  if (auto* const buckets = std::get_if<PacketBuckets>(&packets)) {
+    return PacketExtractor(std::move(*buckets), crypto_pan, nullptr).extract_next_part();
+  }
+  return LinkExtractor(std::get<EntryBuckets>(packets), crypto_pan).extract_links();
 }
 
 }  // namespace trafmat

@@ -6,9 +6,9 @@
 
 namespace trafmat {
 
-// Anonymizes, sorts and sums the entries of `buckets`, which are by source prefix. Crypto-PAn maps
+// Anonymizes, sorts and sums `packets`. Crypto-PAn maps
 // a prefix to a prefix, so each bucket is processed by itself. Addresses stay unchanged if
 // `crypto_pan` is null.
-[[nodiscard]] BlockLinks extract_links(const EntryBuckets& buckets, const CryptoPan* crypto_pan);
+[[nodiscard]] BlockLinks extract_links(CountedPackets packets, const CryptoPan* crypto_pan);
 
 }  // namespace trafmat

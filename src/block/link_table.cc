@@ -155,20 +155,18 @@ std::size_t insert_headers(HeaderSpan headers, std::size_t slice_index, std::spa
   return evicted.flushed_count;
 }
 
-// Appends an entry for each valid header.
-void append_headers(HeaderSpan headers, std::size_t slice_index, EntryBuckets& buckets,
+// Appends a packet for each valid header.
+void append_headers(HeaderSpan headers, std::size_t slice_index, PacketBuckets& buckets,
                     StatusCounts& status_counts) {
   constexpr std::size_t kHeaderCount = 128;  // Limits the burst of prefetches.
   std::array<LinkKey, kHeaderCount + kLinkPadding> keys;
-  std::array<PackedSliceCounts, kHeaderCount> slice_counts;
-  slice_counts.fill(PackedSliceCounts{1} << 8 * slice_index);
   while (!headers.empty()) {
     const HeaderSpan step = headers.first(std::min(headers.size(), kHeaderCount));
     for (std::size_t index = 0; index < kHeaderCount; index += kHeadersPerCacheLine) {
       prefetch_to_l2(step.data() + LinkTable::kHeaderPrefetchDistance + index);
     }
-    buckets.append_by_prefix({keys.data(), extract_valid_keys(step, keys.data(), status_counts)},
-                             slice_counts.data());
+    buckets.append_packets({keys.data(), extract_valid_keys(step, keys.data(), status_counts)},
+                           slice_index);
     headers = headers.subspan(step.size());
   }
 }
@@ -201,12 +199,40 @@ constexpr std::size_t kMaxSlotCount = std::size_t{1} << 14;
 // more than it saves, and some packets bypass it.
 constexpr std::size_t kSamplePacketCount = 2048;
 constexpr std::size_t kMaxPacketsPerHit = 16;
-constexpr std::size_t kBypassPacketCount = std::size_t{1} << 16;
+constexpr std::size_t kBypassPacketCount = std::size_t{1} << 17;
+
+void append_as_packets(const EntryBuckets& entries, PacketBuckets& packets) {
+  for (const ByteSpan chunk : entries.list_chunks().chunks) {
+    for (auto [slice_counts, key] : get_elements<TableEntry>(chunk)) {
+      while (slice_counts != 0) {
+        const std::size_t slice_index = std::countr_zero(slice_counts) / 8;
+        packets.append_packets({&key, 1}, slice_index);
+        slice_counts -= PackedSliceCounts{1} << 8 * slice_index;
+      }
+    }
+  }
+}
+
+void append_as_entries(const PacketBuckets& packets, EntryBuckets& entries) {
+  const auto [chunks, bucket_bytes] = packets.list_chunks();
+  auto chunk = chunks.begin();
+  for (std::size_t bucket = 0; bucket < bucket_bytes.size(); ++bucket) {
+    for (std::size_t byte_count = 0; byte_count < bucket_bytes[bucket]; ++chunk) {
+      for (const PacketWord word : get_elements<PacketWord>(*chunk)) {
+        const LinkKey key = PacketBuckets::get_key(word, packets.get_first_key(bucket));
+        const PackedSliceCounts slice_counts = PackedSliceCounts{1} << 8 * (word % kMaxSliceCount);
+        entries.append_by_prefix({&key, 1}, &slice_counts);
+      }
+      byte_count += chunk->size();
+    }
+  }
+}
 
 }  // namespace
 
 LinkTable::LinkTable(std::size_t max_packet_count)
-    : slots_(std::min(std::bit_ceil(std::max(max_packet_count / kPacketsPerSlot, kLinkPadding)),
+    : max_packet_count_(max_packet_count),
+      slots_(std::min(std::bit_ceil(std::max(max_packet_count / kPacketsPerSlot, kLinkPadding)),
                       kMaxSlotCount)),
       evicted_(max_packet_count) {}
 
@@ -214,13 +240,17 @@ void LinkTable::add_headers(std::span<const PacketHeader> headers, std::size_t s
                             StatusCounts& status_counts) {
   if (bypass_count_ > 0) {
     bypass_count_ -= std::min(bypass_count_, headers.size());
-    HWY_DYNAMIC_DISPATCH(append_headers)(headers, slice_index, evicted_, status_counts);
+    if (!bypassed_) {
+      bypassed_.emplace(max_packet_count_);
+    }
+    HWY_DYNAMIC_DISPATCH(append_headers)(headers, slice_index, *bypassed_, status_counts);
     return;
   }
   const std::uint64_t previous_valid_count = status_counts[0];
   sampled_entry_count_ +=
       HWY_DYNAMIC_DISPATCH(insert_headers)(headers, slice_index, slots_, evicted_, status_counts);
   sampled_packet_count_ += status_counts[0] - previous_valid_count;
+  table_packet_count_ += status_counts[0] - previous_valid_count;
   if (sampled_packet_count_ >= kSamplePacketCount) {
     const std::size_t hit_count = sampled_packet_count_ - std::exchange(sampled_entry_count_, 0);
     if (hit_count * kMaxPacketsPerHit < std::exchange(sampled_packet_count_, 0)) {
@@ -236,8 +266,15 @@ void LinkTable::load_slots() const {
   }
 }
 
-EntryBuckets LinkTable::take_entries() && {
+CountedPackets LinkTable::take_entries() && {
   HWY_DYNAMIC_DISPATCH(append_all_slots)(std::exchange(slots_, {}), evicted_);
+  if (bypassed_ && bypassed_->count_entries() >= table_packet_count_) {
+    append_as_packets(evicted_, *bypassed_);
+    return std::move(*bypassed_);
+  }
+  if (bypassed_) {
+    append_as_entries(*bypassed_, evicted_);
+  }
   return std::move(evicted_);
 }
 

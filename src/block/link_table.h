@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,7 +15,7 @@ namespace trafmat {
 // Layer 0: counts the packets of one block by link and slice. The table is direct-mapped and fits
 // the L2 cache. A collision evicts the resident entry to a bucket, where its duplicates are added
 // later, so every packet takes O(1) time and no branch depends on its key. While few packets
-// repeat a link, as in a scan, most go directly to the buckets.
+// repeat a link, as in a scan, most bypass the table.
 class LinkTable {
  public:
   // add_headers prefetches the memory this many headers ahead, even past the end of its argument.
@@ -30,12 +31,15 @@ class LinkTable {
   // Reads the whole table into the cache, which is faster than missing its lines one by one.
   void load_slots() const;
 
-  // The buckets are by source prefix.
-  [[nodiscard]] EntryBuckets take_entries() &&;
+  // Returns single packets if most have bypassed the table.
+  [[nodiscard]] CountedPackets take_entries() &&;
 
  private:
+  std::size_t max_packet_count_;
+  std::size_t table_packet_count_ = 0;  // That did not bypass the table.
   std::vector<TableEntry> slots_;
   EntryBuckets evicted_;
+  std::optional<PacketBuckets> bypassed_;
   std::size_t sampled_packet_count_ = 0;
   std::size_t sampled_entry_count_ = 0;  // That those packets evicted.
   std::size_t bypass_count_ = 0;         // Of the next headers.

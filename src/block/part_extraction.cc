@@ -39,7 +39,7 @@ PartExtractor::PartExtractor(EntryBuckets buckets, const CryptoPan* crypto_pan,
                              const TileSplitter& splitter)
     : prefix_bits_(buckets.get_index_bits()),
       parts_(split_entries(std::move(buckets), crypto_pan, splitter)),
-      reader_(parts_),
+      reader_(parts_.list_chunks()),
       entries_(std::ranges::max(reader_.get_bucket_sizes())),
       scratch_(std::ranges::max(reader_.get_bucket_sizes())),
       sorted_(std::ranges::max(reader_.get_bucket_sizes())) {

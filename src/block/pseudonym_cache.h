@@ -13,7 +13,7 @@ namespace trafmat {
 // A direct-mapped cache in front of Crypto-PAn, for the links of one block. Not thread-safe.
 class PseudonymCache {
  public:
-  static constexpr std::size_t kMaxLinkCount = 128;
+  static constexpr std::size_t kMaxLinkCount = 256;
 
   // `max_link_count` only sizes the cache.
   PseudonymCache(const CryptoPan& crypto_pan, std::size_t max_link_count);

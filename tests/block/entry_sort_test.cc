@@ -79,6 +79,27 @@ TEST_P(EntrySortTest, SortsLeadingEntriesThatAreOrderedByPrefix) {
   }
 }
 
+TEST_P(EntrySortTest, SortsWordsThatAreOrderedByPrefixAndKeepsTheFollowingOnes) {
+  std::mt19937_64 random(3);
+  for (int trial = 0; trial < 500; ++trial) {
+    const int prefix_bits = 2 + (random() % 4);
+    const std::uint64_t mask = random() % 2 == 0 ? UINT64_MAX : (random() << 58) | 3;
+    const std::size_t size = random() % (trial % 2 == 0 ? 300 : 5000);
+    std::vector<std::uint64_t> words(size + kLinkPadding);
+    std::ranges::generate(words,
+                          [&] { return ((random() & mask) - (random() % 2)) & kMaxSortedWord; });
+    std::ranges::sort(std::span(words).first(size), {},
+                      [&](std::uint64_t word) { return word >> (64 - prefix_bits); });
+    std::vector<std::uint64_t> expected = words;
+    std::ranges::sort(std::span(expected).first(size));
+    std::vector<std::uint64_t> scratch(words.size());
+    std::vector<std::uint64_t> output(words.size());
+    sort_words({words.data(), size}, prefix_bits, scratch.data(), output.data(), {});
+    std::copy_n(output.begin(), size, words.begin());
+    ASSERT_EQ(words, expected) << "trial=" << trial;
+  }
+}
+
 INSTANTIATE_FOR_SIMD_TARGETS(EntrySortTest);
 
 }  // namespace

@@ -129,6 +129,17 @@ TEST_P(FrameBuilderTest, FrameOfThreeBlocksMatchesTheReference) {
   check_round_trip(kBlockSize / 2 - 5, headers, /*is_paired=*/true);
 }
 
+// The scan bypasses layer 0, and so do some packets after it, which repeat its links and others.
+TEST_P(FrameBuilderTest, ScanFollowedByRepeatedLinksMatchesTheReference) {
+  for (const std::size_t repeated_count : {60000, 400000}) {
+    auto headers = make_headers(TrafficShape::kUniform, 150000, random_);
+    for (std::size_t index = 0; index < repeated_count; ++index) {
+      headers.push_back(headers[random_() % (index % 2 == 0 ? 20 : 100000)]);
+    }
+    check_round_trip(kSliceSize / 2, headers);
+  }
+}
+
 TEST_P(FrameBuilderTest, WindowsShareABlockOnlyIfTheyHaveCommonLinks) {
   constexpr std::size_t kFragmentSize = kSliceSize + 20000;
   constexpr std::uint64_t kOffset = kBlockSize - kFragmentSize;

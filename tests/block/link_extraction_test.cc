@@ -17,7 +17,7 @@ TEST_P(LinkExtractionTest, ManyEntriesOfFewLinksAreSummedWithoutOverflow) {
       for (std::uint32_t i = 0; i < repeat_count; ++i) {
         buckets.append_by_prefix(keys, slice_counts.data());
       }
-      const BlockLinks links = extract_links(buckets, nullptr);
+      const BlockLinks links = extract_links(std::move(buckets), nullptr);
 
       LinkList expected;
       for (const LinkKey key : keys) {
