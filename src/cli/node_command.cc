@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/heap_prefault.h"
 #include "cli/termination_signals.h"
+#include "rpc/address.h"
 #include "server/node.h"
 
 namespace trafmat {
@@ -31,9 +32,11 @@ struct NodeCommand {
 
     preallocate_memory(config.preallocated_bytes);
     const bool is_preallocated = config.preallocated_bytes > 0;
+    // A node that listens on loopback shares its machine with the rest of the cluster.
+    TRAFMAT_ASSIGN(const HostPort address, parse_host_port(config.cluster.rpc_address));
     Node node(std::move(config));
     if (!is_preallocated) {
-      start_heap_prefault(node.get_memory_limit_bytes());
+      start_heap_prefault(node.get_memory_limit_bytes(), !address.is_loopback());
     }
     TRAFMAT_TRY(node.start());
     run_allocator_monitor(node.get_memory_limit_bytes(), node.get_memory_budget());
