@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/work_context.h"
 #include "protocol/tile.pb.h"
 #include "rpc/method.h"
 
@@ -21,6 +22,10 @@ inline constexpr RpcMethod<wire::TileDeliveryRequest, wire::TileDeliveryResponse
 
 inline constexpr RpcMethod<wire::TileScanRequest, wire::TileScanResponse> kTileScanMethod{
     "tile.scan", TrafficClass::kBulk};
+
+// The previous owner of moved tiles usually has a queue of queries, which the move is to relieve.
+// Behind them, each request for its layers would take seconds.
+inline constexpr Priority kHandoffPriority = Priority::kSeal;
 
 inline constexpr RpcMethod<wire::TileHandoffRequest, wire::TileHandoffResponse> kTileHandoffMethod{
     "tile.hand_off", TrafficClass::kBulk};

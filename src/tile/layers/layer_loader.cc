@@ -93,7 +93,7 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
                                                              Priority priority,
                                                              Future<bool> cancellation) {
   Load load = plan_load(keys, priority);
-  if (co_await handoffs_.copy_layers(std::move(load.missing_windows), priority)) {
+  if (co_await handoffs_.copy_layers(std::move(load.missing_windows))) {
     load = plan_load(keys, priority);
   }
   load.is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
@@ -109,7 +109,7 @@ Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredica
   Load load{.priority = Priority::kBackgroundQuery,
             .max_concurrency = get_prefetch_concurrency(keys.size(), store_.get_owned_tiles()),
             .is_needed = std::move(is_needed)};
-  co_await handoffs_.copy_layers(store_.find_gaps(keys), load.priority);
+  co_await handoffs_.copy_layers(store_.find_gaps(keys));
   for (const LayerKey& gap : store_.find_gaps(keys)) {
     plan_scans(gap, load);
   }

@@ -41,7 +41,7 @@ HandoffClient::HandoffClient(ServiceContext& context, const TileConfig& config,
           "tile_copied_links_total",
           "Links that this node copied from the previous owners of its tiles.")) {}
 
-Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, Priority priority) {
+Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys) {
   // A donor keeps only the largest layers of its cascade, so it cannot supply a part of one.
   std::vector<Batch> batches = plan_batches(keys, get_window_size(kMaxLevel));
   const bool has_donors = !batches.empty();
@@ -50,7 +50,7 @@ Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, Priority prior
       const Batch batch = std::move(batches.back());
       batches.pop_back();
       const Result<Cut> oversized_ranges =
-          co_await running_batches_.run_task(batch, copy_batch(batch, priority));
+          co_await running_batches_.run_task(batch, copy_batch(batch));
       if (!oversized_ranges.ok()) {
         batches.clear();
         co_return oversized_ranges.error();
@@ -118,7 +118,7 @@ LayerKey HandoffClient::get_first_window(const LayerKey& key, std::uint64_t max_
   return get_window(kSplitLevel);
 }
 
-Task<Result<Cut>> HandoffClient::copy_batch(Batch batch, Priority priority) {
+Task<Result<Cut>> HandoffClient::copy_batch(Batch batch) {
   // Every evaluation that waits for moved tiles plans its own batches.
   std::erase_if(batch.ranges, [&](const FeedRange& entry) {
     return store_.find_cover({entry.feed, entry.range, batch.tiles}).gaps.empty();
@@ -128,7 +128,7 @@ Task<Result<Cut>> HandoffClient::copy_batch(Batch batch, Priority priority) {
   }
   std::vector<Task<Result<DonorLayers>>> fetches;
   for (const auto& [donor, tiles] : moves_.find_donors(batch.tiles, Clock::now())) {
-    fetches.push_back(fetch_layers(donor, tiles, batch, priority));
+    fetches.push_back(fetch_layers(donor, tiles, batch));
   }
   if (fetches.empty()) {
     co_return Error{ErrorCode::kUnavailable, "the tiles no longer have donors"};
@@ -143,11 +143,11 @@ Task<Result<Cut>> HandoffClient::copy_batch(Batch batch, Priority priority) {
     }
   }
   const auto store_sum = [&](std::size_t index) -> Task<Status> {
-    TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, priority,
+    TRAFMAT_CO_ASSIGN(LayerPtr sum, co_await sum_in_parallel(context_.workers, kHandoffPriority,
                                                              std::move(parts[index])));
     copied_links_.Increment(static_cast<double>(sum->get_link_count()));
     const LayerKey key{batch.ranges[index].feed, batch.ranges[index].range, batch.tiles};
-    TRAFMAT_CO_TRY(co_await compactor_.add_pinned_layer(key, std::move(sum), priority));
+    TRAFMAT_CO_TRY(co_await compactor_.add_pinned_layer(key, std::move(sum), kHandoffPriority));
     co_return Status{};
   };
   std::vector<Task<Status>> sums;
@@ -164,21 +164,19 @@ Task<Result<Cut>> HandoffClient::copy_batch(Batch batch, Priority priority) {
 }
 
 Task<Result<HandoffClient::DonorLayers>> HandoffClient::fetch_layers(NodeId donor, TileSet tiles,
-                                                                     const Batch& batch,
-                                                                     Priority priority) {
+                                                                     const Batch& batch) {
   const Cut& ranges = batch.ranges;
   wire::TileHandoffRequest request;
   request.set_tiles(encode_tile_set(tiles));
   *request.mutable_ranges() = to_wire(ranges);
   // Twice the mean, so that a window whose packets fit a batch is not refused for uneven tiles.
   request.set_max_link_count(2 * max_batch_packet_count_ * tiles.count() / batch.tiles.count());
-  request.set_is_background(priority == Priority::kBackgroundQuery);
   const CallOptions options{.timeout = kHandoffTimeout, .connection_index = kScanConnectionIndex};
   TRAFMAT_CO_ASSIGN(auto response,
                     co_await cluster_.call(donor, kTileHandoffMethod, request, options));
-  TRAFMAT_CO_ASSIGN(
-      const std::vector<LayerPtr> parts,
-      co_await decode_in_parallel(context_.workers, priority, std::move(response.attachments)));
+  TRAFMAT_CO_ASSIGN(const std::vector<LayerPtr> parts,
+                    co_await decode_in_parallel(context_.workers, kHandoffPriority,
+                                                std::move(response.attachments)));
   std::vector<LayerPtr> layers;
   std::span<const LayerPtr> remaining_parts = parts;
   for (const std::size_t part_count : response.message.part_counts()) {

@@ -20,7 +20,7 @@ class HandoffClient {
 
   // Stores those parts of `keys`, which consist of split windows, that their donors hold. Stops at
   // the first failure. Returns whether any part has donors.
-  Task<bool> copy_layers(std::vector<LayerKey> keys, Priority priority);
+  Task<bool> copy_layers(std::vector<LayerKey> keys);
 
  private:
   // The subject of one request to each donor of `tiles`.
@@ -42,9 +42,8 @@ class HandoffClient {
   // Returns the largest window at the start of `key` that is a layer of the cascade.
   [[nodiscard]] LayerKey get_first_window(const LayerKey& key, std::uint64_t max_window_size) const;
   // Returns the ranges that have too many links for one request.
-  Task<Result<Cut>> copy_batch(Batch batch, Priority priority);
-  Task<Result<DonorLayers>> fetch_layers(NodeId donor, TileSet tiles, const Batch& batch,
-                                         Priority priority);
+  Task<Result<Cut>> copy_batch(Batch batch);
+  Task<Result<DonorLayers>> fetch_layers(NodeId donor, TileSet tiles, const Batch& batch);
 
   ServiceContext& context_;
   const TileConfig& config_;

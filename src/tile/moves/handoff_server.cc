@@ -45,7 +45,6 @@ HandoffServer::HandoffServer(ServiceContext& context, const TileConfig& config, 
 Task<RpcResult<wire::TileHandoffResponse>> HandoffServer::handle_handoff(
     wire::TileHandoffRequest request) {
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.tiles()));
-  const Priority priority = request.is_background() ? Priority::kBackgroundQuery : Priority::kQuery;
   std::vector<Task<Result<Attachments>>> tasks;
   const Cut ranges = from_wire(request.ranges());
   for (const auto& [feed, range] : ranges) {
@@ -58,7 +57,7 @@ Task<RpcResult<wire::TileHandoffResponse>> HandoffServer::handle_handoff(
     const std::uint64_t max_link_count =
         range.size() > get_window_size(kSplitLevel) ? request.max_link_count() : range.size();
     tasks.push_back(running_packets_.run_task(estimate_packet_count(key),
-                                              encode_held_layer(key, max_link_count, priority)));
+                                              encode_held_layer(key, max_link_count)));
   }
   RpcResponse<wire::TileHandoffResponse> response;
   Cut oversized_ranges;
@@ -76,8 +75,7 @@ Task<RpcResult<wire::TileHandoffResponse>> HandoffServer::handle_handoff(
 }
 
 Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key,
-                                                           std::uint64_t max_link_count,
-                                                           Priority priority) {
+                                                           std::uint64_t max_link_count) {
   LayerCover cover = store_.find_cover(key);
   if (is_flat(cover)) {
     TRAFMAT_CO_TRY(check_link_count(estimate_packet_count(key), max_link_count));
@@ -85,24 +83,24 @@ Task<Result<Attachments>> HandoffServer::encode_held_layer(LayerKey key,
   for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
     // One scan serves all receivers of a larger gap.
     if (is_small_scan(gap.range)) {
-      if (KeyedLayer own = co_await parts_.read_own_tiles(gap, priority); own.key == gap) {
+      if (KeyedLayer own = co_await parts_.read_own_tiles(gap, kHandoffPriority); own.key == gap) {
         cover.layers.push_back(std::move(own.layer));
         continue;
       }
     }
     const auto decode_gap = [&] { return decode_cached_windows(gap); };
     TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> windows,
-                      co_await context_.workers.run(priority, decode_gap));
+                      co_await context_.workers.run(kHandoffPriority, decode_gap));
     std::ranges::move(windows, std::back_inserter(cover.layers));
   }
   TRAFMAT_CO_ASSIGN(std::vector<LayerPtr> layers,
-                    co_await restrict_cover(context_.workers, priority, std::move(cover)));
+                    co_await restrict_cover(context_.workers, kHandoffPriority, std::move(cover)));
   TRAFMAT_CO_TRY(check_link_count(count_stored_links(layers), max_link_count));
   const auto encode_slices = [](const std::vector<LayerPtr>& slices) {
     return encode_layer(*sum_layers(slices));
   };
-  co_return co_await map_key_ranges<SharedBytes>(context_.workers, priority, std::move(layers),
-                                                 encode_slices);
+  co_return co_await map_key_ranges<SharedBytes>(context_.workers, kHandoffPriority,
+                                                 std::move(layers), encode_slices);
 }
 
 Result<std::vector<LayerPtr>> HandoffServer::decode_cached_windows(const LayerKey& key) const {

@@ -22,8 +22,7 @@ class HandoffServer {
  private:
   Task<RpcResult<wire::TileHandoffResponse>> handle_handoff(wire::TileHandoffRequest request);
   // Returns consecutive key ranges of the layer of `key`, or kNotFound.
-  Task<Result<Attachments>> encode_held_layer(LayerKey key, std::uint64_t max_link_count,
-                                              Priority priority);
+  Task<Result<Attachments>> encode_held_layer(LayerKey key, std::uint64_t max_link_count);
   Result<std::vector<LayerPtr>> decode_cached_windows(const LayerKey& key) const;
 
   ServiceContext& context_;

@@ -48,7 +48,7 @@ Task<> MovePreparer::collect_required_layers(TileSet tiles) {
       keys.push_back({feed, range, tiles});
     }
     const std::vector<LayerKey> gaps = store_.find_gaps(keys);
-    co_await handoffs_.copy_layers(gaps, Priority::kBackgroundQuery);
+    co_await handoffs_.copy_layers(gaps);
     // After a failed copy the tiles move anyway, and are rebuilt from the log.
     cluster_.set_prepared_tiles(tiles);
     // A donor that lacks layers is rebuilding them, and frequent requests would slow it down.
