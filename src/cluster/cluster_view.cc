@@ -192,6 +192,10 @@ void ClusterView::record_delivery_end(NodeId owner) {
   state_->get_member().rebalancer.record_delivery_end(owner);
 }
 
+void ClusterView::record_part_delay(NodeId owner, double seconds) {
+  state_->get_member().rebalancer.record_part_delay(owner, seconds);
+}
+
 void ClusterView::set_recovering(bool is_recovering) {
   state_->get_member().rebalancer.set_recovering(is_recovering);
 }

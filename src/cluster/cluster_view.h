@@ -97,6 +97,8 @@ class ClusterView {
   // Time one delivery from this node to the tile owner `owner`.
   void record_delivery_start(NodeId owner);
   void record_delivery_end(NodeId owner);
+  // Counts how much longer than other nodes `owner` took to store its part of one frame.
+  void record_part_delay(NodeId owner, double seconds);
   // While any node is recovering, only overloaded nodes are relieved, because that load is
   // temporary.
   void set_recovering(bool is_recovering);

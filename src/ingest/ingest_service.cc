@@ -260,6 +260,9 @@ Result<FrameRecord> IngestService::validate_record(const wire::AppendFrameReques
   }
   TRAFMAT_ASSIGN(const Manifest manifest,
                  build_manifest(request.feed(), frame, request.receipts()));
+  for (const auto& [node, seconds] : request.receipts().delay_seconds()) {
+    cluster_.record_part_delay(node, seconds);
+  }
   return FrameRecord{std::move(frame), encode_manifest_record(manifest, bytes.span()),
                      manifest.count_data_bytes()};
 }

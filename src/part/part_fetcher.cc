@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "block/parity.h"
+#include "part/part_layout.h"
 #include "part/part_wire.h"
 #include "storage/part_store.h"
 
@@ -15,10 +16,10 @@ namespace {
 
 // Long, because a repeated read only adds load to a slow disk.
 constexpr Duration kReadTimeout = std::chrono::seconds(20);
-// Reconstruction reads k times the bytes, so it does not relieve a node that is merely busy. It
-// starts once the node has answered no read for kStallDelay, or this one for kMaxHedgeDelay.
-constexpr Duration kStallDelay = std::chrono::milliseconds(150);
-constexpr Duration kMaxHedgeDelay = std::chrono::seconds(5);
+// How long the nodes have to name the holders of relocated parts, while reconstruction is the
+// alternative and afterward.
+constexpr Duration kFirstLocationTimeout = std::chrono::milliseconds(150);
+constexpr Duration kLastLocationTimeout = std::chrono::seconds(5);
 // The groups that are being read for reconstruction get this fraction of the budget.
 constexpr std::size_t kMemoryShareDivisor = 8;
 
@@ -31,7 +32,6 @@ struct PartFetcher::Member {
   std::uint32_t index = 0;
   State state = State::kIdle;
   NodeId node = kNoNode;  // The node that is being asked, if any.
-  TimePoint start_time;
   SharedBytes bytes;
 };
 
@@ -102,7 +102,7 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
     }
     const std::uint64_t version = read->changed.get_version();
     start_members(executor, read);
-    co_await read->changed.wait_for_change(version, Clock::now() + kStallDelay / 2);
+    co_await read->changed.wait_for_change(version, Clock::now() + kMaxPartDelay / 4);
   }
   co_return read->target->bytes;
 }
@@ -110,12 +110,11 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
 void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<Read>& read) {
   const auto start_member = [&](Member& member) {
     member.state = Member::State::kPending;
-    member.start_time = Clock::now();
     spawn_task(executor, fetch_member(read, member));
   };
   const auto is_expected = [this](const Member& member) {
     return member.state == Member::State::kPresent ||
-           (member.state == Member::State::kPending && !is_overdue(member));
+           (member.state == Member::State::kPending && !is_stalled(member.node));
   };
   const PlacementPtr placement = cluster_.get_placement();
   if (read->target->state == Member::State::kIdle &&
@@ -160,11 +159,7 @@ Task<bool> PartFetcher::allow_reconstruction(std::shared_ptr<Read> read, std::si
 bool PartFetcher::is_stalled(NodeId node) const {
   const auto progress = progress_.find(node);
   return progress != progress_.end() && progress->second.pending_count > 0 &&
-         Clock::now() - progress->second.time >= kStallDelay;
-}
-
-bool PartFetcher::is_overdue(const Member& member) const {
-  return is_stalled(member.node) || Clock::now() - member.start_time >= kMaxHedgeDelay;
+         Clock::now() - progress->second.time >= kMaxPartDelay;
 }
 
 Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
@@ -172,10 +167,10 @@ Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
   bool is_present = co_await read_from_node(*read, member, home);
   if (!is_present && !read->expiry) {
     const PartId id = read->manifest->get_part_id(member.index);
-    // A short wait and old answers suffice while reconstruction is the alternative.
-    const std::vector<NodeId> holders =
-        co_await locator_.find_holders(id, read->retry_time.value_or(TimePoint::min()),
-                                       read->retry_time ? kMaxHedgeDelay : kStallDelay);
+    // Old answers suffice while reconstruction is the alternative.
+    const std::vector<NodeId> holders = co_await locator_.find_holders(
+        id, read->retry_time.value_or(TimePoint::min()),
+        read->retry_time ? kLastLocationTimeout : kFirstLocationTimeout);
     for (const NodeId node : holders) {
       is_present = is_present || co_await read_from_node(*read, member, node);
     }

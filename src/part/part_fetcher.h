@@ -31,12 +31,12 @@ class PartFetcher {
   };
 
   Task<Result<SharedBytes>> complete_read(std::shared_ptr<Read> read);
-  // Starts enough requests that the read can complete without the members that are overdue.
+  // Starts enough requests that the read can complete without the nodes that are stalled.
   void start_members(const Executor& executor, const std::shared_ptr<Read>& read);
   // Lets `read` fetch the rest of its group, and charges `byte_count` until it ends.
   Task<bool> allow_reconstruction(std::shared_ptr<Read> read, std::size_t byte_count);
+  // Whether `node` has answered none of its pending reads for kMaxPartDelay.
   [[nodiscard]] bool is_stalled(NodeId node) const;
-  [[nodiscard]] bool is_overdue(const Member& member) const;
   Task<> fetch_member(std::shared_ptr<Read> read, Member& member);
   Task<bool> read_from_node(Read& read, Member& member, NodeId node);
   Task<Result<SharedBytes>> reconstruct_target(const Read& read);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -8,11 +9,17 @@
 #include <vector>
 
 #include "cluster/placement/placement.h"
+#include "common/clock.h"
 #include "common/result.h"
 #include "matrix/tile_split.h"
 #include "protocol/part.pb.h"
 
 namespace trafmat {
+
+// A write or read of a part waits this much longer for one node than for the others, before it
+// goes around that node. Doing so sends more bytes, so it would overload a link that is merely
+// busy. Longer than the delay at which a node is marked down or overloaded, and loses its tiles.
+inline constexpr Duration kMaxPartDelay = std::chrono::milliseconds(750);
 
 struct PartNode {
   NodeId id = 0;

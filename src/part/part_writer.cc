@@ -16,10 +16,9 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kWriteTimeout = std::chrono::seconds(15);
-// A write is late once it has taken kMinHedgeDelay longer than kHedgeFactor times the median of its
+// A write is late once it has taken kMaxPartDelay longer than this many times the median of its
 // frame. A load that slows every node therefore causes no further writes.
 constexpr int kHedgeFactor = 3;
-constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(100);
 // A node that has refused a write gets the next one after this time.
 constexpr Duration kSuspensionTime = std::chrono::milliseconds(500);
 
@@ -75,6 +74,7 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     if (missing_count_ > 0) {
       co_return *failure_;
     }
+    report_delays();
     co_return std::move(receipts_);
   }
 
@@ -83,7 +83,7 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     std::uint32_t index = 0;
     NodeId node = 0;
     TimePoint start_time;
-    bool is_running = true;
+    std::optional<TimePoint> end_time;
     bool is_late = false;
   };
 
@@ -105,7 +105,7 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
   }
 
   void record_response(std::size_t write_index, RpcResult<wire::PartReceipt> response) {
-    writes_[write_index].is_running = false;
+    writes_[write_index].end_time = Clock::now();
     const Write write = writes_[write_index];
     if (write.is_late) {
       --state_->suspensions[write.node].late_write_count;
@@ -127,7 +127,7 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     *receipts_.mutable_receipts(static_cast<int>(index)) = std::move(receipt);
     has_receipt_[index] = true;
     if (--missing_count_ == parts_.size() / 2) {
-      hedge_delay_ = kMinHedgeDelay + (kHedgeFactor * (Clock::now() - start_time_));
+      median_time_ = Clock::now() - start_time_;
       changed_.notify_all();
     } else if (missing_count_ == 0) {
       changed_.notify_all();
@@ -135,23 +135,30 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
   }
 
   [[nodiscard]] bool is_awaited(const Write& write) const {
-    return write.is_running && !write.is_late && !has_receipt_[write.index];
+    return !write.end_time && !write.is_late && !has_receipt_[write.index];
   }
 
   // No write is late until half of the receipts have arrived.
+  [[nodiscard]] TimePoint get_late_time(const Write& write) const {
+    return median_time_ ? write.start_time + kMaxPartDelay + (kHedgeFactor * *median_time_)
+                        : TimePoint::max();
+  }
+
   [[nodiscard]] TimePoint get_hedge_time() const {
     const auto oldest =
         std::ranges::find_if(writes_, [&](const Write& write) { return is_awaited(write); });
-    return hedge_delay_ && oldest != writes_.end() ? oldest->start_time + *hedge_delay_
-                                                   : TimePoint::max();
+    return oldest != writes_.end() ? get_late_time(*oldest) : TimePoint::max();
   }
 
   void replace_late_writes() {
     std::vector<Write> late_writes;
     for (Write& write : writes_) {
-      if (is_awaited(write) && write.start_time + *hedge_delay_ <= Clock::now()) {
+      if (is_awaited(write) && get_late_time(write) <= Clock::now()) {
         write.is_late = true;
-        ++state_->suspensions[write.node].late_write_count;
+        Suspension& suspension = state_->suspensions[write.node];
+        if (suspension.late_write_count++ == 0) {
+          suspension.late_start_time = write.start_time;
+        }
         late_writes.push_back(write);
       }
     }
@@ -171,6 +178,22 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     changed_.notify_all();
   }
 
+  void report_delays() {
+    const TimePoint now = Clock::now();
+    const auto report_delay = [&](NodeId node, Duration duration) {
+      float& seconds = (*receipts_.mutable_delay_seconds())[node];
+      seconds = std::max(seconds, static_cast<float>(to_seconds(duration - *median_time_)));
+    };
+    for (const Write& write : writes_) {
+      report_delay(write.node, write.end_time.value_or(now) - write.start_time);
+    }
+    for (const auto& [node, suspension] : state_->suspensions) {
+      if (suspension.late_write_count > 0) {
+        report_delay(node, now - suspension.late_start_time);
+      }
+    }
+  }
+
   const std::shared_ptr<State> state_;
   const PartLayoutPtr layout_;  // Owns the nodes of placement_.
   PartPlacement placement_;
@@ -183,7 +206,7 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
   wire::FrameReceipts receipts_;
   std::vector<bool> has_receipt_;
   std::size_t missing_count_;
-  std::optional<Duration> hedge_delay_;
+  std::optional<Duration> median_time_;  // Until half of the receipts had arrived.
   std::optional<Error> failure_;
   Notifier changed_;
 };

@@ -21,8 +21,8 @@ inline constexpr RpcMethod<wire::WritePartRequest, wire::PartReceipt> kWritePart
 using PartTransport = std::function<Task<RpcResult<wire::PartReceipt>>(
     const PartNode& node, const wire::WritePartRequest& request, CallOptions options)>;
 
-// Makes the parts of one feed's frames durable, with parity. A part that is late or refused is
-// written to another node, so one slow node delays nothing for long. Confined to one executor.
+// Makes the parts of one feed's frames durable, with parity. A part that is refused, or later
+// than kMaxPartDelay, is written to another node. Confined to one executor.
 class PartWriter {
  public:
   PartWriter(WorkerPool& workers, FeedId feed, PartTransport transport);
@@ -38,6 +38,7 @@ class PartWriter {
   // Why a node gets no new parts.
   struct Suspension {
     std::size_t late_write_count = 0;  // Of unanswered writes.
+    TimePoint late_start_time;         // Of the first of those.
     TimePoint end_time;                // After a refusal or a connection failure.
   };
 

@@ -37,7 +37,7 @@ class OverloadDetectorTest : public testing::Test {
 };
 
 TEST_F(OverloadDetectorTest, NodeThatStaysLateIsOverloadedWithinASecond) {
-  delays_ = {{2, 0.3}, {5, 0.1}};
+  delays_ = {{2, 0.6}, {5, 0.4}};
   EXPECT_THAT(run_for(1s), ElementsAre(2));
   EXPECT_EQ(placement_.find_node(2)->capacity_percent, 15U);
 }

@@ -128,8 +128,12 @@ TEST_F(PartWriterTest, LateAndRefusedPartsAreWrittenElsewhere) {
     EXPECT_FALSE(silent_nodes_.contains(part.node) || refusing_nodes_.contains(part.node));
   }
   // A node gets no part while it owes an answer.
-  ASSERT_OK(write_frame());
+  const wire::FrameReceipts receipts = write_frame().value();
   EXPECT_THAT(written_nodes_, testing::Each(testing::Not(testing::AnyOf(1, 3, 5))));
+  // The leader still learns that it is late.
+  for (const NodeId node : silent_nodes_) {
+    EXPECT_GT(receipts.delay_seconds().at(node), to_seconds(kMaxPartDelay));
+  }
 }
 
 TEST_F(PartWriterTest, FailsWithFewerThanThreeUsableNodes) {

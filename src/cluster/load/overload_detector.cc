@@ -11,8 +11,8 @@
 namespace trafmat {
 namespace {
 
-// A query takes a few round trips to each owner, so a smaller delay keeps it under a second.
-constexpr double kMinLateSeconds = 0.2;
+// Waiting for a smaller delay costs less than a rebuild, and leaves most queries under a second.
+constexpr double kMinLateSeconds = 0.5;
 // A delay that a quarter of the nodes share, as in a rebuild or a burst of load, singles out none.
 constexpr double kLateRatio = 4;
 // About as long as a rebuild delays queries. A shorter disturbance is cheaper to wait for.

@@ -78,6 +78,16 @@ void Rebalancer::record_delivery_end(NodeId owner) {
   ++deliveries.count;
 }
 
+void Rebalancer::record_part_delay(NodeId owner, double seconds) {
+  // A collector supplies both values.
+  if (seconds >= 0 && context_.placements.get_placement()->is_node_up(owner)) {
+    const std::lock_guard lock(mutex_);
+    Deliveries& deliveries = deliveries_[owner];
+    deliveries.part_delay_seconds += seconds;
+    ++deliveries.frame_count;
+  }
+}
+
 void Rebalancer::set_prepared_tiles(const TileSet& tiles) {
   const std::lock_guard lock(mutex_);
   prepared_tiles_ = tiles;
@@ -104,6 +114,11 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
       (*response.mutable_delivery_seconds())[owner] =
           to_seconds(std::max(deliveries.total_time / std::max<std::int64_t>(deliveries.count, 1),
                               now - deliveries.start_time.value_or(now)));
+    }
+    if (deliveries.frame_count > 0) {
+      double& delay = (*response.mutable_delivery_seconds())[owner];
+      delay = std::max(delay,
+                       deliveries.part_delay_seconds / static_cast<double>(deliveries.frame_count));
     }
     deliveries = {.start_time = deliveries.start_time};
   }

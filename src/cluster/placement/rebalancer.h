@@ -29,6 +29,7 @@ class Rebalancer {
   void record_feed_bytes(FeedId feed, std::size_t byte_count);
   void record_delivery_start(NodeId owner);
   void record_delivery_end(NodeId owner);
+  void record_part_delay(NodeId owner, double seconds);
   void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
   void set_prepared_tiles(const TileSet& tiles);
 
@@ -38,6 +39,8 @@ class Rebalancer {
     Duration total_time{};
     std::int64_t count = 0;
     std::optional<TimePoint> start_time;  // Of the one in flight.
+    double part_delay_seconds = 0;        // Of all frames.
+    std::int64_t frame_count = 0;
   };
 
   Task<RpcResult<wire::NodeLoadResponse>> measure_load();
