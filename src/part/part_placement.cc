@@ -18,18 +18,22 @@ PartGrouping choose_grouping(std::size_t data_part_count, std::size_t node_count
           static_cast<std::uint32_t>((data_part_count + width - 1) / width)};
 }
 
-// Returns the index of the node that owns more than half of `tiles`, if any. The search begins at
-// `start`, because parts are usually in the order of their owners.
-std::optional<std::size_t> find_owner(const TileSet& tiles, std::span<const PartNode* const> nodes,
-                                      std::size_t start) {
+// Returns the index of the node that owns more than half of `tiles`, if any.
+std::optional<std::size_t> find_owner(const TileSet& tiles,
+                                      std::span<const PartNode* const> nodes) {
   const std::size_t tile_count = tiles.count();
-  for (std::size_t offset = 0; offset < nodes.size(); ++offset) {
-    const std::size_t index = (start + offset) % nodes.size();
-    if (2 * (nodes[index]->tiles & tiles).count() > tile_count) {
-      return index;
-    }
+  const auto is_owner = [&](const PartNode* node) {
+    return 2 * (node->tiles & tiles).count() > tile_count;
+  };
+  // Unless tiles have moved, the owner of any one of them owns all.
+  std::size_t first_tile = 0;
+  while (first_tile + 1 < kTileCount && !tiles[first_tile]) {
+    ++first_tile;
   }
-  return std::nullopt;
+  auto owner = std::ranges::find_if(
+      nodes, [&](const PartNode* node) { return node->tiles[first_tile] && is_owner(node); });
+  owner = owner != nodes.end() ? owner : std::ranges::find_if(nodes, is_owner);
+  return owner != nodes.end() ? std::optional<std::size_t>(owner - nodes.begin()) : std::nullopt;
 }
 
 }  // namespace
@@ -41,12 +45,10 @@ PartPlacement::PartPlacement(std::span<const TileSet> part_tiles,
   grouping_ = choose_grouping(part_tiles.size(), nodes_.size());
   first_nodes_.resize(grouping_.get_part_count());
   is_claimed_.resize(grouping_.group_count * nodes_.size());
-  std::size_t start = 0;
   for (std::uint32_t index = 0; index < grouping_.data_part_count; ++index) {
-    const std::optional<std::size_t> owner = find_owner(part_tiles[index], nodes_, start);
+    const std::optional<std::size_t> owner = find_owner(part_tiles[index], nodes_);
     if (owner && claim_node(grouping_.get_group(index), *owner)) {
       first_nodes_[index] = nodes_[*owner];
-      start = *owner + 1;
     }
   }
   for (std::uint32_t index = 0; index < first_nodes_.size(); ++index) {

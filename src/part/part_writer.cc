@@ -224,8 +224,12 @@ PartWriter::PartWriter(WorkerPool& workers, FeedId feed, PartTransport transport
   random_.seed(seed);
 }
 
-Task<Result<wire::FrameReceipts>> PartWriter::write_parts(PartLayoutPtr layout,
-                                                          std::span<const SharedBytes> data_parts) {
+Task<Result<wire::FrameReceipts>> PartWriter::write_parts(
+    PartLayoutPtr layout, std::span<const SharedBytes> split_parts) {
+  // The order decides the groups. With a fixed one, the few nodes that share a group with a failed
+  // node would serve all reads of its rebuild.
+  Attachments data_parts(split_parts.begin(), split_parts.end());
+  std::ranges::shuffle(data_parts, random_);
   std::vector<TileSet> part_tiles;
   OffsetRange valid;
   for (const SharedBytes& bytes : data_parts) {

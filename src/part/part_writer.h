@@ -28,9 +28,9 @@ class PartWriter {
   PartWriter(WorkerPool& workers, FeedId feed, PartTransport transport);
 
   // Returns a receipt for each data and parity part, or kUnavailable once too few nodes of `layout`
-  // are usable. `data_parts` may have been split by another layout.
+  // are usable. `split_parts` are the data parts in any order, and may be those of another layout.
   Task<Result<wire::FrameReceipts>> write_parts(PartLayoutPtr layout,
-                                                std::span<const SharedBytes> data_parts);
+                                                std::span<const SharedBytes> split_parts);
 
  private:
   class Attempt;

@@ -37,9 +37,16 @@ class OverloadDetectorTest : public testing::Test {
 };
 
 TEST_F(OverloadDetectorTest, NodeThatStaysLateIsOverloadedWithinASecond) {
-  delays_ = {{2, 0.6}, {5, 0.4}};
+  delays_ = {{2, 0.6}, {5, 0.1}};
   EXPECT_THAT(run_for(1s), ElementsAre(2));
   EXPECT_EQ(placement_.find_node(2)->capacity_percent, 15U);
+}
+
+TEST_F(OverloadDetectorTest, LateNodeIsOverloadedOnlyOnceItsDelayGrows) {
+  delays_[2] = 0.3;
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  delays_[2] = 0.6;
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
 }
 
 TEST_F(OverloadDetectorTest, ShortDisturbancesOverloadNoNode) {

@@ -108,9 +108,8 @@ class PartWriterTest : public testing::Test {
 TEST_F(PartWriterTest, ManifestRecordNamesTheOwnerOfEachDataPart) {
   const Manifest manifest = build_manifest(0, tables_, write_frame().value()).value();
   EXPECT_EQ(manifest.grouping, (PartGrouping{12, 2}));
-  for (NodeId node = 0; node < 12; ++node) {
-    EXPECT_EQ(manifest.parts[node].node, node);
-    EXPECT_EQ(manifest.parts[node].tiles, placement_.get_owned_tiles(node));
+  for (const ManifestEntry& part : std::span(manifest.parts).first(12)) {
+    EXPECT_EQ(part.tiles, placement_.get_owned_tiles(part.node));
   }
   const SharedBytes record = encode_manifest_record(manifest, frame_.front().span());
   EXPECT_TRUE(parse_manifest_record(record.span()).value() == manifest);
@@ -118,6 +117,21 @@ TEST_F(PartWriterTest, ManifestRecordNamesTheOwnerOfEachDataPart) {
   for (std::size_t size = 1; size < record.size(); ++size) {
     EXPECT_EQ(parse_manifest_record(record.span().first(size)).error().code, ErrorCode::kCorrupt);
   }
+}
+
+TEST_F(PartWriterTest, EachNodeSharesGroupsWithAllOthers) {
+  std::set<NodeId> partners;
+  for (int frame = 0; frame < 64; ++frame) {
+    const Manifest manifest = build_manifest(0, tables_, write_frame().value()).value();
+    const auto own_index = static_cast<std::uint32_t>(
+        std::ranges::find(manifest.parts, 0U, &ManifestEntry::node) - manifest.parts.begin());
+    for (std::uint32_t index = 0; index < manifest.grouping.data_part_count; ++index) {
+      if (manifest.grouping.get_group(index) == manifest.grouping.get_group(own_index)) {
+        partners.insert(manifest.parts[index].node);
+      }
+    }
+  }
+  EXPECT_EQ(partners.size(), 12U);
 }
 
 TEST_F(PartWriterTest, LateAndRefusedPartsAreWrittenElsewhere) {
@@ -148,7 +162,7 @@ TEST_F(PartWriterTest, LeaderRefusesReceiptsThatDoNotProveTheFrameDurable) {
   expect_refused(receipts, "partition");
 
   receipts = valid;
-  receipts.mutable_receipts(12)->set_node(0);
+  receipts.mutable_receipts(12)->set_node(valid.receipts(0).node());
   expect_refused(receipts, "two parts");
 
   receipts = valid;

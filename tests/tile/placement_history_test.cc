@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace trafmat {
 namespace {
 
@@ -62,6 +64,18 @@ TEST_F(PlacementHistoryTest, TilesOfAnUnusableOwnerGoToTheirCurrentOwnerUntilItR
   update_node({.id = 1, .incarnation = 7, .is_up = true, .is_draining = true});
   EXPECT_EQ(find_owners(first_cut_), Owners({0, 1}));
   EXPECT_EQ(find_owners(first_cut_, kTimeout), Owners({0, 3}));
+}
+
+TEST_F(PlacementHistoryTest, OneSubstituteReadsTheLostTilesOfASmallCut) {
+  const std::uint64_t end = get_window_size(kMaxLevel);
+  placement_.nodes[3].is_up = false;
+  record_owners({0, 1}, end);
+  EXPECT_EQ(find_owners({{0, {0, end}}}), Owners({0, 1}));
+  std::set<Owners> choices;
+  for (std::uint64_t index = 0; index < 64; ++index) {
+    choices.insert(find_owners({{0, get_window_range(kMinLevel, index)}}));
+  }
+  EXPECT_EQ(choices, (std::set<Owners>{{0, 0}, {1, 1}}));
 }
 
 }  // namespace

@@ -11,8 +11,11 @@
 namespace trafmat {
 namespace {
 
-// Waiting for a smaller delay costs less than a rebuild, and leaves most queries under a second.
-constexpr double kMinLateSeconds = 0.5;
+// A query takes a few round trips to each owner, so a smaller delay keeps it under a second.
+constexpr double kMinLateSeconds = 0.2;
+// A late node whose delay stays below this keeps up with its load, so a planned move can relieve
+// it.
+constexpr double kMinOverloadSeconds = 0.5;
 // A delay that a quarter of the nodes share, as in a rebuild or a burst of load, singles out none.
 constexpr double kLateRatio = 4;
 // About as long as a rebuild delays queries. A shorter disturbance is cheaper to wait for.
@@ -75,7 +78,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   for (const auto& [delay, id] : owners) {
     Node& node = nodes_[id];
     node.late_time = delay > limit ? std::optional(node.late_time.value_or(now)) : std::nullopt;
-    if (node.late_time && now - *node.late_time >= kMinLateTime &&
+    if (node.late_time && now - *node.late_time >= kMinLateTime && delay > kMinOverloadSeconds &&
         overloaded_count * kNodesPerOverloadedNode < node_count) {
       start_overload(id, placement, now);
       ++overloaded_count;

@@ -18,10 +18,13 @@ using namespace std::chrono_literals;
 
 // The interval grows with the cluster, so the publisher sends at most 200 requests per second.
 constexpr Duration kSampleIntervalPerNode = 5ms;
-// A node that takes longer counts as fully utilized, and as having this delay.
 constexpr Duration kCallTimeout = 500ms;
+// A node that takes longer counts as fully utilized, with the age of its poll as its delay. The
+// next sample waits for the same poll, so a slow node does not slow the sampling.
+constexpr Duration kMaxPollWait = 250ms;
+constexpr Duration kPollTimeout = 5s;
 constexpr int kSamplesPerBalanceInterval = 4;
-constexpr Duration kPollInterval = 50ms;
+constexpr Duration kPreparationCheckInterval = 50ms;
 // Tiles then move although their receivers are unprepared.
 constexpr Duration kPreparationTimeout = 30s;
 // A move would add work to a running rebuild, so it waits up to this much longer for its end.
@@ -207,7 +210,7 @@ Task<bool> Rebalancer::wait_for_receivers(PlacementPtr placement, TimePoint dead
   for (const NodeId receiver : receivers) {
     while (!co_await check_prepared(receiver, placement->get_planned_tiles(receiver))) {
       const PlacementPtr latest = co_await context_.placements.wait_for_placement(
-          placement->version, Clock::now() + kPollInterval);
+          placement->version, Clock::now() + kPreparationCheckInterval);
       if (latest != placement || Clock::now() >= deadline) {
         co_return false;
       }
@@ -228,23 +231,30 @@ Task<bool> Rebalancer::check_prepared(NodeId receiver, TileSet tiles) {
 
 Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
   const std::vector<NodeId> nodes = placement->get_up_nodes();
-  std::vector<Task<RpcResult<wire::NodeLoadResponse>>> calls;
-  calls.reserve(nodes.size());
+  const TimePoint start_time = Clock::now();
+  std::erase_if(polls_, [&](const auto& entry) {
+    return start_time - entry.second.start_time > kPollTimeout ||
+           !placement->is_node_up(entry.first);
+  });
   for (const NodeId node : nodes) {
-    calls.push_back(
-        context_.peers.call(node, kNodeLoadMethod, wire::NodeLoadRequest(), kCallTimeout));
+    if (!polls_.contains(node)) {
+      polls_[node] = {start_time,
+                      start_task(context_.executor,
+                                 context_.peers.call(node, kNodeLoadMethod, wire::NodeLoadRequest(),
+                                                     kPollTimeout))};
+    }
   }
   LoadSample sample;
   DeliveryTimes delivery_times;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const NodeId node = nodes[index];
-    auto result = co_await std::move(calls[index]);
-    if (!result.ok() && result.error().code == ErrorCode::kTimeout) {
+  for (const NodeId node : nodes) {
+    const Poll poll = polls_.at(node);
+    if (!co_await poll.response.wait_until(start_time + kMaxPollWait)) {
       sample.utilizations[node] = 1;
-      sample.delays[node] = to_seconds(kCallTimeout);
+      sample.delays[node] = to_seconds(Clock::now() - poll.start_time);
       continue;
     }
-    TRAFMAT_CO_ASSIGN(const auto response, std::move(result));
+    polls_.erase(node);
+    TRAFMAT_CO_ASSIGN(const auto response, std::move(poll.response.get_value()));
     sample.is_recovering = sample.is_recovering || response.message.is_recovering();
     sample.delays[node] = response.message.queueing_seconds();
     sample.utilizations[node] = response.message.utilization();

@@ -12,6 +12,7 @@
 #include "cluster/load/overload_detector.h"
 #include "cluster/member_context.h"
 #include "cluster/placement/placement_replicator.h"
+#include "common/future.h"
 #include "common/worker_pool.h"
 
 namespace trafmat {
@@ -43,6 +44,11 @@ class Rebalancer {
     std::int64_t frame_count = 0;
   };
 
+  struct Poll {
+    TimePoint start_time;
+    Future<RpcResult<wire::NodeLoadResponse>> response;
+  };
+
   Task<RpcResult<wire::NodeLoadResponse>> measure_load();
   Task<RpcResult<wire::PreparedTilesResponse>> get_prepared_tiles();
 
@@ -65,6 +71,7 @@ class Rebalancer {
   std::atomic<bool> is_recovering_ = false;
   OverloadDetector overloads_;
   LoadController controller_;
+  std::map<NodeId, Poll> polls_;     // Those whose responses no sample has used.
   std::vector<LoadSample> samples_;  // Of the current balance interval.
   TimePoint measurement_time_ = Clock::now();
   Duration busy_time_{};  // At measurement_time_.

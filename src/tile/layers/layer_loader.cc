@@ -25,13 +25,12 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr int kMaxAttemptCount = 15;
 
 // All owners request the same scans at about the same time, so one owner's concurrency is that of
-// the whole cluster's rebuild, and must grow with the cluster.
-std::uint64_t get_prefetch_concurrency(std::size_t feed_count, const TileSet& owned_tiles) {
-  constexpr std::uint64_t kScansPerFeed = 8;
-  constexpr std::uint64_t kScansPerOwner = 16;
+// the whole cluster's rebuild, and must grow with the cluster. More would only make the newest
+// windows share the links with the oldest.
+std::uint64_t get_prefetch_concurrency(const TileSet& owned_tiles) {
+  constexpr std::uint64_t kScansPerOwner = 6;
   const std::uint64_t owner_count = kTileCount / std::max<std::size_t>(owned_tiles.count(), 1);
-  return std::max(kMaxConcurrentSteps,
-                  std::min(kScansPerFeed * feed_count, kScansPerOwner * owner_count));
+  return std::max(kMaxConcurrentSteps, kScansPerOwner * owner_count);
 }
 
 }  // namespace
@@ -107,7 +106,7 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
 
 Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredicate is_needed) {
   Load load{.priority = Priority::kBackgroundQuery,
-            .max_concurrency = get_prefetch_concurrency(keys.size(), store_.get_owned_tiles()),
+            .max_concurrency = get_prefetch_concurrency(store_.get_owned_tiles()),
             .is_needed = std::move(is_needed)};
   co_await handoffs_.copy_layers(store_.find_gaps(keys));
   for (const LayerKey& gap : store_.find_gaps(keys)) {

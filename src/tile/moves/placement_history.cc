@@ -3,10 +3,18 @@
 #include <algorithm>
 #include <utility>
 
+#include "matrix/tile_split.h"
+#include "tile/tile_protocol.h"
+
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxMoveCount = 256;  // About 5 MiB.
+
+// No owner keeps layers of such a range, so each one would request its own scan of it.
+bool is_below_cascade(const FeedRange& entry) {
+  return entry.range.size() < get_window_size(kMaxScanLevel);
+}
 
 }  // namespace
 
@@ -40,6 +48,7 @@ PlacementPtr PlacementHistory::find_placement(const Cut& cut, bool is_required,
     return nullptr;
   }
   auto placement = std::make_shared<Placement>(*current_);
+  std::vector<std::size_t> lost_tiles;
   for (std::size_t tile = 0; tile < placement->tile_owners.size(); ++tile) {
     if (placement->tile_owners[tile] == move->previous_owners[tile]) {
       continue;
@@ -48,6 +57,16 @@ PlacementPtr PlacementHistory::find_placement(const Cut& cut, bool is_required,
     if (owner != nullptr && owner->is_up && !owner->is_overloaded &&
         (!owner->is_draining || is_recent(*move))) {
       placement->tile_owners[tile] = owner->id;
+    } else {
+      lost_tiles.push_back(tile);
+    }
+  }
+  if (!lost_tiles.empty() && !cut.empty() && std::ranges::all_of(cut, is_below_cascade)) {
+    const std::size_t hash = get_tile(make_link_key(
+        cut.front().feed, static_cast<std::uint32_t>(cut.front().range.end >> kMinLevel)));
+    const NodeId substitute = placement->tile_owners[lost_tiles[hash % lost_tiles.size()]];
+    for (const std::size_t tile : lost_tiles) {
+      placement->tile_owners[tile] = substitute;
     }
   }
   return placement;

@@ -173,14 +173,19 @@ Task<Result<std::vector<SharedBytes>>> PartReader::read_parts(
 
 Task<Result<std::vector<SharedBytes>>> PartReader::read_local_parts(
     std::span<const PartInfo> committed_parts, TileSet& tiles) {
-  std::vector<Task<Result<SharedBytes>>> reads;
-  for (const PartInfo& info : committed_parts) {
-    reads.push_back(parts_.read_local_part(info.id));
-  }
-  std::vector<Result<SharedBytes>> results = co_await gather_results(std::move(reads));
+  // The first part usually shows whether any has the tiles, which after a move none does.
+  std::vector<Result<SharedBytes>> results;
+  results.push_back(co_await parts_.read_local_part(committed_parts.front().id));
   std::vector<SharedBytes> parts;
   TileSet frame_tiles;
   for (std::size_t index = 0; index < committed_parts.size() && tiles.any(); ++index) {
+    if (index == 1) {
+      std::vector<Task<Result<SharedBytes>>> reads;
+      for (const PartInfo& info : committed_parts.subspan(1)) {
+        reads.push_back(parts_.read_local_part(info.id));
+      }
+      std::ranges::move(co_await gather_results(std::move(reads)), std::back_inserter(results));
+    }
     const PartInfo& info = committed_parts[index];
     TRAFMAT_CO_ASSIGN(SharedBytes bytes, std::move(results[index]));
     TRAFMAT_CO_ASSIGN(const PartView part, PartView::parse(bytes.span()));
