@@ -130,8 +130,7 @@ void time_builder_stages(benchmark::State& state) {
     timer.finish_stage("table");
     BlockLinks links = extract_links(std::move(packets), &get_builder().get_crypto_pan());
     timer.finish_stage("anonymize_and_sort");
-    BlockWriter(BlockScope::kFrame)
-        .add_fragment({{0, kBlockSize}, std::move(links)}, BlockLayout::kSingleFragments);
+    BlockWriter().add_fragment({{0, kBlockSize}, std::move(links)}, BlockLayout::kSingleFragments);
     timer.finish_stage("encode");
   }
 }

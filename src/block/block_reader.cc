@@ -97,6 +97,7 @@ class FragmentReader {
 struct ReadOptions {
   OffsetRange range;  // Empty, or a union of slices.
   bool checks_slices = false;
+  const TileRanks* ranks = nullptr;            // Set for a part.
   const TileFilter* filter = nullptr;          // Selects the links of the layers.
   const TileFilter* required_tiles = nullptr;  // Must contain every link.
 };
@@ -119,7 +120,7 @@ class BlockReader {
   Status read_layers(std::vector<LayerPtr>& layers) {
     TRAFMAT_ASSIGN(ByteReader reader, ByteReader::open_padded(block_.bytes));
     TRAFMAT_TRY(reader.read_value<std::uint8_t>());  // The parser has checked the fragment count.
-    TRAFMAT_ASSIGN(LinkStreamDecoder decoder, LinkStreamDecoder::open(reader));
+    TRAFMAT_ASSIGN(LinkStreamDecoder decoder, LinkStreamDecoder::open(reader, options_.ranks));
     const std::size_t min_byte_count = get_min_block_bytes(block_.scope, decoder.get_link_count());
     if (decoder.get_link_count() > block_.valid.size() || block_.bytes.size() < min_byte_count) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -165,7 +166,7 @@ class BlockReader {
     TRAFMAT_ASSIGN(const std::size_t size, decoder.read_group_size(reader));
     LinkKey* const keys = keeps_all_links() ? builders_[0].reserve_links(size).keys : buffer.data();
     TRAFMAT_TRY(decoder.decode_keys(reader, {keys, size}));
-    if (options_.required_tiles != nullptr &&
+    if (options_.required_tiles != nullptr && !decoder.implies_tiles() &&
         !options_.required_tiles->selects_all_links({keys, size})) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the block at valid_offset={} has a link outside the tiles of its part",
@@ -214,10 +215,11 @@ Status validate_block(const BlockView& block) {
   return BlockReader(block, {.checks_slices = true}).read_layers(no_layers);
 }
 
-Status validate_and_decode_block(const BlockView& block, const TileFilter& tiles,
-                                 DecodedPart& decoded) {
-  BlockReader reader(block,
-                     {.range = block.valid, .checks_slices = true, .required_tiles = &tiles});
+Status validate_and_decode_block(const BlockView& block, const TileRanks& ranks,
+                                 const TileFilter& tiles, DecodedPart& decoded) {
+  BlockReader reader(
+      block,
+      {.range = block.valid, .checks_slices = true, .ranks = &ranks, .required_tiles = &tiles});
   TRAFMAT_TRY(reader.read_layers(decoded.layers));
   for (const FragmentReader& fragment : reader.get_fragments()) {
     std::ranges::copy(fragment.get_slice_totals(), std::back_inserter(decoded.slice_packet_counts));
@@ -225,7 +227,8 @@ Status validate_and_decode_block(const BlockView& block, const TileFilter& tiles
   return {};
 }
 
-Result<std::vector<LayerPtr>> decode_blocks(std::span<const BlockView> blocks, OffsetRange range,
+Result<std::vector<LayerPtr>> decode_blocks(std::span<const BlockView> blocks,
+                                            const TileRanks* ranks, OffsetRange range,
                                             const TileSet& tiles) {
   const auto is_slice_boundary = [&](std::uint64_t offset) {
     return offset == align_to_window(offset, kMinLevel) || offset == blocks.front().valid.begin ||
@@ -244,8 +247,10 @@ Result<std::vector<LayerPtr>> decode_blocks(std::span<const BlockView> blocks, O
                         range.begin, range.end, blocks.front().valid.begin, blocks.back().valid.end,
                         kMinLevel);
     }
-    TRAFMAT_TRY(BlockReader(block, {.range = overlap, .filter = filter ? &*filter : nullptr})
-                    .read_layers(layers));
+    TRAFMAT_TRY(
+        BlockReader(block,
+                    {.range = overlap, .ranks = ranks, .filter = filter ? &*filter : nullptr})
+            .read_layers(layers));
   }
   return layers;
 }

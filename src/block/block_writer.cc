@@ -33,7 +33,7 @@ LayerPtr unite_keys(std::span<const BlockFragment> fragments) {
 
 // `runs` are the links of the only fragment, or the result of unite_keys.
 void encode_block(std::span<const BlockFragment> fragments, std::span<const LinkSpan> runs,
-                  BlockScope scope, ByteWriter& writer) {
+                  const std::optional<RankTable>& tiles, ByteWriter& writer) {
   struct FragmentCursor {
     const std::uint32_t* counts;
     SliceCountCursor slices;
@@ -61,13 +61,14 @@ void encode_block(std::span<const BlockFragment> fragments, std::span<const Link
     const std::size_t offset = writer.get_bytes().size();
     std::size_t link_count = 0;
     writer.write_value<std::uint8_t>(fragments.size());
-    encode_link_stream(runs, writer, [&](LinkSpan group) {
+    encode_link_stream(runs, tiles ? &*tiles : nullptr, writer, [&](LinkSpan group) {
       link_count += group.size;
       for (std::size_t index = 0; index < fragments.size(); ++index) {
         writer.write_section([&] { encode_counts(group, index); });
       }
     });
     writer.write_padding();
+    const BlockScope scope = tiles ? BlockScope::kPart : BlockScope::kFrame;
     while (writer.get_bytes().size() - offset < get_min_block_bytes(scope, link_count)) {
       writer.write_value<std::uint8_t>(0);
     }
@@ -75,8 +76,8 @@ void encode_block(std::span<const BlockFragment> fragments, std::span<const Link
 }
 
 // Returns false, writing nothing, if the two `fragments` have too few links in common.
-bool try_encode_pair(std::span<const BlockFragment> fragments, BlockScope scope,
-                     ByteWriter& writer) {
+bool try_encode_pair(std::span<const BlockFragment> fragments,
+                     const std::optional<RankTable>& tiles, ByteWriter& writer) {
   const auto [min_size, max_size] =
       std::minmax(fragments[0].links.entries.size, fragments[1].links.entries.size);
   const std::size_t min_common_count = (min_size + max_size) / kMaxLinksPerCommonLink + 1;
@@ -87,23 +88,28 @@ bool try_encode_pair(std::span<const BlockFragment> fragments, BlockScope scope,
   if (min_size + max_size - keys->get_link_count() < min_common_count) {
     return false;
   }
-  encode_block(fragments, list_runs(*keys), scope, writer);
+  encode_block(fragments, list_runs(*keys), tiles, writer);
   return true;
 }
 
 }  // namespace
 
+BlockWriter::BlockWriter(const TileSet& tiles) {
+  const TileRanks ranks(tiles);
+  tiles_ = {ranks.list_ranks(), ranks.get_rank_bits()};
+}
+
 void BlockWriter::add_fragment(BlockFragment fragment, BlockLayout layout) {
   if (layout == BlockLayout::kSingleFragments) {
     encode_held_fragment();
-    encode_block({&fragment, 1}, std::array{fragment.links.get_links()}, scope_, writer_);
+    encode_block({&fragment, 1}, std::array{fragment.links.get_links()}, tiles_, writer_);
     return;
   }
   fragments_.push_back(std::move(fragment));
   if (fragments_.size() < kMaxFragmentCount) {
     return;
   }
-  if (try_encode_pair(fragments_, scope_, writer_)) {
+  if (try_encode_pair(fragments_, tiles_, writer_)) {
     fragments_.clear();
   } else {
     encode_held_fragment();
@@ -117,7 +123,7 @@ ByteSpan BlockWriter::finish_blocks() {
 
 void BlockWriter::encode_held_fragment() {
   if (!fragments_.empty()) {
-    encode_block({fragments_.data(), 1}, std::array{fragments_.front().links.get_links()}, scope_,
+    encode_block({fragments_.data(), 1}, std::array{fragments_.front().links.get_links()}, tiles_,
                  writer_);
     fragments_.erase(fragments_.begin());
   }

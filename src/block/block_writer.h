@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "block/block_links.h"
 #include "block/byte_stream.h"
+#include "block/group_codec.h"
 #include "common/cut.h"
 
 namespace trafmat {
@@ -25,7 +27,10 @@ enum class BlockLayout : std::uint8_t {
 // Encodes the consecutive fragments of a frame as blocks, one section each.
 class BlockWriter {
  public:
-  explicit BlockWriter(BlockScope scope) : scope_(scope) {}
+  // Writes the blocks of an unsplit frame.
+  BlockWriter() = default;
+  // Writes those of the part that has `tiles`.
+  explicit BlockWriter(const TileSet& tiles);
 
   // May hold `fragment` until the next call, if `layout` is kPairedFragments.
   void add_fragment(BlockFragment fragment, BlockLayout layout);
@@ -36,7 +41,7 @@ class BlockWriter {
  private:
   void encode_held_fragment();
 
-  BlockScope scope_;
+  std::optional<RankTable> tiles_;
   ByteWriter writer_;
   std::vector<BlockFragment> fragments_;
 };

@@ -37,22 +37,22 @@ class EntryBuckets : public ChunkedBuckets {
   EntryBuckets(std::size_t max_entry_count, std::size_t bucket_count)
       : ChunkedBuckets(max_entry_count * sizeof(TableEntry), bucket_count) {}
 
-  // Appends each entry to the bucket get_bucket_index(key).
+  // Appends each entry to the bucket get_bucket_index(i), where i is its index in `keys`.
   template <typename Function>
   [[gnu::always_inline]] void append_entries(std::span<const LinkKey> keys,
                                              const PackedSliceCounts* slice_counts,
                                              Function get_bucket_index) {
     using EntryVector [[gnu::vector_size(sizeof(TableEntry))]] = std::uint64_t;  // One store.
-    append_elements(
-        keys.size(), [=](std::size_t i) { return get_bucket_index(keys[i]); },
-        [=](std::size_t i) { return EntryVector{slice_counts[i], keys[i]}; });
+    append_elements(keys.size(), get_bucket_index,
+                    [=](std::size_t i) { return EntryVector{slice_counts[i], keys[i]}; });
   }
 
   // Appends each entry to the bucket whose index is a prefix of its source.
   [[gnu::always_inline]] void append_by_prefix(std::span<const LinkKey> keys,
                                                const PackedSliceCounts* slice_counts) {
-    append_entries(keys, slice_counts,
-                   [shift = 32 - get_index_bits()](LinkKey key) { return key >> 32 >> shift; });
+    append_entries(keys, slice_counts, [keys, shift = 32 - get_index_bits()](std::size_t i) {
+      return keys[i] >> 32 >> shift;
+    });
   }
 
   [[nodiscard]] std::size_t count_entries() const { return count_bytes() / sizeof(TableEntry); }

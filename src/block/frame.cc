@@ -28,7 +28,7 @@ Status validate_frame(const FrameView& frame) {
 Result<std::vector<LayerPtr>> decode_frame(const FrameView& frame, OffsetRange range,
                                            const TileSet& tiles) {
   TRAFMAT_TRY(expect_blocks(frame));
-  return decode_blocks(frame.blocks, range, tiles);
+  return decode_blocks(frame.blocks, /*ranks=*/nullptr, range, tiles);
 }
 
 }  // namespace trafmat

@@ -63,7 +63,8 @@ bool FrameEncoder::is_split() const {
 void FrameEncoder::write_held_fragments(const std::function<void(std::size_t)>& finish_writer) {
   std::vector<CountedFragment> fragments = std::exchange(held_fragments_, {});
   while (writers_.size() < (is_split() ? encoding_.splitter->get_part_count() : 1)) {
-    writers_.emplace_back(is_split() ? BlockScope::kPart : BlockScope::kFrame);
+    writers_.push_back(is_split() ? BlockWriter(encoding_.splitter->get_tiles(writers_.size()))
+                                  : BlockWriter());
   }
   if (!is_split()) {
     for (auto& [valid, packets] : fragments) {

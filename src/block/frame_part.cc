@@ -6,9 +6,10 @@ namespace trafmat {
 
 Result<DecodedPart> validate_and_decode_part(const PartView& part) {
   const TileFilter tiles(part.tiles);
+  const TileRanks ranks(part.tiles);
   DecodedPart decoded;
   for (const BlockView& block : part.blocks) {
-    TRAFMAT_TRY(validate_and_decode_block(block, tiles, decoded));
+    TRAFMAT_TRY(validate_and_decode_block(block, ranks, tiles, decoded));
   }
   return decoded;
 }
@@ -16,7 +17,8 @@ Result<DecodedPart> validate_and_decode_part(const PartView& part) {
 Result<std::vector<LayerPtr>> decode_part(const PartView& part, OffsetRange range,
                                           const TileSet& tiles) {
   const bool needs_filter = (part.tiles & ~tiles).any();
-  return decode_blocks(part.blocks, range, needs_filter ? tiles : get_all_tiles());
+  const TileRanks ranks(part.tiles);
+  return decode_blocks(part.blocks, &ranks, range, needs_filter ? tiles : get_all_tiles());
 }
 
 }  // namespace trafmat

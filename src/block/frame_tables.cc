@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint8_t kFrameVersion = 2;
 constexpr std::uint8_t kSplitFrameVersion = 3;
-constexpr std::uint8_t kPartVersion = 1;
+constexpr std::uint8_t kPartVersion = 2;
 
 // Leaves room for sums of offsets.
 constexpr std::uint64_t kMaxFirstSequence = std::uint64_t{1} << 63;

@@ -1,6 +1,7 @@
 #include "block/group_codec.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "matrix/compress_links.h"
 
@@ -9,7 +10,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "matrix/vector_ops-inl.h"
+#include "matrix/tile_hash-inl.h"
 
 // The compiler vectorizes the plain loops of this namespace for each target.
 HWY_BEFORE_NAMESPACE();
@@ -17,7 +18,8 @@ namespace trafmat::HWY_NAMESPACE {
 namespace {
 
 // Every link has a source delta and a reference. A link whose reference is 0 also has a literal if
-// its source delta is nonzero, and otherwise a gap.
+// its source delta is nonzero, and otherwise a gap. In a ranked group, those two have the prefix of
+// the destination or the difference of the prefixes, followed by the rank of the link's tile.
 struct KeyColumns {
   GroupColumn source_deltas;
   GroupColumn references;  // 1 plus the destination's dictionary index, or 0.
@@ -34,10 +36,43 @@ HWY_INLINE Words compute_deltas(Words values, Words& previous) {
   return hn::Sub(values, predecessors);
 }
 
-void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
-                const DestinationDictionary& dictionary, ByteWriter& writer) {
-  KeyColumns columns;
-  dictionary.find_references(keys, columns.references.data());
+// Estimates from a sample whether ranks shorten the group. They lengthen the gaps of dense rows.
+bool is_ranking_shorter(std::span<const LinkKey> keys, const std::uint32_t* references,
+                        int rank_bits) {
+  constexpr std::size_t kSampleSize = 32;
+  int saved_bits = 0;
+  for (std::size_t i = 1; i < keys.size(); i += keys.size() / kSampleSize + 1) {
+    const auto gap =
+        static_cast<std::uint32_t>(std::min<LinkKey>(keys[i] - keys[i - 1], kTileCount));
+    const int gap_bits = std::bit_width(gap - 1);
+    saved_bits += references[i] == 0 || gap <= references[i] ? gap_bits - rank_bits : 0;
+  }
+  return saved_bits > 0;
+}
+
+// Replaces the low `from_bits` bits of each of `values` with the `to_bits` bits that `table` has
+// for them.
+template <typename Element>
+void replace_suffixes(std::span<std::uint32_t> values, int from_bits, int to_bits,
+                      const Element* table) {
+  const WordTag d;
+  GroupColumn suffixes;
+  const std::uint32_t mask = (1U << from_bits) - 1;
+#pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    suffixes[i] = table[values[i] & mask];
+  }
+  for (std::size_t i = 0; i < values.size(); i += hn::Lanes(d)) {
+    const Words prefixes = hn::ShiftRightSame(hn::Load(d, &values[i]), from_bits);
+    hn::Store(hn::ShiftLeftSame(prefixes, to_bits) | hn::Load(d, &suffixes[i]), d, &values[i]);
+  }
+}
+
+// Returns the literals and the gaps. If kIsRanked is set, they end with tiles instead of ranks.
+template <bool kIsRanked>
+HWY_INLINE std::array<std::span<std::uint32_t>, 2> fill_key_columns(std::span<const LinkKey> keys,
+                                                                    LinkKey previous_key,
+                                                                    KeyColumns& columns) {
   std::uint32_t* literals_end = columns.literals.data();
   std::uint32_t* gaps_end = columns.gaps.data();
   const WordTag d;
@@ -49,7 +84,8 @@ void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
     prefetch_halves(&keys[i]);
     load_halves(&keys[i], destination, source);
     const Words source_delta = compute_deltas(source, previous_sources);
-    const Words gap = hn::Sub(compute_deltas(destination, previous_destinations), hn::Set(d, 1));
+    const Words destination_delta = compute_deltas(destination, previous_destinations);
+    Words gap = hn::Sub(destination_delta, hn::Set(d, 1));
     const WordMask in_row = hn::Eq(source_delta, hn::Zero(d));
     // In a dense row, a gap is shorter than a reference.
     const Words found = hn::Load(d, &columns.references[i]);
@@ -57,20 +93,44 @@ void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
     const WordMask is_unreferenced = hn::And(in_range, hn::Eq(reference, hn::Zero(d)));
     hn::Store(source_delta, d, &columns.source_deltas[i]);
     hn::Store(reference, d, &columns.references[i]);
-    append_selected(destination, hn::AndNot(in_row, is_unreferenced), literals_end);
+    Words literal = destination;
+    if constexpr (kIsRanked) {
+      const Words suffix_mask = hn::Set(d, kTileCount - 1);
+      literal = hn::AndNot(suffix_mask, destination) | get_tiles(source, destination);
+      gap = literal - hn::AndNot(suffix_mask, destination - destination_delta);
+    }
+    append_selected(literal, hn::AndNot(in_row, is_unreferenced), literals_end);
     append_selected(gap, hn::And(in_row, is_unreferenced), gaps_end);
   });
-
-  encode_column(columns.source_deltas.first(keys.size()), writer);
-  encode_column(columns.references.first(keys.size()), writer);
-  encode_column({columns.literals.data(), literals_end}, writer);
-  encode_column({columns.gaps.data(), gaps_end}, writer);
+  return {std::span(columns.literals.data(), literals_end),
+          std::span(columns.gaps.data(), gaps_end)};
 }
 
-// Fills `columns`, and `referenced` with the destination of each nonzero reference.
+void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
+                const DestinationDictionary& dictionary, const RankTable* tiles,
+                ByteWriter& writer) {
+  KeyColumns columns;
+  dictionary.find_references(keys, columns.references.data());
+  const bool is_ranked =
+      tiles != nullptr && is_ranking_shorter(keys, columns.references.data(), tiles->rank_bits);
+  const auto destination_columns = is_ranked ? fill_key_columns<true>(keys, previous_key, columns)
+                                             : fill_key_columns<false>(keys, previous_key, columns);
+  writer.write_value<std::uint16_t>(keys.size() | (is_ranked ? kRankedGroupFlag : 0));
+  encode_column(columns.source_deltas.first(keys.size()), writer);
+  encode_column(columns.references.first(keys.size()), writer);
+  for (const std::span<std::uint32_t> values : destination_columns) {
+    if (is_ranked) {
+      replace_suffixes(values, kTileBits, tiles->rank_bits, tiles->ranks.data());
+    }
+    encode_column(values, writer);
+  }
+}
+
+// Fills `columns`, and `referenced` with the destination of each nonzero reference. Replaces
+// the ranks of a ranked group with tiles.
 Status read_key_columns(ByteReader& reader, std::size_t size,
-                        std::span<const std::uint32_t> dictionary, KeyColumns& columns,
-                        GroupColumn& referenced) {
+                        std::span<const std::uint32_t> dictionary, const TileRanks* tiles,
+                        KeyColumns& columns, GroupColumn& referenced) {
   TRAFMAT_TRY(decode_column(reader, columns.source_deltas.first(size)));
   TRAFMAT_TRY(decode_column(reader, columns.references.first(size)));
 
@@ -97,8 +157,15 @@ Status read_key_columns(ByteReader& reader, std::size_t size,
     value = dictionary[std::size_t{value} - 1];
   }
 
-  TRAFMAT_TRY(decode_column(reader, columns.literals.first(size - referenced_count - gap_count)));
-  return decode_column(reader, columns.gaps.first(gap_count));
+  for (const std::span<std::uint32_t> values :
+       {columns.literals.first(size - referenced_count - gap_count),
+        columns.gaps.first(gap_count)}) {
+    TRAFMAT_TRY(decode_column(reader, values));
+    if (tiles != nullptr) {
+      replace_suffixes(values, tiles->get_rank_bits(), kTileBits, tiles->get_tiles().data());
+    }
+  }
+  return {};
 }
 
 // Returns prefix sums that restart in each lane where `is_relative` is 0 rather than all ones.
@@ -113,12 +180,9 @@ HWY_INLINE Words compute_segmented_sums(Words values, Words is_relative, Words c
   return hn::Add(values, hn::AndNot(is_absolute, carry));
 }
 
-Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
-                       std::span<const std::uint32_t> dictionary, std::span<LinkKey> keys) {
-  KeyColumns columns;
-  GroupColumn referenced;
-  TRAFMAT_TRY(read_key_columns(reader, keys.size(), dictionary, columns, referenced));
-
+template <bool kIsRanked>
+HWY_INLINE void combine_key_columns(const KeyColumns& columns, const GroupColumn& referenced,
+                                    LinkKey previous_key, std::span<LinkKey> keys) {
   const WordTag d;
   const std::uint32_t* next_referenced = referenced.data();
   const std::uint32_t* next_literal = columns.literals.data();
@@ -131,17 +195,37 @@ Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
     const WordMask is_unreferenced = hn::Eq(hn::Load(d, &columns.references[i]), hn::Zero(d));
     const WordMask has_gap = hn::And(in_row, is_unreferenced);
     const Words is_relative = hn::VecFromMask(d, has_gap);
+    const Words gap = expand_selected(has_gap, next_gap);
     const Words unreferenced =
-        hn::IfThenElse(in_row, hn::Sub(expand_selected(has_gap, next_gap), is_relative),
+        hn::IfThenElse(in_row, kIsRanked ? gap : hn::Sub(gap, is_relative),
                        expand_selected(hn::AndNot(in_row, is_unreferenced), next_literal));
     const Words values = hn::IfThenElse(is_unreferenced, unreferenced,
                                         expand_selected(hn::Not(is_unreferenced), next_referenced));
     const Words source = continue_prefix_sums(source_delta, previous_source);
-    const Words destination = compute_segmented_sums(values, is_relative, previous_destination);
-    store_halves(destination, source, &keys[i]);
+    Words destination = compute_segmented_sums(
+        kIsRanked ? values & hn::Set(d, ~std::uint32_t{kTileCount - 1}) : values, is_relative,
+        previous_destination);
     previous_destination = broadcast_last_lane(destination);
+    if constexpr (kIsRanked) {
+      destination = hn::IfThenElse(
+          is_unreferenced, get_destinations(source, hn::ShiftRight<kTileBits>(destination), values),
+          values);
+    }
+    store_halves(destination, source, &keys[i]);
   }
+}
 
+Result<bool> read_keys(ByteReader& reader, LinkKey previous_key,
+                       std::span<const std::uint32_t> dictionary, const TileRanks* tiles,
+                       std::span<LinkKey> keys) {
+  KeyColumns columns;
+  GroupColumn referenced;
+  TRAFMAT_TRY(read_key_columns(reader, keys.size(), dictionary, tiles, columns, referenced));
+  if (tiles != nullptr) {
+    combine_key_columns<true>(columns, referenced, previous_key, keys);
+  } else {
+    combine_key_columns<false>(columns, referenced, previous_key, keys);
+  }
   bool is_increasing = true;
   for (std::size_t i = 1; i < keys.size(); ++i) {
     is_increasing &= keys[i - 1] < keys[i];
@@ -209,13 +293,15 @@ HWY_EXPORT(mark_nonzero_counts);
 HWY_EXPORT(read_counts);
 
 void encode_group_keys(std::span<const LinkKey> keys, LinkKey previous_key,
-                       const DestinationDictionary& dictionary, ByteWriter& writer) {
-  HWY_DYNAMIC_DISPATCH(write_keys)(keys, previous_key, dictionary, writer);
+                       const DestinationDictionary& dictionary, const RankTable* tiles,
+                       ByteWriter& writer) {
+  HWY_DYNAMIC_DISPATCH(write_keys)(keys, previous_key, dictionary, tiles, writer);
 }
 
 Result<bool> decode_group_keys(ByteReader& reader, LinkKey previous_key,
-                               std::span<const std::uint32_t> dictionary, std::span<LinkKey> keys) {
-  return HWY_DYNAMIC_DISPATCH(read_keys)(reader, previous_key, dictionary, keys);
+                               std::span<const std::uint32_t> dictionary, const TileRanks* tiles,
+                               std::span<LinkKey> keys) {
+  return HWY_DYNAMIC_DISPATCH(read_keys)(reader, previous_key, dictionary, tiles, keys);
 }
 
 void encode_group_counts(std::span<const std::uint32_t> counts, ByteWriter& writer) {

@@ -3,10 +3,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "block/byte_stream.h"
 #include "block/column_codec.h"
 #include "block/destination_dictionary.h"
+#include "block/tile_ranks.h"
 #include "common/result.h"
 #include "matrix/layer.h"
 
@@ -18,13 +20,27 @@ inline constexpr std::size_t kMaxGroupSize = 4096;
 
 using GroupColumn = ColumnArray<kMaxGroupSize>;
 
-// `previous_key` precedes keys[0], or is 0 in the first group.
-void encode_group_keys(std::span<const LinkKey> keys, LinkKey previous_key,
-                       const DestinationDictionary& dictionary, ByteWriter& writer);
+// What the encoder needs of TileRanks.
+struct RankTable {
+  std::vector<std::uint16_t> ranks;  // By tile.
+  int rank_bits = 0;
+};
 
-// Fills `keys` and returns whether they are strictly increasing.
+// Appends the group's header and keys. `previous_key` precedes keys[0], or is 0 in the first group.
+// If `tiles` is set, it must have the tiles of all keys, and the group is ranked if that saves
+// bytes: it then stores tile ranks instead of the low bits of destinations.
+void encode_group_keys(std::span<const LinkKey> keys, LinkKey previous_key,
+                       const DestinationDictionary& dictionary, const RankTable* tiles,
+                       ByteWriter& writer);
+
+// In a group's header, beside its size.
+inline constexpr std::uint16_t kRankedGroupFlag = 0x8000;
+
+// Reads what follows the header, fills `keys` and returns whether they are strictly increasing.
+// `tiles` is set if the group is ranked.
 Result<bool> decode_group_keys(ByteReader& reader, LinkKey previous_key,
-                               std::span<const std::uint32_t> dictionary, std::span<LinkKey> keys);
+                               std::span<const std::uint32_t> dictionary, const TileRanks* tiles,
+                               std::span<LinkKey> keys);
 
 // Stores each count minus 1.
 void encode_group_counts(std::span<const std::uint32_t> counts, ByteWriter& writer);

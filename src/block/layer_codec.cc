@@ -13,7 +13,7 @@ constexpr std::uint8_t kLayerVersion = 1;
 SharedBytes encode_layer(const Layer& layer) {
   ByteWriter writer;
   writer.write_value(kLayerVersion);
-  encode_link_stream(list_runs(layer), writer, [&](LinkSpan group) {
+  encode_link_stream(list_runs(layer), /*tiles=*/nullptr, writer, [&](LinkSpan group) {
     encode_group_counts({group.counts, group.size}, writer);
   });
   writer.write_padding();

@@ -26,7 +26,7 @@ std::vector<LinkSpan> list_runs(const Layer& layer) {
   return runs;
 }
 
-void encode_link_stream(std::span<const LinkSpan> runs, ByteWriter& writer,
+void encode_link_stream(std::span<const LinkSpan> runs, const RankTable* tiles, ByteWriter& writer,
                         const std::function<void(LinkSpan)>& finish_group) {
   std::vector<LinkSpan> groups;
   std::size_t link_count = 0;
@@ -47,15 +47,15 @@ void encode_link_stream(std::span<const LinkSpan> runs, ByteWriter& writer,
 
   LinkKey previous_key = 0;
   for (const LinkSpan& group : groups) {
-    writer.write_value<std::uint16_t>(group.size);
-    encode_group_keys({group.keys, group.size}, previous_key, dictionary, writer);
+    encode_group_keys({group.keys, group.size}, previous_key, dictionary, tiles, writer);
     finish_group(group);
     previous_key = group.keys[group.size - 1];
   }
 }
 
-Result<LinkStreamDecoder> LinkStreamDecoder::open(ByteReader& reader) {
+Result<LinkStreamDecoder> LinkStreamDecoder::open(ByteReader& reader, const TileRanks* tiles) {
   LinkStreamDecoder decoder;
+  decoder.tiles_ = tiles;
   TRAFMAT_ASSIGN(decoder.link_count_, reader.read_value<std::uint32_t>());
   TRAFMAT_ASSIGN(const std::size_t dictionary_size, reader.read_value<std::uint16_t>());
   TRAFMAT_ASSIGN(const ByteSpan bytes, reader.read_bytes(dictionary_size * sizeof(std::uint32_t)));
@@ -64,8 +64,10 @@ Result<LinkStreamDecoder> LinkStreamDecoder::open(ByteReader& reader) {
   return decoder;
 }
 
-Result<std::size_t> LinkStreamDecoder::read_group_size(ByteReader& reader) const {
-  TRAFMAT_ASSIGN(const std::size_t group_size, reader.read_value<std::uint16_t>());
+Result<std::size_t> LinkStreamDecoder::read_group_size(ByteReader& reader) {
+  TRAFMAT_ASSIGN(const std::size_t header, reader.read_value<std::uint16_t>());
+  is_ranked_ = tiles_ != nullptr && (header & kRankedGroupFlag) != 0;
+  const std::size_t group_size = header - (is_ranked_ ? kRankedGroupFlag : 0);
   const std::size_t max_size = std::min(kMaxGroupSize, link_count_ - decoded_link_count_);
   if (group_size == 0 || group_size > max_size) {
     return make_error(ErrorCode::kInvalidArgument, "group_size={} must be in [1, {}]", group_size,
@@ -75,8 +77,8 @@ Result<std::size_t> LinkStreamDecoder::read_group_size(ByteReader& reader) const
 }
 
 Status LinkStreamDecoder::decode_keys(ByteReader& reader, std::span<LinkKey> keys) {
-  TRAFMAT_ASSIGN(const bool is_increasing,
-                 decode_group_keys(reader, previous_key_, dictionary_, keys));
+  TRAFMAT_ASSIGN(const bool is_increasing, decode_group_keys(reader, previous_key_, dictionary_,
+                                                             is_ranked_ ? tiles_ : nullptr, keys));
   if (!is_increasing || (decoded_link_count_ > 0 && keys.front() <= previous_key_)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the group at link_index={} is not strictly increasing", decoded_link_count_);

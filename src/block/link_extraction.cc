@@ -95,7 +95,8 @@ class LinkExtractor {
     for (std::size_t begin = 0; begin < size; begin += kDivisionStepSize) {
       reader_.read_entries(std::min(kDivisionStepSize, size - begin), step);
       anonymizer_.anonymize_keys({step.keys.get(), step.size});
-      cells.append_entries({step.keys.get(), step.size}, step.slice_counts.get(), grid);
+      cells.append_entries({step.keys.get(), step.size}, step.slice_counts.get(),
+                           [grid, keys = step.keys.get()](std::size_t i) { return grid(keys[i]); });
     }
 
     BucketReader cell_reader(cells.list_chunks());

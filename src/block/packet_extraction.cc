@@ -30,7 +30,7 @@ static_assert(kSegmentWordMask <= kMaxSortedWord);
 // Anonymizes at most PseudonymCache::kMaxLinkCount packets of one bucket, and appends their segment
 // words to their parts. Prefetches as many bytes at `prefetch_address`.
 void split_step(std::span<const PacketWord> words, LinkKey bucket_first_key, PseudonymCache* cache,
-                const TileSplitter* splitter, const std::uint8_t* prefetch_address,
+                const TileSplitter& splitter, const std::uint8_t* prefetch_address,
                 ChunkedBuckets& parts) {
   alignas(64) std::array<LinkKey, PseudonymCache::kMaxLinkCount + kLinkPadding> keys;
   for (std::size_t i = 0; i < words.size(); ++i) {
@@ -42,15 +42,13 @@ void split_step(std::span<const PacketWord> words, LinkKey bucket_first_key, Pse
   if (cache != nullptr) {
     cache->anonymize_links({keys.data(), words.size()});
   }
-  alignas(64) std::array<std::uint16_t, PseudonymCache::kMaxLinkCount> part_indexes{};
-  for (std::size_t i = 0; splitter != nullptr && i < words.size(); ++i) {
-    part_indexes[i] = splitter->find_part(keys[i]);
-  }
+  alignas(64) std::array<std::uint32_t, PseudonymCache::kMaxLinkCount + kLinkPadding> tiles;
+  compute_tiles({keys.data(), words.size()}, tiles.data());
   for (std::size_t i = 0; i < words.size(); ++i) {
     keys[i] = (keys[i] << kSliceIndexBits & kSegmentWordMask) | (words[i] & kSliceIndexMask);
   }
   parts.append_elements(
-      words.size(), [&](std::size_t i) { return part_indexes[i]; },
+      words.size(), [&](std::size_t i) { return splitter.find_part(tiles[i]); },
       [&](std::size_t i) { return keys[i]; });
 }
 
@@ -114,7 +112,8 @@ PacketExtractor::PacketExtractor(PacketBuckets buckets, const CryptoPan* crypto_
       prefix_bits_(buckets.get_index_bits()),
       segment_ends_(splitter != nullptr ? splitter->get_part_count() : 1),
       parts_(buckets.count_bytes(), segment_ends_.size() + 1) {
-  split_packets(std::move(buckets), crypto_pan, splitter);
+  static const TileSplitter single_part(std::array{get_all_tiles()});
+  split_packets(std::move(buckets), crypto_pan, splitter != nullptr ? *splitter : single_part);
   TRAFMAT_CHECK(parts_.count_bucket_bytes(segment_ends_.size()) == 0, "a tile is in no part");
   chunks_ = parts_.list_chunks().chunks;
   std::size_t max_segment_size = 0;
@@ -131,7 +130,7 @@ PacketExtractor::PacketExtractor(PacketBuckets buckets, const CryptoPan* crypto_
 }
 
 void PacketExtractor::split_packets(PacketBuckets buckets, const CryptoPan* crypto_pan,
-                                    const TileSplitter* splitter) {
+                                    const TileSplitter& splitter) {
   std::optional<PseudonymCache> cache;
   if (crypto_pan != nullptr) {
     cache.emplace(*crypto_pan, packet_count_);

@@ -34,7 +34,7 @@ class PacketExtractor {
   using SegmentEnds = std::array<std::uint32_t, kSegmentCount>;  // In words.
 
   void split_packets(PacketBuckets buckets, const CryptoPan* crypto_pan,
-                     const TileSplitter* splitter);
+                     const TileSplitter& splitter);
   // Copies further chunks to words_ until it holds `word_count`.
   void read_words(std::size_t word_count);
 

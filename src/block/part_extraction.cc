@@ -25,8 +25,11 @@ EntryBuckets split_entries(EntryBuckets buckets, const CryptoPan* crypto_pan,
     for (std::size_t begin = 0; begin < size; begin += kSplitStepSize) {
       anonymizer.read_distinct_entries(std::min(kSplitStepSize, size - begin), step);
       parts.reuse_chunks(anonymizer.get_reader().get_last_chunks());
-      parts.append_entries({step.keys.get(), step.size}, step.slice_counts.get(),
-                           [&splitter](LinkKey key) { return splitter.find_part(key); });
+      visit_tiles({step.keys.get(), step.size}, [&](std::size_t offset, auto tiles) {
+        parts.append_entries(
+            {&step.keys[offset], tiles.size()}, &step.slice_counts[offset],
+            [&splitter, tiles](std::size_t i) { return splitter.find_part(tiles[i]); });
+      });
     }
   }
   parts.adopt_storage(std::move(buckets));

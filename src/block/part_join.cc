@@ -91,7 +91,7 @@ Result<SharedBytes> join_parts(std::span<const SharedBytes> tables_and_parts) {
   }
   TRAFMAT_ASSIGN(const std::vector<PartView> parts,
                  validate_parts(tables, tables_and_parts.subspan(1)));
-  BlockWriter block_writer(BlockScope::kFrame);
+  BlockWriter block_writer;
   for (std::size_t index = 0; index < get_fragment_count(tables.valid); ++index) {
     const OffsetRange fragment = get_fragment_range(tables.valid, index);
     std::vector<LayerPtr> slices(get_slice_count(fragment));

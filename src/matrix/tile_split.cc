@@ -53,14 +53,13 @@ class PartBuffers {
     }
   }
 
-  void add_links(LinkSpan links, const PartTable& part_by_tile) {
+  void add_links(LinkSpan links, const std::uint32_t* tiles, const PartTable& part_by_tile) {
     const MutableLinkSpan buffer = buffer_;
     for (std::size_t index = 0; index < links.size; ++index) {
-      const LinkKey key = links.keys[index];
-      const std::size_t part = part_by_tile[get_tile(key)];
+      const std::size_t part = part_by_tile[tiles[index]];
       Cursor& cursor = cursors_[part];
       const std::uint32_t position = cursor.position++;
-      buffer.keys[position] = key;
+      buffer.keys[position] = links.keys[index];
       buffer.counts[position] = links.counts[index];
       if (position + 1 == cursor.end) [[unlikely]] {
         flush_part(part);
@@ -99,18 +98,26 @@ class PartBuffers {
 
 }  // namespace
 
+std::vector<std::uint32_t> list_tiles(const TileSet& tiles) {
+  std::vector<std::uint32_t> list;
+  list.reserve(std::bit_ceil(tiles.count()));
+  const auto words = std::bit_cast<TileWords>(tiles);
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    for (std::uint64_t word = words[index]; word != 0; word &= word - 1) {
+      list.push_back(64 * index + std::countr_zero(word));
+    }
+  }
+  return list;
+}
+
 TileSplitter::TileSplitter(std::span<const TileSet> parts) : parts_(parts.begin(), parts.end()) {
   TRAFMAT_CHECK(parts.size() <= kTileCount);
   part_by_tile_.fill(parts.size());
   for (std::size_t part = 0; part < parts.size(); ++part) {
     tile_counts_.push_back(parts[part].count());
-    const auto words = std::bit_cast<TileWords>(parts[part]);
-    for (std::size_t index = 0; index < words.size(); ++index) {
-      for (std::uint64_t word = words[index]; word != 0; word &= word - 1) {
-        const std::size_t tile = 64 * index + std::countr_zero(word);
-        TRAFMAT_CHECK(part_by_tile_[tile] == parts.size(), "tile={} is in two parts", tile);
-        part_by_tile_[tile] = part;
-      }
+    for (const std::uint32_t tile : list_tiles(parts[part])) {
+      TRAFMAT_CHECK(part_by_tile_[tile] == parts.size(), "tile={} is in two parts", tile);
+      part_by_tile_[tile] = part;
     }
   }
 }
@@ -123,7 +130,9 @@ std::vector<LayerPtr> TileSplitter::split_layer(const Layer& layer) const {
   }
   PartBuffers buffers(builders);
   for (const LayerChunk& chunk : layer.get_chunks()) {
-    buffers.add_links(chunk.links, part_by_tile_);
+    visit_tiles({chunk.links.keys, chunk.links.size}, [&](std::size_t offset, auto tiles) {
+      buffers.add_links(chunk.links.subspan(offset, tiles.size()), tiles.data(), part_by_tile_);
+    });
   }
   std::vector<LayerPtr> parts(builders.size());
   for (std::size_t part = 0; part < parts.size(); ++part) {
@@ -142,10 +151,14 @@ TileFilter::TileFilter(const TileSet& tiles) : tile_count_(tiles.count()) {
 
 bool TileFilter::selects_all_links(std::span<const LinkKey> keys) const {
   std::uint8_t is_selected = 1;
+  visit_tiles(keys, [&](std::size_t /*offset*/, auto tiles) {
+    std::uint8_t is_batch_selected = 1;
 #pragma clang loop vectorize(disable) unroll_count(8)
-  for (const LinkKey key : keys) {
-    is_selected &= is_selected_[get_tile(key)];
-  }
+    for (const std::uint32_t tile : tiles) {
+      is_batch_selected &= is_selected_[tile];
+    }
+    is_selected &= is_batch_selected;
+  });
   return is_selected != 0;
 }
 
@@ -154,13 +167,12 @@ LayerBuilder TileFilter::make_builder(std::size_t link_count) const {
 }
 
 void TileFilter::append_selected_links(LinkSpan links, LayerBuilder& builder) const {
-  constexpr std::size_t kBatchSize = 1024;
-  std::array<std::uint8_t, kBatchSize + kBitmapWordBits> labels;
-  std::array<std::uint64_t, kBatchSize / kBitmapWordBits> bitmap;
-  for (std::size_t begin = 0; begin < links.size; begin += kBatchSize) {
-    const LinkSpan batch = links.subspan(begin, std::min(kBatchSize, links.size - begin));
+  std::array<std::uint8_t, kTileBatchSize + kBitmapWordBits> labels;
+  std::array<std::uint64_t, kTileBatchSize / kBitmapWordBits> bitmap;
+  visit_tiles({links.keys, links.size}, [&](std::size_t offset, auto tiles) {
+    const LinkSpan batch = links.subspan(offset, tiles.size());
     for (std::size_t index = 0; index < batch.size; ++index) {
-      labels[index] = is_selected_[get_tile(batch.keys[index])];
+      labels[index] = is_selected_[tiles[index]];
     }
     std::fill_n(&labels[batch.size], kBitmapWordBits, 0);
     const std::size_t word_count = round_up(batch.size, kBitmapWordBits) / kBitmapWordBits;
@@ -172,7 +184,7 @@ void TileFilter::append_selected_links(LinkSpan links, LayerBuilder& builder) co
       compress_links(batch, bitmap.data(), output);
     }
     builder.commit_links(link_count);
-  }
+  });
 }
 
 LayerPtr filter_layer(const LayerPtr& layer, const TileSet& tiles) {

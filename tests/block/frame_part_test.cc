@@ -152,7 +152,7 @@ class SplitFrameTest : public testing::Test {
     std::iota(&links.entries.keys[0], &links.entries.keys[link_count], 1);
     std::fill_n(links.entries.slice_counts.get(), link_count, 1);
     std::fill_n(links.counts.get(), link_count, 1);
-    BlockWriter writer(scope);
+    BlockWriter writer = scope == BlockScope::kPart ? BlockWriter(get_all_tiles()) : BlockWriter();
     writer.add_fragment({valid, std::move(links)}, BlockLayout::kSingleFragments);
     return SharedBytes::copy_from(writer.finish_blocks());
   }
@@ -194,6 +194,26 @@ TEST_F(SplitFrameTest, WholeWindowsOfChangingTrafficJoinToTheUnsplitFrame) {
         build_frame(offset, batch, {BlockLayout::kPairedFragments, &splitter_})}) {
     EXPECT_TRUE(std::ranges::equal(join_parts(split).value().span(), unsplit.span()));
   }
+}
+
+TEST_F(SplitFrameTest, PartsOmitTheBitsThatTheirTilesImplyUnlessRowsAreDense) {
+  constexpr std::size_t kPacketCount = 1 << 19;
+  std::vector<TileSet> tile_sets(32);
+  for (std::size_t tile = 0; tile < kTileCount; ++tile) {
+    tile_sets[tile % tile_sets.size()].set(tile);
+  }
+  const TileSplitter splitter(tile_sets);
+  const auto get_extra_bits_per_packet = [&](TrafficShape shape) {
+    const auto headers = make_headers(shape, kPacketCount, random_);
+    double byte_count = -static_cast<double>(build_frame(0, headers, {}).front().size());
+    for (const SharedBytes& part : build_frame(0, headers, {.splitter = &splitter})) {
+      byte_count += static_cast<double>(part.size());
+    }
+    return 8 * byte_count / kPacketCount;
+  };
+  // Without ranks the first is 5, and with ranks the second is above 7.
+  EXPECT_LT(get_extra_bits_per_packet(TrafficShape::kUniform), 0.5);
+  EXPECT_LT(get_extra_bits_per_packet(TrafficShape::kSequentialScan), 7);
 }
 
 TEST_F(SplitFrameTest, TablesAloneAreNeitherValidatedNorDecodedAsAFrame) {

@@ -94,7 +94,7 @@ TEST_P(FrameTest, ValidationRefusesWrongSliceCounts) {
     links.entries.slice_counts[0] = PackedSliceCounts{1} << 8 * single_packet_slice;
     links.counts[0] = 1;
     links.counts[1] = wide_count;
-    BlockWriter writer(BlockScope::kFrame);
+    BlockWriter writer;
     writer.add_fragment({frame.valid, std::move(links)}, BlockLayout::kSingleFragments);
     frame.blocks[0].bytes = *ByteReader(writer.finish_blocks()).read_section();
     return get_validation_error(frame);

@@ -127,6 +127,18 @@ TEST_P(LayerKernelTest, SumOfUnevenLayersMatchesReference) {
   }
 }
 
+TEST_P(LayerKernelTest, TilesOfVectorsMatchThoseOfSingleLinks) {
+  std::vector<LinkKey> keys(kTileBatchSize + 37 + kLinkPadding);
+  std::ranges::generate(keys, std::ref(random_));
+  std::size_t visited_count = 0;
+  visit_tiles(std::span(keys).first(kTileBatchSize + 37), [&](std::size_t offset, auto tiles) {
+    for (std::size_t index = 0; index < tiles.size(); ++index, ++visited_count) {
+      ASSERT_EQ(tiles[index], get_tile(keys[offset + index]));
+    }
+  });
+  EXPECT_EQ(visited_count, kTileBatchSize + 37);
+}
+
 TEST(PackedLayerTest, IsFlatOnlyWithNearlyOneLinkPerPacket) {
   LinkMap links;
   for (LinkKey key = 0; key < 1000; ++key) {
