@@ -32,6 +32,9 @@ class LayerReader {
   // Moves the start of the next read to the first-level cache.
   void prefetch_links() const {
     for (const void* const address : cursor_.next_addresses) {
+      if (address == nullptr) {
+        continue;
+      }
       for (const std::size_t offset : {0, 64, 128}) {
         __builtin_prefetch(static_cast<const std::byte*>(address) + offset);
       }
