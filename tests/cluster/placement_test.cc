@@ -120,6 +120,14 @@ TEST(PlacementTest, ThirdOfAShareMovesToAtMostFourNodes) {
   EXPECT_THAT(receivers, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(4))));
 }
 
+TEST(PlacementTest, FirstOwnersHaveConsecutiveTiles) {
+  for (const std::size_t node_count : {6, 32}) {
+    const Placement placement =
+        create_formed_placement(std::vector<std::uint32_t>(node_count, 100), 4);
+    EXPECT_TRUE(std::ranges::is_sorted(placement.tile_owners)) << "node_count=" << node_count;
+  }
+}
+
 TEST(PlacementTest, FewReceiversGetTilesOfSeveralDonors) {
   Placement placement = create_formed_placement(std::vector<std::uint32_t>(20, 100), 64);
   for (const NodeId donor : {4, 8, 15}) {

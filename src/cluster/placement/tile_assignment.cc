@@ -75,15 +75,28 @@ Group select_affected_owners(std::vector<Owner>& owners, std::size_t unassigned_
   return group;
 }
 
+// Fills the last `received_counts` slots of each owner with consecutive elements of `tiles`. Every
+// part and manifest lists the runs of its tiles, so these should be few.
+void distribute_tiles(const Tiles& tiles, const std::map<Owner*, std::size_t>& received_counts) {
+  auto next_tile = tiles.begin();
+  for (const auto& [receiver, count] : received_counts) {
+    std::copy_n(next_tile, count, receiver->tiles.end() - static_cast<std::ptrdiff_t>(count));
+    next_tile += static_cast<std::ptrdiff_t>(count);
+  }
+}
+
 // Minimizes the highest load in `group`. Returns whether a tile was assigned or moved.
 bool balance_group(const Group& group, const Tiles& unassigned) {
-  for (const std::uint32_t tile : unassigned) {
-    std::ranges::min(group, compare_load(1))->tiles.push_back(tile);
+  std::map<Owner*, std::size_t> received_counts;
+  for (std::size_t count = 0; count < unassigned.size(); ++count) {
+    Owner* const receiver = std::ranges::min(group, compare_load(1));
+    receiver->tiles.emplace_back();
+    ++received_counts[receiver];
   }
+  distribute_tiles(unassigned, std::exchange(received_counts, {}));
   // A donor's tiles are collected first, so that each receiver gets those of only one or two
   // donors.
   std::map<Owner*, Tiles> donated_tiles;
-  std::map<Owner*, std::size_t> received_counts;
   while (!group.empty()) {
     Owner& donor = *std::ranges::max(group, compare_load(0));
     Owner& receiver = *std::ranges::min(group, compare_load(1));
@@ -99,11 +112,7 @@ bool balance_group(const Group& group, const Tiles& unassigned) {
   for (const auto& [donor, tiles] : donated_tiles) {
     moved_tiles.insert(moved_tiles.end(), tiles.begin(), tiles.end());
   }
-  auto next_tile = moved_tiles.begin();
-  for (const auto& [receiver, count] : received_counts) {
-    std::copy_n(next_tile, count, receiver->tiles.end() - static_cast<std::ptrdiff_t>(count));
-    next_tile += static_cast<std::ptrdiff_t>(count);
-  }
+  distribute_tiles(moved_tiles, received_counts);
   return !unassigned.empty() || !moved_tiles.empty();
 }
 
