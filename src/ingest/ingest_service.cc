@@ -198,8 +198,7 @@ Task<RpcResult<wire::BatchDecision>> IngestService::build_and_append_frame(
   frame.request.clear_receipts();
   TRAFMAT_CO_ASSIGN(frame.attachments,
                     co_await build_raw_frame(context_, builder_, appender.get_encoding_layout(),
-                                             position, request.attachments));
-  request.attachments.clear();
+                                             position, std::move(request.attachments)));
   const TimePoint deadline = Clock::now() + kRawFrameRetryTimeout;
   co_return co_await appender.append_frame(
       frame, [deadline](const Error& error) { return should_retry_raw_frame(error, deadline); });

@@ -37,9 +37,15 @@ Task<> RawBatchQueue::process_batch(RawBatch batch) {
     std::optional<FeedPosition> position;
     if (log_end_ && log_end_->sequence == batches_.front().sequences.begin) {
       position = log_end_;
-      co_await wait_for_more_batches(log_end_->valid_offset);
     }
-    const std::vector<SharedBytes> group = get_next_group();
+    if (next_frame_ && next_frame_->position != position) {
+      next_frame_.reset();
+    }
+    if (position && !next_frame_) {
+      co_await wait_for_more_batches(position->valid_offset);
+    }
+    std::vector<SharedBytes> group = get_group(0);
+    group.resize(next_frame_ ? next_frame_->batch_count : group.size());
     Task<RpcResult<wire::BatchDecision>> request =
         position ? append_group(*position, group) : check_group(group);
     const RpcResult<wire::BatchDecision> response = co_await std::move(request);
@@ -66,10 +72,13 @@ Task<> RawBatchQueue::wait_for_more_batches(std::uint64_t valid_begin) {
   }
 }
 
-std::vector<SharedBytes> RawBatchQueue::get_next_group() const {
+std::vector<SharedBytes> RawBatchQueue::get_group(std::size_t first_index) const {
   std::vector<SharedBytes> group;
-  OffsetRange sequences{batches_.front().sequences.begin, batches_.front().sequences.begin};
-  for (const RawBatch& batch : batches_) {
+  const std::uint64_t first_sequence =
+      first_index == 0 ? batches_.front().sequences.begin : batches_[first_index - 1].sequences.end;
+  OffsetRange sequences{first_sequence, first_sequence};
+  for (std::size_t index = first_index; index < batches_.size(); ++index) {
+    const RawBatch& batch = batches_[index];
     if (batch.sequences.begin != sequences.end || sequences.size() >= kTargetGroupHeaderCount ||
         group.size() == kMaxFrameBatchCount) {
       break;
@@ -84,14 +93,33 @@ bool RawBatchQueue::should_retry(const Error& error) const {
   return should_retry_raw_frame(error, deadline_);
 }
 
+RawBatchQueue::PendingFrame RawBatchQueue::start_frame(const Executor& executor,
+                                                       FeedPosition position,
+                                                       std::vector<SharedBytes> group) {
+  const std::size_t batch_count = group.size();
+  return {position, batch_count,
+          start_task(executor, build_raw_frame(context_, builder_, appender_.get_encoding_layout(),
+                                               position, std::move(group)))};
+}
+
 Task<RpcResult<wire::BatchDecision>> RawBatchQueue::append_group(
     FeedPosition position, std::span<const SharedBytes> group) {
   OutgoingFrame frame{.timeout = kCallTimeout, .connection_index = kRawFrameConnectionIndex};
   frame.request.set_feed(feed_);
   frame.request.set_append_id(generate_random_id());
-  TRAFMAT_CO_ASSIGN(frame.attachments,
-                    co_await build_raw_frame(context_, builder_, appender_.get_encoding_layout(),
-                                             position, group));
+  const Executor executor = co_await asio::this_coro::executor;
+  std::optional<PendingFrame> pending = std::exchange(next_frame_, std::nullopt);
+  if (!pending) {
+    pending = start_frame(executor, position, {group.begin(), group.end()});
+  }
+  TRAFMAT_CO_ASSIGN(frame.attachments, co_await pending->attachments.wait());
+  if (std::vector<SharedBytes> next_group = get_group(group.size());
+      RpcPayload{.attachments = next_group}.get_byte_count() >=
+      get_window_size(kBlockLevel) * sizeof(PacketHeader)) {
+    TRAFMAT_CO_ASSIGN(const FrameView tables, FrameView::parse(frame.attachments.front().span()));
+    next_frame_ =
+        start_frame(executor, {tables.sequences.end, tables.valid.end}, std::move(next_group));
+  }
   co_return co_await appender_.append_frame(frame,
                                             std::bind_front(&RawBatchQueue::should_retry, this));
 }
@@ -125,6 +153,7 @@ void RawBatchQueue::apply_decision(const wire::BatchDecision& decision, std::siz
     }
     return;
   }
+  next_frame_.reset();
   TRAFMAT_CHECK(decision.duplicate_count() <= group_size);
   for (std::size_t index = 0; index < decision.duplicate_count(); ++index) {
     finish_first_batch(BatchOutcome{.duplicate = true, .next_sequence = decision.next_sequence()});

@@ -25,9 +25,9 @@ struct RawBatch {
 };
 
 // One connection's raw batches for one feed. One frame is in flight, and the batches that arrive
-// meanwhile, or during a RawBatchDelay, share the next. Bodies are kept until they are decided,
-// because a frame must be rebuilt if another client commits some of its batches first. Confined to
-// one executor.
+// meanwhile, or during a RawBatchDelay, share the next, which is built meanwhile if it fills a
+// block. Bodies are kept until they are decided, because a frame must be rebuilt if another client
+// commits some of its batches first. Confined to one executor.
 class RawBatchQueue {
  public:
   RawBatchQueue(ServiceContext& context, const FrameBuilder& builder, FeedId feed,
@@ -41,9 +41,18 @@ class RawBatchQueue {
   Task<> process_batch(RawBatch batch);
 
  private:
+  // A frame that is being built.
+  struct PendingFrame {
+    FeedPosition position;
+    std::size_t batch_count = 0;
+    Future<Result<Attachments>> attachments;
+  };
+
   Task<> wait_for_more_batches(std::uint64_t valid_begin);
-  // Returns the bodies of the leading batches that fit in one frame.
-  [[nodiscard]] std::vector<SharedBytes> get_next_group() const;
+  // Returns the bodies of the batches from `first_index` on that fit in one frame.
+  [[nodiscard]] std::vector<SharedBytes> get_group(std::size_t first_index) const;
+  [[nodiscard]] PendingFrame start_frame(const Executor& executor, FeedPosition position,
+                                         std::vector<SharedBytes> group);
   Task<RpcResult<wire::BatchDecision>> append_group(FeedPosition position,
                                                     std::span<const SharedBytes> group);
   Task<RpcResult<wire::BatchDecision>> check_group(std::span<const SharedBytes> group);
@@ -60,6 +69,7 @@ class RawBatchQueue {
   std::deque<RawBatch> batches_;
   Notifier batch_added_;
   RawBatchDelay delay_;
+  std::optional<PendingFrame> next_frame_;              // Valid if the frame in flight is appended.
   std::optional<FeedPosition> log_end_;                 // As last reported; the leader verifies it.
   TimePoint deadline_;                                  // For deciding the first batch.
   std::optional<Result<BatchOutcome>> voided_outcome_;  // Set once a batch has failed.

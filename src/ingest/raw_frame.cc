@@ -17,7 +17,7 @@ constexpr std::size_t kMaxScratchBytes = std::size_t{52} << 20;
 Task<Result<std::vector<SharedBytes>>> build_raw_frame(ServiceContext& context,
                                                        const FrameBuilder& builder,
                                                        PartLayoutPtr layout, FeedPosition position,
-                                                       std::span<const SharedBytes> batches) {
+                                                       std::vector<SharedBytes> batches) {
   std::vector<HeaderSpan> spans;
   std::size_t header_count = 0;
   for (const SharedBytes& batch : batches) {

@@ -39,11 +39,11 @@ Task<std::invoke_result_t<Function&>> run_ingest_job(WorkerPool& workers, std::s
 }
 
 // Builds the frame of the consecutive .hdr `batches`, split by `layout` if it is large. Returns
-// kInvalidArgument or kTooLarge if they violate the limits of a batch or a frame. The arguments
+// kInvalidArgument or kTooLarge if they violate the limits of a batch or a frame. The references
 // must outlive the task.
 Task<Result<std::vector<SharedBytes>>> build_raw_frame(ServiceContext& context,
                                                        const FrameBuilder& builder,
                                                        PartLayoutPtr layout, FeedPosition position,
-                                                       std::span<const SharedBytes> batches);
+                                                       std::vector<SharedBytes> batches);
 
 }  // namespace trafmat

@@ -116,6 +116,28 @@ TEST_F(RawBatchTest, RefusalVoidsPipelinedBatchesThatArriveLater) {
   expect_log_contents(20);
 }
 
+// Each batch fills a block, so its frame is built while the previous one commits.
+TEST_F(RawBatchTest, FramesBuiltAheadAreAppendedUnlessAnotherClientCommitsFirst) {
+  constexpr std::uint64_t kBatchSize = 1'100'000;
+  const auto get_range = [](std::uint64_t index) {
+    return OffsetRange{index * kBatchSize, (index + 1) * kBatchSize};
+  };
+  const auto pipeline = make_pipeline(0);
+  ASSERT_EQ(await_outcome(pipeline->submit_batch(0, 0, make_batch(get_range(0)))),
+            "appended 1100000");
+  ASSERT_EQ(send_batch(1, get_range(1)), "appended 2200000");
+  const std::array batches{make_batch(get_range(1)), make_batch(get_range(2)),
+                           make_batch(get_range(3))};
+  std::vector<PendingOutcome> outcomes;
+  for (const SharedBytes& batch : batches) {
+    outcomes.push_back(pipeline->submit_batch(0, (outcomes.size() + 1) * kBatchSize, batch));
+  }
+  EXPECT_EQ(await_outcome(outcomes[0]), "duplicate 2200000");
+  EXPECT_EQ(await_outcome(outcomes[1]), "appended 3300000");
+  EXPECT_EQ(await_outcome(outcomes[2]), "appended 4400000");
+  expect_log_contents(4 * kBatchSize);
+}
+
 TEST_F(RawBatchTest, InvalidRequestsLeaveTheFeedUnchanged) {
   const auto pipeline = make_pipeline(0);
   const SharedBytes batch = make_batch({0, 2});
