@@ -8,8 +8,6 @@
 namespace trafmat {
 namespace {
 
-// With fewer nodes a group has one data part, so its parity is no smaller than the log's copies.
-constexpr std::size_t kMinLayoutNodeCount = 5;
 // Below these sizes, the messages and disk writes of the parts cost more than the bytes they save.
 constexpr std::size_t kMinSplitFrameBytes = std::size_t{256} << 10;
 constexpr std::size_t kMinMeanPartBytes = std::size_t{4} << 10;

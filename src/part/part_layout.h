@@ -21,6 +21,9 @@ namespace trafmat {
 // busy. Longer than the delay at which a node is marked down or overloaded, and loses its tiles.
 inline constexpr Duration kMaxPartDelay = std::chrono::milliseconds(750);
 
+// With fewer nodes a group has one data part, so its parity is no smaller than the log's copies.
+inline constexpr std::size_t kMinLayoutNodeCount = 5;
+
 struct PartNode {
   NodeId id = 0;
   std::string rpc_address;

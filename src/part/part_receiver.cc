@@ -94,6 +94,9 @@ Task<RpcResult<wire::PartReceipt>> PartReceiver::handle_write(
   if (!info.is_parity) {
     parts_.cache_part(info.id, bytes);
   }
+  const FreeSpace space = parts_.get_store().get_free_space();
+  receipt->set_usable_bytes(space.usable_bytes);
+  receipt->set_is_nearly_full(space.is_nearly_full);
   sign_receipt(info.id, info.valid_end, cluster_.get_incarnation(), *receipt);
   co_return std::move(*receipt);
 }

@@ -110,7 +110,10 @@ class PartWriter::Attempt : public std::enable_shared_from_this<Attempt> {
     if (write.is_late) {
       --state_->suspensions[write.node].late_write_count;
     }
-    if (!response.ok()) {
+    if (response.ok()) {
+      state_->free_space.record_receipt(write.node, response->message, Clock::now());
+    } else {
+      state_->free_space.record_refusal(write.node, response.error(), Clock::now());
       state_->suspensions[write.node].end_time = Clock::now() + kSuspensionTime;
     }
     if (parts_.empty() || has_receipt_[write.index]) {
@@ -237,6 +240,7 @@ Task<Result<wire::FrameReceipts>> PartWriter::write_parts(
     part_tiles.push_back(part.tiles);
     valid = part.valid;
   }
+  layout = state_->free_space.adjust_weights(std::move(layout), Clock::now());
   // A failed attempt excludes a node from the next one, whose groups are therefore narrower.
   std::vector<const PartNode*> nodes;
   for (const PartNode& node : layout->nodes) {

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "common/service_context.h"
+#include "part/free_space_table.h"
 #include "part/part_layout.h"
 #include "protocol/part.pb.h"
 #include "rpc/client.h"
@@ -47,6 +48,7 @@ class PartWriter {
     FeedId feed = 0;
     PartTransport transport;
     std::map<NodeId, Suspension> suspensions;
+    FreeSpaceTable free_space;
 
     [[nodiscard]] bool is_usable(const PartNode& node) const;
   };

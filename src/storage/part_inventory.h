@@ -20,6 +20,12 @@ struct InventorySummary {
   std::uint64_t oldest_written_offset = UINT64_MAX;
 };
 
+// The default is that of a full disk.
+struct FreeSpace {
+  std::uint64_t usable_bytes = 0;  // Until the disk refuses parts.
+  bool is_nearly_full = true;
+};
+
 // The list of a node's parts. No function waits for the disk.
 class PartInventory {
  public:

@@ -79,6 +79,9 @@ class PartStore final : public PartInventory {
   Task<> scrub_parts(std::function<Duration(std::uint64_t)> get_delay);
 
   Status check_health() const { return segments_.check_health(); }
+  [[nodiscard]] FreeSpace get_free_space() const {
+    return {segments_.get_status().usable_bytes, segments_.is_nearly_full()};
+  }
   [[nodiscard]] PartStoreStatus get_status() const;
 
  private:

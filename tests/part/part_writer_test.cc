@@ -81,7 +81,12 @@ class PartWriterTest : public testing::Test {
     if (refusing_nodes_.contains(node)) {
       co_return make_error(ErrorCode::kDiskFull, "injected failure");
     }
-    co_return make_receipt(node, request, bytes);
+    wire::PartReceipt receipt = make_receipt(node, request, bytes);
+    if (nearly_full_node_) {
+      receipt.set_is_nearly_full(node == nearly_full_node_);
+      receipt.set_usable_bytes(node == nearly_full_node_ ? 1 : 100);
+    }
+    co_return receipt;
   }
 
   void expect_refused(const wire::FrameReceipts& receipts, const std::string& reason) {
@@ -98,6 +103,7 @@ class PartWriterTest : public testing::Test {
   FrameView tables_;
   std::set<NodeId> refusing_nodes_;
   std::set<NodeId> silent_nodes_;
+  std::optional<NodeId> nearly_full_node_;
   std::set<NodeId> written_nodes_;
   PartWriter writer_{context_.workers, 0,
                      [this](const PartNode& node, const auto& request, const CallOptions& options) {
@@ -148,6 +154,15 @@ TEST_F(PartWriterTest, LateAndRefusedPartsAreWrittenElsewhere) {
   for (const NodeId node : silent_nodes_) {
     EXPECT_GT(receipts.delay_seconds().at(node), to_seconds(kMaxPartDelay));
   }
+}
+
+TEST_F(PartWriterTest, NodeThatReportsANearlyFullDiskGetsNoPartOfTheNextFrame) {
+  nearly_full_node_ = 4;
+  ASSERT_OK(write_frame());
+  EXPECT_EQ(written_nodes_.size(), 12U);
+  ASSERT_OK(build_manifest(0, tables_, write_frame().value()));
+  EXPECT_THAT(written_nodes_,
+              testing::AllOf(testing::SizeIs(11), testing::Not(testing::Contains(4))));
 }
 
 TEST_F(PartWriterTest, FailsWithFewerThanThreeUsableNodes) {

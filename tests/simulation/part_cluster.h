@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "part/free_space_table.h"
 #include "part/part_holder.h"
 #include "part/repair_planner.h"
 #include "simulation/simulated_network.h"
@@ -46,6 +47,7 @@ class PartNodeState final : public PartInventory {
   Incarnation incarnation = 0;
   std::optional<PartHolder> holder;  // Set while the process runs.
   InventorySummary summary;
+  TimePoint nearly_full_end;
 };
 
 struct SimulatedRecord {
@@ -73,6 +75,7 @@ struct PartCluster {
   SimulatedNetwork network;
   std::vector<PartNodeState> nodes;
   std::set<NodeId> draining_nodes;
+  FreeSpaceTable free_space;  // Shared by the writers.
   PlacementPtr placement = std::make_shared<Placement>();
   bool is_placement_current = false;
   std::vector<SimulatedRecord> records;  // The committed ones.

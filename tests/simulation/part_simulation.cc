@@ -195,6 +195,7 @@ class PartSimulation {
   void fill_disk(NodeId node) {
     bool& is_full = cluster_.nodes[node].summary.is_full;
     is_full = true;
+    cluster_.nodes[node].nearly_full_end = simulator_.get_time() + 30s;
     simulator_.schedule_event(simulator_.draw_duration(20s), [&is_full] { is_full = false; });
   }
 

@@ -40,6 +40,7 @@ TEST(PartSimulationTest, SeedsReachEveryCriticalSituation) {
                                            "outdated receipt",
                                            "outdated removal",
                                            "part written elsewhere",
+                                           "disk avoided for lack of space",
                                            "removal",
                                            "repair",
                                            "retention floor advanced",

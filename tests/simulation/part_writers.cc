@@ -30,10 +30,18 @@ class FrameWrite : public std::enable_shared_from_this<FrameWrite> {
     for (std::size_t tile = 0; tile < kTileCount; ++tile) {
       nodes_[tile * nodes_.size() / kTileCount].tiles.set(tile);
     }
+    nodes_ = cluster_.free_space
+                 .adjust_weights(std::make_shared<const PartLayout>(PartLayout{.nodes = nodes_}),
+                                 simulator.get_time())
+                 ->nodes;
     std::vector<const PartNode*> nodes;
     for (const PartNode& node : nodes_) {
-      nodes.push_back(&node);
+      node.weight > 0 ? nodes.push_back(&node)
+                      : simulator.count_situation("disk avoided for lack of space");
       part_tiles_.push_back(node.tiles);
+    }
+    if (nodes.size() < kMinGroupNodeCount) {
+      return submit_frame();
     }
     receipts_.set_attempt(simulator.draw_integer(1, UINT32_MAX));
     placement_.emplace(part_tiles_, nodes, receipts_.attempt());
@@ -53,7 +61,11 @@ class FrameWrite : public std::enable_shared_from_this<FrameWrite> {
         [self, index, node](const Responder<wire::PartReceipt>& respond) {
           respond(self->store_part(index, node));
         },
-        [self, index](const Result<wire::PartReceipt>& receipt) {
+        [self, index, node](const Result<wire::PartReceipt>& receipt) {
+          FreeSpaceTable& table = self->cluster_.free_space;
+          const TimePoint now = self->cluster_.simulator.get_time();
+          receipt ? table.record_receipt(node, *receipt, now)
+                  : table.record_refusal(node, receipt.error(), now);
           self->handle_receipt(index, receipt);
         });
   }
@@ -72,6 +84,8 @@ class FrameWrite : public std::enable_shared_from_this<FrameWrite> {
     wire::PartReceipt receipt;
     receipt.set_node(node);
     receipt.set_byte_count(kPartBytes);
+    receipt.set_is_nearly_full(cluster_.simulator.get_time() < state.nearly_full_end);
+    receipt.set_usable_bytes((receipt.is_nearly_full() ? 1 : 100) * std::uint64_t{kPartBytes});
     receipt.set_linear_fingerprint(std::string(sizeof(LinearFingerprint), '\0'));
     if (!is_parity) {
       receipt.set_tiles(encode_tile_runs(part_tiles_[index]));
