@@ -103,13 +103,17 @@ std::size_t AxisSketch::choose_sample_stride(std::size_t link_count, std::uint32
          1;
 }
 
-std::unique_ptr<AxisSketch> AxisSketch::from_samples(std::span<const LinkSample> samples,
-                                                     AddressProjection projection,
-                                                     std::uint32_t top_count) {
+AxisSketch::Choice AxisSketch::from_samples(std::span<const LinkSample> samples,
+                                            AddressProjection projection, std::uint32_t top_count) {
   const SampleSummary summary = summarize_samples(samples, projection);
   const bool is_ranking_sampled = summary.repeated.size() >= top_count;
   if (!is_ranking_sampled && summary.singleton_count >= kMinConclusiveSampleSize) {
-    return nullptr;
+    std::uint64_t dominant_count = 0;
+    for (const KeyedTotals& address : summary.repeated) {
+      dominant_count += address.totals.degree;
+    }
+    return {.dominant_share =
+                static_cast<double>(dominant_count) / static_cast<double>(summary.link_count)};
   }
   TopSelector most_frequent(top_count);
   for (const KeyedTotals& address : summary.repeated) {
@@ -125,7 +129,7 @@ std::unique_ptr<AxisSketch> AxisSketch::from_samples(std::span<const LinkSample>
   const std::uint32_t bucket_bits = std::clamp<std::uint32_t>(
       std::bit_width(std::max(bucket_count, kSlotsPerRank * pad_top_count(top_count))),
       kMinBucketBits, kMaxBucketBits);
-  return std::make_unique<AxisSketch>(projection, top_count, bucket_bits, summary.repeated);
+  return {std::make_unique<AxisSketch>(projection, top_count, bucket_bits, summary.repeated)};
 }
 
 AxisSketch::AxisSketch(AddressProjection projection, std::uint32_t top_count,

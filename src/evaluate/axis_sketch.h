@@ -45,10 +45,15 @@ class AxisSketch {
   [[nodiscard]] static std::size_t choose_sample_stride(std::size_t link_count,
                                                         std::uint32_t top_count);
 
-  // Returns null if `samples` show a distribution too flat to bound its top `top_count` addresses.
-  [[nodiscard]] static std::unique_ptr<AxisSketch> from_samples(std::span<const LinkSample> samples,
-                                                                AddressProjection projection,
-                                                                std::uint32_t top_count);
+  // The result of from_samples().
+  struct Choice {
+    // Null if the distribution is too flat to bound its top addresses.
+    std::unique_ptr<AxisSketch> sketch;
+    // If so, the share of the links that its few frequent addresses have.
+    double dominant_share = 0;
+  };
+  [[nodiscard]] static Choice from_samples(std::span<const LinkSample> samples,
+                                           AddressProjection projection, std::uint32_t top_count);
 
   AxisSketch(AddressProjection projection, std::uint32_t top_count, std::uint32_t bucket_bits,
              std::span<const KeyedTotals> sampled_addresses);

@@ -36,6 +36,7 @@ AddressRangeSet select_hashes(std::span<const ShardReport> reports, const QueryO
   double entry_count = 0;
   for (const ShardReport& report : reports) {
     entry_count += report.links.link_count;
+    entry_count -= report.dominant_link_counts[axis];
     for (const KeyedTotals& address : report.bounds[axis].known_addresses) {
       entry_count -= address.totals.degree - 1;
     }

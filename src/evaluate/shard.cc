@@ -241,6 +241,7 @@ Task<Result<ShardReport>> Shard::scan_links() {
         sketch_bytes += sketch->get_memory_bytes();
       } else {
         report.bounds[axis].residual_bound = {report.links.packet_count, link_count_};
+        report.dominant_link_counts[axis] = dominant_shares_[axis] * link_count_;
       }
     }
     sketch_reservation_.shrink_to(sketch_bytes);
@@ -367,7 +368,10 @@ void Shard::create_sketches() {
   const MemoryReservation scratch = context_.memory.force_reserve(sample_size * kBytesPerSample);
   std::size_t sketch_bytes = 0;
   for (const Axis axis : kAxes) {
-    sketches_[axis] = AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
+    AxisSketch::Choice choice =
+        AxisSketch::from_samples(samples, get_projection(axis), options_.top_count);
+    sketches_[axis] = std::move(choice.sketch);
+    dominant_shares_[axis] = choice.dominant_share;
     sketch_bytes += sketches_[axis] ? sketches_[axis]->get_memory_bytes() : 0;
   }
   sketch_reservation_ = context_.memory.force_reserve(sketch_bytes);

@@ -93,6 +93,7 @@ class Shard {
   // Set by scan_links().
   std::vector<Piece> pieces_;
   PerAxis<std::unique_ptr<AxisSketch>> sketches_;  // Null where bounds cannot help.
+  PerAxis<double> dominant_shares_ = {};
   MemoryReservation sketch_reservation_;
   std::uint64_t link_count_ = 0;
 };

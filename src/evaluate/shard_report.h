@@ -31,6 +31,9 @@ struct ShardReport {
   std::uint64_t unfiltered_packet_count = 0;
   LinkTotals links;  // Of the links that pass the query's filters.
   PerAxis<AxisBounds> bounds;
+  // For an axis without known addresses: an estimate of the links of its few frequent addresses,
+  // such as a scanner, which take almost no entries in an exchange.
+  PerAxis<std::uint64_t> dominant_link_counts = {};
   std::uint64_t max_round_entry_count = 1;  // What the shard's node can buffer in an exchange.
 };
 

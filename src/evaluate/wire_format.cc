@@ -126,13 +126,15 @@ wire::EvaluationScanResponse encode_shard_report(const ShardReport& report) {
   message.set_link_count(report.links.link_count);
   message.set_max_link_packets(report.links.max_link_packets);
   message.set_max_round_entry_count(report.max_round_entry_count);
-  for (const AxisBounds& bounds : report.bounds) {
+  for (const Axis axis : kAxes) {
+    const AxisBounds& bounds = report.bounds[axis];
     wire::EvaluationScanResponse::Bounds& output = *message.add_axes();
     encode_totals_list(bounds.known_addresses, *output.mutable_known_addresses());
     encode_totals_list(bounds.heavy_buckets, *output.mutable_heavy_buckets());
     output.set_bucket_bits(bounds.bucket_bits);
     output.set_residual_packets(bounds.residual_bound.packets);
     output.set_residual_degree(bounds.residual_bound.degree);
+    output.set_dominant_link_count(report.dominant_link_counts[axis]);
   }
   return message;
 }
@@ -149,6 +151,7 @@ Result<ShardReport> decode_shard_report(const wire::EvaluationScanResponse& mess
     AxisBounds& bounds = report.bounds[axis];
     bounds.bucket_bits = input.bucket_bits();
     bounds.residual_bound = {input.residual_packets(), input.residual_degree()};
+    report.dominant_link_counts[axis] = input.dominant_link_count();
     TRAFMAT_TRY(
         check_field(bounds.bucket_bits >= kMinBucketBits && bounds.bucket_bits <= kMaxBucketBits,
                     "bucket_bits"));

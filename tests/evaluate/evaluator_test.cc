@@ -279,7 +279,7 @@ TEST_F(RelayedEvaluatorTest, RelaysTakeOverSmallShards) {
 }
 
 TEST_F(RelayedEvaluatorTest, MemberWithManyLinksKeepsItsShard) {
-  generate_matrix(reference::Shape::kScan, 250'000);  // Few enough for one reducer.
+  generate_matrix(reference::Shape::kScan, 400'000);
   const TileSet tiles = cluster_.wait_until_converged()->get_owned_tiles(7);
   for (LayerPtr& layer : matrix_.layers) {
     layer = filter_layer(layer, tiles);
