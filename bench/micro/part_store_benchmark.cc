@@ -34,8 +34,10 @@ class PartFixture {
     close_store();
     runtime_.emplace(1);
     segments_ = SegmentStore::open({.directory = directory_, .identity = {1, 1}}).value();
-    store_ =
-        runtime_->run_blocking(PartStore::open(*segments_, runtime_->get_next_executor())).value();
+    store_ = runtime_
+                 ->run_blocking(PartStore::open(*segments_, runtime_->get_next_executor(),
+                                                {.max_entry_bytes = 0}))
+                 .value();
   }
 
   // Writes `count` parts at random times, and returns their sorted latencies in milliseconds.
@@ -67,6 +69,13 @@ class PartFixture {
   }
 
   [[nodiscard]] std::uint64_t get_sync_count() const { return segments_->get_status().sync_count; }
+  [[nodiscard]] std::uint64_t get_index_bytes() const { return store_->get_status().index_bytes; }
+
+  // Loads the directory of the part's file.
+  void read_part(std::uint64_t index) {
+    const PartId id{static_cast<FeedId>(index % kFeedCount), index};
+    TRAFMAT_CHECK(runtime_->run_blocking(store_->read_part(id)).ok());
+  }
 
  private:
   void close_store() {
@@ -108,15 +117,21 @@ BENCHMARK(measure_part_writes)
     ->Unit(benchmark::kMillisecond);
 
 void measure_part_restart(benchmark::State& state) {
-  PartFixture fixture(40'000);
-  fixture.write_parts(state.range(0), 2400, UINT64_MAX);
+  PartFixture fixture(state.range(1));
+  fixture.write_parts(state.range(0), static_cast<double>(state.range(0)) / 10, UINT64_MAX);
+  fixture.reopen_store();
   for ([[maybe_unused]] auto iteration : state) {
     fixture.reopen_store();
   }
+  state.counters["index_bytes"] = static_cast<double>(fixture.get_index_bytes());
+  const TimePoint start_time = Clock::now();
+  fixture.read_part(0);
+  state.counters["first_read_ms"] = 1000 * to_seconds(Clock::now() - start_time);
 }
 BENCHMARK(measure_part_restart)
-    ->ArgName("parts")
-    ->Arg(25'000)
+    ->ArgNames({"parts", "part_bytes"})
+    ->Args({25'000, 40'000})
+    ->Args({250'000, 4'000})
     ->Iterations(3)
     ->MeasureProcessCPUTime()
     ->UseRealTime()
