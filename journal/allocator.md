@@ -86,3 +86,15 @@ kept up to 144 MiB, and one frame of random pairs takes about 20 MiB.
 
 Limits of 768 MiB and more already had that headroom. The additional page faults of smaller nodes
 were not timed.
+
+## Page faults of the smallest nodes
+
+`cea6bb3` then made nodes below 384 MiB return every freed page at once. jemalloc can instead return only free extents above a size.
+Page faults are of 64 nodes of 192 MiB under 4 million packets/s for 12 s, one run each; release 0.1.0 had 0.34 million. Peaks are of the largest
+batch and two queries.
+
+| Returned at once | Page faults, millions | Runs | Highest peaks, MiB |
+|---|---|---|---|
+| Everything | 2.08 | 15 | 156, 154, 154 |
+| Extents from 1 MiB (chosen) | 0.70 | 30 | 159, 157, 156 |
+| Extents from 8 MiB | 0.66 | 30 | 179, 160, 159 |

@@ -37,3 +37,24 @@ In fact its 32 KiB segments grew to several times that size during slow rolls; i
 ## Costs
 
 A refusal adds one round trip to a roll. A leader that declines its own copy sends three streams instead of two.
+
+## Parts
+
+Parts followed the tiles until a disk refused them. Each writer then sent a part there every 500 ms and again elsewhere, and the node had no
+space left for segments or repair.
+
+| Option | Outcome |
+|---|---|
+| The segments' rule: skip a node with a probability | Rejected on paper: a data part on another node must be forwarded and read remotely, which a disk that is 70% full under retention would pay for good. |
+| Skip every nearly full node | Rejected on paper: equal disks cross the threshold one after another, and the last five would take everything. |
+| **Receipts state the free space. Parity follows it, and data parts leave only a nearly full disk far below the median.** | Chosen |
+
+Five nodes with `disk_quota=400MiB` and one with 150 MiB, two `scan` feeds at 8 million packets/s, one run each:
+
+| Million packets stored | 63 | 94 | 126 | 158 | 189 | 223 | Capacity |
+|---|---|---|---|---|---|---|---|
+| Small disk before, MiB | 87 | 127 | Full | Full | Full | Full | 250 million |
+| After | 77 | 113 | 133 | 132 | 135 | 140 | 244 million |
+
+The small disk now fills last, but the cluster holds 2% less, because groups on five nodes are narrower. I had expected a gain. Moving tiles away from
+a small disk would avoid that, and was not built.

@@ -51,4 +51,4 @@ a part file. A marker per feed and floor, as the logs use, would have cost about
 ## Not done
 
 The index is wholly in memory, about 80 bytes per part with the segment store's own. 10 TB of 40 kB parts would
-need 20 GB. Loading old files' directories on demand would remove that limit.
+need 20 GB. [part-index.md](part-index.md) has since removed that limit, and [disk-roofline.md](disk-roofline.md) the fixed interval.
