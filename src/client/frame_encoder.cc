@@ -4,10 +4,9 @@
 
 namespace trafmat {
 
-Attachments encode_frame(std::unique_ptr<FrameAssembler> assembler, const PartLayoutPtr& layout,
-                         bool is_backlogged) {
+Attachments encode_frame(std::unique_ptr<FrameAssembler> assembler, const PartLayoutPtr& layout) {
   return std::move(*assembler)
-      .finish_frame(is_backlogged ? BlockLayout::kPairedFragments : BlockLayout::kSingleFragments,
+      .finish_frame(BlockLayout::kPairedFragments,
                     layout ? layout->get_splitter() : nullptr,
                     layout ? layout->min_split_bytes : 0);
 }

@@ -58,7 +58,7 @@ Status build_frame(const FrameBuilder& builder, const PartLayoutPtr& layout,
         std::span(headers).subspan(offset, std::min(kMaxBatchHeaderCount, header_count - offset)));
     ++group.batch_count;
   }
-  group.attachments = encode_frame(std::move(assembler), layout, /*is_backlogged=*/false);
+  group.attachments = encode_frame(std::move(assembler), layout);
   return {};
 }
 

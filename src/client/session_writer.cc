@@ -19,9 +19,6 @@ using Fields = WriterState::Fields;
 constexpr std::size_t kMaxGroupBatchCount = std::min(kMaxFrameBatchCount, kMaxRpcAttachmentCount);
 // After a pause, a burst of batches has this long to share a frame.
 constexpr Duration kMinBatchDelay = std::chrono::milliseconds(5);
-// This many unacknowledged frames indicate a slow disk or network, so bytes matter more than CPU
-// time.
-constexpr std::size_t kMinBacklogGroupCount = 2;
 // Behind this many groups, another could not be sent yet, so it grows until it is full.
 constexpr std::size_t kMaxTimedGroupCount = 48;
 
@@ -319,10 +316,9 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
       const FeedPosition end = group.assembler->get_end();
       descriptor.mutable_position()->set_sequence(end.sequence - group.get_header_count());
       descriptor.mutable_position()->set_valid_offset(end.valid_offset - group.get_valid_count());
-      const bool is_backlogged = queue_->get_size() >= kMinBacklogGroupCount;
       queued.attachments =
           co_await workers.run(Priority::kIngest, [&, layout = queue_->get_part_layout()] {
-            return encode_frame(std::move(group.assembler), layout, is_backlogged);
+            return encode_frame(std::move(group.assembler), layout);
           });
     } else if (resources_.builder != nullptr) {
       descriptor.set_form(wire::GroupDescriptor::PACKED);
