@@ -94,11 +94,6 @@ bool try_encode_pair(std::span<const BlockFragment> fragments,
 
 }  // namespace
 
-BlockWriter::BlockWriter(const TileSet& tiles) {
-  const TileRanks ranks(tiles);
-  tiles_ = {ranks.list_ranks(), ranks.get_rank_bits()};
-}
-
 void BlockWriter::add_fragment(BlockFragment fragment, BlockLayout layout) {
   if (layout == BlockLayout::kSingleFragments) {
     encode_held_fragment();

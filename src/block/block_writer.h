@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "block/block_links.h"
@@ -30,7 +31,7 @@ class BlockWriter {
   // Writes the blocks of an unsplit frame.
   BlockWriter() = default;
   // Writes those of the part that has `tiles`.
-  explicit BlockWriter(const TileSet& tiles);
+  explicit BlockWriter(const TileSet& tiles) : tiles_(std::in_place, tiles) {}
 
   // May hold `fragment` until the next call, if `layout` is kPairedFragments.
   void add_fragment(BlockFragment fragment, BlockLayout layout);

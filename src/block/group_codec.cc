@@ -50,22 +50,38 @@ bool is_ranking_shorter(std::span<const LinkKey> keys, const std::uint32_t* refe
   return saved_bits > 0;
 }
 
-// Replaces the low `from_bits` bits of each of `values` with the `to_bits` bits that `table` has
-// for them.
+// Replaces the low `from_bits` bits of each of `values` with `to_bits` bits: their element of
+// `table` or, if that is empty, the minimum of `max_suffix` and their sum with `offset`.
 template <typename Element>
 void replace_suffixes(std::span<std::uint32_t> values, int from_bits, int to_bits,
-                      const Element* table) {
+                      std::span<const Element> table, std::uint32_t offset,
+                      std::uint32_t max_suffix) {
   const WordTag d;
-  GroupColumn suffixes;
+  GroupColumn elements;
   const std::uint32_t mask = (1U << from_bits) - 1;
 #pragma clang loop vectorize(disable) unroll_count(8)  // Gather instructions are slower.
-  for (std::size_t i = 0; i < values.size(); ++i) {
-    suffixes[i] = table[values[i] & mask];
+  for (std::size_t i = 0; i < (table.empty() ? 0 : values.size()); ++i) {
+    elements[i] = table[values[i] & mask];
   }
   for (std::size_t i = 0; i < values.size(); i += hn::Lanes(d)) {
-    const Words prefixes = hn::ShiftRightSame(hn::Load(d, &values[i]), from_bits);
-    hn::Store(hn::ShiftLeftSame(prefixes, to_bits) | hn::Load(d, &suffixes[i]), d, &values[i]);
+    const Words vector = hn::Load(d, &values[i]);
+    const Words suffixes = table.empty() ? hn::Min((vector & hn::Set(d, mask)) + hn::Set(d, offset),
+                                                   hn::Set(d, max_suffix))
+                                         : hn::Load(d, &elements[i]);
+    hn::Store(hn::ShiftLeftSame(hn::ShiftRightSame(vector, from_bits), to_bits) | suffixes, d,
+              &values[i]);
   }
+}
+
+void replace_tiles_with_ranks(std::span<std::uint32_t> values, const RankTable& table) {
+  replace_suffixes(values, kTileBits, table.tiles.get_rank_bits(), std::span(table.ranks),
+                   -table.tiles.get_tiles().front(), UINT32_MAX);
+}
+
+void replace_ranks_with_tiles(std::span<std::uint32_t> values, const TileRanks& ranks) {
+  const std::span tiles = ranks.get_tiles();
+  replace_suffixes(values, ranks.get_rank_bits(), kTileBits,
+                   ranks.is_consecutive() ? tiles.first(0) : tiles, tiles.front(), tiles.back());
 }
 
 // Returns the literals and the gaps. If kIsRanked is set, they end with tiles instead of ranks.
@@ -111,8 +127,8 @@ void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
                 ByteWriter& writer) {
   KeyColumns columns;
   dictionary.find_references(keys, columns.references.data());
-  const bool is_ranked =
-      tiles != nullptr && is_ranking_shorter(keys, columns.references.data(), tiles->rank_bits);
+  const bool is_ranked = tiles != nullptr && is_ranking_shorter(keys, columns.references.data(),
+                                                                tiles->tiles.get_rank_bits());
   const auto destination_columns = is_ranked ? fill_key_columns<true>(keys, previous_key, columns)
                                              : fill_key_columns<false>(keys, previous_key, columns);
   writer.write_value<std::uint16_t>(keys.size() | (is_ranked ? kRankedGroupFlag : 0));
@@ -120,7 +136,7 @@ void write_keys(std::span<const LinkKey> keys, LinkKey previous_key,
   encode_column(columns.references.first(keys.size()), writer);
   for (const std::span<std::uint32_t> values : destination_columns) {
     if (is_ranked) {
-      replace_suffixes(values, kTileBits, tiles->rank_bits, tiles->ranks.data());
+      replace_tiles_with_ranks(values, *tiles);
     }
     encode_column(values, writer);
   }
@@ -162,7 +178,7 @@ Status read_key_columns(ByteReader& reader, std::size_t size,
         columns.gaps.first(gap_count)}) {
     TRAFMAT_TRY(decode_column(reader, values));
     if (tiles != nullptr) {
-      replace_suffixes(values, tiles->get_rank_bits(), kTileBits, tiles->get_tiles().data());
+      replace_ranks_with_tiles(values, *tiles);
     }
   }
   return {};

@@ -20,10 +20,14 @@ inline constexpr std::size_t kMaxGroupSize = 4096;
 
 using GroupColumn = ColumnArray<kMaxGroupSize>;
 
-// What the encoder needs of TileRanks.
+// TileRanks with their inverse, which only the encoder needs.
 struct RankTable {
-  std::vector<std::uint16_t> ranks;  // By tile.
-  int rank_bits = 0;
+  explicit RankTable(const TileSet& tile_set)
+      : tiles(tile_set),
+        ranks(tiles.is_consecutive() ? std::vector<std::uint16_t>() : tiles.list_ranks()) {}
+
+  TileRanks tiles;
+  std::vector<std::uint16_t> ranks;  // By tile. Empty if the tiles are consecutive.
 };
 
 // Appends the group's header and keys. `previous_key` precedes keys[0], or is 0 in the first group.

@@ -10,6 +10,7 @@ namespace trafmat {
 TileRanks::TileRanks(const TileSet& tiles) : tiles_(list_tiles(tiles)) {
   TRAFMAT_CHECK(!tiles_.empty());
   rank_bits_ = std::bit_width(tiles_.size() - 1);
+  is_consecutive_ = tiles_.back() - tiles_.front() + 1 == tiles_.size();
   tiles_.resize(std::size_t{1} << rank_bits_, tiles_.back());
 }
 

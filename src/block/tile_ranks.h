@@ -17,6 +17,9 @@ class TileRanks {
 
   [[nodiscard]] int get_rank_bits() const { return rank_bits_; }
 
+  // Whether the tiles are consecutive, as an owner's usually are, so that ranks are offsets.
+  [[nodiscard]] bool is_consecutive() const { return is_consecutive_; }
+
   // Indexed by rank, with 2^get_rank_bits() elements. The excess ranks repeat the last tile.
   [[nodiscard]] std::span<const std::uint32_t> get_tiles() const { return tiles_; }
 
@@ -26,6 +29,7 @@ class TileRanks {
  private:
   std::vector<std::uint32_t> tiles_;
   int rank_bits_ = 0;
+  bool is_consecutive_ = false;
 };
 
 }  // namespace trafmat

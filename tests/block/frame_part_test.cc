@@ -18,10 +18,18 @@ const FrameBuilder& get_builder() {
   return builder;
 }
 
+// Up to half of the parts have consecutive tiles, and the others scattered ones.
 TileSplitter make_splitter(std::size_t part_count, std::mt19937& random) {
+  constexpr std::size_t kConsecutiveTileCount = 1500;
+  const std::size_t consecutive_count = part_count / 3 + part_count / 6;
   std::vector<TileSet> parts(part_count);
   for (std::size_t tile = 0; tile < kTileCount; ++tile) {
-    parts[tile < part_count ? tile : random() % part_count].set(tile);
+    if (tile < kConsecutiveTileCount && consecutive_count > 0) {
+      parts[tile * consecutive_count / kConsecutiveTileCount].set(tile);
+    } else {
+      const std::size_t index = kTileCount - tile <= part_count ? tile : random();
+      parts[consecutive_count + index % (part_count - consecutive_count)].set(tile);
+    }
   }
   return TileSplitter(parts);
 }
