@@ -57,6 +57,21 @@ class ColumnUnpacker {
   std::uint32_t bit_offset_;
 };
 
+// As ColumnUnpacker, for a column of 32 bits.
+class WordReader {
+ public:
+  HWY_INLINE WordReader(PackedColumn column, std::size_t index)
+      : bytes_(column.bytes + index * sizeof(std::uint32_t)), base_(column.base) {}
+
+  HWY_INLINE Words unpack_vector() {
+    return hn::Add(load_bytes(std::exchange(bytes_, bytes_ + sizeof(Words))), hn::Set(kTag, base_));
+  }
+
+ private:
+  const std::uint8_t* bytes_;
+  std::uint32_t base_;
+};
+
 // The next three functions call visit(sources, destinations, load_counts, index, remaining_count)
 // for each vector of `size` links, until it returns false. Lanes from `remaining_count` on hold no
 // links. A visitor calls load_counts() once for every vector, or never.
@@ -90,22 +105,30 @@ HWY_INLINE void visit_packed_links(PackedLinks::View packed, std::size_t positio
     const PackedLinks::BlockColumns block = packed.get_columns(block_index);
     __builtin_prefetch(packed.blocks + block_index + 8);
     ColumnUnpacker sources(block.sources, block_offset);
-    ColumnUnpacker destinations(block.destinations, block_offset);
     ColumnUnpacker counts(block.counts, block_offset);
     const auto load_counts = [&]() HWY_ATTR { return counts.unpack_vector(); };
     // The prefetches advance as if the columns were interleaved, so they skip no cache line.
     const std::size_t link_bits = block.sources.bits + block.destinations.bits + block.counts.bits;
     const std::uint8_t* prefetched =
         block.sources.bytes + prefetch_bytes + block_offset * link_bits / 8;
-    for (std::size_t index = begin; index < end; index += kLaneCount) {
-      for (std::size_t offset = 0; offset < kLaneCount * kBytesPerLink; offset += 64) {
-        prefetch_to_l2(prefetched + offset);
+    const auto visit_block = [&](auto destinations) HWY_ATTR {
+      for (std::size_t index = begin; index < end; index += kLaneCount) {
+        for (std::size_t offset = 0; offset < kLaneCount * kTypicalLinkBytes; offset += 64) {
+          prefetch_to_l2(prefetched + offset);
+        }
+        prefetched += kLaneCount * link_bits / 8;
+        if (!visit(sources.unpack_vector(), destinations.unpack_vector(), load_counts, index,
+                   end - index)) {
+          return false;
+        }
       }
-      prefetched += kLaneCount * link_bits / 8;
-      if (!visit(sources.unpack_vector(), destinations.unpack_vector(), load_counts, index,
-                 end - index)) {
-        return;
-      }
+      return true;
+    };
+    // The destinations of a block with several rows usually span most of the address space.
+    if (!(block.destinations.bits == 32
+              ? visit_block(WordReader(block.destinations, block_offset))
+              : visit_block(ColumnUnpacker(block.destinations, block_offset)))) {
+      return;
     }
     begin = end;
   }
