@@ -7,7 +7,7 @@
 namespace trafmat {
 namespace {
 
-TEST(RetentionWatcherTest, ErasesWindowsBelowTheFloorWithOneRequestPerLargestWindow) {
+TEST(RetentionWatcherTest, ErasesWindowsBelowTheFloorWithFourRequestsPerLargestWindow) {
   constexpr std::uint64_t kWindowSize = get_window_size(kMaxLevel);
   Runtime runtime(1);
   MemoryBudget budget(1 << 20);
@@ -30,7 +30,7 @@ TEST(RetentionWatcherTest, ErasesWindowsBelowTheFloorWithOneRequestPerLargestWin
   for (std::uint64_t end = 0; end < 4 * kWindowSize; end += kWindowSize / 8) {
     runtime.run_blocking(watcher.erase_expired_windows({{3, {0, end}}}));
   }
-  EXPECT_EQ(request_count, 2);
+  EXPECT_EQ(request_count, 8);
   EXPECT_EQ(store.find_layer(expired), nullptr);
   EXPECT_NE(store.find_layer(retained), nullptr);
   EXPECT_TRUE(deliveries.find_window(3, expired.range).tiles.none());

@@ -3,18 +3,24 @@
 #include <utility>
 
 namespace trafmat {
+namespace {
+
+// Expired layers stay for half of this interval on average, and the heap grows by as much.
+constexpr int kCheckLevel = kMaxLevel - 2;
+
+}  // namespace
 
 RetentionWatcher::RetentionWatcher(NodeId node, TailReader read_tails, LayerStore& store,
                                    DeliveryCache& deliveries)
     : read_tails_(std::move(read_tails)),
       store_(store),
       deliveries_(deliveries),
-      phase_offset_(node * std::uint64_t{0x9E3779B97F4A7C15} >> (64 - kMaxLevel)) {}
+      phase_offset_(node * std::uint64_t{0x9E3779B97F4A7C15} >> (64 - kCheckLevel)) {}
 
 Task<> RetentionWatcher::erase_expired_windows(Cut delivered) {
   std::vector<LogId> feeds;
   for (const auto& [feed, range] : delivered) {
-    const std::uint64_t index = (range.end + phase_offset_) >> kMaxLevel;
+    const std::uint64_t index = (range.end + phase_offset_) >> kCheckLevel;
     // A floor is never above the begin of the newest sealed window.
     if (std::exchange(checked_indexes_[feed], index) != index &&
         get_newest_window_begin(range.end, kMaxLevel) != 0) {

@@ -13,7 +13,7 @@
 namespace trafmat {
 
 // Erases the cached windows below each feed's retention floor, which no query can use. A floor
-// moves by whole windows of kMaxLevel, so it is read once for each such window that the feed
+// moves by whole windows of kMaxLevel, so it is read four times for each such window that the feed
 // delivers. Not thread-safe.
 class RetentionWatcher {
  public:
