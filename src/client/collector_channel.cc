@@ -55,6 +55,16 @@ const std::string& CollectorChannel::select_lookup_address() {
                                     : node_addresses_[(index + 1) % node_addresses_.size()];
 }
 
+void CollectorChannel::abandon_excluded_nodes(const PartLayout& previous) {
+  for (const PartNode& node : layout_->nodes) {
+    const auto old_node = std::ranges::find(previous.nodes, node.id, &PartNode::id);
+    if (node.weight == 0 && old_node != previous.nodes.end() && old_node->weight > 0) {
+      client_.disconnect(old_node->rpc_address,
+                         make_error(ErrorCode::kUnavailable, "node={} accepts no parts", node.id));
+    }
+  }
+}
+
 Task<Status> CollectorChannel::query_next_node() {
   if (failed_lookup_count_ >= kLookupNodeCount && lookup_count_ % kLookupNodeCount == 0) {
     node_index_ += kLookupNodeCount;
@@ -74,7 +84,8 @@ Task<Status> CollectorChannel::query_next_node() {
     co_return Status{};
   }
   if (response.message.has_layout()) {
-    TRAFMAT_CO_ASSIGN(layout_, PartLayout::parse(response.message.layout()));
+    TRAFMAT_CO_ASSIGN(PartLayoutPtr layout, PartLayout::parse(response.message.layout()));
+    abandon_excluded_nodes(*std::exchange(layout_, std::move(layout)));
   }
   placement_time_ = Clock::now();
   if (response.message.rpc_address() != leader_address_) {

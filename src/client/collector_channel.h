@@ -30,6 +30,9 @@ class CollectorChannel final : public LeaderChannel {
   [[nodiscard]] std::uint64_t get_leader_generation() const override { return generation_; }
 
   [[nodiscard]] const std::string& select_lookup_address();
+  // Fails the calls to the nodes that have stopped accepting parts since `previous`. Their parts go
+  // elsewhere at once, instead of filling a slow link for seconds.
+  void abandon_excluded_nodes(const PartLayout& previous);
   Task<Status> query_next_node();
 
   RpcClient& client_;

@@ -36,7 +36,9 @@ Task<bool> CutShards::prepare_retry(const ShardPlan& failed_plan, TimePoint dead
     co_return false;
   }
   if (placement->version >= plan_->placement_version) {
-    update_plan(placement, *placement);
+    // Without a new placement, the failure may be that of a previous owner.
+    const PlacementPtr previous = is_new ? layers_.find_previous_owners(cut_) : nullptr;
+    update_plan(placement, previous ? *previous : *placement);
   }
   ++retry_count_;
   co_return true;

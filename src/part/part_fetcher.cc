@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -135,15 +136,20 @@ void PartFetcher::start_members(const Executor& executor, const std::shared_ptr<
   if (!read->can_reconstruct) {
     return;
   }
-  for (const bool accepts_any_node : {false, true}) {
-    for (Member& member : read->members) {
-      const NodeId node = read->manifest->parts[member.index].node;
-      if (member.state == Member::State::kIdle &&
-          (accepts_any_node || (placement->is_node_responsive(node) && !is_stalled(node))) &&
-          std::cmp_less(std::ranges::count_if(read->members, is_expected),
-                        read->get_required_count())) {
-        start_member(member);
-      }
+  // A group has one part more than it needs, so the node with the longest queue is left out.
+  std::vector<std::tuple<bool, std::size_t, Member*>> candidates;
+  for (Member& member : read->members) {
+    const NodeId node = read->manifest->parts[member.index].node;
+    if (member.state == Member::State::kIdle) {
+      candidates.emplace_back(!placement->is_node_responsive(node) || is_stalled(node),
+                              progress_[node].pending_count, &member);
+    }
+  }
+  std::ranges::sort(candidates);
+  for (const auto& [is_slow, pending_count, member] : candidates) {
+    if (std::cmp_less(std::ranges::count_if(read->members, is_expected),
+                      read->get_required_count())) {
+      start_member(*member);
     }
   }
 }

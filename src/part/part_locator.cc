@@ -6,7 +6,8 @@
 namespace trafmat {
 namespace {
 
-constexpr Duration kRoundLifetime = std::chrono::seconds(2);
+// An outdated round only causes a reconstruction, or a retry that starts a new round.
+constexpr Duration kRoundLifetime = std::chrono::seconds(15);
 
 }  // namespace
 

@@ -30,7 +30,7 @@ class PlacementHistoryTest : public testing::Test {
 
   [[nodiscard]] Owners find_owners(const Cut& cut, Duration delay = {},
                                    bool is_required = false) const {
-    const PlacementPtr placement = history_.find_placement(cut, is_required, TimePoint() + delay);
+    const PlacementPtr placement = history_.find_placement(placement_, cut, is_required, TimePoint() + delay);
     return placement ? placement->tile_owners : Owners();
   }
 
@@ -60,10 +60,19 @@ TEST_F(PlacementHistoryTest, TilesOfAnUnusableOwnerGoToTheirCurrentOwnerUntilItR
   update_node({.id = 1, .is_up = false});
   EXPECT_EQ(find_owners(first_cut_), Owners({0, 3}));
   update_node({.id = 1, .is_up = true, .is_overloaded = true});
-  EXPECT_EQ(find_owners(first_cut_), Owners({0, 3}));
+  EXPECT_EQ(find_owners(first_cut_, {}, /*is_required=*/true), Owners({0, 3}));
+  EXPECT_EQ(find_owners(first_cut_), Owners({0, 1}));
   update_node({.id = 1, .incarnation = 7, .is_up = true, .is_draining = true});
   EXPECT_EQ(find_owners(first_cut_), Owners({0, 1}));
   EXPECT_EQ(find_owners(first_cut_, kTimeout), Owners({0, 3}));
+}
+
+TEST_F(PlacementHistoryTest, MoveThatIsNotRecordedYetLeavesTheTilesWithTheirOwners) {
+  placement_.tile_owners = {0, 1};
+  ++placement_.version;
+  EXPECT_EQ(find_owners({{0, {50, 250}}}), Owners({3, 3}));
+  placement_.nodes[3].is_up = false;
+  EXPECT_EQ(find_owners({{0, {0, get_window_size(kMaxLevel)}}}), Owners({0, 1}));
 }
 
 TEST_F(PlacementHistoryTest, OneSubstituteReadsTheLostTilesOfASmallCut) {

@@ -30,6 +30,11 @@ constexpr Duration kPreparationTimeout = 30s;
 // A move would add work to a running rebuild, so it waits up to this much longer for its end.
 constexpr Duration kRecoveryTimeout = 3min;
 
+// Returns the seconds by which `total` exceeds `previous`, which it then replaces.
+double take_increase(Duration& previous, Duration total) {
+  return to_seconds(total - std::exchange(previous, total));
+}
+
 void log_adjustments(const Placement& before, const Placement& after) {
   for (const NodeInfo& node : after.nodes) {
     const NodeInfo& previous = *before.find_node(node.id);
@@ -98,13 +103,22 @@ void Rebalancer::set_prepared_tiles(const TileSet& tiles) {
 
 Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   const TimePoint now = Clock::now();
-  const Duration busy_time = workers_.get_busy_time();
   const double seconds =
       to_seconds(std::max<Duration>(now - std::exchange(measurement_time_, now), 1ms));
+  const double busy_seconds = take_increase(busy_time_, workers_.get_busy_time());
+  const double cpu_seconds = take_increase(
+      cpu_time_, workers_.get_cpu_time(Priority::kIngest) + workers_.get_cpu_time(Priority::kSeal) +
+                     workers_.get_cpu_time(Priority::kQuery));
+  // Queries also wait behind an analyst's costly request, so their delay counts only as far as the
+  // workers lacked processors.
+  const double thread_seconds = busy_seconds * static_cast<double>(workers_.get_thread_count());
+  const double starved_share = thread_seconds > cpu_seconds ? 1 - (cpu_seconds / thread_seconds) : 0;
   wire::NodeLoadResponse response;
-  response.set_utilization(to_seconds(busy_time - std::exchange(busy_time_, busy_time)) / seconds);
+  response.set_utilization(busy_seconds / seconds);
   response.set_is_recovering(is_recovering_);
-  response.set_queueing_seconds(to_seconds(workers_.get_queueing_delay(Priority::kSeal)));
+  response.set_queueing_seconds(
+      std::max(to_seconds(workers_.get_queueing_delay(Priority::kSeal)),
+               starved_share * to_seconds(workers_.get_queueing_delay(Priority::kQuery))));
   utilization_.Set(response.utilization());
   const std::lock_guard lock(mutex_);
   for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {

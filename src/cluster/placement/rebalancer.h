@@ -74,7 +74,9 @@ class Rebalancer {
   std::map<NodeId, Poll> polls_;     // Those whose responses no sample has used.
   std::vector<LoadSample> samples_;  // Of the current balance interval.
   TimePoint measurement_time_ = Clock::now();
-  Duration busy_time_{};  // At measurement_time_.
+  // Of the workers, at measurement_time_.
+  Duration busy_time_{};
+  Duration cpu_time_{};
 
   std::mutex mutex_;                          // Guards the following members.
   std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.

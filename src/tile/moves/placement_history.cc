@@ -33,7 +33,7 @@ void PlacementHistory::record_placement(const PlacementPtr& placement, const Cut
   }
 }
 
-PlacementPtr PlacementHistory::find_placement(const Cut& cut, bool is_required,
+PlacementPtr PlacementHistory::find_placement(const Placement& current, const Cut& cut, bool is_required,
                                               TimePoint now) const {
   const std::lock_guard lock(mutex_);
   const auto is_recent = [&](const Move& move) { return now < move.time + timeout_; };
@@ -44,18 +44,23 @@ PlacementPtr PlacementHistory::find_placement(const Cut& cut, bool is_required,
     };
     return (is_recent(candidate) || !is_required) && std::ranges::all_of(cut, was_delivered);
   });
-  if (move == moves_.end()) {
+  // An evaluation that a failure interrupts is retried before the move is recorded.
+  const bool is_unrecorded = move == moves_.end();
+  if (is_unrecorded && (current.version <= current_->version || !current_->is_formed())) {
     return nullptr;
   }
-  auto placement = std::make_shared<Placement>(*current_);
+  const std::vector<NodeId>& previous_owners =
+      is_unrecorded ? current_->tile_owners : move->previous_owners;
+  auto placement = std::make_shared<Placement>(current);
   std::vector<std::size_t> lost_tiles;
   for (std::size_t tile = 0; tile < placement->tile_owners.size(); ++tile) {
-    if (placement->tile_owners[tile] == move->previous_owners[tile]) {
+    if (placement->tile_owners[tile] == previous_owners[tile]) {
       continue;
     }
-    const NodeInfo* const owner = current_->find_node(move->previous_owners[tile]);
-    if (owner != nullptr && owner->is_up && !owner->is_overloaded &&
-        (!owner->is_draining || is_recent(*move))) {
+    const NodeInfo* const owner = current.find_node(previous_owners[tile]);
+    // The required windows are being rebuilt anyway, and most queries are about them.
+    if (owner != nullptr && !(owner->is_overloaded && is_required) && owner->is_up &&
+        (!owner->is_draining || is_unrecorded || is_recent(*move))) {
       placement->tile_owners[tile] = owner->id;
     } else {
       lost_tiles.push_back(tile);

@@ -21,12 +21,12 @@ class PlacementHistory {
   // The ranges of `delivered` end where the feeds stand.
   void record_placement(const PlacementPtr& placement, const Cut& delivered, TimePoint now);
 
-  // Returns the current placement with the tile owners of the time when the last of `cut` was
+  // Returns `current` with the tile owners of the time when the last of `cut` was
   // delivered, or null if the current owners should evaluate it. The tiles of a previous owner that
-  // is down or overloaded, or that has been draining for the timeout, keep their current owners,
+  // is down, overloaded if `is_required`, or that has been draining for the timeout, keep their current owners,
   // or go to one of those if all ranges of `cut` are small.
   // `is_required` tells whether the current owners keep all layers of `cut`.
-  [[nodiscard]] PlacementPtr find_placement(const Cut& cut, bool is_required, TimePoint now) const;
+  [[nodiscard]] PlacementPtr find_placement(const Placement& current, const Cut& cut, bool is_required, TimePoint now) const;
 
  private:
   struct Move {
