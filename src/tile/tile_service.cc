@@ -195,7 +195,8 @@ PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
   const bool is_required = std::ranges::all_of(cut, [&](const FeedRange& entry) {
     return components_->store.is_required({entry.feed, entry.range});
   });
-  return components_->history.find_placement(*components_->cluster.get_placement(), cut, is_required, Clock::now());
+  return components_->history.find_placement(*components_->cluster.get_placement(), cut,
+                                             is_required, Clock::now());
 }
 
 bool TileService::has_credit(FeedId feed) const {

@@ -30,7 +30,8 @@ class PlacementHistoryTest : public testing::Test {
 
   [[nodiscard]] Owners find_owners(const Cut& cut, Duration delay = {},
                                    bool is_required = false) const {
-    const PlacementPtr placement = history_.find_placement(placement_, cut, is_required, TimePoint() + delay);
+    const PlacementPtr placement =
+        history_.find_placement(placement_, cut, is_required, TimePoint() + delay);
     return placement ? placement->tile_owners : Owners();
   }
 

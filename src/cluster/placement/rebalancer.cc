@@ -106,13 +106,14 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   const double seconds =
       to_seconds(std::max<Duration>(now - std::exchange(measurement_time_, now), 1ms));
   const double busy_seconds = take_increase(busy_time_, workers_.get_busy_time());
-  const double cpu_seconds = take_increase(
-      cpu_time_, workers_.get_cpu_time(Priority::kIngest) + workers_.get_cpu_time(Priority::kSeal) +
-                     workers_.get_cpu_time(Priority::kQuery));
+  const double cpu_seconds = take_increase(cpu_time_, workers_.get_cpu_time(Priority::kIngest) +
+                                                          workers_.get_cpu_time(Priority::kSeal) +
+                                                          workers_.get_cpu_time(Priority::kQuery));
   // Queries also wait behind an analyst's costly request, so their delay counts only as far as the
   // workers lacked processors.
   const double thread_seconds = busy_seconds * static_cast<double>(workers_.get_thread_count());
-  const double starved_share = thread_seconds > cpu_seconds ? 1 - (cpu_seconds / thread_seconds) : 0;
+  const double starved_share =
+      thread_seconds > cpu_seconds ? 1 - (cpu_seconds / thread_seconds) : 0;
   wire::NodeLoadResponse response;
   response.set_utilization(busy_seconds / seconds);
   response.set_is_recovering(is_recovering_);

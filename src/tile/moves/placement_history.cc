@@ -33,8 +33,8 @@ void PlacementHistory::record_placement(const PlacementPtr& placement, const Cut
   }
 }
 
-PlacementPtr PlacementHistory::find_placement(const Placement& current, const Cut& cut, bool is_required,
-                                              TimePoint now) const {
+PlacementPtr PlacementHistory::find_placement(const Placement& current, const Cut& cut,
+                                              bool is_required, TimePoint now) const {
   const std::lock_guard lock(mutex_);
   const auto is_recent = [&](const Move& move) { return now < move.time + timeout_; };
   const auto move = std::ranges::find_if(moves_, [&](const Move& candidate) {

@@ -23,10 +23,11 @@ class PlacementHistory {
 
   // Returns `current` with the tile owners of the time when the last of `cut` was
   // delivered, or null if the current owners should evaluate it. The tiles of a previous owner that
-  // is down, overloaded if `is_required`, or that has been draining for the timeout, keep their current owners,
-  // or go to one of those if all ranges of `cut` are small.
-  // `is_required` tells whether the current owners keep all layers of `cut`.
-  [[nodiscard]] PlacementPtr find_placement(const Placement& current, const Cut& cut, bool is_required, TimePoint now) const;
+  // is down, overloaded if `is_required`, or that has been draining for the timeout, keep their
+  // current owners, or go to one of those if all ranges of `cut` are small. `is_required` tells
+  // whether the current owners keep all layers of `cut`.
+  [[nodiscard]] PlacementPtr find_placement(const Placement& current, const Cut& cut,
+                                            bool is_required, TimePoint now) const;
 
  private:
   struct Move {
