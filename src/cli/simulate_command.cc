@@ -2,6 +2,7 @@
 
 #include "cli/allocator_monitor.h"
 #include "cli/scenario_options.h"
+#include "common/process.h"
 #include "common/text.h"
 #include "server/feed_name_table.h"
 #include "workload/run_record.h"
@@ -63,18 +64,31 @@ Result<wire::Scenario> select_scenario(ScenarioOptions options, const std::vecto
   return scenario;
 }
 
+// The traffic starts at its full rate, so the default is the memory of a second of headers.
+Result<std::uint64_t> choose_preallocated_bytes(const SimulateOptions& options,
+                                                const wire::Scenario& scenario,
+                                                const std::vector<FeedId>& feeds) {
+  if (!options.preallocated_memory.empty()) {
+    return parse_byte_size("--preallocated-memory", options.preallocated_memory);
+  }
+  double rate = 0;
+  for (const FeedId feed : feeds) {
+    rate += scenario.feeds(static_cast<int>(feed)).rate();
+  }
+  return std::min(static_cast<std::uint64_t>(rate) * sizeof(PacketHeader),
+                  get_physical_memory_bytes() / 8);
+}
+
 Status run_simulation(const SimulateOptions& options) {
   retain_freed_memory();
-  if (!options.preallocated_memory.empty()) {
-    TRAFMAT_ASSIGN(const std::uint64_t byte_count,
-                   parse_byte_size("--preallocated-memory", options.preallocated_memory));
-    preallocate_memory(byte_count);
-  }
   TRAFMAT_ASSIGN(const ClusterAccess access,
                  ClusterAccess::load(options.cluster_path, options.token_directory));
   TRAFMAT_ASSIGN(const std::vector<FeedId> feeds, select_feeds(options, access));
   wire::RunRecord record;
   TRAFMAT_ASSIGN(*record.mutable_scenario(), select_scenario(options.scenario, feeds));
+  TRAFMAT_ASSIGN(const std::uint64_t byte_count,
+                 choose_preallocated_bytes(options, record.scenario(), feeds));
+  preallocate_memory(byte_count);
   const RunCallbacks callbacks = make_terminal_callbacks();
   callbacks.report_progress(
       fmt::format("simulating {} feeds with seed={}", feeds.size(), record.scenario().seed()));
@@ -124,7 +138,7 @@ CommandAction configure_command(CLI::App& command) {
       ->type_name("FILE");
   command
       .add_option("--preallocated-memory", options->preallocated_memory,
-                  "Memory to touch before the traffic starts")
+                  "Memory to touch before the traffic starts (default: 1 s of headers)")
       ->type_name("SIZE");
   return [options] { return run_simulation(*options); };
 }

@@ -410,7 +410,10 @@ Result<std::unique_ptr<SessionWriter>> start_session_writer(WriterResources reso
                                       resources.builder->get_key_fingerprint()));
     TRAFMAT_ASSIGN(recovered, spool->list_groups());
   }
-  const Executor executor = resources.context.runtime.get_next_executor();
+  // The costly frames of an attacked feed then delay no other feed of this process.
+  const Executor executor =
+      bind_work_context(resources.context.runtime.get_next_executor(),
+                        WorkContext::create({Priority::kIngest, get_feed_principal(config.feed)}));
   auto state = std::make_shared<WriterState>(std::move(config));
   auto queue =
       std::make_shared<GroupQueue>(resources, state, std::move(spool), std::move(recovered));
