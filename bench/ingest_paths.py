@@ -54,11 +54,12 @@ def wait_until(condition: Callable[[], object]) -> None:
 
 @contextlib.contextmanager
 def run_cluster(binary: Path, directory: Path, *arguments: str,
-                feed_count: int = FEED_COUNT, node_count: int = 3) -> Iterator[Cluster]:
+                feed_count: int = FEED_COUNT, node_count: int = 3,
+                memory_limit: str = "4GiB") -> Iterator[Cluster]:
     path = directory / "cluster.json"
     path.unlink(missing_ok=True)
     command = [str(binary), "up", f"--data-dir={directory}", f"--nodes={node_count}",
-               f"--feeds={feed_count}", "--base-port=0", "--memory-limit=4GiB", *arguments]
+               f"--feeds={feed_count}", "--base-port=0", f"--memory-limit={memory_limit}", *arguments]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
         try:
             wait_until(path.exists)
