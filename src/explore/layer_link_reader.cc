@@ -6,6 +6,7 @@
 
 #include "common/future.h"
 #include "common/text.h"
+#include "evaluate/shard.h"
 #include "explore/scan_jobs.h"
 #include "tile/layers/parallel_layers.h"
 
@@ -16,7 +17,6 @@ using Layers = std::vector<LayerPtr>;
 
 constexpr std::size_t kMaxJobLinkCount = std::size_t{1} << 17;
 constexpr std::size_t kMaxResultLayerCount = 8;
-constexpr Duration kMemoryTimeout = std::chrono::seconds(2);
 
 // The first sample is the link at index `phase`.
 LinkIndex index_links(const Layers& layers, std::size_t sample_stride, std::size_t phase) {
@@ -57,7 +57,8 @@ class LayerLinkReader final : public LinkReader {
                            "fewer links or use format=tar",
                            format_byte_size(copy_bytes), format_byte_size(max_bytes));
     }
-    TRAFMAT_CO_ASSIGN(copy_memory_, co_await context_.memory.reserve(copy_bytes, kMemoryTimeout));
+    TRAFMAT_CO_ASSIGN(copy_memory_,
+                      co_await context_.memory.reserve(copy_bytes, kEvaluationMemoryTimeout));
     TRAFMAT_CO_ASSIGN(const std::vector<Layers> copies,
                       co_await map_jobs<Layers>(job_ranges_, swap_address_bytes));
     layers_ = flatten_layers(copies);

@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
+#include "evaluate/shard.h"
+
 namespace trafmat {
 
 Task<Result<PipelineDepth>> PipelineDepth::create_adaptive(MemoryBudget& memory,
                                                            std::size_t value_bytes,
                                                            std::size_t max_depth) {
-  constexpr Duration kMemoryTimeout = std::chrono::seconds(5);
   PipelineDepth depth(max_depth);
   depth.memory_ = &memory;
-  TRAFMAT_CO_ASSIGN(MemoryReservation first, co_await memory.reserve(value_bytes, kMemoryTimeout));
+  TRAFMAT_CO_ASSIGN(MemoryReservation first,
+                    co_await memory.reserve(value_bytes, kEvaluationMemoryTimeout));
   depth.reservations_.push_back(std::move(first));
   co_return depth;
 }

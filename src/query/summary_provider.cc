@@ -24,7 +24,6 @@ constexpr std::size_t kMaxNarrowCutFeedCount = 8;
 constexpr std::uint64_t kMaxNarrowCutPackets = std::uint64_t{1} << 24;
 // The approximate cost of a full exchange of totals, relative to the default metrics.
 constexpr std::uint64_t kFullExchangeCostFactor = 8;
-constexpr Duration kLookupLeadTime = std::chrono::milliseconds(10);
 // A node that skips more versions has few analysts.
 constexpr std::uint64_t kMaxPrefetchedVersionCount = 4;
 
@@ -68,6 +67,15 @@ WorkContextPtr create_waiter_context(Requester requester) {
 Task<> cancel_after_timeout(WorkContextPtr context, Duration timeout) {
   co_await sleep_for(timeout);
   context->cancel();
+}
+
+template <typename T>
+Task<Result<T>> cancel_on_error(WorkContextPtr context, Task<Result<T>> task) {
+  Result<T> result = co_await std::move(task);
+  if (!result) {
+    context->cancel();
+  }
+  co_return result;
 }
 
 std::size_t count_entry_bytes(const QueryOptions& options, const CutSummary& value) {
@@ -306,19 +314,16 @@ Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryReques
 
 Task<Result<CutSummaryPtr>> SummaryProvider::evaluate_cut(Cut cut, QueryOptions options,
                                                           Priority priority) {
-  // The lookup starts first because it detects an expired range at almost no cost. A slow one
-  // overlaps with the evaluation.
-  const auto lookup = start_task(co_await asio::this_coro::executor, look_up_windows(logs_, cut));
-  co_await lookup.wait_for(kLookupLeadTime);
-  if (lookup.is_ready() && !lookup.get_value()) {
-    co_return lookup.get_value().error();
-  }
+  // The lookup detects an expired range at almost no cost, and then ends the evaluation.
+  const WorkContextPtr context = WorkContext::create_shared(get_work_context());
+  const auto lookup = start_task(co_await asio::this_coro::executor,
+                                 cancel_on_error(context, look_up_windows(logs_, cut)));
   Result<Summary> summary = Summary();
   std::erase_if(cut, [](const FeedRange& entry) { return entry.range.empty(); });
   if (!cut.empty()) {
     evaluations_.Increment();
     evaluated_packets_.Increment(static_cast<double>(count_packets(cut)));
-    summary = co_await evaluator_.evaluate(cut, options, priority);
+    summary = co_await run_in_context(context, evaluator_.evaluate(cut, options, priority));
   } else if (options.count_unique_addresses) {
     summary = Summary{.unique_sources = 0, .unique_destinations = 0};
   }
