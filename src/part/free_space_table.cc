@@ -33,6 +33,7 @@ void FreeSpaceTable::record_refusal(NodeId node, const Error& error, TimePoint n
 PartLayoutPtr FreeSpaceTable::adjust_weights(PartLayoutPtr layout, TimePoint now) {
   std::erase_if(reports_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
   std::vector<std::pair<std::uint64_t, NodeId>> spaces;
+  spaces.reserve(reports_.size());
   for (const auto& [node, report] : reports_) {
     spaces.emplace_back(report.space.usable_bytes, node);
   }
