@@ -26,7 +26,7 @@ class FairSemaphore {
  public:
   static constexpr std::size_t kMaxWaitersPerPrincipal = 64;
   static constexpr std::size_t kMaxWaiterCount = 2048;
-  static constexpr Duration kSheddingTimeout = std::chrono::milliseconds(250);
+  static constexpr Duration kSheddingTimeout = std::chrono::seconds(1);
 
   // Holds its weight until destruction. May outlive the semaphore.
   class Permit {

@@ -185,7 +185,7 @@ TEST_F(WorkContextTest, NewRequestOvertakesOnesThatHaveWaitedLongerThanItsUsage)
 TEST_F(WorkContextTest, SemaphoreShedsWaitersFromATimeoutUntilItsQueueIsEmpty) {
   Permit full = take_result(request_permit(1, 16)).value();
   const Future<Result<Permit>> earlier = request_permit(2, 1);
-  EXPECT_EQ(take_result(request_permit(3, 1, 2 * FairSemaphore::kSheddingTimeout)).error().code,
+  EXPECT_EQ(take_result(request_permit(3, 1, FairSemaphore::kSheddingTimeout + 50ms)).error().code,
             ErrorCode::kOverloaded);
   EXPECT_EQ(take_result(earlier).error().code, ErrorCode::kOverloaded);
   EXPECT_EQ(take_result(request_permit(4, 1)).error().code, ErrorCode::kOverloaded);
@@ -193,7 +193,8 @@ TEST_F(WorkContextTest, SemaphoreShedsWaitersFromATimeoutUntilItsQueueIsEmpty) {
   full = {};
   full = take_result(request_permit(5, 16)).value();
   const Future<Result<Permit>> later = request_permit(6, 1);
-  EXPECT_FALSE(services_.runtime.run_blocking(later.wait_for(2 * FairSemaphore::kSheddingTimeout)));
+  EXPECT_FALSE(
+      services_.runtime.run_blocking(later.wait_for(FairSemaphore::kSheddingTimeout + 50ms)));
   full = {};
   EXPECT_OK(take_result(later));
 }
