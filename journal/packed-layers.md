@@ -43,6 +43,9 @@ The peak of the layers in that `reference` run fell from 12.7 to 8.5 GB, and the
 landed between those two runs. The CPU time gained is that of 4 GB of first touches, once per process: about 3 ns per packet
 in 24 s on this machine. A node that has already filled its memory gains no time, but keeps 60% more history.
 
+Drill-downs and heat maps used to unpack every packed layer into memory first. They now select from the packed slices; that
+was not timed. Exports still unpack.
+
 Nodes also read the retention floor four times per level-27 window instead of once. That should free 3/8 of a window
 per feed; it was not measured by itself.
 
@@ -53,6 +56,8 @@ per feed; it was not measured by itself.
 | No distant prefetch, only one for the next 4 or 8 layers | 15 to 20% slower |
 | Key ranges of 5,120, 20,480 and 40,000 links | 15% slower, equal, 9% slower with 256 layers |
 | Rounding columns of 29 to 31 bits up to 32 | Equal |
+| Visiting only the layers whose next key is in the range | Equal with 256 layers |
+| Queueing the prefetches, and issuing them inside the histogram's loops | 1 to 3% slower |
 | Half or a quarter of the histogram's buckets | Equal, until a full exchange doubles the time |
 
 ## What remains in evaluation

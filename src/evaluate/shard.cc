@@ -28,21 +28,6 @@ constexpr std::size_t kMinRoundBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kHeavyLinksPerRank = 4;
 
-// Packed layers are unpacked; of the others, only the counts are read.
-std::uint64_t sum_packets(const std::vector<LayerPtr>& layers) {
-  std::uint64_t packet_count = 0;
-  for (const LayerPtr& layer : layers) {
-    if (!layer->is_packed()) {
-      packet_count += layer->count_packets();
-      continue;
-    }
-    stream_each_layer({&layer, 1}, [&](const LinkColumns& links) {
-      packet_count += compute_link_totals(links).packet_count;
-    });
-  }
-  return packet_count;
-}
-
 // Adds the links of the sum of `slices` that pass `filter` to `sketches` and `heavy_links`.
 LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& filter,
                        const PerAxis<std::unique_ptr<AxisSketch>>& sketches,
@@ -225,7 +210,8 @@ Task<Result<ShardReport>> Shard::scan_links() {
     piece.has_duplicates = totals.link_count != count_stored_links(selected);
     piece.is_selected = totals.link_count != 0;
     const bool is_unfiltered = piece.is_selected && options_.destination_filter.empty();
-    const std::uint64_t packet_count = is_unfiltered ? totals.packet_count : sum_packets(slices);
+    const std::uint64_t packet_count =
+        is_unfiltered ? totals.packet_count : count_layer_packets(slices);
     lock.lock();
     heavy_links.merge_links(job_heavy_links);
     report.links += totals;

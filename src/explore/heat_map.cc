@@ -8,6 +8,7 @@
 #include "explore/link_transform.h"
 #include "explore/scan_jobs.h"
 #include "explore/shard_messages.h"
+#include "matrix/column_sum.h"
 #include "protocol/conversions.h"
 #include "tile/layer_source.h"
 #include "tile/layers/parallel_layers.h"
@@ -48,7 +49,7 @@ Task<RpcResult<wire::HeatMapResponse>> scan_layers(const Layers& layers, const H
   HeatMap cells;
   const auto run_job = [&](std::size_t job_index) -> Result<std::uint64_t> {
     TRAFMAT_TRY(check_not_cancelled());
-    TRAFMAT_ASSIGN(const Layers slices, load_key_range(layers, ranges[job_index]));
+    TRAFMAT_ASSIGN(const Layers slices, slice_key_range(layers, ranges[job_index]));
     const MemoryReservation scratch =
         context.memory.force_reserve(count_stored_links(slices) * kScanBytesPerLink);
     const HeatMap job_cells = count_cells(filter.select_links(slices), query);

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "matrix/column_sum.h"
 #include "matrix/layer_sum.h"
 #include "matrix/link_sum.h"
 
@@ -50,14 +51,6 @@ class WideLayerBuilder {
 };
 
 }  // namespace
-
-std::uint64_t count_layer_packets(std::span<const LayerPtr> layers) {
-  std::uint64_t packet_count = 0;
-  for (const LayerPtr& layer : layers) {
-    packet_count += layer->count_packets();
-  }
-  return packet_count;
-}
 
 std::vector<LayerPtr> consolidate_layers(std::span<const LayerPtr> layers) {
   const std::uint64_t packet_count = count_layer_packets(layers);

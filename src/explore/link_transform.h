@@ -27,7 +27,7 @@ class LinkFilter {
       : sources_(kSourceAxis, selection.source_filter),
         destinations_(kDestinationAxis, selection.destination_filter) {}
 
-  // `layers` must be unpacked.
+  // `layers` must be in memory. A packed one stays packed if all links are selected.
   [[nodiscard]] std::vector<LayerPtr> select_links(std::span<const LayerPtr> layers) const {
     return destinations_.select_links(sources_.select_links(layers));
   }
@@ -36,9 +36,6 @@ class LinkFilter {
   LinkSelector sources_;
   LinkSelector destinations_;
 };
-
-// `layers` must be unpacked.
-[[nodiscard]] std::uint64_t count_layer_packets(std::span<const LayerPtr> layers);
 
 // Returns the sum of the unpacked `layers`: no layer if it is empty, one if it has fewer than 2^32
 // packets, and otherwise as few as can hold them.

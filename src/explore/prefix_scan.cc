@@ -6,6 +6,7 @@
 
 #include "explore/link_transform.h"
 #include "explore/scan_jobs.h"
+#include "matrix/column_sum.h"
 #include "matrix/link_selector.h"
 #include "tile/layers/parallel_layers.h"
 
@@ -74,7 +75,7 @@ Result<std::uint64_t> scan_key_range(const std::vector<Layers>& layers_by_feed, 
   std::uint64_t packet_count = 0;
   PerAxis<Layers> selected;
   for (std::size_t feed_index = 0; feed_index < layers_by_feed.size(); ++feed_index) {
-    TRAFMAT_ASSIGN(const Layers slices, load_key_range(layers_by_feed[feed_index], range));
+    TRAFMAT_ASSIGN(const Layers slices, slice_key_range(layers_by_feed[feed_index], range));
     packet_count += count_layer_packets(slices);
     for (const Axis axis : kAxes) {
       accumulators[axis].add_feed_links(feed_index, slices, selected[axis]);

@@ -129,4 +129,18 @@ void stream_each_layer(std::span<const LayerPtr> layers, const ColumnConsumer& c
   }
 }
 
+std::uint64_t count_layer_packets(std::span<const LayerPtr> layers) {
+  std::uint64_t packet_count = 0;
+  for (const LayerPtr& layer : layers) {
+    if (!layer->is_packed()) {
+      packet_count += layer->count_packets();
+      continue;
+    }
+    stream_each_layer({&layer, 1}, [&](const LinkColumns& links) {
+      packet_count += compute_link_totals(links).packet_count;
+    });
+  }
+  return packet_count;
+}
+
 }  // namespace trafmat

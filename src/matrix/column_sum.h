@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <span>
 
@@ -38,5 +39,8 @@ void stream_each_layer(std::span<const LayerPtr> layers, const ColumnConsumer& c
 // As stream_each_layer(), for the links whose source or destination passes its filter.
 void stream_matching_links(std::span<const LayerPtr> layers,
                            const PerAxis<BlockBloomFilter>& filters, const ColumnConsumer& consume);
+
+// Packed layers are unpacked in the cache; of the others, only the counts are read.
+[[nodiscard]] std::uint64_t count_layer_packets(std::span<const LayerPtr> layers);
 
 }  // namespace trafmat
