@@ -34,7 +34,7 @@ class LoadSimulation {
       if (placement.planned_tiles.empty() || is_recovering || random() % 2 != 0) {
         const LoadSample sample = take_sample();
         overloads_.update_placement(sample, now_, next);
-        controller_.adjust_placement(sample, next);
+        controller.adjust_placement(sample, next);
       } else {
         apply_planned_moves(next);
         ++move_count;
@@ -75,6 +75,8 @@ class LoadSimulation {
   std::set<NodeId> relieved_nodes;
   std::set<NodeId> raised_nodes;
   double mean_utilization = 0.35;
+  // At half of the default, few nodes saturate, so the samples show their true ratios.
+  LoadController controller{0.35};
   std::mt19937_64 random;
 
  private:
@@ -123,7 +125,6 @@ class LoadSimulation {
   }
 
   OverloadDetector overloads_;
-  LoadController controller_;
   TimePoint now_;
 };
 
@@ -143,6 +144,17 @@ TEST(LoadControllerTest, SlowNodeKeepsItsRolesInALightlyLoadedCluster) {
   const std::uint64_t version = simulation.placement.version;
   simulation.run_steps(100);
   EXPECT_EQ(simulation.placement.version, version);
+}
+
+TEST(LoadControllerTest, ByDefaultASlowNodeIsRelievedOnlyNearSaturation) {
+  LoadSimulation simulation(30, 64);
+  simulation.controller = LoadController();
+  simulation.speeds[2] = 0.6;
+  simulation.speeds[5] = 0.42;
+  simulation.run_steps(100);
+  EXPECT_THAT(simulation.relieved_nodes, testing::ElementsAre(5));
+  EXPECT_LT(std::ranges::max(simulation.get_utilizations()),
+            LoadController::kDefaultBusyUtilization);
 }
 
 TEST(LoadControllerTest, SlowNodeIsRelievedAndRegainsItsShare) {

@@ -92,10 +92,7 @@ TEST_F(OverloadDetectorTest, NoNodeIsOverloadedWhileTheTilesOfAnotherAreRebuilt)
   EXPECT_THAT(run_for(15s), IsEmpty());
   EXPECT_THAT(run_for(1s), ElementsAre(2));
   delays_[15] = 1;
-  is_recovering_ = true;
   EXPECT_THAT(run_for(15s), ElementsAre(2));
-  is_recovering_ = false;
-  EXPECT_THAT(run_for(1s), ElementsAre(2, 15));
 }
 
 TEST_F(OverloadDetectorTest, SlowRebuildIsNotRestartedByAnOverload) {

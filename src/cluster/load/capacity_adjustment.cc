@@ -26,8 +26,6 @@ constexpr RatioLimits kLongLowerLimits{0.78, 0.9};
 // Bounds the work of one move. Only the busiest nodes are relieved.
 constexpr double kMaxRelievedTileCount = kTileCount / 16.0;
 
-// A less busy node delays nothing, however it compares with the others.
-constexpr double kBusyUtilization = 0.35;
 // Below this mean, utilization says nothing about capacity.
 constexpr double kIdleUtilization = 0.02;
 constexpr double kMaxLoadFactor = 2;  // By which one move changes the load of a node.
@@ -44,12 +42,13 @@ using Divisors = std::map<NodeId, double>;  // By which the nodes' tile counts s
 
 Divisors select_relieved_nodes(const std::vector<NodeInfo*>& owners,
                                const std::map<NodeId, double>& tile_counts,
-                               const LoadWindow& window, RatioLimits limits) {
+                               const LoadWindow& window, RatioLimits limits,
+                               double busy_utilization) {
   std::vector<std::pair<double, NodeId>> candidates;
   bool is_triggered = false;
   for (const NodeInfo* node : owners) {
     if (node->capacity_percent > kMinCapacityPercent &&
-        window.get_value(node->id).get_low() > kBusyUtilization) {
+        window.get_value(node->id).get_low() > busy_utilization) {
       const LoadEstimate ratio = window.get_ratio_to_mean(node->id);
       is_triggered = is_triggered || ratio.get_low() > limits.trigger;
       if (ratio.get_low() > limits.tolerance) {
@@ -146,7 +145,8 @@ std::vector<NodeId> list_tile_owners(const Placement& placement) {
   return owners;
 }
 
-void adjust_capacities(std::span<const LoadSample> samples, Placement& placement) {
+void adjust_capacities(std::span<const LoadSample> samples, double busy_utilization,
+                       Placement& placement) {
   const std::vector<NodeId> ids = list_tile_owners(placement);
   const LoadWindow short_window(samples, kShortWindowSize, &LoadSample::utilizations, ids);
   const LoadWindow long_window(samples, kLongWindowSize, &LoadSample::utilizations, ids);
@@ -164,9 +164,11 @@ void adjust_capacities(std::span<const LoadSample> samples, Placement& placement
     }
   }
 
-  Divisors divisors = select_relieved_nodes(owners, tile_counts, long_window, kLongUpperLimits);
+  Divisors divisors =
+      select_relieved_nodes(owners, tile_counts, long_window, kLongUpperLimits, busy_utilization);
   if (divisors.empty()) {
-    divisors = select_relieved_nodes(owners, tile_counts, short_window, kShortUpperLimits);
+    divisors = select_relieved_nodes(owners, tile_counts, short_window, kShortUpperLimits,
+                                     busy_utilization);
   }
   Divisors raises =
       long_window.is_full()

@@ -14,7 +14,8 @@ inline constexpr double kMinCapacityPercent = 15;
 [[nodiscard]] std::vector<NodeId> list_tile_owners(const Placement& placement);
 
 // Changes capacity_percent where the utilizations in `samples`, oldest first, are far from their
-// mean, and moves feeds accordingly.
-void adjust_capacities(std::span<const LoadSample> samples, Placement& placement);
+// mean, and moves feeds accordingly. Relieves only nodes above `busy_utilization`.
+void adjust_capacities(std::span<const LoadSample> samples, double busy_utilization,
+                       Placement& placement);
 
 }  // namespace trafmat

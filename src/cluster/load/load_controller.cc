@@ -107,7 +107,7 @@ void LoadController::adjust_placement(LoadSample sample, Placement& placement) {
     load_update_delay_ = kLongWindowSize;
     sampled_placement_ = placement;
   }
-  adjust_capacities(samples_, placement);
+  adjust_capacities(samples_, busy_utilization_, placement);
   adjust_feeds(samples_, placement);
 }
 

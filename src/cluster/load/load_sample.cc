@@ -7,7 +7,7 @@ namespace trafmat {
 namespace {
 
 // A network counts as half utilized at this delivery time, as a queue with this service time would.
-constexpr double kHalfUtilizedDeliverySeconds = 0.15;
+constexpr double kHalfUtilizedDeliverySeconds = 0.1;
 // With fewer peers, the median does not tell which end is slow.
 constexpr std::size_t kMinDeliveryPeerCount = 3;
 

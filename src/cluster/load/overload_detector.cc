@@ -27,12 +27,9 @@ constexpr Duration kMaxHoldTime = std::chrono::minutes(16);
 // A feed may be what overloaded its leader. The LoadController has this long to take tiles from the
 // next one, because moving the feed again would overload every node in turn.
 constexpr Duration kSuspicionTime = std::chrono::seconds(40);
-// A rebuild makes the slower nodes late, and overloading those would add a further one each time.
-// The nodes report it within this time.
-constexpr Duration kMinRebuildTime = std::chrono::seconds(2);
-// The queries about a failed node's recent windows have the same effect. An overloaded node answers
-// those itself.
-constexpr Duration kMinFailureTime = std::chrono::seconds(15);
+// Once a node has lost its tiles, their rebuild and the queries about their recent windows make the
+// slower nodes late. Overloading those would add a further rebuild each time.
+constexpr Duration kMinRebuildTime = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -55,9 +52,12 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
     }
     node.late_time.reset();
   }
-  const std::size_t down_count = placement.nodes.size() - placement.get_up_nodes().size();
-  if (down_count > std::exchange(down_count_, down_count)) {
-    rebuild_end_time_ = now + kMinFailureTime;
+  const auto unresponsive_count =
+      static_cast<std::size_t>(std::ranges::count_if(placement.nodes, [&](const NodeInfo& node) {
+        return !placement.is_node_responsive(node.id);
+      }));
+  if (unresponsive_count > std::exchange(unresponsive_count_, unresponsive_count)) {
+    rebuild_end_time_ = now + kMinRebuildTime;
   } else if (rebuild_end_time_ && now >= *rebuild_end_time_ && !sample.is_recovering) {
     rebuild_end_time_.reset();
   }
@@ -99,7 +99,6 @@ void OverloadDetector::start_overload(NodeId id, const Placement& placement, Tim
   const bool is_repeated = node.release_time && now < *node.release_time + kMaxHoldTime;
   node.hold_time = is_repeated ? std::min(2 * node.hold_time, kMaxHoldTime) : kMinHoldTime;
   node.release_time = now + node.hold_time;
-  rebuild_end_time_ = std::max(rebuild_end_time_.value_or(now), now + kMinRebuildTime);
 }
 
 }  // namespace trafmat

@@ -31,7 +31,7 @@ class OverloadDetector {
   std::map<NodeId, Node> nodes_;
   // The feeds of recently overloaded nodes, and until when they exempt their new leaders.
   std::map<FeedId, TimePoint> suspected_feeds_;
-  std::size_t down_count_ = 0;  // Of the previous placement.
+  std::size_t unresponsive_count_ = 0;  // Of the previous placement.
   // Set from a node's failure or overload until its tiles are rebuilt, and at least until this
   // time.
   std::optional<TimePoint> rebuild_end_time_;

@@ -117,9 +117,10 @@ bool balance_group(const Group& group, const Tiles& unassigned) {
 }
 
 // Returning a displaced tile restores the tile sets with which the nodes built their older layers.
+// An overloaded node returns with a fraction of its share, so most of its tiles would move twice.
 void update_displaced_tiles(Placement& placement) {
   for (std::uint32_t tile = 0; tile < kTileCount; ++tile) {
-    if (!placement.is_node_responsive(placement.tile_owners[tile])) {
+    if (!placement.is_node_up(placement.tile_owners[tile])) {
       placement.displaced_tiles.try_emplace(tile, placement.tile_owners[tile]);
     }
   }

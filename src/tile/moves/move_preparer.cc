@@ -32,20 +32,22 @@ void MovePreparer::apply_placement(const Placement& placement) {
 
 Task<> MovePreparer::prepare_planned_tiles() {
   while (planned_tiles_.any()) {
-    co_await collect_required_layers(planned_tiles_);
+    co_await collect_open_windows(planned_tiles_);
     cluster_.set_prepared_tiles({});
   }
   is_running_ = false;
 }
 
-Task<> MovePreparer::collect_required_layers(TileSet tiles) {
+Task<> MovePreparer::collect_open_windows(TileSet tiles) {
   const TimePoint start_time = Clock::now();
   // A node without tiles first learns where the feeds stand.
   Duration delay = 2 * kCheckInterval;
   for (co_await sleep_for(delay); tiles == planned_tiles_; co_await sleep_for(delay)) {
     std::vector<LayerKey> keys;
+    // The donor still answers cuts of sealed windows, so those are copied once it has been
+    // relieved.
     for (const auto& [feed, range] : owner_.list_required_ranges()) {
-      keys.push_back({feed, range, tiles});
+      keys.push_back({feed, {align_to_window(range.end, kMaxLevel), range.end}, tiles});
     }
     const std::vector<LayerKey> gaps = store_.find_gaps(keys);
     co_await handoffs_.copy_layers(gaps);

@@ -19,7 +19,7 @@ class MovePreparer {
  private:
   Task<> prepare_planned_tiles();
   // Runs until `tiles` have moved or the plan has changed.
-  Task<> collect_required_layers(TileSet tiles);
+  Task<> collect_open_windows(TileSet tiles);
 
   const Executor executor_;
   ClusterView& cluster_;
