@@ -76,6 +76,23 @@ the ranges that it had to search, weighted by links, in 20 s of `reference`:
 Making earlier contenders candidates would remove nearly every second pass of a top 10, which is about 0.2 ns per packet. A
 top 100 needs a candidate table without collisions for about 1,000 addresses as well. Neither was built.
 
+## The whole system
+
+The target was 0.7 of release 0.1.0's CPU time. It was not reached. Alternating runs varied by a factor of two with other work on
+the machine; the quietest pair of `reference --rate 200M` took 40.5 ns per packet against 40.8 in 0.1.0.
+
+Running all versions at once repeats better. These are three such runs of `reference --feeds 4 --rate 50M --analysts 100` for 15 s,
+a shape in which costs per second weigh more than in `reference`. The first row also has others' changes of the same afternoon.
+
+| ns per packet | All processes | Collectors | Validation and merges | Query workers | The nodes' other threads |
+|---|---|---|---|---|---|
+| `e0b15fe` | 75, 71, 71 | 13, 14, 15 | 9.6, 8.6, 8.5 | 25, 22, 19 | 22, 22, 24 |
+| Before this entry and [flat-frames.md](flat-frames.md) | 79, 74, 76 | 14, 14, 15 | 15, 13, 11 | 23, 22, 20 | 23, 22, 25 |
+| 0.1.0 | 67, 64, 65 | 12, 12, 13 | 12, 11, 9.8 | 19, 19, 17 | 19, 18, 20 |
+
+So that shape gained 6% and is still 10% above 0.1.0. The likely cause is that every small cut now involves all owners, and every
+frame a message per part. After page zeroing, no symbol has more than 4% of the profile of `reference`.
+
 ## The query p99 of `scanner`
 
 It had been 281 to 966 ms against 123 to 187 in 0.1.0, on an idle AVX2 machine. The suspect was the planner, which chose two
