@@ -18,7 +18,7 @@ namespace trafmat {
 
 // A write or read of a part waits this much longer for one node than for the others, before it
 // goes around that node. Doing so sends more bytes, so it would overload a link that is merely
-// busy. Longer than the delay at which a node is marked down or overloaded, and loses its tiles.
+// busy. By then, a node that has failed or keeps falling behind has usually lost its tiles.
 inline constexpr Duration kMaxPartDelay = std::chrono::milliseconds(750);
 
 // With fewer nodes a group has one data part, so its parity is no smaller than the log's copies.

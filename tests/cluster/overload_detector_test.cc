@@ -42,10 +42,12 @@ TEST_F(OverloadDetectorTest, NodeThatStaysLateIsOverloadedWithinASecond) {
   EXPECT_EQ(placement_.find_node(2)->capacity_percent, 15U);
 }
 
-TEST_F(OverloadDetectorTest, LateNodeIsOverloadedOnlyOnceItsDelayGrows) {
+TEST_F(OverloadDetectorTest, SlowlyGrowingDelayOverloadsANodeOnlyAtASecond) {
   delays_[2] = 0.3;
   EXPECT_THAT(run_for(10s), IsEmpty());
-  delays_[2] = 0.6;
+  delays_[2] = 0.9;
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  delays_[2] = 1;
   EXPECT_THAT(run_for(250ms), ElementsAre(2));
 }
 

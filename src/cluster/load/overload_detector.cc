@@ -13,9 +13,10 @@ namespace {
 
 // A query takes a few round trips to each owner, so a smaller delay keeps it under a second.
 constexpr double kMinLateSeconds = 0.2;
-// A late node whose delay stays below this keeps up with its load, so a planned move can relieve
-// it.
-constexpr double kMinOverloadSeconds = 0.5;
+// Taking its tiles delays queries by seconds, and most disturbances end sooner. That is worth it
+// only if the delay grows by this many seconds per second, or reaches the second value.
+constexpr double kMinDelayGrowth = 0.4;
+constexpr double kMaxDelaySeconds = 1;
 // A delay that a quarter of the nodes share, as in a rebuild or a burst of load, singles out none.
 constexpr double kLateRatio = 4;
 // About as long as a rebuild delays queries. A shorter disturbance is cheaper to wait for.
@@ -30,6 +31,12 @@ constexpr Duration kSuspicionTime = std::chrono::seconds(40);
 // Once a node has lost its tiles, their rebuild and the queries about their recent windows make the
 // slower nodes late. Overloading those would add a further rebuild each time.
 constexpr Duration kMinRebuildTime = std::chrono::seconds(15);
+
+bool is_delay_excessive(double delay, Duration late_duration) {
+  return late_duration >= kMinLateTime &&
+         delay >= std::min(kMaxDelaySeconds,
+                           kMinLateSeconds + (kMinDelayGrowth * to_seconds(late_duration)));
+}
 
 }  // namespace
 
@@ -78,7 +85,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   for (const auto& [delay, id] : owners) {
     Node& node = nodes_[id];
     node.late_time = delay > limit ? std::optional(node.late_time.value_or(now)) : std::nullopt;
-    if (node.late_time && now - *node.late_time >= kMinLateTime && delay > kMinOverloadSeconds &&
+    if (node.late_time && is_delay_excessive(delay, now - *node.late_time) &&
         overloaded_count * kNodesPerOverloadedNode < node_count) {
       start_overload(id, placement, now);
       ++overloaded_count;
