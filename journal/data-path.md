@@ -64,8 +64,7 @@ The next thing to try is a local parity per half group (8 + 2 local + 1 global):
 ## The final runs collapsed
 
 Two of three 120 s rehearsals of `52437e3` met every timing condition. The third had a 6 s backlog.
-On `898e20f`, 11 of 12 runs with defaults were invalid ([the runs](scaling-898e20f.md)). The code was frozen, so nothing
-below has been fixed.
+On `898e20f`, 11 of 12 runs with defaults were invalid ([the runs](scaling-898e20f.md)). The code was frozen by then.
 
 - In six of the seven `exchange` runs the scan's collector fell behind from the first seconds. Its machine needs 290 to 330 MB/s,
   and the three that I looked at sent 270 to 300.
@@ -79,6 +78,4 @@ below has been fixed.
   until every node has finished rebuilding, with no upper bound. It may have made the outages permanent; runs with repeated overloads also failed.
 - Retention of 25 s deleted the windows that the backlog of queries still needed.
 
-To try, in this order: reproduce it with one rate-limited link at 90% of a local cluster's rate; do not write a late part
-again while its owner keeps the tiles; bound the detector's suspension; take tiles only if the other links have room for the
-rebuild, and read from an overloaded node that answers again; check whether the limits of `635e9b7` and `144519d` throttle rebuilds.
+[late-nodes.md](late-nodes.md) has the causes and the fixes.
