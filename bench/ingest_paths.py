@@ -59,7 +59,8 @@ def run_cluster(binary: Path, directory: Path, *arguments: str,
     path = directory / "cluster.json"
     path.unlink(missing_ok=True)
     command = [str(binary), "up", f"--data-dir={directory}", f"--nodes={node_count}",
-               f"--feeds={feed_count}", "--base-port=0", f"--memory-limit={memory_limit}", *arguments]
+               f"--feeds={feed_count}", "--base-port=0", f"--memory-limit={memory_limit}",
+               *arguments]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
         try:
             wait_until(path.exists)
