@@ -41,5 +41,23 @@ TEST(ScanReaderTest, AdjacentScansReadTheirCommonFrameOnce) {
   EXPECT_EQ(cluster.get_read_record_count(), kFrameCount);
 }
 
+TEST(ScanReaderTest, InputOfManySmallSplitFramesIsBounded) {
+  TileCluster cluster({.node_count = 6});
+  const auto layout = std::make_shared<PartLayout>(*cluster.get_current_layout());
+  layout->min_split_bytes = 0;
+  cluster.set_layout(layout);
+  constexpr std::uint64_t kFrameSize = 50;
+  cluster.commit_packets(0, 20 * kFrameSize, kFrameSize);
+
+  // The limit is three manifests of 6 data parts in 2 groups.
+  ScanReader reader(cluster.get_log(0), kDefaultReadBytes,
+                    std::size_t{3} * 10 * sizeof(ManifestEntry));
+  const ScanInput input = cluster.get_context(0)
+                              .runtime.run_blocking(reader.read_input(0, {0, 20 * kFrameSize}))
+                              .value();
+  EXPECT_EQ(input.manifests.size(), 3U);
+  EXPECT_EQ(input.valid_end, 3 * kFrameSize);
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -34,6 +34,9 @@ class PartScanner {
       const std::vector<PartReader::ManifestPtr>& manifests, const LayerKey& key);
 
   Task<Status> scan_gap(LayerKey gap, Priority priority, std::vector<LayerPtr>& layers);
+  // Scans a prefix of `gap`, and returns its end.
+  Task<Result<std::uint64_t>> scan_prefix(LayerKey gap, Priority priority,
+                                          std::vector<LayerPtr>& layers);
   Task<Result<LayerPtr>> read_tiles(Series series, TileSet tiles, Priority priority);
   Task<Result<LayerPtr>> decode_series(const Series& series, Priority priority);
 
@@ -41,6 +44,7 @@ class PartScanner {
   ScanReader reader_;
   PartReader& parts_;
   LayerStore& cache_;
+  WeightedSemaphore input_bytes_;  // Of the manifests whose series are queued or running.
   WeightedSemaphore running_packets_;
   prometheus::Counter& scanned_packets_;
   SingleFlight<FeedRange, Result<ScanInput>> running_reads_;

@@ -34,7 +34,9 @@ Task<Result<ScanInput>> ScanReader::read_input(FeedId feed, OffsetRange range) {
     }
   };
   const std::vector<LogRecord> boundary_records = take_boundary_records({feed, range});
-  while (assembler.get_valid_end() < range.end && input.runs.size() < kMaxBufferedRunCount) {
+  std::size_t manifest_bytes = 0;
+  while (assembler.get_valid_end() < range.end && input.runs.size() < kMaxBufferedRunCount &&
+         manifest_bytes < max_manifest_bytes_) {
     OffsetRange unread{assembler.get_valid_end(), range.end};
     std::vector<LogRecord> records;
     for (const LogRecord& record : boundary_records) {
@@ -45,20 +47,20 @@ Task<Result<ScanInput>> ScanReader::read_input(FeedId feed, OffsetRange range) {
       }
     }
     if (records.empty()) {
-      TRAFMAT_CO_ASSIGN(records,
-                        co_await log_.read_by_valid_offset(feed, unread, kDefaultReadBytes));
+      TRAFMAT_CO_ASSIGN(records, co_await log_.read_by_valid_offset(feed, unread, read_bytes_));
     }
     for (const LogRecord& record : records) {
       const OffsetRange valid = record.metadata.valid;
       if (!range.contains(valid)) {
         share_record(feed, record);
       }
-      if (!valid.contains(assembler.get_valid_end())) {
+      if (!valid.contains(assembler.get_valid_end()) || manifest_bytes >= max_manifest_bytes_) {
         continue;
       }
       const std::uint64_t end = std::min(valid.end, range.end);
       if (is_manifest_record(record.payload.span())) {
         TRAFMAT_CO_ASSIGN(Manifest manifest, parse_manifest_record(record.payload.span()));
+        manifest_bytes += manifest.parts.size() * sizeof(ManifestEntry);
         input.manifests.push_back(std::make_shared<const Manifest>(std::move(manifest)));
         end_run();
         assembler.skip_to(end);

@@ -23,7 +23,13 @@ struct ScanInput {
 // even if it is too large to stay in the log's cache. Confined to one executor.
 class ScanReader {
  public:
-  explicit ScanReader(LogService& log) : log_(log) {}
+  // An input ends once its parsed manifests take this much, which is over ten times their records.
+  static constexpr std::size_t kMaxManifestBytes = std::size_t{8} << 20;
+
+  // Each read of the log returns about `read_bytes`, which any frame of it keeps in memory.
+  explicit ScanReader(LogService& log, std::size_t read_bytes = kDefaultReadBytes,
+                      std::size_t max_manifest_bytes = kMaxManifestBytes)
+      : log_(log), read_bytes_(read_bytes), max_manifest_bytes_(max_manifest_bytes) {}
 
   // Registers `range` while `scan`, which reads it, is queued or running.
   template <typename T>
@@ -50,6 +56,8 @@ class ScanReader {
   void share_record(FeedId feed, const LogRecord& record);
 
   LogService& log_;
+  std::size_t read_bytes_;
+  std::size_t max_manifest_bytes_;
   std::list<Scan> scans_;
   std::list<FeedRange> running_reads_;
   Notifier read_finished_;
