@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kIntervalPerFeed = std::chrono::milliseconds(1);
 constexpr Duration kActivityPeriod = std::chrono::seconds(1);
+// A larger write is no faster, and delays its first parts and the logs on the same disk.
+constexpr std::size_t kMaxWriteBytes = std::size_t{8} << 20;
 constexpr std::uint64_t kMinFileBytes = std::uint64_t{64} << 20;
 constexpr std::uint64_t kMaxFileBytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t kMinFilesPerQuota = 32;
@@ -70,11 +72,14 @@ void PartAppender::schedule_write(std::unique_lock<std::mutex> lock) {
 }
 
 void PartAppender::start_write(std::unique_lock<std::mutex> lock) {
-  next_write_time_ = Clock::now() + pacer_.get_interval();
   if (!file_) {
     file_ = prepared_file_ ? *std::exchange(prepared_file_, std::nullopt) : create_file();
   }
-  running_.swap(queued_);
+  for (std::size_t byte_count = 0; !queued_.empty() && byte_count < kMaxWriteBytes;
+       queued_.pop_front()) {
+    byte_count += running_.emplace_back(std::move(queued_.front())).bytes.size();
+  }
+  next_write_time_ = Clock::now() + (queued_.empty() ? pacer_.get_interval() : Duration::zero());
   std::vector<LogRecord> records;
   records.reserve(running_.size());
   for (const Write& write : running_) {

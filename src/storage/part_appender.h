@@ -3,6 +3,7 @@
 #include <atomic>
 #include <bitset>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -78,7 +79,7 @@ class PartAppender {
 
   mutable std::mutex mutex_;
   WritePacer pacer_;
-  std::vector<Write> queued_;
+  std::deque<Write> queued_;
   // While it is not empty, only the thread that completes it changes it, file_ and file_parts_.
   std::vector<Write> running_;
   std::optional<PartFileNumber> file_;

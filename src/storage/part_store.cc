@@ -10,8 +10,6 @@
 namespace trafmat {
 namespace {
 
-// About a second of a slow disk. A writer sends a refused part to another node.
-constexpr std::uint64_t kMaxPendingBytes = std::uint64_t{64} << 20;
 constexpr Duration kMaxIngestWriteInterval = std::chrono::milliseconds(16);
 // Compaction and repair wait for each batch, so this interval bounds their throughput.
 constexpr Duration kMaxBackgroundWriteInterval = std::chrono::milliseconds(4);
@@ -165,7 +163,7 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
                    "the index of parts has reached max_extent_bytes={}; raise memory_limit",
                    limits_.max_extent_bytes));
   }
-  if (pending_bytes_ >= kMaxPendingBytes) {
+  if (pending_bytes_ >= limits_.max_pending_bytes) {
     return make_ready_future(
         make_error(ErrorCode::kOverloaded, "pending_bytes={} wait for the disk", pending_bytes_));
   }

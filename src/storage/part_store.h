@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -19,13 +20,18 @@ namespace trafmat {
 struct PartStoreLimits {
   // Per feed. A feed of 100 MB/s per node reaches it after 10 s without an audit request.
   std::uint64_t max_uncommitted_bytes = std::uint64_t{1} << 30;
+  // Of the parts that wait for the disk. A refused part goes to another node, or into the log with
+  // its whole frame, which adds load when all disks are slow. So the writers' windows should fit.
+  std::uint64_t max_pending_bytes = std::uint64_t{64} << 20;
   // The memory for the entries of single parts. Only open and pinned files can exceed it.
   std::uint64_t max_entry_bytes = std::uint64_t{64} << 20;
   // The memory for the extents of all files. At this size the store counts as full.
   std::uint64_t max_extent_bytes = UINT64_MAX;
 
   [[nodiscard]] static PartStoreLimits from_memory_budget(std::uint64_t budget_bytes) {
-    return {.max_entry_bytes = budget_bytes / 64, .max_extent_bytes = budget_bytes / 4};
+    return {.max_pending_bytes = std::max(PartStoreLimits().max_pending_bytes, budget_bytes / 4),
+            .max_entry_bytes = budget_bytes / 64,
+            .max_extent_bytes = budget_bytes / 4};
   }
 };
 

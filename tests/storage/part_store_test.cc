@@ -177,6 +177,31 @@ TEST_F(PartStoreTest, PartsAheadOfTheLogAreBoundedPerFeed) {
   EXPECT_OK(write_part(make_info(0, 2)));
 }
 
+TEST_F(PartStoreTest, BacklogWithinAQuarterOfTheBudgetIsWrittenInOrder) {
+  constexpr std::uint32_t kPartBytes = 1 << 20;
+  std::atomic<bool> is_stalled = true;
+  config_.quota_bytes = UINT64_MAX;
+  config_.sync_file = [&is_stalled](int) {
+    is_stalled.wait(true);
+    return 0;
+  };
+  limits_ = PartStoreLimits::from_memory_budget(std::uint64_t{320} * kPartBytes);
+  reopen_store();
+  const SharedBytes bytes = make_bytes(make_info(0, 0, kPartBytes));
+  std::vector<Future<Status>> writes;
+  while (writes.size() < 80) {
+    writes.push_back(store_->write_part(make_info(0, writes.size(), kPartBytes), bytes));
+  }
+  const Future<Status> excess = store_->write_part(make_info(0, 80, kPartBytes), bytes);
+  is_stalled = false;
+  is_stalled.notify_all();
+  EXPECT_EQ(runtime_->run_blocking(excess.wait()).error().code, ErrorCode::kOverloaded);
+  EXPECT_OK(runtime_->run_blocking(writes.back().wait()));
+  EXPECT_TRUE(std::ranges::all_of(writes, &Future<Status>::is_ready));
+  EXPECT_EQ(store_->get_status().part_count, 80U);
+  close_store();
+}
+
 TEST_F(PartStoreTest, SlowFeedPinsNoFileAndFloorsSurviveRestart) {
   write_frames(8, {0, 60});
   for (FeedId feed = 1; feed < 8; ++feed) {
