@@ -84,6 +84,33 @@ TEST_F(ReplicaTest, FloorMarkerReplacesOlderOnesOnceItIsDurable) {
   EXPECT_EQ(mark_floor(200, {}), 200u);
 }
 
+TEST_F(ReplicaTest, ReadThatLosesItsFileToARemovalFindsNoCorruption) {
+  const Error missing{ErrorCode::kNotFound, "injected"};
+  ASSERT_OK(execute_request(make_append(0, 2)));
+  std::vector<PendingResponse> reads;
+  std::vector<ReplicaDisk::Callback> completions;
+  for (int index = 0; index < 2; ++index) {
+    reads.push_back(start_request({.operation = kRead}));
+    completions.push_back(disk_.pending.back());
+    disk_.pending.pop_back();
+  }
+
+  start_request({.operation = kRemove});
+  completions[0](missing);
+  EXPECT_TRUE(replica_->list_corrupt_copies().empty());
+
+  disk_.pending.resize(1);  // The removal, without any retry of the read.
+  disk_.complete_all();
+  ASSERT_TRUE(replica_->list_copies().empty());
+  ASSERT_OK(execute_request(make_append(0, 2, kRestore)));
+  completions[1](missing);
+  EXPECT_TRUE(replica_->list_corrupt_copies().empty());
+  for (const PendingResponse& read : reads) {
+    ASSERT_TRUE(read->has_value());
+    EXPECT_EQ(read->value().error().code, ErrorCode::kNotFound);
+  }
+}
+
 TEST_F(ReplicaTest, AppendsAreAcknowledgedAfterOneSharedSync) {
   const std::vector responses = {start_request(make_append(0, 1)), start_request(make_append(1, 2)),
                                  start_request(make_append(2, 4))};

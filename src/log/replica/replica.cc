@@ -139,7 +139,7 @@ Result<ReplicaResponse> Replica::fence_copy(const ReplicaRequest& request) {
   }
   copy.is_fenced = true;
   copy.stamp = std::max(copy.stamp, request.stamp);
-  if (copy.is_writing && copy.queue.front().request.operation == ReplicaOperation::kRemove) {
+  if (copy.is_being_removed()) {
     return response;
   }
   response.copies.push_back(copy.state);
@@ -214,7 +214,9 @@ Result<Replica::Copy*> Replica::admit_creation(const ReplicaRequest& request) {
 }
 
 Replica::Copy& Replica::find_or_add_copy(SegmentId id) {
-  return copies_.try_emplace(id, Copy{.state = {.id = id}, .has_file = false}).first->second;
+  return copies_
+      .try_emplace(id, Copy{.state = {.id = id}, .has_file = false, .number = ++last_copy_number_})
+      .first->second;
 }
 
 void Replica::remove_older_markers(SegmentId marker) {
@@ -227,9 +229,11 @@ void Replica::remove_older_markers(SegmentId marker) {
 }
 
 void Replica::read_records(SegmentId id, SegmentReadRequest query, const ReplicaCallback& respond) {
-  if (const auto entry = copies_.find(id); entry == copies_.end() || !entry->second.has_file) {
+  const auto copy = copies_.find(id);
+  if (copy == copies_.end() || !copy->second.has_file) {
     return respond(make_missing_error(id));
   }
+  const std::uint64_t copy_number = copy->second.number;
   disk_.read_records(id, query, [=, this](Result<std::vector<LogRecord>> records) mutable {
     if (records.ok() && !records->empty()) {
       return respond(ReplicaResponse{.incarnation = incarnation_, .records = std::move(*records)});
@@ -239,9 +243,14 @@ void Replica::read_records(SegmentId id, SegmentReadRequest query, const Replica
                                 format_segment_id(id)));
     }
     const auto entry = copies_.find(id);
+    // The file disappears before its removal completes, and repair may then create another.
+    if (entry == copies_.end() || entry->second.number != copy_number ||
+        entry->second.is_being_removed()) {
+      return respond(make_missing_error(id));
+    }
     // kNotFound means that another program deleted the file.
     const ErrorCode code = records.error().code;
-    if (entry != copies_.end() && (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound)) {
+    if (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound) {
       entry->second.state.is_corrupt = true;
       corrupt_copies_.insert(id);
       // The first record may be intact, and corrupt in every other copy.

@@ -68,6 +68,11 @@ class Replica {
     bool is_fenced = true;
     bool is_writing = false;
     std::vector<QueuedWrite> queue;
+    std::uint64_t number = 0;  // Differs from that of any earlier copy of the segment.
+
+    [[nodiscard]] bool is_being_removed() const {
+      return is_writing && queue.front().request.operation == ReplicaOperation::kRemove;
+    }
   };
 
   Status check_not_ahead(const ReplicaRequest& request) const;
@@ -93,6 +98,7 @@ class Replica {
   Incarnation incarnation_;
   ReplicaDisk& disk_;
   std::map<SegmentId, Copy> copies_;
+  std::uint64_t last_copy_number_ = 0;
   std::set<SegmentId> corrupt_copies_;
   // The lowest index that kCreate still accepts.
   std::map<std::pair<LogId, Epoch>, std::uint64_t> next_indexes_;
