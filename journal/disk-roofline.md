@@ -68,3 +68,18 @@ built during the commit if a block's worth of batches is waiting. Batches of 2^1
 | Building ahead, on a busier machine | 54, 49, 50 | 66, 62, 75 |
 
 I had expected the 4 ms interval to be the cause. It was not.
+
+## `reference` at 450 million packets/s
+
+Three alternating runs on an idle AVX2 machine of 32 vCPUs, with `7d47aff`. None was valid.
+
+| Version | Million packets/s | ns per packet | Disk bytes per packet | MB/s in periods of 5 s |
+|---|---|---|---|---|
+| This release | 403, 450, 333 | 62, 57, 72 | 1.48, 1.31, 1.61 | 560 to 569 for 20 to 25 s, then as low as 430, and up to 865 afterward |
+| 0.1.0 | 298, 331, 353 | 94, 73, 66 | 2.1 | 329 to 1,293 |
+
+The store kept up at 1.26 bytes per packet until about 15 GB were written, and then the host's limit appeared in every run. At 430 MB/s it allows 340 million packets/s.
+
+The stall also raised the bytes per packet. From the code: a node refused parts above a backlog of 64 MiB, its writers tried other nodes, and with fewer than three left they sent
+whole frames, in three copies. The limit is now a quarter of the budget, which holds all writers' windows, and a write has at most 8 MiB so that receipts arrive evenly.
+That change was not timed at 450 million.

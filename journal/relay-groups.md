@@ -81,3 +81,16 @@ to 78,000 per second and hop, and a scan feed's followers are as small as any ot
 `e3e02ae`, one run). 64 feeds would have needed 430 s. The run was valid: 55 exact answers, level 27
 answered 1.9 s after its seal, a worst query p99 of 0.58 s, and 680 ns per packet. No node was marked
 down and no tile moved. The longest ingest stall was 0.99 s, against a target of 0.25 s.
+
+## Partial first windows
+
+400 local nodes took 24% more CPU time than release 0.1.0. They served 99,824 `tile.scan` requests in 18 s instead of 21,177, over twice the connections. The
+difference was three times 400 owners times 64 feeds: every 5 s, the peak interval begins inside a window of each feed, and relays shared only the last partial window.
+I first planned to read such cuts from the log on few nodes, before I found that the relay only lacked this case.
+
+With that and [fewer page faults](allocator.md), `bench reference --nodes 400 --feeds 64 --rate 16M --duration 16s` in three alternating runs on an idle machine, ns per packet:
+
+| Memory per node | This release | 0.1.0 |
+|---|---|---|
+| 384 MiB | 535, 609, 593 | 700, 570, 541 |
+| 192 MiB | 606, 656, 616 | 651, 569, 579 |
