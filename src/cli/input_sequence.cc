@@ -61,7 +61,7 @@ Status InputSequence::collect_inputs(
     if (!input) {
       break;
     }
-    const Status status = collect_next_input(*input);
+    Status status = collect_next_input(*input);
     if (reports_.size() > kMaxFollowedReportCount) {
       reports_.pop_front();
     }
