@@ -12,8 +12,8 @@ namespace {
 
 // Enough for the manifests of a large range of a fast feed.
 constexpr std::size_t kLogReadBytes = std::size_t{512} << 10;
-// The inputs of all scans get this fraction of the budget.
-constexpr std::size_t kInputShareDivisor = 6;
+// All scans get this fraction of the budget.
+constexpr std::size_t kMemoryShareDivisor = 6;
 
 }  // namespace
 
@@ -24,14 +24,16 @@ PartScanner::PartScanner(ServiceContext& context, LogService& log, PartReader& p
       reader_(log, kLogReadBytes),
       parts_(parts),
       cache_(cache),
-      input_bytes_(context.memory.get_limit_bytes() / kInputShareDivisor),
+      running_bytes_(context.memory.get_limit_bytes() / kMemoryShareDivisor),
       running_packets_(packet_capacity),
       scanned_packets_(scanned_packets) {}
 
 Task<Result<std::vector<LayerPtr>>> PartScanner::scan_parts(LayerKey key, Priority priority) {
   LayerCover cover = cache_.find_cover(key);
-  for (const LayerKey& gap : std::exchange(cover.gaps, {})) {
-    TRAFMAT_CO_TRY(co_await scan_gap(gap, priority, cover.layers));
+  if (!cover.gaps.empty()) {
+    TRAFMAT_CO_TRY(co_await running_bytes_.run_task(
+        ScanReader::kMaxManifestBytes,
+        scan_gaps(std::exchange(cover.gaps, {}), priority, cover.layers), priority));
   }
   co_return co_await restrict_cover(context_.workers, priority, std::move(cover));
 }
@@ -58,34 +60,35 @@ std::vector<PartScanner::Series> PartScanner::list_series(
   return all_series;
 }
 
-Task<Status> PartScanner::scan_gap(LayerKey gap, Priority priority, std::vector<LayerPtr>& layers) {
-  while (!gap.range.empty()) {
-    TRAFMAT_CO_ASSIGN(gap.range.begin,
-                      co_await input_bytes_.run_task(ScanReader::kMaxManifestBytes,
-                                                     scan_prefix(gap, priority, layers), priority));
+Task<Status> PartScanner::scan_gaps(std::vector<LayerKey> gaps, Priority priority,
+                                    std::vector<LayerPtr>& layers) {
+  for (const LayerKey& gap : gaps) {
+    TRAFMAT_CO_TRY(co_await scan_gap(gap, priority, layers));
   }
   co_return Status{};
 }
 
-Task<Result<std::uint64_t>> PartScanner::scan_prefix(LayerKey gap, Priority priority,
-                                                     std::vector<LayerPtr>& layers) {
-  TRAFMAT_CO_TRY(check_not_cancelled());
-  TRAFMAT_CO_ASSIGN(const ScanInput input,
-                    co_await running_reads_.run_task({gap.feed, gap.range},
-                                                     reader_.read_input(gap.feed, gap.range)));
-  std::vector<Task<Result<LayerPtr>>> reads;
-  for (Series& series : list_series(input.manifests, gap)) {
-    reads.push_back(read_tiles(std::move(series), gap.tiles, priority));
+Task<Status> PartScanner::scan_gap(LayerKey gap, Priority priority, std::vector<LayerPtr>& layers) {
+  while (!gap.range.empty()) {
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    TRAFMAT_CO_ASSIGN(const ScanInput input,
+                      co_await running_reads_.run_task({gap.feed, gap.range},
+                                                       reader_.read_input(gap.feed, gap.range)));
+    std::vector<Task<Result<LayerPtr>>> reads;
+    for (Series& series : list_series(input.manifests, gap)) {
+      reads.push_back(read_tiles(std::move(series), gap.tiles, priority));
+    }
+    // These frames are few, and nearly always small.
+    for (const FrameRun& run : input.runs) {
+      reads.push_back(context_.workers.run(
+          priority, [&] { return sum_frames(run.frames, run.range, gap.tiles); }));
+    }
+    for (Result<LayerPtr>& layer : co_await gather_results(std::move(reads))) {
+      TRAFMAT_CO_ASSIGN(layers.emplace_back(), std::move(layer));
+    }
+    gap.range.begin = input.valid_end;
   }
-  // These frames are few, and nearly always small.
-  for (const FrameRun& run : input.runs) {
-    reads.push_back(context_.workers.run(
-        priority, [&] { return sum_frames(run.frames, run.range, gap.tiles); }));
-  }
-  for (Result<LayerPtr>& layer : co_await gather_results(std::move(reads))) {
-    TRAFMAT_CO_ASSIGN(layers.emplace_back(), std::move(layer));
-  }
-  co_return input.valid_end;
+  co_return Status{};
 }
 
 Task<Result<LayerPtr>> PartScanner::read_tiles(Series series, TileSet tiles, Priority priority) {

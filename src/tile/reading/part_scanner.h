@@ -33,10 +33,10 @@ class PartScanner {
   [[nodiscard]] static std::vector<Series> list_series(
       const std::vector<PartReader::ManifestPtr>& manifests, const LayerKey& key);
 
+  // Both add to `layers`.
+  Task<Status> scan_gaps(std::vector<LayerKey> gaps, Priority priority,
+                         std::vector<LayerPtr>& layers);
   Task<Status> scan_gap(LayerKey gap, Priority priority, std::vector<LayerPtr>& layers);
-  // Scans a prefix of `gap`, and returns its end.
-  Task<Result<std::uint64_t>> scan_prefix(LayerKey gap, Priority priority,
-                                          std::vector<LayerPtr>& layers);
   Task<Result<LayerPtr>> read_tiles(Series series, TileSet tiles, Priority priority);
   Task<Result<LayerPtr>> decode_series(const Series& series, Priority priority);
 
@@ -44,7 +44,7 @@ class PartScanner {
   ScanReader reader_;
   PartReader& parts_;
   LayerStore& cache_;
-  WeightedSemaphore input_bytes_;  // Of the manifests whose series are queued or running.
+  WeightedSemaphore running_bytes_;  // Limits the scans that hold manifests and partial results.
   WeightedSemaphore running_packets_;
   prometheus::Counter& scanned_packets_;
   SingleFlight<FeedRange, Result<ScanInput>> running_reads_;
