@@ -404,3 +404,31 @@ Six nodes of 0.1.0 with TLS held 80 million packets of `scan`, `flood`, `backbon
 recorded queries, drill-downs, heat maps, exports and histories, 200 had the same bytes after the upgrade, and again after 80 million more packets,
 a restart and a lost disk. The 51 with `group` differed only by the `/24` after each address, and the history had its new fields. The changelog
 has a step for both.
+
+### Memory of scans on 50 nodes
+
+Runs with relays (`--nodes 50 --scans`, `memory_limit=256MiB`, one worker, seed 3401) violated `bounded_memory` in the rebuild after a
+power loss of all nodes. A heap profile showed 263 MB of parsed manifests on one node, and 232 MB of log reads on another. A parsed
+entry has a 512-byte tile set, so a manifest takes 34 kB. Every queued scan had parsed all manifests of its range.
+
+| Code | Highest peak of any node, MiB | Recovery after the power loss |
+|---|---|---|
+| e75070e; 7d47aff with heap profiling and a second power loss | 263; 528 | |
+| Inputs of at most 8 MiB of manifests, a sixth of the budget for all, one turn per input | 263 | 29 s |
+| One turn per scan, because waiting scans accumulated partial results | 190 | 43 s |
+
+These are single runs at a load average of 20 to 270. The limit allows 3 scans at once with 256 MiB, and over 100 with 8 GiB.
+
+On 8576276, a node of eight reached 297 of 256 MiB with seed 3110, during `only_reserve_free` with a scan collector without the
+key. Its cause was not established. Three runs after the bound on pending raw frames peaked at 219 MiB.
+
+### Other runs before the freeze
+
+| Commit | Run | Faults | Result |
+|---|---|---|---|
+| a686588, 3ffe34f | Seeds 3102, 3105, 3107, 3109, 3110 and 3112, of which three with scans | 246 | All held |
+| a686588 with a part index of 8 kB, so that closed files are always unloaded | Seed 3301, scans | 49 | All held |
+| 7d47aff | Seed 702: slow disks, links and processors, and pauses | 22 | All held |
+| 7d47aff | Seed 105 with the faults of 0.1.0: 8 nodes on one core, which other work shared | 8 | `recovery` violated after `kill_safe_node`; rebuilds took 116 s |
+
+UBSan found an offset from a null pointer in a new prefetch. After that fix, ASan and UBSan passed 1,005 C++ and 185 Python tests on 3ffe34f.
