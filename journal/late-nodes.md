@@ -47,6 +47,10 @@ of 2 runs in 8 for the same reason, and now touches a second of headers beforeha
 The nodes that the old rule relieved were 35 to 65% busy, with queries waiting under 0.15 s. The controller's simulation keeps 35%:
 at a mean of 60% its nodes saturate and hide their ratios. That is also a weakness of the rule near saturation.
 
+In one run, a donor had lost half its cores and sent only 25 MB/s. Its receivers spent 13 s copying a sealed window that had
+expired after 1 s, and queries waited as long for the open one. Open windows are now copied first, and expired ones are skipped.
+That node was late only in some samples, so it was never overloaded. An average over seconds would have caught it, and was not built.
+
 Not built: writing moved tiles to both nodes until the windows have turned over. It would cost the donor nothing, but relieve it only after 9 s.
 
 ## Rebuilds
@@ -59,7 +63,8 @@ One node of 20 on one core or at 250 Mbit/s, at 1.4 billion packets/s:
 | Groups shuffled per frame; one substitute for small cuts | 7.5 s. The reads were even, but queries had 20 s of history reconstructed: 11 GB. | 12 s and refusals |
 | An overloaded node evaluates the cuts before its overload; retries keep the previous owners | 2.7 s; 1.2 s on 28 nodes | Link: 4.1 s; 2.6 s on 28 nodes. CPU: 5.7 s on 28. |
 
-On one core, the node then needed 4 s for the evaluations that had piled up, so required windows now go to the new owners.
+On one core, the node then needed 4 s for the evaluations that had piled up, so required windows now go to the new owners:
+the slowest query then took 2.6 s.
 
 A failed node cannot help. On 20 nodes at 1.6 billion packets/s, most of a rebuild took 3 s, and the rest 7 s more, because one
 scanner had lost 3 cores to other tenants. Not built: letting a busy scanner hand its reconstructions to another node.
@@ -74,3 +79,9 @@ scanner had lost 3 cores to other tenants. Not built: letting a busy scanner han
 | Polls that wait 500 ms for a slow node | Samples came half as often exactly then. A poll now stays pending across samples. |
 | No pause of 15 s after an overload | Three overloads in 11 s on 20 nodes at 2 billion packets/s, and 40 s of slow queries. The pause is back. |
 | Overloaded at a delay of 0.5 s | A VM lost 4 cores for 5 s. Queries were under 0.5 s until its overload, and 4.7 s after it. A slowly growing delay must now reach 1 s. |
+
+## 400 machines
+
+One attempt, on `818ed28`: 400 nodes of one core, 64 feeds, 200 million packets/s, after 15 s of warm-up. It failed. Feeds were
+refused with "the tile owners lag", about 55% of the traffic was acknowledged, analysts completed about 60 queries/s, and one node logged a
+rebuild of 36 s. My time limit ended the run before the nodes' logs were gathered, so the cause is unknown.

@@ -265,7 +265,7 @@ Task<> TileOwner::rebuild_required_windows() {
       keys.push_back({feed, range, tiles});
     }
     // A further move ends the pass, so that the remaining ranges are scanned once for both moves.
-    const LayerLoader::KeyPredicate is_needed = [&](const LayerKey& key) {
+    const KeyPredicate is_needed = [&](const LayerKey& key) {
       return tiles == store_.get_owned_tiles() && is_required(key);
     };
     const Status status = co_await loader_.prefetch_layers(std::move(keys), is_needed);

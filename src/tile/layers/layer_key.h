@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "common/bytes.h"
@@ -20,6 +21,8 @@ struct LayerKey {
 
   bool operator==(const LayerKey&) const = default;
 };
+
+using KeyPredicate = std::function<bool(const LayerKey&)>;
 
 struct KeyedLayer {
   LayerKey key;

@@ -92,10 +92,11 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
                                                              Priority priority,
                                                              Future<bool> cancellation) {
   Load load = plan_load(keys, priority);
-  if (co_await handoffs_.copy_layers(std::move(load.missing_windows))) {
+  const KeyPredicate is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
+  if (co_await handoffs_.copy_layers(std::move(load.missing_windows), is_needed)) {
     load = plan_load(keys, priority);
   }
-  load.is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
+  load.is_needed = is_needed;
   TRAFMAT_CO_TRY(co_await run_load(load));
   if (cancellation.is_ready()) {
     co_return Error{ErrorCode::kUnavailable, "the evaluation was cancelled"};
@@ -108,7 +109,13 @@ Task<Status> LayerLoader::prefetch_layers(std::vector<LayerKey> keys, KeyPredica
   Load load{.priority = Priority::kBackgroundQuery,
             .max_concurrency = get_prefetch_concurrency(store_.get_owned_tiles()),
             .is_needed = std::move(is_needed)};
-  co_await handoffs_.copy_layers(store_.find_gaps(keys));
+  // Queries wait for the open windows, and a fast feed's sealed one may expire before its turn.
+  std::vector<LayerKey> open_keys = keys;
+  for (LayerKey& key : open_keys) {
+    key.range.begin = std::max(key.range.begin, align_to_window(key.range.end, kMaxLevel));
+  }
+  co_await handoffs_.copy_layers(store_.find_gaps(open_keys), load.is_needed);
+  co_await handoffs_.copy_layers(store_.find_gaps(keys), load.is_needed);
   for (const LayerKey& gap : store_.find_gaps(keys)) {
     plan_scans(gap, load);
   }

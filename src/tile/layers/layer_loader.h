@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "common/single_flight.h"
@@ -19,8 +18,6 @@ namespace trafmat {
 // executor of `compactor`.
 class LayerLoader {
  public:
-  using KeyPredicate = std::function<bool(const LayerKey&)>;
-
   LayerLoader(ServiceContext& context, const TileConfig& config, LayerStore& store,
               LayerStore& tails, DeliveryCache& deliveries, Compactor& compactor,
               HandoffClient& handoffs, PartReader& parts, ScanClient& scans);

@@ -41,14 +41,17 @@ HandoffClient::HandoffClient(ServiceContext& context, const TileConfig& config,
           "tile_copied_links_total",
           "Links that this node copied from the previous owners of its tiles.")) {}
 
-Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys) {
+Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, KeyPredicate is_needed) {
   // A donor keeps only the largest layers of its cascade, so it cannot supply a part of one.
   std::vector<Batch> batches = plan_batches(keys, get_window_size(kMaxLevel));
   const bool has_donors = !batches.empty();
   const auto copy_batches = [&]() -> Task<Status> {
     while (!batches.empty()) {
-      const Batch batch = std::move(batches.back());
+      Batch batch = std::move(batches.back());
       batches.pop_back();
+      std::erase_if(batch.ranges, [&](const FeedRange& entry) {
+        return !is_needed({entry.feed, entry.range, batch.tiles});
+      });
       const Result<Cut> oversized_ranges =
           co_await running_batches_.run_task(batch, copy_batch(batch));
       if (!oversized_ranges.ok()) {

@@ -20,7 +20,8 @@ class HandoffClient {
 
   // Stores those parts of `keys`, which consist of split windows, that their donors hold. Stops at
   // the first failure. Returns whether any part has donors.
-  Task<bool> copy_layers(std::vector<LayerKey> keys);
+  // Skips a range unless `is_needed` still holds when its turn comes.
+  Task<bool> copy_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
 
  private:
   // The subject of one request to each donor of `tiles`.

@@ -50,7 +50,7 @@ Task<> MovePreparer::collect_open_windows(TileSet tiles) {
       keys.push_back({feed, {align_to_window(range.end, kMaxLevel), range.end}, tiles});
     }
     const std::vector<LayerKey> gaps = store_.find_gaps(keys);
-    co_await handoffs_.copy_layers(gaps);
+    co_await handoffs_.copy_layers(gaps, [&](const LayerKey&) { return tiles == planned_tiles_; });
     // After a failed copy the tiles move anyway, and are rebuilt from the log.
     cluster_.set_prepared_tiles(tiles);
     // A donor that lacks layers is rebuilding them, and frequent requests would slow it down.
