@@ -125,6 +125,17 @@ def test_long_polls_cannot_hold_every_connection(cluster, clients):
     check_service(cluster.api)
 
 
+def test_new_connection_among_long_polls_outlasts_the_next_one(cluster, clients):
+    clients.pipeline_without_reading(make_long_poll(cluster.api), 600, 1)
+    request = clients.encode_request("/healthz")
+    for _ in range(2):  # Each response shows that the earlier connections have been accepted.
+        assert cluster.api.request_once("GET", "/healthz").status == 200
+    with clients.open_socket() as first:
+        clients.pipeline_without_reading(make_long_poll(cluster.api), 20, 1)
+        first.sendall(request)
+        assert first.makefile("rb").readline() == b"HTTP/1.1 200 OK\r\n"
+
+
 def test_half_closed_client_still_gets_a_costly_answer(cluster, clients):
     with clients.open_socket() as connection:
         target = clients.make_costly_target("query", 21, "at=now")

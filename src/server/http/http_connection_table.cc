@@ -1,8 +1,18 @@
 #include "server/http/http_connection_table.h"
 
 #include <boost/asio/post.hpp>
+#include <chrono>
+#include <utility>
 
 namespace trafmat {
+namespace {
+
+// Younger connections are evicted last, oldest first. Among long polls, one whose first request has
+// not been read yet would otherwise be the only idle one, and the next new connection would close
+// it.
+constexpr Duration kFirstRequestTime = std::chrono::seconds(1);
+
+}  // namespace
 
 std::shared_ptr<AcceptedConnection> HttpConnectionTable::add_connection(Stream stream) {
   const std::lock_guard lock(mutex_);
@@ -25,11 +35,14 @@ std::shared_ptr<AcceptedConnection> HttpConnectionTable::add_connection(Stream s
 
 bool HttpConnectionTable::evict_idle_connection() {
   Entry* victim = nullptr;
-  TimePoint earliest_time = TimePoint::max();
+  const TimePoint now = Clock::now();
+  std::pair<bool, TimePoint> lowest_rank{true, TimePoint::max()};
   for (Entry& entry : entries_) {
-    if (const TimePoint time = entry.connection->idle_time;
-        !entry.is_evicted && time < earliest_time) {
-      earliest_time = time;
+    const TimePoint time = entry.connection->idle_time;
+    const bool is_young = now < entry.accept_time + kFirstRequestTime;
+    const std::pair rank(is_young, is_young ? entry.accept_time : time);
+    if (!entry.is_evicted && time != TimePoint::max() && rank < lowest_rank) {
+      lowest_rank = rank;
       victim = &entry;
     }
   }

@@ -36,6 +36,7 @@ class HttpConnectionTable {
     std::weak_ptr<AcceptedConnection> owner;
     AcceptedConnection* connection = nullptr;  // Valid while the entry exists.
     bool is_evicted = false;
+    TimePoint accept_time = Clock::now();
   };
 
   // Requires mutex_.
