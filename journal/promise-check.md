@@ -418,6 +418,8 @@ entry has a 512-byte tile set, so a manifest takes 34 kB. Every queued scan had 
 | One turn per scan, because waiting scans accumulated partial results | 190 | 43 s |
 
 These are single runs at a load average of 20 to 270. The limit allows 3 scans at once with 256 MiB, and over 100 with 8 GiB.
+The last run violated `seal_latency` once, with 5.1 s: `at=now` took about 4 s to include the window, which is the publisher's
+limit for waiting on its evaluations, and the query then took 0.9 s. That is open. Small scans now also queue behind large ones.
 
 On 8576276, a node of eight reached 297 of 256 MiB with seed 3110, during `only_reserve_free` with a scan collector without the
 key. Its cause was not established. Three runs after the bound on pending raw frames peaked at 219 MiB.
