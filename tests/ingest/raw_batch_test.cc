@@ -129,6 +129,7 @@ TEST_F(RawBatchTest, FramesBuiltAheadAreAppendedUnlessAnotherClientCommitsFirst)
   const std::array batches{make_batch(get_range(1)), make_batch(get_range(2)),
                            make_batch(get_range(3))};
   std::vector<PendingOutcome> outcomes;
+  outcomes.reserve(batches.size());
   for (const SharedBytes& batch : batches) {
     outcomes.push_back(pipeline->submit_batch(0, (outcomes.size() + 1) * kBatchSize, batch));
   }
