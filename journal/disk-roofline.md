@@ -83,3 +83,20 @@ The store kept up at 1.26 bytes per packet until about 15 GB were written, and t
 The stall also raised the bytes per packet. From the code: a node refused parts above a backlog of 64 MiB, its writers tried other nodes, and with fewer than three left they sent
 whole frames, in three copies. The limit is now a quarter of the budget, which holds all writers' windows, and a write has at most 8 MiB so that receipts arrive evenly.
 That change was not timed at 450 million.
+
+With that change (`8c2e0a8`), 360 million packets/s were valid in three of three runs, at 53 ns and 1.24 disk bytes per packet. 0.1.0 was valid in none of the
+alternating runs. That host slowed only to about 500 MB/s. Rates between 360 and 450 million were not tried.
+
+## Other shapes
+
+Both versions ran at the same time on the busy machine, for 15 s, with `1665911`. CPU time relative to 0.1.0 in each of three pairs:
+
+| Shape | Change |
+|---|---|
+| 1 node, 20 million packets/s | +1%, +6%, -2% |
+| 3 nodes, 20 million packets/s | +6%, +2%, +5% |
+| 16 feeds of 10,000 packets/s | +3%, +4%, +6% |
+| 64 feeds, 12 million packets/s | +4%, 0%, +9% |
+| `raw`, 50 million packets/s, two pairs | +11%, +11% |
+
+Single-header batches, in alternating runs, were too noisy to rank: 417, 425 and 545 per second against 441, 487 and 305 with one in flight, and 32, 26 and 33 thousand against 29, 22 and 50 thousand with 256.
