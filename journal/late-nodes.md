@@ -85,3 +85,13 @@ scanner had lost 3 cores to other tenants. Not built: letting a busy scanner han
 One attempt, on `818ed28`: 400 nodes of one core, 64 feeds, 200 million packets/s, after 15 s of warm-up. It failed. Feeds were
 refused with "the tile owners lag", about 55% of the traffic was acknowledged, analysts completed about 60 queries/s, and one node logged a
 rebuild of 36 s. My time limit ended the run before the nodes' logs were gathered, so the cause is unknown.
+
+## What remains
+
+In the final runs ([performance.md](../docs/performance.md)), every cluster recovered, but each overload at 2 billion packets/s cost 3 to 7 s. The reads of a rebuild
+ended after 2 to 3.5 s. The workers were then 70 to 90% busy for 4 s more, against 35% before. My guess, not profiled: the feeds of the overloaded leader lag, so
+each large level is evaluated for several cuts, from unmerged layers of two tile sets. With 21 nodes, an overload also leaves 20 owners, so all of
+them receive tiles instead of ten.
+
+A scan's collector needs its machine's room. On 5 cores with three other feeds it fell 29 s behind in one run, which is why the machine that has it
+got 8. Not built: sending whole frames to a node, which splits them, while the collector is behind.

@@ -56,3 +56,10 @@ On 28 nodes with 64 feeds, the first version sent 2,100 audit requests per secon
 about 100 microseconds of kernel time there. It polled every 2 s, once more for each segment that had rolled, and once more
 for each new floor. A batch now spans segments, a new floor starts the listing that was due anyway, and the interval grows
 with the cluster. The cost is that a leader learns of a corrupt part later.
+
+## 100,000 seeds
+
+On `3d4ce7f`, five of twenty shares stopped at a failing seed, so about 85,000 seeds ran. In three, a draining node had received
+relocated parts and then crashed. The leader cannot list an absent node, and otherwise knows only the manifests' nodes, so it did not
+count that node as storing. [drained-status.patch](drained-status.patch) counts absent nodes as storing while a group is degraded, and passes those
+three seeds. It is not applied, because the code was frozen. The two seeds with surplus manifest reads were not examined.
