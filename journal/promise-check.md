@@ -434,3 +434,9 @@ key. Its cause was not established. Three runs after the bound on pending raw fr
 | 7d47aff | Seed 105 with the faults of 0.1.0: 8 nodes on one core, which other work shared | 8 | `recovery` violated after `kill_safe_node`; rebuilds took 116 s |
 
 UBSan found an offset from a null pointer in a new prefetch. After that fix, ASan and UBSan passed 1,005 C++ and 185 Python tests on 3ffe34f.
+
+## Found on `3d4ce7f` and not fixed
+
+`test_two_lost_disks_need_a_forced_takeover` failed in one run of the suite on a loaded machine, and one of 24 repeats did not finish in 100 s. In the
+failure, node 0 seems to have stopped first, so that the publisher's last segment was complete only on the two disks that the test then erased.
+After the forced takeover, the publisher retried that segment forever. A frontier can be recomputed from the feeds' logs, so it should skip it.
