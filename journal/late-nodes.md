@@ -34,7 +34,7 @@ The prefault thread took one core of eight for 30 s, and saturated the slower ma
 Faulting in half of the limit on idle processors at the start took the nodes from 42 to 34 ns per packet in runs of 40 to 45 s, of
 which system time 17 to 8. That work is moved before the run, not removed. Blocking the start was rejected, because several nodes on
 one large machine would then take minutes or exhaust it. The scan's simulated collector fell 2.1 to 2.4 s behind in the first second
-of 2 runs in 8 for the same reason, and now touches a second of headers beforehand.
+of two runs, apparently for the same reason, and now touches a second of headers beforehand.
 
 ## Planned moves
 
@@ -42,7 +42,7 @@ of 2 runs in 8 for the same reason, and now touches a second of headers beforeha
 |---|---|---|
 | The donor serves copies ahead of queries (measured with the warm memory) | 6 s of copying after the move, queries of 12 s | Under 2.5 s; slowest query 0.8 to 1.3 s |
 | The move waits only for open windows | 1.5 to 4.5 s until relief | 1.0 to 1.3 s; copying continues for 0.7 to 4 s |
-| A node is relieved only above 70% utilization, not 35% | 5 to 7 moves in 120 s | None in the next run |
+| A node is relieved only above 70% utilization, not 35% | 5 to 7 moves in 120 s | None for utilization in the next run; 0 to 2 per final run |
 
 The nodes that the old rule relieved were 35 to 65% busy, with queries waiting under 0.15 s. The controller's simulation keeps 35%:
 at a mean of 60% its nodes saturate and hide their ratios. That is also a weakness of the rule near saturation.
