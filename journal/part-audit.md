@@ -59,7 +59,5 @@ with the cluster. The cost is that a leader learns of a corrupt part later.
 
 ## 100,000 seeds
 
-On `3d4ce7f`, five of twenty shares stopped at a failing seed, so about 85,000 seeds ran. In three, a draining node had received
-relocated parts and then crashed. The leader cannot list an absent node, and otherwise knows only the manifests' nodes, so it did not
-count that node as storing. [drained-status.patch](drained-status.patch) counts absent nodes as storing while a group is degraded, and passes those
-three seeds; in a second run of the whole range, only the other two stopped their shares. It is not applied, because the code was frozen. The two seeds with surplus manifest reads were not examined.
+On `3d4ce7f`, five of twenty shares stopped at a failing seed, so about 85,000 seeds ran. Three showed
+[a needed node as drained](bug-k1-drained-while-needed.md), and two surplus manifest reads.

@@ -93,7 +93,9 @@ void PartAuditor::add_status(LogStatus& status) const {
   const bool is_unknown =
       ledger_.has_unverified_range() || environment_.get_extent().committed_end < in_flight_end_;
   for (const NodeInfo& node : holders_.get_placement().nodes) {
-    if (is_unknown) {
+    // A node that cannot be listed may hold relocated parts of a degraded group.
+    if (is_unknown ||
+        (!degraded_segments.empty() && holders_.get_role(node.id) >= HolderRole::kAbsent)) {
       storing_nodes.insert(node.id);
     }
     // Readers may find the missing parts on a node that this leader cannot reach or has yet to

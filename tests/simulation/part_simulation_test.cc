@@ -28,6 +28,12 @@ TEST(PartSimulationTest, GuaranteesHoldUnderRandomFaultsAndEveryGroupRecovers) {
   }
 }
 
+TEST(PartSimulationTest, DownDrainingNodeWithRelocatedPartsIsNotDrained) {
+  for (const std::uint64_t seed : {20776, 51094, 99285}) {
+    EXPECT_EQ(run_part_simulation(seed).violation, "") << "seed=" << seed;
+  }
+}
+
 TEST(PartSimulationTest, SeedsReachEveryCriticalSituation) {
   std::vector<std::string_view> missing = {"adopted record",
                                            "corrupt disk",
