@@ -14,6 +14,8 @@
 #include "evaluate/totals_outbox.h"
 #include "evaluate/totals_reducer.h"
 #include "evaluate/wire_format.h"
+#include "matrix/column_sum.h"
+#include "matrix/layer_reader.h"
 #include "matrix/layer_sum.h"
 #include "protocol/conversions.h"
 #include "tile/layers/parallel_layers.h"
@@ -31,8 +33,16 @@ bool is_drained(const FutureOutbox& outbox) {
          outbox.get_value()->messages_by_reducer.empty();
 }
 
-SharedBytes encode_sum(const std::vector<LayerPtr>& layers) {
-  return encode_layer(*sum_layers(layers));
+// Returns one encoded layer, unless the sum has more packets than a layer can hold.
+Attachments encode_sum(const std::vector<LayerPtr>& layers) {
+  if (count_layer_packets(layers) <= UINT32_MAX) {
+    return {encode_layer(*sum_layers(layers))};
+  }
+  Attachments terms;
+  for (const LayerPtr& layer : layers) {
+    terms.push_back(encode_layer(*unpack_layer(layer)));
+  }
+  return terms;
 }
 
 Error make_session_error(std::uint64_t evaluation_id) {
@@ -119,9 +129,13 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
   }
   if (count_stored_links(layers) < request.returned_link_limit()) {
     close_session(evaluation_id);
-    TRAFMAT_CO_ASSIGN(Attachments sums,
-                      co_await map_key_ranges<SharedBytes>(context_.workers, job_context.priority,
+    TRAFMAT_CO_ASSIGN(const std::vector<Attachments> sums_by_range,
+                      co_await map_key_ranges<Attachments>(context_.workers, job_context.priority,
                                                            std::move(layers), encode_sum));
+    Attachments sums;
+    for (const Attachments& range_sums : sums_by_range) {
+      sums.insert(sums.end(), range_sums.begin(), range_sums.end());
+    }
     co_return RpcResponse<wire::EvaluationScanResults>({}, std::move(sums));
   }
   TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,

@@ -67,18 +67,20 @@ std::vector<LayerPtr> consolidate_layers(std::span<const LayerPtr> layers) {
 }
 
 std::vector<LayerPtr> swap_address_bytes(std::span<const LayerPtr> layers) {
-  std::vector<hwy::K64V64> swapped;
+  // The count is part of the sort key. With hwy::K64V64, the sort can exchange the link of the
+  // largest key with its own padding.
+  std::vector<hwy::uint128_t> swapped;
   swapped.reserve(count_stored_links(layers));
   stream_link_sum(layers, LinkOrder::kAny, [&](const LinkBatch& links) {
     for (std::size_t index = 0; index < links.size; ++index) {
-      swapped.push_back({.value = links.counts[index],
-                         .key = std::rotl(__builtin_bswap64(links.keys[index]), 32)});
+      swapped.push_back(
+          {.lo = links.counts[index], .hi = std::rotl(__builtin_bswap64(links.keys[index]), 32)});
     }
   });
   hwy::Sorter()(swapped.data(), swapped.size(), hwy::SortAscending());
   WideLayerBuilder builder(swapped.size());
-  for (const hwy::K64V64& link : swapped) {
-    builder.append_link(link.key, link.value);
+  for (const hwy::uint128_t& link : swapped) {
+    builder.append_link(link.hi, link.lo);
   }
   return builder.finish_layers();
 }

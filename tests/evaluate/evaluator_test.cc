@@ -278,6 +278,18 @@ TEST_F(RelayedEvaluatorTest, RelaysTakeOverSmallShards) {
   EXPECT_EQ(count_fetches(3), (std::vector<double>{0, 0, 0, 1, 1, 1, 0, 0}));
 }
 
+TEST_F(RelayedEvaluatorTest, MembersReturnLinksWithMoreThan32BitsOfPackets) {
+  for (const LinkKey key : {LinkKey{0}, make_link_key(1, 2), LinkKey{UINT64_MAX}}) {
+    const LayerPtr heavy_layer = reference::build_layer({{key, 3'000'000'000}});
+    matrix_.layers = {heavy_layer, heavy_layer, heavy_layer, reference::build_layer({{9, 1}})};
+    for (NodeId coordinator = 0; coordinator < 4; ++coordinator) {
+      const Result<Summary> summary = wait_for_result(start_evaluation(coordinator));
+      ASSERT_OK(summary);
+      EXPECT_EQ(*summary, compute_expected());
+    }
+  }
+}
+
 TEST_F(RelayedEvaluatorTest, MemberWithManyLinksKeepsItsShard) {
   generate_matrix(reference::Shape::kScan, 400'000);
   const TileSet tiles = cluster_.wait_until_converged()->get_owned_tiles(7);

@@ -117,6 +117,19 @@ TEST(MatrixExportTest, CountsAbove32BitsAndExtremeAddressesAreExact) {
             "255.255.255.255,255.255.255.255,6\n");
 }
 
+TEST(MatrixExportTest, SwappedExtremeAddressesAreExactForEveryLinkCount) {
+  const LinkSelection selection{.swaps_bytes = true};
+  reference::Links links = {{0, 1}, {UINT64_MAX, 3'000'000'000}};
+  for (LinkKey key = 1; key < 70; ++key) {
+    const LayerPtr layer = reference::build_layer(links);
+    StringSink sink;
+    ASSERT_OK(export_layers({layer, layer}, {ExportFormat::kMtx, selection}, sink));
+    EXPECT_EQ(sink.text,
+              format_expected_mtx(reference::list_links(std::vector{layer, layer}), selection));
+    links.insert(links.end() - 1, {key, key});
+  }
+}
+
 TEST(MatrixExportTest, LargeRowIsWrittenInBoundedParts) {
   StringSink sink;
   ASSERT_OK(export_layers({make_row_layer(1'000'000)}, {ExportFormat::kCsv}, sink));
