@@ -30,7 +30,7 @@ class FairSemaphore::State {
   Result<std::optional<WaiterIterator>> request_weight(PrincipalId principal,
                                                        std::uint64_t weight) {
     const std::lock_guard lock(mutex_);
-    if (can_grant(principal, weight, history_.get_usage(principal, Clock::now()))) {
+    if (can_grant(principal, weight, Clock::now())) {
       grant_weight(principal, weight);
       is_shedding_ &= !waiters_.empty();
       return std::nullopt;
@@ -76,9 +76,10 @@ class FairSemaphore::State {
     return is_granted;
   }
 
-  void change_weight(std::uint64_t old_weight, std::uint64_t new_weight) {
+  void change_weight(PrincipalId principal, std::uint64_t old_weight, std::uint64_t new_weight) {
     const std::lock_guard lock(mutex_);
     used_weight_ = used_weight_ - old_weight + new_weight;
+    holdings_.at(principal).weight += new_weight - old_weight;
     if (new_weight < old_weight) {
       grant_waiters(Clock::now());
     }
@@ -88,10 +89,14 @@ class FairSemaphore::State {
     const std::lock_guard lock(mutex_);
     const TimePoint now = Clock::now();
     history_.add_usage(principal, to_seconds(now - request_time), now);
+    weight_history_.add_usage(principal,
+                              static_cast<double>(weight) * to_seconds(now - request_time), now);
     used_weight_ -= weight;
     --permit_count_;
-    if (const auto entry = permit_counts_.find(principal); --entry->second == 0) {
-      permit_counts_.erase(entry);
+    const auto entry = holdings_.find(principal);
+    entry->second.weight -= weight;
+    if (--entry->second.permit_count == 0) {
+      holdings_.erase(entry);
     }
     grant_waiters(now);
   }
@@ -109,30 +114,47 @@ class FairSemaphore::State {
   }
 
  private:
+  struct Holding {
+    std::size_t permit_count = 0;
+    std::uint64_t weight = 0;
+  };
+
   // The remaining functions require mutex_.
 
   [[nodiscard]] bool holds_permit(PrincipalId principal) const {
-    return principal != kSharedPrincipal && permit_counts_.contains(principal);
+    return principal != kSharedPrincipal && holdings_.contains(principal);
   }
 
-  [[nodiscard]] bool can_grant(PrincipalId principal, std::uint64_t weight, double usage) const {
-    const double busy_fraction =
-        holds_permit(principal) ? 1 : std::min(usage / UsageHistory::kDecaySeconds, 1.0);
-    return static_cast<double>(used_weight_ + 2 * std::min(weight, capacity_ / 4)) <=
-           static_cast<double>(capacity_) * (1 - busy_fraction / 2);
+  [[nodiscard]] bool can_grant(PrincipalId principal, std::uint64_t weight, TimePoint now) const {
+    weight = std::min(weight, capacity_ / 4);
+    // Each permit of the principal, and its history, counts only up to this weight, so that its
+    // large requests do not block its small ones.
+    const std::uint64_t max_counted_weight = 4 * weight;
+    const auto recent_weight = static_cast<std::uint64_t>(
+        2 * weight_history_.get_usage(principal, now) / UsageHistory::kDecaySeconds);
+    std::uint64_t headroom = std::min({recent_weight, max_counted_weight, capacity_ / 2});
+    if (holds_permit(principal)) {
+      const Holding& holding = holdings_.at(principal);
+      headroom =
+          std::max(headroom, std::min(holding.weight, holding.permit_count * max_counted_weight) +
+                                 (2 * weight));
+    }
+    return used_weight_ + (2 * weight) + headroom <= capacity_;
   }
 
   void grant_weight(PrincipalId principal, std::uint64_t weight) {
     used_weight_ += weight;
     ++permit_count_;
-    ++permit_counts_[principal];
+    Holding& holding = holdings_[principal];
+    ++holding.permit_count;
+    holding.weight += weight;
   }
 
   void grant_waiters(TimePoint now) {
     std::multimap<std::pair<bool, double>, WaiterIterator> candidates;
     for (auto waiter = waiters_.begin(); waiter != waiters_.end(); ++waiter) {
       if (const PrincipalId principal = waiter->principal;
-          can_grant(principal, waiter->weight, 0)) {
+          can_grant(principal, waiter->weight, now)) {
         // The present wait counts too. Otherwise a crowd whose first requests are still waiting
         // would go before every client that has ever been served.
         const double usage =
@@ -142,7 +164,7 @@ class FairSemaphore::State {
       }
     }
     for (const auto& [rank, waiter] : candidates) {
-      if (can_grant(waiter->principal, waiter->weight, rank.second)) {
+      if (can_grant(waiter->principal, waiter->weight, now)) {
         grant_weight(waiter->principal, waiter->weight);
         waiter->is_granted = true;
         waiter->wakeup.set_value(true);
@@ -156,9 +178,10 @@ class FairSemaphore::State {
   std::mutex mutex_;
   std::uint64_t used_weight_ = 0;
   std::size_t permit_count_ = 0;
-  std::unordered_map<PrincipalId, std::size_t> permit_counts_;  // None is 0.
+  std::unordered_map<PrincipalId, Holding> holdings_;  // Each has a permit.
   bool is_shedding_ = false;
-  UsageHistory history_;  // In seconds.
+  UsageHistory history_;         // In seconds.
+  UsageHistory weight_history_;  // In weight times seconds, of granted requests.
   std::list<Waiter> waiters_;
   std::list<Waiter> granted_waiters_;  // Until they resume.
 };
@@ -180,7 +203,7 @@ FairSemaphore::Permit::~Permit() {
 
 void FairSemaphore::Permit::set_weight(std::uint64_t weight) {
   if (state_) {
-    state_->change_weight(std::exchange(weight_, weight), weight);
+    state_->change_weight(principal_, std::exchange(weight_, weight), weight);
   }
 }
 

@@ -14,9 +14,9 @@ namespace trafmat {
 // principals of the callers' work contexts. Thread-safe.
 //
 // A request is granted only if as much again stays free, so large requests never block small ones.
-// A principal that has held or awaited permits for most of the last seconds can fill only half of
-// the capacity, so costly loops never block occasional requests. Among the waiters that fit, the
-// principal with the least such time goes first.
+// A principal must also leave free as much as it holds, or has held during the last seconds, so it
+// fills at most half of what the others leave, and costly loops never block occasional requests.
+// Among the waiters that fit, the principal that has held or awaited permits least goes first.
 //
 // From the first timeout until a request finds the queue empty, every wait is limited to
 // kSheddingTimeout. A long queue would add no throughput, and keep its clients from cheap requests.

@@ -145,6 +145,25 @@ TEST_F(WorkContextTest, OnePrincipalFillsOnlyHalfOfASemaphore) {
   EXPECT_OK(take_result(waiting));
 }
 
+TEST_F(WorkContextTest, PermitsOfOthersDoNotCountAgainstAPrincipalsHalf) {
+  FairSemaphore bytes("bytes", 100'000);
+  const auto acquire_bytes = [&](PrincipalId principal, std::uint64_t weight) {
+    return take_result(
+        start_in_context(make_analyst_context(principal), bytes.acquire_permit(weight, 0ms)));
+  };
+  std::vector<Permit> permits;
+  while (Result<Permit> permit = acquire_bytes(permits.size() + 1, 12'000)) {
+    permits.push_back(std::move(*permit));
+  }
+  ASSERT_EQ(permits.size(), 7);
+  // Principal 1 also holds a large permit.
+  for (const PrincipalId principal : {100, 1, 100, 1, 100, 1}) {
+    Result<Permit> permit = acquire_bytes(principal, 16);
+    ASSERT_OK(permit);
+    permits.push_back(std::move(*permit));
+  }
+}
+
 TEST_F(WorkContextTest, LargePermitsLeaveRoomForSmallOnes) {
   std::vector<Permit> permits;
   while (Result<Permit> permit = take_result(request_permit(permits.size() + 1, 4, 0ms))) {
