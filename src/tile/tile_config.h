@@ -30,6 +30,9 @@ struct TileConfig {
   double scan_cache_fraction = 0.04;
   double delivery_memory_fraction = 0.05;  // For windows on their way to the owners.
 
+  // For open windows of kSplitLevel. A leader delivers the excess early, and an owner drops it.
+  double open_frame_fraction = 0.08;
+  double open_fragment_fraction = 0.15;
   // For this long after tiles move, the previous owners keep their layers of the required windows.
   Duration previous_owner_timeout = std::chrono::seconds(24);
 

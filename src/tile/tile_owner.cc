@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 #include <chrono>
 #include <utility>
 
@@ -17,6 +18,9 @@ namespace {
 
 // A delivery waits this long for its placement and for spills, which alone never ends the credit.
 constexpr Duration kMaxResponseDelay = std::chrono::milliseconds(250);
+// It waits this long for dropped windows, so that ingest cannot outpace their reloads.
+constexpr Duration kMaxReloadDelay = std::chrono::seconds(2);
+constexpr std::size_t kMaxPendingReloadCount = 4;
 // Before a rebuild pass, so that announcements of one failure share it. Doubles after a failure.
 constexpr Duration kMinRebuildDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxRebuildDelay = std::chrono::seconds(1);
@@ -45,6 +49,8 @@ Fragment make_fragment(MemoryBudget& budget, const LayerKey& key, LayerPtr layer
   return {key, std::move(layer), std::move(encoded_layer),
           std::make_shared<const MemoryReservation>(budget.force_reserve(byte_count))};
 }
+
+bool is_dropped(const AssembledWindow& window) { return !window.terms.front().fragment.layer; }
 
 bool is_single_fragment(const AssembledWindow& window) {
   return window.terms.size() == 1 && window.terms.front().fragment.key == window.key;
@@ -77,7 +83,11 @@ TileOwner::TileOwner(ServiceContext& context, const TileConfig& config, Executor
       parts_(parts),
       distributor_(distributor),
       received_links_(context.metrics.get_counter(
-          "tile_received_links_total", "Links in the windows that this node assembled.")) {
+          "tile_received_links_total", "Links in the windows that this node assembled.")),
+      reloaded_windows_(context.metrics.get_counter(
+          "tile_reloaded_windows_total",
+          "Windows read from the log because their fragments did not fit in memory.")) {
+  context.memory.add_reclaimer([this](std::size_t byte_count) { reclaim_fragments(byte_count); });
   cluster.get_rpc_server().register_handler(kTileDeliveryMethod, executor_,
                                             [this](RpcRequest<wire::TileDeliveryRequest> request) {
                                               return handle_delivery(std::move(request));
@@ -105,7 +115,8 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
 
 Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
     RpcRequest<wire::TileDeliveryRequest> request) {
-  const TimePoint response_deadline = Clock::now() + kMaxResponseDelay;
+  const TimePoint start_time = Clock::now();
+  const TimePoint response_deadline = start_time + kMaxResponseDelay;
   TRAFMAT_CO_TRY(validate_delivery(request));
   // With an older placement, this node would forward tiles to owners that have failed.
   while (placement_version_ < request.message.placement_version() &&
@@ -125,6 +136,9 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
       ++index;
     } else if (fragment.has_part()) {
       co_await add_part(fragment);
+      if (assembler_.get_memory_bytes() > max_fragment_bytes_) {
+        co_await store_assembled_windows();
+      }
     } else {
       assembler_.abandon_before(fragment.feed(), fragment.range().end());
     }
@@ -133,6 +147,9 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
 
   // A late response slows the leader while this node is short of memory.
   co_await compactor_.wait_for_spills(response_deadline);
+  while (reload_count_ > kMaxPendingReloadCount &&
+         co_await reload_finished_.wait_until(start_time + kMaxReloadDelay)) {
+  }
   wire::TileDeliveryResponse response;
   response.set_is_rebuilding(is_rebuilding_);
   co_return response;
@@ -163,6 +180,14 @@ Task<> TileOwner::add_part(const wire::TileFragment& notice) {
 
 Task<> TileOwner::store_assembled_windows() {
   FragmentAssembler::Output output = assembler_.take_output(Clock::now());
+  assembler_.drop_largest_windows(max_fragment_bytes_);
+  for (const AssembledWindow& window : output.windows) {
+    if (is_dropped(window)) {
+      spawn_task(executor_, reload_window(window.key));
+    }
+  }
+  std::erase_if(output.windows, is_dropped);
+
   std::vector<LayerPtr> sums(output.windows.size());
   const auto sum_window = [&](std::size_t index) {
     sums[index] = sum_terms(output.windows[index]);
@@ -188,6 +213,30 @@ Task<> TileOwner::store_assembled_windows() {
   }
   if (!output.progress.empty()) {
     delivery_received_.notify_all();
+  }
+}
+
+Task<> TileOwner::reload_window(LayerKey key) {
+  ++reload_count_;
+  const Result<std::vector<LayerPtr>> layers =
+      co_await loader_.load_layers({key}, Priority::kSeal, {});
+  --reload_count_;
+  reload_finished_.notify_all();
+  if (layers.ok()) {
+    reloaded_windows_.Increment();
+    received_links_.Increment(static_cast<double>(count_stored_links(*layers)));
+  } else if (layers.error().code != ErrorCode::kDiskFull) {
+    request_rebuild();
+  }
+}
+
+void TileOwner::reclaim_fragments(std::size_t byte_count) {
+  if (!is_reclaiming_.exchange(true)) {
+    asio::post(executor_, [this, byte_count] {
+      is_reclaiming_ = false;
+      const std::size_t memory_bytes = assembler_.get_memory_bytes();
+      assembler_.drop_largest_windows(memory_bytes - std::min(memory_bytes, byte_count));
+    });
   }
 }
 

@@ -29,7 +29,8 @@ class TileOwner {
 
   void apply_placement(const Placement& placement);
 
-  // Stores the windows that are complete, and gives up those that are overdue.
+  // Stores the windows that are complete, gives up those that are overdue, and drops the open ones
+  // that exceed config.open_fragment_fraction.
   Task<> store_assembled_windows();
 
   // As LayerSource::acquire_layers_until.
@@ -46,6 +47,10 @@ class TileOwner {
   Task<RpcResult<wire::TileDeliveryResponse>> handle_delivery(
       RpcRequest<wire::TileDeliveryRequest> request);
   Task<> add_part(const wire::TileFragment& notice);
+  // Reads a window whose fragments were dropped from this node's parts or the log.
+  Task<> reload_window(LayerKey key);
+  // Drops open windows of about `byte_count` bytes soon. Thread-safe.
+  void reclaim_fragments(std::size_t byte_count);
   // Records that `range`, which is empty for an announcement, was delivered.
   void record_delivery(FeedId feed, OffsetRange range);
   // As record_delivery, but rebuilds the missing windows before `range` instead of awaiting them.
@@ -74,6 +79,11 @@ class TileOwner {
   std::uint64_t placement_version_ = 0;
   Notifier placement_applied_;
   FragmentAssembler assembler_{config_.delivery_wait_timeout};
+  const std::size_t max_fragment_bytes_ =
+      get_memory_share(context_.memory, config_.open_fragment_fraction);
+  std::atomic<bool> is_reclaiming_ = false;
+  std::size_t reload_count_ = 0;
+  Notifier reload_finished_;
   std::map<FeedId, std::uint64_t> delivered_ends_;
   // The begins of the windows that arrived before one of their predecessors.
   std::map<FeedId, std::set<std::uint64_t>> early_windows_;
@@ -83,6 +93,7 @@ class TileOwner {
   std::atomic<bool> is_rebuilding_ = false;
 
   prometheus::Counter& received_links_;
+  prometheus::Counter& reloaded_windows_;
 };
 
 }  // namespace trafmat

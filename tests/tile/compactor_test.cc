@@ -73,5 +73,27 @@ TEST_F(CompactorTest, PackedLayersOfARepeatingScanAreMerged) {
   EXPECT_EQ(compute_fingerprint(wait_for_layers(4)), expected);
 }
 
+TEST(CompactorMemoryTest, IndexesOfSpilledLayersDoNotFillTheBudget) {
+  constexpr std::size_t kMemoryLimit = std::size_t{1} << 20;
+  const TemporaryDirectory directory;
+  ServiceContext context{1, 2, kMemoryLimit};
+  const Executor executor = context.runtime.get_next_executor();
+  LayerStore store{context.memory, {{}, kMemoryLimit / 8}};
+  store.set_owned_tiles(kTiles);
+  Compactor compactor{context, {.spill_directory = directory.get_path()}, executor, store};
+  LayerBuilder builder;
+  for (LinkKey link = 0; link < 1 << 17; ++link) {
+    builder.append_link(link, 1);
+  }
+  const LayerPtr layer = builder.finish_layer();
+  for (std::uint64_t index = 0; index < 128; ++index) {
+    context.runtime.run_blocking(
+        call_on(executor, [&] { compactor.add_layer(make_key(kSplitLevel, index), layer); }));
+  }
+  EXPECT_TRUE(wait_until([&] { return context.memory.try_reserve(kMemoryLimit / 2).has_value(); }));
+  EXPECT_GT(store.get_layer_count(), 0);
+  context.stop();
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -137,5 +137,35 @@ TEST_F(SplitFramesTest, PlannedMoveScansOnlyTheWindowThatSpansIt) {
   EXPECT_LE(cluster_.sum_counters(kScannedPackets), kSplitWindow);
 }
 
+TEST(SplitFramesMemoryTest, OwnersDropOpenWindowsAndReadThemFromTheirParts) {
+  constexpr FeedId kFeedCount = 16;
+  constexpr std::size_t kMemoryLimit = std::size_t{32} << 20;
+  TileCluster cluster({.node_count = 5,
+                       .profiles = std::vector(kFeedCount, TrafficProfile::kScan),
+                       .memory_limit_bytes = kMemoryLimit});
+  cluster.set_layout(cluster.get_current_layout());
+  cluster.set_log_readable(false);
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    cluster.commit_packets(feed, 7 * kSmallestWindow, 4 * kSmallestWindow);
+  }
+  for (NodeId node = 0; node < 5; ++node) {
+    TileService& service = cluster.get_service(node);
+    MemoryBudget& memory = cluster.get_context(node).memory;
+    ASSERT_TRUE(wait_until([&] {
+      return service.get_status().delivery_lag == Duration::zero() &&
+             memory.try_reserve(kMemoryLimit * 3 / 4).has_value();
+    }));
+  }
+
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    cluster.commit_packets(feed, kSplitWindow);
+  }
+  // No query causes these reads.
+  EXPECT_TRUE(wait_until([&] {
+    return cluster.sum_counters("tile_received_links_total") > 0.8 * kFeedCount * kSplitWindow;
+  }));
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}, {kFeedCount - 1, {0, kSplitWindow}}});
+}
+
 }  // namespace
 }  // namespace trafmat

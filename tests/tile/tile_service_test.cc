@@ -275,6 +275,40 @@ TEST(TileServiceTest, WindowLargerThanMemorySpillsAndStaysExact) {
   }
 }
 
+TEST(TileServiceTest, OpenWindowsOfManyFeedsStayWithinTheBudget) {
+  constexpr FeedId kFeedCount = 12;
+  constexpr std::uint64_t kOpenEnd = 7 * kSmallestWindow;
+  TileCluster cluster({.node_count = 1,
+                       .profiles = std::vector(kFeedCount, TrafficProfile::kScan),
+                       .memory_limit_bytes = kSmallMemoryLimit});
+  Cut open_cut;
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    cluster.commit_packets(feed, kOpenEnd, kSmallestWindow);
+    open_cut.push_back({feed, {0, kOpenEnd}});
+  }
+  const auto layers = cluster.acquire_layers(0, open_cut, get_all_tiles());
+  ASSERT_OK(layers);
+  EXPECT_EQ(compute_fingerprint(*layers), cluster.compute_expected(open_cut));
+  MemoryBudget& memory = cluster.get_context(0).memory;
+  ASSERT_TRUE(wait_until([&] { return memory.try_reserve(kSmallMemoryLimit / 4).has_value(); }));
+
+  for (FeedId feed = 0; feed < kFeedCount; ++feed) {
+    cluster.commit_packets(feed, kSplitWindow);
+  }
+  wait_for_owners(cluster, kFeedCount * kSplitWindow);
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}, {kFeedCount - 1, {0, kSplitWindow}}});
+}
+
+TEST(TileServiceTest, LeaderDeliversOpenWindowsThatExceedItsShareOfMemory) {
+  TileCluster cluster({.node_count = 1,
+                       .profiles = std::vector(4, TrafficProfile::kScan),
+                       .memory_limit_bytes = kSmallMemoryLimit});
+  for (FeedId feed = 0; feed < 4; ++feed) {
+    cluster.commit_packets(feed, 7 * kSmallestWindow);
+  }
+  EXPECT_TRUE(wait_until([&] { return cluster.get_counter(0, "tile_sent_bytes_total") > 0; }));
+}
+
 TEST(TileServiceTest, FailedSpillDropsLayersThatTheLogSuppliesAgain) {
   TileCluster cluster({.profiles = {TrafficProfile::kScan},
                        .memory_limit_bytes = kSmallMemoryLimit,

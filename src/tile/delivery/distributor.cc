@@ -38,6 +38,8 @@ struct Distributor::Feed {
   RunAssembler assembler;
   std::uint64_t fragment_begin = 0;
   std::vector<Future<Result<LayerPtr>>> run_sums;  // Of the open fragment.
+  // For the open fragment: the whole frames of its last run, and an upper bound for run_sums.
+  MemoryReservation open_memory;
   std::deque<Step> steps;
   std::uint64_t enqueued_end = 0;
 };
@@ -117,10 +119,13 @@ void Distributor::open_feed(const std::shared_ptr<LogWriter>& writer, std::uint6
                                                 .assembler = RunAssembler(valid_end),
                                                 .fragment_begin = valid_end,
                                                 .enqueued_end = valid_end});
-  feeds_[feed->id] = feed;
+  if (const std::shared_ptr<Feed> previous = std::exchange(feeds_[feed->id], feed)) {
+    set_open_bytes(*previous, 0);
+  }
   announce_position(*feed, routing_->list_receivers());
   spawn_task(executor_, [this, feed, loss = writer->get_loss()]() -> Task<> {
     co_await loss.wait();
+    set_open_bytes(*feed, 0);
     std::erase_if(feeds_, [&](const auto& entry) { return entry.second == feed; });
   });
 }
@@ -146,8 +151,28 @@ void Distributor::add_record(FeedId id, Epoch epoch, OffsetRange range,
     if (run.range.end == align_to_window(run.range.end, kSplitLevel)) {
       end_fragment(feed, std::move(run));
     } else {
+      set_open_bytes(*feed, (run.range.end - feed->fragment_begin) * kBytesPerLink);
       feed->run_sums.push_back(start_task(executor_, sum_run(id, std::move(run))));
     }
+  }
+  if (feed->assembler.has_frames()) {
+    set_open_bytes(*feed, feed->open_memory.size() + payload.size());
+  }
+  end_largest_fragments();
+}
+
+void Distributor::set_open_bytes(Feed& feed, std::size_t byte_count) {
+  open_bytes_ += byte_count - feed.open_memory.size();
+  feed.open_memory = {};
+  feed.open_memory = context_.memory.force_reserve(byte_count);
+}
+
+void Distributor::end_largest_fragments() {
+  while (open_bytes_ > get_memory_share(context_.memory, config_.open_frame_fraction)) {
+    const std::shared_ptr<Feed>& feed = std::ranges::max_element(feeds_, {}, [](const auto& entry) {
+                                          return entry.second->open_memory.size();
+                                        })->second;
+    end_fragment(feed, feed->assembler.take_run());
   }
 }
 
@@ -155,7 +180,10 @@ void Distributor::end_fragment(const std::shared_ptr<Feed>& feed, FrameRun run) 
   const LayerKey key{feed->id,
                      {std::exchange(feed->fragment_begin, run.range.end), run.range.end},
                      get_all_tiles()};
-  const std::size_t byte_count = run.byte_count;
+  // The step holds the sums of the earlier runs, so they count against the feed's credit too.
+  const std::size_t byte_count =
+      run.byte_count + ((run.range.begin - key.range.begin) * kBytesPerLink);
+  set_open_bytes(*feed, 0);
   add_step(feed, key.range.end, byte_count,
            start_task(executor_, split_fragment(key, std::exchange(feed->run_sums, {}),
                                                 std::move(run), routing_)));

@@ -41,6 +41,9 @@ class Distributor {
   void update_routing();
   void open_feed(const std::shared_ptr<LogWriter>& writer, std::uint64_t valid_end);
   void add_record(FeedId id, Epoch epoch, OffsetRange range, const SharedBytes& payload);
+  void set_open_bytes(Feed& feed, std::size_t byte_count);
+  // Ends the largest open fragments until the others fit in config.open_frame_fraction.
+  void end_largest_fragments();
   // Adds the last run of a fragment: of the frames in one window that lie between split frames.
   void end_fragment(const std::shared_ptr<Feed>& feed, FrameRun run);
   void add_step(const std::shared_ptr<Feed>& feed, std::uint64_t valid_end, std::size_t byte_count,
@@ -65,6 +68,7 @@ class Distributor {
   DeliveryQueues queues_;
   RoutingPtr routing_;
   std::map<FeedId, std::shared_ptr<Feed>> feeds_;
+  std::size_t open_bytes_ = 0;  // Of the open fragments of feeds_.
   WeightedSemaphore job_bytes_;
   bool is_monitoring_ = false;
 

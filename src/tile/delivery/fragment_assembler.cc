@@ -64,6 +64,12 @@ void FragmentAssembler::add_fragment(Fragment fragment) {
   const OffsetRange range = fragment.key.range;
   feed.valid_end = std::max(feed.valid_end, range.end);
   Window& window = feed.windows[range.begin >> kSplitLevel];
+  if (window.is_dropped) {
+    fragment = {fragment.key};
+  } else if (fragment.reservation) {
+    window.memory_bytes += fragment.reservation->size();
+    memory_bytes_ += fragment.reservation->size();
+  }
   window.fragments[range].push_back(std::move(fragment));
   window.has_changed = true;
 }
@@ -87,6 +93,7 @@ FragmentAssembler::Output FragmentAssembler::take_output(TimePoint now) {
       const bool is_final = range.begin < feed.abandoned_end || now >= *window.deadline;
       const bool is_finished = (std::exchange(window.has_changed, false) || is_final) &&
                                update_window(id, range, is_final, window, output);
+      memory_bytes_ -= is_finished ? window.memory_bytes : 0;
       entry = is_finished ? feed.windows.erase(entry) : std::next(entry);
     }
     if (std::exchange(feed.has_announcement, false)) {
@@ -95,6 +102,29 @@ FragmentAssembler::Output FragmentAssembler::take_output(TimePoint now) {
     }
   }
   return output;
+}
+
+void FragmentAssembler::drop_largest_windows(std::size_t max_bytes) {
+  if (memory_bytes_ <= max_bytes) {
+    return;
+  }
+  std::vector<Window*> windows;
+  for (auto& [id, feed] : feeds_) {
+    for (auto& [index, window] : feed.windows) {
+      windows.push_back(&window);
+    }
+  }
+  std::ranges::sort(windows, {}, &Window::memory_bytes);
+  for (; memory_bytes_ > max_bytes; windows.pop_back()) {
+    Window& window = *windows.back();
+    memory_bytes_ -= std::exchange(window.memory_bytes, 0);
+    window.is_dropped = true;
+    for (auto& [range, fragments] : window.fragments) {
+      for (Fragment& fragment : fragments) {
+        fragment = {fragment.key};
+      }
+    }
+  }
 }
 
 bool FragmentAssembler::update_window(FeedId feed, OffsetRange range, bool is_final, Window& window,

@@ -14,7 +14,7 @@ namespace trafmat {
 // The matrix of some tiles in a committed range within one window of kSplitLevel.
 struct Fragment {
   LayerKey key;
-  LayerPtr layer;
+  LayerPtr layer;             // Null if it was dropped.
   SharedBytes encoded_layer;  // Empty unless it arrived in this form.
   std::shared_ptr<const MemoryReservation> reservation;
 };
@@ -54,11 +54,20 @@ class FragmentAssembler {
 
   [[nodiscard]] Output take_output(TimePoint now);
 
+  // The sum of the reservations of the fragments that it holds.
+  [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
+
+  // Releases the layers of the largest windows until at most `max_bytes` remain. Such a window is
+  // still returned when its fragments have arrived, but they have no layers.
+  void drop_largest_windows(std::size_t max_bytes);
+
  private:
   struct Window {
     std::map<OffsetRange, std::vector<Fragment>> fragments;
     std::optional<TimePoint> deadline;  // Set once the feed has passed the window.
     TileSet returned_tiles;
+    std::size_t memory_bytes = 0;
+    bool is_dropped = false;
     bool is_reported = false;
     bool has_changed = false;  // Since update_window last ran.
   };
@@ -77,6 +86,7 @@ class FragmentAssembler {
   TileSet owned_tiles_;
   TileSet planned_tiles_;
   std::map<FeedId, Feed> feeds_;
+  std::size_t memory_bytes_ = 0;
 };
 
 }  // namespace trafmat

@@ -41,6 +41,7 @@ class RunAssembler {
   // Ends the current run, which may be empty.
   [[nodiscard]] FrameRun take_run();
 
+  [[nodiscard]] bool has_frames() const { return !run_.frames.empty(); }
   [[nodiscard]] std::uint64_t get_valid_end() const { return run_.range.end; }
 
  private:

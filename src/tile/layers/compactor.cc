@@ -54,7 +54,7 @@ Compactor::Compactor(ServiceContext& context, const TileConfig& config, Executor
       merged_links_(context.metrics.get_counter("tile_merged_links_total",
                                                 "Input links of cascade merges on this node.")),
       spill_failures_(context.metrics.get_counter("tile_spill_failures_total",
-                                                  "Layers dropped because a spill failed.")) {
+                                                  "Layers dropped because they could not spill.")) {
   context.memory.add_reclaimer([this](std::size_t byte_count) {
     const std::size_t memory_bytes = store_.get_memory_bytes();
     start_spills(memory_bytes - std::min(memory_bytes, byte_count));
@@ -88,15 +88,28 @@ Task<Result<LayerPtr>> Compactor::add_pinned_layer(LayerKey key, LayerPtr layer,
                                                    Priority priority) {
   layer = co_await pack_lasting_layer(key, std::move(layer), priority);
   // A pinned layer stays in memory even after the store spills it, so the budget decides.
-  MemoryBudget& budget = context_.memory;
   if (can_pin_layer(*layer)) {
     co_return add_layer(key, std::move(layer));
   }
-  Result<LayerPtr> spilled = co_await spill_layer({key, layer}, priority);
-  if (!spilled.ok() && budget.try_reserve(layer->get_memory_bytes())) {
-    co_return charge_layer(budget, std::move(layer));
+  co_return choose_pinned_form(co_await spill_layer({key, layer}, priority), layer);
+}
+
+Task<Result<LayerPtr>> Compactor::pin_layer(LayerPtr layer, Priority priority) {
+  if (layer->empty() || can_pin_layer(*layer)) {
+    co_return charge_layer(context_.memory, std::move(layer));
   }
-  co_return spilled;
+  Result<LayerPtr> spilled = co_await write_spill(layer, [] {}, priority);
+  if (spilled.ok()) {
+    spilled = charge_layer(context_.memory, std::move(*spilled));
+  }
+  co_return choose_pinned_form(std::move(spilled), std::move(layer));
+}
+
+Result<LayerPtr> Compactor::choose_pinned_form(Result<LayerPtr> spilled, LayerPtr layer) {
+  if (!spilled.ok() && context_.memory.try_reserve(layer->get_memory_bytes())) {
+    return charge_layer(context_.memory, std::move(layer));
+  }
+  return spilled;
 }
 
 Task<> Compactor::wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline) {
@@ -199,9 +212,8 @@ void Compactor::start_spills(std::size_t target_bytes) {
 
 Task<> Compactor::spill_largest_layers(std::size_t target_bytes) {
   while (store_.get_memory_bytes() > std::min(target_bytes, store_.get_limit_bytes())) {
-    std::optional<KeyedLayer> largest = store_.find_largest_layer();
-    // Less than a byte per link is an index only, so a spill would release nothing.
-    if (!largest || largest->layer->get_memory_bytes() < largest->layer->get_link_count()) {
+    std::optional<KeyedLayer> largest = store_.find_largest_layer(std::not_fn(is_spilled));
+    if (!largest || largest->layer->empty()) {
       break;
     }
     const std::size_t memory_bytes = largest->layer->get_memory_bytes();
@@ -210,18 +222,35 @@ Task<> Compactor::spill_largest_layers(std::size_t target_bytes) {
       break;
     }
   }
+  // What remains cannot shrink by a spill, and must leave room for ingest.
+  while (store_.get_memory_bytes() >
+         std::max(store_.get_limit_bytes(), get_max_index_bytes(context_.memory))) {
+    if (const auto largest = store_.find_largest_layer([](const LayerPtr&) { return true; })) {
+      store_.erase_layer(largest->key);
+      spill_failures_.Increment();
+    }
+  }
   is_spilling_ = false;
   spills_finished_.notify_all();
 }
 
 Task<Result<LayerPtr>> Compactor::spill_layer(KeyedLayer input, Priority priority) {
   const auto drop_layer = [this, key = input.key] { store_.erase_layer(key); };
-  Result<LayerPtr> spilled = co_await context_.workers.run(
-      priority, [&] { return spills_.spill_layer(*input.layer, drop_layer); });
+  Result<LayerPtr> spilled = co_await write_spill(input.layer, drop_layer, priority);
   if (spilled.ok()) {
     co_return store_.insert_layer(input.key, std::move(*spilled));
   }
   drop_layer();
+  co_return spilled;
+}
+
+Task<Result<LayerPtr>> Compactor::write_spill(LayerPtr layer, std::function<void()> on_read_error,
+                                              Priority priority) {
+  Result<LayerPtr> spilled = co_await context_.workers.run(
+      priority, [&] { return spills_.spill_layer(*layer, on_read_error); });
+  if (spilled.ok()) {
+    co_return spilled;
+  }
   spill_failures_.Increment();
   if (const auto count = static_cast<std::uint64_t>(spill_failures_.Value());
       std::has_single_bit(count)) {

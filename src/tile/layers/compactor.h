@@ -12,6 +12,12 @@
 
 namespace trafmat {
 
+// The indexes of spilled layers stay in memory. Those in the store, and those of one cut, may each
+// take this much of `budget`.
+[[nodiscard]] inline std::size_t get_max_index_bytes(const MemoryBudget& budget) {
+  return budget.get_limit_bytes() / 3;
+}
+
 // Keeps a LayerStore compact: runs the cascade, packs layers, and spills required
 // layers that do not fit. The inputs of a merge serve queries
 // until it ends. Confined to `executor`, except get_spilled_bytes().
@@ -30,6 +36,9 @@ class Compactor {
   // As add_layer, for a caller that keeps the result: spills `layer` itself if memory is short.
   // Returns kDiskFull if it fits neither on disk nor in memory.
   Task<Result<LayerPtr>> add_pinned_layer(LayerKey key, LayerPtr layer, Priority priority);
+
+  // As add_pinned_layer, for a layer that is not stored.
+  Task<Result<LayerPtr>> pin_layer(LayerPtr layer, Priority priority);
 
   // Returns when no merge within one of `keys` is pending, or at `deadline`.
   Task<> wait_for_merges(const std::vector<LayerKey>& keys, TimePoint deadline);
@@ -54,6 +63,11 @@ class Compactor {
   void start_spills(std::size_t target_bytes);
   Task<> spill_largest_layers(std::size_t target_bytes);
   Task<Result<LayerPtr>> spill_layer(KeyedLayer input, Priority priority);
+  // Returns kDiskFull if the write fails.
+  Task<Result<LayerPtr>> write_spill(LayerPtr layer, std::function<void()> on_read_error,
+                                     Priority priority);
+  // Returns `spilled`, or after an error `layer` if the budget has room for it.
+  Result<LayerPtr> choose_pinned_form(Result<LayerPtr> spilled, LayerPtr layer);
 
   ServiceContext& context_;
   const Executor executor_;

@@ -41,6 +41,7 @@ struct LayerLoader::Load {
   std::uint64_t max_concurrency = kMaxConcurrentSteps;
   KeyPredicate is_needed = [](const LayerKey&) { return true; };
   std::vector<LayerPtr> layers;
+  std::size_t index_bytes = 0;            // Of the spilled layers that its steps have added.
   std::vector<LayerKey> missing_windows;  // The split windows among the scans.
 
   // A step restricts its layer to its key or, if the layer is null, decodes a cached delivery or
@@ -86,7 +87,8 @@ LayerLoader::LayerLoader(ServiceContext& context, const TileConfig& config, Laye
       scans_(scans),
       scan_capacity_(get_scan_capacity(config, context.memory)),
       requested_packets_(kMaxBusyScannerCount * scan_capacity_),
-      unstored_packets_(kMaxReadingLoadCount * scan_capacity_) {}
+      unstored_packets_(kMaxReadingLoadCount * scan_capacity_),
+      unpinned_tail_packets_(kMaxReadingLoadCount * scan_capacity_) {}
 
 Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKey> keys,
                                                              Priority priority,
@@ -215,6 +217,15 @@ Task<Status> LayerLoader::run_steps(Load& load) {
     if (!load.is_needed(step.key)) {
       continue;
     }
+    if (layer.ok() && load.keeps_layers && is_spilled(*layer)) {
+      load.index_bytes += (*layer)->get_memory_bytes();
+      if (load.index_bytes > get_max_index_bytes(context_.memory)) {
+        layer = make_error(ErrorCode::kTooLarge,
+                           "the indexes of the cut's spilled layers exceed max_index_bytes={}; "
+                           "select fewer packets, or raise memory_limit",
+                           get_max_index_bytes(context_.memory));
+      }
+    }
     if (!layer.ok()) {
       status = layer.error();
       // A prefetch continues with the other feeds.
@@ -274,12 +285,8 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
     co_return co_await unstored_packets_.run_task(estimate_packet_count(key),
                                                   read_and_pin_windows(key, load), priority);
   } else {
-    TRAFMAT_CO_ASSIGN(layer, co_await read_layer(key, load));
-  }
-  if (get_whole_windows(key.range) != key.range) {
-    // The open windows of all levels end with the same range.
-    co_return key.tiles.all() ? charge_layer(context_.memory, std::move(layer))
-                              : tails_.insert_layer(key, std::move(layer));
+    co_return co_await unpinned_tail_packets_.run_task(estimate_packet_count(key),
+                                                       read_and_pin_tail(key, load), priority);
   }
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), priority);
 }
@@ -287,6 +294,16 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
 Task<Result<LayerPtr>> LayerLoader::read_and_pin_windows(LayerKey key, const Load& load) {
   TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await read_layer(key, load));
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), load.priority);
+}
+
+Task<Result<LayerPtr>> LayerLoader::read_and_pin_tail(LayerKey key, const Load& load) {
+  TRAFMAT_CO_TRY(check_not_cancelled());
+  TRAFMAT_CO_ASSIGN(LayerPtr layer, co_await read_layer(key, load));
+  // The open windows of all levels end with the same range.
+  if (!key.tiles.all() && compactor_.can_pin_layer(*layer)) {
+    co_return tails_.insert_layer(key, std::move(layer));
+  }
+  co_return co_await compactor_.pin_layer(std::move(layer), load.priority);
 }
 
 Task<Result<LayerPtr>> LayerLoader::read_layer(LayerKey key, const Load& load) {

@@ -42,6 +42,8 @@ class LayerLoader {
   Task<Result<LayerPtr>> run_step(const KeyedLayer& step, const Load& load);
   Task<Result<LayerPtr>> produce_layer(KeyedLayer step, const Load& load);
   Task<Result<LayerPtr>> read_and_pin_windows(LayerKey key, const Load& load);
+  // For a range that begins or ends inside a window of kSplitLevel.
+  Task<Result<LayerPtr>> read_and_pin_tail(LayerKey key, const Load& load);
   // Reads what it can from the parts on this node, and has the other tiles scanned.
   Task<Result<LayerPtr>> read_layer(LayerKey key, const Load& load);
   Task<Result<LayerPtr>> fetch_if_needed(LayerKey key, const Load& load);
@@ -57,8 +59,9 @@ class LayerLoader {
   const std::uint64_t scan_capacity_;
 
   SingleFlight<LayerKey, Result<LayerPtr>> running_steps_;
-  WeightedSemaphore requested_packets_;  // Of large scans.
-  WeightedSemaphore unstored_packets_;   // Of the whole windows that are being read.
+  WeightedSemaphore requested_packets_;      // Of large scans.
+  WeightedSemaphore unstored_packets_;       // Of the whole windows that are being read.
+  WeightedSemaphore unpinned_tail_packets_;  // Separate, so that tails do not wait for a rebuild.
 };
 
 }  // namespace trafmat

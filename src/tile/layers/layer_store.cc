@@ -306,13 +306,15 @@ void LayerStore::evict_bytes(std::size_t byte_count) {
   }
 }
 
-std::optional<KeyedLayer> LayerStore::find_largest_layer() const {
+std::optional<KeyedLayer> LayerStore::find_largest_layer(
+    const std::function<bool(const LayerPtr&)>& is_candidate) const {
   std::optional<KeyedLayer> largest;
   const std::lock_guard lock(mutex_);
   for (const auto& [id, feed] : feeds_) {
     for (const Partition& partition : feed.partitions) {
       for (const auto& [range, entry] : partition.hierarchy.get_entries()) {
-        if (!largest || entry.layer->get_memory_bytes() > largest->layer->get_memory_bytes()) {
+        if ((!largest || entry.layer->get_memory_bytes() > largest->layer->get_memory_bytes()) &&
+            is_candidate(entry.layer)) {
           largest = {{id, range, partition.tiles}, entry.layer};
         }
       }

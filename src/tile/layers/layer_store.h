@@ -77,8 +77,9 @@ class LayerStore {
   // Evicts about `byte_count` bytes, or everything evictable.
   void evict_bytes(std::size_t byte_count);
 
-  // Returns the layer that takes the most memory, if any.
-  [[nodiscard]] std::optional<KeyedLayer> find_largest_layer() const;
+  // Returns the layer that takes the most memory among those that satisfy `is_candidate`, if any.
+  [[nodiscard]] std::optional<KeyedLayer> find_largest_layer(
+      const std::function<bool(const LayerPtr&)>& is_candidate) const;
 
   [[nodiscard]] std::size_t get_layer_count() const { return layer_count_; }
   [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
