@@ -22,6 +22,7 @@ struct NodeCommand {
 
   Status run() const {
     TRAFMAT_ASSIGN(NodeConfig config, read_node_config(config_path));
+    config.cluster.cluster_id_file = std::filesystem::absolute(config_path + ".cluster-id");
     // Everything that a node has acknowledged is durable, so it can exit at any point.
     block_termination_signals();
     std::thread([] {

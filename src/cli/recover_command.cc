@@ -9,6 +9,8 @@
 #include "anonymize/key.h"
 #include "cli/command.h"
 #include "cli/table.h"
+#include "cluster/etcd/etcd_members.h"
+#include "common/future.h"
 #include "common/runtime.h"
 #include "common/text.h"
 #include "log/recovery/recovery.h"
@@ -22,9 +24,15 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr Duration kEtcdStartupTimeout = std::chrono::seconds(20);
+constexpr Duration kEtcdMemberTimeout = std::chrono::seconds(10);
+// Covers the time that a restarted cluster takes to assign the logs of its missing nodes.
+constexpr Duration kTakeoverStartTimeout = std::chrono::seconds(10);
 
 Result<DiskInventory> scan_node(const NodeConfig& config) {
   TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(config.key_file));
+  if (std::error_code error; !std::filesystem::exists(config.data_directory, error) && !error) {
+    return DiskInventory{.node = config.cluster.node_id};
+  }
   TRAFMAT_ASSIGN(const DataDirectory directory,
                  DataDirectory::open(config.data_directory, config.cluster.node_id));
   return scan_disk(config.cluster.node_id, directory.get_segment_directory(),
@@ -68,6 +76,39 @@ Status run_with_etcd(const ClusterConfig& config,
   return status;
 }
 
+Task<Status> remove_absent_members(EtcdClient& etcd) {
+  TRAFMAT_CO_TRY(co_await check_etcd_is_empty(etcd));
+  TRAFMAT_CO_ASSIGN(const std::vector<std::string> names,
+                    co_await remove_unstarted_members(etcd.get_gateway(), kEtcdMemberTimeout));
+  for (const std::string& name : names) {
+    spdlog::warn(
+        "etcd member {} has not started and was removed, so that it cannot return with old data; "
+        "add it again as in the runbook's \"Replace an etcd member\"",
+        name);
+  }
+  co_return Status{};
+}
+
+Task<Status> force_logs(EtcdClient& etcd, std::vector<LogId> logs) {
+  std::vector<Task<Result<bool>>> takeovers;
+  takeovers.reserve(logs.size());
+  for (const LogId log : logs) {
+    takeovers.push_back(force_takeover(etcd, log, kTakeoverStartTimeout));
+  }
+  const std::vector<Result<bool>> results = co_await gather_results(std::move(takeovers));
+  Status status;
+  for (std::size_t index = 0; index < logs.size(); ++index) {
+    if (!results[index]) {
+      status = results[index].error();
+    } else {
+      fmt::print("Log {} {}.\n", format_log_id(logs[index]),
+                 *results[index] ? "has resumed from the longest copy that answered"
+                                 : "is not waiting for lost disks, and is unchanged");
+    }
+  }
+  co_return status;
+}
+
 struct RecoverCommand {
   Path cluster_directory;
   std::vector<Path> config_paths;
@@ -102,14 +143,16 @@ struct RecoverCommand {
   Status run() {
     std::unique_ptr<LocalCluster> local_cluster;
     if (!cluster_directory.empty()) {
-      if (!std::filesystem::exists(cluster_directory / "config")) {
+      if (LocalCluster::list_node_configs(cluster_directory).empty()) {
         return make_error(ErrorCode::kNotFound, "--data-dir={} holds no cluster",
                           cluster_directory.string());
       }
-      TRAFMAT_ASSIGN(local_cluster,
-                     LocalCluster::start({.directory = cluster_directory, .starts_nodes = false}));
-      for (const ClusterFileNode& node : local_cluster->get_cluster_file().nodes) {
-        config_paths.push_back(node.config_path);
+      if (!is_dry_run && output_path.empty()) {
+        TRAFMAT_ASSIGN(local_cluster, LocalCluster::start(
+                                          {.directory = cluster_directory, .starts_nodes = false}));
+      }
+      for (const auto& [node, path] : LocalCluster::list_node_configs(cluster_directory)) {
+        config_paths.push_back(path);
       }
     }
     std::vector<NodeConfig> configs;
@@ -148,9 +191,13 @@ struct RecoverCommand {
       return {};
     }
     if (!plan.risks.empty() && !accepts_data_loss) {
-      return make_error(ErrorCode::kConflict,
-                        "acknowledged batches may be missing; supply the other nodes' segments, or "
-                        "add --accept-data-loss");
+      return make_error(
+          ErrorCode::kConflict,
+          "acknowledged batches may be missing; supply current inventories of all nodes, or "
+          "add --accept-data-loss");
+    }
+    if (cluster_directory.empty()) {
+      TRAFMAT_TRY(run_with_etcd(cluster, remove_absent_members));
     }
     TRAFMAT_TRY(
         run_with_etcd(cluster, [&](EtcdClient& etcd) { return apply_recovery(etcd, plan); }));
@@ -167,12 +214,7 @@ struct RecoverCommand {
       return make_error(ErrorCode::kInvalidArgument,
                         "--force-takeover can lose acknowledged batches; add --accept-data-loss");
     }
-    for (const LogId log : logs) {
-      TRAFMAT_TRY(
-          run_with_etcd(cluster, [&](EtcdClient& etcd) { return force_takeover(etcd, log); }));
-      fmt::print("Log {} resumes from the longest copy that answers.\n", format_log_id(log));
-    }
-    return {};
+    return run_with_etcd(cluster, [&](EtcdClient& etcd) { return force_logs(etcd, logs); });
   }
 };
 

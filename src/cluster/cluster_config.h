@@ -2,11 +2,13 @@
 
 #include <chrono>
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "cluster/etcd/etcd_client.h"
+#include "cluster/etcd/etcd_history.h"
 #include "cluster/placement/placement.h"
 #include "common/clock.h"
 #include "common/tls_files.h"
@@ -33,6 +35,14 @@ struct ClusterConfig {
   // The cluster id stored on this node's disk, or 0 for an empty disk. If it is not 0, the node
   // never creates a cluster and refuses an etcd that holds another one.
   std::uint64_t expected_cluster_id = 0;
+  // The state of etcd that this node's disk has recorded. The node refuses an etcd without it.
+  EtcdHistory saved_history;
+  // The disk has recorded this node as a member, so the node refuses to return after its removal.
+  bool was_member = false;
+  // A file outside the data directory. The node never creates a cluster while it exists.
+  std::filesystem::path cluster_id_file;
+  // How long the nodes of a cluster that etcd has lost get to object to the creation of another.
+  Duration creation_delay{};
 
   // The node that finds etcd empty creates nodes and feeds with ids from 0. A node with another id
   // is added when it first joins.

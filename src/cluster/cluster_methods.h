@@ -13,6 +13,10 @@ inline constexpr RpcMethod<wire::ClusterJoinRequest, wire::ClusterJoinResponse> 
     "cluster.join", TrafficClass::kMembership};
 inline constexpr RpcMethod<wire::PlacementPushRequest, wire::PlacementPushResponse>
     kPlacementPushMethod{"cluster.push_placement", TrafficClass::kMembership};
+inline constexpr RpcMethod<wire::ProcessIdentityRequest, wire::ProcessIdentityResponse>
+    kProcessIdentityMethod{"cluster.identify_process", TrafficClass::kMembership};
+inline constexpr RpcMethod<wire::SaveMembership, wire::SaveMembership> kSaveMembershipMethod{
+    "cluster.save_membership", TrafficClass::kControl};
 inline constexpr RpcMethod<wire::NodeLoadRequest, wire::NodeLoadResponse> kNodeLoadMethod{
     "cluster.measure_load", TrafficClass::kControl};
 inline constexpr RpcMethod<wire::PreparedTilesRequest, wire::PreparedTilesResponse>

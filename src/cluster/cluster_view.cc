@@ -4,29 +4,17 @@
 #include <boost/asio/post.hpp>
 #include <optional>
 
+#include "cluster/cluster_methods.h"
 #include "cluster/membership.h"
 #include "cluster/placement/placement_changes.h"
 #include "cluster/placement/rebalancer.h"
+#include "cluster/process_identity.h"
+#include "common/future.h"
 
 namespace trafmat {
 namespace {
 
-// Returns kConflict if a process at another address is running with this node's id.
-Task<Status> check_node_id_is_free(const ClusterConfig* config, const Placement* placement,
-                                   RpcClient* client) {
-  const NodeInfo* listed = placement->find_node(config->node_id);
-  if (listed == nullptr || !listed->is_up || listed->rpc_address == config->rpc_address) {
-    co_return Status{};
-  }
-  wire::PeerHeartbeatRequest request;
-  request.set_sender(config->node_id);
-  request.set_receiver(config->node_id);
-  if (co_await client->call(listed->rpc_address, kPeerHeartbeatMethod, request)) {
-    co_return make_error(ErrorCode::kConflict, "node_id={} is in use by the process at {}",
-                         config->node_id, listed->rpc_address);
-  }
-  co_return Status{};
-}
+constexpr Duration kSaveTimeout = std::chrono::seconds(2);
 
 void export_placement_metrics(Metrics& metrics, NodeId node_id, const Placement& placement) {
   const auto set_gauge = [&](const char* name, const char* help, auto value) {
@@ -49,9 +37,17 @@ struct ClusterView::State {
     Member(State& state, const RpcClientConfig& client_config)
         : peers(state.services.runtime, state.config.node_id, state.placements, state.server,
                 client_config),
-          context{state.config,   client_config.cluster_id, state.incarnation,
-                  state.executor, state.services.metrics,   state.server,
-                  *state.etcd,    state.placements,         peers},
+          context{state.config,
+                  state.cluster_id,
+                  state.incarnation,
+                  state.executor,
+                  state.services.metrics,
+                  state.server,
+                  *state.etcd,
+                  *state.history_guard,
+                  state.services.runtime,
+                  state.placements,
+                  peers},
           rebalancer(context, replicator, state.services.workers) {}
 
     PeerTransport peers;
@@ -78,7 +74,53 @@ struct ClusterView::State {
   }
 
   Task<Status> commit_change(PlacementReplicator::Change change) {
-    return run_on(executor, get_member().replicator.commit_change(std::move(change)));
+    TRAFMAT_CO_TRY(
+        co_await run_on(executor, get_member().replicator.commit_change(std::move(change))));
+    // A node that fails to answer saves the change after its next poll.
+    std::vector<Task<RpcResult<wire::SaveMembership>>> calls;
+    for (const NodeId node : placements.get_placement()->get_up_nodes()) {
+      calls.push_back(get_member().peers.call(node, kSaveMembershipMethod, {}, kSaveTimeout));
+    }
+    co_await gather_results(std::move(calls));
+    co_return Status{};
+  }
+
+  Task<RpcResult<wire::SaveMembership>> save_membership() {
+    TRAFMAT_CO_TRY(co_await get_member().replicator.refresh_placement());
+    TRAFMAT_CO_TRY(co_await callbacks.save_membership());
+    co_return wire::SaveMembership();
+  }
+
+  Task<> report_lost_cluster() {
+    // The next request that finds etcd empty repeats it.
+    std::ignore = co_await mark_cluster_lost(*unguarded_etcd, cluster_id);
+  }
+
+  Task<> report_divergence() {
+    const Future<Status> save = start_task(executor, callbacks.save_membership());
+    co_await save.wait_for(kSaveTimeout);
+    const Status status =
+        co_await verify_history(*unguarded_etcd, config.node_id, history_guard->get_history());
+    callbacks.on_superseded(!status && status.error().code == ErrorCode::kConflict
+                                ? status.error()
+                                : history_guard->get_condition().error());
+  }
+
+  Task<Status> check_right_to_join(const Placement* placement) {
+    TRAFMAT_CO_TRY(co_await verify_history(*unguarded_etcd, config.node_id, config.saved_history));
+    const NodeInfo* listed = placement->find_node(config.node_id);
+    if (listed == nullptr && config.was_member) {
+      co_return make_error(ErrorCode::kConflict,
+                           "node_id={} was removed from the cluster; to add it again, erase its "
+                           "data_directory",
+                           config.node_id);
+    }
+    // This process already listens at its own address, but does not answer yet.
+    if (listed != nullptr && listed->is_up && listed->rpc_address != config.rpc_address) {
+      co_return co_await check_node_id_is_free(services.runtime, config, server.get_config().tls,
+                                               listed->rpc_address, incarnation);
+    }
+    co_return Status{};
   }
 
   ServiceContext& services;
@@ -87,6 +129,10 @@ struct ClusterView::State {
   const Executor executor = services.runtime.get_control_executor();
   const Incarnation incarnation = generate_random_id();
   PlacementCache placements;
+  Callbacks callbacks;
+  std::uint64_t cluster_id = 0;
+  std::optional<EtcdClient> unguarded_etcd;
+  std::optional<HistoryGuard> history_guard;
   std::optional<EtcdClient> etcd;
   std::unique_ptr<Member> member;
 };
@@ -102,19 +148,30 @@ Task<Status> ClusterView::initialize() {
     state.config.rpc_address = state.server.get_address();
   }
   TRAFMAT_CO_TRY(validate_cluster_config(state.config));
-  if (!state.etcd) {
-    TRAFMAT_CO_ASSIGN(EtcdConfig etcd_config, create_etcd_config(state.config));
-    state.etcd.emplace(state.services.runtime.get_next_executor(), std::move(etcd_config));
+  TRAFMAT_CO_ASSIGN(const EtcdConfig etcd_config, create_etcd_config(state.config));
+  Runtime& runtime = state.services.runtime;
+  if (!state.unguarded_etcd) {
+    state.unguarded_etcd.emplace(runtime.get_next_executor(), etcd_config);
   }
-  TRAFMAT_CO_ASSIGN(ClusterRecord record, co_await open_cluster_record(*state.etcd, state.config));
+  TRAFMAT_CO_ASSIGN(ClusterRecord record,
+                    co_await open_cluster_record(*state.unguarded_etcd, state.config));
+  TRAFMAT_CO_TRY(co_await state.check_right_to_join(&record.placement));
+  TRAFMAT_CO_ASSIGN(EtcdHistory history, co_await begin_branch(*state.unguarded_etcd));
 
-  RpcClientConfig client_config{.cluster_id = record.cluster_id,
+  // A process from before a recovery cannot connect to those after it.
+  RpcClientConfig client_config{.cluster_id = history.generation_id,
                                 .address_overrides = state.config.address_overrides};
   TRAFMAT_CO_ASSIGN(client_config.tls, create_tls_context(state.server.get_config().tls));
-  RpcClient client(state.services.runtime, client_config);
-  TRAFMAT_CO_TRY(co_await check_node_id_is_free(&state.config, &record.placement, &client));
-
-  state.server.set_cluster_id(record.cluster_id);
+  state.server.set_cluster_id(history.generation_id);
+  state.cluster_id = record.cluster_id;
+  HistoryGuard::Callbacks guard_callbacks{
+      .on_empty = [&state] { spawn_task(state.executor, state.report_lost_cluster()); },
+      .on_diverged = [&state] { spawn_task(state.executor, state.report_divergence()); }};
+  state.history_guard.emplace(std::move(history), std::move(guard_callbacks));
+  state.etcd.emplace(runtime.get_next_executor(), etcd_config, &*state.history_guard);
+  register_identity_handler(state.server, state.config.node_id, state.incarnation);
+  state.server.register_handler(kSaveMembershipMethod, state.executor,
+                                [&state](const auto&) { return state.save_membership(); });
   state.placements.install_placement(std::move(record.placement));
   client_config.on_connection_failure = std::bind_front(&State::report_failed_address, &state);
   state.member = std::make_unique<State::Member>(state, client_config);
@@ -132,6 +189,11 @@ void ClusterView::start() {
   });
 }
 
+void ClusterView::set_callbacks(Callbacks callbacks) {
+  asio::post(state_->executor,
+             [this, callbacks = std::move(callbacks)] { state_->callbacks = callbacks; });
+}
+
 NodeId ClusterView::get_node_id() const { return state_->config.node_id; }
 Incarnation ClusterView::get_incarnation() const { return state_->incarnation; }
 std::uint64_t ClusterView::get_cluster_id() const {
@@ -140,6 +202,9 @@ std::uint64_t ClusterView::get_cluster_id() const {
 const ClusterConfig& ClusterView::get_config() const { return state_->config; }
 RpcServer& ClusterView::get_rpc_server() { return state_->server; }
 EtcdClient& ClusterView::get_etcd() { return state_->get_member().context.etcd; }
+EtcdHistory ClusterView::get_etcd_history() const {
+  return state_->get_member().context.history_guard.get_history();
+}
 PlacementPtr ClusterView::get_placement() const { return state_->placements.get_placement(); }
 
 ClusterViewStatus ClusterView::get_status() const {
@@ -147,7 +212,8 @@ ClusterViewStatus ClusterView::get_status() const {
   const PlacementPtr placement = get_placement();
   return {.is_joined = placement->is_formed() && member.context.is_listed_up(*placement),
           .is_etcd_reachable = member.replicator.is_etcd_reachable(),
-          .outgoing_connection_count = member.peers.get_connection_count()};
+          .outgoing_connection_count = member.peers.get_connection_count(),
+          .has_etcd_lost_data = member.context.history_guard.is_etcd_empty()};
 }
 
 Task<PlacementPtr> ClusterView::wait_for_placement(std::uint64_t known_version,

@@ -19,6 +19,7 @@ struct ClusterViewStatus {
   bool is_joined = false;  // The cluster is formed and lists this process as up.
   bool is_etcd_reachable = false;
   std::size_t outgoing_connection_count = 0;
+  bool has_etcd_lost_data = false;
 };
 
 // One node's membership in the cluster: its identity, the current Placement, failure detection
@@ -28,16 +29,27 @@ struct ClusterViewStatus {
 // RpcServer::start(), start(), the services' start().
 class ClusterView {
  public:
+  struct Callbacks {
+    // Saves get_placement() and get_etcd_history() on the node's disk.
+    std::function<Task<Status>()> save_membership = []() -> Task<Status> { co_return Status{}; };
+    // etcd was restored or rebuilt, so this process can never use it again.
+    std::function<void(const Error&)> on_superseded = [](const Error&) {};
+  };
+
   ClusterView(ServiceContext& context, ClusterConfig config, RpcServer& server);
   ~ClusterView();
 
   // Reads the cluster's identity and placement from etcd, creating them if etcd is empty. Returns
-  // kConflict if the key fingerprint or cluster id differs. Call it again after a retryable error,
-  // which means that etcd is unreachable.
+  // kConflict if the key fingerprint or cluster id differs, etcd lacks config.saved_history, or
+  // this node was removed. Call it again after a retryable error, which means that etcd is
+  // unreachable.
   Task<Status> initialize();
 
   // Joins the cluster in the background, and rejoins whenever this node was marked down.
   void start();
+
+  // Replaces the callbacks, which run on the control loop.
+  void set_callbacks(Callbacks callbacks);
 
   [[nodiscard]] NodeId get_node_id() const;
   [[nodiscard]] Incarnation get_incarnation() const;
@@ -45,8 +57,11 @@ class ClusterView {
   [[nodiscard]] const ClusterConfig& get_config() const;
   [[nodiscard]] ClusterViewStatus get_status() const;
   [[nodiscard]] RpcServer& get_rpc_server();
-  // Keys under "/trafmat/cluster/" belong to this class.
+  // Keys under "/trafmat/cluster/" and "/trafmat/history/" belong to this class. The client has a
+  // HistoryGuard, so its requests fail on an emptied, restored or rebuilt etcd.
   [[nodiscard]] EtcdClient& get_etcd();
+  // The newest state of etcd that this process has seen.
+  [[nodiscard]] EtcdHistory get_etcd_history() const;
 
   // Never null. Versions only increase, and some may be skipped.
   [[nodiscard]] PlacementPtr get_placement() const;
@@ -105,7 +120,8 @@ class ClusterView {
   // Planned tiles move to this node once they are among `tiles`. Initially all tiles are.
   void set_prepared_tiles(const TileSet& tiles);
 
-  // Operator commands. Each is idempotent and returns once get_placement() reflects it.
+  // Operator commands. Each is idempotent and returns once get_placement() reflects it, and the
+  // responsive nodes have saved it.
   // Starting a node with a new id adds that node.
   Task<Status> add_feed(FeedId feed);
   Task<Status> retire_feed(FeedId feed);

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_config.h"
 #include "cluster/etcd/etcd_client.h"
+#include "cluster/etcd/history_guard.h"
 #include "cluster/placement/placement_cache.h"
 #include "cluster/relay/peer_transport.h"
 
@@ -16,6 +17,8 @@ struct MemberContext {
   Metrics& metrics;
   RpcServer& server;
   EtcdClient& etcd;
+  HistoryGuard& history_guard;
+  Runtime& runtime;
   PlacementCache& placements;
   PeerTransport& peers;
 

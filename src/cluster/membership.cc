@@ -7,6 +7,7 @@
 
 #include "cluster/placement/placement_changes.h"
 #include "cluster/placement/placement_codec.h"
+#include "cluster/process_identity.h"
 
 namespace trafmat {
 namespace {
@@ -137,7 +138,7 @@ Task<> Membership::rejoin_when_reachable() {
     if (context_.is_listed_up(*placement)) {
       co_return;
     }
-    if (!is_superseded(*placement) && co_await check_connectivity(placement)) {
+    if (!co_await check_superseded(placement) && co_await check_connectivity(placement)) {
       std::ignore = co_await try_join();
     }
     co_await context_.placements.wait_for_placement(
@@ -145,10 +146,17 @@ Task<> Membership::rejoin_when_reachable() {
   }
 }
 
-// Whether this node was removed, or another process at another address now has its id.
-bool Membership::is_superseded(const Placement& placement) const {
-  const NodeInfo* entry = placement.find_node(context_.config.node_id);
-  return entry == nullptr || entry->rpc_address != context_.config.rpc_address;
+// Whether this node was removed, or another process now has its id.
+Task<bool> Membership::check_superseded(PlacementPtr placement) {
+  const NodeInfo* entry = placement->find_node(context_.config.node_id);
+  if (entry == nullptr || entry->rpc_address != context_.config.rpc_address) {
+    co_return true;
+  }
+  // The entry may also come from a delayed join of this process's predecessor.
+  co_return entry->incarnation != context_.incarnation &&
+      !co_await check_node_id_is_free(context_.runtime, context_.config,
+                                      context_.server.get_config().tls, entry->rpc_address,
+                                      context_.incarnation);
 }
 
 Task<bool> Membership::check_connectivity(PlacementPtr placement) {

@@ -25,7 +25,7 @@ class Membership {
   Task<Status> try_join();
   Task<> maintain_while_up();
   Task<> rejoin_when_reachable();
-  [[nodiscard]] bool is_superseded(const Placement& placement) const;
+  Task<bool> check_superseded(PlacementPtr placement);
   Task<bool> check_connectivity(PlacementPtr placement);
   Task<std::size_t> count_connected_nodes(std::vector<NodeId> nodes);
   [[nodiscard]] std::vector<NodeId> sample_peers(std::vector<NodeId> nodes, std::size_t count);

@@ -143,6 +143,8 @@ wire::log::LogHead to_wire(const LogHead& head) {
   message.set_valid_floor(head.valid_floor);
   message.set_sequence_floor(head.sequence_floor);
   message.set_forced_takeover_deadline(head.forced_takeover_deadline);
+  message.set_awaits_lost_copies(head.awaits_lost_copies);
+  message.set_disk_conflict(head.disk_conflict);
   return message;
 }
 
@@ -154,7 +156,9 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .last_closed_record = from_wire(message.last_closed_record()),
                .valid_floor = message.valid_floor(),
                .sequence_floor = message.sequence_floor(),
-               .forced_takeover_deadline = message.forced_takeover_deadline()};
+               .forced_takeover_deadline = message.forced_takeover_deadline(),
+               .awaits_lost_copies = message.awaits_lost_copies(),
+               .disk_conflict = message.disk_conflict()};
   for (const wire::log::OpenSegment& entry : message.open_segments()) {
     head.open_segments.push_back({.id = from_wire(entry.id())});
     for (const wire::log::Member& member : entry.members()) {

@@ -11,6 +11,8 @@ namespace trafmat {
 // Exclusive use of a node's data directory, which records the cluster and node that it belongs to.
 class DataDirectory {
  public:
+  static constexpr const char* kMembershipFile = "membership";
+
   // Creates `path` if necessary. Returns kConflict if another process uses it or another node wrote
   // it.
   static Result<DataDirectory> open(const std::filesystem::path& path, NodeId node);
@@ -21,7 +23,9 @@ class DataDirectory {
 
   [[nodiscard]] std::filesystem::path get_segment_directory() const { return path_ / "segments"; }
   [[nodiscard]] std::filesystem::path get_spill_directory() const { return path_ / "spill"; }
-  [[nodiscard]] std::filesystem::path get_membership_file() const { return path_ / "membership"; }
+  [[nodiscard]] std::filesystem::path get_membership_file() const {
+    return path_ / kMembershipFile;
+  }
   [[nodiscard]] std::filesystem::path get_feed_names_file() const {
     return path_ / "feed-names.json";
   }

@@ -10,70 +10,106 @@
 namespace trafmat {
 namespace {
 
-constexpr Duration kRetryInterval = std::chrono::seconds(1);
+constexpr Duration kSaveInterval = std::chrono::seconds(1);
 
-// A check asks every leader, so the nodes take turns, and ask less often during a long repair.
+// A check asks every leader, so the nodes of a large cluster take turns.
+constexpr Duration kMinCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kCheckIntervalPerNode = std::chrono::milliseconds(50);
-constexpr Duration kMaxCheckBackoff = std::chrono::seconds(30);
 
-void copy_nodes(const Placement& placement, SavedMembership& membership) {
-  membership.nodes.clear();
-  membership.draining_nodes.clear();
+SavedMembership list_nodes(const Placement& placement) {
+  SavedMembership membership;
   for (const NodeInfo& node : placement.nodes) {
     membership.nodes.push_back(node.id);
     if (node.is_draining) {
       membership.draining_nodes.push_back(node.id);
     }
   }
+  return membership;
+}
+
+// Whether an earlier disk of this node may have had copies that this one lacks.
+bool may_lack_copies(const ClusterView& cluster, const SegmentStore& store,
+                     const std::optional<SavedMembership>& previous) {
+  const PlacementPtr placement = cluster.get_placement();
+  const NodeInfo* listed = placement->find_node(cluster.get_node_id());
+  if (previous) {
+    return previous->is_repair_pending ||
+           (listed != nullptr && previous->predates_process(listed->id, listed->incarnation));
+  }
+  // A recovery lists all nodes without incarnations.
+  return listed != nullptr && store.get_status().segment_count == 0 &&
+         (listed->incarnation != 0 || cluster.get_etcd_history().recovery_count != 0);
 }
 
 }  // namespace
 
 MembershipRecorder::MembershipRecorder(ClusterView& cluster, LogService& logs,
                                        const SegmentStore& store, WorkerPool& disk_thread,
-                                       std::filesystem::path path)
+                                       std::filesystem::path path,
+                                       const std::optional<SavedMembership>& previous)
     : cluster_(cluster),
       logs_(logs),
       store_(store),
       disk_thread_(disk_thread),
-      path_(std::move(path)) {
-  const std::optional<SavedMembership> saved = read_membership(path_);
-  // A node that the cluster does not list yet had no earlier disk with copies.
-  saved_ = {.cluster_id = cluster.get_cluster_id(),
-            .is_repair_pending =
-                saved ? saved->is_repair_pending
-                      : cluster.get_placement()->find_node(cluster.get_node_id()) != nullptr};
+      path_(std::move(path)),
+      is_repair_pending_(may_lack_copies(cluster, store, previous)) {}
+
+void MembershipRecorder::start(const Executor& executor) {
+  spawn_task(executor, record_changes());
+  spawn_task(executor, wait_for_repair());
 }
 
-void MembershipRecorder::start(const Executor& executor) { spawn_task(executor, record_changes()); }
+Task<Status> MembershipRecorder::save_membership() {
+  co_return co_await disk_thread_.run(Priority::kIngest, [this] { return write_if_changed(); });
+}
 
-Task<> MembershipRecorder::record_changes() {
-  SavedMembership current = saved_;
-  Duration backoff = kRetryInterval;
-  TimePoint check_time = Clock::now() + backoff + kCheckIntervalPerNode * cluster_.get_node_id();
-  bool has_warned = false;
-  while (true) {
-    const PlacementPtr placement = cluster_.get_placement();
-    copy_nodes(*placement, current);
-    if (current != saved_) {
-      current.placement_version = placement->version;
-      const Status status = co_await disk_thread_.run(
-          Priority::kIngest, [&] { return write_membership(path_, current); });
-      if (status.ok()) {
-        saved_ = current;
-      } else if (!std::exchange(has_warned, true)) {
-        spdlog::warn("cannot save the membership: {}", status.error().message);
-      }
-    }
-    const bool is_settled = current == saved_ && !current.is_repair_pending;
-    co_await cluster_.wait_for_placement(
-        placement->version, is_settled ? TimePoint::max() : Clock::now() + kRetryInterval);
-    if (current.is_repair_pending && Clock::now() >= check_time) {
-      current.is_repair_pending = !co_await check_repaired();
-      check_time = Clock::now() + backoff + kCheckIntervalPerNode * std::ssize(placement->nodes);
-      backoff = std::min(2 * backoff, kMaxCheckBackoff);
+Status MembershipRecorder::write_if_changed() {
+  const PlacementPtr placement = cluster_.get_placement();
+  SavedMembership current = list_nodes(*placement);
+  current.cluster_id = cluster_.get_cluster_id();
+  current.placement_version = placement->version;
+  current.is_repair_pending = is_repair_pending_;
+  current.history = cluster_.get_etcd_history();
+  current.incarnation = cluster_.get_incarnation();
+  for (const NodeInfo& node : placement->nodes) {
+    if (node.incarnation != 0) {
+      current.node_incarnations[node.id] = node.incarnation;
     }
   }
+  if (current == saved_) {
+    return {};
+  }
+  Status status = write_membership(path_, current);
+  if (status) {
+    saved_ = std::move(current);
+  } else if (!has_warned_) {
+    spdlog::warn("cannot save the membership, retrying: {}", status.error().message);
+  }
+  has_warned_ = !status;
+  return status;
+}
+
+// A change of the nodes is saved at once, and any other within kSaveInterval.
+Task<> MembershipRecorder::record_changes() {
+  while (true) {
+    PlacementPtr placement = cluster_.get_placement();
+    const SavedMembership nodes = list_nodes(*placement);
+    std::ignore = co_await save_membership();
+    const TimePoint deadline = Clock::now() + kSaveInterval;
+    while (Clock::now() < deadline && list_nodes(*placement) == nodes) {
+      placement = co_await cluster_.wait_for_placement(placement->version, deadline);
+    }
+  }
+}
+
+Task<> MembershipRecorder::wait_for_repair() {
+  co_await sleep_for(kCheckIntervalPerNode * cluster_.get_node_id());
+  while (is_repair_pending_) {
+    co_await sleep_for(kMinCheckInterval +
+                       kCheckIntervalPerNode * std::ssize(cluster_.get_placement()->nodes));
+    is_repair_pending_ = !co_await check_repaired();
+  }
+  std::ignore = co_await save_membership();
 }
 
 Task<bool> MembershipRecorder::check_repaired() {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
+#include <optional>
 
 #include "cluster/cluster_view.h"
 #include "log/log_service.h"
@@ -12,14 +14,20 @@ namespace trafmat {
 // Keeps this node's SavedMembership current.
 class MembershipRecorder {
  public:
-  // Reads `path`. Construct it before `cluster` starts.
+  // `previous` is the content of `path`. Construct it before `cluster` starts.
   MembershipRecorder(ClusterView& cluster, LogService& logs, const SegmentStore& store,
-                     WorkerPool& disk_thread, std::filesystem::path path);
+                     WorkerPool& disk_thread, std::filesystem::path path,
+                     const std::optional<SavedMembership>& previous);
 
   void start(const Executor& executor);
 
+  // Saves the current state unless it is saved already. Thread-safe.
+  Task<Status> save_membership();
+
  private:
+  Status write_if_changed();
   Task<> record_changes();
+  Task<> wait_for_repair();
   // Whether no copy that this node should have is missing.
   Task<bool> check_repaired();
 
@@ -28,7 +36,10 @@ class MembershipRecorder {
   const SegmentStore& store_;
   WorkerPool& disk_thread_;
   std::filesystem::path path_;
+  std::atomic<bool> is_repair_pending_;
+  // These two are confined to disk_thread_.
   SavedMembership saved_;
+  bool has_warned_ = false;
 };
 
 }  // namespace trafmat

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
+#include <cstdlib>
 #include <thread>
 
 #include "anonymize/key.h"
 #include "cluster/cluster_view.h"
+#include "cluster/process_identity.h"
 #include "cluster/relay/relay_groups.h"
 #include "common/process.h"
 #include "evaluate/evaluator.h"
@@ -38,6 +40,9 @@ using namespace std::chrono_literals;
 // A running job cannot wait for memory, so the memory limit also limits the threads.
 constexpr std::uint64_t kMemoryBytesPerThread = kMinMemoryLimitBytes / 2;
 
+// Longer than a running node takes to poll etcd, or systemd to restart one that has refused it.
+constexpr Duration kCreationDelay = 3s;
+
 NodeConfig resolve_defaults(NodeConfig config) {
   const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
   if (config.memory_limit_bytes == 0) {
@@ -56,6 +61,10 @@ NodeConfig resolve_defaults(NodeConfig config) {
   config.io_thread_count = std::min(config.io_thread_count, max_thread_count);
   config.cluster.heartbeat_interval =
       std::min(config.cluster.heartbeat_interval, config.cluster.failure_timeout / 4);
+  // Without TLS, all nodes are on this machine.
+  if (config.tls.is_enabled()) {
+    config.cluster.creation_delay = kCreationDelay;
+  }
   if (config.cluster.weight == 0) {
     config.cluster.weight = kDefaultNodeWeight * std::min(config.worker_thread_count, cpu_count);
   }
@@ -101,6 +110,12 @@ Result<CredentialTable> read_initial_credentials(const std::filesystem::path& pa
                       table.error().message);
   }
   return table;
+}
+
+// A new process reads the cluster's state again, or refuses to start.
+[[noreturn]] void exit_superseded_process(const Error& reason) {
+  spdlog::error("{}", reason.message);
+  std::_Exit(1);
 }
 
 std::string get_listen_address(const NodeConfig& config, const std::string& advertised_address) {
@@ -149,12 +164,16 @@ class Node::Services {
     TRAFMAT_ASSIGN(TlsContext tls, create_tls_context(config_.tls));
     http_server_.emplace(context_, router_, std::move(tls));
     TRAFMAT_TRY(http_server_->listen(get_listen_address(config_, config_.cluster.http_address)));
+    // Once this process listens, the call could reach it, and would wait for its start.
+    TRAFMAT_TRY(context_.runtime.run_blocking(check_node_id_is_free(
+        context_.runtime, config_.cluster, config_.tls, config_.cluster.rpc_address, 0)));
     TRAFMAT_TRY(rpc_server_.listen());
     http_server_->start();
 
     TRAFMAT_TRY(connect_to_cluster());
     TRAFMAT_TRY(open_store());
     create_services();
+    record_membership();
     const bool is_new = cluster_->get_placement()->find_node(config_.cluster.node_id) == nullptr;
     start_services();
     if (is_new) {
@@ -177,7 +196,14 @@ class Node::Services {
     ClusterConfig cluster_config = config_.cluster;
     cluster_config.key_fingerprint = compute_key_fingerprint(key_);
     cluster_config.expected_cluster_id = directory_.get_cluster_id();
+    saved_membership_ = read_membership(directory_.get_membership_file());
+    if (saved_membership_) {
+      cluster_config.expected_cluster_id = saved_membership_->cluster_id;
+      cluster_config.saved_history = saved_membership_->history;
+      cluster_config.was_member = saved_membership_->has_node(config_.cluster.node_id);
+    }
     cluster_.emplace(context_, std::move(cluster_config), rpc_server_);
+    cluster_->set_callbacks({.on_superseded = exit_superseded_process});
     TRAFMAT_TRY(retry_until_etcd_answers([this] { return cluster_->initialize(); }));
     TRAFMAT_ASSIGN(const EtcdConfig etcd_config, create_etcd_config(config_.cluster));
     etcd_monitor_.emplace(context_.runtime.get_next_executor(), etcd_config);
@@ -241,10 +267,26 @@ class Node::Services {
     explore_.emplace(context_, ExploreConfig(), *cluster_, *tiles_, *evaluator_, *queries_);
     audit_.emplace(*cluster_, metadata_disk_thread_, config_.data_directory / "audit.jsonl");
     membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
-                        directory_.get_membership_file());
+                        directory_.get_membership_file(), saved_membership_);
     status_.emplace(StatusSources{context_, *cluster_, *store_, *part_store_, *logs_, *tiles_,
                                   *queries_, *etcd_monitor_, *feed_names_,
                                   find_certificate_expiry(config_), config_.memory_limit_bytes});
+  }
+
+  // The disk records this start before it stores a record. A full disk must not prevent the start.
+  void record_membership() {
+    std::ignore = context_.runtime.run_blocking(membership_->save_membership());
+    cluster_->set_callbacks({.save_membership = [this] { return membership_->save_membership(); },
+                             .on_superseded = exit_superseded_process});
+    const std::filesystem::path& path = config_.cluster.cluster_id_file;
+    const std::string text = fmt::format("{:016x}\n", cluster_->get_cluster_id());
+    if (const Result<std::string> stored = read_file(path);
+        !path.empty() && (!stored || *stored != text)) {
+      if (const Status status = write_file_atomically(path, text, 0644); !status) {
+        spdlog::warn("cannot record that this node has joined a cluster: {}",
+                     status.error().message);
+      }
+    }
   }
 
   void start_services() {
@@ -283,6 +325,7 @@ class Node::Services {
   NodeConfig config_;
   AnonymizationKey key_;
   DataDirectory directory_;
+  std::optional<SavedMembership> saved_membership_;  // As found at the start.
   ServiceContext context_;
   // For the credentials, audit log and membership: an fsync must not occupy the workers.
   WorkerPool metadata_disk_thread_{1, "metadata"};

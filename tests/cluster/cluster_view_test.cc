@@ -237,6 +237,15 @@ TEST(ClusterViewTest, RefusesAnotherKeyAnotherClusterAndAUsedNodeId) {
   EXPECT_EQ(cluster.wait_until_converged()->nodes.size(), 1U);
 }
 
+TEST(ClusterViewTest, RemovedNodeDoesNotReturnWithItsDisk) {
+  const TestCluster cluster({.node_count = 1});
+  const Error error = get_initialization_error({.node_id = 1,
+                                                .etcd_endpoints = {cluster.get_etcd_endpoint()},
+                                                .key_fingerprint = 1,
+                                                .was_member = true});
+  EXPECT_THAT(error.message, HasSubstr("node_id=1 was removed"));
+}
+
 TEST(ClusterViewTest, NodeWithDataDoesNotCreateACluster) {
   const TestEtcd etcd;
   EXPECT_THAT(

@@ -179,6 +179,20 @@ TEST(PlacementTest, NoRoleIsAssignedBeforeFormation) {
   EXPECT_TRUE(placement.is_formed());
 }
 
+TEST(PlacementTest, FormationDoesNotWaitForStoppedDrainingNodes) {
+  Placement placement = create_initial_placement(6, 2);
+  for (const NodeId node : {0, 1, 2}) {
+    ASSERT_TRUE(apply_node_draining(placement, node, true).ok());
+  }
+  apply_node_join(placement, {.id = 3});
+  apply_startup_timeout(placement);
+  EXPECT_FALSE(placement.is_formed());
+
+  apply_node_join(placement, {.id = 4});
+  apply_startup_timeout(placement);
+  EXPECT_TRUE(placement.is_formed());
+}
+
 TEST(PlacementTest, RolesFollowWeights) {
   const Placement placement = create_formed_placement({100, 200, 100}, 8);
   EXPECT_EQ(placement.get_owned_tiles(1).count(), kTileCount / 2);

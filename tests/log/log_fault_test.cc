@@ -324,9 +324,34 @@ TEST_F(LogFaultTest, TakeoverAfterTwoLostDisksNeedsOperator) {
       wait_until([&] { return get_problem(0).find("lost its copy") != std::string::npos; }));
 
   TestNode& node = cluster_->get_node(0);
-  ASSERT_OK(node.run_blocking(force_takeover(node.view.get_etcd(), 0)));
+  EXPECT_TRUE(node.run_blocking(force_takeover(node.view.get_etcd(), 0, 60s)).value());
   EXPECT_EQ(cluster_->wait_for_writer(0)->get_tail().sequence_end, pattern_.get_sequence(10));
   expect_records(0, 0, 10);
+}
+
+TEST_F(LogFaultTest, ForcingAServingLogLeavesItsNextTakeoverUnforced) {
+  start_cluster(3);
+  append_until(10);
+  ASSERT_TRUE(wait_until_repaired());
+  TestNode& node = cluster_->get_node(0);
+
+  EXPECT_FALSE(node.run_blocking(force_takeover(node.view.get_etcd(), 0, 0s)).value());
+
+  cluster_->stop_etcd();  // No segment rolls between the failures.
+  for (NodeId id = 0; id < 3; ++id) {
+    stop_node(id);
+  }
+  cluster_->start_etcd();
+  cluster_->start_node(0);
+  cluster_->start_node(1);
+  const auto has_resumed = [&] {
+    return cluster_->get_log_node(0).logs->find_writer(0) ||
+           cluster_->get_log_node(1).logs->find_writer(0);
+  };
+  ASSERT_TRUE(wait_until([&] {
+    return has_resumed() || get_problem(0).find("node 2 is unreachable") != std::string::npos;
+  }));
+  EXPECT_FALSE(has_resumed());
 }
 
 TEST_F(LogFaultTest, DisksAheadOfEtcdRefuseToServeUntilRecovered) {

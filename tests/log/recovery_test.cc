@@ -225,6 +225,41 @@ TEST(RecoveryPlanTest, DiskWithoutSegmentsCountsUnlessItAwaitsRepair) {
   EXPECT_THAT(list_risks(true), ElementsAre(HasSubstr("nodes 1, 2")));
 }
 
+TEST(RecoveryPlanTest, DiskThatAwaitsRepairIsMissingEvenWithNewRecords) {
+  const std::vector copies = {make_copy(1, 0, {0, 9})};
+  const SavedMembership replaced{5, 8, {0, 1, 2}, {}, true, {}, /*incarnation=*/3};
+
+  EXPECT_THAT(
+      plan_recovery({{0, {5, 6}, copies}, {1, {5, 6}, copies, {}, replaced}}, {3, 1})->risks,
+      ElementsAre(HasSubstr("nodes 1, 2")));
+}
+
+TEST(RecoveryPlanTest, OldCopyOfADiskIsMissingAndItsInventoryFileIsOutdated) {
+  const std::vector copies = {make_copy(1, 0, {0, 9})};
+  const SavedMembership current{
+      5, 9, {0, 1, 2}, {}, false, {.branches = {{1, 2}, {2, 7}}}, 10, {{0, 10}, {1, 21}}};
+  const SavedMembership old{
+      5, 4, {0, 1, 2}, {}, false, {.branches = {{1, 2}}}, 20, {{0, 10}, {1, 20}}};
+  std::vector<DiskInventory> inventories = {{0, {5, 6}, copies, {}, current},
+                                            {1, {5, 6}, copies, {}, old}};
+  EXPECT_THAT(plan_recovery(inventories, {3, 1})->risks, ElementsAre(HasSubstr("nodes 1, 2")));
+
+  inventories.push_back({2, {5, 6}, copies});
+  EXPECT_THAT(plan_recovery(inventories, {3, 1})->risks, IsEmpty());
+
+  inventories[1].is_from_file = true;
+  EXPECT_THAT(plan_recovery(inventories, {3, 1})->risks,
+              ElementsAre(HasSubstr("nodes 1 have run since")));
+}
+
+TEST(RecoveryPlanTest, RecoveredLogsReuseNoEpochOfAMissingDisk) {
+  const RecoveryPlan plan = plan_recovery({{0, {5, 6}, {make_copy(4, 0, {0, 9})}}}, {3, 2}).value();
+
+  for (const LogId log : {LogId{0}, LogId{1}, kPublisherLog}) {
+    EXPECT_GE(plan.logs.at(log).head.epoch, 1'000'000'000u);
+  }
+}
+
 TEST(RecoveryPlanTest, NewestMembershipDeterminesTheNodes) {
   const std::vector copies = {make_copy(1, 0, {0, 9})};
   const DiskInventory member{0, {5, 6}, copies, {}, SavedMembership{5, 9, {0, 2, 7}, {2}}};

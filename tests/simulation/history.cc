@@ -49,7 +49,7 @@ void History::add_metadata_update(const LogHead& previous, const MetadataUpdate&
   for (const StoredSegment& segment : update.closed_segments) {
     add_closed_segment(segment);
   }
-  if (head.newest_segment.epoch != writer_epoch_) {
+  if (head.newest_segment.epoch != previous.newest_segment.epoch) {
     writer_epoch_ = head.newest_segment.epoch;
     simulator_.check_condition(
         head.last_closed_record == last_record_,

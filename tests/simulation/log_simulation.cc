@@ -42,6 +42,30 @@ class LogSimulation {
     return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
   }
 
+  // The disks must keep a log whose metadata is lost from starting again, whoever leads it.
+  SimulationResult run_metadata_loss() {
+    faults_.stop_faults();
+    wait_for_acknowledgement();
+    for (NodeId node = 0; node < scenario_.node_count; ++node) {
+      cluster_.crash_node(node);
+    }
+    cluster_.etcd.erase_metadata();
+    for (NodeId node = 0; node < scenario_.node_count; ++node) {
+      cluster_.start_node(node);
+    }
+    cluster_.publish_placement(cluster_.draw_node());
+    simulator_.run_for(kFaultPeriod);
+    // The nodes that could object fail one after another.
+    for (NodeId node = 0; node < scenario_.node_count; ++node) {
+      cluster_.crash_node(node);
+      cluster_.publish_placement();
+      simulator_.run_for(kFaultPeriod);
+    }
+    simulator_.check_condition(cluster_.etcd.get_head().open_segments.empty(),
+                               "safety: a log without metadata has started again");
+    return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
+  }
+
  private:
   void run_interval() {
     simulator_.run_for(kCheckInterval);
@@ -135,6 +159,10 @@ class LogSimulation {
 };
 
 }  // namespace
+
+SimulationResult run_metadata_loss_simulation(std::uint64_t seed) {
+  return LogSimulation(seed, Defect::kNone, false).run_metadata_loss();
+}
 
 SimulationResult run_log_simulation(std::uint64_t seed, Defect defect, bool is_tracing) {
   return LogSimulation(seed, defect, is_tracing).run_phases();

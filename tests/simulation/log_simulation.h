@@ -20,4 +20,7 @@ struct SimulationResult {
 [[nodiscard]] SimulationResult run_log_simulation(std::uint64_t seed, Defect defect = Defect::kNone,
                                                   bool is_tracing = false);
 
+// Erases etcd's metadata of a log that has committed records.
+SimulationResult run_metadata_loss_simulation(std::uint64_t seed);
+
 }  // namespace trafmat::simulation

@@ -45,6 +45,12 @@ TEST(LogSimulationTest, GuaranteesHoldUnderRandomFaultsAndTheLogRecovers) {
   }
 }
 
+TEST(LogSimulationTest, LogWhoseMetadataIsLostNeverStartsAgain) {
+  for (const std::uint64_t seed : list_seeds(200)) {
+    EXPECT_EQ(run_metadata_loss_simulation(seed).violation, "") << "seed=" << seed;
+  }
+}
+
 TEST(LogSimulationTest, SeedsReachEveryCriticalSituation) {
   std::vector<std::string_view> missing = {"concurrent leaders",
                                            "conflict or overlap",

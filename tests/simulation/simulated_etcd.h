@@ -27,6 +27,13 @@ class SimulatedEtcd {
   void update_metadata(NodeId caller, MetadataUpdate update,
                        LeaderEnvironment::UpdateCallback done);
 
+  // Updates that are still in flight fail afterward.
+  void erase_metadata() {
+    head_ = {};
+    closed_segments_.clear();
+    ++revision_;
+  }
+
   [[nodiscard]] const LogHead& get_head() const { return head_; }
   // By first sequence number.
   [[nodiscard]] const std::map<std::uint64_t, StoredSegment>& get_closed_segments() const {

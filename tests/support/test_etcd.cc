@@ -29,6 +29,10 @@ std::string TestEtcd::get_peer_url(std::size_t index) const {
   return fmt::format("http://127.0.0.1:{}", ports_.first_port + (2 * index) + 1);
 }
 
+std::filesystem::path TestEtcd::get_data_directory(std::size_t index) const {
+  return directory_.get_path() / fmt::format("etcd-{}", index);
+}
+
 void TestEtcd::kill_member(std::size_t index) {
   const ChildProcess killed = std::exchange(members_.at(index), {});
 }
@@ -43,7 +47,7 @@ void TestEtcd::start_member(std::size_t index) {
       (tls_.is_enabled() ? "https://" : "http://") + get_endpoints().at(index);
   std::vector<std::string> arguments = {"etcd",
                                         "--name=" + name,
-                                        "--data-dir=" + (directory_.get_path() / name).string(),
+                                        "--data-dir=" + get_data_directory(index).string(),
                                         "--listen-client-urls=" + client_url,
                                         "--advertise-client-urls=" + client_url,
                                         "--listen-peer-urls=" + get_peer_url(index),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ class TestEtcd {
   explicit TestEtcd(std::size_t member_count = 1, TlsFiles tls = {});
 
   [[nodiscard]] std::vector<std::string> get_endpoints() const;
+
+  [[nodiscard]] std::filesystem::path get_data_directory(std::size_t index) const;
 
   void kill_member(std::size_t index);
   // Starts the member with its data, without waiting for it.

@@ -9,8 +9,8 @@ from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 
 SENT_COUNT = 700_021
-# From a MembershipFile: nodes 0 to 3, draining node 3, no pending repair, and the checksum's tag.
-REMOVED_MEMBERSHIP = bytes.fromhex("1a0400010203 220103 19")
+# From a MembershipFile: nodes 0 to 3, draining node 3, no pending repair, and the next tag.
+REMOVED_MEMBERSHIP = bytes.fromhex("1a0400010203 220103 32")
 
 
 @pytest.fixture(name="traffic")
@@ -129,6 +129,39 @@ def test_drained_disk_counts_as_present_and_removed_node_stays_removed(start_clu
     check_feeds_resume(cluster, traffic)
     wait_until(lambda: cluster.api.get_status()["healthy"])
     assert list_node_states(cluster) == ["up", "up", "up", "drained"]
+
+
+def test_removed_node_is_not_started_until_its_data_is_erased(start_cluster, traffic):
+    cluster = start_cluster(node_count=4)
+    cluster.api.send_headers(0, traffic[0], end=SENT_COUNT)
+    removed = cluster.nodes[1]
+    assert cluster.api.request("PUT", "/v1/nodes/1/drain").status == 200
+    wait_until(lambda: list_node_states(cluster)[1] == "drained")
+    cluster.kill_node(1)
+    wait_until(lambda: cluster.api.request("DELETE", "/v1/nodes/1").status == 200)
+    delete_etcd(cluster)
+    paths = sorted(cluster.directory.rglob("*"))
+    run_trafmat("recover", "--data-dir", cluster.directory, "--dry-run")
+    assert sorted(cluster.directory.rglob("*")) == paths
+    run_trafmat("recover", "--data-dir", cluster.directory)
+
+    cluster.start()
+
+    assert [node["id"] for node in cluster.api.get_status()["nodes"]] == [0, 2, 3]
+    cluster.stop()
+    shutil.rmtree(removed["data_directory"])
+    cluster.start("--nodes", 4)
+    assert [node["id"] for node in cluster.nodes] == [0, 1, 2, 3]
+
+
+def test_inventory_of_a_lost_disk_creates_no_directory(cluster, tmp_path):
+    cluster.stop()
+    node = cluster.nodes[1]
+    shutil.rmtree(node["data_directory"])
+
+    run_trafmat("recover", "--config", node["config_path"], "--write-inventory", tmp_path / "file")
+
+    assert not Path(node["data_directory"]).exists()
 
 
 def test_erased_disk_counts_as_missing_although_its_node_has_restarted(cluster):

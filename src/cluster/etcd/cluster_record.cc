@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr const char* kRecordKey = "/trafmat/cluster/record";
 constexpr const char* kVersionKey = "/trafmat/cluster/version";
+constexpr const char* kLostClusterKey = "/trafmat/cluster/lost";
 
 Status check_identity(const ClusterRecord& record, const ClusterConfig& config) {
   if (config.expected_cluster_id != 0 && config.expected_cluster_id != record.cluster_id) {
@@ -26,6 +27,34 @@ Status check_identity(const ClusterRecord& record, const ClusterConfig& config) 
                       config.key_fingerprint, record.key_fingerprint);
   }
   return {};
+}
+
+Task<Status> check_creation_is_intended(EtcdClient& etcd, const ClusterConfig* config) {
+  if (config->expected_cluster_id != 0) {
+    TRAFMAT_CO_TRY(co_await mark_cluster_lost(etcd, config->expected_cluster_id));
+    co_return make_error(ErrorCode::kConflict,
+                         "the data directory has cluster_id={:016x}, but etcd is empty; stop all "
+                         "nodes and run `trafmat recover`",
+                         config->expected_cluster_id);
+  }
+  std::error_code ignored;
+  if (std::filesystem::exists(config->cluster_id_file, ignored)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "this node has joined a cluster before, but its data directory and etcd "
+                         "are empty; stop all nodes and run `trafmat recover`. To create a new, "
+                         "empty cluster instead, delete {}",
+                         config->cluster_id_file.string());
+  }
+  co_await sleep_for(config->creation_delay);
+  TRAFMAT_CO_ASSIGN(const auto lost, co_await etcd.get_entry(kLostClusterKey));
+  if (lost) {
+    co_return make_error(ErrorCode::kConflict,
+                         "etcd is empty, but another node has the data of cluster_id={}; stop all "
+                         "nodes and run `trafmat recover`. To create a new, empty cluster instead, "
+                         "erase the data of all nodes and of etcd",
+                         lost->value);
+  }
+  co_return Status{};
 }
 
 }  // namespace
@@ -66,6 +95,13 @@ Task<Result<std::uint64_t>> read_placement_version(EtcdClient& etcd) {
   co_return parse_integer(kVersionKey, entry ? entry->value : "0");
 }
 
+Task<Status> mark_cluster_lost(EtcdClient& etcd, std::uint64_t cluster_id) {
+  EtcdTransaction transaction{.conditions = {{kRecordKey, 0}, {kLostClusterKey, 0}},
+                              .puts = {{kLostClusterKey, fmt::format("{:016x}", cluster_id)}}};
+  TRAFMAT_CO_TRY(co_await etcd.commit_transaction(std::move(transaction)));
+  co_return Status{};
+}
+
 Task<Result<ClusterRecord>> open_cluster_record(EtcdClient& etcd, ClusterConfig config) {
   while (true) {
     TRAFMAT_CO_ASSIGN(auto record, co_await read_cluster_record(etcd));
@@ -73,12 +109,7 @@ Task<Result<ClusterRecord>> open_cluster_record(EtcdClient& etcd, ClusterConfig 
       TRAFMAT_CO_TRY(check_identity(*record, config));
       co_return std::move(*record);
     }
-    if (config.expected_cluster_id != 0) {
-      co_return make_error(ErrorCode::kConflict,
-                           "the data directory has cluster_id={:016x}, but etcd is empty; restore "
-                           "etcd or run `trafmat recover`",
-                           config.expected_cluster_id);
-    }
+    TRAFMAT_CO_TRY(co_await check_creation_is_intended(etcd, &config));
     ClusterRecord created{
         generate_random_id(), config.key_fingerprint,
         create_initial_placement(config.initial_node_count, config.initial_feed_count)};

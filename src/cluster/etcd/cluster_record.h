@@ -25,6 +25,10 @@ Task<Result<bool>> replace_cluster_record(EtcdClient& etcd, ClusterRecord record
 // Returns the stored placement's version, or 0, by reading a few bytes.
 Task<Result<std::uint64_t>> read_placement_version(EtcdClient& etcd);
 
+// Keeps nodes with empty disks from creating a cluster in an etcd that has lost `cluster_id`. Does
+// nothing if etcd holds a cluster.
+Task<Status> mark_cluster_lost(EtcdClient& etcd, std::uint64_t cluster_id);
+
 // Returns the stored record, creating it if `config` permits. See ClusterView::initialize().
 Task<Result<ClusterRecord>> open_cluster_record(EtcdClient& etcd, ClusterConfig config);
 

@@ -37,7 +37,7 @@ struct EtcdRangeResult {
 };
 
 // Applies `puts` and `deletes` atomically if every condition holds. etcd allows 128 conditions,
-// 128 operations, 1.5 MiB and one operation per key.
+// 128 operations, 1.5 MiB and one operation per key. A HistoryGuard takes two of each 128.
 struct EtcdTransaction {
   struct Condition {
     std::string key;
@@ -66,15 +66,19 @@ struct EtcdConfig {
 };
 
 class EtcdGateway;
+class HistoryGuard;
 
 // A client of etcd's v3 JSON gateway. Thread-safe.
 //
 // Reads are linearizable and try every endpoint. A write is sent at most once, so
 // `succeeded == false` proves that it was not applied, while after an Error its outcome is unknown
 // and it may still be applied later. Any failure moves later requests to the next endpoint.
+//
+// With `guard`, a request has no effect and fails with kUnavailable unless etcd still has every
+// write that the guard has seen.
 class EtcdClient {
  public:
-  EtcdClient(Executor executor, EtcdConfig config);
+  EtcdClient(Executor executor, EtcdConfig config, HistoryGuard* guard = nullptr);
   ~EtcdClient();
 
   Task<Result<std::optional<EtcdEntry>>> get_entry(std::string key);
@@ -84,8 +88,12 @@ class EtcdClient {
 
   Task<Result<EtcdTransactionResult>> commit_transaction(EtcdTransaction transaction);
 
+  // For requests that do not concern keys.
+  [[nodiscard]] EtcdGateway& get_gateway() { return *gateway_; }
+
  private:
   std::unique_ptr<EtcdGateway> gateway_;
+  HistoryGuard* guard_;
 };
 
 }  // namespace trafmat

@@ -64,6 +64,12 @@ std::vector<NodeId> Placement::get_eligible_nodes() const {
   return select_node_ids(nodes, &NodeInfo::is_eligible);
 }
 
+std::strong_ordering Placement::compare_up_nodes_with_half() const {
+  return std::ranges::count_if(nodes, &NodeInfo::is_up) <=>
+         std::ranges::count_if(
+             nodes, [](const NodeInfo& node) { return !node.is_up && !node.is_draining; });
+}
+
 NodeId Placement::get_log_leader(LogId log) const {
   if (log == kPublisherLog) {
     return publisher;

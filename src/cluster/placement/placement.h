@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -98,6 +99,8 @@ struct Placement {
   [[nodiscard]] bool is_process_up(NodeId id, Incarnation incarnation) const;
   [[nodiscard]] std::vector<NodeId> get_up_nodes() const;
   [[nodiscard]] std::vector<NodeId> get_eligible_nodes() const;
+  // Compares the up nodes with the other nodes, without those that are both draining and down.
+  [[nodiscard]] std::strong_ordering compare_up_nodes_with_half() const;
 
   // Returns the leader of a feed's log or of kPublisherLog, or kNoNode.
   [[nodiscard]] NodeId get_log_leader(LogId log) const;

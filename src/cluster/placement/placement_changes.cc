@@ -33,7 +33,7 @@ void apply_node_join(Placement& placement, NodeInfo node) {
 }
 
 void apply_startup_timeout(Placement& placement) {
-  if (2 * placement.get_up_nodes().size() > placement.nodes.size()) {
+  if (placement.compare_up_nodes_with_half() > 0) {
     placement.tile_owners.resize(kTileCount, kNoNode);
   }
 }

@@ -14,7 +14,7 @@ namespace trafmat {
 // capacity_percent. Forms the cluster if all nodes are then up.
 void apply_node_join(Placement& placement, NodeInfo node);
 
-// Forms the cluster if a majority of its nodes is up.
+// Forms the cluster if a majority of its nodes is up. Stopped draining nodes do not count.
 void apply_startup_timeout(Placement& placement);
 
 // Makes the receiver of each planned tile its owner.

@@ -41,10 +41,15 @@ void PlacementReplicator::start(std::function<void(bool)> on_poll) {
 }
 
 Task<Result<ClusterRecord>> PlacementReplicator::load_record() {
+  const std::uint64_t known_version = context_.placements.get_placement()->version;
   TRAFMAT_CO_ASSIGN(auto record, co_await read_cluster_record(context_.etcd));
   if (!record || record->cluster_id != context_.cluster_id) {
     co_return make_error(ErrorCode::kUnavailable, "etcd no longer holds cluster_id={:016x}",
                          context_.cluster_id);
+  }
+  // A peer has sent a placement that etcd has lost.
+  if (record->placement.version < known_version) {
+    co_return context_.history_guard.report_divergence();
   }
   context_.placements.install_placement(record->placement);
   co_return std::move(*record);
@@ -65,8 +70,7 @@ Task<Status> PlacementReplicator::commit_change(Change change, int max_attempt_c
 
 Task<Result<bool>> PlacementReplicator::try_commit_change(const Change* change) {
   TRAFMAT_CO_ASSIGN(ClusterRecord record, co_await load_record());
-  // The cache is ahead of `record` after a concurrent commit, in which case the swap fails, or
-  // after etcd was restored from a snapshot, in which case versions must keep increasing.
+  // The cache is ahead of `record` after a concurrent commit, in which case the swap fails.
   const PlacementPtr current = context_.placements.get_placement();
   Placement& next = record.placement = *current;
   TRAFMAT_CO_TRY((*change)(next));

@@ -203,12 +203,16 @@ Result<std::vector<OffsetRange>> Leader::find_part_segments(OffsetRange valid,
 // The claim makes every later metadata change of the previous leader fail, so the open segments
 // that it lists are all that need a fence.
 void Leader::claim_epoch(VersionedHead head) {
+  if (!head.head.disk_conflict.empty()) {
+    return stop_leading({ErrorCode::kConflict, head.head.disk_conflict});
+  }
   context_.record_step("loaded");
   const Epoch epoch = head.head.epoch + 1;
   takeover_ = std::make_unique<Takeover>(
       context_, head.head, epoch, [this](const Result<RecoveredTail>& tail) {
+        const bool awaits_lost_copies = takeover_->awaits_lost_copies();
         takeover_.reset();
-        tail.ok() ? start_writing(*tail) : stop_leading(tail.error());
+        tail.ok() ? start_writing(*tail) : record_failed_takeover(tail.error(), awaits_lost_copies);
       });
   chain_ = std::make_unique<SegmentChain>(
       context_, std::move(head),
@@ -217,6 +221,8 @@ void Leader::claim_epoch(VersionedHead head) {
   const auto set_leader = [this, epoch](LogHead& next) {
     next.epoch = epoch;
     next.leader = context_.self;
+    next.awaits_lost_copies = false;
+    next.forced_takeover_deadline = 0;
   };
   const auto fence_segments = [this, epoch] {
     context_.record_step("claimed");
@@ -224,6 +230,20 @@ void Leader::claim_epoch(VersionedHead head) {
     takeover_->fence_segments();
   };
   chain_->submit_change({.edit_head = set_leader, .on_applied = fence_segments});
+}
+
+// A disk also objects to a leader that was replaced. The swap of such a leader fails.
+void Leader::record_failed_takeover(const Error& reason, bool awaits_lost_copies) {
+  const bool is_disk_ahead = reason.code == ErrorCode::kConflict;
+  if (!is_disk_ahead && !awaits_lost_copies) {
+    return stop_leading(reason);
+  }
+  const auto record_failure = [=](LogHead& head) {
+    head.awaits_lost_copies = !is_disk_ahead;
+    head.disk_conflict = is_disk_ahead ? reason.message : "";
+  };
+  chain_->submit_change(
+      {.edit_head = record_failure, .on_applied = [this, reason] { stop_leading(reason); }});
 }
 
 void Leader::start_writing(const RecoveredTail& tail) {

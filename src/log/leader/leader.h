@@ -68,6 +68,7 @@ class Leader {
 
  private:
   void claim_epoch(VersionedHead head);
+  void record_failed_takeover(const Error& reason, bool awaits_lost_copies);
   void start_writing(const RecoveredTail& tail);
   void continue_startup();
   Status check_chain_loaded() const;

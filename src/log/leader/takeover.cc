@@ -17,6 +17,8 @@ constexpr Duration kFenceTimeout = std::chrono::seconds(3);
 constexpr Duration kTransferHedgeDelay = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMaxHedgedBytes = std::uint64_t{8} << 20;
 
+constexpr std::size_t kMaxSurveyedNodes = 16;
+
 std::string describe_members(const OpenSegment& segment, const FenceResponses& responses) {
   std::string text;
   for (const Member& member : segment.members) {
@@ -50,7 +52,8 @@ Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback d
     : context_(context),
       environment_(context.environment),
       head_(std::move(head)),
-      is_forced_(environment_.get_wall_time() < head_.forced_takeover_deadline),
+      is_forced_(head_.awaits_lost_copies &&
+                 environment_.get_wall_time() < head_.forced_takeover_deadline),
       done_(std::move(done)),
       tail_{.last_record = head_.last_closed_record} {
   creation_ = std::make_unique<SegmentCreation>(
@@ -68,7 +71,7 @@ Takeover::Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback d
 
 void Takeover::fence_segments() {
   if (head_.open_segments.empty()) {
-    return adopt_tail();
+    return survey_disks();
   }
   for (const OpenSegment& segment : head_.open_segments) {
     responses_[segment.id] = {};
@@ -77,6 +80,55 @@ void Takeover::fence_segments() {
     }
   }
   environment_.schedule_callback(kFenceTimeout, [this] { handle_timeout(); });
+}
+
+// A new or recovered log has no member that could object to an outdated head. Nodes that know a
+// later state of etcd do not start, so half of the nodes must run, and those must not object.
+void Takeover::survey_disks() {
+  const Placement& placement = context_.get_placement();
+  if (placement.compare_up_nodes_with_half() < 0) {
+    return finish_step(make_error(ErrorCode::kUnavailable,
+                                  "a new or recovered log needs half of the nodes to be up"));
+  }
+  for (const NodeId node : context_.rank_nodes({.log = context_.log})) {
+    if (placement.is_node_up(node) && surveyed_count_ < kMaxSurveyedNodes) {
+      ++surveyed_count_;
+      survey_disk(node);
+    }
+  }
+  environment_.schedule_callback(kControlTimeout, [this] { finish_survey(); });
+}
+
+void Takeover::survey_disk(NodeId node) {
+  environment_.call_replica(node,
+                            {.operation = ReplicaOperation::kFenceOpen,
+                             .segment = {.log = context_.log, .epoch = UINT64_MAX},
+                             .newest_segment = head_.newest_segment},
+                            kControlTimeout, [this, node](const Result<ReplicaResponse>& response) {
+                              if (!response.ok() && response.error().code == ErrorCode::kConflict) {
+                                report_disk_conflict(node, response.error());
+                              } else if (!response.ok()) {
+                                environment_.schedule_callback(kRetryDelay,
+                                                               [this, node] { survey_disk(node); });
+                              } else if (++answered_count_ == surveyed_count_) {
+                                adopt_tail();
+                              }
+                            });
+}
+
+void Takeover::finish_survey() {
+  if (2 * answered_count_ >= surveyed_count_) {
+    return adopt_tail();
+  }
+  environment_.cancel_callbacks();
+  finish_step(make_error(ErrorCode::kUnavailable,
+                         "only {} of {} nodes confirm that they have no newer segment",
+                         answered_count_, surveyed_count_));
+}
+
+void Takeover::report_disk_conflict(NodeId node, const Error& error) {
+  environment_.cancel_callbacks();
+  finish_step(make_error(ErrorCode::kConflict, "node {}: {}", node, error.message));
 }
 
 void Takeover::fence_member(SegmentId segment, Member member) {
@@ -88,9 +140,7 @@ void Takeover::fence_member(SegmentId segment, Member member) {
        .stamp = context_.issue_stamp()},
       kControlTimeout, [this, segment, member](Result<ReplicaResponse> response) {
         if (!response.ok() && response.error().code == ErrorCode::kConflict) {
-          environment_.cancel_callbacks();
-          return finish_step(make_error(ErrorCode::kConflict, "node {}: {}", member.node,
-                                        response.error().message));
+          return report_disk_conflict(member.node, response.error());
         }
         if (!response.ok()) {
           return environment_.schedule_callback(
@@ -138,6 +188,7 @@ void Takeover::handle_timeout() {
     return adopt_tail();
   }
   environment_.cancel_callbacks();
+  awaits_lost_copies_ = true;
   const OpenSegment& segment = *find_unfenced_segment();
   finish_step(make_error(
       ErrorCode::kUnavailable,
@@ -244,11 +295,12 @@ bool Takeover::has_running_transfer() const {
 void Takeover::abandon_transfers(const Status& status) {
   environment_.cancel_callbacks();
   transfers_.clear();
+  awaits_lost_copies_ = true;
   finish_step(status);
 }
 
 void Takeover::finish_step(const Status& status) {
-  if (!status.ok()) {
+  if (!status.ok() && (status_.ok() || status_.error().code != ErrorCode::kConflict)) {
     status_ = status;
   }
   if (--running_step_count_ > 0) {

@@ -35,13 +35,20 @@ class Takeover {
   using Callback = std::function<void(Result<RecoveredTail>)>;
 
   // Starts to create the first segment of `epoch`, which does not disturb the current leader.
-  // `done` may destroy this object.
+  // `done` may destroy this object. It gets kConflict if a disk is ahead of `head`.
   Takeover(LeaderContext& context, LogHead head, Epoch epoch, Callback done);
 
   // Call it once the claim of `epoch` has replaced `head` in etcd.
   void fence_segments();
 
+  // Whether it has failed in a way that a forced takeover would not.
+  [[nodiscard]] bool awaits_lost_copies() const { return awaits_lost_copies_; }
+
  private:
+  void survey_disks();
+  void survey_disk(NodeId node);
+  void finish_survey();
+  void report_disk_conflict(NodeId node, const Error& error);
   void fence_member(SegmentId segment, Member member);
   [[nodiscard]] const OpenSegment* find_unfenced_segment() const;
   // Succeeds if the fences are complete without them.
@@ -60,6 +67,9 @@ class Takeover {
   ScopedEnvironment environment_;
   LogHead head_;
   bool is_forced_;
+  bool awaits_lost_copies_ = false;
+  std::size_t surveyed_count_ = 0;
+  std::size_t answered_count_ = 0;
   Callback done_;
   std::map<SegmentId, FenceResponses> responses_;
   RecoveredTail tail_;

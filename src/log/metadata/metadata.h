@@ -112,8 +112,12 @@ struct LogHead {
   RecordMetadata last_closed_record;       // All zero if no segment is closed.
   std::uint64_t valid_floor = 0;
   std::uint64_t sequence_floor = 0;  // Closed segments that begin below it are deleted.
-  // Set by an operator: until then, the next takeover uses whichever members answer.
+  // Set by an operator while awaits_lost_copies: if the next epoch is claimed before then, its
+  // takeover uses whichever members answer. The claim clears both.
   UnixMicros forced_takeover_deadline = 0;
+  bool awaits_lost_copies = false;  // The takeover of `epoch` failed for lack of copies.
+  // If not empty, the evidence that a disk is ahead of this head. No further epoch is claimed.
+  std::string disk_conflict;
 
   bool operator==(const LogHead&) const = default;
 };

@@ -9,6 +9,7 @@
 #include "cluster/placement/placement_changes.h"
 #include "common/file.h"
 #include "common/runtime.h"
+#include "log/leader/leader_host.h"
 #include "log/metadata/metadata_store.h"
 #include "log/recovery/chain_reconstruction.h"
 #include "log/replica/replica_service.h"
@@ -19,9 +20,12 @@ namespace trafmat {
 
 namespace {
 
-constexpr std::uint32_t kInventoryVersion = 4;
+constexpr std::uint32_t kInventoryVersion = 5;
 constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
-constexpr UnixMicros kForcedTakeoverMicros = 60'000'000;
+constexpr std::chrono::microseconds kForcedTakeoverTimeout = std::chrono::seconds(60);
+constexpr Duration kHeadPollInterval = std::chrono::milliseconds(50);
+// A missing disk may have later epochs than any other. The recovered logs must not reuse them.
+constexpr Epoch kRecoveryEpochGap = 1'000'000'000;
 
 // Retirement is permanent, so an uncommitted record proves it too.
 std::vector<FeedId> read_retired_feeds(SegmentStore& store) {
@@ -67,6 +71,47 @@ Result<StoreIdentity> find_identity(const std::vector<DiskInventory>& inventorie
   return first->identity;
 }
 
+bool has_records(const DiskInventory& inventory) {
+  return std::ranges::any_of(inventory.copies,
+                             [](const CopyState& copy) { return !copy.extent.empty(); });
+}
+
+Status check_histories(const std::vector<DiskInventory>& inventories) {
+  std::map<std::uint64_t, const DiskInventory*> disks_by_branch;
+  for (const DiskInventory& inventory : inventories) {
+    if (has_records(inventory) && inventory.membership &&
+        !inventory.membership->history.branches.empty()) {
+      disks_by_branch.emplace(inventory.membership->history.branches.back().id, &inventory);
+    }
+  }
+  for (const auto& [first_id, first] : disks_by_branch) {
+    for (const auto& [second_id, second] : disks_by_branch) {
+      if (first_id < second_id &&
+          are_histories_conflicting(first->membership->history, second->membership->history)) {
+        return make_error(ErrorCode::kConflict,
+                          "nodes {} and {} continue different histories of the cluster, as after "
+                          "the restore of a backup on some hosts; leave out the disks of the "
+                          "abandoned history, and erase them",
+                          std::min(first->node, second->node), std::max(first->node, second->node));
+      }
+    }
+  }
+  return {};
+}
+
+// Whether another disk has seen a later process of the node than `inventory` has.
+bool is_outdated(const DiskInventory& inventory, const std::vector<DiskInventory>& inventories) {
+  const std::optional<SavedMembership>& saved = inventory.membership;
+  return saved && std::ranges::any_of(inventories, [&](const DiskInventory& other) {
+           const std::optional<SavedMembership>& later = other.membership;
+           return later && later->placement_version > saved->placement_version &&
+                  later->node_incarnations.contains(inventory.node) &&
+                  saved->predates_process(inventory.node,
+                                          later->node_incarnations.at(inventory.node)) &&
+                  later->history.continues_history(saved->history);
+         });
+}
+
 void restore_nodes(Placement& placement, const std::vector<DiskInventory>& inventories) {
   for (const DiskInventory& inventory : inventories) {
     const std::optional<SavedMembership>& saved = inventory.membership;
@@ -110,7 +155,7 @@ Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inv
   return {};
 }
 
-// A disk without records counts as present only if it states that it has lost none.
+// A disk that replaces a lost one counts as present only once its copies are repaired.
 std::set<NodeId> list_missing_disks(const Placement& placement,
                                     const std::vector<DiskInventory>& inventories) {
   std::set<NodeId> nodes;
@@ -118,13 +163,50 @@ std::set<NodeId> list_missing_disks(const Placement& placement,
     nodes.insert(node.id);
   }
   for (const DiskInventory& inventory : inventories) {
-    const bool has_records = std::ranges::any_of(
-        inventory.copies, [](const CopyState& copy) { return !copy.extent.empty(); });
-    if (has_records || (inventory.membership && !inventory.membership->is_repair_pending)) {
+    // Release 0.2.0 also marked the first disk of each node.
+    const std::optional<SavedMembership>& saved = inventory.membership;
+    const bool is_complete = saved && saved->incarnation != 0
+                                 ? !saved->is_repair_pending
+                                 : has_records(inventory) || (saved && !saved->is_repair_pending);
+    if (is_complete && !is_outdated(inventory, inventories)) {
       nodes.erase(inventory.node);
     }
   }
   return nodes;
+}
+
+EtcdHistory restore_history(const Placement& placement,
+                            const std::vector<DiskInventory>& inventories) {
+  std::vector<EtcdHistory> disk_histories;
+  std::set<NodeId> present_nodes;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.membership) {
+      disk_histories.push_back(inventory.membership->history);
+      present_nodes.insert(inventory.node);
+    }
+  }
+  EtcdHistory history = create_recovered_history(disk_histories);
+  for (const NodeInfo& node : placement.nodes) {
+    if (!present_nodes.contains(node.id)) {
+      history.missing_nodes.push_back(node.id);
+    }
+  }
+  return history;
+}
+
+Error make_occupied_error() {
+  return {ErrorCode::kConflict,
+          "etcd already holds a cluster; recovery needs an etcd without data"};
+}
+
+// Returns whether the head was still `current`.
+Task<Result<bool>> set_forced_deadline(EtcdClient& etcd, LogId log, VersionedHead current,
+                                       UnixMicros deadline) {
+  MetadataUpdate update{log, current.revision, std::move(current.head)};
+  ++update.head.version;
+  update.head.forced_takeover_deadline = deadline;
+  TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, std::move(update)));
+  co_return revision.has_value();
 }
 
 }  // namespace
@@ -132,6 +214,9 @@ std::set<NodeId> list_missing_disks(const Placement& placement,
 Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segment_directory,
                                 const std::filesystem::path& membership_file,
                                 std::uint64_t key_fingerprint) {
+  if (std::error_code ignored; !std::filesystem::exists(segment_directory, ignored)) {
+    return DiskInventory{.node = node};
+  }
   TRAFMAT_ASSIGN(const auto store,
                  SegmentStore::open({.directory = segment_directory,
                                      .identity = {.key_fingerprint = key_fingerprint}}));
@@ -172,6 +257,7 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
                       path.string(), kInventoryVersion);
   }
   DiskInventory inventory{message.node(), {message.cluster_id(), message.key_fingerprint()}};
+  inventory.is_from_file = true;
   for (const wire::log::CopyState& copy : message.copies()) {
     inventory.copies.push_back(from_wire(copy));
   }
@@ -187,13 +273,28 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
                                    InitialClusterSize initial_size) {
   Placement placement = create_initial_placement(initial_size.node_count, initial_size.feed_count);
   TRAFMAT_ASSIGN(const StoreIdentity identity, find_identity(inventories));
+  TRAFMAT_TRY(check_histories(inventories));
   restore_nodes(placement, inventories);
   TRAFMAT_TRY(restore_feeds(placement, inventories));
   RecoveryPlan plan{.cluster = {identity.cluster_id, identity.key_fingerprint, placement}};
+  plan.history = restore_history(placement, inventories);
+  std::set<NodeId> outdated;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.is_from_file && is_outdated(inventory, inventories)) {
+      outdated.insert(inventory.node);
+    }
+  }
+  if (!outdated.empty()) {
+    plan.risks.push_back(
+        fmt::format("nodes {} have run since their inventories were written; write those again, or "
+                    "leave out that of a disk that is an old copy",
+                    fmt::join(outdated, ", ")));
+  }
   if (const std::set<NodeId> missing = list_missing_disks(placement, inventories);
       missing.size() > 1) {
     plan.risks.push_back(fmt::format(
-        "only {} of {} nodes supplied their disks; those of nodes {} are missing or erased",
+        "only {} of {} nodes supplied their disks; those of nodes {} are missing or erased, or are "
+        "old copies",
         placement.nodes.size() - missing.size(), placement.nodes.size(), fmt::join(missing, ", ")));
   }
   std::map<LogId, SegmentCopies> copies;
@@ -211,6 +312,9 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     }
     plan.logs[log] = std::move(reconstructed.metadata);
   }
+  for (const LogId log : list_logs(placement)) {
+    plan.logs[log].head.epoch += kRecoveryEpochGap;
+  }
   // Parts are deleted at the valid floor, which can be past the start of the oldest segment.
   for (const DiskInventory& inventory : inventories) {
     for (const auto& [feed, floor] : inventory.part_floors) {
@@ -223,32 +327,54 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   return plan;
 }
 
-Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan) {
-  const Error conflict{ErrorCode::kConflict,
-                       "etcd already holds a cluster; recovery needs an etcd without data"};
+Task<Status> check_etcd_is_empty(EtcdClient& etcd) {
   TRAFMAT_CO_ASSIGN(const auto existing, co_await read_cluster_record(etcd));
-  if (existing) {
-    co_return conflict;
-  }
+  co_return existing ? make_occupied_error() : Status{};
+}
+
+Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan) {
+  TRAFMAT_CO_TRY(co_await mark_cluster_lost(etcd, plan.cluster.cluster_id));
+  TRAFMAT_CO_TRY(co_await check_etcd_is_empty(etcd));
   for (auto& [log, metadata] : plan.logs) {
     TRAFMAT_CO_TRY(co_await overwrite_log_metadata(etcd, log, std::move(metadata)));
   }
+  TRAFMAT_CO_TRY(co_await store_recovered_history(etcd, plan.history));
   TRAFMAT_CO_ASSIGN(const bool is_stored, co_await replace_cluster_record(etcd, plan.cluster));
-  co_return is_stored ? Status{} : conflict;
+  co_return is_stored ? Status{} : make_occupied_error();
 }
 
-Task<Status> force_takeover(EtcdClient& etcd, LogId log) {
-  while (true) {
+Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_timeout) {
+  const TimePoint start_time = Clock::now();
+  const UnixMicros deadline = get_unix_micros() + kForcedTakeoverTimeout.count();
+  bool was_taking_over = false;
+  bool was_forced = false;
+  for (;; co_await sleep_for(kHeadPollInterval)) {
     TRAFMAT_CO_ASSIGN(const VersionedHead current, co_await load_log_head(etcd, log));
+    const LogHead& head = current.head;
     if (current.revision == 0) {
       co_return make_error(ErrorCode::kNotFound, "log {} does not exist", format_log_id(log));
     }
-    MetadataUpdate update{log, current.revision, current.head};
-    ++update.head.version;
-    update.head.forced_takeover_deadline = get_unix_micros() + kForcedTakeoverMicros;
-    TRAFMAT_CO_ASSIGN(const auto revision, co_await update_log_metadata(etcd, std::move(update)));
-    if (revision) {
-      co_return Status{};
+    if (!head.disk_conflict.empty()) {
+      co_return make_error(ErrorCode::kConflict, "log {}: {}", format_log_id(log),
+                           head.disk_conflict);
+    }
+    const Duration elapsed = Clock::now() - start_time;
+    if (head.epoch == head.newest_segment.epoch) {
+      if (was_taking_over || elapsed >= idle_timeout) {
+        co_return was_forced;
+      }
+      continue;
+    }
+    was_taking_over = true;
+    if (elapsed >= kForcedTakeoverTimeout) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "log {} has not resumed within {} s; see `trafmat status`",
+                           format_log_id(log), to_seconds(kForcedTakeoverTimeout));
+    }
+    if (head.awaits_lost_copies && head.forced_takeover_deadline < deadline) {
+      TRAFMAT_CO_ASSIGN(const bool is_set,
+                        co_await set_forced_deadline(etcd, log, current, deadline));
+      was_forced |= is_set;
     }
   }
 }

@@ -23,6 +23,7 @@ struct DiskInventory {
   std::vector<FeedId> retired_feeds;  // According to the newest stored record of the publisher.
   std::optional<SavedMembership> membership;
   PartFloors part_floors;
+  bool is_from_file = false;  // The disk may have changed since.
 };
 
 // Returns kConflict if the node is running or its files were written with another key.
@@ -42,18 +43,25 @@ struct InitialClusterSize {
 // The contents of a rebuilt etcd.
 struct RecoveryPlan {
   ClusterRecord cluster;
+  EtcdHistory history;
   std::map<LogId, LogMetadata> logs;
   std::vector<std::string> risks;  // Reasons why acknowledged records may be missing.
 };
 
+// Returns kConflict if the disks belong to different clusters, or to different histories of one.
 Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories,
                                    InitialClusterSize initial_size);
 
-// Returns kConflict if `etcd` holds a cluster. The cluster record is written last, so no node
+// Returns kConflict if `etcd` holds a cluster.
+Task<Status> check_etcd_is_empty(EtcdClient& etcd);
+
+// Fails like check_etcd_is_empty. The cluster record is written last, so no node
 // starts from a partial result and the call can be repeated after a failure.
 Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan);
 
-// Lets a takeover of `log` that starts within a minute complete with whichever members answer.
-Task<Status> force_takeover(EtcdClient& etcd, LogId log);
+// Lets a takeover of `log` that has just failed for lack of copies complete with whichever members
+// answer, and waits for that. Returns false, having changed nothing, if the log resumes by itself
+// or no takeover begins within `idle_timeout`. Never affects a later takeover.
+Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_timeout);
 
 }  // namespace trafmat

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <string>
 
 #include "common/file.h"
@@ -10,13 +11,24 @@ namespace trafmat {
 
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 
 std::uint64_t compute_checksum(const wire::log::MembershipFile& file) {
   return XXH3_64bits(file.membership().data(), file.membership().size());
 }
 
 }  // namespace
+
+bool SavedMembership::has_node(NodeId node) const {
+  return std::ranges::binary_search(nodes, node);
+}
+
+bool SavedMembership::predates_process(NodeId node, Incarnation listed) const {
+  // The process that saved this may not have joined, so that its predecessor stayed listed.
+  const auto predecessor = node_incarnations.find(node);
+  return incarnation != 0 && listed != 0 && listed != incarnation &&
+         (predecessor == node_incarnations.end() || listed != predecessor->second);
+}
 
 wire::log::SavedMembership to_wire(const SavedMembership& membership) {
   wire::log::SavedMembership message;
@@ -26,6 +38,10 @@ wire::log::SavedMembership to_wire(const SavedMembership& membership) {
   message.mutable_draining_nodes()->Add(membership.draining_nodes.begin(),
                                         membership.draining_nodes.end());
   message.set_is_repair_pending(membership.is_repair_pending);
+  *message.mutable_history() = encode_history(membership.history);
+  message.set_incarnation(membership.incarnation);
+  message.mutable_node_incarnations()->insert(membership.node_incarnations.begin(),
+                                              membership.node_incarnations.end());
   return message;
 }
 
@@ -34,7 +50,11 @@ SavedMembership from_wire(const wire::log::SavedMembership& message) {
           .placement_version = message.placement_version(),
           .nodes = {message.nodes().begin(), message.nodes().end()},
           .draining_nodes = {message.draining_nodes().begin(), message.draining_nodes().end()},
-          .is_repair_pending = message.is_repair_pending()};
+          .is_repair_pending = message.is_repair_pending(),
+          .history = decode_history(message.history()),
+          .incarnation = message.incarnation(),
+          .node_incarnations = {message.node_incarnations().begin(),
+                                message.node_incarnations().end()}};
 }
 
 Status write_membership(const std::filesystem::path& path, const SavedMembership& membership) {
@@ -49,8 +69,9 @@ std::optional<SavedMembership> read_membership(const std::filesystem::path& path
   const Result<std::string> bytes = read_file(path);
   wire::log::MembershipFile file;
   wire::log::SavedMembership message;
-  if (!bytes.ok() || !file.ParseFromString(*bytes) || file.format_version() != kFormatVersion ||
-      file.checksum() != compute_checksum(file) || !message.ParseFromString(file.membership())) {
+  if (!bytes.ok() || !file.ParseFromString(*bytes) || file.checksum() != compute_checksum(file) ||
+      !message.ParseFromString(file.membership()) ||
+      file.format_version() != (message.has_history() ? kFormatVersion : 1)) {
     return std::nullopt;
   }
   return from_wire(message);

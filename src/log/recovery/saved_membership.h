@@ -2,16 +2,19 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "cluster/etcd/etcd_history.h"
+#include "cluster/placement/placement.h"
 #include "common/identifiers.h"
 #include "common/result.h"
 #include "protocol/log.pb.h"
 
 namespace trafmat {
 
-// What a node's disk records about the cluster's nodes, for rebuilding etcd.
+// What a node's disk records about the cluster's nodes and etcd, for checking and rebuilding etcd.
 struct SavedMembership {
   std::uint64_t cluster_id = 0;
   std::uint64_t placement_version = 0;  // Of a placement with the following nodes.
@@ -19,6 +22,15 @@ struct SavedMembership {
   std::vector<NodeId> draining_nodes;
   // The disk may replace a lost one whose copies are not repaired yet.
   bool is_repair_pending = false;
+  // Format version 1 has none of the following.
+  EtcdHistory history;
+  Incarnation incarnation = 0;                      // Of the process that saved this.
+  std::map<NodeId, Incarnation> node_incarnations;  // Of the nodes that have joined.
+
+  [[nodiscard]] bool has_node(NodeId node) const;
+
+  // Whether this disk of `node` predates the process `listed`, which a later placement lists.
+  [[nodiscard]] bool predates_process(NodeId node, Incarnation listed) const;
 
   bool operator==(const SavedMembership&) const = default;
 };
@@ -27,7 +39,7 @@ struct SavedMembership {
 [[nodiscard]] SavedMembership from_wire(const wire::log::SavedMembership& message);
 
 Status write_membership(const std::filesystem::path& path, const SavedMembership& membership);
-// Returns nullopt if the file is missing, damaged or of another format version.
+// Returns nullopt if the file is missing, damaged or of a later format version.
 [[nodiscard]] std::optional<SavedMembership> read_membership(const std::filesystem::path& path);
 
 }  // namespace trafmat

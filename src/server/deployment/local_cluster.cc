@@ -9,7 +9,9 @@
 
 #include "anonymize/key.h"
 #include "common/runtime.h"
+#include "log/recovery/saved_membership.h"
 #include "rpc/http_connection.h"
+#include "server/data_directory.h"
 #include "server/deployment/certificate_authority.h"
 #include "server/deployment/etcd_settings.h"
 #include "server/deployment/initial_secrets.h"
@@ -59,7 +61,35 @@ void replace_resource_share(const NodeConfig& old_share, const NodeConfig& new_s
   replace_field(&NodeConfig::io_thread_count);
 }
 
+std::string format_config_name(NodeId node) { return fmt::format("node-{}.toml", node); }
+
+std::optional<SavedMembership> read_node_membership(const NodeConfig& config) {
+  return read_membership(config.data_directory / DataDirectory::kMembershipFile);
+}
+
+std::optional<SavedMembership> find_newest_membership(const std::map<NodeId, NodeConfig>& configs) {
+  std::optional<SavedMembership> newest;
+  for (const auto& [node, config] : configs) {
+    std::optional<SavedMembership> saved = read_node_membership(config);
+    if (saved && (!newest || saved->placement_version > newest->placement_version)) {
+      newest = std::move(saved);
+    }
+  }
+  return newest;
+}
+
 }  // namespace
+
+std::map<NodeId, Path> LocalCluster::list_node_configs(const Path& directory) {
+  std::map<NodeId, Path> paths;
+  for (NodeId node = 0; node < kMaxNodeCount; ++node) {
+    if (const Path path = directory / "config" / format_config_name(node);
+        std::filesystem::exists(path)) {
+      paths[node] = path;
+    }
+  }
+  return paths;
+}
 
 Result<std::unique_ptr<LocalCluster>> LocalCluster::start(LocalClusterOptions options) {
   options.directory =
@@ -79,7 +109,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(LocalClusterOptions op
   if (!cluster->options_.starts_nodes) {
     return cluster;
   }
-  for (NodeId node = 0; node < cluster->nodes_.size(); ++node) {
+  for (ClusterFileNode& node : cluster->cluster_file_.nodes) {
     TRAFMAT_TRY(cluster->start_node(node));
   }
   TRAFMAT_TRY(cluster->wait_until_serving());
@@ -94,12 +124,12 @@ LocalCluster::~LocalCluster() {
     std::filesystem::remove_all(options_.directory / "sockets", ignored);
   }
   // All nodes stop at once, so that none reacts to the loss of the others.
-  for (const ChildProcess& node : nodes_) {
-    node.send_signal(SIGTERM);
+  for (const auto& [node, process] : nodes_) {
+    process.send_signal(SIGTERM);
   }
-  for (ChildProcess& node : nodes_) {
-    node.send_signal(SIGCONT);
-    node.wait_for_exit(5s);
+  for (auto& [node, process] : nodes_) {
+    process.send_signal(SIGCONT);
+    process.wait_for_exit(5s);
   }
 }
 
@@ -114,7 +144,7 @@ Path LocalCluster::get_etcd_log_path(std::size_t member) const {
 }
 
 Path LocalCluster::get_config_path(NodeId node) const {
-  return options_.directory / "config" / fmt::format("node-{}.toml", node);
+  return options_.directory / "config" / format_config_name(node);
 }
 
 Status LocalCluster::lock_directory() {
@@ -143,10 +173,12 @@ Result<NodeConfig> LocalCluster::create_initial_config() const {
 }
 
 Status LocalCluster::load_node_configs() {
-  NodeId existing_count = 0;
-  while (std::filesystem::exists(get_config_path(existing_count))) {
-    ++existing_count;
+  std::map<NodeId, NodeConfig> existing;
+  for (const auto& [node, path] : list_node_configs(options_.directory)) {
+    TRAFMAT_ASSIGN(existing[node], read_node_config(path));
   }
+  const NodeId existing_count = existing.empty() ? 0 : existing.rbegin()->first + 1;
+  const bool has_node_count = options_.node_count != 0;
   // Each start renews the certificate for etcd.
   const Path config_directory = get_config_path(0).parent_path();
   if (existing_count == 0 || std::filesystem::exists(config_directory / "ca-key.pem")) {
@@ -159,15 +191,22 @@ Status LocalCluster::load_node_configs() {
     return make_error(ErrorCode::kInvalidArgument, "{} holds {} nodes, more than node_count={}",
                       options_.directory.string(), existing_count, options_.node_count);
   }
-  TRAFMAT_ASSIGN(const NodeConfig new_node_config, existing_count > 0
-                                                       ? read_node_config(get_config_path(0))
-                                                       : create_initial_config());
+  TRAFMAT_ASSIGN(const NodeConfig new_node_config,
+                 existing.empty() ? create_initial_config() : existing.begin()->second);
+  const std::optional<SavedMembership> membership = find_newest_membership(existing);
   for (NodeId node = 0; node < options_.node_count; ++node) {
-    NodeConfig& config = node_configs_.emplace_back(new_node_config);
+    NodeConfig config = new_node_config;
     config.cluster.node_id = node;
     config.data_directory = options_.directory / fmt::format("node-{}", node);
-    if (node < existing_count) {
-      TRAFMAT_ASSIGN(config, read_node_config(get_config_path(node)));
+    if (existing.contains(node)) {
+      config = existing.at(node);
+    }
+    // A removed node returns only with node_count, and after its data has been erased.
+    if (membership && !membership->has_node(node)) {
+      const std::optional<SavedMembership> saved = read_node_membership(config);
+      if (saved ? saved->has_node(node) : !has_node_count) {
+        continue;
+      }
     }
     replace_resource_share(compute_resource_share(std::max(existing_count, 1U)),
                            compute_resource_share(options_.node_count), config);
@@ -175,6 +214,11 @@ Status LocalCluster::load_node_configs() {
       config.memory_limit_bytes = options_.memory_limit_bytes;
     }
     TRAFMAT_TRY(apply_settings(options_.settings, config));
+    node_configs_.push_back(std::move(config));
+  }
+  if (node_configs_.empty()) {
+    return make_error(ErrorCode::kNotFound, "{} holds only removed nodes",
+                      options_.directory.string());
   }
   return {};
 }
@@ -213,11 +257,11 @@ Status LocalCluster::assign_addresses() {
     endpoints.push_back(format_loopback(layout.get_etcd_client_port(member)));
     cluster_file_.etcd.push_back({.client_address = endpoints.back()});
   }
-  nodes_.resize(options_.node_count);
-  for (NodeId node = 0; node < options_.node_count; ++node) {
+  for (NodeConfig& config : node_configs_) {
+    const NodeId node = config.cluster.node_id;
     // Another cluster on these ports would answer the readiness checks.
     TRAFMAT_TRY(check_port_is_free(layout.get_http_port(node)));
-    ClusterConfig& cluster = node_configs_[node].cluster;
+    ClusterConfig& cluster = config.cluster;
     cluster.etcd_endpoints = endpoints;
     cluster.http_address = format_loopback(layout.get_http_port(node));
     cluster.rpc_address = format_loopback(layout.get_rpc_port(node));
@@ -225,20 +269,21 @@ Status LocalCluster::assign_addresses() {
                                    .http_address = cluster.http_address,
                                    .rpc_address = cluster.rpc_address,
                                    .config_path = get_config_path(node),
-                                   .data_directory = node_configs_[node].data_directory});
+                                   .data_directory = config.data_directory});
   }
   return {};
 }
 
 Status LocalCluster::write_node_configs() const {
-  for (NodeId node = 0; node < node_configs_.size(); ++node) {
-    TRAFMAT_TRY(write_node_config(get_config_path(node), node_configs_[node], options_.directory));
+  for (const NodeConfig& config : node_configs_) {
+    TRAFMAT_TRY(
+        write_node_config(get_config_path(config.cluster.node_id), config, options_.directory));
   }
   return {};
 }
 
-Status LocalCluster::start_node(NodeId node) {
-  ClusterFileNode& entry = cluster_file_.nodes.at(node);
+Status LocalCluster::start_node(ClusterFileNode& entry) {
+  const NodeId node = entry.id;
   TRAFMAT_ASSIGN(nodes_[node],
                  ChildProcess::start({options_.executable, "node", "--config", entry.config_path},
                                      get_node_log_path(node)));
@@ -274,8 +319,8 @@ Status LocalCluster::check_processes_running() {
   for (std::size_t member = 0; member < etcd_.size(); ++member) {
     TRAFMAT_TRY(check_running(etcd_[member], get_etcd_log_path(member)));
   }
-  for (NodeId node = 0; node < nodes_.size(); ++node) {
-    TRAFMAT_TRY(check_running(nodes_[node], get_node_log_path(node)));
+  for (auto& [node, process] : nodes_) {
+    TRAFMAT_TRY(check_running(process, get_node_log_path(node)));
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -43,6 +44,10 @@ class LocalCluster {
   // Creates or reopens options.directory. Returns once the cluster serves and cluster.json exists.
   static Result<std::unique_ptr<LocalCluster>> start(LocalClusterOptions options);
 
+  // Returns the configuration files in a cluster's directory, including those of removed nodes.
+  [[nodiscard]] static std::map<NodeId, std::filesystem::path> list_node_configs(
+      const std::filesystem::path& directory);
+
   explicit LocalCluster(LocalClusterOptions options) : options_(std::move(options)) {}
   ~LocalCluster();
 
@@ -62,7 +67,7 @@ class LocalCluster {
   Status prepare_key();
   Status assign_addresses();
   Status write_node_configs() const;
-  Status start_node(NodeId node);
+  Status start_node(ClusterFileNode& entry);
   Status start_etcd(std::size_t member);
   Status check_processes_running();
   Status wait_until_serving();
@@ -71,11 +76,11 @@ class LocalCluster {
 
   LocalClusterOptions options_;
   FileDescriptor directory_lock_;
-  std::vector<NodeConfig> node_configs_;
+  std::vector<NodeConfig> node_configs_;  // Without removed nodes, like cluster_file_.nodes.
   PortRange ports_;
   ClusterFile cluster_file_;
   std::vector<ChildProcess> etcd_;
-  std::vector<ChildProcess> nodes_;
+  std::map<NodeId, ChildProcess> nodes_;
 };
 
 }  // namespace trafmat

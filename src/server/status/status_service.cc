@@ -93,7 +93,9 @@ Task<json::object> StatusService::get_node_status() {
   json::object status{
       {"id", sources_.cluster.get_node_id()},
       {"version", TRAFMAT_VERSION},
-      {"problem", convert_problem(read_usage ? replicas.problem : read_usage.error().message)},
+      {"problem", convert_problem(view.has_etcd_lost_data ? kEtcdDataLossProblem
+                                  : read_usage            ? replicas.problem
+                                                          : read_usage.error().message)},
       {"etcd_reachable", view.is_etcd_reachable},
       {"cpu_seconds", usage.user_cpu_seconds + usage.system_cpu_seconds},
       {"system_cpu_seconds", usage.system_cpu_seconds},

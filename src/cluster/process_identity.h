@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cluster/cluster_config.h"
+#include "common/runtime.h"
+#include "rpc/server.h"
+
+// Keeps two processes from running with one node id.
+namespace trafmat {
+
+void register_identity_handler(RpcServer& server, NodeId node, Incarnation incarnation);
+
+// Returns kConflict if a process other than `incarnation` answers at `address` with config.node_id.
+// `config` must outlive the task.
+Task<Status> check_node_id_is_free(Runtime& runtime, const ClusterConfig& config, TlsFiles tls,
+                                   std::string address, Incarnation incarnation);
+
+}  // namespace trafmat
