@@ -108,6 +108,8 @@ class HostRun:
 
     def start_nodes(self) -> None:
         for node in self.local_nodes:
+            # Each run creates a new cluster.
+            (self.site / f"node-{node}/node.toml.cluster-id").unlink(missing_ok=True)
             self.node_pids.append(self.start_process(
                 f"node-{node}", "trafmat", "node", "--config", self.site / f"node-{node}/node.toml",
                 cleanup=self.node_cleanup).pid)

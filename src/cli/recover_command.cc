@@ -191,10 +191,9 @@ struct RecoverCommand {
       return {};
     }
     if (!plan.risks.empty() && !accepts_data_loss) {
-      return make_error(
-          ErrorCode::kConflict,
-          "acknowledged batches may be missing; supply current inventories of all nodes, or "
-          "add --accept-data-loss");
+      return make_error(ErrorCode::kConflict,
+                        "acknowledged batches may be missing; supply the other nodes' segments, or "
+                        "add --accept-data-loss");
     }
     if (cluster_directory.empty()) {
       TRAFMAT_TRY(run_with_etcd(cluster, remove_absent_members));

@@ -308,6 +308,14 @@ Status write_node_config(const Path& path, NodeConfig config, const Path& root) 
   return write_file_atomically(path, text, 0644);
 }
 
+bool has_equal_settings(NodeConfig first, NodeConfig second) {
+  const auto second_fields = get_fields(second);
+  return std::ranges::all_of(get_fields(first), [&](const auto& entry) {
+    return std::visit(FieldFormatter(), entry.second) ==
+           std::visit(FieldFormatter(), second_fields.at(entry.first));
+  });
+}
+
 Status apply_settings(const std::vector<std::string>& assignments, NodeConfig& config) {
   for (const std::string_view assignment : assignments) {
     const std::size_t separator = assignment.find('=');

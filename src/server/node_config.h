@@ -50,6 +50,9 @@ Result<NodeConfig> read_unresolved_node_config(const std::filesystem::path& path
 Status write_node_config(const std::filesystem::path& path, NodeConfig config,
                          const std::filesystem::path& root);
 
+// Whether every setting of the configuration file is equal in both.
+[[nodiscard]] bool has_equal_settings(NodeConfig first, NodeConfig second);
+
 // Applies "key=value" strings, whose values need no TOML quoting.
 Status apply_settings(const std::vector<std::string>& assignments, NodeConfig& config);
 

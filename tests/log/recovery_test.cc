@@ -248,8 +248,8 @@ TEST(RecoveryPlanTest, OldCopyOfADiskIsMissingAndItsInventoryFileIsOutdated) {
   EXPECT_THAT(plan_recovery(inventories, {3, 1})->risks, IsEmpty());
 
   inventories[1].is_from_file = true;
-  EXPECT_THAT(plan_recovery(inventories, {3, 1})->risks,
-              ElementsAre(HasSubstr("nodes 1 have run since")));
+  EXPECT_THAT(plan_recovery(inventories, {3, 1}).error().message,
+              HasSubstr("nodes 1 have run since"));
 }
 
 TEST(RecoveryPlanTest, RecoveredLogsReuseNoEpochOfAMissingDisk) {

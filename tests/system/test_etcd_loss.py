@@ -262,6 +262,22 @@ def test_etcd_member_that_missed_a_recovery_cannot_return_with_its_data(site):
     wait_until(lambda: not site.get_status()["warnings"])
 
 
+def test_quorum_of_an_emptied_and_a_lagging_etcd_member_is_not_believed(site):
+    site.create_cluster(etcd_count=3)
+    site.stop_processes("etcd-1")
+    site.run_as("operator", "admin", "retire-feed", 1)
+    site.stop_processes("etcd-0", "etcd-2")
+    site.erase_data("etcd-0")
+    site.start_processes("etcd-0")
+    wait_until((site.data / "etcd-0" / "member" / "wal").exists)
+
+    site.start_processes("etcd-1")
+
+    for node in range(3):
+        assert wait_until(site.running[f"node-{node}"].poll) == 1
+        site.check_refusal(node, "ahead of etcd")
+
+
 def test_copy_of_a_running_node_on_another_host_is_refused(site):
     site.create_cluster(node_count=1)
     shutil.copytree(site.site / "node-0", site.site / "node-9")

@@ -62,6 +62,17 @@ def test_option_that_cannot_take_effect_is_refused_and_changes_nothing(site, tmp
         assert read_files(site) == files
 
 
+def test_etcd_member_moves_with_unchanged_settings_and_without_a_removed_node(site):
+    (site / "node-0").rename(site.parent / "removed")
+    move = ["--etcd-hosts", "d,b,c", "--set"]
+    assert "only to added" in run_init(site, "a,b,c", *move, "retention_age=2h", check=False).stderr
+
+    run_init(site, "a,b,c", *move, "retention_age=1h")
+
+    assert read_config(site, 1)["etcd_endpoints"] == ["d:9000", "b:9000", "c:9000"]
+    assert not (site / "node-0").exists()
+
+
 def test_failed_first_run_can_be_corrected(tmp_path):
     site = tmp_path / "site"
     assert run_init(site, "a", "--set", "memory_limit=1MiB", check=False).returncode == 1

@@ -112,6 +112,22 @@ bool is_outdated(const DiskInventory& inventory, const std::vector<DiskInventory
          });
 }
 
+Status check_files_are_current(const std::vector<DiskInventory>& inventories) {
+  std::set<NodeId> outdated;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.is_from_file && is_outdated(inventory, inventories)) {
+      outdated.insert(inventory.node);
+    }
+  }
+  if (outdated.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "nodes {} have run since their inventories were written; write those again, or "
+                    "leave out that of a disk that is an old copy",
+                    fmt::join(outdated, ", "));
+}
+
 void restore_nodes(Placement& placement, const std::vector<DiskInventory>& inventories) {
   for (const DiskInventory& inventory : inventories) {
     const std::optional<SavedMembership>& saved = inventory.membership;
@@ -273,23 +289,12 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
                                    InitialClusterSize initial_size) {
   Placement placement = create_initial_placement(initial_size.node_count, initial_size.feed_count);
   TRAFMAT_ASSIGN(const StoreIdentity identity, find_identity(inventories));
+  TRAFMAT_TRY(check_files_are_current(inventories));
   TRAFMAT_TRY(check_histories(inventories));
   restore_nodes(placement, inventories);
   TRAFMAT_TRY(restore_feeds(placement, inventories));
   RecoveryPlan plan{.cluster = {identity.cluster_id, identity.key_fingerprint, placement}};
   plan.history = restore_history(placement, inventories);
-  std::set<NodeId> outdated;
-  for (const DiskInventory& inventory : inventories) {
-    if (inventory.is_from_file && is_outdated(inventory, inventories)) {
-      outdated.insert(inventory.node);
-    }
-  }
-  if (!outdated.empty()) {
-    plan.risks.push_back(
-        fmt::format("nodes {} have run since their inventories were written; write those again, or "
-                    "leave out that of a disk that is an old copy",
-                    fmt::join(outdated, ", ")));
-  }
   if (const std::set<NodeId> missing = list_missing_disks(placement, inventories);
       missing.size() > 1) {
     plan.risks.push_back(fmt::format(

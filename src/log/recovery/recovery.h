@@ -48,7 +48,8 @@ struct RecoveryPlan {
   std::vector<std::string> risks;  // Reasons why acknowledged records may be missing.
 };
 
-// Returns kConflict if the disks belong to different clusters, or to different histories of one.
+// Returns kConflict if the disks belong to different clusters or to different histories of one, or
+// if an inventory file is outdated.
 Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories,
                                    InitialClusterSize initial_size);
 

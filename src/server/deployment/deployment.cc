@@ -116,7 +116,12 @@ class DeploymentWriter {
     for (const ClusterFileEtcdMember& member : cluster_.etcd) {
       TRAFMAT_ASSIGN(etcd_addresses_.emplace_back(), parse_host_port(member.client_address));
     }
-    TRAFMAT_ASSIGN(const NodeConfig config, read_unresolved_node_config(get_config_path(0)));
+    // The directory of a removed node may have been deleted.
+    const auto first = std::ranges::find_if(cluster_.nodes, [this](const ClusterFileNode& node) {
+      return std::filesystem::exists(get_node_directory(node.id));
+    });
+    TRAFMAT_ASSIGN(const NodeConfig config, read_unresolved_node_config(get_config_path(
+                                                first == cluster_.nodes.end() ? 0 : first->id)));
     TRAFMAT_TRY(check_existing_hosts(config.cluster.initial_node_count));
     TRAFMAT_TRY(check_creation_options(config));
     TRAFMAT_TRY(find_moved_etcd_member());
@@ -124,7 +129,9 @@ class DeploymentWriter {
     if (!adds_nodes && !changes_.moved_etcd_member) {
       return rewrite_added_nodes(config.cluster.initial_node_count);
     }
-    if (!adds_nodes && !options_.settings.empty()) {
+    NodeConfig changed_config = config;
+    TRAFMAT_TRY(apply_settings(options_.settings, changed_config));
+    if (!adds_nodes && !has_equal_settings(config, changed_config)) {
       return refuse_option("--set applies only to added nodes; edit each node.toml instead");
     }
     TRAFMAT_TRY(inherit_host_options(config));
@@ -247,6 +254,13 @@ class DeploymentWriter {
   }
 
   Status move_etcd_member(std::size_t moved_index) {
+    std::vector<NodeConfig> configs;
+    for (const ClusterFileNode& node : cluster_.nodes) {
+      if (std::filesystem::exists(get_node_directory(node.id))) {
+        TRAFMAT_ASSIGN(configs.emplace_back(),
+                       read_unresolved_node_config(get_config_path(node.id)));
+      }
+    }
     HostPort address{options_.etcd_hosts[moved_index],
                      static_cast<std::uint16_t>(ports_.get_etcd_client_port(0))};
     while (std::ranges::any_of(etcd_addresses_, [&](const HostPort& other) {
@@ -263,8 +277,7 @@ class DeploymentWriter {
           absl::StrReplaceAll(text, {{format_peer_url(old_address), format_peer_url(address)}}),
           0644));
     }
-    for (const ClusterFileNode& node : cluster_.nodes) {
-      TRAFMAT_ASSIGN(NodeConfig config, read_unresolved_node_config(get_config_path(node.id)));
+    for (NodeConfig& config : configs) {
       TRAFMAT_TRY(save_node_config(std::move(config)));
     }
     return write_etcd_directory(moved_index);
