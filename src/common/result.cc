@@ -64,6 +64,8 @@ Error make_system_error(int error_number, std::string_view operation) {
     code = ErrorCode::kDiskFull;
   } else if (error_number == ENOENT) {
     code = ErrorCode::kNotFound;
+  } else if (error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM) {
+    code = ErrorCode::kOverloaded;
   }
   return make_error(code, "{}: {}", operation, std::generic_category().message(error_number));
 }

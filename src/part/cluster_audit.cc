@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "log/cluster_environment.h"
@@ -173,10 +174,13 @@ ClusterAudit::ClusterAudit(const LogConfig& config, ClusterView& cluster, LogSer
 
 void ClusterAudit::start(const Executor& executor) {
   spawn_task(executor, request_audits_periodically());
+  spawn_task(executor, release_damage_periodically());
 }
 
 // The holder checks the request's stamp after the wait, so a delayed request is still refused.
 Task<RpcResult<wire::AuditPartsResponse>> ClusterAudit::serve_audit(AuditRequest request) {
+  // The leader then repairs the parts elsewhere, as those of a node that is down.
+  TRAFMAT_CO_TRY(store_.check_progress());
   PartSelection selection{.frames = {{request.feed, request.listed_range},
                                      {request.feed, {request.committed_end, UINT64_MAX}}}};
   std::ranges::transform(request.removals, std::back_inserter(selection.frames), get_frame_start);
@@ -199,6 +203,28 @@ Task<> ClusterAudit::request_audits_periodically() {
       // The request is repeated until the leader audits this node.
       std::ignore = cluster_.call(placement->get_log_leader(feed), kRequestAuditMethod, request);
     }
+  }
+}
+
+// Unreadable bytes are kept until the leaders report complete groups without them.
+Task<> ClusterAudit::release_damage_periodically() {
+  while (true) {
+    const Duration poll_interval = get_poll_interval(*cluster_.get_placement());
+    co_await sleep_for(poll_interval);
+    // Each leader has since received this node's summary, or counts the node as absent.
+    const TimePoint time = Clock::now() - (2 * poll_interval) - kAuditTimeout;
+    if (!store_.has_damage_before(time)) {
+      continue;
+    }
+    std::set<FeedId> degraded_feeds;
+    for (const LogStatus& status : co_await logs_.get_log_statuses()) {
+      if (status.log != kPublisherLog &&
+          (!status.problem.empty() || status.degraded_segment_count != 0 ||
+           status.unavailable_segment_count != 0)) {
+        degraded_feeds.insert(status.log);
+      }
+    }
+    store_.release_damage(time, degraded_feeds);
   }
 }
 

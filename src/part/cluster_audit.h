@@ -26,6 +26,7 @@ class ClusterAudit {
 
   Task<RpcResult<wire::AuditPartsResponse>> serve_audit(AuditRequest request);
   Task<> request_audits_periodically();
+  Task<> release_damage_periodically();
 
   const LogConfig config_;
   ClusterView& cluster_;

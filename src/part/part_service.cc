@@ -8,6 +8,7 @@
 #include "part/cluster_audit.h"
 #include "part/part_cache.h"
 #include "part/part_fetcher.h"
+#include "part/part_layout.h"
 #include "part/part_wire.h"
 #include "protocol/conversions.h"
 
@@ -38,6 +39,22 @@ class PartService::State {
       co_return bytes;
     }
     co_return co_await store.read_part(id);
+  }
+
+  // A disk that is merely busy completes each read quickly, so its readers keep waiting.
+  template <typename T>
+  Task<Result<T>> run_unless_stalled(Task<Result<T>> task) {
+    const auto is_stalled = [this] { return store.get_read_stall_duration() >= kMaxPartDelay; };
+    if (!is_stalled()) {
+      const Future<Result<T>> result =
+          start_task(co_await asio::this_coro::executor, std::move(task));
+      do {
+        if (co_await result.wait_for(kMaxPartDelay / 4)) {
+          co_return std::move(result.get_value());
+        }
+      } while (!is_stalled());
+    }
+    co_return make_error(ErrorCode::kUnavailable, "the local disk does not complete its reads");
   }
 
   Task<Result<SharedBytes>> fetch_part(std::shared_ptr<const Manifest> manifest,
@@ -93,6 +110,8 @@ class PartService::State {
                         .is_relocated = true,
                         .is_committed = true};
     TRAFMAT_CO_TRY(co_await store.write_part(info, std::move(bytes)).wait());
+    // The disk may have lost the previous copy because it fails every read.
+    TRAFMAT_CO_TRY(co_await store.read_part(info.id));
     co_return wire::PartAcknowledgement();
   }
 
@@ -165,7 +184,14 @@ Task<Result<SharedBytes>> PartService::read_part(std::shared_ptr<const Manifest>
 }
 
 Task<Result<SharedBytes>> PartService::read_local_part(PartId id) {
-  return state_->read_local_part(id);
+  if (SharedBytes bytes = state_->cache.find_part(id); !bytes.empty()) {
+    co_return bytes;
+  }
+  co_return co_await state_->run_unless_stalled(state_->store.read_part(id));
+}
+
+Task<Result<PartPin>> PartService::pin_local_parts(PartSelection selection) {
+  return state_->run_unless_stalled(state_->store.pin_parts(std::move(selection)));
 }
 
 void PartService::cache_part(const PartId& id, SharedBytes bytes) {

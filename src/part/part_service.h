@@ -30,8 +30,11 @@ class PartService {
   Task<Result<SharedBytes>> read_part(std::shared_ptr<const Manifest> manifest,
                                       std::uint32_t index);
 
-  // Reads the cache and this node's disk only. Fails as PartStore::read_part does.
+  // Reads the cache and this node's disk only. Fails as PartStore::read_part does, or with
+  // kUnavailable once a read of the disk has been running for kMaxPartDelay.
   Task<Result<SharedBytes>> read_local_part(PartId id);
+  // As PartStore::pin_parts, but fails as read_local_part does if the disk stalls.
+  Task<Result<PartPin>> pin_local_parts(PartSelection selection);
 
   // Keeps a part that was just stored in memory, until newer parts or the MemoryBudget evict it.
   void cache_part(const PartId& id, SharedBytes bytes);

@@ -35,13 +35,27 @@ Status write_vectors(int descriptor, std::span<iovec> vectors, std::uint64_t off
 
 }  // namespace
 
+Error classify_read_error(Error error) {
+  error.code = error.code == ErrorCode::kIoError ? ErrorCode::kCorrupt : error.code;
+  return error;
+}
+
 Result<SharedBytes> DirectReader::read_range(std::uint64_t offset, std::size_t length) {
   const auto is_buffered = [&] {
     return offset >= buffer_offset_ && offset + length <= buffer_offset_ + buffer_.size();
   };
   const bool is_in_bounds = offset <= end_offset_ && length <= end_offset_ - offset;
   if (is_in_bounds && !is_buffered()) {
-    TRAFMAT_TRY(fill_buffer(offset, std::min(offset + length + read_ahead_bytes_, end_offset_)));
+    const std::uint64_t end = offset + length;
+    const std::uint64_t read_ahead_end = std::min(end + read_ahead_bytes_, end_offset_);
+    Status status = fill_buffer(offset, read_ahead_end);
+    // The unreadable sector may be beyond the range.
+    if (!status && round_up(end, kPageSize) < read_ahead_end) {
+      status = fill_buffer(offset, end);
+    }
+    if (!status) {
+      return status.error();
+    }
   }
   if (!is_in_bounds || !is_buffered()) {
     return make_error(ErrorCode::kCorrupt, "offset={} length={} is past the end of the data",
@@ -56,7 +70,7 @@ Status DirectReader::fill_buffer(std::uint64_t begin, std::uint64_t end) {
   const ssize_t count =
       ::pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset));
   if (count < 0) {
-    return make_system_error(errno, "pread");
+    return classify_read_error(make_system_error(errno, "pread"));
   }
   buffer.truncate(static_cast<std::size_t>(count));
   buffer_offset_ = offset;

@@ -11,6 +11,10 @@
 // and buffers.
 namespace trafmat {
 
+// Returns a failure to open or read a stored file as kCorrupt, unless it is a lack of descriptors
+// or memory. A drive reports a bad sector as EIO.
+[[nodiscard]] Error classify_read_error(Error error);
+
 // Reads arbitrary byte ranges through one buffer.
 class DirectReader {
  public:
@@ -18,7 +22,8 @@ class DirectReader {
   DirectReader(int descriptor, std::uint64_t end_offset, std::size_t read_ahead_bytes)
       : descriptor_(descriptor), end_offset_(end_offset), read_ahead_bytes_(read_ahead_bytes) {}
 
-  // Returns kCorrupt if the range extends past `end_offset` or the end of the file.
+  // Returns kCorrupt if the range is unreadable, or extends past `end_offset` or the end of the
+  // file.
   Result<SharedBytes> read_range(std::uint64_t offset, std::size_t length);
 
  private:

@@ -116,8 +116,7 @@ void LocalSegment::execute_appends(std::vector<SegmentOperation>& group) {
     }
   }
 
-  const Status result =
-      directory_.record_write_result(id_, write_records(records, group[0].use_reserve));
+  const Status result = run_write([&] { return write_records(records, group[0].use_reserve); });
   if (!result) {
     const std::lock_guard lock(mutex_);
     for (; !queue_.empty() && queue_.front().kind == Kind::kAppend; queue_.pop_front()) {
@@ -128,6 +127,10 @@ void LocalSegment::execute_appends(std::vector<SegmentOperation>& group) {
   for (std::size_t index = 0; index < group.size(); ++index) {
     group[index].callback(admissions[index] ? result : admissions[index]);
   }
+}
+
+Status LocalSegment::run_write(const std::function<Status()>& write) {
+  return directory_.record_write_result(id_, directory_.get_write_monitor().run_operation(write));
 }
 
 Status LocalSegment::check_appendable() const {
@@ -160,16 +163,16 @@ Status LocalSegment::write_records(const std::vector<LogRecord>& records, bool u
 Status LocalSegment::execute_operation(const SegmentOperation& operation) {
   TRAFMAT_TRY(directory_.check_health());
   if (operation.kind == Kind::kCreate) {
-    return directory_.record_write_result(id_, create_file(operation));
+    return run_write([&] { return create_file(operation); });
   }
   if (operation.kind == Kind::kRemove) {
-    return directory_.record_write_result(id_, remove_file());
+    return run_write([&] { return remove_file(); });
   }
   if (index_ && index_->info.is_closed) {
     return {};
   }
   TRAFMAT_TRY(check_appendable());
-  return directory_.record_write_result(id_, close_file());
+  return run_write([&] { return close_file(); });
 }
 
 Status LocalSegment::create_file(const SegmentOperation& operation) {

@@ -48,6 +48,7 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
   void schedule_next_group(WorkerPool& threads);
   std::vector<SegmentOperation> take_next_group();
   void execute_appends(std::vector<SegmentOperation>& group);
+  Status run_write(const std::function<Status()>& write);
   Status check_appendable() const;
   Status write_records(const std::vector<LogRecord>& records, bool use_reserve);
   Status execute_operation(const SegmentOperation& operation);

@@ -98,7 +98,8 @@ void PartAppender::finish_write(const Status& status) {
   if (lacks_file) {
     result = store_.check_health();
     if (result) {
-      result = make_error(ErrorCode::kDiskFull, "the disk has no space for a part file");
+      result = make_error(store_.is_full() ? ErrorCode::kDiskFull : ErrorCode::kOverloaded,
+                          "cannot create a part file");
     }
   }
   std::uint64_t written_bytes = 0;

@@ -90,11 +90,12 @@ void close_part_file(SegmentStore& store, PartFileNumber file, std::span<const P
   store.close_segment(make_part_file_id(file));
 }
 
-Task<Result<std::vector<LocatedPart>>> load_part_file(SegmentStore& store, SegmentInfo file) {
+Task<Result<PartFileContents>> load_part_file(SegmentStore& store, SegmentInfo file) {
   const auto number = static_cast<PartFileNumber>(file.id.index);
-  std::vector<LocatedPart> parts;
+  PartFileContents contents{.is_damaged = file.is_damaged};
+  std::vector<LocatedPart>& parts = contents.parts;
   if (file.sequences.empty()) {
-    co_return parts;
+    co_return contents;
   }
   if (file.is_closed) {
     co_await store.restore_index(file.id);
@@ -104,22 +105,36 @@ Task<Result<std::vector<LocatedPart>>> load_part_file(SegmentStore& store, Segme
     store.close_segment(file.id);
     const auto last = static_cast<std::uint32_t>(file.last_record.sequences.begin);
     const auto payloads = co_await read_part_records(store, {number, last}, 1);
+    if (!payloads && payloads.error().code != ErrorCode::kCorrupt) {
+      co_return payloads.error();
+    }
     wire::PartDirectory directory;
     if (payloads.ok() && directory.ParseFromArray(payloads->front().data(),
                                                   static_cast<int>(payloads->front().size()))) {
       for (const wire::StoredPart& part : directory.parts()) {
         parts.push_back({decode_part(part), {number, static_cast<std::uint32_t>(parts.size())}});
       }
-      co_return parts;
+      co_return contents;
     }
   }
   TRAFMAT_CO_TRY(co_await scan_records(store, file.id, file.sequences, parts));
-  if (!has_directory && parts.size() == file.sequences.size()) {
+  contents.is_damaged |= has_directory || parts.size() != file.sequences.end;
+  if (!contents.is_damaged) {
     std::vector<PartInfo> infos(parts.size());
     std::ranges::transform(parts, infos.begin(), &LocatedPart::info);
     close_part_file(store, number, infos);
   }
-  co_return parts;
+  co_return contents;
+}
+
+Task<Status> verify_part_file(SegmentStore& store, SegmentId file) {
+  const std::optional<SegmentInfo> info = store.find_segment(file);
+  const SegmentReadRequest request{.key = SegmentReadRequest::Key::kValidOffset,
+                                   .range = info ? info->last_record.valid : OffsetRange{},
+                                   .with_payload = info && info->is_closed,
+                                   .verifies_file = true};
+  TRAFMAT_CO_TRY(co_await store.read_records(file, request));
+  co_return Status{};
 }
 
 Task<Result<std::vector<SharedBytes>>> read_part_records(SegmentStore& store, PartPosition first,

@@ -42,10 +42,19 @@ struct LocatedPart {
 // background. If that fails, the file is scanned at the next start.
 void close_part_file(SegmentStore& store, PartFileNumber file, std::span<const PartInfo> parts);
 
-// Returns the parts of `file` whose descriptions are intact, and closes the file if it is open.
-Task<Result<std::vector<LocatedPart>>> load_part_file(SegmentStore& store, SegmentInfo file);
+struct PartFileContents {
+  std::vector<LocatedPart> parts;  // Those whose descriptions are intact.
+  bool is_damaged = false;         // Some bytes that describe parts are unreadable.
+};
 
-// Returns `count` consecutive parts. Fails with kNotFound, kCorrupt or kIoError.
+// Closes `file` if it is open and intact.
+Task<Result<PartFileContents>> load_part_file(SegmentStore& store, SegmentInfo file);
+
+// Reads what only load_part_file() and a restart need: the header, the footer and the directory.
+// Fails as read_part_records() does.
+Task<Status> verify_part_file(SegmentStore& store, SegmentId file);
+
+// Returns `count` consecutive parts. Fails with kNotFound, kCorrupt or kOverloaded.
 Task<Result<std::vector<SharedBytes>>> read_part_records(SegmentStore& store, PartPosition first,
                                                          std::uint32_t count);
 

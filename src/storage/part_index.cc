@@ -175,47 +175,65 @@ void PartIndex::unload_file(PartFileNumber file, std::size_t record_count) {
   std::erase(loaded_files_, file);
 }
 
-std::vector<FeedId> PartIndex::load_file(PartFileNumber file, std::span<const LocatedPart> parts) {
+PartFileLoad PartIndex::load_file(PartFileNumber file, std::span<const LocatedPart> parts) {
   if (!is_unloaded(file)) {
     return {};
   }
   File& state = files_.at(file);
   unloaded_file_bytes_ -= state.count_memory_bytes();
-  const std::vector<bool> is_live = std::exchange(state.is_live, {});
+  std::vector<bool> is_live = std::exchange(state.is_live, {});
   const std::vector<bool> is_committed = std::exchange(state.is_committed, {});
   std::map<FeedId, std::int64_t> missing_counts;
   for (Extent& extent : std::exchange(state.extents, {})) {
     missing_counts[extent.feed] = extent.part_count;
     release_extent(file, extent);
   }
+  PartFileLoad load;
   for (LocatedPart part : parts) {
     if (const std::uint32_t record = part.position.record;
         record < is_live.size() && is_live[record]) {
+      is_live[record] = false;
       --missing_counts[part.info.id.feed];
       part.info.is_committed = is_committed[record];
-      state.usage.dead_bytes -=
-          std::min<std::uint64_t>(state.usage.dead_bytes, part.info.byte_count);
-      restore_part(part);
+      subtract_dead_bytes(part);
+      if (const std::optional<LocatedPart> duplicate = restore_part(part)) {
+        load.duplicates.push_back(*duplicate);
+      }
     }
   }
-  std::vector<FeedId> damaged_feeds;
+  for (std::uint32_t record = 0; record < is_live.size(); ++record) {
+    if (is_live[record]) {
+      load.missing_records.insert(record);
+    }
+  }
   for (const auto& [feed, missing_count] : missing_counts) {
     if (missing_count > 0) {
-      damaged_feeds.push_back(feed);
+      load.damaged_feeds.push_back(feed);
     }
   }
-  return damaged_feeds;
+  return load;
 }
 
-// Another file can have the same part after a crash during compaction, or after a relocation.
-void PartIndex::restore_part(const LocatedPart& part) {
+// Another file can have the same part after a crash during compaction, or after a repair.
+std::optional<LocatedPart> PartIndex::restore_part(const LocatedPart& part) {
   const std::optional<LocatedPart> other = find_part(part.info.id);
   add_part(part);
   if (other && std::tie(other->info.is_relocated, other->position.file) >
                    std::tie(part.info.is_relocated, part.position.file)) {
-    files_.at(other->position.file).usage.dead_bytes -= other->info.byte_count;
-    add_part(*other);
+    revive_part(*other);
+    return part;
   }
+  return other;
+}
+
+void PartIndex::revive_part(const LocatedPart& part) {
+  subtract_dead_bytes(part);
+  add_part(part);
+}
+
+void PartIndex::subtract_dead_bytes(const LocatedPart& part) {
+  std::uint64_t& dead_bytes = files_.at(part.position.file).usage.dead_bytes;
+  dead_bytes -= std::min<std::uint64_t>(dead_bytes, part.info.byte_count);
 }
 
 bool PartIndex::is_unloaded(PartFileNumber file) const {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <tuple>
 #include <utility>
@@ -25,6 +26,13 @@ struct PartFileUsage {
 [[nodiscard]] std::uint64_t count_covered_offsets(std::span<const OffsetRange> ranges,
                                                   OffsetRange selection);
 
+// What PartIndex::load_file did not restore.
+struct PartFileLoad {
+  std::vector<LocatedPart> duplicates;      // See PartIndex::restore_part.
+  std::set<std::uint32_t> missing_records;  // The live ones.
+  std::vector<FeedId> damaged_feeds;        // Those that may have lost a part.
+};
+
 // Locates a node's parts. A loaded file has an entry for each part. An unloaded one has only an
 // extent for each feed and two bits for each part, and no function that takes a PartId or returns
 // parts sees them. Performs no I/O. Not thread-safe.
@@ -37,6 +45,11 @@ class PartIndex {
   void add_part(const LocatedPart& part);
   // As add_part, if the part is still at `previous`. Otherwise its new record counts as dead.
   void move_part(const LocatedPart& part, PartPosition previous);
+  // Adds a part that was found on the disk. Of two copies, a relocated one or else the newer one
+  // gets the entry. Returns the other, which counts as dead.
+  std::optional<LocatedPart> restore_part(const LocatedPart& part);
+  // As add_part, for a record that counts as dead. Its file must be loaded.
+  void revive_part(const LocatedPart& part);
   // These two do nothing for an unknown id.
   void mark_committed(const PartId& id);
   void remove_part(const PartId& id);
@@ -51,9 +64,10 @@ class PartIndex {
   // Drops the entries of `file`, which must get no further part. It has `record_count` records.
   void unload_file(PartFileNumber file, std::size_t record_count);
   // Restores the entries of an unloaded file from `parts`, which are all that could be read.
-  // Returns the feeds that may have lost a part. Does nothing for any other file.
-  std::vector<FeedId> load_file(PartFileNumber file, std::span<const LocatedPart> parts);
+  // Does nothing for any other file.
+  PartFileLoad load_file(PartFileNumber file, std::span<const LocatedPart> parts);
 
+  [[nodiscard]] bool contains_file(PartFileNumber file) const { return files_.contains(file); }
   [[nodiscard]] bool is_unloaded(PartFileNumber file) const;
   // Whether `file` may have a part whose frame intersects `frames`.
   [[nodiscard]] bool intersects_file(PartFileNumber file, const FeedRange& frames) const;
@@ -142,7 +156,7 @@ class PartIndex {
   // Removes `extent` from the unloaded extents, and counts its parts as dead.
   void release_extent(PartFileNumber file, Extent& extent);
   void release_parts(PartFileNumber file, std::uint64_t part_count, std::uint64_t byte_count);
-  void restore_part(const LocatedPart& part);
+  void subtract_dead_bytes(const LocatedPart& part);
 
   std::map<FeedId, Feed> feeds_;
   std::map<PartFileNumber, File> files_;

@@ -67,23 +67,23 @@ bool PartIndexLoader::is_pinned(PartFileNumber file) const {
 }
 
 Task<> PartIndexLoader::load_file(PartFileNumber file, Future<Status> result) {
-  Result<std::vector<LocatedPart>> parts = std::vector<LocatedPart>();
+  Result<PartFileContents> contents = PartFileContents();
   if (std::optional<SegmentInfo> info = segments_.find_segment(make_part_file_id(file))) {
-    parts = co_await load_part_file(segments_, std::move(*info));
+    contents = co_await load_part_file(segments_, std::move(*info));
   }
   // The file has expired meanwhile, or another program has deleted it.
-  if (!parts && parts.error().code == ErrorCode::kNotFound) {
-    parts = std::vector<LocatedPart>();
+  if (!contents && contents.error().code == ErrorCode::kNotFound) {
+    contents = PartFileContents();
   }
   {
     const std::lock_guard lock(mutex_);
     loads_.erase(file);
-    if (parts) {
-      std::ranges::for_each(index_.load_file(file, *parts), on_damage_);
+    if (contents && index_.is_unloaded(file)) {
+      on_load_(file, index_.load_file(file, contents->parts), contents->is_damaged);
     }
   }
   unload_excess();
-  result.set_value(parts ? Status{} : parts.error());
+  result.set_value(contents ? Status{} : contents.error());
 }
 
 }  // namespace trafmat

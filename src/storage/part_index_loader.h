@@ -25,20 +25,20 @@ using PartPin = std::shared_ptr<const PartSelection>;
 // directories again on demand. See journal/part-index.md. Thread-safe.
 class PartIndexLoader {
  public:
-  // Is called under `mutex` for each feed that may have lost a part with a file's directory.
-  using DamageCallback = std::function<void(FeedId)>;
+  // Is called under `mutex` for each file that was loaded again.
+  using LoadCallback = std::function<void(PartFileNumber, const PartFileLoad&, bool is_damaged)>;
 
   // `mutex` guards `index`. No caller of a member function may hold it.
   PartIndexLoader(SegmentStore& segments, Executor executor, std::mutex& mutex, PartIndex& index,
-                  std::uint64_t max_entry_bytes, DamageCallback on_damage)
+                  std::uint64_t max_entry_bytes, LoadCallback on_load)
       : segments_(segments),
         executor_(std::move(executor)),
         mutex_(mutex),
         index_(index),
         max_entry_bytes_(max_entry_bytes),
-        on_damage_(std::move(on_damage)) {}
+        on_load_(std::move(on_load)) {}
 
-  // Fails with kIoError if a directory cannot be read.
+  // Fails with kOverloaded if a directory cannot be read for lack of descriptors or memory.
   Task<Result<PartPin>> pin_parts(PartSelection selection);
 
   // Unloads closed files that are not pinned until the entries take at most `max_entry_bytes`.
@@ -56,7 +56,7 @@ class PartIndexLoader {
   std::mutex& mutex_;  // Also guards pins_ and loads_.
   PartIndex& index_;
   const std::uint64_t max_entry_bytes_;
-  const DamageCallback on_damage_;
+  const LoadCallback on_load_;
   std::vector<std::weak_ptr<const PartSelection>> pins_;
   std::map<PartFileNumber, Future<Status>> loads_;
 };

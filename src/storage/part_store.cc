@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "storage/compaction_policy.h"
+#include "storage/segment_format.h"
 
 namespace trafmat {
 namespace {
@@ -18,6 +19,13 @@ constexpr std::size_t kLoadBatchSize = 8;
 constexpr Duration kReclaimInterval = std::chrono::seconds(1);
 // Dead files that appear within this time share one floor file.
 constexpr Duration kReclaimDelay = std::chrono::milliseconds(100);
+constexpr Duration kMinVerificationInterval = std::chrono::seconds(1);
+constexpr Duration kMaxVerificationInterval = std::chrono::seconds(32);
+
+// kNotFound means that another program deleted the file.
+bool is_damage(const Error& error) {
+  return error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound;
+}
 
 DiskPressure get_disk_pressure(const SegmentStore& segments) {
   if (segments.is_full()) {
@@ -56,13 +64,14 @@ PartStore::PartStore(SegmentStore& segments, Executor executor, PartStoreLimits 
                            /*use_reserve=*/true, kMaxBackgroundWriteInterval),
       saved_floors_(read_part_floors(segments)),
       loader_(segments, executor_, mutex_, index_, limits.max_entry_bytes,
-              [this](FeedId feed) { ++summaries_[feed].corrupt_count; }) {}
+              std::bind_front(&PartStore::handle_load, this)) {}
 
 Task<Result<std::unique_ptr<PartStore>>> PartStore::open(SegmentStore& segments, Executor executor,
                                                          PartStoreLimits limits) {
   std::unique_ptr<PartStore> store(new PartStore(segments, executor, limits));
   TRAFMAT_CO_TRY(co_await store->load_files());
   spawn_task(executor, store->reclaim_space_continuously());
+  spawn_task(executor, store->verify_quarantine_continuously());
   co_return store;
 }
 
@@ -77,24 +86,55 @@ Task<Status> PartStore::load_files() {
     if (file.id == make_floor_file_id(number)) {
       floor_files_.push_back(file.id);
     } else {
-      // The records after the damage are unreadable.
-      index_.add_file(number, file.is_damaged ? choose_part_file_bytes(segments_) : 0);
+      index_.add_file(number, 0);
       files.push_back(std::move(file));
     }
   }
   for (std::size_t begin = 0; begin < files.size(); begin += kLoadBatchSize) {
-    std::vector<Task<Result<std::vector<LocatedPart>>>> loads;
+    std::vector<Task<Result<PartFileContents>>> loads;
     for (std::size_t index = begin; index < std::min(files.size(), begin + kLoadBatchSize);
          ++index) {
       loads.push_back(load_part_file(segments_, files[index]));
     }
-    for (const auto& parts : co_await gather_results(std::move(loads))) {
-      TRAFMAT_CO_TRY(parts.ok() ? Status{} : parts.error());
-      std::ranges::for_each(*parts, [this](const LocatedPart& part) { index_.add_part(part); });
+    std::size_t index = begin;
+    for (const auto& contents : co_await gather_results(std::move(loads))) {
+      TRAFMAT_CO_TRY(contents.ok() ? Status{} : contents.error());
+      const auto file = static_cast<PartFileNumber>(files[index++].id.index);
+      for (const LocatedPart& part : contents->parts) {
+        if (const std::optional<LocatedPart> duplicate = index_.restore_part(part)) {
+          quarantine_.add_duplicate(*duplicate);
+        }
+      }
+      if (contents->is_damaged) {
+        mark_file_damaged(file, "some of its bytes are unreadable");
+        quarantine_.add_unreadable_file(file, {}, Clock::now());
+      }
     }
     loader_.unload_excess();
   }
   co_return Status{};
+}
+
+void PartStore::handle_load(PartFileNumber file, const PartFileLoad& load, bool is_damaged) {
+  for (const LocatedPart& duplicate : load.duplicates) {
+    quarantine_.add_duplicate(duplicate);
+  }
+  for (const FeedId feed : load.damaged_feeds) {
+    ++summaries_[feed].corrupt_count;
+  }
+  if (!load.missing_records.empty()) {
+    quarantine_.add_unreadable_file(file, load.missing_records, Clock::now());
+  }
+  if (is_damaged || !load.missing_records.empty()) {
+    mark_file_damaged(file, "some of its bytes are unreadable");
+  }
+}
+
+void PartStore::mark_file_damaged(PartFileNumber file, std::string_view reason) {
+  if (damaged_files_.insert(file).second) {
+    spdlog::warn("the part file {} is corrupt: {}", format_segment_name(make_part_file_id(file)),
+                 reason);
+  }
 }
 
 Status PartStore::check_writable(const PartInfo& info, const SharedBytes& bytes) const {
@@ -113,13 +153,14 @@ Future<Status> PartStore::write_part(const PartInfo& info, SharedBytes bytes) {
   if (Status status = check_writable(info, bytes); !status) {
     return make_ready_future(std::move(status));
   }
+  const std::uint64_t usable_bytes = segments_.get_status().usable_bytes;
   std::unique_lock lock(mutex_);
   if (pending_writes_.contains(info.id) || index_.find_part(info.id) ||
       !index_.list_unloaded_files(get_frame_start(info.id)).empty()) {
     lock.unlock();
     return start_task(executor_, repeat_write(info, std::move(bytes)));
   }
-  return start_write(info, std::move(bytes), std::move(lock));
+  return start_write(info, std::move(bytes), usable_bytes, std::move(lock));
 }
 
 // A committed manifest may name the stored part, so other bytes must never replace it.
@@ -128,6 +169,7 @@ Task<Status> PartStore::repeat_write(PartInfo info, SharedBytes bytes) {
   TRAFMAT_CO_ASSIGN(const PartPin pin, co_await pin_parts(std::move(selection)));
   while (true) {
     const Result<SharedBytes> stored = co_await read_part(info.id);
+    const std::uint64_t usable_bytes = segments_.get_status().usable_bytes;
     std::unique_lock lock(mutex_);
     const std::optional<LocatedPart> existing = index_.find_part(info.id);
     if (const auto pending = pending_writes_.find(info.id); pending != pending_writes_.end()) {
@@ -135,7 +177,7 @@ Task<Status> PartStore::repeat_write(PartInfo info, SharedBytes bytes) {
       lock.unlock();
       co_await result.wait_until(TimePoint::max());
     } else if (existing && !stored) {
-      if (stored.error().code != ErrorCode::kNotFound) {
+      if (!is_damage(stored.error())) {
         co_return stored.error();
       }
     } else if (existing && (existing->info.valid_end != info.valid_end ||
@@ -145,13 +187,15 @@ Task<Status> PartStore::repeat_write(PartInfo info, SharedBytes bytes) {
     } else if (existing && (existing->info.is_relocated || !info.is_relocated)) {
       co_return Status{};
     } else {
-      const Future<Status> result = start_write(info, std::move(bytes), std::move(lock));
+      const Future<Status> result =
+          start_write(info, std::move(bytes), usable_bytes, std::move(lock));
       co_return co_await result.wait();
     }
   }
 }
 
 Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
+                                      std::uint64_t usable_bytes,
                                       std::unique_lock<std::mutex> lock) {
   if (const std::uint64_t floor = index_.get_floor(info.id.feed); info.valid_end <= floor) {
     return make_ready_future(make_error(ErrorCode::kExpired, "part {} is below valid_floor={}",
@@ -167,14 +211,9 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
     return make_ready_future(
         make_error(ErrorCode::kOverloaded, "pending_bytes={} wait for the disk", pending_bytes_));
   }
-  if (!info.is_relocated) {
-    std::uint64_t& byte_count = uncommitted_bytes_[info.id.feed];
-    if (byte_count >= limits_.max_uncommitted_bytes) {
-      return make_ready_future(make_error(ErrorCode::kOverloaded,
-                                          "feed={} has uncommitted_bytes={} of parts", info.id.feed,
-                                          byte_count));
-    }
-    byte_count += round_up(info.byte_count, kPageSize);
+  if (Status status = info.is_relocated ? Status{} : charge_uncommitted_part(info, usable_bytes);
+      !status) {
+    return make_ready_future(std::move(status));
   }
   const Future<Status> result;
   pending_writes_.emplace(info.id, result);
@@ -187,6 +226,7 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
       pending_bytes_ -= info.byte_count;
       if (position) {
         index_.add_part({info, *position});
+        quarantine_.remove_copies(info.id);
         std::uint64_t& oldest = summaries_[info.id.feed].oldest_written_offset;
         oldest = info.is_relocated ? oldest : std::min(oldest, info.id.valid_begin);
       }
@@ -198,31 +238,125 @@ Future<Status> PartStore::start_write(const PartInfo& info, SharedBytes bytes,
   return result;
 }
 
+Status PartStore::charge_uncommitted_part(const PartInfo& info, std::uint64_t usable_bytes) {
+  std::uint64_t& byte_count = uncommitted_bytes_[info.id.feed];
+  if (byte_count >= limits_.max_uncommitted_bytes) {
+    return make_error(ErrorCode::kOverloaded, "feed={} has uncommitted_bytes={} of parts",
+                      info.id.feed, byte_count);
+  }
+  if (limits_.reserves_log_space && total_uncommitted_bytes_ > usable_bytes) {
+    return make_error(usable_bytes == 0 ? ErrorCode::kDiskFull : ErrorCode::kOverloaded,
+                      "uncommitted_bytes={} of parts exceed the disk's usable_bytes={}",
+                      total_uncommitted_bytes_, usable_bytes);
+  }
+  byte_count += round_up(info.byte_count, kPageSize);
+  total_uncommitted_bytes_ += round_up(info.byte_count, kPageSize);
+  return {};
+}
+
 Task<Result<SharedBytes>> PartStore::read_part(PartId id) {
   PartSelection selection{.frames = {get_frame_start(id)}};
   TRAFMAT_CO_ASSIGN(const PartPin pin, co_await pin_parts(std::move(selection)));
+  Error error{ErrorCode::kNotFound};
   while (const std::optional<LocatedPart> part = find_part(id)) {
     const auto records = co_await read_part_records(segments_, part->position, 1);
+    const std::lock_guard lock(mutex_);
+    const std::optional<LocatedPart> current = index_.find_part(id);
+    const bool is_current = current && current->position == part->position;
     if (records) {
+      if (is_current) {
+        quarantine_.remove_copies(id);
+      }
       co_return records->front();
     }
-    const std::lock_guard lock(mutex_);
-    if (const auto current = index_.find_part(id);
-        !current || current->position != part->position) {
+    if (!is_current) {
       continue;  // It was moved or removed during the read.
     }
-    // kNotFound means that another program deleted the file.
-    const Error& error = records.error();
-    if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) {
-      co_return error;
+    if (!is_damage(records.error())) {
+      co_return records.error();
     }
+    error = {ErrorCode::kCorrupt, records.error().message};
     index_.remove_part(id);
-    if (summaries_[id.feed].corrupt_count++ == 0) {
-      spdlog::warn("the local part {} is corrupt: {}", format_part_id(id), error.message);
-    }
-    co_return Error{ErrorCode::kCorrupt, error.message};
+    quarantine_.add_damaged_copy(*current, Clock::now());
+    mark_file_damaged(part->position.file, error.message);
+    ++summaries_[id.feed].corrupt_count;
   }
-  co_return make_error(ErrorCode::kNotFound, "no part {}", format_part_id(id));
+  if (error.message.empty()) {
+    error.message = fmt::format("no part {}", format_part_id(id));
+  }
+  co_return co_await read_quarantined_copies(id, std::move(error));
+}
+
+Task<Result<SharedBytes>> PartStore::read_quarantined_copies(PartId id, Error error) {
+  std::unique_lock lock(mutex_);
+  const std::vector<LocatedPart> copies = quarantine_.list_copies(id);
+  lock.unlock();
+  for (const LocatedPart& copy : copies) {
+    PartSelection selection{.file = copy.position.file};
+    TRAFMAT_CO_ASSIGN(const PartPin pin, co_await pin_parts(std::move(selection)));
+    const auto records = co_await read_part_records(segments_, copy.position, 1);
+    const std::lock_guard guard(mutex_);
+    const bool is_quarantined =
+        std::ranges::count(quarantine_.list_copies(id), copy.position, &LocatedPart::position) > 0;
+    if (records) {
+      if (is_quarantined && !index_.find_part(id)) {
+        index_.revive_part(copy);
+        quarantine_.remove_copies(id);
+        // The feed's leader then visits the frame again.
+        std::uint64_t& oldest = summaries_[id.feed].oldest_written_offset;
+        oldest = std::min(oldest, id.valid_begin);
+      }
+      co_return records->front();
+    }
+    if (is_quarantined && is_damage(records.error())) {
+      quarantine_.add_damaged_copy(copy, Clock::now());
+      mark_file_damaged(copy.position.file, records.error().message);
+    }
+  }
+  co_return error;
+}
+
+// Chooses between duplicates, and restores the parts whose read errors have passed.
+Task<> PartStore::verify_quarantine_continuously() {
+  std::uint64_t version = 0;
+  Duration interval = kMinVerificationInterval;
+  TimePoint next_time;
+  while (true) {
+    co_await sleep_for(kMinVerificationInterval);
+    std::unique_lock lock(mutex_);
+    const bool has_changed = version != quarantine_.get_version();
+    version = quarantine_.get_version();
+    if (!has_changed && Clock::now() < next_time) {
+      continue;
+    }
+    const std::vector<PartFileNumber> files = quarantine_.list_files_with_unidentified_records();
+    const std::vector<PartId> ids = quarantine_.list_parts();
+    lock.unlock();
+    for (const PartFileNumber file : files) {
+      if (const std::optional<SegmentInfo> info = segments_.find_segment(make_part_file_id(file))) {
+        const Result<PartFileContents> contents = co_await load_part_file(segments_, *info);
+        if (const std::lock_guard guard(mutex_); contents) {
+          quarantine_.identify_records(file, contents->parts);
+        }
+      }
+    }
+    for (const PartId& id : ids) {
+      std::ignore = co_await read_part(id);
+    }
+    interval =
+        has_changed ? kMinVerificationInterval : std::min(2 * interval, kMaxVerificationInterval);
+    next_time = Clock::now() + interval;
+  }
+}
+
+bool PartStore::has_damage_before(TimePoint time) const {
+  const std::lock_guard lock(mutex_);
+  return quarantine_.has_damage_before(time);
+}
+
+void PartStore::release_damage(TimePoint time, const std::set<FeedId>& degraded_feeds) {
+  const std::lock_guard lock(mutex_);
+  quarantine_.remove_damage(time, degraded_feeds);
 }
 
 bool PartStore::is_index_full() const {
@@ -256,16 +390,19 @@ void PartStore::mark_committed(const PartId& id) {
 
 void PartStore::set_committed_end(FeedId feed, std::uint64_t valid_end) {
   const std::lock_guard lock(mutex_);
-  std::uint64_t& byte_count = uncommitted_bytes_[feed] = 0;
+  std::uint64_t& byte_count = uncommitted_bytes_[feed];
+  total_uncommitted_bytes_ -= std::exchange(byte_count, 0);
   for (const PartInfo& part : index_.list_parts(feed, {valid_end, UINT64_MAX})) {
     byte_count += round_up(part.byte_count, kPageSize);
   }
+  total_uncommitted_bytes_ += byte_count;
 }
 
 void PartStore::remove_parts(std::span<const PartId> ids) {
   const std::lock_guard lock(mutex_);
   for (const PartId& id : ids) {
     index_.remove_part(id);
+    quarantine_.remove_copies(id);
   }
 }
 
@@ -273,6 +410,7 @@ void PartStore::raise_floor(FeedId feed, std::uint64_t valid_floor) {
   std::unique_lock lock(mutex_);
   if (valid_floor > index_.get_floor(feed)) {
     index_.raise_floor(feed, valid_floor);
+    quarantine_.raise_floor(feed, valid_floor);
     lock.unlock();
     parts_removed_.notify_all();
   }
@@ -343,13 +481,30 @@ Task<std::vector<Result<SharedBytes>>> PartStore::read_run(std::span<const Locat
 }
 
 Task<> PartStore::scrub_parts(std::function<Duration(std::uint64_t)> get_delay) {
+  co_await scrub_floor_files();
   for (const PartFileUsage& usage : list_files()) {
     PartSelection selection{.file = usage.file};
     const Result<PartPin> pin = co_await pin_parts(std::move(selection));
+    const Status status = co_await verify_part_file(segments_, make_part_file_id(usage.file));
+    if (const std::lock_guard lock(mutex_);
+        !status && is_damage(status.error()) && index_.contains_file(usage.file)) {
+      mark_file_damaged(usage.file, status.error().message);
+    }
     for (const std::vector<LocatedPart>& run : list_runs(usage.file)) {
       co_await read_run(run);
       scrubbed_bytes_ += count_run_bytes(run);
       co_await sleep_for(get_delay(count_run_bytes(run)));
+    }
+  }
+}
+
+Task<> PartStore::scrub_floor_files() {
+  for (const SegmentInfo& file : segments_.list_part_files()) {
+    if (file.id == make_floor_file_id(file.id.index)) {
+      const Status status = co_await verify_part_file(segments_, file.id);
+      if (!status && is_damage(status.error()) && segments_.find_segment(file.id)) {
+        has_damaged_floor_file_ = true;
+      }
     }
   }
 }
@@ -359,14 +514,43 @@ Task<> PartStore::reclaim_space_continuously() {
   while (true) {
     loader_.unload_excess();
     const std::uint64_t version = parts_removed_.get_version();
-    const std::optional<PartFileNumber> file =
-        policy.select_file(list_files(), get_disk_pressure(segments_), Clock::now());
+    const std::vector<PartFileUsage> files = list_unquarantined_files();
+    const std::optional<PartFileNumber> unused =
+        policy.select_file(files, get_disk_pressure(segments_), Clock::now());
+    const std::optional<PartFileNumber> damaged = select_damaged_file(files);
+    // Freeing space comes first, because the copies of a damaged file's parts need it.
+    const std::optional<PartFileNumber> file = unused ? unused : damaged;
     if (file && check_health() && co_await copy_live_parts(*file) && co_await remove_dead_files()) {
       continue;
+    }
+    if (has_damaged_floor_file_) {
+      std::ignore = co_await save_floors();
     }
     co_await parts_removed_.wait_for_change(version, Clock::now() + kReclaimInterval);
     co_await sleep_for(kReclaimDelay);
   }
+}
+
+std::vector<PartFileUsage> PartStore::list_unquarantined_files() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<PartFileUsage> files = index_.list_files();
+  const std::set<PartFileNumber> quarantined = quarantine_.list_files();
+  std::erase_if(files,
+                [&](const PartFileUsage& usage) { return quarantined.contains(usage.file); });
+  return files;
+}
+
+std::optional<PartFileNumber> PartStore::select_damaged_file(std::span<const PartFileUsage> files) {
+  std::unique_lock lock(mutex_);
+  const std::set<PartFileNumber> damaged = damaged_files_;
+  lock.unlock();
+  for (const PartFileNumber file : damaged) {
+    ingest_appender_.finish_file(file);
+    background_appender_.finish_file(file);
+  }
+  const auto usage = std::ranges::find_if(
+      files, [&](const PartFileUsage& candidate) { return damaged.contains(candidate.file); });
+  return usage == files.end() ? std::nullopt : std::optional(usage->file);
 }
 
 Task<bool> PartStore::copy_live_parts(PartFileNumber file) {
@@ -419,12 +603,13 @@ Future<Status> PartStore::copy_part(const LocatedPart& part, SharedBytes bytes) 
 
 Task<bool> PartStore::remove_dead_files() {
   std::vector<PartFileNumber> files;
-  for (const auto& [file, live_bytes, dead_bytes] : list_files()) {
+  for (const auto& [file, live_bytes, dead_bytes] : list_unquarantined_files()) {
     if (live_bytes == 0 && !ingest_appender_.is_appending_to(file) &&
         !background_appender_.is_appending_to(file)) {
       // Its last write may have completed after list_files().
       const std::lock_guard lock(mutex_);
-      if (index_.try_remove_file(file)) {
+      if (!quarantine_.list_files().contains(file) && index_.try_remove_file(file)) {
+        damaged_files_.erase(file);
         files.push_back(file);
       }
     }
@@ -445,12 +630,13 @@ Task<Status> PartStore::save_floors() {
   std::unique_lock lock(mutex_);
   PartFloors floors = index_.get_floors();
   lock.unlock();
-  if (floors != saved_floors_) {
+  if (floors != saved_floors_ || has_damaged_floor_file_) {
     const SegmentId id = make_floor_file_id(next_file_++);
     TRAFMAT_CO_TRY(co_await segments_.create_segment(id, encode_part_floors(floors)).wait());
     for (const SegmentId older : std::exchange(floor_files_, {id})) {
       segments_.remove_segment(older);
     }
+    has_damaged_floor_file_ = false;
     saved_floors_ = std::move(floors);
   }
   co_return Status{};

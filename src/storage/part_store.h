@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -14,12 +15,16 @@
 #include "storage/part_appender.h"
 #include "storage/part_index_loader.h"
 #include "storage/part_inventory.h"
+#include "storage/part_quarantine.h"
 
 namespace trafmat {
 
 struct PartStoreLimits {
   // Per feed. A feed of 100 MB/s per node reaches it after 10 s without an audit request.
   std::uint64_t max_uncommitted_bytes = std::uint64_t{1} << 30;
+  // Whether the uncommitted parts of all feeds may take at most half of the free space. They are
+  // deleted only once a log passes them, which needs space too.
+  bool reserves_log_space = false;
   // Of the parts that wait for the disk. A refused part goes to another node, or into the log with
   // its whole frame, which adds load when all disks are slow. So the writers' windows should fit.
   std::uint64_t max_pending_bytes = std::uint64_t{64} << 20;
@@ -29,7 +34,8 @@ struct PartStoreLimits {
   std::uint64_t max_extent_bytes = UINT64_MAX;
 
   [[nodiscard]] static PartStoreLimits from_memory_budget(std::uint64_t budget_bytes) {
-    return {.max_pending_bytes = std::max(PartStoreLimits().max_pending_bytes, budget_bytes / 4),
+    return {.reserves_log_space = true,
+            .max_pending_bytes = std::max(PartStoreLimits().max_pending_bytes, budget_bytes / 4),
             .max_entry_bytes = budget_bytes / 64,
             .max_extent_bytes = budget_bytes / 4};
   }
@@ -56,10 +62,12 @@ class PartStore final : public PartInventory {
   // Succeeds once the part is durable. Concurrent writes of all feeds share one sequential write
   // and one fdatasync. Idempotent, but fails with kConflict if the id names other bytes. Also fails
   // with kInvalidArgument, kExpired below the floor, kDiskFull, kIoError, or kOverloaded if too
-  // much is queued, or the feed has `max_uncommitted_bytes` ahead of its log.
+  // much is queued, or too much is ahead of the logs.
   Future<Status> write_part(const PartInfo& info, SharedBytes bytes);
 
-  // Verifies a checksum. Fails with kNotFound, kIoError, or kCorrupt, which also removes the part.
+  // Verifies a checksum, and returns any intact copy. Fails with kNotFound, kOverloaded, or
+  // kCorrupt. After kCorrupt, the part is not listed until it is written again or a later read
+  // succeeds.
   Task<Result<SharedBytes>> read_part(PartId id);
 
   // list_parts(), remove_parts(), mark_committed() and set_committed_end() are certain to see only
@@ -81,10 +89,22 @@ class PartStore final : public PartInventory {
   // Sets PartInfo::is_committed, if the part exists.
   void mark_committed(const PartId& id);
 
-  // Reads every part once. After each read it waits for `get_delay(byte_count)`.
+  // Reads every part once, and what a restart needs to find it. After each read it waits for
+  // `get_delay(byte_count)`. A file with any damage is replaced in the background.
   Task<> scrub_parts(std::function<Duration(std::uint64_t)> get_delay);
 
+  // Whether a file is kept because of bytes that were found unreadable before `time`.
+  [[nodiscard]] bool has_damage_before(TimePoint time) const;
+  // Allows the deletion of those bytes. All groups must be complete without them, except in
+  // `degraded_feeds`.
+  void release_damage(TimePoint time, const std::set<FeedId>& degraded_feeds);
+
   Status check_health() const { return segments_.check_health(); }
+  Status check_progress() const { return segments_.check_progress(); }
+  [[nodiscard]] Duration get_stall_duration() const { return segments_.get_stall_duration(); }
+  [[nodiscard]] Duration get_read_stall_duration() const {
+    return segments_.get_read_stall_duration();
+  }
   [[nodiscard]] FreeSpace get_free_space() const {
     return {segments_.get_status().usable_bytes, segments_.is_nearly_full()};
   }
@@ -97,17 +117,31 @@ class PartStore final : public PartInventory {
   Status check_writable(const PartInfo& info, const SharedBytes& bytes) const;
   Task<Status> repeat_write(PartInfo info, SharedBytes bytes);
   // Requires a `lock` of mutex_, and that no write of the part is pending.
-  Future<Status> start_write(const PartInfo& info, SharedBytes bytes,
+  Future<Status> start_write(const PartInfo& info, SharedBytes bytes, std::uint64_t usable_bytes,
                              std::unique_lock<std::mutex> lock);
 
-  [[nodiscard]] bool is_index_full() const;  // Requires mutex_.
+  // These require mutex_.
+  Status charge_uncommitted_part(const PartInfo& info, std::uint64_t usable_bytes);
+  [[nodiscard]] bool is_index_full() const;
+  void handle_load(PartFileNumber file, const PartFileLoad& load, bool is_damaged);
+  void mark_file_damaged(PartFileNumber file, std::string_view reason);
+
   [[nodiscard]] std::optional<LocatedPart> find_part(const PartId& id) const;
   [[nodiscard]] std::vector<PartFileUsage> list_files() const;
   // Returns the live parts of `file` in runs that each take one read.
   [[nodiscard]] std::vector<std::vector<LocatedPart>> list_runs(PartFileNumber file) const;
   Task<std::vector<Result<SharedBytes>>> read_run(std::span<const LocatedPart> run);
 
+  // Lists the part again if one of its quarantined copies is intact. Otherwise returns `error`.
+  Task<Result<SharedBytes>> read_quarantined_copies(PartId id, Error error);
+  Task<> verify_quarantine_continuously();
+  Task<> scrub_floor_files();
+
   Task<> reclaim_space_continuously();
+  // Returns the files whose space may be reclaimed.
+  [[nodiscard]] std::vector<PartFileUsage> list_unquarantined_files() const;
+  // Ends the appends to damaged files. Returns one of them that is among `files`, if any.
+  std::optional<PartFileNumber> select_damaged_file(std::span<const PartFileUsage> files);
   // Both return false if they should be tried again later.
   Task<bool> copy_live_parts(PartFileNumber file);
   Task<bool> remove_dead_files();
@@ -125,15 +159,19 @@ class PartStore final : public PartInventory {
   // These two are confined to executor_ after open().
   PartFloors saved_floors_;
   std::vector<SegmentId> floor_files_;
+  std::atomic<bool> has_damaged_floor_file_ = false;
 
   mutable std::mutex mutex_;
   PartIndex index_;
   PartIndexLoader loader_;
+  PartQuarantine quarantine_;
+  std::set<PartFileNumber> damaged_files_;  // Their live parts must move to another file.
   std::map<PartId, Future<Status>> pending_writes_;
   std::uint64_t pending_bytes_ = 0;
   std::map<FeedId, InventorySummary> summaries_;  // Only corrupt_count and oldest_written_offset.
   // By feed: the parts that were ahead of the log at set_committed_end(), and all later ones.
   std::map<FeedId, std::uint64_t> uncommitted_bytes_;
+  std::uint64_t total_uncommitted_bytes_ = 0;
   std::uint64_t compacted_bytes_ = 0;
   std::atomic<std::uint64_t> scrubbed_bytes_ = 0;
 };

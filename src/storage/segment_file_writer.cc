@@ -33,8 +33,12 @@ Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_heade
                                                     std::uint64_t expected_bytes) {
   const std::filesystem::path path = directory_.get_path(id_);
   const std::optional<SpareFile> spare = directory_.get_spare_files().take_file(expected_bytes);
-  TRAFMAT_ASSIGN(file_, spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
-                              : open_file(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL));
+  Result<FileDescriptor> file = spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
+                                      : open_file(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL);
+  if (!file && spare) {
+    directory_.get_spare_files().add_file(*spare);
+  }
+  TRAFMAT_ASSIGN(file_, std::move(file));
   file_bytes_ = spare ? spare->byte_count : 0;
   initialized_end_ = file_bytes_;
   Result<SegmentIndex> index = initialize_file(log_header, spare);
@@ -60,10 +64,13 @@ Result<SegmentIndex> SegmentFileWriter::initialize_file(const std::string& log_h
   TRAFMAT_TRY(output.write_to(file_->get()));
   set_file_size(std::max(file_bytes_, index.records_end));
   TRAFMAT_TRY(directory_.sync_file(file_->get(), index.records_end));
+  // A disk that accepts writes but fails reads must not get copies that count as complete.
+  DirectReader input(file_->get(), index.records_end, index.records_end);
+  TRAFMAT_TRY(read_file_header(id_, input));
   if (spare && ::rename(spare->path.c_str(), directory_.get_path(id_).c_str()) != 0) {
     return make_system_error(errno, "rename");
   }
-  TRAFMAT_TRY(sync_directory(directory_.get_config().directory));
+  TRAFMAT_TRY(directory_.sync_names());
   return index;
 }
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <functional>
 
 #include "protocol/storage.pb.h"
 
@@ -117,6 +118,52 @@ RecordMetadata decode_metadata(const wire::SegmentFileRecord& message) {
       .part_bytes = message.part_bytes()};
 }
 
+// Passes the readable bytes of `file_range` and their offset to `visit`, in chunks, until it
+// returns true. Each EntryPrefix is whole in some chunk. Returns whether a page was unreadable.
+Result<bool> visit_chunks(OffsetRange file_range, DirectReader& input,
+                          const std::function<Result<bool>(std::uint64_t, ByteSpan)>& visit) {
+  constexpr std::size_t kChunkBytes = 1 << 20;
+  bool has_read_error = false;
+  std::uint64_t failed_end = 0;  // Below it, a chunk is one page.
+  for (std::uint64_t begin = file_range.begin; begin < file_range.end;) {
+    const std::uint64_t end =
+        std::min(round_up(begin + 1, begin < failed_end ? kPageSize : kChunkBytes), file_range.end);
+    Result<SharedBytes> chunk =
+        input.read_range(begin, std::min(end + sizeof(EntryPrefix), file_range.end) - begin);
+    if (!chunk && begin < failed_end) {
+      chunk = input.read_range(begin, end - begin);
+    }
+    if (chunk) {
+      TRAFMAT_ASSIGN(const bool is_finished, visit(begin, chunk->span()));
+      if (is_finished) {
+        break;
+      }
+    } else if (chunk.error().code != ErrorCode::kCorrupt) {
+      return chunk.error();
+    } else if (begin >= failed_end) {
+      failed_end = end;
+      continue;
+    } else {
+      has_read_error = true;
+    }
+    begin = end;
+  }
+  return has_read_error;
+}
+
+Result<bool> is_record_at(SegmentFileKey key, std::uint64_t offset, bool must_be_leading,
+                          DirectReader& input) {
+  wire::SegmentFileRecord message;
+  const Result<PayloadLocation> payload = read_entry(
+      key,
+      {EntryKind::kLeadingRecord, must_be_leading ? EntryKind::kLeadingRecord : EntryKind::kRecord},
+      offset, input, message);
+  if (!payload && payload.error().code != ErrorCode::kCorrupt) {
+    return payload.error();
+  }
+  return payload.ok();
+}
+
 }  // namespace
 
 std::string format_segment_name(SegmentId id) {
@@ -180,26 +227,50 @@ Result<DecodedRecordHeader> read_record_header(SegmentFileKey key, std::uint64_t
   return DecodedRecordHeader{decode_metadata(message), payload};
 }
 
-bool contains_leading_record(SegmentFileKey key, OffsetRange file_range, DirectReader& input) {
-  constexpr std::size_t kChunkBytes = 1 << 20;
+Result<RecordSearch> find_record(SegmentFileKey key, OffsetRange file_range, bool must_be_leading,
+                                 DirectReader& input) {
   const std::string_view salt(reinterpret_cast<const char*>(&key.salt), sizeof(key.salt));
-  wire::SegmentFileRecord message;
-  for (std::uint64_t begin = file_range.begin; begin < file_range.end; begin += kChunkBytes) {
-    const Result<SharedBytes> chunk = input.read_range(
-        begin, std::min(kChunkBytes + sizeof(EntryPrefix), file_range.end - begin));
-    if (!chunk) {
-      return true;
-    }
+  RecordSearch search;
+  const auto search_chunk = [&](std::uint64_t begin, ByteSpan chunk) -> Result<bool> {
     const std::string_view salts =
-        as_string_view(chunk->span().subspan(std::min(offsetof(EntryPrefix, salt), chunk->size())));
+        as_string_view(chunk.subspan(std::min(offsetof(EntryPrefix, salt), chunk.size())));
     for (std::size_t index = salts.find(salt); index != std::string_view::npos;
          index = salts.find(salt, index + 1)) {
-      if (read_entry(key, {EntryKind::kLeadingRecord}, begin + index, input, message)) {
+      TRAFMAT_ASSIGN(const bool is_record,
+                     is_record_at(key, begin + index, must_be_leading, input));
+      if (is_record) {
+        search.offset = begin + index;
         return true;
       }
     }
-  }
-  return false;
+    return false;
+  };
+  TRAFMAT_ASSIGN(search.has_read_error, visit_chunks(file_range, input, search_chunk));
+  return search;
+}
+
+// The checksum covers the salt and is seeded with the file's id and the entry's offset.
+Result<std::uint64_t> recover_salt(SegmentId id, std::uint64_t file_size, DirectReader& input) {
+  // Exceeds the message of a part's record, and excludes most other offsets without a checksum.
+  constexpr std::uint32_t kMaxCandidateMessageBytes = 256;
+  Result<std::uint64_t> salt = make_error(ErrorCode::kCorrupt, "the file has no valid record");
+  const auto search_chunk = [&](std::uint64_t begin, ByteSpan chunk) -> Result<bool> {
+    for (std::size_t index = 0; index + sizeof(EntryPrefix) <= chunk.size(); ++index) {
+      const auto prefix = load_unaligned<EntryPrefix>(chunk.data() + index);
+      if (prefix.message_bytes == 0 || prefix.message_bytes > kMaxCandidateMessageBytes) {
+        continue;
+      }
+      TRAFMAT_ASSIGN(const bool is_record, is_record_at({id, prefix.salt}, begin + index,
+                                                        /*must_be_leading=*/false, input));
+      if (is_record) {
+        salt = prefix.salt;
+        return true;
+      }
+    }
+    return false;
+  };
+  TRAFMAT_TRY(visit_chunks({kPageSize, file_size}, input, search_chunk));
+  return salt;
 }
 
 Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectReader& input) {

@@ -46,9 +46,17 @@ Result<DecodedRecordHeader> read_record_header(SegmentFileKey key, std::uint64_t
                                                DirectReader& input);
 Result<SharedBytes> read_record_payload(const PayloadLocation& location, DirectReader& input);
 
-// Whether a leading record starts anywhere in `file_range`, or a read error leaves that unknown.
-[[nodiscard]] bool contains_leading_record(SegmentFileKey key, OffsetRange file_range,
-                                           DirectReader& input);
+struct RecordSearch {
+  std::optional<std::uint64_t> offset;  // Absent if no record was found.
+  bool has_read_error = false;          // The search skipped an unreadable page.
+};
+
+// Finds the first valid record header that starts in `file_range`.
+Result<RecordSearch> find_record(SegmentFileKey key, OffsetRange file_range, bool must_be_leading,
+                                 DirectReader& input);
+
+// Returns the salt of the first valid record header of a file whose own header is invalid.
+Result<std::uint64_t> recover_salt(SegmentId id, std::uint64_t file_size, DirectReader& input);
 
 // Leaves `output` at a page boundary, which must become the end of the file.
 void write_footer(const SegmentIndex& index, DirectWrite& output);

@@ -33,13 +33,15 @@ bool follows_matches(const SegmentIndexEntry& entry, const SegmentReadRequest& r
 
 }  // namespace
 
-void SegmentIndex::add_record(const RecordMetadata& metadata, std::uint64_t record_end) {
+void SegmentIndex::add_record(const RecordMetadata& metadata, std::uint64_t record_end,
+                              bool follows_gap) {
   if (entries.empty()) {
     info.sequences.begin = metadata.sequences.begin;
     info.valid.begin = metadata.valid.begin;
     info.first_time = metadata.time;
   }
-  if (entries.empty() || records_end - entries.back().file_offset >= kIndexIntervalBytes) {
+  if (entries.empty() || follows_gap ||
+      records_end - entries.back().file_offset >= kIndexIntervalBytes) {
     entries.push_back({records_end, metadata.sequences.begin, metadata.valid.begin, metadata.time});
   }
   info.sequences.end = metadata.sequences.end;
@@ -57,7 +59,7 @@ void SegmentIndex::release_entries() {
 
 RecordLocation SegmentIndex::locate_records(const SegmentReadRequest& request) const {
   if (entries.empty()) {
-    return {};
+    return {get_file_key(), {}, info.is_closed};
   }
   const auto next = std::partition_point(
       entries.begin() + 1, entries.end(),
@@ -66,7 +68,8 @@ RecordLocation SegmentIndex::locate_records(const SegmentReadRequest& request) c
     return !follows_matches(entry, request);
   });
   return {get_file_key(),
-          {std::prev(next)->file_offset, end == entries.end() ? records_end : end->file_offset}};
+          {std::prev(next)->file_offset, end == entries.end() ? records_end : end->file_offset},
+          info.is_closed};
 }
 
 bool is_continuation(const RecordMetadata& previous, const RecordMetadata& next) {

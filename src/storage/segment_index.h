@@ -24,6 +24,7 @@ struct SegmentFileKey {
 struct RecordLocation {
   SegmentFileKey key;
   OffsetRange file_range;  // Starts at a record.
+  bool is_closed = false;
 };
 
 // What is kept in memory about a segment: at most 32 bytes per 32 KiB of records.
@@ -35,8 +36,10 @@ struct SegmentIndex {
 
   [[nodiscard]] SegmentFileKey get_file_key() const { return {info.id, salt}; }
 
-  // Adds the record that occupies the file offsets [records_end, record_end).
-  void add_record(const RecordMetadata& metadata, std::uint64_t record_end);
+  // Adds the record that occupies the file offsets [records_end, record_end). One that follows
+  // invalid bytes always gets an entry, because a read cannot pass them.
+  void add_record(const RecordMetadata& metadata, std::uint64_t record_end,
+                  bool follows_gap = false);
 
   // Keeps only the first entry. Results stay correct, but every read scans from the first record.
   void release_entries();

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 #include "common/file.h"
 #include "storage/segment_format.h"
@@ -17,16 +18,73 @@ constexpr std::size_t kPayloadReadAheadBytes = 64 << 10;
 constexpr std::size_t kMaxReadAheadBytes = 8 << 20;
 constexpr std::size_t kMetadataReadAheadBytes = 8 << 10;
 
-// Adds records to `index` up to the first one that is invalid or unreadable.
-void scan_records(DirectReader& input, SegmentIndex& index) {
-  while (const auto header = read_record_header(index.get_file_key(), index.records_end, input)) {
-    const bool is_next =
-        index.entries.empty() || is_continuation(index.info.last_record, header->metadata);
-    if (!is_next || !read_record_payload(header->payload, input)) {
-      return;
-    }
-    index.add_record(header->metadata, header->payload.file_range.end);
+// Returns whether `result` has a value. Only kCorrupt says anything about the file.
+template <typename T>
+Result<bool> check_intact(const Result<T>& result) {
+  if (!result && result.error().code != ErrorCode::kCorrupt) {
+    return result.error();
   }
+  return result.ok();
+}
+
+// Adds the record at `offset` to `index`. Returns kCorrupt if it is invalid or out of order.
+Status load_record(std::uint64_t offset, DirectReader& input, SegmentIndex& index) {
+  TRAFMAT_ASSIGN(const DecodedRecordHeader header,
+                 read_record_header(index.get_file_key(), offset, input));
+  const bool follows_gap = offset != index.records_end;
+  if (!index.entries.empty() &&
+      (follows_gap ? header.metadata.sequences.begin < index.info.sequences.end
+                   : !is_continuation(index.info.last_record, header.metadata))) {
+    return make_error(ErrorCode::kCorrupt, "the record at offset={} is out of order", offset);
+  }
+  TRAFMAT_TRY(read_record_payload(header.payload, input));
+  index.info.byte_count += offset - std::exchange(index.records_end, offset);
+  index.add_record(header.metadata, header.payload.file_range.end, follows_gap);
+  return {};
+}
+
+// Adds the valid records to `index`. A log's copy ends at the first invalid one. The records of a
+// part file are independent, so its scan continues.
+Status scan_records(std::uint64_t file_bytes, DirectReader& input, SegmentIndex& index) {
+  const bool is_part_file = index.info.id.log == kPartLog;
+  for (std::uint64_t offset = index.records_end;;) {
+    TRAFMAT_ASSIGN(const bool is_valid, check_intact(load_record(offset, input, index)));
+    if (is_valid) {
+      offset = index.records_end;
+      continue;
+    }
+    // Only the last write can be torn, so an invalid record before another write is corruption.
+    TRAFMAT_ASSIGN(const RecordSearch next,
+                   find_record(index.get_file_key(), {offset + 1, file_bytes},
+                               /*must_be_leading=*/!is_part_file, input));
+    index.info.is_damaged |= next.offset || next.has_read_error;
+    if (!is_part_file || !next.offset) {
+      return {};
+    }
+    offset = *next.offset;
+  }
+}
+
+Result<std::uint64_t> read_file_size(int descriptor) {
+  struct stat attributes = {};
+  if (::fstat(descriptor, &attributes) != 0) {
+    return classify_read_error(make_system_error(errno, "fstat"));
+  }
+  return static_cast<std::uint64_t>(attributes.st_size);
+}
+
+Status verify_header_and_footer(int descriptor, const RecordLocation& location) {
+  TRAFMAT_ASSIGN(const std::uint64_t file_bytes, read_file_size(descriptor));
+  DirectReader input(descriptor, file_bytes, 0);
+  const Result<DecodedFileHeader> header = read_file_header(location.key.id, input);
+  if (!header) {
+    return make_error(header.error().code, "file header: {}", header.error().message);
+  }
+  if (header->salt != location.key.salt) {
+    return make_error(ErrorCode::kCorrupt, "the file header belongs to another copy");
+  }
+  SegmentIndex index{.info = {.id = location.key.id}, .salt = header->salt};
+  return location.is_closed ? read_footer(file_bytes, input, index) : Status{};
 }
 
 // A range that the request returns in full takes one read instead of one per record, because each
@@ -117,32 +175,36 @@ class RecordScanner {
 
 Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, SegmentId id) {
   TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path, O_RDONLY | O_DIRECT));
-  struct stat attributes = {};
-  if (::fstat(file.get(), &attributes) != 0) {
-    return make_system_error(errno, "fstat");
-  }
-  LoadedSegment segment{.index = {.info = {.id = id}},
-                        .file_bytes = static_cast<std::uint64_t>(attributes.st_size)};
+  LoadedSegment segment{.index = {.info = {.id = id}}};
+  SegmentIndex& index = segment.index;
+  TRAFMAT_ASSIGN(segment.file_bytes, read_file_size(file.get()));
   DirectReader metadata_input(file.get(), segment.file_bytes, kMetadataReadAheadBytes);
   Result<DecodedFileHeader> header = read_file_header(id, metadata_input);
-  if (!header) {
-    if (header.error().code == ErrorCode::kConflict) {
-      return header.error();
+  TRAFMAT_ASSIGN(const bool has_header, check_intact(header));
+  if (has_header) {
+    segment.identity = header->identity;
+    index.info.header = std::move(header->log_header);
+    index.records_end = header->records_begin;
+    index.salt = header->salt;
+  } else {
+    index.info.is_damaged = true;
+    // The header of a part file states nothing else that its records need.
+    if (id.log != kPartLog) {
+      return segment;
     }
-    segment.index.info.is_damaged = true;
-    return segment;
+    const Result<std::uint64_t> salt = recover_salt(id, segment.file_bytes, metadata_input);
+    TRAFMAT_ASSIGN(const bool has_salt, check_intact(salt));
+    if (!has_salt) {
+      return segment;
+    }
+    index.records_end = kPageSize;
+    index.salt = *salt;
   }
-  segment.identity = header->identity;
-  segment.index.info.header = std::move(header->log_header);
-  segment.index.records_end = header->records_begin;
-  segment.index.salt = header->salt;
-  if (!read_footer(segment.file_bytes, metadata_input, segment.index)) {
+  TRAFMAT_ASSIGN(const bool has_footer,
+                 check_intact(read_footer(segment.file_bytes, metadata_input, index)));
+  if (!has_footer) {
     DirectReader record_input(file.get(), segment.file_bytes, kPayloadReadAheadBytes);
-    scan_records(record_input, segment.index);
-    // Only the last write can be torn, so an invalid record before another write is corruption.
-    segment.index.info.is_damaged =
-        contains_leading_record(segment.index.get_file_key(),
-                                {segment.index.records_end + 1, segment.file_bytes}, record_input);
+    TRAFMAT_TRY(scan_records(segment.file_bytes, record_input, index));
     if (::fdatasync(file.get()) != 0) {
       return make_system_error(errno, "fdatasync");
     }
@@ -153,8 +215,14 @@ Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, Segme
 Result<std::vector<LogRecord>> read_segment_file(const std::filesystem::path& path,
                                                  RecordLocation location,
                                                  const SegmentReadRequest& request) {
-  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path, O_RDONLY | O_DIRECT));
-  RecordScanner scanner(file.get(), location, request);
+  const Result<FileDescriptor> file = open_file(path, O_RDONLY | O_DIRECT);
+  if (!file) {
+    return classify_read_error(file.error());
+  }
+  if (request.verifies_file) {
+    TRAFMAT_TRY(verify_header_and_footer(file->get(), location));
+  }
+  RecordScanner scanner(file->get(), location, request);
   return request.key == SegmentReadRequest::Key::kTime ? scanner.read_by_time()
                                                        : scanner.read_by_range();
 }

@@ -17,8 +17,8 @@ struct LoadedSegment {
   std::uint64_t file_bytes = 0;
 };
 
-// Builds the index from the footer, or else from the longest valid prefix of the records, which
-// it then syncs: a crashed process may have written them without syncing.
+// Builds the index from the footer, or else from the valid records, which it then syncs:
+// a crashed process may have written them without syncing.
 Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, SegmentId id);
 
 // Returns the records at `location` that match `request`.

@@ -103,8 +103,7 @@ Status check_identity(const LoadedSegment& segment, StoreIdentity& expected) {
 class SegmentStore::State {
  public:
   State(const SegmentStoreConfig& config, FileDescriptor lock)
-      : directory_lock(std::move(lock)),
-        directory(config),
+      : directory(config, std::move(lock)),
         write_threads(config.write_thread_count, "disk-write"),
         read_threads(config.read_thread_count, "disk-read") {}
 
@@ -140,8 +139,8 @@ class SegmentStore::State {
     return result;
   }
 
-  FileDescriptor directory_lock;
   StoreDirectory directory;
+  StallMonitor read_monitor;
   std::mutex mutex;
   std::map<SegmentId, std::shared_ptr<LocalSegment>> segments;
   WorkerPool write_threads;  // Declared last, so that they stop first.
@@ -233,8 +232,9 @@ Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
   const Future<Result<std::vector<LogRecord>>> result;
   state_->read_threads.post(
       request.is_urgent() ? Priority::kIngest : Priority::kSeal,
-      [=, path = state_->directory.get_path(id)] {
-        auto records = read_segment_file(path, *location, request);
+      [=, this, path = state_->directory.get_path(id)] {
+        auto records = state_->read_monitor.run_operation(
+            [&] { return read_segment_file(path, *location, request); });
         if (!records && !segment->get_info()) {
           records =
               make_unknown_segment_error(id);  // Another segment may have overwritten the file.
@@ -257,9 +257,10 @@ Task<> SegmentStore::restore_index(SegmentId id) {
     co_return;
   }
   const Future<bool> completion;
-  state_->read_threads.post(Priority::kSeal, [=, path = state_->directory.get_path(id)] {
+  state_->read_threads.post(Priority::kSeal, [=, this, path = state_->directory.get_path(id)] {
     // After an error the index stays released, and reads report the errors of their own records.
-    if (Result<LoadedSegment> loaded = load_segment_file(path, id)) {
+    if (Result<LoadedSegment> loaded =
+            state_->read_monitor.run_operation([&] { return load_segment_file(path, id); })) {
       segment->restore_index(std::move(loaded->index));
     }
     completion.set_value(true);
@@ -285,6 +286,24 @@ const SegmentStoreConfig& SegmentStore::get_config() const {
 bool SegmentStore::is_nearly_full() const { return state_->directory.is_nearly_full(); }
 
 Status SegmentStore::check_health() const { return state_->directory.check_health(); }
+
+Duration SegmentStore::get_read_stall_duration() const {
+  return state_->read_monitor.get_stall_duration();
+}
+
+Duration SegmentStore::get_stall_duration() const {
+  return std::max(get_read_stall_duration(),
+                  state_->directory.get_write_monitor().get_stall_duration());
+}
+
+Status SegmentStore::check_progress() const {
+  if (const Duration duration = get_stall_duration(); duration >= get_config().stall_timeout) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the disk is stalled: an operation has been running for {:.0f} s",
+                      to_seconds(duration));
+  }
+  return {};
+}
 
 bool SegmentStore::is_full() const { return state_->directory.get_status().is_full; }
 

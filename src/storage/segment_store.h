@@ -28,6 +28,8 @@ struct SegmentStoreConfig {
   std::uint64_t quota_bytes = UINT64_MAX;
   // How long the file of a removed segment is kept for a new segment to overwrite.
   Duration spare_lifetime = std::chrono::seconds(30);
+  // The disk counts as stalled while one read or write has been running for this long.
+  Duration stall_timeout = std::chrono::seconds(5);
   std::size_t write_thread_count = 10;  // The number of segments that can sync concurrently.
   std::size_t read_thread_count = 4;
   std::function<int(int descriptor)> sync_file = ::fdatasync;  // Tests inject failures here.
@@ -49,8 +51,9 @@ struct SegmentStoreStatus {
 //
 // The four write operations are queued when called and run in call order per segment, so an append
 // need not wait for create_segment or an earlier append. The caller bounds the queued bytes. Each
-// succeeds only once its effect is durable. kDiskFull leaves the segment as it was. After any
-// other write or sync error, all writes fail with kIoError until restart; reads continue.
+// succeeds only once its effect is durable. kDiskFull, kOverloaded (no descriptor or memory) and
+// kCorrupt (a failed read) leave the segment as it was. After any other write or sync error, all
+// writes fail with kIoError until restart; reads continue.
 //
 // To install a copy of a segment: create, append, close. A crash leaves a valid prefix, not closed.
 class SegmentStore {
@@ -85,7 +88,8 @@ class SegmentStore {
   Future<Status> remove_segment(SegmentId id);
 
   // Returns the matching durable records in order, possibly none. Fails with kNotFound for an
-  // unknown segment and kCorrupt for a checksum mismatch.
+  // unknown segment, kCorrupt for a checksum mismatch or a read error, and kOverloaded for a lack
+  // of descriptors or memory.
   Task<Result<std::vector<LogRecord>>> read_records(SegmentId id, SegmentReadRequest request);
 
   // Frees the record index of a closed segment, which is then read from its first record until
@@ -105,6 +109,11 @@ class SegmentStore {
   [[nodiscard]] bool is_nearly_full() const;  // See StoreDirectory::is_nearly_full.
   // Returns the error that stopped writes, if any.
   Status check_health() const;
+  // Fails while the disk is stalled.
+  Status check_progress() const;
+  // The age of the oldest operation, or of the oldest read, that a thread is executing, or zero.
+  [[nodiscard]] Duration get_stall_duration() const;
+  [[nodiscard]] Duration get_read_stall_duration() const;
   [[nodiscard]] SegmentStoreStatus get_status() const;
 
  private:

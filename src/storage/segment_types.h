@@ -41,7 +41,8 @@ struct SegmentInfo {
   std::uint64_t part_bytes = 0;  // The sum of RecordMetadata::part_bytes.
   bool is_closed = false;
   // Loading found a corrupt file header or a corrupt record that was once durable. The records
-  // before it are readable. Of the write operations, only remove_segment succeeds.
+  // before it are readable, and in a part file also the intact ones after it. Of the write
+  // operations, only remove_segment succeeds.
   bool is_damaged = false;
 
   bool operator==(const SegmentInfo&) const = default;
@@ -61,6 +62,8 @@ struct SegmentReadRequest {
   // The result ends with the record at which its metadata and payloads reach this size.
   std::size_t max_bytes = std::size_t{8} << 20;
   bool with_payload = true;  // If false, payloads are neither read nor verified.
+  // Also verifies the file's header and footer, which only a restart needs. Local reads only.
+  bool verifies_file = false;
 
   // After a takeover, the first acknowledgement waits for a read by sequence. It must not queue
   // behind the scans of the tile rebuild, which read by valid offset.

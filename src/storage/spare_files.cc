@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "common/file.h"
 #include "storage/store_directory.h"
 
 namespace trafmat {
@@ -35,7 +34,7 @@ Status SpareFiles::release_file(const std::filesystem::path& path, std::uint64_t
         path.parent_path() / fmt::format("{:08}{}", next_number_++, kSpareExtension);
     if (::rename(path.c_str(), spare_path.c_str()) == 0) {
       // Otherwise a power loss could leave the old name on a file with new contents.
-      TRAFMAT_TRY(sync_directory(path.parent_path()));
+      TRAFMAT_TRY(directory_.sync_names());
       add_file({spare_path, byte_count, Clock::now() + directory_.get_config().spare_lifetime});
       return {};
     }
@@ -44,7 +43,7 @@ Status SpareFiles::release_file(const std::filesystem::path& path, std::uint64_t
     return make_system_error(errno, "unlink");
   }
   directory_.record_file_size(byte_count, 0);
-  return sync_directory(path.parent_path());
+  return directory_.sync_names();
 }
 
 std::optional<SpareFile> SpareFiles::take_file(std::uint64_t expected_bytes) {
@@ -63,7 +62,8 @@ std::optional<SpareFile> SpareFiles::take_file(std::uint64_t expected_bytes) {
 
 void SpareFiles::add_file(SpareFile file) {
   const std::lock_guard lock(mutex_);
-  files_.push_back(std::move(file));
+  const auto next = std::ranges::upper_bound(files_, file.expiry_time, {}, &SpareFile::expiry_time);
+  files_.insert(next, std::move(file));
   if (!deletion_thread_.joinable()) {
     deletion_thread_ = std::jthread(std::bind_front(&SpareFiles::delete_expired_files, this));
   }

@@ -36,9 +36,10 @@ class SpareFiles {
 
   // Returns the largest file that is not much larger than `expected_bytes`.
   [[nodiscard]] std::optional<SpareFile> take_file(std::uint64_t expected_bytes);
+  // Returns a file that take_file() provided and that is unchanged.
+  void add_file(SpareFile file);
 
  private:
-  void add_file(SpareFile file);
   void delete_expired_files(const std::stop_token& stop_token);
   void delete_file(const SpareFile& file);
 

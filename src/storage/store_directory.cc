@@ -59,8 +59,10 @@ Status StoreDirectory::record_write_result(SegmentId id, const Status& status) {
     return {};
   }
   const std::string message = fmt::format("{}: {}", get_path(id).string(), status.error().message);
-  if (status.error().code == ErrorCode::kDiskFull) {
-    return Error{ErrorCode::kDiskFull, message};
+  if (const ErrorCode code = status.error().code; code == ErrorCode::kDiskFull ||
+                                                  code == ErrorCode::kOverloaded ||
+                                                  code == ErrorCode::kCorrupt) {
+    return Error{code, message};
   }
   const std::lock_guard lock(mutex_);
   if (health_) {
@@ -75,6 +77,13 @@ Status StoreDirectory::sync_file(int descriptor, std::uint64_t byte_count) {
   ++sync_count_;
   if (config_.sync_file(descriptor) != 0) {
     return Error{ErrorCode::kIoError, make_system_error(errno, "fdatasync").message};
+  }
+  return {};
+}
+
+Status StoreDirectory::sync_names() {
+  if (::fsync(descriptor_.get()) != 0) {
+    return Error{ErrorCode::kIoError, make_system_error(errno, "fsync of the directory").message};
   }
   return {};
 }

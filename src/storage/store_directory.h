@@ -5,8 +5,10 @@
 #include <filesystem>
 #include <mutex>
 
+#include "common/file.h"
 #include "storage/segment_store.h"
 #include "storage/spare_files.h"
+#include "storage/stall_monitor.h"
 
 namespace trafmat {
 
@@ -14,11 +16,14 @@ namespace trafmat {
 // failed. Thread-safe.
 class StoreDirectory {
  public:
-  explicit StoreDirectory(SegmentStoreConfig config) : config_(std::move(config)) {}
+  // `descriptor` refers to config.directory.
+  StoreDirectory(SegmentStoreConfig config, FileDescriptor descriptor)
+      : config_(std::move(config)), descriptor_(std::move(descriptor)) {}
 
   [[nodiscard]] const SegmentStoreConfig& get_config() const { return config_; }
   [[nodiscard]] std::filesystem::path get_path(SegmentId id) const;
   [[nodiscard]] SpareFiles& get_spare_files() { return spare_files_; }
+  [[nodiscard]] StallMonitor& get_write_monitor() { return write_monitor_; }
 
   // Fills every field but segment_count.
   [[nodiscard]] SegmentStoreStatus get_status() const;
@@ -29,12 +34,15 @@ class StoreDirectory {
   // Returns the error that stopped writes, if any.
   Status check_health() const;
 
-  // Returns `status` with the segment's path in its message. Any error but kDiskFull stops writes.
+  // Returns `status` with the segment's path in its message. Any error stops writes, except a lack
+  // of space, descriptors or memory, and a failed read.
   Status record_write_result(SegmentId id, const Status& status);
 
   // Call after writing `byte_count` bytes. Never returns kDiskFull, because the kernel may have
   // discarded the data of a failed sync.
   Status sync_file(int descriptor, std::uint64_t byte_count);
+  // Makes the files' names durable. Needs no new descriptor, and fails only with kIoError.
+  Status sync_names();
 
   void record_file_size(std::uint64_t old_size, std::uint64_t new_size) {
     file_bytes_ += new_size - old_size;
@@ -42,6 +50,8 @@ class StoreDirectory {
 
  private:
   const SegmentStoreConfig config_;
+  const FileDescriptor descriptor_;
+  StallMonitor write_monitor_;
   std::atomic<std::uint64_t> file_bytes_ = 0;
   std::atomic<std::uint64_t> written_bytes_ = 0;
   std::atomic<std::uint64_t> sync_count_ = 0;

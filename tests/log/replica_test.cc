@@ -158,9 +158,10 @@ TEST_F(ReplicaTest, FullDiskIsTemporaryAndFailedSyncIsPermanent) {
 
   EXPECT_FALSE(execute_request(make_append(1, 2), Error{ErrorCode::kIoError}).ok());
   EXPECT_FALSE(execute_request(make_append(1, 2)).ok());
-  EXPECT_FALSE(execute_request({.operation = kProbe}).ok());
+  EXPECT_TRUE(execute_request({.operation = kProbe})->copies.at(0).is_corrupt);
   EXPECT_EQ(execute_request({.operation = kFence})->copies.at(0).extent.sequences.end,
             kPattern.get_sequence(1));
+  EXPECT_EQ(execute_request({.operation = kProbe}).error().code, ErrorCode::kFenced);
 }
 
 TEST_F(ReplicaTest, DelayedRemovalCannotDeleteCopyThatLaterRequestCounted) {

@@ -1,11 +1,14 @@
 #include "part/part_service.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <random>
 
 #include "block/parity.h"
+#include "common/file.h"
 #include "log/recovery/recovery.h"
 #include "storage/segment_format.h"
 #include "support/log_cluster.h"
@@ -177,6 +180,41 @@ TEST_F(PartServiceTest, ErasedAndCorruptPartsAreRestoredOnTheirNodes) {
   stop_node(0);
   stop_node(3);
   expect_all_parts(4);
+}
+
+TEST_F(PartServiceTest, UnreadableFileIsDeletedOnceItsPartsAreRestored) {
+  start_cluster();
+  commit_frames(5);
+  const auto path = stop_node(1) / format_segment_name(make_part_file_id(0));
+  ASSERT_OK(write_file_atomically(path, std::string(4 * kPageSize, 'x')));
+  cluster_->start_node(1);
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(path); }));
+  EXPECT_TRUE(wait_until([&] { return count_parts(1) == 5; }));
+}
+
+TEST_F(PartServiceTest, StalledDiskFailsLocalReadsAndItsPartsAreRestoredElsewhere) {
+  options_.adjust_store = [](NodeId, SegmentStoreConfig& config) { config.stall_timeout = 2s; };
+  start_cluster();
+  commit_frames(1);
+  const NodeId node = (cluster_->wait_for_leader(0) + 1) % kPartCount;
+  const auto path = cluster_->get_node(node).data_directory / "segments" /
+                    format_segment_name(make_part_file_id(0));
+  // Opening a FIFO for reading blocks until it has a writer.
+  const auto fifo_path = path.parent_path() / "fifo";
+  ASSERT_EQ(::mkfifo(fifo_path.c_str(), 0600), 0);
+  std::filesystem::create_hard_link(fifo_path, path.parent_path() / "link");
+  std::filesystem::rename(path.parent_path() / "link", path);
+
+  TestNode& stalled_node = cluster_->get_node(node);
+  const Future<Result<SharedBytes>> read = start_task(
+      stalled_node.context.runtime.get_next_executor(),
+      cluster_->get_log_node(node).parts->read_local_part(frames_[0].manifest->get_part_id(node)));
+  EXPECT_TRUE(wait_until([&] { return read.is_ready(); }) &&
+              read.get_value().error().code == ErrorCode::kUnavailable);
+  EXPECT_OK(read_part(node, frames_[0], node));
+  EXPECT_TRUE(wait_until([&] { return count_parts(5) == 1; }));
+  const Result<FileDescriptor> writer = open_file(fifo_path, O_RDWR);
+  cluster_.reset();
 }
 
 TEST_F(PartServiceTest, DrainedNodeHoldsNoPart) {

@@ -1,12 +1,15 @@
 #include "storage/part_store.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <random>
 
+#include "common/file.h"
 #include "common/runtime.h"
 #include "storage/compaction_policy.h"
+#include "storage/read_fault.h"
 #include "storage/segment_format.h"
 #include "support/test_utilities.h"
 
@@ -101,11 +104,26 @@ class PartStoreTest : public testing::Test {
     return byte_count;
   }
 
-  void corrupt_first_file(std::streamoff offset) const {
-    std::fstream file(config_.directory / format_segment_name(make_part_file_id(0)),
-                      std::ios::in | std::ios::out | std::ios::binary);
+  [[nodiscard]] std::filesystem::path get_file_path(PartFileNumber file) const {
+    return config_.directory / format_segment_name(make_part_file_id(file));
+  }
+
+  void corrupt_first_file(std::streamoff offset) const { corrupt_file(get_file_path(0), offset); }
+
+  static void corrupt_file(const std::filesystem::path& path, std::streamoff offset) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
     file.seekp(offset, offset < 0 ? std::ios::end : std::ios::beg) << "corrupt bytes";
     ASSERT_TRUE(file.flush());
+  }
+
+  void scrub_parts() {
+    runtime_->run_blocking(store_->scrub_parts([](std::uint64_t) { return Duration::zero(); }));
+  }
+
+  // Returns the file offset at which the directory of the first file ends.
+  std::uint64_t wait_until_first_file_is_closed() {
+    EXPECT_TRUE(wait_until([&] { return segments_->list_part_files().front().is_closed; }));
+    return kPageSize + segments_->list_part_files().front().byte_count;
   }
 
   TemporaryDirectory directory_;
@@ -235,7 +253,7 @@ TEST_F(PartStoreTest, FullDiskRecoversOnceAThirdOfEveryFileHasExpired) {
 TEST_F(PartStoreTest, ScrubRemovesOnlyTheCorruptPartWhichCanBeWrittenAgain) {
   write_frames(1, {0, 60});
   corrupt_first_file(20'000);
-  runtime_->run_blocking(store_->scrub_parts([](std::uint64_t) { return Duration::zero(); }));
+  scrub_parts();
   EXPECT_EQ(store_->take_summary(0).corrupt_count, 1U);
   EXPECT_EQ(verify_parts(0), 59U);
   write_frames(1, {0, 1});
@@ -249,6 +267,167 @@ TEST_F(PartStoreTest, CorruptDirectoryLosesNoPart) {
   corrupt_first_file(static_cast<std::streamoff>(records_end - 100));
   reopen_store();
   EXPECT_EQ(verify_parts(0), 60U);
+}
+
+// The first offset is in a record's header, and the second in its payload.
+TEST_F(PartStoreTest, RestartKeepsThePartsBehindACorruptRecordOfAnOpenFile) {
+  for (const std::streamoff offset : {kPageSize + 10, 3 * kPageSize}) {
+    close_store();
+    std::filesystem::remove_all(config_.directory);
+    reopen_store();
+    write_frames(1, {0, 12});
+    close_store();
+    corrupt_first_file(offset);
+    reopen_store();
+    EXPECT_EQ(verify_parts(0), 11U) << "offset=" << offset;
+  }
+}
+
+TEST_F(PartStoreTest, RestartKeepsThePartsOfAFileWithACorruptHeader) {
+  write_frames(1, {0, 12});
+  close_store();
+  corrupt_first_file(40);
+  reopen_store();
+  EXPECT_EQ(verify_parts(0), 12U);
+}
+
+TEST_F(PartStoreTest, RestartKeepsThePartsOfAFileWithUnreadableMetadata) {
+  write_frames(1, {0, 60});
+  const std::uint64_t records_end = wait_until_first_file_is_closed();
+  for (const OffsetRange range : {OffsetRange{0, kPageSize}, {records_end, UINT64_MAX}}) {
+    close_store();
+    const ScopedReadFault fault(get_file_path(0), range);
+    reopen_store();
+    // The last part of the file may share a page with the directory.
+    EXPECT_GE(verify_parts(0), 59U) << "begin=" << range.begin;
+  }
+}
+
+TEST_F(PartStoreTest, IntactCopyReplacesACorruptOneAfterARestart) {
+  PartInfo info = make_info(0, 0, 70'000);
+  info.is_relocated = true;
+  ASSERT_OK(write_part(info));
+  close_store();
+  // The store writes a second copy while it does not see the first.
+  const std::filesystem::path hidden_path = config_.directory / "hidden";
+  std::filesystem::rename(get_file_path(0), hidden_path);
+  ASSERT_OK(write_file_atomically(get_file_path(0), ""));
+  reopen_store();
+  ASSERT_OK(write_part(info));
+  reopen_store();
+  ASSERT_TRUE(wait_until([&] { return segments_->find_segment(make_part_file_id(1))->is_closed; }));
+  close_store();
+  std::filesystem::rename(hidden_path, get_file_path(0));
+  corrupt_file(get_file_path(1), 3 * kPageSize);
+
+  reopen_store();
+  EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(1)); }));
+  EXPECT_EQ(verify_parts(0), 1U);
+}
+
+TEST_F(PartStoreTest, ScrubReplacesAFileWithACorruptHeaderDirectoryOrFooter) {
+  for (const int damaged_section : {0, 1, 2}) {
+    close_store();
+    std::filesystem::remove_all(config_.directory);
+    reopen_store();
+    write_frames(1, {0, 60});
+    const auto records_end = static_cast<std::streamoff>(wait_until_first_file_is_closed());
+    corrupt_first_file(std::array<std::streamoff, 3>{40, records_end - 100, -13}[damaged_section]);
+    scrub_parts();
+    ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }))
+        << "damaged_section=" << damaged_section;
+    reopen_store();
+    EXPECT_EQ(verify_parts(0), 60U);
+  }
+}
+
+TEST_F(PartStoreTest, ScrubReplacesACorruptFloorFile) {
+  write_frames(1, {0, 60});
+  store_->raise_floor(0, 59 * kFramePacketCount);
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
+  const std::filesystem::path path =
+      config_.directory / format_segment_name(segments_->list_part_files().front().id);
+  corrupt_file(path, 40);
+  scrub_parts();
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(path); }));
+  reopen_store();
+  EXPECT_EQ(store_->get_floor(0), 59 * kFramePacketCount);
+}
+
+TEST_F(PartStoreTest, UnreadableSectorIsDamageAndItsFileStaysUntilThePartIsRepaired) {
+  write_frames(1, {0, 60});
+  const ScopedReadFault fault(get_file_path(0), {3 * kPageSize, 4 * kPageSize});
+  scrub_parts();
+  EXPECT_EQ(store_->take_summary(0).corrupt_count, 1U);
+  EXPECT_EQ(verify_parts(0), 59U);
+  EXPECT_TRUE(std::filesystem::exists(get_file_path(0)));
+  write_frames(1, {0, 1});
+  EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
+  EXPECT_EQ(verify_parts(0), 60U);
+}
+
+TEST_F(PartStoreTest, PartsReturnOnceAReadErrorHasPassed) {
+  write_frames(1, {0, 100});
+  for (const bool is_loaded : {false, true}) {
+    limits_.max_entry_bytes = is_loaded ? UINT64_MAX : 0;
+    reopen_store();
+    // The largest file is closed.
+    const SegmentInfo file =
+        std::ranges::max(segments_->list_part_files(), {}, &SegmentInfo::byte_count);
+    {
+      const ScopedReadFault fault(get_file_path(file.id.index), {0, UINT64_MAX});
+      scrub_parts();
+      EXPECT_GT(store_->take_summary(0).corrupt_count, 0U);
+      EXPECT_LT(verify_parts(0), 100U);
+    }
+    EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(file.id.index)); }));
+    EXPECT_EQ(verify_parts(0), 100U);
+  }
+}
+
+TEST_F(PartStoreTest, UnreadableFileIsDeletedOnlyOnceNoFeedIsDegraded) {
+  write_frames(1, {0, 60});
+  wait_until_first_file_is_closed();
+  close_store();
+  const ScopedReadFault fault(get_file_path(0), {0, UINT64_MAX});
+  reopen_store();
+  store_->release_damage(Clock::now(), {5});
+  // The deletion of the other files shows that space has been reclaimed.
+  store_->raise_floor(0, 60 * kFramePacketCount);
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(1)); }));
+  EXPECT_TRUE(std::filesystem::exists(get_file_path(0)));
+  store_->release_damage(Clock::now(), {});
+  EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
+}
+
+TEST_F(PartStoreTest, LackOfDescriptorsIsNeitherDamageNorADiskFailure) {
+  write_frames(1, {0, 2});
+  reopen_store();
+  ASSERT_TRUE(wait_until([&] { return segments_->list_part_files().front().is_closed; }));
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit exhausted{.rlim_cur = 0, .rlim_max = limit.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  const Status write = write_part(make_info(0, 2));
+  const Result<SharedBytes> read = runtime_->run_blocking(store_->read_part(make_info(0, 0).id));
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+
+  EXPECT_EQ(write.error().code, ErrorCode::kOverloaded);
+  EXPECT_EQ(read.error().code, ErrorCode::kOverloaded);
+  EXPECT_OK(write_part(make_info(0, 2)));
+  EXPECT_EQ(verify_parts(0), 3U);
+}
+
+TEST_F(PartStoreTest, UncommittedPartsOfAllFeedsLeaveHalfOfTheFreeSpace) {
+  limits_ = PartStoreLimits::from_memory_budget(std::uint64_t{1} << 30);
+  reopen_store();
+  std::uint64_t count = 0;
+  while (write_part(make_info(count % 8, count / 8, 200'000))) {
+    ++count;
+  }
+  EXPECT_GT(segments_->get_status().usable_bytes, kQuotaBytes / 3);
+  store_->set_committed_end(0, count * kFramePacketCount);
+  EXPECT_OK(write_part(make_info(0, count)));
 }
 
 TEST_F(PartStoreTest, FailedSyncStopsTheWritesOfPartsAndSegments) {
@@ -295,7 +474,7 @@ TEST_F(PartStoreTest, DeletedUnloadedFileIsReportedAsCorruption) {
   write_frames(1, {0, 100});
   reopen_without_entries();
   std::filesystem::remove(config_.directory / format_segment_name(make_part_file_id(0)));
-  runtime_->run_blocking(store_->scrub_parts([](std::uint64_t) { return Duration::zero(); }));
+  scrub_parts();
   EXPECT_EQ(store_->take_summary(0).corrupt_count, 1U);
   EXPECT_LT(verify_parts(0), 100U);
   write_frames(1, {0, 100});

@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "common/file.h"
+#include "storage/read_fault.h"
 #include "storage/segment_store_fixture.h"
 
 namespace trafmat {
@@ -74,6 +75,18 @@ TEST_F(SegmentRecoveryTest, CorruptFooterLosesNoRecord) {
     expect_records(read_records(), records_);
     ASSERT_OK(wait_for_result(store_->close_segment(kSegment)));
   }
+}
+
+TEST_F(SegmentRecoveryTest, ReadErrorIsCorruptionOfOnlyItsRecord) {
+  ASSERT_OK(append_record(70'000));
+  const std::uint64_t offset = get_records_end() + (2 * kPageSize);
+  ASSERT_OK(append_record(70'000));
+  const ScopedReadFault fault(get_path(), {offset, offset + 1});
+  EXPECT_EQ(read_records().error().code, ErrorCode::kCorrupt);
+  expect_records(read_records({.max_bytes = 0}), std::span(records_).first(1));
+  reopen_store();
+  EXPECT_TRUE(get_info().is_damaged);
+  expect_records(read_records(), std::span(records_).first(1));
 }
 
 TEST_F(SegmentRecoveryTest, SegmentWithACorruptHeaderIsListedAsDamagedUntilRemoved) {

@@ -14,11 +14,15 @@ namespace {
 
 constexpr std::size_t kChunkBytes = std::size_t{2} << 20;
 constexpr Duration kAuditRequestInterval = std::chrono::seconds(2);
+// Repair usually replaces a corrupt copy before it is read again.
+constexpr Duration kMinVerificationInterval = std::chrono::seconds(5);
+constexpr Duration kMaxVerificationInterval = std::chrono::seconds(80);
 
 }  // namespace
 
 void Scrubber::start(const Executor& executor) {
   spawn_task(executor, scrub_periodically());
+  spawn_task(executor, verify_corrupt_copies_periodically());
   spawn_task(executor, request_audits_periodically());
 }
 
@@ -29,29 +33,57 @@ Task<> Scrubber::scrub_periodically() {
       unaudited_logs_.insert(copy.id.log);
     }
     for (const CopyState& copy : copies) {
-      co_await scrub_copy(copy.id, copy.extent.sequences);
+      // A floor marker is only a file name.
+      if (!is_floor_marker(copy.id)) {
+        co_await scrub_copy(copy.id, copy.extent.sequences);
+      }
     }
     co_await sleep_for(interval_);
   }
 }
 
-Task<> Scrubber::scrub_copy(SegmentId id, OffsetRange sequences) {
-  while (sequences.begin < sequences.end) {
-    ReplicaRequest request{.operation = ReplicaOperation::kRead,
-                           .segment = id,
-                           .query = {.range = sequences, .max_bytes = kChunkBytes}};
-    const Result<ReplicaResponse> response = co_await replica_.execute_request(std::move(request));
-    if (!response.ok()) {
-      co_return;
+// Without this, a read error that passes would leave the only copy of a segment corrupt.
+Task<> Scrubber::verify_corrupt_copies_periodically() {
+  Duration interval = kMinVerificationInterval;
+  while (true) {
+    const std::vector<SegmentId> ids = replica_.get_replica().list_corrupt_copies();
+    co_await sleep_for(interval);
+    for (const SegmentId id : ids) {
+      const std::vector<CopyState> copies = replica_.get_replica().list_copies(id, 1);
+      const bool is_corrupt = !copies.empty() && copies[0].id == id && copies[0].is_corrupt;
+      if (is_corrupt && co_await scrub_copy(id, copies[0].extent.sequences)) {
+        replica_.mark_copy_intact(id);
+      }
     }
+    interval =
+        ids.empty() ? kMinVerificationInterval : std::min(2 * interval, kMaxVerificationInterval);
+  }
+}
+
+Task<bool> Scrubber::scrub_copy(SegmentId id, OffsetRange sequences) {
+  for (bool verifies_file = true; verifies_file || !sequences.empty();) {
+    ReplicaRequest request{
+        .operation = ReplicaOperation::kRead,
+        .segment = id,
+        .query = {.range = sequences, .max_bytes = kChunkBytes, .verifies_file = verifies_file}};
+    const Result<ReplicaResponse> response = co_await replica_.execute_request(std::move(request));
+    if (!response.ok() && response.error().code == ErrorCode::kOverloaded) {
+      co_await sleep_for(kAuditRequestInterval);
+      continue;
+    }
+    if (!response.ok()) {
+      co_return false;
+    }
+    verifies_file = false;
     SegmentExtent extent;
     for (const LogRecord& record : response->records) {
       extent.add_record(record);
     }
-    sequences.begin = extent.sequences.end;
+    sequences.begin = std::max(sequences.begin, extent.sequences.end);
     scrubbed_bytes_ += extent.byte_count;
     co_await sleep_for(limiter_.charge_bytes(extent.byte_count, Clock::now()));
   }
+  co_return true;
 }
 
 Task<> Scrubber::request_audits_periodically() {

@@ -26,7 +26,9 @@ class Scrubber {
 
  private:
   Task<> scrub_periodically();
-  Task<> scrub_copy(SegmentId id, OffsetRange sequences);
+  Task<> verify_corrupt_copies_periodically();
+  // Returns whether the file's header, its footer and the records in `sequences` are intact.
+  Task<bool> scrub_copy(SegmentId id, OffsetRange sequences);
   Task<> request_audits_periodically();
 
   Duration interval_;

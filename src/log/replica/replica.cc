@@ -47,10 +47,7 @@ void Replica::handle_request(ReplicaRequest request, ReplicaCallback respond) {
       return respond(ReplicaResponse{.incarnation = incarnation_, .copies = std::move(copies)});
     }
     case ReplicaOperation::kProbe:
-      if (const Status status = check_appendable(request); !status.ok()) {
-        return respond(status.error());
-      }
-      return respond(ReplicaResponse{.incarnation = incarnation_});
+      return respond(probe_copy(request));
     case ReplicaOperation::kFence:
     case ReplicaOperation::kFenceOpen:
       return respond(fence_copy(request));
@@ -85,6 +82,15 @@ std::vector<CopyState> Replica::list_copies(SegmentId first, std::size_t limit) 
   return states;
 }
 
+// The copy then counts as it would after a restart.
+void Replica::mark_copy_intact(SegmentId id) {
+  if (corrupt_copies_.erase(id) != 0) {
+    Copy& copy = copies_.at(id);
+    copy.state.is_corrupt = false;
+    copy.state.is_original = false;
+  }
+}
+
 // Records are appended only to segments that etcd lists, so records in a newer one prove that etcd
 // has lost updates, or that the caller was replaced.
 Status Replica::check_not_ahead(const ReplicaRequest& request) const {
@@ -106,6 +112,10 @@ Status Replica::check_appendable(const ReplicaRequest& request) const {
   if (failure_) {
     return make_error(ErrorCode::kNotFound, "the disk failed: {}", failure_->message);
   }
+  return check_not_fenced(request);
+}
+
+Status Replica::check_not_fenced(const ReplicaRequest& request) const {
   const auto entry = copies_.find(request.segment);
   if (request.incarnation != incarnation_ || entry == copies_.end() ||
       !entry->second.state.is_original || entry->second.state.is_corrupt) {
@@ -117,6 +127,16 @@ Status Replica::check_appendable(const ReplicaRequest& request) const {
                       format_segment_id(request.segment));
   }
   return {};
+}
+
+// A fence needs no disk, so a replica whose disk has failed can still confirm that it has none.
+Result<ReplicaResponse> Replica::probe_copy(const ReplicaRequest& request) const {
+  TRAFMAT_TRY(check_not_fenced(request));
+  ReplicaResponse response{.incarnation = incarnation_};
+  if (failure_) {
+    response.copies.push_back({.id = request.segment, .is_corrupt = true});
+  }
+  return response;
 }
 
 // Does not wait for a disk write in progress: finish_append withholds its acknowledgement.
@@ -235,7 +255,7 @@ void Replica::read_records(SegmentId id, SegmentReadRequest query, const Replica
   }
   const std::uint64_t copy_number = copy->second.number;
   disk_.read_records(id, query, [=, this](Result<std::vector<LogRecord>> records) mutable {
-    if (records.ok() && !records->empty()) {
+    if (records.ok() && (!records->empty() || query.verifies_file)) {
       return respond(ReplicaResponse{.incarnation = incarnation_, .records = std::move(*records)});
     }
     if (records.ok()) {

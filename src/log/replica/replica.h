@@ -25,13 +25,13 @@ class ReplicaDisk {
   [[nodiscard]] virtual bool is_full() const { return false; }
   [[nodiscard]] virtual DiskSpace get_space() const { return {}; }
 
-  // Success means durable. After kDiskFull the segment is unchanged.
+  // Success means durable. After any error but kIoError, the segment is unchanged.
   virtual void create_segment(SegmentId id, SegmentHeader header, Callback done) = 0;
   virtual void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                               Callback done) = 0;
   virtual void close_segment(SegmentId id, Callback done) = 0;
   virtual void remove_segment(SegmentId id, Callback done) = 0;
-  // Returns durable records only, kNotFound or kCorrupt.
+  // Returns durable records only, kNotFound, kCorrupt or kOverloaded.
   virtual void read_records(SegmentId id, SegmentReadRequest query, ReadCallback done) = 0;
 };
 
@@ -54,6 +54,8 @@ class Replica {
   [[nodiscard]] std::vector<SegmentId> list_corrupt_copies() const {
     return {corrupt_copies_.begin(), corrupt_copies_.end()};
   }
+  // Call it once every byte of a corrupt copy has been read intact, because a read error can pass.
+  void mark_copy_intact(SegmentId id);
 
  private:
   struct QueuedWrite {
@@ -77,6 +79,8 @@ class Replica {
 
   Status check_not_ahead(const ReplicaRequest& request) const;
   Status check_appendable(const ReplicaRequest& request) const;
+  Status check_not_fenced(const ReplicaRequest& request) const;
+  Result<ReplicaResponse> probe_copy(const ReplicaRequest& request) const;
   Result<ReplicaResponse> fence_copy(const ReplicaRequest& request);
   void mark_corrupt_after_disk_failure(std::vector<CopyState>& copies) const;
   Result<Copy*> admit_write(const ReplicaRequest& request);

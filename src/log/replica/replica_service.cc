@@ -95,6 +95,12 @@ Task<Result<ReplicaResponse>> ReplicaService::execute_request(ReplicaRequest req
   co_return std::move(future.get_value());
 }
 
+void ReplicaService::mark_copy_intact(SegmentId id) {
+  if (const std::optional<SegmentInfo> info = store_.find_segment(id); info && !info->is_damaged) {
+    replica_.mark_copy_intact(id);
+  }
+}
+
 DiskSpace ReplicaService::get_space() const {
   const SegmentStoreStatus status = store_.get_status();
   return {status.usable_bytes, status.file_bytes};

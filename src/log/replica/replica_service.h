@@ -22,6 +22,9 @@ class ReplicaService final : private ReplicaDisk {
   Task<Result<ReplicaResponse>> execute_request(ReplicaRequest request);
 
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  // As Replica::mark_copy_intact. A copy that was damaged when it was loaded lacks records, and
+  // stays corrupt.
+  void mark_copy_intact(SegmentId id);
 
  private:
   [[nodiscard]] bool is_full() const override { return store_.is_full(); }

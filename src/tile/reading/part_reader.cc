@@ -86,7 +86,7 @@ Task<KeyedLayer> PartReader::read_own_tiles(LayerKey key, Priority priority) {
 
 Task<Result<KeyedLayer>> PartReader::sum_own_tiles(LayerKey key, Priority priority) {
   PartSelection selection{.frames = {{key.feed, key.range}}};
-  TRAFMAT_CO_ASSIGN(const PartPin pin, co_await parts_.get_store().pin_parts(std::move(selection)));
+  TRAFMAT_CO_ASSIGN(const PartPin pin, co_await parts_.pin_local_parts(std::move(selection)));
   std::vector<PartInfo> local_parts = parts_.get_store().list_parts(key.feed, key.range);
   if (local_parts.empty()) {
     co_return KeyedLayer();

@@ -1,0 +1,89 @@
+#include <atomic>
+#include <cerrno>
+#include <fstream>
+
+#include "log/log_fixture.h"
+#include "storage/segment_format.h"
+#include "storage/segment_reader.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+class DiskDamageTest : public LogFixture {
+ protected:
+  DiskDamageTest() {
+    options_.adjust_store = [this](NodeId node, SegmentStoreConfig& config) {
+      config.sync_file = [this, node](int descriptor) {
+        errno = EIO;
+        return failing_node_ == node ? -1 : ::fdatasync(descriptor);
+      };
+    };
+  }
+
+  ~DiskDamageTest() override { cluster_.reset(); }
+
+  std::atomic<NodeId> failing_node_ = kNoNode;
+};
+
+TEST_F(DiskDamageTest, ScrubberRepairsACorruptFileHeader) {
+  options_.log.scrub_interval = 100ms;
+  start_cluster(3);
+  append_until(42);
+  ASSERT_TRUE(wait_until([&] { return stores_all_records(2, 42); }));
+  const SegmentId id = cluster_->get_log_node(2).store->list_segments().front().id;
+  const auto path = cluster_->get_node(2).data_directory / "segments" / format_segment_name(id);
+
+  std::fstream(path, std::ios::in | std::ios::out).seekp(40) << "corrupt" << std::flush;
+
+  EXPECT_TRUE(wait_until([&] {
+    const Result<LoadedSegment> segment = load_segment_file(path, id);
+    return segment && !segment->index.info.is_damaged && stores_all_records(2, 42);
+  }));
+}
+
+TEST_F(DiskDamageTest, OnlyCopyCountsAgainOnceItIsReadable) {
+  start_cluster(1);
+  append_until(42);
+  const SegmentId id = cluster_->get_log_node(0).store->list_segments().front().id;
+  const auto path = cluster_->get_node(0).data_directory / "segments" / format_segment_name(id);
+  ASSERT_TRUE(
+      wait_until([&] { return cluster_->get_log_node(0).store->find_segment(id)->is_closed; }));
+  cluster_->stop_node(0);  // Empties the cache.
+  cluster_->start_node(0);
+  ASSERT_TRUE(wait_until_repaired());
+
+  std::filesystem::rename(path, path.parent_path() / "hidden");
+  EXPECT_FALSE(
+      call_logs(0, [](LogService& logs) { return logs.read_by_sequence(0, {0, 1}, 0); }).ok());
+  ASSERT_TRUE(wait_until([&] { return get_status().unavailable_segment_count == 1; }));
+  std::filesystem::rename(path.parent_path() / "hidden", path);
+
+  EXPECT_TRUE(wait_until_repaired());
+}
+
+TEST_F(DiskDamageTest, TailIsConfirmedAlthoughAFailedSyncLeavesNoWriteQuorum) {
+  start_cluster(2);
+  append_until(5);
+  const std::shared_ptr<LogWriter> writer = cluster_->wait_for_writer(0);
+  const NodeId leader = cluster_->wait_for_leader(0);
+
+  failing_node_ = 1 - leader;
+  ASSERT_OK(writer->append(pattern_.make_record(5)));
+  ASSERT_TRUE(wait_until([&] {
+    return !call_logs(leader, [](LogService& logs) { return logs.get_log_statuses(); })[0]
+                .problem.empty();
+  }));
+
+  const Result<LogTail> tail = call_until_available([&] {
+    return call_logs(leader,
+                     [](LogService& logs) { return logs.get_tails({0}, Consistency::kConfirmed); })
+        .front();
+  });
+  ASSERT_OK(tail);
+  EXPECT_EQ(tail->sequence_end, pattern_.get_sequence(5));
+}
+
+}  // namespace
+}  // namespace trafmat
