@@ -92,7 +92,7 @@ class LoadSimulation {
     for (FeedId feed = 0; feed < byte_rates.size(); ++feed) {
       sample.feed_byte_rates[feed] = byte_rates[feed] * noise(random);
     }
-    add_delivery_times(delivery_times, sample);
+    add_delivery_times(delivery_times, delivery_times, sample);
     return sample;
   }
 

@@ -18,6 +18,7 @@ class OverloadDetectorTest : public testing::Test {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 250ms) {
       LoadSample sample;
       sample.delays = delays_;
+      sample.utilizations = utilizations_;
       sample.is_recovering = is_recovering_;
       std::erase_if(sample.delays,
                     [&](const auto& entry) { return placement_.is_node_overloaded(entry.first); });
@@ -31,6 +32,7 @@ class OverloadDetectorTest : public testing::Test {
 
   Placement placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 64);
   std::map<NodeId, double> delays_;
+  std::map<NodeId, double> utilizations_;
   bool is_recovering_ = false;
   OverloadDetector detector_;
   TimePoint now_;
@@ -104,6 +106,43 @@ TEST_F(OverloadDetectorTest, SlowRebuildIsNotRestartedByAnOverload) {
   EXPECT_THAT(run_for(120s), IsEmpty());
   is_recovering_ = false;
   EXPECT_THAT(run_for(1s), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, BusyNodeThatAloneDelaysARebuildIsOverloaded) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_ = {{2, 0.25}, {3, 0.01}};
+  utilizations_ = {{2, 1}, {3, 0.5}};
+  EXPECT_THAT(run_for(15s), IsEmpty());
+  EXPECT_THAT(run_for(1s), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, RebuildThatDelaysSeveralBusyNodesOverloadsNone) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_ = {{2, 2}, {3, 0.5}};
+  utilizations_ = {{2, 1}, {3, 1}};
+  EXPECT_THAT(run_for(120s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, SlowLinkIsAttributedToItsNodeWithFewPeers) {
+  struct Scenario {
+    DeliveryTimes times;
+    DeliveryTimes idle_times;
+  };
+  // Node 2 is slow: in a cluster of three, as the receiver of one feed, and as its sender.
+  for (auto [times, latest_times] : std::vector<Scenario>{
+           {{{{0, 2}, 2}, {{1, 2}, 2}, {{2, 0}, 1}, {{2, 1}, 3}, {{0, 1}, 0.01}, {{1, 0}, 0.01}}},
+           {{{{0, 2}, 2}}, {{{0, 1}, 0.01}, {{0, 3}, 0.01}}},
+           {{{{2, 0}, 1}, {{2, 1}, 3}}}}) {
+    latest_times.insert(times.begin(), times.end());
+    LoadSample sample;
+    add_delivery_times(times, latest_times, sample);
+    placement_ = create_formed_placement(std::vector<std::uint32_t>(3, 100), 1);
+    detector_ = {};
+    delays_ = sample.delays;
+    EXPECT_THAT(run_for(2s), ElementsAre(2));
+  }
 }
 
 TEST_F(OverloadDetectorTest, OverloadFromAnotherPublisherEnds) {

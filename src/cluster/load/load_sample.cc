@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 namespace trafmat {
 namespace {
@@ -10,6 +11,23 @@ namespace {
 constexpr double kHalfUtilizedDeliverySeconds = 0.1;
 // With fewer peers, the median does not tell which end is slow.
 constexpr std::size_t kMinDeliveryPeerCount = 3;
+// The deliveries of a slow sender can differ by this factor although their receivers do not.
+constexpr double kSlowReceiverRatio = 4;
+constexpr std::size_t kSent = 0;
+constexpr std::size_t kReceived = 1;
+
+// Returns the median time of the deliveries from nodes.first to the receivers but nodes.second.
+std::optional<double> find_other_seconds(const DeliveryTimes& times,
+                                         std::pair<NodeId, NodeId> nodes) {
+  std::vector<double> seconds;
+  for (auto entry = times.lower_bound({nodes.first, 0});
+       entry != times.end() && entry->first.first == nodes.first; ++entry) {
+    if (entry->first != nodes && entry->first.second != nodes.first) {
+      seconds.push_back(entry->second);
+    }
+  }
+  return seconds.empty() ? std::nullopt : std::optional(compute_median(std::move(seconds)));
+}
 
 }  // namespace
 
@@ -19,18 +37,30 @@ double compute_median(std::vector<double> values) {
   return *middle;
 }
 
-void add_delivery_times(const DeliveryTimes& times, LoadSample& sample) {
-  std::array<std::map<NodeId, std::vector<double>>, 2> directions;
-  for (const auto& [nodes, seconds] : times) {
-    if (nodes.first != nodes.second) {
-      directions[0][nodes.first].push_back(seconds);
-      directions[1][nodes.second].push_back(seconds);
+void add_delivery_times(const DeliveryTimes& times, const DeliveryTimes& latest_times,
+                        LoadSample& sample) {
+  std::array<std::map<NodeId, std::vector<DeliveryTimes::value_type>>, 2> directions;
+  for (const auto& entry : times) {
+    if (const auto [sender, receiver] = entry.first; sender != receiver) {
+      directions[kSent][sender].push_back(entry);
+      directions[kReceived][receiver].push_back(entry);
     }
   }
-  for (const auto& direction : directions) {
-    for (const auto& [node, peer_seconds] : direction) {
-      if (peer_seconds.size() >= kMinDeliveryPeerCount) {
-        const double seconds = compute_median(peer_seconds);
+  for (const std::size_t direction : {kSent, kReceived}) {
+    for (const auto& [node, entries] : directions[direction]) {
+      std::vector<double> peer_seconds;
+      for (const auto& [nodes, seconds] : entries) {
+        if (entries.size() >= kMinDeliveryPeerCount) {
+          peer_seconds.push_back(seconds);
+        } else if (const std::optional<double> other = find_other_seconds(latest_times, nodes)) {
+          // The sender is slow as far as its other deliveries are, and the receiver beyond that.
+          peer_seconds.push_back(direction == kSent
+                                     ? std::min(seconds, *other)
+                                     : std::max(0.0, seconds - (kSlowReceiverRatio * *other)));
+        }
+      }
+      if (!peer_seconds.empty()) {
+        const double seconds = compute_median(std::move(peer_seconds));
         sample.delays[node] = std::max(sample.delays[node], seconds);
         double& utilization = sample.utilizations[node];
         utilization = std::max(utilization, seconds / (seconds + kHalfUtilizedDeliverySeconds));

@@ -23,8 +23,11 @@ struct LoadSample {
 using DeliveryTimes = std::map<std::pair<NodeId, NodeId>, double>;
 
 // Raises each node's delay to the median time of the deliveries that it sends, and of those that it
-// receives, and its utilization to that of a network with this delay.
-void add_delivery_times(const DeliveryTimes& times, LoadSample& sample);
+// receives, and its utilization to that of a network with this delay. Where a node has too few
+// peers in `times` for a median, each delivery is compared with its sender's other entries in
+// `latest_times`, which also has the pairs that were idle during this sample.
+void add_delivery_times(const DeliveryTimes& times, const DeliveryTimes& latest_times,
+                        LoadSample& sample);
 
 // Returns the sample of the whole time of the non-empty `samples`, without delays.
 [[nodiscard]] LoadSample average_samples(std::span<const LoadSample> samples);

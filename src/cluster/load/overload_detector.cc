@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/load/capacity_adjustment.h"
+#include "cluster/load/load_controller.h"
 
 namespace trafmat {
 namespace {
@@ -32,6 +33,17 @@ constexpr Duration kSuspicionTime = std::chrono::seconds(40);
 // slower nodes late. Overloading those would add a further rebuild each time.
 constexpr Duration kMinRebuildTime = std::chrono::seconds(15);
 
+// A straggler is busy, and its mean delay has this size and this ratio to that of every other node.
+constexpr double kMinStragglerSeconds = 0.1;
+constexpr double kStragglerRatio = 8;
+constexpr double kAveragingSeconds = 4;
+// A planned move that is not delayed ends sooner.
+constexpr Duration kMinMoveTime = std::chrono::seconds(5);
+
+double get_or_zero(const std::map<NodeId, double>& values, NodeId node) {
+  return values.contains(node) ? values.at(node) : 0;
+}
+
 bool is_delay_excessive(double delay, Duration late_duration) {
   return late_duration >= kMinLateTime &&
          delay >= std::min(kMaxDelaySeconds,
@@ -42,7 +54,6 @@ bool is_delay_excessive(double delay, Duration late_duration) {
 
 void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
                                         Placement& placement) {
-  const auto& delays = sample.delays;
   std::vector<std::pair<double, NodeId>> owners;
   std::size_t overloaded_count = 0;
   for (NodeInfo& info : placement.nodes) {
@@ -54,7 +65,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
       info.is_overloaded = now < *node.release_time;
       overloaded_count += info.is_overloaded ? 1 : 0;
     } else if (info.is_eligible()) {
-      owners.emplace_back(delays.contains(info.id) ? delays.at(info.id) : 0, info.id);
+      owners.emplace_back(get_or_zero(sample.delays, info.id), info.id);
       continue;
     }
     node.late_time.reset();
@@ -68,7 +79,8 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   } else if (rebuild_end_time_ && now >= *rebuild_end_time_ && !sample.is_recovering) {
     rebuild_end_time_.reset();
   }
-  if (owners.empty() || rebuild_end_time_) {
+  const NodeId straggler = find_straggler(sample, now, placement);
+  if (owners.empty() || (rebuild_end_time_ && (straggler == kNoNode || now < *rebuild_end_time_))) {
     for (const auto& [delay, id] : owners) {
       nodes_[id].late_time.reset();
     }
@@ -84,8 +96,9 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   }
   for (const auto& [delay, id] : owners) {
     Node& node = nodes_[id];
-    node.late_time = delay > limit ? std::optional(node.late_time.value_or(now)) : std::nullopt;
-    if (node.late_time && is_delay_excessive(delay, now - *node.late_time) &&
+    const bool is_late = delay > limit && !rebuild_end_time_;
+    node.late_time = is_late ? std::optional(node.late_time.value_or(now)) : std::nullopt;
+    if ((id == straggler || (is_late && is_delay_excessive(delay, now - *node.late_time))) &&
         overloaded_count * kNodesPerOverloadedNode < node_count) {
       start_overload(id, placement, now);
       ++overloaded_count;
@@ -94,6 +107,40 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
       info.capacity_percent = std::lround(kMinCapacityPercent);
     }
   }
+}
+
+NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
+                                        const Placement& placement) {
+  const double seconds = to_seconds(now - std::exchange(sample_time_, now).value_or(now));
+  // One sample after a pause in the sampling must not replace the averages.
+  const double weight = std::min(seconds / kAveragingSeconds, 0.5);
+  std::vector<std::pair<double, NodeId>> owners;
+  for (const NodeInfo& info : placement.nodes) {
+    Node& node = nodes_[info.id];
+    if (info.is_overloaded || !info.is_eligible()) {
+      node.mean_delay = node.mean_utilization = 0;
+      continue;
+    }
+    node.mean_delay = std::lerp(node.mean_delay, get_or_zero(sample.delays, info.id), weight);
+    node.mean_utilization =
+        std::lerp(node.mean_utilization, get_or_zero(sample.utilizations, info.id), weight);
+    owners.emplace_back(node.mean_delay, info.id);
+  }
+  const bool is_moving = sample.is_recovering || !placement.planned_tiles.empty();
+  move_start_time_ = is_moving ? std::optional(move_start_time_.value_or(now)) : std::nullopt;
+  if (owners.size() < 2 || now < move_start_time_.value_or(now) + kMinMoveTime) {
+    return kNoNode;
+  }
+  std::ranges::sort(owners, std::greater());
+  const auto [delay, id] = owners.front();
+  const bool leads_suspected_feed = std::ranges::any_of(suspected_feeds_, [&](const auto& entry) {
+    return now < entry.second && placement.get_log_leader(entry.first) == owners.front().second;
+  });
+  return delay >= std::max(kMinStragglerSeconds, kStragglerRatio * owners[1].first) &&
+                 nodes_[id].mean_utilization >= LoadController::kDefaultBusyUtilization &&
+                 !leads_suspected_feed
+             ? id
+             : kNoNode;
 }
 
 void OverloadDetector::start_overload(NodeId id, const Placement& placement, TimePoint now) {

@@ -24,8 +24,14 @@ class OverloadDetector {
     std::optional<TimePoint> late_time;     // Since when it has been late in every sample.
     std::optional<TimePoint> release_time;  // Of its current or last overload.
     Duration hold_time{};                   // How long that overload lasts.
+    // Exponential moving averages, since it last got roles.
+    double mean_delay = 0;
+    double mean_utilization = 0;
   };
 
+  // Returns the node that alone delays a long rebuild or planned move, or kNoNode. The
+  // LoadController waits for their end, so it cannot relieve that node.
+  NodeId find_straggler(const LoadSample& sample, TimePoint now, const Placement& placement);
   void start_overload(NodeId id, const Placement& placement, TimePoint now);
 
   std::map<NodeId, Node> nodes_;
@@ -35,6 +41,8 @@ class OverloadDetector {
   // Set from a node's failure or overload until its tiles are rebuilt, and at least until this
   // time.
   std::optional<TimePoint> rebuild_end_time_;
+  std::optional<TimePoint> sample_time_;      // Of the previous sample.
+  std::optional<TimePoint> move_start_time_;  // Since when tiles are being rebuilt or copied.
 };
 
 }  // namespace trafmat

@@ -277,10 +277,13 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
       sample.feed_byte_rates[feed] += byte_rate;
     }
     for (const auto& [owner, seconds] : response.message.delivery_seconds()) {
-      delivery_times[{node, owner}] = seconds;
+      delivery_times[{node, owner}] = latest_delivery_times_[{node, owner}] = seconds;
     }
   }
-  add_delivery_times(delivery_times, sample);
+  std::erase_if(latest_delivery_times_, [&](const auto& entry) {
+    return !placement->is_node_up(entry.first.first) || !placement->is_node_up(entry.first.second);
+  });
+  add_delivery_times(delivery_times, latest_delivery_times_, sample);
   co_return sample;
 }
 

@@ -71,8 +71,9 @@ class Rebalancer {
   std::atomic<bool> is_recovering_ = false;
   OverloadDetector overloads_;
   LoadController controller_;
-  std::map<NodeId, Poll> polls_;     // Those whose responses no sample has used.
-  std::vector<LoadSample> samples_;  // Of the current balance interval.
+  std::map<NodeId, Poll> polls_;         // Those whose responses no sample has used.
+  std::vector<LoadSample> samples_;      // Of the current balance interval.
+  DeliveryTimes latest_delivery_times_;  // Of each pair of nodes that are up.
   TimePoint measurement_time_ = Clock::now();
   // Of the workers, at measurement_time_.
   Duration busy_time_{};
