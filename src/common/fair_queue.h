@@ -33,11 +33,13 @@ inline constexpr std::size_t kWorkClassCount = 4;
 template <typename Item>
 class FairQueue {
  public:
-  static constexpr std::array<double, kWorkClassCount> kClassWeights = {40, 20, 3, 2};
+  using ClassWeights = std::array<double, kWorkClassCount>;
+  static constexpr ClassWeights kClassWeights = {40, 20, 3, 2};
 
   // The class that would first finish an item of `typical_cost` is served, so urgent classes go
   // first until they exceed their share.
-  explicit FairQueue(double typical_cost) : typical_cost_(typical_cost) {}
+  explicit FairQueue(double typical_cost, const ClassWeights& weights = kClassWeights)
+      : typical_cost_(typical_cost), weights_(weights) {}
 
   [[nodiscard]] bool empty() const { return item_count_ == 0; }
 
@@ -62,8 +64,7 @@ class FairQueue {
     WorkClass* chosen = nullptr;
     double earliest_time = HUGE_VAL;
     for (std::size_t index = 0; index <= get_class_index(lowest_priority); ++index) {
-      const double finish_time =
-          classes_[index].virtual_time + typical_cost_ / kClassWeights[index];
+      const double finish_time = classes_[index].virtual_time + typical_cost_ / weights_[index];
       if (!classes_[index].lanes.empty() && finish_time < earliest_time) {
         earliest_time = finish_time;
         chosen = &classes_[index];
@@ -86,7 +87,7 @@ class FairQueue {
   // Records that an item has used `cost` of the resource.
   void charge_cost(Priority priority, PrincipalId principal, double cost, TimePoint now) {
     const std::size_t index = get_class_index(priority);
-    classes_[index].virtual_time += cost / kClassWeights[index];
+    classes_[index].virtual_time += cost / weights_[index];
     classes_[index].history.add_usage(principal, cost, now);
   }
 
@@ -125,6 +126,7 @@ class FairQueue {
   }
 
   double typical_cost_;
+  ClassWeights weights_;
   std::array<WorkClass, kWorkClassCount> classes_;
   double virtual_time_ = 0;  // Of the class that was served last.
   std::size_t item_count_ = 0;

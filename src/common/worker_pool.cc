@@ -22,6 +22,9 @@ namespace {
 // Charged when a job starts, so that threads that become free together serve different classes.
 constexpr Duration kMinJobCost = std::chrono::microseconds(50);
 constexpr double kTypicalJobSeconds = 0.002;
+// Queries get as much as seals. An overload thus delays the seals, which withholds the feeds'
+// credit, instead of the answers about sealed windows.
+constexpr std::array<double, kWorkClassCount> kWorkerClassWeights = {40, 20, 20, 2};
 
 bool is_background(Priority priority) { return priority == Priority::kBackgroundQuery; }
 
@@ -307,7 +310,7 @@ class WorkerPool::State {
   std::size_t idle_count_ = 0;    // Workers that wait for a wakeup that has not been posted.
   std::size_t waking_count_ = 0;  // Workers whose wakeup has been posted.
   std::size_t queued_job_count_ = 0;
-  FairQueue<std::shared_ptr<JobGroup>> queue_{kTypicalJobSeconds};
+  FairQueue<std::shared_ptr<JobGroup>> queue_{kTypicalJobSeconds, kWorkerClassWeights};
   std::array<ClassStatistics, kWorkClassCount> statistics_;
   std::ptrdiff_t unfinished_foreground_count_ = 0;
   std::ptrdiff_t unfinished_background_count_ = 0;

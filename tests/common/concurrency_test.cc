@@ -89,6 +89,28 @@ TEST(WorkerPoolTest, SaturatedIngestDoesNotStarveOtherClasses) {
   workers.stop();
 }
 
+TEST(WorkerPoolTest, SaturatedSealsLeaveQueriesAnEqualShare) {
+  constexpr int kJobCount = 400'000;
+  std::atomic<int> job_count = 0;
+  std::atomic<int> query_count = 0;
+  WorkerPool workers(1);
+  std::function<void(Priority)> repeat_job = [&](Priority priority) {
+    workers.post(priority, [&, priority] {
+      query_count += priority == Priority::kQuery ? 1 : 0;
+      if (++job_count < kJobCount) {
+        repeat_job(priority);
+      }
+    });
+  };
+  workers.post(Priority::kIngest, [&] {
+    repeat_job(Priority::kSeal);
+    repeat_job(Priority::kQuery);
+  });
+  EXPECT_TRUE(wait_until([&] { return job_count >= kJobCount; }));
+  workers.stop();
+  EXPECT_GT(query_count, kJobCount / 4);
+}
+
 TEST(WorkerPoolTest, QueueingDelayIncludesCallsThatHaveNotStarted) {
   std::latch measured(1);
   WorkerPool workers(1);
