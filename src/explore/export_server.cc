@@ -60,22 +60,13 @@ Task<Result<ExportServer::ReaderPtr>> ExportServer::get_reader(const wire::Expor
   const SessionKey key(request.export_id(), request.shard().tiles());
   if (const auto entry = sessions_.find(key); entry != sessions_.end()) {
     entry->second->was_used = true;
-    co_return co_await entry->second->reader.wait();
+    co_return entry->second->reader;
   }
-  const auto session = std::make_shared<Session>();
-  sessions_.emplace(key, session);
-  Result<ReaderPtr> reader = co_await open_reader(request);
-  session->reader.set_value(reader);
-  if (reader) {
-    spawn_task(executor_, expire_session(key, session));
-  } else {
-    sessions_.erase(key);
-  }
-  co_return reader;
+  co_return co_await opening_sessions_.run_task(key, open_session(key, request));
 }
 
-Task<Result<ExportServer::ReaderPtr>> ExportServer::open_reader(
-    const wire::ExportRequest& request) {
+Task<Result<ExportServer::ReaderPtr>> ExportServer::open_session(
+    SessionKey key, const wire::ExportRequest& request) {
   TRAFMAT_CO_ASSIGN(const QueryOptions filters, decode_query_options(request.filters()));
   TRAFMAT_CO_ASSIGN(const TileSet tiles, decode_tile_set(request.shard().tiles()));
   TRAFMAT_CO_ASSIGN(
@@ -85,6 +76,8 @@ Task<Result<ExportServer::ReaderPtr>> ExportServer::open_reader(
                                 request.swaps_bytes()};
   TRAFMAT_CO_ASSIGN(ReaderPtr reader,
                     co_await open_layer_reader(std::move(layers), selection, context_));
+  const auto session = sessions_[key] = std::make_shared<Session>(Session{reader});
+  spawn_task(executor_, expire_session(key, session));
   co_return reader;
 }
 
@@ -92,7 +85,7 @@ Task<> ExportServer::expire_session(SessionKey key, std::weak_ptr<Session> weak_
   while (!weak_session.expired()) {
     co_await sleep_for(kIdleCheckInterval);
     if (const std::shared_ptr<Session> session = weak_session.lock()) {
-      const bool has_running_request = session->reader.get_value()->use_count() > 1;
+      const bool has_running_request = session->reader.use_count() > 1;
       if (!std::exchange(session->was_used, has_running_request)) {
         sessions_.erase(key);
       }

@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "common/future.h"
+#include "common/single_flight.h"
 #include "evaluate/job_context.h"
 #include "explore/export_protocol.h"
 #include "explore/link_reader.h"
@@ -28,7 +28,7 @@ class ExportServer {
   using SessionKey = std::pair<std::uint64_t, std::string>;  // The export id and the tiles.
 
   struct Session {
-    Future<Result<ReaderPtr>> reader;
+    ReaderPtr reader;
     bool was_used = true;  // Since the last idle check.
   };
 
@@ -37,13 +37,14 @@ class ExportServer {
   Task<Response> handle_close(wire::ExportRequest request);
 
   Task<Result<ReaderPtr>> get_reader(const wire::ExportRequest& request);
-  Task<Result<ReaderPtr>> open_reader(const wire::ExportRequest& request);
+  Task<Result<ReaderPtr>> open_session(SessionKey key, const wire::ExportRequest& request);
   Task<> expire_session(SessionKey key, std::weak_ptr<Session> weak_session);
 
   JobContext context_;
   LayerSource& layers_;
   Executor executor_;
   std::map<SessionKey, std::shared_ptr<Session>> sessions_;
+  SingleFlight<SessionKey, Result<ReaderPtr>> opening_sessions_;
 };
 
 }  // namespace trafmat

@@ -133,7 +133,14 @@ class LayerLinkReader final : public LinkReader {
       next.layers.set_value(sums ? Result<Layers>(sums->back()) : sums.error());
     }
     if (sums && reuses_previous) {
-      TRAFMAT_CO_ASSIGN(sums->emplace_back(), co_await previous.layers.wait());
+      Result<Layers> sum = co_await previous.layers.wait();
+      // The read that computed it may have been cancelled.
+      if (!sum.ok()) {
+        TRAFMAT_CO_ASSIGN(const std::vector<Layers> repeated,
+                          co_await map_jobs<Layers>({previous.job_range, 1}, consolidate_layers));
+        sum = repeated.front();
+      }
+      sums->push_back(std::move(*sum));
     }
     co_return sums;
   }

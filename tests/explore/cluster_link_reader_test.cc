@@ -27,10 +27,15 @@ struct FakeLayerSource final : LayerSource {
                                                      Priority /*priority*/) override {
     const LayerPtr part = filter_layer(reference::build_layer(links), tiles);
     ++acquired_count;
+    while (is_blocked) {
+      TRAFMAT_CO_TRY(check_not_cancelled());
+      co_await sleep_for(std::chrono::milliseconds(5));
+    }
     co_return std::vector{LayerPtr(part.get(), [part, this](const Layer*) { ++released_count; })};
   }
 
   reference::Links links;
+  std::atomic<bool> is_blocked = false;
   std::atomic<int> acquired_count = 0;
   std::atomic<int> released_count = 0;
 };
@@ -72,6 +77,32 @@ TEST_F(ClusterLinkReaderTest, ReadingContinuesAfterAShardCrashes) {
   cluster_.stop_node(2);
   cluster_.wait_until_converged();
   expect_whole_matrix(reader);
+}
+
+TEST_F(ClusterLinkReaderTest, CancelledReadDoesNotFailOneThatSharesItsSessions) {
+  ClusterLinkReader reader = make_reader(kPacketCount);
+  const Executor executor = node_.context.runtime.get_next_executor();
+  const WorkContextPtr context = WorkContext::create({.priority = Priority::kQuery});
+  const auto wait_for_requests = [&](double count) {
+    for (const NodeId node : {0, 1, 2}) {
+      const prometheus::Counter& requests = cluster_.get_node(node).context.metrics.get_counter(
+          "rpc_requests_total", "RPC requests received.", {{"method", "export.read"}});
+      ASSERT_TRUE(wait_until([&] { return requests.Value() >= count; }));
+    }
+  };
+  cluster_.wait_until_converged();
+  source_.is_blocked = true;
+  const auto first = start_task(bind_work_context(executor, context), reader.read_links({}));
+  wait_for_requests(1);
+  const auto second = start_task(executor, reader.read_links({}));
+  wait_for_requests(2);
+  context->cancel();
+  // Lets the cancellation reach the shards.
+  node_.run_blocking(second.wait_for(std::chrono::milliseconds(500)));
+  source_.is_blocked = false;
+  ASSERT_TRUE(wait_until([&] { return first.is_ready() && second.is_ready(); }));
+  ASSERT_OK(second.get_value());
+  EXPECT_EQ(reference::sum_links(reference::list_links(*second.get_value())), source_.links);
 }
 
 TEST_F(ClusterLinkReaderTest, MissingPacketsAreAnErrorInsteadOfAPartialExport) {

@@ -138,6 +138,20 @@ TEST(MatrixExportTest, LargeRowIsWrittenInBoundedParts) {
   EXPECT_NEAR(sink.size.estimated_bytes, sink.text.size(), 0.1 * sink.text.size());
 }
 
+TEST(MatrixExportTest, CancelledReadDoesNotFailTheNextOne) {
+  ServiceContext context(1, 1, kSmallMemoryLimit);
+  const JobContext jobs{context.workers, context.memory, Priority::kQuery};
+  const auto reader =
+      context.runtime.run_blocking(open_layer_reader({make_row_layer(100)}, {}, jobs));
+  ASSERT_OK(reader);
+  const WorkContextPtr cancelled = WorkContext::create({.is_cancelled = true});
+  EXPECT_FALSE(
+      context.runtime.run_blocking(run_in_context(cancelled, (*reader)->read_links({}))).ok());
+  const auto layers = context.runtime.run_blocking((*reader)->read_links({}));
+  ASSERT_OK(layers);
+  EXPECT_EQ(count_stored_links(*layers), 100);
+}
+
 TEST(MatrixExportTest, SinkErrorEndsTheExport) {
   StringSink sink;
   sink.capacity = 100'000;
