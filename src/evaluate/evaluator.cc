@@ -37,7 +37,8 @@ class ClusterEvaluator final : public Evaluator {
   Task<Result<Summary>> evaluate(Cut cut, QueryOptions options, Priority priority) override {
     TRAFMAT_CO_TRY(validate_query_options(options));
     const TimePoint start_time = Clock::now();
-    const JobContext job_context{context_.workers, context_.memory, priority};
+    const JobContext job_context{context_.workers, context_.memory, priority,
+                                 layers_.get_evaluation_spills()};
     CutShards shards(cluster_, layers_, cut, job_context, config_);
     Result<Evaluation> result =
         co_await shards.run_attempts([&](const ShardPlan& plan, TimePoint deadline) {

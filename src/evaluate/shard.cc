@@ -9,6 +9,7 @@
 #include "matrix/column_sum.h"
 #include "matrix/heavy_links.h"
 #include "matrix/packed_links.h"
+#include "tile/layers/parallel_layers.h"
 
 namespace trafmat {
 namespace {
@@ -60,6 +61,8 @@ LinkTotals scan_slices(const std::vector<LayerPtr>& slices, const LinkSelector& 
   return totals;
 }
 
+using MessageSink = std::function<void(const std::vector<TotalsMessages>&)>;
+
 // Gathers the output of the encoders of one round and moves its memory charge from the round's
 // reservation to the messages. Thread-safe.
 class RoundOutput {
@@ -88,9 +91,9 @@ class RoundOutput {
   std::vector<TotalsMessages> messages_;
 };
 
-// Sends the selected candidates of `sketch` to `output`. Returns the hashes that remain.
+// Sends the selected candidates of `sketch` to `add_messages`. Returns the hashes that remain.
 AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const ExchangeRound& round,
-                                  RoundOutput& output) {
+                                  const MessageSink& add_messages) {
   const AddressRangeSet& selected = round.selected_hashes[axis];
   // Removing candidates from a single range would only make it slower to match.
   if (sketch == nullptr || selected.get_ranges().size() <= 1) {
@@ -102,7 +105,7 @@ AddressRangeSet encode_candidates(const AxisSketch* sketch, Axis axis, const Exc
     encoder.add_totals(hash, totals);
     encoded.push_back({hash, hash});
   }
-  output.add_messages(std::move(encoder).finish_messages());
+  add_messages(std::move(encoder).finish_messages());
   return selected.get_difference(AddressRangeSet(std::move(encoded)));
 }
 
@@ -131,12 +134,12 @@ class SliceEncoder {
     selector_.append_selected_links(links, selected_);
   }
 
-  void finish_messages(RoundOutput& output) {
+  void finish_messages(const MessageSink& add_messages) {
     DuplicateFinder finder;
     stream_distinct_links(selected_, finder,
                           [this](const LinkColumns& links) { encode_links(links); });
     if (encoder_) {
-      output.add_messages(std::move(*encoder_).finish_messages());
+      add_messages(std::move(*encoder_).finish_messages());
     }
   }
 
@@ -249,13 +252,38 @@ std::size_t Shard::estimate_round_bytes(const ExchangeRound& round) const {
 
 Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRound& round,
                                                                 MemoryReservation reservation) {
+  // Reading spilled layers again for each round would take time quadratic in their links.
+  if (round.combined_round && context_.spills != nullptr &&
+      std::ranges::any_of(layers_, is_spilled)) {
+    spilled_totals_ = std::make_unique<SpilledTotals>(*context_.spills, context_.memory,
+                                                      round.combined_round->partition_boundaries);
+    TRAFMAT_CO_TRY(co_await encode_totals(
+        *round.combined_round,
+        std::bind_front(&SpilledTotals::add_messages, spilled_totals_.get())));
+  }
   RoundOutput output(round.get_reducer_count(), context_.memory, std::move(reservation));
+  if (spilled_totals_ && spilled_totals_->has_round(round)) {
+    const auto messages = co_await map_in_parallel<TotalsMessages>(
+        context_.workers, context_.priority, round.get_reducer_count(), [&](std::size_t reducer) {
+          return spilled_totals_->take_messages(round.partition_boundaries[reducer]);
+        });
+    if (messages.ok()) {
+      output.add_messages(*messages);
+      co_return output.take_messages();
+    }
+  }
+  spilled_totals_.reset();
+  TRAFMAT_CO_TRY(
+      co_await encode_totals(round, std::bind_front(&RoundOutput::add_messages, &output)));
+  co_return output.take_messages();
+}
 
+Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_messages) {
   std::vector<LinkSelector> selectors;
   const auto create_selectors = [&] {
     for (const Axis axis : kAxes) {
       selectors.emplace_back(get_projection(axis),
-                             encode_candidates(sketches_[axis].get(), axis, round, output));
+                             encode_candidates(sketches_[axis].get(), axis, round, add_messages));
     }
     return !std::ranges::all_of(selectors, &AddressRangeSet::empty, &LinkSelector::get_accepted);
   };
@@ -286,11 +314,10 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
       stream_each_layer(selected, make_consumer(&SliceEncoder::add_distinct_links));
     }
     for (SliceEncoder& encoder : encoders) {
-      encoder.finish_messages(output);
+      encoder.finish_messages(add_messages);
     }
   };
-  TRAFMAT_CO_TRY(co_await run_pass({create_selectors, encode_piece, [] {}}));
-  co_return output.take_messages();
+  co_return co_await run_pass({create_selectors, encode_piece, [] {}});
 }
 
 std::vector<LayerPtr> Shard::preselect_links(const Piece& piece,

@@ -14,6 +14,7 @@
 #include "evaluate/exchange_plan.h"
 #include "evaluate/job_context.h"
 #include "evaluate/shard_report.h"
+#include "evaluate/spilled_totals.h"
 #include "evaluate/totals_format.h"
 #include "matrix/key_range.h"
 #include "matrix/link_selector.h"
@@ -47,7 +48,8 @@ class Shard {
   [[nodiscard]] std::size_t estimate_round_bytes(const ExchangeRound& round) const;
 
   // Returns the exact totals in this shard of the addresses that `round` selects, indexed by
-  // reducer. The messages replace `reservation` and stay charged to the memory budget until they
+  // reducer. A shard with spilled layers spills those of round.combined_round for later calls.
+  // The messages replace `reservation` and stay charged to the memory budget until they
   // are destroyed.
   Task<Result<std::vector<TotalsMessages>>> collect_totals(const ExchangeRound& round,
                                                            MemoryReservation reservation);
@@ -77,6 +79,9 @@ class Shard {
   [[nodiscard]] std::vector<LayerPtr> preselect_links(const Piece& piece,
                                                       const std::vector<LayerPtr>& slices) const;
   [[nodiscard]] std::size_t get_max_round_bytes() const;
+  // Calls `add_messages`, on several threads, with messages for each reducer of `round`.
+  Task<Status> encode_totals(const ExchangeRound& round,
+                             std::function<void(const std::vector<TotalsMessages>&)> add_messages);
   void create_pieces();
   void create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
@@ -96,6 +101,8 @@ class Shard {
   PerAxis<double> dominant_shares_ = {};
   MemoryReservation sketch_reservation_;
   std::uint64_t link_count_ = 0;
+
+  std::unique_ptr<SpilledTotals> spilled_totals_;  // Of the latest combined round.
 };
 
 }  // namespace trafmat

@@ -90,7 +90,8 @@ ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
 }
 
 JobContext ShardServer::make_job_context(std::uint32_t wire_priority) const {
-  return {context_.workers, context_.memory, decode_evaluation_priority(wire_priority)};
+  return {context_.workers, context_.memory, decode_evaluation_priority(wire_priority),
+          layers_.get_evaluation_spills()};
 }
 
 Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(

@@ -34,16 +34,18 @@ RpcResult<wire::EvaluationFetchResponse> TotalsOutbox::take_messages(
     const std::size_t message_count = messages.size();
     const std::size_t end_bytes =
         request.page_bytes() == 0 ? SIZE_MAX : byte_count + request.page_bytes();
-    for (; !messages.empty() && byte_count < end_bytes; messages.pop_back()) {
+    for (; !messages.empty() && byte_count < end_bytes &&
+           response.attachments.size() < kMaxRpcAttachmentCount;
+         messages.pop_back()) {
       byte_count += messages.back().size();
       response.attachments.push_back(std::move(messages.back()));
     }
     response.message.add_message_counts(message_count - messages.size());
-    if (messages.empty()) {
-      messages_by_reducer.erase(entry);
-    } else {
+    if (!messages.empty()) {
       response.message.set_has_more(true);
+      break;
     }
+    messages_by_reducer.erase(entry);
   }
   reservation.shrink_to(reservation.size() - std::min(reservation.size(), byte_count));
   return response;
@@ -85,35 +87,50 @@ Task<Result<FetchedTotals>> fetch_reducer_totals(ClusterView& cluster,
 
 Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudget& memory,
                                                 wire::EvaluationFetchRequest request) {
-  const std::vector<NodeId> nodes(request.route().shard_nodes().begin(),
-                                  request.route().shard_nodes().end());
-  *request.mutable_reducer_indexes() = request.route().reducer_indexes();
+  const TimePoint deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms());
+  const wire::EvaluationRoute route = request.route();
   request.clear_route();
   request.clear_page_bytes();
-  TRAFMAT_CO_ASSIGN(
-      auto responses,
-      co_await CallGroup::call_nodes(
-          cluster, nodes, kFetchTotalsMethod, [&](std::size_t) -> const auto& { return request; },
-          {.deadline = Clock::now() + std::chrono::milliseconds(request.timeout_ms()),
-           .connection_index = choose_fetch_connection(request)}));
+  std::vector<NodeId> nodes(route.shard_nodes().begin(), route.shard_nodes().end());
+  std::map<NodeId, int> served_counts;  // The reducers whose messages have all arrived.
+  const auto make_fetch = [&](std::size_t index) -> const auto& {
+    request.mutable_reducer_indexes()->Assign(
+        route.reducer_indexes().begin() + served_counts[nodes[index]],
+        route.reducer_indexes().end());
+    return request;
+  };
   TotalsOutbox outbox;
   std::size_t byte_count = 0;
-  for (auto& [response, attachments] : responses) {
-    const auto& counts = response.message_counts();
-    if (counts.size() != request.reducer_indexes_size() ||
-        std::accumulate(counts.begin(), counts.end(), std::size_t{0}) != attachments.size()) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "message_counts do not match reducer_count={} and attachment_count={}",
-                           request.reducer_indexes_size(), attachments.size());
-    }
-    auto message = attachments.begin();
-    for (int index = 0; index < counts.size(); ++index) {
-      TotalsMessages& messages = outbox.messages_by_reducer[request.reducer_indexes(index)];
-      for (const auto end = message + counts[index]; message != end; ++message) {
-        byte_count += message->size();
-        messages.push_back(std::move(*message));
+  while (!nodes.empty()) {
+    TRAFMAT_CO_ASSIGN(auto responses, co_await CallGroup::call_nodes(
+                                          cluster, nodes, kFetchTotalsMethod, make_fetch,
+                                          {.deadline = deadline,
+                                           .connection_index = choose_fetch_connection(request)}));
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      auto& [response, attachments] = responses[index];
+      int& served_count = served_counts[nodes[index]];
+      const int reducer_count = route.reducer_indexes_size() - served_count;
+      const auto& counts = response.message_counts();
+      if (counts.empty() || counts.size() > reducer_count ||
+          (counts.size() < reducer_count && !response.has_more()) ||
+          std::accumulate(counts.begin(), counts.end(), std::size_t{0}) != attachments.size()) {
+        co_return make_error(ErrorCode::kInvalidArgument,
+                             "message_counts do not match reducer_count={} and attachment_count={}",
+                             reducer_count, attachments.size());
       }
+      auto message = attachments.begin();
+      for (const std::uint32_t count : counts) {
+        TotalsMessages& messages =
+            outbox.messages_by_reducer[route.reducer_indexes(served_count++)];
+        for (const auto end = message + count; message != end; ++message) {
+          byte_count += message->size();
+          messages.push_back(std::move(*message));
+        }
+      }
+      served_count -= response.has_more() ? 1 : 0;
     }
+    std::erase_if(nodes,
+                  [&](NodeId node) { return served_counts[node] == route.reducer_indexes_size(); });
   }
   outbox.reservation = memory.force_reserve(byte_count);
   co_return outbox;

@@ -31,7 +31,8 @@ Task<Result<FetchedTotals>> fetch_reducer_totals(ClusterView& cluster,
                                                  wire::EvaluationReduceRequest request,
                                                  TimePoint deadline);
 
-// Fetches the messages of all reducers of request.route(), with one call to each of its shards.
+// Fetches the messages of all reducers of request.route(), with one call to each of its shards
+// unless they exceed the attachments of a response.
 Task<Result<TotalsOutbox>> fetch_relayed_totals(ClusterView& cluster, MemoryBudget& memory,
                                                 wire::EvaluationFetchRequest request);
 

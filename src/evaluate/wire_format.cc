@@ -174,6 +174,9 @@ wire::EvaluationRound encode_exchange_round(const ExchangeRound& round) {
   message.mutable_partition_boundaries()->Add(round.partition_boundaries.begin(),
                                               round.partition_boundaries.end());
   message.set_entries_per_link(round.entries_per_link);
+  if (round.combined_round) {
+    *message.mutable_combined_round() = encode_exchange_round(*round.combined_round);
+  }
   return message;
 }
 
@@ -191,6 +194,10 @@ Result<ExchangeRound> decode_exchange_round(const wire::EvaluationRound& message
     TRAFMAT_ASSIGN(const AddressRangeSet hashes, decode_ranges(message.axes(axis)));
     round.selected_hashes[axis] =
         restrict_to_partitions(hashes, axis, boundaries.front(), boundaries.back());
+  }
+  if (message.has_combined_round()) {
+    TRAFMAT_ASSIGN(ExchangeRound combined, decode_exchange_round(message.combined_round()));
+    round.combined_round = std::make_shared<const ExchangeRound>(std::move(combined));
   }
   return round;
 }

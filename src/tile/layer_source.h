@@ -14,6 +14,8 @@
 
 namespace trafmat {
 
+class SpillDirectory;
+
 // The read interface of the hierarchy.
 class LayerSource {
  public:
@@ -44,6 +46,9 @@ class LayerSource {
   [[nodiscard]] virtual PlacementPtr find_previous_owners(const Cut& /*cut*/) const {
     return nullptr;
   }
+
+  // Returns where evaluations may spill their intermediate results, or null.
+  [[nodiscard]] virtual SpillDirectory* get_evaluation_spills() { return nullptr; }
 };
 
 }  // namespace trafmat

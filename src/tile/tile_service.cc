@@ -155,6 +155,8 @@ struct TileService::Components {
   TileOwner owner;
   MovePreparer preparer{executor, cluster, store, owner, handoff_client};
   PlacementHistory history{config.previous_owner_timeout};
+  // Apart from the compactor's, because a file lasts as long as any of its contents.
+  SpillDirectory evaluation_spills{config.spill_directory};
   bool was_rebuilding = false;  // At the previous maintenance.
 };
 
@@ -198,6 +200,8 @@ PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
   return components_->history.find_placement(*components_->cluster.get_placement(), cut,
                                              is_required, Clock::now());
 }
+
+SpillDirectory* TileService::get_evaluation_spills() { return &components_->evaluation_spills; }
 
 bool TileService::has_credit(FeedId feed) const {
   return components_->distributor.has_credit(feed);

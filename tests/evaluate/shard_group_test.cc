@@ -212,5 +212,47 @@ TEST_F(ShardGroupTest, OptionsOutOfRangeAreRefused) {
   }
 }
 
+TEST(SpilledExchangeTest, ManyRoundsReadSpilledLayersOnlyAFewTimes) {
+  ServiceContext context(1, 2, std::size_t{1} << 30);
+  std::mt19937_64 random(1);
+  const std::vector<LayerPtr> layers = reference::generate_layers(Shape::kScan, 3, 300'000, random);
+  ShardLayers shards = split_layers(layers, {.shard_count = 3});
+  std::size_t stored_bytes = 0;
+  std::atomic<std::size_t> read_bytes = 0;
+  for (std::vector<LayerPtr>& shard : shards) {
+    for (LayerPtr& layer : shard) {
+      const LayerPtr packed = pack_layer(layer);
+      std::vector<LayerChunk> chunks;
+      for (const LayerChunk& chunk : packed->get_chunks()) {
+        const SharedBytes bytes = chunk.get_packed_links().read_bytes().value();
+        stored_bytes += bytes.size();
+        chunks.push_back(chunk.get_packed_links().relocate_bytes(
+            [bytes, &read_bytes](std::size_t offset, std::size_t length) -> Result<SharedBytes> {
+              read_bytes += length;
+              return bytes.slice(offset, length);
+            }));
+      }
+      layer = std::make_shared<const Layer>(std::move(chunks));
+    }
+  }
+  // Returns the number of passes over the layers.
+  const auto check_evaluation = [&](const std::filesystem::path& path, QueryOptions options) {
+    SpillDirectory spills(path);
+    const JobContext jobs{context.workers, context.memory, Priority::kQuery, &spills};
+    SimulatedShardGroup group(shards, options, jobs, 8'000);
+    read_bytes = 0;
+    const Evaluation evaluation =
+        context.runtime.run_blocking(evaluate_shards(group, options, jobs)).value();
+    EXPECT_EQ(evaluation.summary,
+              reference::summarize_links(reference::list_links(layers), options));
+    return read_bytes / stored_bytes;
+  };
+  const TemporaryDirectory directory;
+  check_evaluation(directory.get_path(), {.top_count = 1000});
+  EXPECT_LE(check_evaluation(directory.get_path(), {.count_unique_addresses = true}), 8);
+  // Without a directory every write fails, and each round reads the layers.
+  EXPECT_GT(check_evaluation({}, {.count_unique_addresses = true}), 20);
+}
+
 }  // namespace
 }  // namespace trafmat

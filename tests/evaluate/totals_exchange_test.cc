@@ -7,6 +7,7 @@
 
 #include "common/service_context.h"
 #include "evaluate/totals_encoder.h"
+#include "evaluate/totals_outbox.h"
 #include "evaluate/totals_reducer.h"
 #include "evaluate/wire_format.h"
 
@@ -157,6 +158,25 @@ TEST(TotalsExchangeTest, MalformedControlMessagesAreRefused) {
   report.bounds[kSourceAxis].heavy_buckets.push_back({1U << kMinBucketBits, {1, 1}});
   EXPECT_FALSE(decode_shard_report(encode_shard_report(report)).ok());
   EXPECT_FALSE(decode_exchange_round(encode_exchange_round({.partition_boundaries = {2, 1}})).ok());
+}
+
+TEST(TotalsOutboxTest, ResponsesStayWithinTheAttachmentLimit) {
+  TotalsOutbox outbox;
+  wire::EvaluationFetchRequest request;
+  for (std::uint32_t reducer = 0; reducer < 3; ++reducer) {
+    outbox.messages_by_reducer[reducer].resize(10'000, SharedBytes::from_string("totals"));
+    request.add_reducer_indexes(reducer);
+  }
+  const auto first = outbox.take_messages(request).value();
+  ASSERT_EQ(first.attachments.size(), kMaxRpcAttachmentCount);
+  EXPECT_TRUE(first.message.has_more());
+  EXPECT_EQ(first.message.message_counts_size(), 2);
+
+  request.mutable_reducer_indexes()->erase(request.reducer_indexes().begin());
+  const auto second = outbox.take_messages(request).value();
+  EXPECT_EQ(second.attachments.size(), 30'000 - kMaxRpcAttachmentCount);
+  EXPECT_FALSE(second.message.has_more());
+  EXPECT_TRUE(outbox.messages_by_reducer.empty());
 }
 
 }  // namespace

@@ -104,6 +104,13 @@ Result<std::shared_ptr<SpillDirectory::File>> SpillDirectory::get_writable_file(
   return file;
 }
 
+Result<SpillDirectory::BytesReader> SpillDirectory::spill_bytes(ByteSpan bytes) {
+  TRAFMAT_ASSIGN(const std::shared_ptr<File> file, get_writable_file());
+  TRAFMAT_ASSIGN(Extent extent, file->append_bytes(bytes));
+  return BytesReader(
+      [file, extent = std::move(extent)] { return file->read_bytes(extent, 0, extent.size); });
+}
+
 Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
                                              const std::function<void()>& on_read_error) {
   TRAFMAT_ASSIGN(const std::shared_ptr<File> file, get_writable_file());

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <utility>
 
+#include "common/bytes.h"
 #include "common/result.h"
 #include "matrix/layer.h"
 
@@ -22,6 +23,10 @@ class SpillDirectory {
   // Returns a packed layer equal to `layer` whose blocks are read from a file, and verified, on
   // each access. `on_read_error` runs on the reading thread if that fails. Blocks while writing.
   Result<LayerPtr> spill_layer(const Layer& layer, const std::function<void()>& on_read_error);
+
+  // Returns a function that reads and verifies a copy of the non-empty `bytes`. Both block.
+  using BytesReader = std::function<Result<SharedBytes>()>;
+  Result<BytesReader> spill_bytes(ByteSpan bytes);
 
   // The size of the files that still exist.
   [[nodiscard]] std::uint64_t get_spilled_bytes() const { return *spilled_bytes_; }
