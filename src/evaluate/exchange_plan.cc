@@ -82,27 +82,6 @@ std::vector<double> choose_reducer_weights(std::span<const ShardReport> reports,
   return weights;
 }
 
-// Sets combined_round in the first of each series of `rounds`, which select `hashes` together.
-void combine_rounds(const PerAxis<AddressRangeSet>& hashes, std::span<ExchangeRound> rounds) {
-  // Bounds the spill files of one shard to this multiple of the memory of a round.
-  constexpr std::size_t kMaxCombinedRoundCount = 16;
-  while (rounds.size() > kAxes.size()) {
-    const std::span series = rounds.first(std::min(rounds.size(), kMaxCombinedRoundCount));
-    rounds = rounds.subspan(series.size());
-    ExchangeRound combined{.partition_boundaries = {series.front().partition_boundaries.front()}};
-    std::vector<std::uint32_t>& boundaries = combined.partition_boundaries;
-    for (const ExchangeRound& round : series) {
-      boundaries.insert(boundaries.end(), round.partition_boundaries.begin() + 1,
-                        round.partition_boundaries.end());
-    }
-    for (const Axis axis : kAxes) {
-      combined.selected_hashes[axis] =
-          restrict_to_partitions(hashes[axis], axis, boundaries.front(), boundaries.back());
-    }
-    series.front().combined_round = std::make_shared<const ExchangeRound>(std::move(combined));
-  }
-}
-
 }  // namespace
 
 ExchangePlan plan_exchange(std::span<const ShardReport> reports, const QueryOptions& options) {
@@ -147,7 +126,15 @@ ExchangePlan plan_exchange(std::span<const ShardReport> reports, const QueryOpti
                          choose_reducer_weights(reports, static_cast<std::size_t>(reducer_count)));
     rounds[index].entries_per_link = round_entry_count / link_count;
   }
-  combine_rounds(hashes, rounds);
+  if (rounds.size() > kAxes.size()) {
+    ExchangeRound combined{hashes, {0}};
+    for (const ExchangeRound& round : rounds) {
+      combined.partition_boundaries.insert(combined.partition_boundaries.end(),
+                                           round.partition_boundaries.begin() + 1,
+                                           round.partition_boundaries.end());
+    }
+    rounds.front().combined_round = std::make_shared<const ExchangeRound>(std::move(combined));
+  }
   return {std::move(rounds), std::ranges::any_of(hashes, &AddressRangeSet::is_full)};
 }
 

@@ -17,8 +17,8 @@ struct ExchangeRound {
   // Increasing. Reducer i receives partitions [partition_boundaries[i], partition_boundaries[i+1]).
   std::vector<std::uint32_t> partition_boundaries;
   double entries_per_link = 0;  // An estimate, for memory reservations.
-  // If set, the union of this round and the next ones, with the reducers of each in turn. A shard
-  // may collect it in one pass.
+  // In the first of many rounds: their union, with the reducers of each in turn. It lets a shard
+  // collect several rounds in one pass.
   std::shared_ptr<const ExchangeRound> combined_round;
 
   [[nodiscard]] std::size_t get_reducer_count() const { return partition_boundaries.size() - 1; }

@@ -255,11 +255,10 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
   // Reading spilled layers again for each round would take time quadratic in their links.
   if (round.combined_round && context_.spills != nullptr &&
       std::ranges::any_of(layers_, is_spilled)) {
-    spilled_totals_ = std::make_unique<SpilledTotals>(*context_.spills, context_.memory,
-                                                      round.combined_round->partition_boundaries);
-    TRAFMAT_CO_TRY(co_await encode_totals(
-        *round.combined_round,
-        std::bind_front(&SpilledTotals::add_messages, spilled_totals_.get())));
+    combined_round_ = round.combined_round;
+  }
+  if (combined_round_ && !(spilled_totals_ && spilled_totals_->has_round(round))) {
+    TRAFMAT_CO_TRY(co_await spill_totals(round));
   }
   RoundOutput output(round.get_reducer_count(), context_.memory, std::move(reservation));
   if (spilled_totals_ && spilled_totals_->has_round(round)) {
@@ -272,10 +271,34 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
       co_return output.take_messages();
     }
   }
+  combined_round_.reset();
   spilled_totals_.reset();
   TRAFMAT_CO_TRY(
       co_await encode_totals(round, std::bind_front(&RoundOutput::add_messages, &output)));
   co_return output.take_messages();
+}
+
+Task<Status> Shard::spill_totals(const ExchangeRound& round) {
+  spilled_totals_.reset();
+  // Each piece yields about one message per reducer.
+  const auto max_reducer_count =
+      static_cast<std::ptrdiff_t>(context_.memory.get_limit_bytes() / kMemoryLimitDivisor /
+                                  SpilledTotals::kBytesPerMessage / pieces_.size());
+  const std::vector<std::uint32_t>& all_boundaries = combined_round_->partition_boundaries;
+  const auto begin = std::ranges::lower_bound(all_boundaries, round.partition_boundaries.front());
+  const auto end = begin + std::min(all_boundaries.end() - begin, max_reducer_count + 1);
+  if (end - begin < std::ssize(round.partition_boundaries)) {
+    co_return Status{};
+  }
+  ExchangeRound series{.partition_boundaries = {begin, end}};
+  for (const Axis axis : kAxes) {
+    series.selected_hashes[axis] =
+        restrict_to_partitions(combined_round_->selected_hashes[axis], axis, *begin, *(end - 1));
+  }
+  spilled_totals_ = std::make_unique<SpilledTotals>(*context_.spills, context_.memory,
+                                                    series.partition_boundaries);
+  co_return co_await encode_totals(
+      series, std::bind_front(&SpilledTotals::add_messages, spilled_totals_.get()));
 }
 
 Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_messages) {

@@ -82,6 +82,8 @@ class Shard {
   // Calls `add_messages`, on several threads, with messages for each reducer of `round`.
   Task<Status> encode_totals(const ExchangeRound& round,
                              std::function<void(const std::vector<TotalsMessages>&)> add_messages);
+  // Sets spilled_totals_ to the totals of `round` and of as many later rounds as it can index.
+  Task<Status> spill_totals(const ExchangeRound& round);
   void create_pieces();
   void create_sketches();
   Result<std::vector<LayerPtr>> load_slices(Piece& piece) const;
@@ -102,7 +104,8 @@ class Shard {
   MemoryReservation sketch_reservation_;
   std::uint64_t link_count_ = 0;
 
-  std::unique_ptr<SpilledTotals> spilled_totals_;  // Of the latest combined round.
+  std::shared_ptr<const ExchangeRound> combined_round_;  // Null unless totals are spilled.
+  std::unique_ptr<SpilledTotals> spilled_totals_;
 };
 
 }  // namespace trafmat

@@ -4,11 +4,6 @@
 #include <utility>
 
 namespace trafmat {
-namespace {
-
-constexpr std::size_t kBytesPerReader = 160;
-
-}  // namespace
 
 SpilledTotals::SpilledTotals(SpillDirectory& directory, MemoryBudget& memory,
                              std::vector<std::uint32_t> partition_boundaries)
@@ -31,7 +26,7 @@ void SpilledTotals::add_messages(const std::vector<TotalsMessages>& messages) {
       ++message_count;
     }
   }
-  MemoryReservation reservation = memory_.force_reserve(message_count * kBytesPerReader);
+  MemoryReservation reservation = memory_.force_reserve(message_count * kBytesPerMessage);
   const std::lock_guard lock(mutex_);
   reservations_.push_back(std::move(reservation));
 }

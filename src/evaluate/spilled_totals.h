@@ -17,7 +17,9 @@ namespace trafmat {
 // serves all those rounds. Thread-safe.
 class SpilledTotals {
  public:
-  // `partition_boundaries` are those of ExchangeRound::combined_round.
+  static constexpr std::size_t kBytesPerMessage = 160;  // Of memory.
+
+  // `partition_boundaries` are consecutive ones of ExchangeRound::combined_round.
   SpilledTotals(SpillDirectory& directory, MemoryBudget& memory,
                 std::vector<std::uint32_t> partition_boundaries);
 

@@ -236,9 +236,11 @@ TEST(SpilledExchangeTest, ManyRoundsReadSpilledLayersOnlyAFewTimes) {
     }
   }
   // Returns the number of passes over the layers.
-  const auto check_evaluation = [&](const std::filesystem::path& path, QueryOptions options) {
+  const auto check_evaluation = [&](const std::filesystem::path& path, const QueryOptions& options,
+                                    std::size_t memory_bytes = 1 << 30) {
+    MemoryBudget memory(memory_bytes);
     SpillDirectory spills(path);
-    const JobContext jobs{context.workers, context.memory, Priority::kQuery, &spills};
+    const JobContext jobs{context.workers, memory, Priority::kQuery, &spills};
     SimulatedShardGroup group(shards, options, jobs, 8'000);
     read_bytes = 0;
     const Evaluation evaluation =
@@ -250,6 +252,8 @@ TEST(SpilledExchangeTest, ManyRoundsReadSpilledLayersOnlyAFewTimes) {
   const TemporaryDirectory directory;
   check_evaluation(directory.get_path(), {.top_count = 1000});
   EXPECT_LE(check_evaluation(directory.get_path(), {.count_unique_addresses = true}), 8);
+  // This budget indexes only a few rounds at a time.
+  check_evaluation(directory.get_path(), {.count_unique_addresses = true}, 80'000);
   // Without a directory every write fails, and each round reads the layers.
   EXPECT_GT(check_evaluation({}, {.count_unique_addresses = true}), 20);
 }
