@@ -662,6 +662,7 @@ components:
         address: {$ref: "#/components/schemas/Prefix"}
         value: {$ref: "#/components/schemas/Count"}
         sampling_rate: {type: integer, minimum: 2}
+        mixed_rates: {type: boolean, description: The value counts the represented packets of feeds with different sampling rates}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
         feed: {$ref: "#/components/schemas/Id"}
@@ -704,7 +705,7 @@ components:
       allOf: [{$ref: "#/components/schemas/StepPoint"}]
       required: [error]
       properties:
-        error: {type: string, enum: [expired]}
+        error: {type: string, enum: [expired, not_sealed]}
     History:
       type: object
       required: [points]

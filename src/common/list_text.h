@@ -10,10 +10,16 @@
 namespace trafmat {
 
 // Returns the comma-separated items of `text`, without the white space around each. Keeps empty
-// items.
+// items. A "+" next to a comma counts as a space, which is how forms encode one in a URL.
 [[nodiscard]] inline std::vector<std::string> split_list(std::string_view text) {
   std::vector<std::string> items = absl::StrSplit(std::string(text), ',');
   for (std::string& item : items) {
+    if (&item != &items.front()) {
+      item.erase(0, item.find_first_not_of('+'));
+    }
+    if (&item != &items.back()) {
+      item.erase(item.find_last_not_of('+') + 1);
+    }
     absl::StripAsciiWhitespace(&item);
   }
   return items;

@@ -86,8 +86,7 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     const wire::OpenSessionRequest& request) {
   if (request.has_expected_sequence() && request.expected_sequence() != state_.get_end().sequence) {
     // The end of a replaced leader is stale, and the refusal is permanent.
-    TRAFMAT_CO_TRY(co_await wait_for_commit());
-    TRAFMAT_CO_TRY(co_await writer_->confirm_leadership());
+    TRAFMAT_CO_TRY(co_await confirm_end());
     co_return make_error(ErrorCode::kFenced, "another writer has appended, which fenced this one");
   }
   wire::OpenSessionResponse response;
@@ -99,8 +98,7 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   response.set_follows_live_input(checkpoint.is_from_live_input());
   state_changed_.notify_all();
 
-  TRAFMAT_CO_TRY(co_await wait_for_commit());
-  TRAFMAT_CO_TRY(co_await writer_->confirm_leadership());
+  TRAFMAT_CO_TRY(co_await confirm_end());
   if (!request.input_aliases().empty()) {
     TRAFMAT_CO_ASSIGN(const auto cursors,
                       co_await find_input_cursors(request, std::move(checkpoint)));
@@ -125,7 +123,7 @@ Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFra
         }
         if (const Status status = try_append_frame(request, record); status.ok()) {
           co_return co_await acknowledge_last_frame(record);
-        } else if (Clock::now() >= deadline) {
+        } else if (!is_retryable(status.error().code) || Clock::now() >= deadline) {
           co_return status.error();
         }
         co_await sleep_for(kAppendRetryInterval);
@@ -197,6 +195,11 @@ Task<Result<wire::BatchDecision>> FeedLeader::compare_frame(const FrameView& fra
     }
   }
   co_return decision;
+}
+
+Task<Status> FeedLeader::confirm_end() {
+  TRAFMAT_CO_TRY(co_await wait_for_commit());
+  co_return co_await writer_->confirm_leadership();
 }
 
 Task<> FeedLeader::wait_for_loss() {

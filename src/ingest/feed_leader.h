@@ -36,7 +36,7 @@ class FeedLeader {
   // Fences earlier sessions and waits until their accepted frames commit. Leaves cursor_key unset.
   Task<Result<wire::OpenSessionResponse>> open_session(const wire::OpenSessionRequest& request);
 
-  // Completes when the decision is durable.
+  // Completes when the decision is durable. Returns kNotFound if the feed is retired first.
   Task<Result<wire::BatchDecision>> append_frame(const wire::AppendFrameRequest& request,
                                                  const FrameRecord& record);
 
@@ -44,6 +44,9 @@ class FeedLeader {
   Task<Result<wire::BatchDecision>> check_batches(std::span<const BatchEntry> batches);
   // As check_batches, but see AppendFrameRequest::append_id.
   Task<Result<wire::BatchDecision>> compare_frame(const FrameView& frame, std::uint64_t append_id);
+
+  // Succeeds once every accepted frame has committed, unless a later epoch may have appended more.
+  Task<Status> confirm_end();
 
   // Returns when the epoch ends, after failing the frames that wait for a predecessor.
   Task<> wait_for_loss();

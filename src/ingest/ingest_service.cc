@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "cluster/unknown_feed.h"
+#include "common/retry.h"
 #include "ingest/batch_rules.h"
 #include "ingest/cluster_raw_pipeline.h"
 #include "ingest/feed_leader.h"
@@ -15,6 +16,7 @@ namespace {
 
 // Holding a request during a takeover saves its sender the backoff and a retransmission.
 constexpr Duration kTakeoverTimeout = std::chrono::milliseconds(500);
+constexpr Duration kMaxRecoveryRetryDelay = std::chrono::milliseconds(100);
 
 Result<std::vector<BatchEntry>> parse_batch_entries(const wire::CheckBatchesRequest& request) {
   std::vector<BatchEntry> entries;
@@ -52,9 +54,10 @@ Status check_credential(const Caller& caller, FeedId feed) {
 // Returns `refusal` unless `comparison` finds committed batches. A sender whose acknowledgement was
 // lost would otherwise send them to another feed.
 Task<RpcResult<wire::BatchDecision>> acknowledge_only_duplicates(
-    Task<Result<wire::BatchDecision>> comparison, Error refusal) {
+    FeedLeader& leader, Task<Result<wire::BatchDecision>> comparison, Error refusal) {
   TRAFMAT_CO_ASSIGN(auto decision, co_await std::move(comparison));
   if (decision.duplicate_count() == 0 && !decision.appended()) {
+    TRAFMAT_CO_TRY(co_await leader.confirm_end());
     co_return refusal;
   }
   co_return decision;
@@ -69,13 +72,15 @@ std::size_t choose_window_bytes(std::size_t budget_bytes) {
 }  // namespace
 
 IngestService::IngestService(ServiceContext& context, const AnonymizationKey& key,
-                             ClusterView& cluster, LogService& logs, IngestThrottle throttle)
+                             ClusterView& cluster, LogService& logs, IngestThrottle throttle,
+                             FeedStartTimeSource get_start_time)
     : context_(context),
       key_(key),
       builder_(key),
       cluster_(cluster),
       logs_(logs),
       throttle_(std::move(throttle)),
+      get_start_time_(std::move(get_start_time)),
       raw_frame_bytes_(context.metrics.get_counter(
           "ingest_raw_frame_bytes_total", "Bytes of raw headers from collectors without the key.")),
       executor_(context.runtime.get_next_executor()) {
@@ -150,12 +155,19 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_frame(
   const auto validate = [&] { return validate_record(request.message, bytes); };
   TRAFMAT_CO_ASSIGN(const FrameRecord record,
                     co_await run_ingest_job(context_.workers, bytes.size(), validate));
+  Result<wire::BatchDecision> outcome;
   if (const Status status = check_not_retired(*cluster_.get_placement(), request.message.feed());
       !status) {
-    co_return co_await acknowledge_only_duplicates(
-        leader->compare_frame(record.frame, request.message.append_id()), status.error());
+    outcome = status.error();
+  } else {
+    outcome = co_await leader->append_frame(request.message, record);
   }
-  TRAFMAT_CO_ASSIGN(auto decision, co_await leader->append_frame(request.message, record));
+  // The log also refuses a frame whose feed was retired while the frame was held back.
+  if (!outcome && outcome.error().code == ErrorCode::kNotFound) {
+    co_return co_await acknowledge_only_duplicates(
+        *leader, leader->compare_frame(record.frame, request.message.append_id()), outcome.error());
+  }
+  TRAFMAT_CO_ASSIGN(auto decision, std::move(outcome));
   decision.set_placement_version(cluster_.get_placement()->version);
   co_return decision;
 }
@@ -211,7 +223,8 @@ Task<RpcResult<wire::BatchDecision>> IngestService::check_batches(
   TRAFMAT_CO_ASSIGN(const auto entries, parse_batch_entries(request.message));
   if (const Status status = check_not_retired(*cluster_.get_placement(), request.message.feed());
       !status) {
-    co_return co_await acknowledge_only_duplicates(leader->check_batches(entries), status.error());
+    co_return co_await acknowledge_only_duplicates(*leader, leader->check_batches(entries),
+                                                   status.error());
   }
   TRAFMAT_CO_ASSIGN(auto decision, co_await leader->check_batches(entries));
   co_return decision;
@@ -219,7 +232,12 @@ Task<RpcResult<wire::BatchDecision>> IngestService::check_batches(
 
 Task<> IngestService::lead_feed(std::shared_ptr<LogWriter> writer) {
   const FeedId feed = writer->get_log();
-  Result<FeedState> state = FeedState::recover(writer->get_epoch(), writer->get_tail());
+  Result<FeedState> state = co_await retry_with_backoff(
+      kMaxRecoveryRetryDelay, [&] { return recover_feed_state(*writer); },
+      [&](const Error&, Duration) { return !writer->get_loss().is_ready(); });
+  if (writer->get_loss().is_ready()) {
+    co_return;
+  }
   if (!state.ok()) {
     leaders_[feed] = state.error();
     co_return;
@@ -231,6 +249,19 @@ Task<> IngestService::lead_feed(std::shared_ptr<LogWriter> writer) {
   co_await leader->wait_for_loss();
   std::erase_if(leaders_,
                 [&](const auto& entry) { return entry.second.ok() && *entry.second == leader; });
+}
+
+Task<Result<FeedState>> IngestService::recover_feed_state(const LogWriter& writer) {
+  // A previous leader may have refused batches because of a retirement that this node has not seen.
+  if (const Status status = co_await cluster_.refresh_placement(); !status) {
+    co_return Error{ErrorCode::kUnavailable, status.error().message};
+  }
+  LogTail tail = writer.get_tail();
+  const FeedInfo feed = *cluster_.get_placement()->find_feed(writer.get_log());
+  if (tail.sequence_end == 0 && !feed.is_initial && !feed.is_retired) {
+    TRAFMAT_CO_ASSIGN(tail.time, co_await get_start_time_(feed.id));
+  }
+  co_return FeedState::recover(writer.get_epoch(), tail);
 }
 
 Task<Result<std::shared_ptr<FeedLeader>>> IngestService::acquire_leader(FeedId feed,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -17,7 +18,12 @@
 namespace trafmat {
 
 class FeedLeader;
+class FeedState;
 struct FrameRecord;
+
+// Returns the earliest time that a frame of an added feed may have, or a retryable error until the
+// addition has taken effect.
+using FeedStartTimeSource = std::function<Task<Result<UnixMicros>>(FeedId feed)>;
 
 // A node's entry point for packet headers. For the feeds that the node leads, it serves collector
 // sessions, validates frames and appends each batch to the log exactly once. A feed's counts are
@@ -26,7 +32,7 @@ class IngestService {
  public:
   // Registers the RPC handlers and a writer listener with `logs`; there is nothing to start.
   IngestService(ServiceContext& context, const AnonymizationKey& key, ClusterView& cluster,
-                LogService& logs, IngestThrottle throttle);
+                LogService& logs, IngestThrottle throttle, FeedStartTimeSource get_start_time);
 
   // Cheap enough to call for every HTTP connection.
   [[nodiscard]] std::unique_ptr<RawBatchPipeline> make_raw_pipeline();
@@ -41,6 +47,7 @@ class IngestService {
 
   // Keeps the feed in leaders_ until the writer's epoch ends.
   Task<> lead_feed(std::shared_ptr<LogWriter> writer);
+  Task<Result<FeedState>> recover_feed_state(const LogWriter& writer);
   // Checks that `caller` may write to `feed`, and waits briefly for a takeover in progress.
   Task<Result<std::shared_ptr<FeedLeader>>> acquire_leader(FeedId feed, const Caller& caller);
   // Does what a collector with the key would have done with the raw batches of `request`. This
@@ -59,6 +66,7 @@ class IngestService {
   ClusterView& cluster_;
   LogService& logs_;
   IngestThrottle throttle_;
+  FeedStartTimeSource get_start_time_;
   PartLayoutCache layouts_{cluster_};
   prometheus::Counter& raw_frame_bytes_;
 

@@ -5,13 +5,15 @@
 
 namespace trafmat {
 
-EpochWriter::EpochWriter(Executor executor, LogId log, Leader& leader,
+EpochWriter::EpochWriter(Executor executor, LogId log, Leader& leader, const ClusterView& cluster,
                          std::size_t max_pending_bytes)
     : executor_(std::move(executor)),
       log_(log),
+      cluster_(cluster),
       epoch_(leader.get_tail().epoch),
       max_pending_bytes_(max_pending_bytes),
       leader_(&leader),
+      disclosed_tail_(leader.get_tail()),
       tail_(leader.get_tail()) {}
 
 LogTail EpochWriter::get_tail() const {
@@ -26,6 +28,9 @@ std::uint64_t EpochWriter::get_appended_end() const {
 
 Result<Future<Status>> EpochWriter::append(LogRecord record) {
   const std::lock_guard lock(mutex_);
+  if (is_retired()) {
+    return make_error(ErrorCode::kNotFound, "feed={} is retired", log_);
+  }
   TRAFMAT_TRY(admission_);
   if (pending_bytes_ >= max_pending_bytes_) {
     return make_error(ErrorCode::kOverloaded, "log {} has {} uncommitted bytes; the limit is {}",
@@ -48,6 +53,19 @@ Status EpochWriter::check_writable() const {
 
 Task<Status> EpochWriter::confirm_leadership() {
   return run_on(executor_, confirm_on_executor(shared_from_this()));
+}
+
+LogTail EpochWriter::read_tail(Consistency consistency) {
+  if (consistency == Consistency::kLastDisclosed) {
+    return disclosed_tail_;
+  }
+  LogTail tail = leader_->get_tail();
+  if (consistency == Consistency::kDisclosed) {
+    disclosed_tail_ = tail;
+  }
+  const std::lock_guard lock(mutex_);
+  tail.is_closed = pending_.empty() && is_retired();
+  return tail;
 }
 
 void EpochWriter::refresh_state() {
@@ -97,6 +115,12 @@ void EpochWriter::flush_queue() {
   if (leader_ != nullptr && leader_->is_ready()) {
     leader_->append_records(std::move(records));
   }
+}
+
+bool EpochWriter::is_retired() const {
+  const PlacementPtr placement = cluster_.get_placement();
+  const FeedInfo* feed = placement->find_feed(log_);
+  return feed != nullptr && feed->is_retired;
 }
 
 }  // namespace trafmat

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "cluster/cluster_view.h"
 #include "log/leader/leader.h"
 #include "log/leader/log_writer.h"
 
@@ -14,7 +15,8 @@ namespace trafmat {
 // The thread-safe handle to a ready Leader that runs on `executor`. It can outlive the Leader.
 class EpochWriter final : public LogWriter, public std::enable_shared_from_this<EpochWriter> {
  public:
-  EpochWriter(Executor executor, LogId log, Leader& leader, std::size_t max_pending_bytes);
+  EpochWriter(Executor executor, LogId log, Leader& leader, const ClusterView& cluster,
+              std::size_t max_pending_bytes);
 
   [[nodiscard]] LogId get_log() const override { return log_; }
   [[nodiscard]] Epoch get_epoch() const override { return epoch_; }
@@ -29,6 +31,8 @@ class EpochWriter final : public LogWriter, public std::enable_shared_from_this<
 
   // The remaining methods run on the executor.
 
+  // Returns the tail that `consistency` selects, without confirming the leadership.
+  [[nodiscard]] LogTail read_tail(Consistency consistency);
   // Publishes the Leader's tail and whether its disks are full.
   void refresh_state();
   void complete_oldest_append();
@@ -43,13 +47,18 @@ class EpochWriter final : public LogWriter, public std::enable_shared_from_this<
 
   static Task<Status> confirm_on_executor(std::shared_ptr<EpochWriter> self);
   void flush_queue();
+  // Call it with mutex_ held, so that no record is accepted after a tail was reported as closed.
+  [[nodiscard]] bool is_retired() const;
 
   const Executor executor_;
   const LogId log_;
+  const ClusterView& cluster_;
   const Epoch epoch_;
   const std::size_t max_pending_bytes_;
   const Future<Error> loss_;
   Leader* leader_;  // Confined to executor_; null after end_epoch().
+  // Confined to executor_. The first tail of an epoch includes those that earlier epochs disclosed.
+  LogTail disclosed_tail_;
 
   mutable std::mutex mutex_;
   LogTail tail_;

@@ -22,13 +22,22 @@ struct LogTail {
   std::string checkpoint;            // Of the last record.
   std::uint64_t valid_floor = 0;     // The retention floor: a multiple of 2^kMaxLevel.
   std::uint64_t sequence_floor = 0;  // The first sequence number that is still stored.
+  // The feed is retired and every accepted record has committed. If the tail is confirmed, no
+  // record will ever follow it.
+  bool is_closed = false;
 };
 
+// The numeric values are part of the wire format.
 enum class Consistency : std::uint8_t {
   // Committed, but possibly stale: the answering leader may have been replaced.
   kCommitted,
   // Includes every record that was committed before the call. Costs one quorum round trip.
   kConfirmed,
+  // As kConfirmed, for a tail that an answer will disclose to a client.
+  kDisclosed,
+  // Includes every tail that was read as kDisclosed before the call, and changes only with such a
+  // read or with the epoch. Costs one quorum round trip.
+  kLastDisclosed,
 };
 
 // A valid offset that is a multiple of 2^kMinLevel.

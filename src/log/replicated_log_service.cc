@@ -88,7 +88,7 @@ class ReplicatedLogService final : public LogService {
     std::vector<LeaderQuery> queries;
     for (const LogId log : logs) {
       queries.emplace_back(make_leader_query(log))
-          .set_tail_is_confirmed(consistency == Consistency::kConfirmed);
+          .set_tail_consistency(static_cast<std::uint32_t>(consistency));
     }
     return query_field<LogTail>(query_leaders_through_publisher(cluster_, std::move(queries)),
                                 &LeaderAnswer::tail);

@@ -242,6 +242,7 @@ wire::log::LogTail to_wire(const LogTail& tail) {
   message.set_checkpoint(tail.checkpoint);
   message.set_valid_floor(tail.valid_floor);
   message.set_sequence_floor(tail.sequence_floor);
+  message.set_is_closed(tail.is_closed);
   return message;
 }
 
@@ -252,7 +253,8 @@ LogTail from_wire(const wire::log::LogTail& message) {
           .time = message.time(),
           .checkpoint = message.checkpoint(),
           .valid_floor = message.valid_floor(),
-          .sequence_floor = message.sequence_floor()};
+          .sequence_floor = message.sequence_floor(),
+          .is_closed = message.is_closed()};
 }
 
 wire::log::Boundary to_wire(const Boundary& boundary) {

@@ -12,6 +12,9 @@ namespace {
 
 // Bounds the time to a response, and the work that is lost with it.
 constexpr std::uint64_t kMaxEvaluatedPackets = 2 * get_window_size(kMaxLevel);
+constexpr std::size_t kCursorBytesPerFeed = 32;
+// Shorter responses let more followers catch up at once.
+constexpr std::size_t kMaxShareDivisor = 16;
 
 // Adds the selected feeds that `cursor` lacks, and returns all selected feeds.
 Result<std::vector<FeedId>> extend_cursor(const Selector& selector, const Frontier& frontier,
@@ -71,7 +74,7 @@ std::vector<FeedRange> select_windows(const FollowRequest& request, const Fronti
 Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest request) {
   const TimePoint deadline = Clock::now() + request.wait_timeout;
   TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist(request.selector));
-  TRAFMAT_CO_ASSIGN(FrontierView view, co_await resolver_.wait_for_feed_changes());
+  TRAFMAT_CO_ASSIGN(FrontierView view, co_await resolver_.confirm_view(request.selector));
   FollowedWindows followed;
   TRAFMAT_CO_ASSIGN(followed.cursor, co_await find_start(request, view));
   if (!request.cursor) {
@@ -80,9 +83,17 @@ Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest reque
   while (true) {
     TRAFMAT_CO_ASSIGN(std::vector<FeedId> feeds,
                       extend_cursor(request.selector, *view.frontier, followed.cursor));
-    const std::vector<FeedRange> windows =
+    std::vector<FeedRange> windows =
         select_windows(request, *view.frontier, std::move(feeds), followed.cursor);
     if (!windows.empty()) {
+      const std::size_t answer_bytes =
+          estimate_answer_bytes(1, request.options ? request.options->top_count : 0) +
+          (followed.cursor.size() * kCursorBytesPerFeed);
+      const std::size_t max_bytes = memory_.get_max_bytes() / kMaxShareDivisor;
+      windows.resize(std::clamp<std::size_t>(max_bytes / answer_bytes, 1, windows.size()));
+      TRAFMAT_CO_ASSIGN(followed.grant,
+                        co_await memory_.acquire_grant(windows.size() * answer_bytes));
+      followed.grant.begin_building(windows.size() * answer_bytes);
       TRAFMAT_CO_ASSIGN(followed.windows, co_await describe_windows(request, windows));
       co_return followed;
     }
@@ -91,7 +102,7 @@ Task<Result<FollowedWindows>> WindowFollower::follow_windows(FollowRequest reque
     }
     co_await frontiers_.wait_for_publication(view.frontier->version, deadline);
     TRAFMAT_CO_TRY(check_not_cancelled());
-    TRAFMAT_CO_ASSIGN(view, co_await resolver_.wait_for_feed_changes());
+    TRAFMAT_CO_ASSIGN(view, co_await resolver_.confirm_view(request.selector));
   }
 }
 
@@ -100,8 +111,10 @@ Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& reque
   if (request.cursor) {
     co_return *request.cursor;
   }
-  TRAFMAT_CO_ASSIGN(const FrontierPtr start, co_await resolver_.resolve_time(std::min(
-                                                 request.from.value_or(view.time), view.time)));
+  FrontierPtr start = view.frontier;
+  if (request.from) {
+    TRAFMAT_CO_ASSIGN(start, co_await resolver_.resolve_time(std::min(*request.from, view.time)));
+  }
   FollowCursor cursor;
   TRAFMAT_CO_ASSIGN(const std::vector<FeedId> feeds,
                     extend_cursor(request.selector, *view.frontier, cursor));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "query/follow_request.h"
+#include "query/response_memory.h"
 #include "query/selector_resolver.h"
 #include "query/summary_provider.h"
 
@@ -15,14 +16,16 @@ struct FollowedWindows {
   // Each describes one window. Those of one feed are consecutive. Without request.options, their
   // summaries are empty.
   std::vector<CutSummaryPtr> windows;
+  ResponseMemory::Grant grant;
 };
 
 // Use it from the executor of its arguments.
 class WindowFollower {
  public:
-  WindowFollower(EvaluationAdmission& admission, LogService& logs, FrontierClient& frontiers,
-                 SelectorResolver& resolver, SummaryProvider& summaries)
+  WindowFollower(EvaluationAdmission& admission, ResponseMemory& memory, LogService& logs,
+                 FrontierClient& frontiers, SelectorResolver& resolver, SummaryProvider& summaries)
       : admission_(admission),
+        memory_(memory),
         logs_(logs),
         frontiers_(frontiers),
         resolver_(resolver),
@@ -37,6 +40,7 @@ class WindowFollower {
                                                             const std::vector<FeedRange>& windows);
 
   EvaluationAdmission& admission_;
+  ResponseMemory& memory_;
   LogService& logs_;
   FrontierClient& frontiers_;
   SelectorResolver& resolver_;

@@ -31,6 +31,11 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
   co_return boundary;
 }
 
+FeedPrefix make_feed_prefix(const LogTail& tail) {
+  return {tail.valid_end, tail.sequence_end, tail.time,
+          CheckpointTotals(tail.checkpoint).get_at_end()};
+}
+
 Window make_window(FeedId feed, const FrameBoundary& begin, const FrameBoundary& end) {
   Window window{.feed = feed,
                 .valid = {begin.previous.valid.end, end.previous.valid.end},

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "log/log_service.h"
-#include "query/resolved_cut.h"
+#include "query/frontier.h"
 
 namespace trafmat {
 
@@ -20,6 +20,8 @@ struct FrameBoundary {
 // is no longer stored.
 Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, LogTail tail,
                                                 UnixMicros time);
+
+[[nodiscard]] FeedPrefix make_feed_prefix(const LogTail& tail);
 
 // Describes the frames from `begin` to `end`.
 [[nodiscard]] Window make_window(FeedId feed, const FrameBoundary& begin, const FrameBoundary& end);

@@ -23,6 +23,33 @@ bool Frontier::has_undecided_feed() const {
   return std::ranges::any_of(feeds, &FeedFrontier::is_undecided);
 }
 
+std::uint64_t Frontier::get_intact_end(FeedId feed, std::uint64_t past_version) const {
+  std::uint64_t end = UINT64_MAX;
+  for (const FeedRollback& rollback : rollbacks) {
+    if (rollback.feed == feed && rollback.version > past_version) {
+      end = std::min(end, rollback.valid.begin);
+    }
+  }
+  return end;
+}
+
+bool Frontier::is_cut_intact(const Cut& cut, std::uint64_t past_version) const {
+  return std::ranges::all_of(cut, [&](const FeedRange& entry) {
+    return entry.range.end <= get_intact_end(entry.feed, past_version);
+  });
+}
+
+bool Frontier::overlaps_rollback(const Cut& cut) const {
+  // Until they restart, tile owners also hold lost packets that the publisher had not yet seen.
+  constexpr std::uint64_t kUnseenPacketCount = get_window_size(kMinStoredLevel);
+  return std::ranges::any_of(rollbacks, [&](const FeedRollback& rollback) {
+    return std::ranges::any_of(cut, [&](const FeedRange& entry) {
+      return entry.feed == rollback.feed && entry.range.end > rollback.valid.begin &&
+             entry.range.begin < rollback.valid.end + kUnseenPacketCount;
+    });
+  });
+}
+
 std::vector<FeedId> Frontier::get_active_feeds() const {
   std::vector<FeedId> active;
   for (const FeedFrontier& entry : feeds) {

@@ -30,19 +30,57 @@ struct FeedPrefix {
   bool operator==(const FeedPrefix&) const = default;
 };
 
+// The end of the longest prefix of a feed that the publisher had seen, by which it detects that the
+// log was cut back.
+struct FeedWatermark {
+  std::uint64_t valid_end = 0;
+  std::uint64_t sequence_end = 0;
+  UnixMicros time = 0;  // 0 if it is unknown.
+  Epoch epoch = 0;      // An epoch of the feed's log that has the prefix, or 0.
+
+  bool operator==(const FeedWatermark&) const = default;
+};
+
+// Committed packets that a feed's log lost in a forced takeover or a recovery. Later packets use
+// the same offsets.
+struct FeedRollback {
+  FeedId feed = 0;
+  OffsetRange valid;
+  TimeRange time;             // When the packets were accepted.
+  std::uint64_t version = 0;  // Of the first frontier without them.
+
+  bool operator==(const FeedRollback&) const = default;
+};
+
 struct FeedFrontier {
   FeedId feed = 0;
   std::uint64_t sealed_end = 0;  // For `now` and `latest`. A multiple of 2^kMinLevel.
-  FeedPrefix open;               // For `open`.
+  FeedPrefix open;               // For `open`. Advances whenever sealed_end does.
   // `feeds=all` includes the feed in the windows that end in (join_offset, final_offset]. An added
   // or retired feed is first published with the offset undecided. The offset is then computed from
-  // tails read after that publication, so it covers every window that was answered before.
+  // tails read after that publication, or from the feed's closed tail, so it covers every window
+  // that was answered before.
   std::uint64_t join_offset = 0;
   std::uint64_t final_offset = kUndecidedOffset;
   std::uint64_t first_version = 1;  // Of the first frontier that lists the feed.
   bool is_retired = false;
   bool is_silent = true;
+  // The times of the first frontiers that list the feed, and that list it as retired. The records
+  // of format version 1 have neither, and the next publisher looks them up.
+  UnixMicros addition_time = 0;
+  UnixMicros retirement_time = 0;
+  // No frame of the feed is earlier than min_frame_time, or later than max_frame_time, which is
+  // known once the log is closed.
+  UnixMicros min_frame_time = 0;
+  std::optional<UnixMicros> max_frame_time;
+  FeedWatermark watermark;
 
+  [[nodiscard]] bool is_active_at(UnixMicros time) const {
+    return addition_time <= time && !(is_retired && retirement_time <= time);
+  }
+  [[nodiscard]] bool may_have_frame_in(TimeRange range) const {
+    return min_frame_time < range.to && max_frame_time.value_or(range.from) >= range.from;
+  }
   void advance_sealed_end(std::uint64_t valid_end) {
     sealed_end = std::max(sealed_end, align_to_window(valid_end, kMinLevel));
   }
@@ -52,7 +90,8 @@ struct FeedFrontier {
   bool operator==(const FeedFrontier&) const = default;
 };
 
-// The state that one record of the publisher's log publishes. No offset or count ever decreases.
+// The state that one record of the publisher's log publishes. No offset or count decreases,
+// except with a new entry of `rollbacks`.
 struct Frontier {
   std::uint64_t version = 0;        // The record's sequence number plus 1.
   UnixMicros time = 0;              // When it takes effect. Strictly increasing.
@@ -63,6 +102,7 @@ struct Frontier {
   // The last record with a summary of `at=now` over all feeds, or 0.
   std::array<std::uint64_t, kStoredLevelCount> now_summary_versions = {};
   std::uint64_t peak_index_version = 0;  // The last record with a PeakIndex, or 0.
+  std::vector<FeedRollback> rollbacks;   // Oldest first.
 
   // Return null for an unknown feed.
   [[nodiscard]] const FeedFrontier* find_feed(FeedId feed) const;
@@ -72,6 +112,14 @@ struct Frontier {
   [[nodiscard]] std::uint64_t count_sealed_windows(FeedId feed, int level) const;
 
   [[nodiscard]] bool has_undecided_feed() const;
+
+  // Returns the offset up to which `feed` still has the packets that it had in the frontier
+  // `past_version`.
+  [[nodiscard]] std::uint64_t get_intact_end(FeedId feed, std::uint64_t past_version) const;
+  // Whether every feed still has the packets that `cut` denoted in the frontier `past_version`.
+  [[nodiscard]] bool is_cut_intact(const Cut& cut, std::uint64_t past_version) const;
+  // Whether a stored summary of `cut` could describe packets that were rolled back.
+  [[nodiscard]] bool overlaps_rollback(const Cut& cut) const;
 
   // What `all` means for `at` and `index=open`: the feeds that are not retired.
   [[nodiscard]] std::vector<FeedId> get_active_feeds() const;
@@ -104,7 +152,9 @@ struct PublisherRecord {
 // The publisher's reply to a query that needs the current frontier.
 struct FrontierView {
   FrontierPtr frontier;
-  UnixMicros time = 0;  // No later frontier takes effect at or before this time.
+  // This publisher lets no later frontier take effect at or before this time. A successor whose
+  // clock is behind respects only frontier->time.
+  UnixMicros time = 0;
   // The feeds whose lag may exceed LagLimits::refusal, sorted.
   std::vector<FeedId> stale_sealed_feeds;
   std::vector<FeedId> stale_open_feeds;
@@ -118,12 +168,15 @@ struct SelectorDemand {
   std::uint32_t open_levels = 0;
   // Bit L is set if a query is waiting because a first window of level L is not yet published.
   std::uint32_t blocked_levels = 0;
+  // A query is waiting for a record with at least this time.
+  UnixMicros record_time = 0;
 
   SelectorDemand& operator|=(const SelectorDemand& other) {
     now_levels |= other.now_levels;
     latest_levels |= other.latest_levels;
     open_levels |= other.open_levels;
     blocked_levels |= other.blocked_levels;
+    record_time = std::max(record_time, other.record_time);
     return *this;
   }
   bool operator==(const SelectorDemand&) const = default;

@@ -70,6 +70,7 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
   request.set_latest_levels(demand.latest_levels);
   request.set_open_levels(demand.open_levels);
   request.set_blocked_levels(demand.blocked_levels);
+  request.set_record_time(demand.record_time);
   TRAFMAT_CO_ASSIGN(const auto response,
                     co_await cluster_.call(publisher, kConfirmFrontierMethod, request,
                                            {.timeout = kRequestTimeout}));

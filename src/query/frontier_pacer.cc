@@ -120,16 +120,27 @@ bool FrontierPacer::write_candidate(TimePoint now, Frontier& next,
   return true;
 }
 
-void FrontierPacer::finish_written_candidate() {
+ObservedTails FrontierPacer::finish_written_candidate() {
   if (!candidate_ || !candidate_->is_written) {
-    return;
+    return {};
   }
+  ObservedTails tails = std::exchange(candidate_, std::nullopt)->tails;
+  record_published_tails(tails);
+  return tails;
+}
+
+void FrontierPacer::record_published_tails(const ObservedTails& tails) {
   for (auto& [feed, current_time] : current_times_) {
-    if (const auto tail = candidate_->tails.find(feed); tail != candidate_->tails.end()) {
+    if (const auto tail = tails.find(feed); tail != tails.end()) {
       current_time = std::max(current_time, tail->second.confirmed_time);
     }
   }
-  candidate_.reset();
+}
+
+void FrontierPacer::remove_candidate_tail(FeedId feed) {
+  if (candidate_) {
+    candidate_->tails.erase(feed);
+  }
 }
 
 std::vector<FeedId> FrontierPacer::get_stale_feeds(TimePoint now) const {
@@ -151,9 +162,9 @@ bool FrontierPacer::is_behind(const FeedFrontier& published, const FeedPrefix& t
 void FrontierPacer::advance_offsets(const ObservedTails& tails, Frontier& frontier) const {
   if (kind_ == FrontierKind::kSealed) {
     advance_sealed_ends(tails, frontier);
-  } else {
-    advance_open_prefixes(tails, frontier);
   }
+  // An open answer must not be behind a sealed one.
+  advance_open_prefixes(tails, frontier);
 }
 
 std::vector<Cut> FrontierPacer::list_cuts(const Frontier& frontier, SelectorDemand demand) const {
@@ -173,7 +184,7 @@ std::vector<Cut> FrontierPacer::list_cuts(const Frontier& frontier, SelectorDema
     if (is_sealed && has_level(demand.latest_levels)) {
       add_cut(frontier.get_latest_merged_cut(level));
     }
-    if (!is_sealed && has_level(demand.open_levels)) {
+    if (has_level(demand.open_levels)) {
       add_cut(frontier.get_open_cut(level, feeds));
     }
   }

@@ -50,8 +50,13 @@ class FrontierPacer {
   // whether it changed `next`.
   bool write_candidate(TimePoint now, Frontier& next, std::vector<CutSummaryPtr>& stored);
 
-  // Call when a record takes effect.
-  void finish_written_candidate();
+  // Call when a record takes effect. Returns the tails that it has published, if any.
+  ObservedTails finish_written_candidate();
+  // Call when the other frontier's candidate has advanced this one to `tails`.
+  void record_published_tails(const ObservedTails& tails);
+
+  // Call after a rollback of `feed`.
+  void remove_candidate_tail(FeedId feed);
 
   [[nodiscard]] bool is_lagging() const { return lag_begin_ != TimePoint::max(); }
   [[nodiscard]] std::vector<FeedId> get_stale_feeds(TimePoint now) const;

@@ -18,10 +18,12 @@ constexpr std::uint64_t kCostPacketsPerStep = std::uint64_t{1} << 15;
 Cut list_sealed_ranges(const Selector& selector, const Frontier& first, const Frontier& last) {
   Cut ranges;
   for (const FeedFrontier& entry : last.feeds) {
-    const OffsetRange range{first.count_sealed_windows(entry.feed, selector.level)
-                                << selector.level,
+    const std::uint64_t first_count =
+        std::min(first.count_sealed_windows(entry.feed, selector.level),
+                 last.get_intact_end(entry.feed, first.version) >> selector.level);
+    const OffsetRange range{first_count << selector.level,
                             align_to_window(entry.sealed_end, selector.level)};
-    if (!range.empty() &&
+    if (range.begin < range.end &&
         (!selector.feeds || std::ranges::binary_search(*selector.feeds, entry.feed))) {
       ranges.push_back({entry.feed, range});
     }
@@ -41,17 +43,36 @@ std::uint64_t count_skipped_windows(const HistoryPoint& point) {
   return window_count;
 }
 
+std::size_t estimate_point_bytes(const HistoryRequest& request, const Frontier& frontier) {
+  if (!request.selector) {
+    return estimate_answer_bytes(0, 0);
+  }
+  const std::size_t window_count =
+      request.selector->feeds ? request.selector->feeds->size() : frontier.feeds.size();
+  return estimate_answer_bytes(window_count, request.options.top_count) +
+         (frontier.feeds.size() * sizeof(FeedFrontier));
+}
+
+bool has_cut(const HistoryPoint& point) { return point.selection && !point.selection->cut.empty(); }
+
+UnixMicros get_point_time(const HistoryRequest& request, const HistoryPoint& point) {
+  if (has_cut(point)) {
+    return point.selection->frontier->time;
+  }
+  return request.selector && !point.selection ? point.step.from : point.step.to;
+}
+
 json::object make_point_json(const HistoryRequest& request, const HistoryPoint& point) {
-  json::object output{
-      {"time", format_time(point.selection ? point.selection->frontier->time : point.step.to)}};
+  json::object output{{"time", format_time(get_point_time(request, point))}};
   json::object step{{"from", format_time(point.step.from)}, {"to", format_time(point.step.to)}};
-  if (point.selection) {
-    step["skipped_windows"] = count_skipped_windows(point);
+  if (request.selector) {
+    step["skipped_windows"] = point.selection ? count_skipped_windows(point) : 0;
     if (point.summary) {
       append_answer_json(point.selection->make_resolved_cut(point.summary->windows),
                          point.summary->summary, request.options, output);
     } else {
-      output["error"] = get_error_name(ErrorCode::kExpired);
+      output["error"] = get_error_name(point.selection && !has_cut(point) ? ErrorCode::kNotSealed
+                                                                          : ErrorCode::kExpired);
     }
   }
   step["peak_cuts"] = point.peaks.cut_count;
@@ -66,14 +87,21 @@ json::object make_point_json(const HistoryRequest& request, const HistoryPoint& 
 }  // namespace
 
 Task<Result<History>> HistoryReader::read_history(HistoryRequest request) {
-  TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver_.wait_for_feed_changes());
+  const Selector selector = request.selector.value_or(Selector());
+  TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist(selector));
+  TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver_.confirm_view(selector));
+  const std::size_t point_bytes = estimate_point_bytes(request, *view.frontier);
+  const std::size_t max_point_count =
+      std::min(request.times.size(), memory_.get_max_bytes() / point_bytes);
   History history;
+  TRAFMAT_CO_ASSIGN(history.grant, co_await memory_.acquire_grant(max_point_count * point_bytes));
   if (request.selector) {
-    TRAFMAT_CO_ASSIGN(history.points, co_await select_points(request, view));
+    TRAFMAT_CO_ASSIGN(history.points, co_await select_points(request, view, max_point_count));
+    history.grant.begin_building(history.points.size() * point_bytes);
     if (request.peak_source == PeakSource::kWindows) {
-      TRAFMAT_CO_TRY(co_await add_window_peaks(request, history.points));
+      TRAFMAT_CO_TRY(co_await add_window_peaks(request, *view.frontier, history.points));
     }
-    TRAFMAT_CO_TRY(co_await summarize_points(request, history.points));
+    TRAFMAT_CO_TRY(co_await summarize_points(request, *view.frontier, history.points));
   } else {
     for (std::size_t index = 1; index < request.times.size(); ++index) {
       history.points.push_back({.step = {request.times[index - 1], request.times[index]}});
@@ -82,54 +110,87 @@ Task<Result<History>> HistoryReader::read_history(HistoryRequest request) {
   if (request.peak_source == PeakSource::kIntervals && !history.points.empty()) {
     TRAFMAT_CO_TRY(co_await add_interval_peaks(*view.frontier, history));
   }
+  // A point without a cut is only for the peaks and windows of its step, and none precedes the
+  // level's first window.
+  std::erase_if(history.points, [&](const HistoryPoint& point) {
+    return point.selection && !has_cut(point) && point.sealed_ranges.empty() &&
+           (point.peaks == Peaks() ||
+            list_sealed_ranges(selector, Frontier(), *point.selection->frontier).empty());
+  });
   co_return history;
 }
 
 Task<Result<HistoryReader::Points>> HistoryReader::select_points(const HistoryRequest& request,
-                                                                 const FrontierView& view) {
+                                                                 const FrontierView& view,
+                                                                 std::size_t max_point_count) {
   const Selector& selector = *request.selector;
-  TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist(selector));
   Points points;
-  // At the end of the last point's step, or at the oldest time whose frontier has not expired.
-  FrontierPtr step_frontier;
-  UnixMicros step_begin = 0;
-  for (const UnixMicros& time : request.times) {
+  // At the start of the last point's step, and at the previous time. Null if they have expired.
+  FrontierPtr first_frontier;
+  FrontierPtr previous_frontier;
+  for (std::size_t index = 0; index < request.times.size(); ++index) {
     TRAFMAT_CO_TRY(check_not_cancelled());
-    const Result<FrontierPtr> frontier = co_await resolver_.resolve_time(std::min(time, view.time));
-    if (!frontier) {
-      if (frontier.error().code == ErrorCode::kExpired) {
-        continue;
-      }
-      co_return frontier.error();
+    const UnixMicros time = request.times[index];
+    const Result<FrontierPtr> resolved = co_await resolver_.resolve_time(std::min(time, view.time));
+    if (!resolved && resolved.error().code != ErrorCode::kExpired) {
+      co_return resolved.error();
     }
-    if (!step_frontier) {
-      step_frontier = *frontier;
-      step_begin = time;
-    }
-    Cut cut = select_cut(selector, **frontier);
-    if (cut.empty() || &time == request.times.data()) {
+    const FrontierPtr frontier = resolved ? *resolved : nullptr;
+    FrontierPtr begin_frontier = std::exchange(previous_frontier, frontier);
+    if (index == 0) {
       continue;
     }
-    if (points.empty() || points.back().selection->cut != cut) {
-      points.push_back({.step = {.from = step_begin},
-                        .selection = Selection{selector, std::move(cut), *frontier},
-                        .sealed_ranges = list_sealed_ranges(selector, *step_frontier, **frontier)});
-      step_frontier = *frontier;
+    UnixMicros begin_time = request.times[index - 1];
+    // The windows of a step are unknown unless the frontiers at both of its ends are stored.
+    if (!begin_frontier || !frontier) {
+      if (points.empty() || points.back().selection) {
+        points.push_back({.step = {.from = begin_time}});
+      }
+      points.back().step.to = begin_time = time;
+      begin_frontier = frontier;
     }
-    points.back().step.to = step_begin = time;
+    if (!frontier) {
+      continue;
+    }
+    Selection selection{selector, select_cut(selector, *frontier), frontier};
+    const bool follows_selection = !points.empty() && points.back().selection;
+    if (follows_selection && !has_cut(points.back()) && points.back().sealed_ranges.empty()) {
+      // The steps before the level's first window belong to its point.
+      points.back().selection = std::move(selection);
+    } else if (!follows_selection || points.back().selection->cut != selection.cut) {
+      points.push_back({.step = {.from = begin_time}, .selection = std::move(selection)});
+      first_frontier = begin_frontier;
+    }
+    if (points.size() > max_point_count) {
+      co_return make_error(
+          ErrorCode::kTooLarge,
+          "the history has more than {} points, which is the limit of this node "
+          "for these feeds and top={}; select a longer step, fewer feeds or a lower top",
+          max_point_count, request.options.top_count);
+    }
+    HistoryPoint& point = points.back();
+    point.step.to = time;
+    point.sealed_ranges = list_sealed_ranges(selector, *first_frontier, *frontier);
+    point.end_version = frontier->version;
   }
   co_return points;
 }
 
-Task<Status> HistoryReader::summarize_points(const HistoryRequest& request, Points& points) {
+Task<Status> HistoryReader::summarize_points(const HistoryRequest& request, const Frontier& current,
+                                             Points& points) {
   std::vector<CutSummaryRequest> requests;
-  for (const HistoryPoint& point : points) {
-    requests.push_back(point.selection->make_summary_request(request.options));
+  std::vector<HistoryPoint*> sampled_points;
+  for (HistoryPoint& point : points) {
+    if (has_cut(point) &&
+        current.is_cut_intact(point.selection->cut, point.selection->frontier->version)) {
+      requests.push_back(point.selection->make_summary_request(request.options));
+      sampled_points.push_back(&point);
+    }
   }
   TRAFMAT_CO_ASSIGN(std::vector<CutSummaryPtr> summaries,
                     co_await summarize_cuts(summaries_, std::move(requests)));
-  for (std::size_t index = 0; index < points.size(); ++index) {
-    points[index].summary = std::move(summaries[index]);
+  for (std::size_t index = 0; index < summaries.size(); ++index) {
+    sampled_points[index]->summary = std::move(summaries[index]);
   }
   co_return Status{};
 }
@@ -150,7 +211,8 @@ Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History
   co_return Status{};
 }
 
-Task<Status> HistoryReader::add_window_peaks(const HistoryRequest& request, Points& points) {
+Task<Status> HistoryReader::add_window_peaks(const HistoryRequest& request, const Frontier& current,
+                                             Points& points) {
   const int level = request.selector->level;
   std::uint64_t packet_count = 0;
   for (const HistoryPoint& point : points) {
@@ -172,6 +234,10 @@ Task<Status> HistoryReader::add_window_peaks(const HistoryRequest& request, Poin
   for (HistoryPoint& point : points) {
     for (const auto& [feed, range] : point.sealed_ranges) {
       for (std::uint64_t index = range.begin >> level; index < range.end >> level; ++index) {
+        if (index >= current.get_intact_end(feed, point.end_version) >> level) {
+          ++point.peaks.skipped_cut_count;
+          continue;
+        }
         requests.push_back({{{feed, get_window_range(level, index)}}, options});
         step_peaks.push_back(&point.peaks);
       }

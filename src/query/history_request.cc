@@ -31,6 +31,8 @@ Result<std::vector<UnixMicros>> parse_step_ends(const Parameters& parameters, Un
       times.push_back(time);
     }
   }
+  // The partial steps at both ends can exceed the limit. The oldest steps are then one.
+  times.resize(std::min<std::size_t>(times.size(), kMaxStepCount));
   times.push_back(from);
   std::ranges::reverse(times);
   return times;

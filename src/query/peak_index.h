@@ -27,7 +27,12 @@ struct PeakSpan {
   bool operator==(const PeakSpan&) const = default;
 };
 
-// The roots, in order of time. Their number is O(log intervals).
+// Returns a root that stands for all roots of the record `version`, whose intervals lie in `time`.
+// It has no peaks of its own, and may overlap the roots after it. time.from is 0 if it is unknown.
+[[nodiscard]] PeakSpan make_index_link(std::uint64_t version, TimeRange time);
+
+// The roots, in order of time but for a link, which can only be the first. Their number is O(log
+// intervals).
 using PeakIndex = std::vector<PeakSpan>;
 using PeakIndexPtr = std::shared_ptr<const PeakIndex>;
 
@@ -35,13 +40,15 @@ using PeakIndexPtr = std::shared_ptr<const PeakIndex>;
 struct PeakCursor {
   std::optional<std::uint64_t> valid_end;  // Absent until it was found by pending_time.
   std::optional<UnixMicros> pending_time;  // The start of the oldest interval that lacks the feed.
+  std::uint64_t rollback_version = 0;      // Of the last FeedRollback that it reflects.
 
   bool operator==(const PeakCursor&) const = default;
 };
 
 using PeakCursors = std::map<FeedId, PeakCursor>;
 
-// Returns `index`, which the record `version` holds, extended by the later leaves `intervals`.
+// Returns `index`, which the record `version` holds, extended by the leaves `intervals`. If they
+// begin before its end, as after a clock correction, the result refers to `index` by a link.
 [[nodiscard]] PeakIndex append_peak_intervals(PeakIndex index, std::uint64_t version,
                                               const std::vector<PeakSpan>& intervals);
 
@@ -55,7 +62,9 @@ using PeakIndexReader = std::function<Task<Result<PeakIndexPtr>>(std::uint64_t v
 
 // Step i is [times[i], times[i + 1]), and has the intervals that begin in it. The first step also
 // has the interval that contains times[0]. Reads O(steps * log intervals) records at most.
+// An interval that overlaps one of `discarded_times` counts as skipped.
 Task<Result<StepPeaks>> collect_step_peaks(PeakIndexReader read_index, std::uint64_t version,
-                                           std::vector<UnixMicros> times);
+                                           std::vector<UnixMicros> times,
+                                           std::vector<TimeRange> discarded_times = {});
 
 }  // namespace trafmat

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/retry.h"
+#include "query/cut_quality.h"
 #include "query/window_archiver.h"
 
 namespace trafmat {
@@ -27,7 +28,26 @@ PeakRecorder::PeakRecorder(Duration interval, UnixMicros start_time, PeakCursors
       summaries_(summaries),
       cursors_(std::move(cursors)) {}
 
+void PeakRecorder::apply_rollbacks(const std::vector<FeedRollback>& rollbacks) {
+  for (const FeedRollback& rollback : rollbacks) {
+    rollback_version_ = rollback.version;
+    const auto entry = cursors_.find(rollback.feed);
+    if (entry == cursors_.end() || entry->second.rollback_version >= rollback.version) {
+      continue;
+    }
+    PeakCursor& cursor = entry->second;
+    cursor.rollback_version = rollback.version;
+    if (cursor.valid_end) {
+      cursor.valid_end = std::min(*cursor.valid_end, rollback.valid.begin);
+    }
+  }
+}
+
 Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
+  // A clock that was ahead has been corrected.
+  if (const UnixMicros now = get_unix_micros(); next_time_ > now + interval_micros_) {
+    next_time_ = now - (now % interval_micros_);
+  }
   const TimeRange time{next_time_, next_time_ + interval_micros_};
   const UnixMicros settled_time = get_unix_micros() - (interval_micros_ / kDelayDivisor);
   if (settled_time < time.to) {
@@ -37,7 +57,9 @@ Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
 
   Interval interval{.time = time, .earliest_time = time.from, .next_frame_time = settled_time};
   std::vector<FeedId> remaining_feeds;
-  const PeakCursor added_feed_cursor = cursors_.empty() ? PeakCursor{} : PeakCursor{.valid_end = 0};
+  const PeakCursor added_feed_cursor{
+      .valid_end = cursors_.empty() ? std::nullopt : std::optional<std::uint64_t>(0),
+      .rollback_version = rollback_version_};
   for (const PlacementPtr placement = cluster_.get_placement();
        const FeedInfo& feed : placement->feeds) {
     remaining_feeds.push_back(feed.id);
@@ -59,7 +81,12 @@ Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
   const bool is_late = settled_time >= time.to + interval_micros_;
   PeakSpan span{.time = time, .peaks = {.skipped_cut_count = 1}};
   if (!interval.has_expired_packets && !(is_late && interval.is_overtaken)) {
-    span.peaks = co_await evaluate_interval(interval);
+    if (const Result<Peaks> peaks = co_await evaluate_interval(interval)) {
+      span.peaks = *peaks;
+    } else {
+      spdlog::info("skipped the peaks of the interval from={}: {}", format_time(time.from),
+                   peaks.error().message);
+    }
   }
   co_return span;
 }
@@ -80,7 +107,7 @@ Task<Status> PeakRecorder::add_feeds(std::vector<FeedId>& remaining_feeds, Inter
     }
     if (outcomes[index].error().code == ErrorCode::kExpired) {
       interval.has_expired_packets = true;
-      cursors_[feeds[index]] = {};
+      cursors_[feeds[index]] = {.rollback_version = rollback_version_};
     } else {
       remaining_feeds.push_back(feeds[index]);
       status = outcomes[index];
@@ -101,8 +128,14 @@ Task<Status> PeakRecorder::add_feed(FeedId feed, Result<LogTail> tail, Interval&
     cursor.valid_end = boundary.previous.valid.end;
   }
   const FrameBoundary begin{.previous = {.valid = {.end = *cursor.valid_end}}};
+  // The times of a log never decrease, so after a clock was ahead they say nothing about when its
+  // frames arrived. The current interval then takes all of them.
+  const UnixMicros now = get_unix_micros();
+  const bool takes_tail =
+      tail->time > now + interval_micros_ && interval.time.to + (2 * interval_micros_) > now;
+  const UnixMicros end_time = takes_tail ? tail->time + 1 : interval.time.to;
   TRAFMAT_CO_ASSIGN(const FrameBoundary end,
-                    co_await find_frame_boundary(logs_, feed, *tail, interval.time.to));
+                    co_await find_frame_boundary(logs_, feed, *tail, end_time));
   if (end.previous.valid.end > begin.previous.valid.end) {
     interval.windows.push_back(make_window(feed, begin, end));
     interval.earliest_time = std::min(interval.earliest_time, begin_time);
@@ -111,23 +144,47 @@ Task<Status> PeakRecorder::add_feed(FeedId feed, Result<LogTail> tail, Interval&
   }
   interval.next_frame_time =
       std::min(interval.next_frame_time, end.next_time.value_or(interval.next_frame_time));
-  cursor = {.valid_end = std::max(begin.previous.valid.end, end.previous.valid.end)};
+  cursor = {.valid_end = std::max(begin.previous.valid.end, end.previous.valid.end),
+            .rollback_version = rollback_version_};
   co_return Status{};
 }
 
-Task<Peaks> PeakRecorder::evaluate_interval(const Interval& interval) {
-  const CutSummaryRequest request{.cut = make_cut(interval.windows),
-                                  .options = {.top_count = 1},
-                                  .requester = Requester::kPublisher};
-  const Result<CutSummaryPtr> summary = co_await retry_attempt(
-      2 * interval_, [&](TimePoint) { return summaries_.get_summary(request); });
-  if (!summary) {
-    spdlog::info("skipped the peaks of the interval from={}: {}", format_time(interval.time.from),
-                 summary.error().message);
-    co_return Peaks{.skipped_cut_count = 1};
+Task<Result<Peaks>> PeakRecorder::evaluate_interval(const Interval& interval) {
+  const Peak location{.time = {interval.earliest_time, interval.time.to}};
+  TRAFMAT_CO_ASSIGN(const CutSummaryPtr merged,
+                    co_await summarize_cut(make_cut(interval.windows), 1));
+  Peaks peaks = make_peaks(interval.windows, merged->summary, location);
+  if (find_common_sampling_rate(interval.windows)) {
+    co_return peaks;
   }
-  co_return make_peaks(interval.windows, (*summary)->summary,
-                       {.time = {interval.earliest_time, interval.time.to}});
+  // The merged cut adds samples to packets, so the feeds of each rate are evaluated again.
+  std::map<std::uint32_t, Cut> cuts_by_rate;
+  bool has_rate_change = false;
+  for (const Window& window : interval.windows) {
+    if (const std::optional<std::uint32_t> rate = find_common_sampling_rate({&window, 1})) {
+      cuts_by_rate[*rate].push_back({window.feed, window.valid});
+    } else {
+      has_rate_change = true;
+    }
+  }
+  std::map<std::uint32_t, Summary> summaries;
+  for (const auto& [rate, cut] : cuts_by_rate) {
+    TRAFMAT_CO_ASSIGN(const CutSummaryPtr part, co_await summarize_cut(cut, kStoredTopCount));
+    summaries[rate] = part->summary;
+  }
+  peaks += make_mixed_packet_peaks(summaries, location);
+  if (!has_rate_change) {
+    peaks.cut_count = std::exchange(peaks.skipped_cut_count, 0);
+  }
+  co_return peaks;
+}
+
+Task<Result<CutSummaryPtr>> PeakRecorder::summarize_cut(Cut cut, std::uint32_t top_count) {
+  const CutSummaryRequest request{.cut = std::move(cut),
+                                  .options = {.top_count = top_count},
+                                  .requester = Requester::kPublisher};
+  co_return co_await retry_attempt(2 * interval_,
+                                   [&](TimePoint) { return summaries_.get_summary(request); });
 }
 
 }  // namespace trafmat

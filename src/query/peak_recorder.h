@@ -24,6 +24,9 @@ class PeakRecorder {
   // packet. Also returns nullopt after it has waited for the length of an interval.
   Task<std::optional<PeakSpan>> evaluate_next_interval();
 
+  // Moves the cursors back to the `rollbacks` that they do not reflect yet.
+  void apply_rollbacks(const std::vector<FeedRollback>& rollbacks);
+
   [[nodiscard]] const PeakCursors& get_cursors() const { return cursors_; }
 
  private:
@@ -38,7 +41,8 @@ class PeakRecorder {
 
   Task<Status> add_feeds(std::vector<FeedId>& remaining_feeds, Interval& interval);
   Task<Status> add_feed(FeedId feed, Result<LogTail> tail, Interval& interval);
-  Task<Peaks> evaluate_interval(const Interval& interval);
+  Task<Result<Peaks>> evaluate_interval(const Interval& interval);
+  Task<Result<CutSummaryPtr>> summarize_cut(Cut cut, std::uint32_t top_count);
 
   Duration interval_;
   UnixMicros interval_micros_;
@@ -47,6 +51,7 @@ class PeakRecorder {
   LogService& logs_;
   SummaryProvider& summaries_;
   PeakCursors cursors_;
+  std::uint64_t rollback_version_ = 0;  // Of the newest rollback.
 };
 
 }  // namespace trafmat

@@ -12,8 +12,8 @@ namespace {
 namespace json = boost::json;
 
 bool is_higher(const Peak& left, const Peak& right) {
-  return std::tuple(left.value * left.sampling_rate, right.time.from, right.window) >
-         std::tuple(right.value * right.sampling_rate, left.time.from, left.window);
+  return std::tuple(left.get_represented_value(), right.time.from, right.window) >
+         std::tuple(right.get_represented_value(), left.time.from, left.window);
 }
 
 json::object make_peak_json(const Peak& peak, const PeakMetric& metric,
@@ -26,6 +26,8 @@ json::object make_peak_json(const Peak& peak, const PeakMetric& metric,
   }
   if (peak.sampling_rate > 1) {
     output["sampling_rate"] = peak.sampling_rate;
+  } else if (peak.sampling_rate == kMixedSamplingRates) {
+    output["mixed_rates"] = true;
   }
   output["from"] = format_time(peak.time.from);
   output["to"] = format_time(peak.time.to);
@@ -51,7 +53,7 @@ Peaks& Peaks::operator+=(const Peaks& other) {
 
 Peaks make_peaks(std::span<const Window> windows, const Summary& summary, const Peak& location) {
   const std::optional<std::uint32_t> sampling_rate = find_common_sampling_rate(windows);
-  Peaks peaks{.cut_count = 1};
+  Peaks peaks = sampling_rate ? Peaks{.cut_count = 1} : Peaks{.skipped_cut_count = 1};
   for (std::size_t index = 0; index < kPeakMetrics.size(); ++index) {
     const PeakMetric& metric = kPeakMetrics[index];
     Peak peak = location;
@@ -64,6 +66,36 @@ Peaks make_peaks(std::span<const Window> windows, const Summary& summary, const 
     peak.sampling_rate = metric.counts_packets ? sampling_rate.value_or(1) : 1;
     if (peak.value != 0 && (sampling_rate || !metric.counts_packets)) {
       peaks.values[index] = peak;
+    }
+  }
+  return peaks;
+}
+
+Peaks make_mixed_packet_peaks(const std::map<std::uint32_t, Summary>& summaries,
+                              const Peak& location) {
+  Peaks peaks;
+  for (std::size_t index = 0; index < kPeakMetrics.size(); ++index) {
+    const PeakMetric& metric = kPeakMetrics[index];
+    if (!metric.counts_packets) {
+      continue;
+    }
+    std::map<std::uint32_t, std::uint64_t> values;  // By address, which is 0 for a total.
+    for (const auto& [rate, summary] : summaries) {
+      if (metric.ranking != nullptr) {
+        for (const RankedAddress& entry : summary.*metric.ranking) {
+          values[entry.address] += entry.value * rate;
+        }
+      } else if (metric.total == &Summary::valid_packets) {
+        values[0] += summary.valid_packets * rate;
+      } else {
+        values[0] = std::max(values[0], summary.*metric.total * rate);
+      }
+    }
+    Peak& peak = peaks.values[index];
+    for (const auto& [address, value] : values) {
+      if (value > peak.value) {
+        peak = {value, kMixedSamplingRates, address, location.time, location.window};
+      }
     }
   }
   return peaks;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/json/object.hpp>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -32,14 +34,20 @@ inline constexpr std::array kPeakMetrics = {
     PeakMetric{"max_fan_out", "max_source_links", false, nullptr, &Summary::top_fan_out},
     PeakMetric{"max_fan_in", "max_destination_links", false, nullptr, &Summary::top_fan_in}};
 
+inline constexpr std::uint32_t kMixedSamplingRates = 0;
+
 // The largest value of one metric over several cuts, and the earliest cut that has it.
 struct Peak {
-  std::uint64_t value = 0;          // 0 if no cut has the metric.
-  std::uint32_t sampling_rate = 1;  // Of a packet count. Peaks compare by value times this rate.
-  std::uint32_t address = 0;        // Of a ranking.
+  std::uint64_t value = 0;  // 0 if no cut has the metric.
+  // Of a packet count. If it is kMixedSamplingRates, `value` counts represented packets.
+  std::uint32_t sampling_rate = 1;
+  std::uint32_t address = 0;  // Of a ranking.
   TimeRange time;
   std::optional<FeedRange> window;  // If the cut is one window. Not stored.
 
+  [[nodiscard]] std::uint64_t get_represented_value() const {
+    return value * std::max(sampling_rate, 1U);
+  }
   bool operator==(const Peak&) const = default;
 };
 
@@ -53,10 +61,16 @@ struct Peaks {
   bool operator==(const Peaks&) const = default;
 };
 
-// Returns the peaks of one cut, located as `location` is. They have no packet counts unless
-// `windows` have a common sampling rate.
+// Returns the peaks of one cut, located as `location` is. Unless `windows` have a common
+// sampling rate, they have no packet counts, and the cut counts as skipped.
 [[nodiscard]] Peaks make_peaks(std::span<const Window> windows, const Summary& summary,
                                const Peak& location);
+
+// Returns the packet counts of a cut from the summaries of its feeds of each sampling rate, without
+// counting the cut. The value of a link or an address omits the rates in whose summaries it is not
+// ranked, so it is a lower bound.
+[[nodiscard]] Peaks make_mixed_packet_peaks(const std::map<std::uint32_t, Summary>& summaries,
+                                            const Peak& location);
 
 // Returns an object with one field per metric, which is null for a value of 0.
 [[nodiscard]] boost::json::object make_peaks_json(const Peaks& peaks, const QueryOptions& options);

@@ -6,15 +6,18 @@
 #include <map>
 
 #include "common/retry.h"
-#include "protocol/checkpoint_totals.h"
+#include "query/frontier_migration.h"
 #include "query/peak_recorder.h"
 #include "query/query_wire.h"
+#include "query/rollback_check.h"
 
 namespace trafmat {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kCommitWaitTimeout = std::chrono::seconds(1);
+// The copies of the last peaks may be lost, and the alerts need new ones.
+constexpr Duration kPeakIndexTimeout = std::chrono::seconds(30);
 constexpr UnixMicros kUnindexedMicros = 60'000'000;
 
 // Archiving and peaks yield to rebuilds and to the next frontier, which queries are waiting for.
@@ -42,8 +45,9 @@ wire::ConfirmFrontierResponse encode_view(const FrontierView& view, std::uint64_
 // The state of one epoch. Tasks that outlive the epoch keep it alive.
 struct Publisher::Session {
   Session(std::shared_ptr<LogWriter> log_writer, const PublisherConfig& config,
-          FrontierPtr published)
-      : writer(std::move(log_writer)), state(config, std::move(published), read_clocks()) {}
+          FrontierPtr published, bool is_migrated)
+      : writer(std::move(log_writer)),
+        state(config, std::move(published), read_clocks(), is_migrated) {}
 
   [[nodiscard]] bool has_ended() const { return writer->get_loss().is_ready(); }
 
@@ -90,7 +94,8 @@ Publisher::Publisher(ServiceContext& context, Executor executor, const Publisher
           -> Task<RpcResult<wire::ConfirmFrontierResponse>> {
         const wire::ConfirmFrontierRequest& message = request.message;
         const SelectorDemand demand{message.now_levels(), message.latest_levels(),
-                                    message.open_levels(), message.blocked_levels()};
+                                    message.open_levels(), message.blocked_levels(),
+                                    message.record_time()};
         TRAFMAT_CO_ASSIGN(const FrontierView view, co_await confirm_view(demand));
         co_return encode_view(view, message.known_version());
       });
@@ -114,7 +119,7 @@ Result<Publisher::SessionPtr> Publisher::get_session() const {
 Task<Status> Publisher::wait_for_publication(std::uint64_t known_version) {
   TRAFMAT_CO_ASSIGN(const SessionPtr session, get_session());
   const TimePoint deadline = Clock::now() + kPublicationWaitTimeout;
-  while (session->get_current_state().get_published_version() == known_version &&
+  while (session->get_current_state().get_published_frontier()->version == known_version &&
          co_await session->actions_started.wait_until(deadline)) {
   }
   co_return Status{};
@@ -140,13 +145,13 @@ Task<Result<FrontierView>> Publisher::confirm_view(SelectorDemand demand) {
 }
 
 Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
-  const FrontierPtr published = co_await load_last_frontier(writer);
+  const SessionPtr session = co_await create_session(writer);
   if (writer->get_loss().is_ready()) {
     co_return;
   }
+  const FrontierPtr published = session->state.get_published_frontier();
   spdlog::info("publishing from frontier version={} in epoch={}", published->version,
                writer->get_epoch());
-  const auto session = std::make_shared<Session>(writer, config_, published);
   session_ = session;
   spawn_task(bind_work_context(executor_, create_archive_context()),
              record_peaks(session, published));
@@ -164,12 +169,16 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
 }
 
 // Returns null if the epoch ends first.
-Task<FrontierPtr> Publisher::load_last_frontier(std::shared_ptr<LogWriter> writer) {
+Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter> writer) {
+  const LogTail tail = writer->get_tail();
+  const bool is_migrated = tail.checkpoint.empty() && tail.sequence_end != 0;
   for (int attempt = 0; !writer->get_loss().is_ready(); ++attempt) {
-    const Result<FrontierPtr> frontier =
-        co_await publisher_log_.read_frontier(writer->get_tail().sequence_end);
+    Result<FrontierPtr> frontier = co_await publisher_log_.read_last_frontier(tail);
+    if (frontier && is_migrated) {
+      frontier = co_await migrate_frontier(publisher_log_, *frontier);
+    }
     if (frontier) {
-      co_return *frontier;
+      co_return std::make_shared<Session>(writer, config_, *frontier, is_migrated);
     }
     if (attempt == 0) {
       spdlog::warn("cannot read the last frontier, retrying: {}", frontier.error().message);
@@ -218,13 +227,27 @@ Task<> Publisher::poll_tails(SessionPtr session, TailPoll poll) {
   const std::vector<Result<LogTail>> tails = co_await logs_.get_tails(poll.feeds, poll.consistency);
   PublisherState& state = session->prepare_input();
   for (std::size_t index = 0; index < tails.size(); ++index) {
-    std::optional<FeedPrefix> prefix;
-    if (const Result<LogTail>& tail = tails[index]) {
-      prefix = {tail->valid_end, tail->sequence_end, tail->time,
-                CheckpointTotals(tail->checkpoint).get_at_end()};
+    const FeedId feed = poll.feeds[index];
+    const Result<LogTail>& tail = tails[index];
+    const FeedWatermark watermark = state.get_watermark(feed);
+    if (!tail) {
+      state.complete_poll(feed, std::nullopt);
+    } else if (tail->epoch == watermark.epoch && tail->sequence_end >= watermark.sequence_end) {
+      state.complete_poll(feed, make_polled_tail(*tail));
+    } else {
+      spawn_task(executor_, complete_poll_of_new_epoch(session, feed, watermark));
     }
-    state.complete_poll(poll.feeds[index], prefix);
   }
+}
+
+Task<> Publisher::complete_poll_of_new_epoch(SessionPtr session, FeedId feed,
+                                             FeedWatermark watermark) {
+  const std::optional<PolledTail> polled = co_await check_for_rollback(logs_, feed, watermark);
+  if (polled && polled->rollback_end) {
+    spdlog::warn("the log of feed={} was cut back from sequence_end={} to {}", feed,
+                 watermark.sequence_end, polled->rollback_end->sequence_end);
+  }
+  session->prepare_input().complete_poll(feed, polled);
 }
 
 Task<> Publisher::evaluate_round(SessionPtr session, EvaluationRound round) {
@@ -256,21 +279,29 @@ Task<> Publisher::evaluate_window(SessionPtr session, ArchiveEvaluation evaluati
 Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
   Result<PublisherRecord> stored = PublisherRecord();
   if (published->peak_index_version != 0) {
+    const TimePoint deadline = Clock::now() + kPeakIndexTimeout;
     stored = co_await retry_with_backoff(
         kCommitWaitTimeout,
         [&] { return publisher_log_.read_record(published->peak_index_version, true); },
-        [&](const Error&, Duration) { return !session->has_ended(); });
+        [&](const Error&, Duration) { return !session->has_ended() && Clock::now() < deadline; });
   }
   // The index starts anew once retention has deleted it.
   PublisherRecord last = stored ? std::move(*stored) : PublisherRecord();
   UnixMicros start_time = published->version == 0 ? get_unix_micros() : published->time;
-  // Without an index, recent packets may be in no interval.
-  start_time =
-      last.peak_index.empty() ? start_time - kUnindexedMicros : last.peak_index.back().time.to;
+  if (!stored && is_retryable(stored.error().code)) {
+    spdlog::warn("cannot read the last peaks, continuing without them: {}", stored.error().message);
+    start_time = std::min(start_time, get_unix_micros());
+    last.peak_index = {make_index_link(published->peak_index_version, {0, start_time})};
+  } else {
+    // Without an index, recent packets may be in no interval.
+    start_time =
+        last.peak_index.empty() ? start_time - kUnindexedMicros : last.peak_index.back().time.to;
+  }
   session->state.set_peak_index(std::move(last.peak_index));
   PeakRecorder recorder(config_.peak_interval, start_time, std::move(last.peak_cursors), cluster_,
                         logs_, summaries_);
   while (!session->has_ended()) {
+    recorder.apply_rollbacks(session->state.get_published_frontier()->rollbacks);
     if (const std::optional<PeakSpan> interval = co_await recorder.evaluate_next_interval()) {
       session->prepare_input().add_peak_interval(*interval, recorder.get_cursors());
     }

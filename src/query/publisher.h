@@ -28,9 +28,10 @@ class Publisher {
   Task<Result<FrontierView>> confirm_view(SelectorDemand demand);
   Task<Status> wait_for_publication(std::uint64_t known_version);
   Task<> run_epoch(std::shared_ptr<LogWriter> writer);
-  Task<FrontierPtr> load_last_frontier(std::shared_ptr<LogWriter> writer);
+  Task<SessionPtr> create_session(std::shared_ptr<LogWriter> writer);
   void start_actions(const SessionPtr& session, PublisherActions actions);
   Task<> poll_tails(SessionPtr session, TailPoll poll);
+  Task<> complete_poll_of_new_epoch(SessionPtr session, FeedId feed, FeedWatermark watermark);
   Task<> evaluate_round(SessionPtr session, EvaluationRound round);
   Task<> evaluate_window(SessionPtr session, ArchiveEvaluation evaluation);
   Task<> record_peaks(SessionPtr session, FrontierPtr published);

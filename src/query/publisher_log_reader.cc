@@ -23,12 +23,36 @@ Task<Result<FrontierPtr>> PublisherLogReader::read_frontier(std::uint64_t versio
   co_return record.frontier;
 }
 
+Task<Result<FrontierPtr>> PublisherLogReader::read_last_frontier(LogTail tail) {
+  if (tail.checkpoint.empty()) {
+    co_return co_await read_frontier(tail.sequence_end);
+  }
+  co_return decode_frontier(tail.checkpoint, tail.sequence_end);
+}
+
+Task<Result<FrontierPtr>> PublisherLogReader::search_frontier(UnixMicros time,
+                                                              std::uint64_t later_version) {
+  const Predicate is_later = [time](const Frontier& frontier) { return frontier.time > time; };
+  const Result<std::uint64_t> next_version = co_await find_first_version(later_version, is_later);
+  if (next_version) {
+    co_return co_await read_frontier(*next_version - 1);
+  }
+  // The search may have probed a lost segment, which the leader's index of times avoids.
+  const Result<LogRecord> record = co_await logs_.read_by_time(kPublisherLog, time);
+  if (!record && record.error().code != ErrorCode::kNotFound) {
+    co_return record.error();
+  }
+  const std::uint64_t version = record ? record->metadata.sequences.end : 0;
+  TRAFMAT_CO_ASSIGN(const FrontierPtr next, co_await read_frontier(version + 1));
+  if (!is_later(*next)) {
+    co_return next_version.error();
+  }
+  co_return co_await read_frontier(version);
+}
+
 Task<Result<FrontierPtr>> PublisherLogReader::find_frontier(UnixMicros time,
                                                             std::uint64_t later_version) {
-  const Predicate is_later = [time](const Frontier& frontier) { return frontier.time > time; };
-  TRAFMAT_CO_ASSIGN(const std::uint64_t next_version,
-                    co_await find_first_version(later_version, is_later));
-  Result<FrontierPtr> frontier = co_await read_frontier(next_version - 1);
+  Result<FrontierPtr> frontier = co_await search_frontier(time, later_version);
   if (!frontier && frontier.error().code == ErrorCode::kExpired) {
     co_return make_error(ErrorCode::kExpired,
                          "time={} has expired: it is beyond summary_retention_size or "
@@ -43,7 +67,7 @@ Task<Result<CutSummaryPtr>> PublisherLogReader::find_summary(Cut cut, StoredSumm
   if (summary || !hint.is_merged_window) {
     co_return summary;
   }
-  TRAFMAT_CO_ASSIGN(const std::uint64_t version, co_await find_archive_version(cut.at(0).range));
+  TRAFMAT_CO_ASSIGN(const std::uint64_t version, co_await find_archive_version(cut));
   co_return co_await read_summary(version, std::move(cut));
 }
 
@@ -62,8 +86,11 @@ Task<Result<PeakIndexPtr>> PublisherLogReader::read_peak_index(std::uint64_t ver
 
 Task<Result<StepPeaks>> PublisherLogReader::read_step_peaks(const Frontier& frontier,
                                                             std::vector<UnixMicros> times) {
+  std::vector<TimeRange> discarded_times(frontier.rollbacks.size());
+  std::ranges::transform(frontier.rollbacks, discarded_times.begin(), &FeedRollback::time);
   return collect_step_peaks(std::bind_front(&PublisherLogReader::read_peak_index, this),
-                            frontier.peak_index_version, std::move(times));
+                            frontier.peak_index_version, std::move(times),
+                            std::move(discarded_times));
 }
 
 Task<Result<CutSummaryPtr>> PublisherLogReader::read_summary(std::uint64_t version, Cut cut) {
@@ -81,7 +108,6 @@ Task<Result<PublisherRecord>> PublisherLogReader::read_record(std::uint64_t vers
   co_return decode_publisher_record(records.at(0), is_complete);
 }
 
-// `predicate` is monotone and holds for `matching_version`. Expired records count as not matching.
 // Probes move backward by clearing the lowest set bit and then bisect. So a search for a recent
 // record usually reads only recent ones, and all searches probe the same binary tree.
 Task<Result<std::uint64_t>> PublisherLogReader::find_first_version(std::uint64_t matching_version,
@@ -100,8 +126,9 @@ Task<Result<std::uint64_t>> PublisherLogReader::find_first_version(std::uint64_t
   co_return high;
 }
 
-// Returns 0 if the archive has not reached `window`.
-Task<Result<std::uint64_t>> PublisherLogReader::find_archive_version(OffsetRange window) {
+// Returns 0 if the archive has not reached the merged window `cut`, or has no valid summary of it.
+Task<Result<std::uint64_t>> PublisherLogReader::find_archive_version(Cut cut) {
+  const OffsetRange window = cut.at(0).range;
   const int level = std::countr_zero(window.size());
   const Predicate is_archived = [=](const Frontier& frontier) {
     return frontier.archived_window_counts.at(level - kMinStoredLevel) > window.begin >> level;
@@ -109,8 +136,8 @@ Task<Result<std::uint64_t>> PublisherLogReader::find_archive_version(OffsetRange
   const std::vector<LogId> logs = {kPublisherLog};
   TRAFMAT_CO_ASSIGN(const LogTail tail,
                     (co_await logs_.get_tails(logs, Consistency::kCommitted)).at(0));
-  TRAFMAT_CO_ASSIGN(const FrontierPtr newest, co_await read_frontier(tail.sequence_end));
-  if (!is_archived(*newest)) {
+  TRAFMAT_CO_ASSIGN(const FrontierPtr newest, co_await read_last_frontier(tail));
+  if (!is_archived(*newest) || newest->overlaps_rollback(cut)) {
     co_return std::uint64_t{0};
   }
   co_return co_await find_first_version(newest->version, is_archived);

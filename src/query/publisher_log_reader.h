@@ -13,6 +13,8 @@ namespace trafmat {
 // records, and searches share their cached probes. Use it from one executor.
 class PublisherLogReader {
  public:
+  using Predicate = std::function<bool(const Frontier&)>;
+
   PublisherLogReader(LogService& logs, MemoryBudget& memory, std::size_t cache_bytes)
       : logs_(logs), frontiers_(memory, cache_bytes), peak_indexes_(memory, cache_bytes) {}
 
@@ -20,6 +22,13 @@ class PublisherLogReader {
 
   // `version` must be committed.
   Task<Result<FrontierPtr>> read_frontier(std::uint64_t version);
+
+  // `tail` is one of the publisher's log. Reads a record only if it is of format version 1.
+  Task<Result<FrontierPtr>> read_last_frontier(LogTail tail);
+
+  // `predicate` is monotone and holds for `matching_version`. Expired records do not match.
+  Task<Result<std::uint64_t>> find_first_version(std::uint64_t matching_version,
+                                                 Predicate predicate);
 
   // Returns the frontier that was in effect at `time`, which must precede the time of the frontier
   // `later_version`. Before the first record, that is a frontier without feeds.
@@ -38,12 +47,9 @@ class PublisherLogReader {
   Task<Result<PublisherRecord>> read_record(std::uint64_t version, bool is_complete);
 
  private:
-  using Predicate = std::function<bool(const Frontier&)>;
-
   Task<Result<CutSummaryPtr>> read_summary(std::uint64_t version, Cut cut);
-  Task<Result<std::uint64_t>> find_first_version(std::uint64_t matching_version,
-                                                 Predicate predicate);
-  Task<Result<std::uint64_t>> find_archive_version(OffsetRange window);
+  Task<Result<FrontierPtr>> search_frontier(UnixMicros time, std::uint64_t later_version);
+  Task<Result<std::uint64_t>> find_archive_version(Cut cut);
 
   LogService& logs_;
   LruCache<std::uint64_t, FrontierPtr> frontiers_;

@@ -17,10 +17,11 @@ TimePoint get_activation_time(UnixMicros record_time, PublisherTime now) {
 }  // namespace
 
 PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr published,
-                               PublisherTime now)
+                               PublisherTime now, bool is_migrated)
     : config_(config),
       now_(now),
       published_(std::move(published)),
+      needs_record_(is_migrated || published_->version == 0),
       first_view_time_(get_activation_time(published_->time, now)),
       announcement_version_(published_->version),
       demand_period_end_(now.monotonic + config.demand_timeout),
@@ -43,13 +44,27 @@ void PublisherState::advance_time(PublisherTime now) {
 bool PublisherState::record_demand(SelectorDemand demand) {
   const std::uint32_t blocked_levels = std::exchange(demand.blocked_levels, 0);
   sealed_pacer_.report_blocked_levels(blocked_levels);
+  const UnixMicros record_time = std::exchange(demand.record_time, 0);
+  const UnixMicros newest_time = pending_ ? pending_->frontier->time : published_->time;
+  needs_record_ |= newest_time < record_time && record_time <= now_.wall;
   const SelectorDemand previous = get_demand();
   demands_[0] |= demand;
-  return blocked_levels != 0 || get_demand() != previous;
+  return needs_record_ || blocked_levels != 0 || get_demand() != previous;
 }
 
-void PublisherState::complete_poll(FeedId feed, std::optional<FeedPrefix> prefix) {
-  tracker_.complete_poll(feed, prefix, now_.monotonic);
+void PublisherState::complete_poll(FeedId feed, const std::optional<PolledTail>& polled) {
+  if (polled && polled->rollback_end) {
+    const FeedWatermark& kept = *polled->rollback_end;
+    const FeedWatermark lost = get_watermark(feed);
+    // A frame that commits late is in the interval after its own.
+    const UnixMicros time_end = lost.time + (config_.peak_interval / kMicrosecond);
+    new_rollbacks_.push_back({.feed = feed,
+                              .valid = {kept.valid_end, std::max(kept.valid_end, lost.valid_end)},
+                              .time = {std::min(kept.time, lost.time), time_end}});
+    sealed_pacer_.remove_candidate_tail(feed);
+    open_pacer_.remove_candidate_tail(feed);
+  }
+  tracker_.complete_poll(feed, polled, now_.monotonic);
 }
 
 void PublisherState::complete_round(FrontierKind kind, std::uint64_t id,
@@ -119,7 +134,7 @@ void PublisherState::activate_due_record() {
   if (pending_ && pending_->is_committed && pending_->activation_time <= now_.monotonic) {
     published_ = std::move(pending_->frontier);
     pending_.reset();
-    sealed_pacer_.finish_written_candidate();
+    open_pacer_.record_published_tails(sealed_pacer_.finish_written_candidate());
     open_pacer_.finish_written_candidate();
     update_lag();
   }
@@ -139,7 +154,8 @@ std::optional<PublisherRecord> PublisherState::build_record() {
   ++next.version;
   PublisherRecord record;
   std::vector<CutSummaryPtr>& summaries = record.summaries;
-  bool is_needed = published_->version == 0;
+  bool is_needed = std::exchange(needs_record_, false) || !new_rollbacks_.empty();
+  write_rollbacks(next);
   is_needed |= sealed_pacer_.write_candidate(now_.monotonic, next, summaries);
   is_needed |= open_pacer_.write_candidate(now_.monotonic, next, summaries);
   decide_membership(next);
@@ -150,15 +166,18 @@ std::optional<PublisherRecord> PublisherState::build_record() {
     archiver_.write_summaries(next, summaries);
     update_silence(next);
   }
+  const Duration delay = std::min(2 * commit_latency_, kMaxActivationDelay);
+  const UnixMicros time =
+      std::max({published_->time + 1, now_.wall + 1, now_.wall + delay / kMicrosecond});
+  next.time = time;
   announce_membership(next);
   if (!is_needed && next.feeds == published_->feeds) {
     return std::nullopt;
   }
 
-  const Duration delay = std::min(2 * commit_latency_, kMaxActivationDelay);
-  const UnixMicros time =
-      std::max({published_->time + 1, now_.wall + 1, now_.wall + delay / kMicrosecond});
-  next.time = time;
+  for (const auto& [feed, tail] : tracker_.get_tails()) {
+    next.find_feed(feed)->watermark = tail.watermark;
+  }
   pending_ = PendingRecord{.frontier = std::make_shared<const Frontier>(std::move(next)),
                            .append_time = now_.monotonic,
                            .activation_time = get_activation_time(time, now_)};
@@ -170,30 +189,56 @@ void PublisherState::write_peak_intervals(Frontier& next, PublisherRecord& recor
   if (new_peak_intervals_.empty()) {
     return;
   }
-  peak_index_ = append_peak_intervals(std::move(peak_index_),
-                                      std::exchange(next.peak_index_version, next.version),
-                                      std::exchange(new_peak_intervals_, {}));
+  // The index of one record is in order of time, so an interval after a clock correction waits.
+  std::vector<PeakSpan> intervals;
+  do {
+    intervals.push_back(new_peak_intervals_.front().first);
+    record.peak_cursors = std::move(new_peak_intervals_.front().second);
+    new_peak_intervals_.pop_front();
+  } while (!new_peak_intervals_.empty() &&
+           new_peak_intervals_.front().first.time.from >= intervals.back().time.to);
+  peak_index_ = append_peak_intervals(
+      std::move(peak_index_), std::exchange(next.peak_index_version, next.version), intervals);
   record.peak_index = peak_index_;
-  record.peak_cursors = std::exchange(peak_cursors_, {});
+}
+
+void PublisherState::write_rollbacks(Frontier& next) {
+  for (FeedRollback& rollback : std::exchange(new_rollbacks_, {})) {
+    FeedFrontier& entry = *next.find_feed(rollback.feed);
+    const ObservedTail& tail = tracker_.get_tails().at(entry.feed);
+    entry.sealed_end = align_to_window(tail.prefix.valid_end, kMinLevel);
+    entry.open = tail.prefix;
+    if (entry.final_offset != kUndecidedOffset) {
+      entry.final_offset = std::min(entry.final_offset, entry.sealed_end);
+    }
+    rollback.version = next.version;
+    next.rollbacks.push_back(rollback);
+  }
 }
 
 void PublisherState::decide_membership(Frontier& next) const {
+  const ObservedTails& tails = tracker_.get_tails();
+  for (FeedFrontier& entry : next.feeds) {
+    const ObservedTail& tail = tails.at(entry.feed);
+    if (entry.is_retired && !entry.max_frame_time && tail.is_closed) {
+      entry.advance_sealed_end(tail.prefix.valid_end);
+      entry.open = tail.prefix;
+      entry.final_offset = std::min(entry.final_offset, entry.sealed_end);
+      entry.max_frame_time = tail.prefix.time;
+    }
+  }
   const auto has_recent_tail = [&](const FeedFrontier& entry) {
     return entry.final_offset != kUndecidedOffset ||
-           tracker_.get_tails().at(entry.feed).confirmed_version >= announcement_version_;
+           tails.at(entry.feed).confirmed_version >= announcement_version_;
   };
   if (!next.has_undecided_feed() || !std::ranges::all_of(next.feeds, has_recent_tail)) {
     return;
   }
   Frontier committed = next;
-  advance_sealed_ends(tracker_.get_tails(), committed);
+  advance_sealed_ends(tails, committed);
   for (FeedFrontier& entry : next.feeds) {
     if (entry.join_offset == kUndecidedOffset) {
       entry.join_offset = committed.get_merged_end();
-    }
-    if (entry.is_retired && entry.final_offset == kUndecidedOffset) {
-      entry.sealed_end = committed.find_feed(entry.feed)->sealed_end;
-      entry.final_offset = entry.sealed_end;
     }
   }
 }
@@ -204,12 +249,17 @@ void PublisherState::announce_membership(Frontier& next) {
     if (entry == next.feeds.end() || entry->feed != feed.id) {
       // Nothing was answered for all feeds before the first record.
       const std::uint64_t join_offset = next.version == 1 ? 0 : kUndecidedOffset;
-      entry = next.feeds.insert(
-          entry, {.feed = feed.id, .join_offset = join_offset, .first_version = next.version});
+      // An added feed accepts no frame before this record takes effect. See FeedStartTimeSource.
+      const bool waits_for_record = !feed.is_initial && next.version != 1;
+      entry = next.feeds.insert(entry, {.feed = feed.id,
+                                        .join_offset = join_offset,
+                                        .first_version = next.version,
+                                        .addition_time = next.time,
+                                        .min_frame_time = waits_for_record ? next.time : 0});
       announcement_version_ = next.version;
     }
     if (feed.is_retired && !std::exchange(entry->is_retired, true)) {
-      announcement_version_ = next.version;
+      entry->retirement_time = next.time;
     }
   }
 }

@@ -2,7 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/placement/placement.h"
@@ -35,7 +37,9 @@ struct PublisherActions {
 class PublisherState {
  public:
   // `published` is the frontier of the log's last record, or a default one for an empty log.
-  PublisherState(const PublisherConfig& config, FrontierPtr published, PublisherTime now);
+  // `is_migrated` says that it has fields which that record lacks.
+  PublisherState(const PublisherConfig& config, FrontierPtr published, PublisherTime now,
+                 bool is_migrated = false);
 
   // Call before each of the other methods.
   void advance_time(PublisherTime now);
@@ -46,7 +50,7 @@ class PublisherState {
   bool record_demand(SelectorDemand demand);
 
   // The outcomes of the actions. Each must be reported exactly once.
-  void complete_poll(FeedId feed, std::optional<FeedPrefix> prefix);
+  void complete_poll(FeedId feed, const std::optional<PolledTail>& polled);
   void complete_round(FrontierKind kind, std::uint64_t id, std::vector<CutSummaryPtr> summaries);
   void complete_archive_evaluation(int level, const Result<CutSummaryPtr>& result);
   void confirm_commit();
@@ -55,15 +59,19 @@ class PublisherState {
   void set_peak_index(PeakIndex index) { peak_index_ = std::move(index); }
   // Stores `interval`, and the `cursors` that follow it, in a coming record.
   void add_peak_interval(const PeakSpan& interval, PeakCursors cursors) {
-    new_peak_intervals_.push_back(interval);
-    peak_cursors_ = std::move(cursors);
+    new_peak_intervals_.emplace_back(interval, std::move(cursors));
   }
 
   // Call after any input, and at get_wakeup_time().
   [[nodiscard]] PublisherActions take_actions();
   [[nodiscard]] TimePoint get_wakeup_time() const;
 
-  [[nodiscard]] std::uint64_t get_published_version() const { return published_->version; }
+  [[nodiscard]] const FrontierPtr& get_published_frontier() const { return published_; }
+
+  // A tail of another epoch than this one's needs a check for a rollback before complete_poll.
+  [[nodiscard]] FeedWatermark get_watermark(FeedId feed) const {
+    return tracker_.get_tails().at(feed).watermark;
+  }
 
   // Returns nullopt while the frontier in effect is uncommitted or unknown. A view may answer a
   // query only if the epoch was confirmed after the query arrived.
@@ -82,6 +90,7 @@ class PublisherState {
   void update_lag();
   [[nodiscard]] std::optional<PublisherRecord> build_record();
   void write_peak_intervals(Frontier& next, PublisherRecord& record);
+  void write_rollbacks(Frontier& next);
   void decide_membership(Frontier& next) const;
   void announce_membership(Frontier& next);
   void update_silence(Frontier& next) const;
@@ -89,12 +98,13 @@ class PublisherState {
   PublisherConfig config_;
   PublisherTime now_;  // Neither clock decreases.
   FrontierPtr published_;
+  bool needs_record_;          // Even if nothing has changed.
   TimePoint first_view_time_;  // When the last record of the previous epoch takes effect.
   std::optional<PendingRecord> pending_;
   Duration commit_latency_{};  // A decaying maximum.
 
   std::vector<FeedInfo> configured_feeds_;
-  std::uint64_t announcement_version_;     // No later record announced an added or retired feed.
+  std::uint64_t announcement_version_;     // No later record announced an added feed.
   std::array<SelectorDemand, 2> demands_;  // Of this period and the previous one.
   TimePoint demand_period_end_;
 
@@ -103,8 +113,8 @@ class PublisherState {
   FrontierPacer open_pacer_;
   WindowArchiver archiver_;
   PeakIndex peak_index_;
-  std::vector<PeakSpan> new_peak_intervals_;
-  PeakCursors peak_cursors_;  // Empty unless there are new intervals.
+  std::deque<std::pair<PeakSpan, PeakCursors>> new_peak_intervals_;
+  std::vector<FeedRollback> new_rollbacks_;
 };
 
 }  // namespace trafmat

@@ -40,10 +40,11 @@ struct PublisherConfig {
 struct QueryConfig {
   PublisherConfig publisher;
 
-  // A query is refused after this long. Its evaluation then waits retry_timeout for a retry.
+  // A query is refused after this long. Its evaluation continues for retry_timeout, so that a retry
+  // joins it or finds its result.
   Duration small_cut_timeout = std::chrono::seconds(8);
   Duration large_cut_timeout = std::chrono::seconds(30);
-  Duration retry_timeout = std::chrono::seconds(5);
+  Duration retry_timeout = std::chrono::seconds(60);
 
   // A query waits this long for a confirmed, fresh frontier.
   Duration frontier_timeout = std::chrono::seconds(3);
@@ -53,6 +54,8 @@ struct QueryConfig {
   Duration recheck_threshold = std::chrono::seconds(5);
   // The share of the memory limit that caches summaries.
   double cache_fraction = 1.0 / 128;
+  // The share of the memory limit that one history may take.
+  double response_fraction = 1.0 / 4;
 };
 
 }  // namespace trafmat

@@ -20,6 +20,8 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kFrontierCacheBytes = std::size_t{2} << 20;
+// The HTTP server's estimate for a query covers a cut of this many feeds.
+constexpr std::size_t kMaxUngrantedWindowCount = 64;
 
 struct Answer {
   ResolvedCut cut;
@@ -68,6 +70,7 @@ class QueryService::State {
         logs(log_service),
         config(query_config),
         executor(context.runtime.get_query_executor()),
+        response_memory(context.memory, config.response_fraction),
         publisher_log(logs, context.memory, kFrontierCacheBytes),
         frontiers(executor, cluster, publisher_log,
                   [this](FrontierPtr previous, FrontierPtr current) {
@@ -77,8 +80,9 @@ class QueryService::State {
         resolver(config.frontier_timeout, cluster, logs, frontiers, publisher_log),
         time_ranges(config.frontier_timeout, context, cluster, logs, resolver),
         summaries(context, executor, config, cluster, logs, evaluator, publisher_log),
-        history(context.evaluations, resolver, time_ranges, publisher_log, summaries),
-        follower(context.evaluations, logs, frontiers, resolver, summaries),
+        history(context.evaluations, response_memory, resolver, time_ranges, publisher_log,
+                summaries),
+        follower(context.evaluations, response_memory, logs, frontiers, resolver, summaries),
         publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries) {}
 
   Task<Result<Answer>> find_answer(Selector selector, QueryOptions options) {
@@ -116,6 +120,7 @@ class QueryService::State {
   LogService& logs;
   QueryConfig config;
   Executor executor;
+  ResponseMemory response_memory;
   PublisherLogReader publisher_log;
   FrontierClient frontiers;
   SelectorResolver resolver;
@@ -132,7 +137,7 @@ QueryService::QueryService(ServiceContext& context, QueryConfig config, ClusterV
 
 QueryService::~QueryService() = default;
 
-Task<Result<std::string>> QueryService::answer_query(Parameters parameters) {
+Task<Result<SharedBytes>> QueryService::answer_query(Parameters parameters) {
   TRAFMAT_CO_TRY(check_parameter_names(
       parameters, {"level", "index", "at", "from", "to", "feeds", "top", "metrics", "group",
                    "sources", "destinations", "exclude_sources", "exclude_destinations"}));
@@ -141,40 +146,50 @@ Task<Result<std::string>> QueryService::answer_query(Parameters parameters) {
   const auto find_answer = [&](const auto& value) { return state_->find_answer(value, options); };
   TRAFMAT_CO_ASSIGN(const Answer answer,
                     co_await run_on(state_->executor, std::visit(find_answer, selector)));
-  const auto serialize_body = [&] { return serialize_answer(answer, options); };
+  ResponseMemory::Grant grant;
+  if (const std::size_t count = answer.cut.windows.size(); count > kMaxUngrantedWindowCount) {
+    TRAFMAT_CO_ASSIGN(
+        grant, co_await state_->response_memory.acquire_grant(estimate_answer_bytes(count, 0)));
+  }
+  const auto serialize_body = [&] {
+    return std::move(grant).finish_building(serialize_answer(answer, options));
+  };
   if (options.top_count <= kStoredTopCount) {
     co_return serialize_body();
   }
   co_return co_await state_->context.workers.run(Priority::kQuery, serialize_body);
 }
 
-Task<Result<std::string>> QueryService::answer_history(Parameters parameters) {
+Task<Result<SharedBytes>> QueryService::answer_history(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const HistoryRequest request,
                     parse_history_request(parameters, get_unix_micros()));
-  TRAFMAT_CO_ASSIGN(const History history,
+  TRAFMAT_CO_ASSIGN(History history,
                     co_await run_on(state_->executor, state_->history.read_history(request)));
-  co_return co_await state_->context.workers.run(
-      Priority::kQuery, [&] { return serialize_history(request, history); });
+  co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
+    return std::move(history.grant).finish_building(serialize_history(request, history));
+  });
 }
 
-Task<Result<std::string>> QueryService::follow_windows(Parameters parameters) {
+Task<Result<SharedBytes>> QueryService::follow_windows(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const FollowRequest request,
                     parse_follow_request(parameters, get_unix_micros()));
-  TRAFMAT_CO_ASSIGN(const FollowedWindows followed,
+  TRAFMAT_CO_ASSIGN(FollowedWindows followed,
                     co_await run_on(state_->executor, state_->follower.follow_windows(request)));
-  co_return co_await state_->context.workers.run(
-      Priority::kQuery, [&] { return serialize_followed_windows(request, followed); });
+  co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
+    return std::move(followed.grant).finish_building(serialize_followed_windows(request, followed));
+  });
 }
 
-Task<Result<std::string>> QueryService::list_windows(Parameters parameters) {
+Task<Result<SharedBytes>> QueryService::list_windows(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const WindowListRequest request,
                     parse_window_list_request(parameters, get_unix_micros()));
   TRAFMAT_CO_ASSIGN(
       const std::vector<FeedWindows> feeds,
       co_await run_on(state_->executor, collect_windows(request, state_->resolver, state_->logs,
                                                         state_->context.evaluations)));
-  co_return co_await state_->context.workers.run(
-      Priority::kQuery, [&] { return serialize_window_list(request.selector.level, feeds); });
+  co_return co_await state_->context.workers.run(Priority::kQuery, [&] {
+    return SharedBytes::from_string(serialize_window_list(request.selector.level, feeds));
+  });
 }
 
 Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
@@ -186,9 +201,17 @@ Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
   co_return cut;
 }
 
-Task<Status> QueryService::wait_for_feed_changes() {
-  TRAFMAT_CO_TRY(co_await run_on(state_->executor, state_->resolver.wait_for_feed_changes()));
+Task<Status> QueryService::wait_for_feed_change(FeedId feed) {
+  TRAFMAT_CO_TRY(
+      co_await run_on(state_->executor, state_->resolver.wait_for_feed_change(feed, true)));
   co_return Status{};
+}
+
+Task<Result<UnixMicros>> QueryService::get_feed_start_time(FeedId feed) {
+  TRAFMAT_CO_ASSIGN(
+      const FeedFrontier entry,
+      co_await run_on(state_->executor, state_->resolver.wait_for_feed_change(feed, false)));
+  co_return entry.min_frame_time;
 }
 
 Task<QueryStatus> QueryService::get_status() {

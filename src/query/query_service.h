@@ -2,9 +2,9 @@
 
 #include <cstdint>
 #include <memory>
-#include <string>
 
 #include "common/async.h"
+#include "common/bytes.h"
 #include "common/parameters.h"
 #include "common/result.h"
 #include "common/service_context.h"
@@ -35,18 +35,22 @@ class QueryService {
 
   // Return the JSON body of a 200 response to GET /v1/query, /v1/history, /v1/follow and
   // /v1/windows. An unknown parameter is kInvalidArgument.
-  Task<Result<std::string>> answer_query(Parameters parameters);
-  Task<Result<std::string>> answer_history(Parameters parameters);
-  Task<Result<std::string>> follow_windows(Parameters parameters);
-  Task<Result<std::string>> list_windows(Parameters parameters);
+  Task<Result<SharedBytes>> answer_query(Parameters parameters);
+  Task<Result<SharedBytes>> answer_history(Parameters parameters);
+  Task<Result<SharedBytes>> follow_windows(Parameters parameters);
+  Task<Result<SharedBytes>> list_windows(Parameters parameters);
 
   // Resolves the parameters `level`, `index`, `at`, `from`, `to` and `feeds` as answer_query does,
   // with the same errors, and ignores all others. query/answer_json.h serializes the result.
   // Refuses windows without a common sampling rate, because the callers add their packet counts.
   Task<Result<ResolvedCut>> resolve_cut(Parameters parameters);
 
-  // Waits until `feeds=all` reflects the feeds that this node knows to be added or retired.
-  Task<Status> wait_for_feed_changes();
+  // Waits until `feeds=all` reflects that `feed` was added or retired, as far as this node knows.
+  // The log of a retired feed is then closed.
+  Task<Status> wait_for_feed_change(FeedId feed);
+
+  // Returns the earliest time that a frame of `feed` may have, once its addition is published.
+  Task<Result<UnixMicros>> get_feed_start_time(FeedId feed);
 
   Task<QueryStatus> get_status();
 

@@ -9,7 +9,7 @@
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kRecordFormatVersion = 1;
+constexpr std::uint32_t kRecordFormatVersion = 2;
 
 void encode_ranking(const Ranking& ranking, wire::QueryRanking& message) {
   for (const RankedAddress& entry : ranking) {
@@ -71,6 +71,21 @@ PeakSpan decode_peak_span(const wire::PeakSpan& message) {
   return span;
 }
 
+Error make_format_error(std::uint64_t version) {
+  return make_error(ErrorCode::kCorrupt,
+                    "publisher record at sequence={} is not in a format_version up to {}",
+                    version - 1, kRecordFormatVersion);
+}
+
+Result<wire::PublisherRecord> parse_record(std::string_view bytes, std::uint64_t version) {
+  wire::PublisherRecord message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      message.format_version() == 0 || message.format_version() > kRecordFormatVersion) {
+    return make_format_error(version);
+  }
+  return message;
+}
+
 }  // namespace
 
 wire::Frontier to_wire(const Frontier& frontier) {
@@ -93,6 +108,25 @@ wire::Frontier to_wire(const Frontier& frontier) {
     entry.set_first_version(feed.first_version);
     entry.set_is_retired(feed.is_retired);
     entry.set_is_silent(feed.is_silent);
+    entry.set_addition_time(feed.addition_time);
+    entry.set_retirement_time(feed.retirement_time);
+    entry.set_min_frame_time(feed.min_frame_time);
+    if (feed.max_frame_time) {
+      entry.set_max_frame_time(*feed.max_frame_time);
+    }
+    wire::FeedWatermark& watermark = *entry.mutable_watermark();
+    watermark.set_valid_end(feed.watermark.valid_end);
+    watermark.set_sequence_end(feed.watermark.sequence_end);
+    watermark.set_time(feed.watermark.time);
+    watermark.set_epoch(feed.watermark.epoch);
+  }
+  for (const FeedRollback& rollback : frontier.rollbacks) {
+    wire::FeedRollback& entry = *message.add_rollbacks();
+    entry.set_feed(rollback.feed);
+    *entry.mutable_valid() = to_wire(rollback.valid);
+    entry.set_from(rollback.time.from);
+    entry.set_to(rollback.time.to);
+    entry.set_version(rollback.version);
   }
   for (int index = 0; index < kStoredLevelCount; ++index) {
     message.add_archived_window_counts(frontier.archived_window_counts[index]);
@@ -119,7 +153,18 @@ FrontierPtr from_wire(const wire::Frontier& message) {
          .final_offset = static_cast<std::uint64_t>(entry.final_offset()),
          .first_version = entry.first_version(),
          .is_retired = entry.is_retired(),
-         .is_silent = entry.is_silent()});
+         .is_silent = entry.is_silent(),
+         .addition_time = entry.addition_time(),
+         .retirement_time = entry.retirement_time(),
+         .min_frame_time = entry.min_frame_time(),
+         .max_frame_time =
+             entry.has_max_frame_time() ? std::optional(entry.max_frame_time()) : std::nullopt,
+         .watermark = {entry.watermark().valid_end(), entry.watermark().sequence_end(),
+                       entry.watermark().time(), entry.watermark().epoch()}});
+  }
+  for (const wire::FeedRollback& entry : message.rollbacks()) {
+    frontier.rollbacks.push_back(
+        {entry.feed(), from_wire(entry.valid()), {entry.from(), entry.to()}, entry.version()});
   }
   return std::make_shared<const Frontier>(std::move(frontier));
 }
@@ -203,6 +248,15 @@ LogRecord encode_publisher_record(const PublisherRecord& record) {
   wire::PublisherRecord message;
   message.set_format_version(kRecordFormatVersion);
   *message.mutable_frontier() = to_wire(frontier);
+  std::string checkpoint = message.SerializeAsString();
+  message.clear_frontier();
+  for (const FeedFrontier& feed : frontier.feeds) {
+    if (feed.is_retired) {
+      wire::FeedFrontier& entry = *message.mutable_frontier()->add_feeds();
+      entry.set_feed(feed.feed);
+      entry.set_is_retired(true);
+    }
+  }
   for (const CutSummaryPtr& summary : record.summaries) {
     message.add_summaries(to_wire(*summary).SerializeAsString());
   }
@@ -212,6 +266,7 @@ LogRecord encode_publisher_record(const PublisherRecord& record) {
   for (const auto& [feed, cursor] : record.peak_cursors) {
     wire::PeakCursor& entry = *message.add_peak_cursors();
     entry.set_feed(feed);
+    entry.set_rollback_version(cursor.rollback_version);
     if (cursor.valid_end) {
       entry.set_valid_end(*cursor.valid_end);
     }
@@ -219,41 +274,45 @@ LogRecord encode_publisher_record(const PublisherRecord& record) {
       entry.set_pending_time(*cursor.pending_time);
     }
   }
-  return {{.sequences = {frontier.version - 1, frontier.version}, .time = frontier.time},
+  return {{.sequences = {frontier.version - 1, frontier.version},
+           .time = frontier.time,
+           .checkpoint = std::move(checkpoint)},
           SharedBytes::from_string(message.SerializeAsString())};
 }
 
+Result<FrontierPtr> decode_frontier(std::string_view bytes, std::uint64_t version) {
+  TRAFMAT_ASSIGN(const wire::PublisherRecord message, parse_record(bytes, version));
+  return from_wire(message.frontier());
+}
+
 Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool is_complete) {
-  const auto make_format_error = [&] {
-    return make_error(ErrorCode::kCorrupt,
-                      "publisher record at sequence={} is not in format_version={}",
-                      record.metadata.sequences.begin, kRecordFormatVersion);
-  };
-  wire::PublisherRecord message;
-  if (!message.ParseFromArray(record.payload.data(), static_cast<int>(record.payload.size())) ||
-      message.format_version() != kRecordFormatVersion) {
-    return make_format_error();
-  }
-  PublisherRecord decoded{.frontier = from_wire(message.frontier())};
+  const std::uint64_t version = record.metadata.sequences.end;
+  const std::string_view payload = as_string_view(record.payload.span());
+  const std::string_view checkpoint = record.metadata.checkpoint;
+  PublisherRecord decoded;
+  TRAFMAT_ASSIGN(decoded.frontier,
+                 decode_frontier(checkpoint.empty() ? payload : checkpoint, version));
   if (is_complete) {
+    TRAFMAT_ASSIGN(const wire::PublisherRecord message, parse_record(payload, version));
     for (const std::string& bytes : message.summaries()) {
       wire::CutSummary summary;
       if (!summary.ParseFromString(bytes)) {
-        return make_format_error();
+        return make_format_error(version);
       }
       decoded.summaries.push_back(from_wire(summary));
     }
     for (const std::string& bytes : message.peak_index()) {
       wire::PeakSpan span;
       if (!span.ParseFromString(bytes)) {
-        return make_format_error();
+        return make_format_error(version);
       }
       decoded.peak_index.push_back(decode_peak_span(span));
     }
     for (const wire::PeakCursor& entry : message.peak_cursors()) {
       decoded.peak_cursors[entry.feed()] = {
           entry.has_valid_end() ? std::optional(entry.valid_end()) : std::nullopt,
-          entry.has_pending_time() ? std::optional(entry.pending_time()) : std::nullopt};
+          entry.has_pending_time() ? std::optional(entry.pending_time()) : std::nullopt,
+          entry.rollback_version()};
     }
   }
   return decoded;

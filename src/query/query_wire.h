@@ -28,6 +28,8 @@ inline constexpr RpcMethod<wire::CutSummaryRequest, wire::CutSummary> kSummarize
 Result<CutSummaryRequest> from_wire(const wire::CutSummaryRequest& message);
 
 [[nodiscard]] LogRecord encode_publisher_record(const PublisherRecord& record);
+// `bytes` is the checkpoint of the record `version`, or its payload if it has no checkpoint.
+Result<FrontierPtr> decode_frontier(std::string_view bytes, std::uint64_t version);
 // Returns kCorrupt for a malformed payload or an unknown format version. Decodes only the frontier
 // unless `is_complete`.
 Result<PublisherRecord> decode_publisher_record(const LogRecord& record, bool is_complete);

@@ -27,11 +27,12 @@ Result<std::vector<FeedId>> find_oldest_feeds(const Frontier& frontier, std::siz
 
 CutSummaryRequest Selection::make_summary_request(QueryOptions options) const {
   CutSummaryRequest request{.cut = cut, .options = std::move(options)};
-  if (selector.is_live() && !selector.feeds && has_default_metrics(request.options)) {
+  if (selector.is_live() && !selector.feeds && !is_ahead_of_publisher &&
+      has_default_metrics(request.options)) {
     request.requester = Requester::kAllAnalysts;
   }
   const int level = selector.level;
-  if (level < kMinStoredLevel || selector.kind == Kind::kOpen) {
+  if (level < kMinStoredLevel || selector.kind == Kind::kOpen || frontier->overlaps_rollback(cut)) {
     return request;
   }
   StoredSummaryHint& hint = request.hint;

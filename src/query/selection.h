@@ -13,6 +13,8 @@ struct Selection {
   Selector selector;
   Cut cut;
   FrontierPtr frontier;  // The one that it was resolved against.
+  // For `open`: some prefixes in `frontier` were raised to what other answers have disclosed.
+  bool is_ahead_of_publisher = false;
 
   [[nodiscard]] CutSummaryRequest make_summary_request(QueryOptions options) const;
 

@@ -6,6 +6,7 @@
 
 #include "cluster/unknown_feed.h"
 #include "common/retry.h"
+#include "query/frame_boundary.h"
 
 namespace trafmat {
 namespace {
@@ -50,6 +51,13 @@ Error make_membership_error() {
   return make_error(ErrorCode::kUnavailable, "a feed is being added or retired");
 }
 
+Error make_future_time_error(UnixMicros time, const FrontierView& view) {
+  const bool is_imminent = time - kMaxClockSkewMicros <= view.time;
+  return make_error(is_imminent ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
+                    "time={} is in the future; the cluster's time is {}", format_time(time),
+                    format_time(view.time));
+}
+
 }  // namespace
 
 Error make_tail_error(FeedId feed, const Error& cause) {
@@ -77,17 +85,58 @@ Task<Result<FrontierPtr>> SelectorResolver::resolve_time(UnixMicros time) {
                        [this, time](TimePoint deadline) { return find_frontier(time, deadline); });
 }
 
-Task<Result<FrontierView>> SelectorResolver::wait_for_feed_changes() {
-  return retry_attempt(timeout_, [this](TimePoint deadline) -> Task<Result<FrontierView>> {
+Task<Result<FrontierView>> SelectorResolver::settle_time(UnixMicros time) {
+  if (time <= frontiers_.get_last_view().frontier->time) {
+    co_return frontiers_.get_last_view();
+  }
+  co_return co_await retry_attempt(timeout_, [&](TimePoint deadline) -> Task<Result<FrontierView>> {
+    TRAFMAT_CO_ASSIGN(const FrontierView view,
+                      co_await frontiers_.confirm_frontier({.record_time = time}, deadline));
+    if (time <= view.frontier->time) {
+      co_return view;
+    }
+    co_return time > view.time
+        ? make_future_time_error(time, view)
+        : make_error(ErrorCode::kUnavailable,
+                     "the publisher has not committed a record for time={}", format_time(time));
+  });
+}
+
+Task<Result<FrontierView>> SelectorResolver::confirm_view(Selector selector) {
+  const std::vector<FeedId> feeds = selector.feeds.value_or(std::vector<FeedId>());
+  co_return co_await retry_attempt(timeout_, [&](TimePoint deadline) -> Task<Result<FrontierView>> {
     TRAFMAT_CO_ASSIGN(const FrontierView view, co_await frontiers_.confirm_frontier({}, deadline));
-    const PlacementPtr placement = cluster_.get_placement();
-    for (const FeedInfo& feed : placement->feeds) {
-      const FeedFrontier* entry = view.frontier->find_feed(feed.id);
-      if (entry == nullptr || entry->is_undecided() || (feed.is_retired && !entry->is_retired)) {
-        co_return make_membership_error();
+    for (const FeedId feed : feeds) {
+      if (view.frontier->find_feed(feed) == nullptr) {
+        co_return make_error(ErrorCode::kUnavailable, "feed={} is being added", feed);
       }
     }
     co_return view;
+  });
+}
+
+Task<Result<FeedFrontier>> SelectorResolver::wait_for_feed_change(FeedId feed,
+                                                                  bool needs_decision) {
+  co_return co_await retry_attempt(timeout_, [&](TimePoint deadline) -> Task<Result<FeedFrontier>> {
+    TRAFMAT_CO_ASSIGN(const FrontierView view, co_await frontiers_.confirm_frontier({}, deadline));
+    const PlacementPtr placement = cluster_.get_placement();
+    const FeedInfo* info = placement->find_feed(feed);
+    const bool is_retired = info != nullptr && info->is_retired;
+    const FeedFrontier* entry = view.frontier->find_feed(feed);
+    if (entry == nullptr || (is_retired && !entry->is_retired)) {
+      co_return make_error(ErrorCode::kUnavailable, "the change of feed={} is not yet published",
+                           feed);
+    }
+    if (needs_decision && is_retired && entry->final_offset == kUndecidedOffset) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "feed={} is retired, but the end of its log is not yet confirmed", feed);
+    }
+    if (needs_decision && !is_retired && entry->is_undecided()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "feed={} is added, but the tail of some feed is not yet confirmed",
+                           feed);
+    }
+    co_return *entry;
   });
 }
 
@@ -114,11 +163,34 @@ Task<Result<Selection>> SelectorResolver::resolve_live(const Selector& selector,
   TRAFMAT_CO_ASSIGN(const FrontierView view,
                     co_await frontiers_.confirm_frontier(get_demand(selector), deadline));
   TRAFMAT_CO_TRY(check_freshness(selector, view));
+  if (selector.kind == Kind::kOpen) {
+    co_return co_await resolve_open(selector, view.frontier);
+  }
   Cut cut = select_cut(selector, *view.frontier);
-  if (cut.empty() && selector.kind != Kind::kOpen) {
+  if (cut.empty()) {
     co_return co_await explain_missing_window(selector, view.frontier, deadline);
   }
   co_return Selection{selector, std::move(cut), view.frontier};
+}
+
+// An explicit index, a time range or a list of windows reads the tails, which can be ahead of the
+// frontier. The feeds' leaders remember them, so that no later open answer is behind.
+Task<Result<Selection>> SelectorResolver::resolve_open(const Selector& selector,
+                                                       FrontierPtr published) {
+  const std::vector<FeedId> feeds = get_selected_feeds(selector, *published);
+  const std::vector<Result<LogTail>> tails =
+      co_await logs_.get_tails(feeds, Consistency::kLastDisclosed);
+  const auto frontier = std::make_shared<Frontier>(*published);
+  for (std::size_t index = 0; index < feeds.size(); ++index) {
+    if (!tails[index]) {
+      co_return make_tail_error(feeds[index], tails[index].error());
+    }
+    if (FeedPrefix& prefix = frontier->find_feed(feeds[index])->open;
+        tails[index]->sequence_end > prefix.sequence_end) {
+      prefix = make_feed_prefix(*tails[index]);
+    }
+  }
+  co_return Selection{selector, select_cut(selector, *frontier), frontier, *frontier != *published};
 }
 
 // The frontier lags the logs, so only their tails can prove that no window has sealed.
@@ -138,7 +210,7 @@ Task<Error> SelectorResolver::explain_missing_window(const Selector& selector, F
       behind_feeds.push_back(feeds[index]);
     }
   }
-  if (!selector.feeds && committed.has_undecided_feed()) {
+  if (selector.kind == Kind::kLatest && !selector.feeds && committed.has_undecided_feed()) {
     co_return make_membership_error();
   }
   if (!select_cut(selector, committed).empty()) {
@@ -153,12 +225,19 @@ Task<Error> SelectorResolver::explain_missing_window(const Selector& selector, F
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_past(const Selector& selector) {
+  TRAFMAT_CO_TRY(co_await settle_time(selector.time));
   TRAFMAT_CO_ASSIGN(FrontierPtr frontier, co_await resolve_time(selector.time));
   Cut cut = select_cut(selector, *frontier);
   if (cut.empty()) {
     co_return make_error(ErrorCode::kNotSealed,
                          "no selected feed had published a window of level={} at={}",
                          selector.level, format_time(selector.time));
+  }
+  if (!frontiers_.get_last_view().frontier->is_cut_intact(cut, frontier->version)) {
+    co_return make_error(ErrorCode::kExpired,
+                         "a forced takeover or a recovery has discarded windows that were the "
+                         "newest at={}",
+                         format_time(selector.time));
   }
   co_return Selection{selector, std::move(cut), std::move(frontier)};
 }
@@ -170,10 +249,7 @@ Task<Result<FrontierPtr>> SelectorResolver::find_frontier(UnixMicros time, TimeP
     TRAFMAT_CO_ASSIGN(view, co_await frontiers_.confirm_frontier({}, deadline));
   }
   if (is_unsettled()) {
-    const bool is_imminent = time - kMaxClockSkewMicros <= view.time;
-    co_return make_error(is_imminent ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
-                         "time={} is in the future; the cluster's time is {}", format_time(time),
-                         format_time(view.time));
+    co_return make_future_time_error(time, view);
   }
   if (view.frontier->time <= time || view.frontier->version == 0) {
     co_return view.frontier;
@@ -238,7 +314,7 @@ Task<Status> SelectorResolver::check_sealed(int level, Cut cut) {
   std::vector<LogId> feeds(cut.size());
   std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);
   const std::vector<Result<LogTail>> tails =
-      co_await logs_.get_tails(feeds, Consistency::kConfirmed);
+      co_await logs_.get_tails(feeds, Consistency::kDisclosed);
 
   Status status;
   std::vector<FeedId> behind_feeds;

@@ -28,14 +28,23 @@ class SelectorResolver {
   // Returns the frontier that was in effect at `time`, or kInvalidArgument for a future time.
   Task<Result<FrontierPtr>> resolve_time(UnixMicros time);
 
-  // Returns the current frontier once it reflects the feeds in this node's placement.
-  Task<Result<FrontierView>> wait_for_feed_changes();
+  // Returns a view whose frontier is not earlier than `time`, so that no publisher can still change
+  // what was in effect then. Returns kInvalidArgument for a future time.
+  Task<Result<FrontierView>> settle_time(UnixMicros time);
+
+  // Returns the current frontier once it lists the feeds that `selector` names.
+  Task<Result<FrontierView>> confirm_view(Selector selector);
+
+  // Returns the entry of `feed` once it is as this node's placement has it, and, if
+  // `needs_decision`, is not undecided.
+  Task<Result<FeedFrontier>> wait_for_feed_change(FeedId feed, bool needs_decision);
 
   // Returns kInvalidArgument if `selector` names a feed that does not exist.
   Task<Status> check_feeds_exist(const Selector& selector) const;
 
  private:
   Task<Result<Selection>> resolve_live(const Selector& selector, TimePoint deadline);
+  Task<Result<Selection>> resolve_open(const Selector& selector, FrontierPtr published);
   Task<Error> explain_missing_window(const Selector& selector, FrontierPtr frontier,
                                      TimePoint deadline);
   Task<Result<Selection>> resolve_past(const Selector& selector);

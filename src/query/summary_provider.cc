@@ -172,7 +172,17 @@ Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest reque
                          "the evaluation is still running after {} s; repeat the query",
                          to_seconds(timeout));
   }
-  co_return outcome.get_value();
+  const Result<CutSummaryPtr>& result = outcome.get_value();
+  // The request that this one joined may have had no hint of the stored summary.
+  if (!result && result.error().code == ErrorCode::kExpired &&
+      has_default_metrics(request.options)) {
+    const Result<CutSummaryPtr> stored =
+        co_await publisher_log_.find_summary(request.cut, request.hint);
+    if (stored ? *stored != nullptr : is_retryable(stored.error().code)) {
+      co_return stored;
+    }
+  }
+  co_return result;
 }
 
 Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, FrontierPtr current) {
@@ -190,7 +200,9 @@ Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, Frontier
     }
     publisher_log_.cache_frontier(record->frontier);
     for (const CutSummaryPtr& summary : record->summaries) {
-      cache_summary({make_cut(summary->windows), {.top_count = kStoredTopCount}}, summary);
+      if (Cut cut = make_cut(summary->windows); !current->overlaps_rollback(cut)) {
+        cache_summary({std::move(cut), {.top_count = kStoredTopCount}}, summary);
+      }
     }
   }
 }

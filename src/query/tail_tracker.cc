@@ -9,7 +9,8 @@ namespace trafmat {
 void TailTracker::add_feed(const FeedFrontier& published, TimePoint now) {
   tails_.try_emplace(published.feed,
                      ObservedTail{.prefix = published.open,
-                                  .growth_time = published.is_silent ? TimePoint::min() : now});
+                                  .growth_time = published.is_silent ? TimePoint::min() : now,
+                                  .watermark = published.watermark});
 }
 
 std::optional<TailPoll> TailTracker::start_poll(TimePoint now, std::uint64_t frontier_version) {
@@ -32,22 +33,31 @@ std::optional<TailPoll> TailTracker::start_poll(TimePoint now, std::uint64_t fro
   return poll.feeds.empty() ? std::nullopt : std::optional(poll);
 }
 
-void TailTracker::complete_poll(FeedId feed, std::optional<FeedPrefix> prefix, TimePoint now) {
+void TailTracker::complete_poll(FeedId feed, const std::optional<PolledTail>& polled,
+                                TimePoint now) {
   const auto poll = pending_polls_.extract(feed);
   TRAFMAT_CHECK(!poll.empty(), "feed={} has no pending poll", feed);
-  if (!prefix) {
+  if (!polled) {
     return;
   }
+  const FeedPrefix& prefix = polled->prefix;
   ObservedTail& tail = tails_.at(feed);
-  if (prefix->valid_end > tail.prefix.valid_end) {
+  if (polled->rollback_end) {
+    tail = {};
+  }
+  if (prefix.valid_end > tail.prefix.valid_end) {
     tail.growth_time = now;
   }
-  if (prefix->sequence_end > tail.prefix.sequence_end) {
-    tail.prefix = *prefix;
+  if (prefix.sequence_end > tail.prefix.sequence_end) {
+    tail.prefix = prefix;
+  }
+  if (prefix.sequence_end >= tail.watermark.sequence_end) {
+    tail.watermark = {prefix.valid_end, prefix.sequence_end, prefix.time, polled->epoch};
   }
   if (poll.mapped().consistency == Consistency::kConfirmed) {
     tail.confirmed_time = poll.mapped().start_time;
     tail.confirmed_version = poll.mapped().frontier_version;
+    tail.is_closed |= polled->is_closed;
   }
 }
 

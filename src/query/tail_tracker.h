@@ -16,6 +16,14 @@ struct TailPoll {
   Consistency consistency = Consistency::kCommitted;
 };
 
+struct PolledTail {
+  FeedPrefix prefix;
+  Epoch epoch = 0;
+  bool is_closed = false;  // See LogTail.
+  // Set if the log was cut back below the feed's watermark: the end of what it has kept.
+  std::optional<FeedWatermark> rollback_end;
+};
+
 // The longest committed prefix of a feed that the publisher has seen.
 struct ObservedTail {
   FeedPrefix prefix;
@@ -24,6 +32,8 @@ struct ObservedTail {
   TimePoint confirmed_time = TimePoint::min();
   std::uint64_t confirmed_version = 0;
   TimePoint growth_time = TimePoint::min();  // When prefix.valid_end last increased.
+  FeedWatermark watermark;                   // Includes what earlier publishers saw.
+  bool is_closed = false;                    // `prefix` is the whole log, permanently.
 };
 
 using ObservedTails = std::map<FeedId, ObservedTail>;
@@ -40,8 +50,8 @@ class TailTracker {
   // Returns the poll that is due, if any. Call complete_poll once for each of its feeds.
   [[nodiscard]] std::optional<TailPoll> start_poll(TimePoint now, std::uint64_t frontier_version);
 
-  // `prefix` is absent if the poll failed.
-  void complete_poll(FeedId feed, std::optional<FeedPrefix> prefix, TimePoint now);
+  // `polled` is absent if the poll failed.
+  void complete_poll(FeedId feed, const std::optional<PolledTail>& polled, TimePoint now);
 
   [[nodiscard]] const ObservedTails& get_tails() const { return tails_; }
   [[nodiscard]] bool is_silent(FeedId feed, TimePoint now) const;

@@ -19,7 +19,7 @@ constexpr std::uint64_t kCostPacketsPerFeed = std::uint64_t{1} << 16;
 
 struct RangeWindow {
   Window window;
-  bool is_final = false;  // The feed has committed a frame after the range.
+  bool is_final = false;  // The feed has committed a frame after the range, or its log is closed.
 };
 
 Task<Error> explain_expiry(LogService& logs, FeedId feed, std::uint64_t valid_floor) {
@@ -42,7 +42,19 @@ Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tai
   }
   TRAFMAT_CO_ASSIGN(const FrameBoundary end,
                     co_await find_frame_boundary(logs, feed, tail, range.to));
-  co_return RangeWindow{make_window(feed, *begin, end), end.next_time.has_value()};
+  co_return RangeWindow{make_window(feed, *begin, end), end.next_time || tail.is_closed};
+}
+
+// Returns the feeds that `all` can include in `range`. No other feed ever has a frame in it, unless
+// the range ends after frontier.time.
+std::vector<FeedId> list_candidate_feeds(const Frontier& frontier, TimeRange range) {
+  std::vector<FeedId> feeds;
+  for (const FeedFrontier& entry : frontier.feeds) {
+    if (entry.is_active_at(range.to) || entry.may_have_frame_in(range)) {
+      feeds.push_back(entry.feed);
+    }
+  }
+  return feeds;
 }
 
 }  // namespace
@@ -62,13 +74,22 @@ Result<TimeRangeSelector> parse_time_range_selector(const Parameters& parameters
 }
 
 Task<Result<ResolvedCut>> TimeRangeResolver::resolve_range(TimeRangeSelector selector) {
-  TRAFMAT_CO_ASSIGN(const FeedSelection feeds, co_await select_feeds(selector));
-  TRAFMAT_CO_ASSIGN(const FairSemaphore::Permit permit,
-                    co_await context_.evaluations.admit_evaluation(feeds.candidates.size() *
-                                                                   kCostPacketsPerFeed));
-  TRAFMAT_CO_ASSIGN(ResolvedCut cut, co_await retry_attempt(timeout_, [&](TimePoint) {
-                      return read_cut(selector, feeds);
-                    }));
+  std::optional<FrontierView> view;
+  if (selector.feeds) {
+    TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist({.feeds = selector.feeds}));
+  } else {
+    TRAFMAT_CO_ASSIGN(view, co_await resolver_.confirm_view({}));
+  }
+  TRAFMAT_CO_ASSIGN(ResolvedCut cut, co_await admit_and_read_cut(selector, view));
+  // A feed can still be added or retired at any time after the newest frontier's.
+  const auto is_unsettled = [&] { return view && cut.time_range->to > view->frontier->time; };
+  if (!cut.is_open && is_unsettled()) {
+    if (const Result<FrontierView> settled = co_await resolver_.settle_time(cut.time_range->to)) {
+      view = *settled;
+      TRAFMAT_CO_ASSIGN(cut, co_await admit_and_read_cut(selector, view));
+    }
+  }
+  cut.is_open |= is_unsettled();
   TRAFMAT_CO_TRY(check_packet_limit(count_packets(cut.get_cut())));
   co_return cut;
 }
@@ -88,34 +109,28 @@ Status TimeRangeResolver::check_packet_limit(std::uint64_t packet_count) const {
   return {};
 }
 
-// `all` does not change when feeds are added or retired after the range.
-Task<Result<TimeRangeResolver::FeedSelection>> TimeRangeResolver::select_feeds(
-    const TimeRangeSelector& selector) {
-  if (selector.feeds) {
-    TRAFMAT_CO_TRY(co_await resolver_.check_feeds_exist({.feeds = selector.feeds}));
-    co_return FeedSelection{*selector.feeds, *selector.feeds};
-  }
-  TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver_.wait_for_feed_changes());
-  Result<FrontierPtr> last =
-      co_await resolver_.resolve_time(std::min(selector.range.to, view.time));
-  if (!last && last.error().code != ErrorCode::kExpired) {
-    co_return last.error();
-  }
-  FeedSelection feeds{.required = (last ? *last : view.frontier)->get_active_feeds()};
-  for (const FeedFrontier& entry : view.frontier->feeds) {
-    feeds.candidates.push_back(entry.feed);
-  }
-  co_return feeds;
+Task<Result<ResolvedCut>> TimeRangeResolver::admit_and_read_cut(
+    const TimeRangeSelector& selector, const std::optional<FrontierView>& view) {
+  const TimeRange widest_range{selector.range.from,
+                               selector.includes_tails ? INT64_MAX : selector.range.to};
+  const std::vector<FeedId> feeds = view ? list_candidate_feeds(*view->frontier, widest_range)
+                                         : selector.feeds.value_or(std::vector<FeedId>());
+  TRAFMAT_CO_ASSIGN(
+      const FairSemaphore::Permit permit,
+      co_await context_.evaluations.admit_evaluation(feeds.size() * kCostPacketsPerFeed));
+  co_return co_await retry_attempt(timeout_,
+                                   [&](TimePoint) { return read_cut(selector, feeds, view); });
 }
 
 Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& selector,
-                                                      const FeedSelection& feeds) {
+                                                      const std::vector<FeedId>& feeds,
+                                                      const std::optional<FrontierView>& view) {
   const std::vector<Result<LogTail>> tails =
-      co_await logs_.get_tails(feeds.candidates, Consistency::kConfirmed);
+      co_await logs_.get_tails(feeds, Consistency::kDisclosed);
   TimeRange range = selector.range;
   for (std::size_t index = 0; index < tails.size(); ++index) {
     if (!tails[index]) {
-      co_return make_tail_error(feeds.candidates[index], tails[index].error());
+      co_return make_tail_error(feeds[index], tails[index].error());
     }
     if (selector.includes_tails) {
       range.to = std::max(range.to, tails[index]->time + 1);
@@ -124,7 +139,7 @@ Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& s
   std::vector<Task<Result<RangeWindow>>> reads;
   reads.reserve(tails.size());
   for (std::size_t index = 0; index < tails.size(); ++index) {
-    reads.push_back(read_window(logs_, feeds.candidates[index], *tails[index], range));
+    reads.push_back(read_window(logs_, feeds[index], *tails[index], range));
   }
 
   ResolvedCut cut{.time_range = range};
@@ -133,11 +148,12 @@ Task<Result<ResolvedCut>> TimeRangeResolver::read_cut(const TimeRangeSelector& s
   for (Result<RangeWindow>& result : co_await gather_results(std::move(reads))) {
     TRAFMAT_CO_ASSIGN(const RangeWindow entry, std::move(result));
     const Window& window = entry.window;
-    if (window.sequences.empty() && !std::ranges::binary_search(feeds.required, window.feed)) {
+    cut.is_open |= !entry.is_final;
+    if (view && window.sequences.empty() &&
+        !view->frontier->find_feed(window.feed)->is_active_at(range.to)) {
       continue;
     }
     cut.windows.push_back(window);
-    cut.is_open |= !entry.is_final;
     if (window.valid.empty()) {
       cut.silent_feeds->push_back(window.feed);
     }

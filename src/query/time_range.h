@@ -41,13 +41,12 @@ class TimeRangeResolver {
   Status check_packet_limit(std::uint64_t packet_count) const;
 
  private:
-  struct FeedSelection {
-    std::vector<FeedId> candidates;  // Sorted. Each is in the cut if it has a frame in the range.
-    std::vector<FeedId> required;    // Sorted. The candidates that are in the cut in any case.
-  };
-
-  Task<Result<FeedSelection>> select_feeds(const TimeRangeSelector& selector);
-  Task<Result<ResolvedCut>> read_cut(const TimeRangeSelector& selector, const FeedSelection& feeds);
+  // `view` is set for `all`, and `feeds` are then the candidates.
+  Task<Result<ResolvedCut>> admit_and_read_cut(const TimeRangeSelector& selector,
+                                               const std::optional<FrontierView>& view);
+  Task<Result<ResolvedCut>> read_cut(const TimeRangeSelector& selector,
+                                     const std::vector<FeedId>& feeds,
+                                     const std::optional<FrontierView>& view);
 
   Duration timeout_;
   ServiceContext& context_;

@@ -29,7 +29,7 @@ Task<> export_traffic_metrics(FrontierClient& frontiers, PublisherLogReader& pub
     metrics
         .get_gauge(fmt::format("traffic_{}", name),
                    fmt::format("The peak of {} over the intervals of the last minute.", name))
-        .Set(static_cast<double>(peak.value * peak.sampling_rate));
+        .Set(static_cast<double>(peak.get_represented_value()));
   }
   metrics
       .get_gauge("traffic_skipped_intervals",

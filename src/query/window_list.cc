@@ -28,7 +28,7 @@ Task<Result<std::vector<FeedWindows>>> list_feeds(const Selector& selector,
       ids.push_back(entry.feed);
     }
   }
-  const std::vector<Result<LogTail>> tails = co_await logs.get_tails(ids, Consistency::kConfirmed);
+  const std::vector<Result<LogTail>> tails = co_await logs.get_tails(ids, Consistency::kDisclosed);
   for (std::size_t index = 0; index < feeds.size(); ++index) {
     const Result<LogTail>& tail = tails[index];
     if (!tail) {
@@ -90,7 +90,7 @@ Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request
                                                        SelectorResolver& resolver, LogService& logs,
                                                        EvaluationAdmission& admission) {
   TRAFMAT_CO_TRY(co_await resolver.check_feeds_exist(request.selector));
-  TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver.wait_for_feed_changes());
+  TRAFMAT_CO_ASSIGN(const FrontierView view, co_await resolver.confirm_view(request.selector));
   TRAFMAT_CO_ASSIGN(std::vector<FeedWindows> feeds,
                     co_await list_feeds(request.selector, *view.frontier, logs));
   if (request.limit * feeds.size() > kMaxListedWindowCount) {

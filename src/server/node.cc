@@ -260,8 +260,9 @@ class Node::Services {
     parts_.emplace(context_, config_.log, *cluster_, *logs_, *part_store_);
     tiles_.emplace(context_, TileConfig{.spill_directory = directory_.get_spill_directory()},
                    *cluster_, *logs_, *parts_);
-    ingest_.emplace(context_, key_, *cluster_, *logs_,
-                    [this](FeedId feed) { return tiles_->has_credit(feed); });
+    ingest_.emplace(
+        context_, key_, *cluster_, *logs_, [this](FeedId feed) { return tiles_->has_credit(feed); },
+        [this](FeedId feed) { return queries_->get_feed_start_time(feed); });
     evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);
     queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_);
     explore_.emplace(context_, ExploreConfig(), *cluster_, *tiles_, *evaluator_, *queries_);

@@ -15,11 +15,11 @@ namespace {
 using LinkCounts = std::map<LinkKey, std::uint64_t>;
 
 struct IngestNode {
-  IngestNode(TestNode& node, const AnonymizationKey& key, const std::atomic<bool>& has_credit)
+  IngestNode(TestNode& node, const AnonymizationKey& key, IngestThrottle throttle)
       : log(node, {}, {.reserve_bytes = 0}),
         receiver(node.context, node.view, *log.parts),
-        ingest(node.context, key, node.view, *log.logs, [&](FeedId) { return has_credit.load(); }) {
-  }
+        ingest(node.context, key, node.view, *log.logs, std::move(throttle),
+               [](FeedId) -> Task<Result<UnixMicros>> { co_return UnixMicros{0}; }) {}
 
   LogNode log;
   PartReceiver receiver;
@@ -87,7 +87,10 @@ IngestCluster::IngestCluster(std::uint32_t node_count)
            .key_fingerprint = compute_key_fingerprint(key),
            .create_services =
                [this](TestNode& node) {
-                 return std::make_shared<IngestNode>(node, key, has_credit);
+                 return std::make_shared<IngestNode>(node, key, [this](FeedId) {
+                   ++credit_request_count;
+                   return has_credit.load();
+                 });
                },
            .start_services = [](TestNode& node) { node.get_services<IngestNode>().log.start(); }}) {
   const PlacementPtr placement = cluster.wait_until_converged();

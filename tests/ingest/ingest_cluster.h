@@ -41,6 +41,7 @@ class IngestCluster : public testing::Test {
 
   const AnonymizationKey key{{1, 2, 3}};
   std::atomic<bool> has_credit = true;
+  std::atomic<int> credit_request_count = 0;
   TestCluster cluster;
   ServiceContext context{1, 2, SIZE_MAX};
 

@@ -160,6 +160,23 @@ TEST_F(RawBatchTest, MissingCreditIsReportedAsOverload) {
   EXPECT_EQ(send_batch(0, {0, 5}), "appended 5");
 }
 
+TEST_F(RawBatchTest, BatchThatIsHeldBackAtTheRetirementNeverCommits) {
+  ASSERT_EQ(send_batch(0, {0, 5}), "appended 5");
+  const NodeId leader = find_leader();
+  const auto pipeline = make_pipeline(leader);
+  has_credit = false;
+  const int request_count = credit_request_count;
+  const PendingOutcome held = pipeline->submit_batch(0, 5, make_batch({5, 10}));
+  ASSERT_TRUE(wait_until([&] { return credit_request_count > request_count; }));
+  TestNode& node = cluster.get_node(leader);
+  ASSERT_OK(node.run_blocking(node.view.retire_feed(0)));
+  EXPECT_EQ(send_batch(leader, {5, 10}), "not_found");
+  has_credit = true;
+  EXPECT_THAT(await_outcome(held), testing::AnyOf("not_found", "overloaded"));
+  EXPECT_EQ(send_batch(leader, {0, 5}), "duplicate 5");
+  expect_log_contents(5);
+}
+
 TEST_F(RawBatchTest, ConcurrentClientsAppendEachBatchOnce) {
   constexpr std::size_t kBatchCount = 300;
   constexpr std::uint64_t kBatchSize = 1000;

@@ -121,6 +121,29 @@ TEST(PeakIndexTest, StepsAreCompleteFromTheStatedTimeAfterRetention) {
   }
 }
 
+PeakSpan make_interval(UnixMicros from, std::uint64_t link_count) {
+  const TimeRange time{from, from + kInterval};
+  return {.time = time, .peaks = make_peaks({}, {.unique_links = link_count}, {.time = time})};
+}
+
+TEST(PeakIndexTest, IntervalsAfterAClockCorrectionAreFoundWithTheEarlierOnes) {
+  PeakLog log(1, 300);
+  const Peaks earlier = log.sum_intervals(0, log.end_time);
+  const UnixMicros corrected_time = 20 * kInterval;
+  for (int count = 0; count < 40; ++count) {
+    const auto [version, index] = *log.records.rbegin();
+    log.intervals.push_back(make_interval(corrected_time + (count * kInterval), 5000 + count));
+    log.records[version + 1] = std::make_shared<const PeakIndex>(
+        append_peak_intervals(*index, version, {log.intervals.back()}));
+  }
+  const std::vector<UnixMicros> times = {0, 25 * kInterval, 38 * kInterval, log.end_time};
+  const StepPeaks peaks = log.collect_peaks(times);
+  for (std::size_t step = 0; step < peaks.steps.size(); ++step) {
+    EXPECT_EQ(peaks.steps[step], log.sum_intervals(times[step], times[step + 1]));
+  }
+  EXPECT_EQ(log.collect_peaks({0, log.end_time}).steps[0].cut_count, earlier.cut_count + 40);
+}
+
 TEST(PeaksTest, PacketCountsOfDifferentSamplingRatesAreNeverComparedAsEquals) {
   const auto make_window = [](std::uint32_t rate) {
     return Window{.valid = {0, 1}, .end_totals = FeedTotals{.sampling_rate = rate}};

@@ -24,8 +24,15 @@ CutSummaryPtr make_summary(const Cut& cut) {
 }  // namespace
 
 void PublisherSimulation::add_feed(double packets_per_second) {
-  configured_feeds_.push_back({.id = static_cast<FeedId>(feeds_.size())});
-  feeds_.push_back({.rate = packets_per_second});
+  const bool is_initial = log_.empty() && !uncommitted_record_;
+  configured_feeds_.push_back({.id = static_cast<FeedId>(feeds_.size()), .is_initial = is_initial});
+  feeds_.push_back({.rate = packets_per_second,
+                    .start_time = is_initial ? std::optional<UnixMicros>(0) : std::nullopt});
+}
+
+void PublisherSimulation::retire_feed(FeedId feed, Duration closing_delay) {
+  configured_feeds_.at(feed).is_retired = true;
+  feeds_[feed].closing_time = std::min(feeds_[feed].closing_time, now_ + closing_delay);
 }
 
 void PublisherSimulation::replace_publisher(Duration clock_offset) {
@@ -34,6 +41,7 @@ void PublisherSimulation::replace_publisher(Duration clock_offset) {
   }
   events_.clear();
   clock_offset_ = clock_offset;
+  has_clock_skew_ |= clock_offset != Duration::zero();
   publisher_.emplace(PublisherConfig{},
                      log_.empty() ? std::make_shared<const Frontier>() : log_.back().frontier,
                      get_time());
@@ -67,11 +75,14 @@ void PublisherSimulation::check_past_times() const {
 
 void PublisherSimulation::commit_packets() {
   for (Feed& feed : feeds_) {
+    if (!feed.start_time || now_ >= feed.closing_time) {
+      continue;
+    }
     if (const auto packet_count = static_cast<std::uint64_t>(feed.rate * to_seconds(kStep))) {
       const FeedPrefix last = feed.commits.back().second;
       feed.commits.emplace_back(
           now_, FeedPrefix{last.valid_end + packet_count, last.sequence_end + packet_count + 1,
-                           get_time().wall});
+                           std::max({last.time, *feed.start_time, get_time().wall})});
     }
   }
 }
@@ -127,14 +138,16 @@ void PublisherSimulation::start_actions(PublisherActions actions) {
 
 void PublisherSimulation::start_poll(FeedId feed, Consistency consistency) {
   const auto& commits = feeds_[feed].commits;
-  std::optional<FeedPrefix> prefix = commits.back().second;
+  std::optional<PolledTail> tail =
+      PolledTail{.prefix = commits.back().second, .is_closed = now_ >= feeds_[feed].closing_time};
   if (feed == conditions.unreachable_feed || draw_failure()) {
-    prefix.reset();
+    tail.reset();
   } else if (consistency == Consistency::kCommitted && draw_failure()) {
-    prefix = commits[random_() % commits.size()].second;  // From a leader that was replaced.
+    // From a leader that was replaced.
+    tail->prefix = commits[random_() % commits.size()].second;
   }
   schedule_event(feed == conditions.unreachable_feed ? 3s : conditions.poll_delay,
-                 [=, this] { publisher_->complete_poll(feed, prefix); });
+                 [=, this] { publisher_->complete_poll(feed, tail); });
 }
 
 void PublisherSimulation::schedule_event(Duration max_delay, std::function<void()> event) {
@@ -159,6 +172,7 @@ void PublisherSimulation::check_view(const FrontierView& view) {
     check_feed(entry, view);
   }
   check_merged_windows(frontier);
+  check_time_ranges(view);
   if (!view.stale_sealed_feeds.empty() || !view.stale_open_feeds.empty()) {
     ++observations_.stale_count;
   }
@@ -171,7 +185,12 @@ void PublisherSimulation::check_feed(const FeedFrontier& entry, const FrontierVi
     EXPECT_GE(entry.sealed_end, previous->sealed_end);
     EXPECT_GE(entry.open.sequence_end, previous->open.sequence_end);
   }
+  feeds_[entry.feed].start_time = entry.min_frame_time;
   const auto& commits = feeds_[entry.feed].commits;
+  EXPECT_GE(entry.open.valid_end, entry.sealed_end);
+  if (entry.final_offset != kUndecidedOffset) {
+    EXPECT_EQ(entry.final_offset, align_to_window(commits.back().second.valid_end, kMinLevel));
+  }
   EXPECT_LE(std::max(entry.sealed_end, entry.open.valid_end), commits.back().second.valid_end);
   const auto get_age = [&](std::uint64_t valid_end) {
     const auto commit = std::ranges::partition_point(
@@ -209,6 +228,40 @@ void PublisherSimulation::check_merged_windows(const Frontier& frontier) {
     const Cut cut = frontier.get_merged_cut(kMinLevel, window_count - 1);
     EXPECT_FALSE(cut.empty());
     merged_cuts_.emplace(window_count - 1, cut);
+  }
+}
+
+// Every frame is within its feed's bounds, and the feeds that were active at a served time never
+// change, unless a publisher's clock is behind that time.
+void PublisherSimulation::check_time_ranges(const FrontierView& view) {
+  const auto list_active_feeds = [&](UnixMicros time) {
+    std::vector<FeedId> feeds;
+    for (const FeedFrontier& entry : view.frontier->feeds) {
+      if (entry.is_active_at(time)) {
+        feeds.push_back(entry.feed);
+      }
+    }
+    return feeds;
+  };
+  for (FeedId feed = 0; feed < feeds_.size(); ++feed) {
+    const auto& commits = feeds_[feed].commits;
+    const FeedFrontier* entry = view.frontier->find_feed(feed);
+    if (commits.size() > 1) {
+      ASSERT_NE(entry, nullptr);
+      for (const UnixMicros time : {commits[1].second.time, commits.back().second.time}) {
+        EXPECT_TRUE(entry->may_have_frame_in({time, time + 1})) << "feed=" << feed;
+      }
+    }
+  }
+  if (has_clock_skew_) {
+    return;
+  }
+  EXPECT_EQ(list_active_feeds(view.time), view.frontier->get_active_feeds());
+  if (view.frontier->get_active_feeds() != last_view_.frontier->get_active_feeds()) {
+    active_feeds_by_time_.emplace_back(last_view_.time, last_view_.frontier->get_active_feeds());
+    for (const auto& [time, feeds] : active_feeds_by_time_) {
+      EXPECT_EQ(list_active_feeds(time), feeds) << "time=" << time;
+    }
   }
 }
 

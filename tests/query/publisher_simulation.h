@@ -42,8 +42,9 @@ class PublisherSimulation {
   void set_rate(FeedId feed, double packets_per_second) {
     feeds_.at(feed).rate = packets_per_second;
   }
-  // The feed keeps its rate, like one whose leader has not heard of its retirement.
-  void retire_feed(FeedId feed) { configured_feeds_.at(feed).is_retired = true; }
+  // The feed keeps its rate for `closing_delay`, like one with frames in flight or whose leader has
+  // not heard of its retirement.
+  void retire_feed(FeedId feed, Duration closing_delay);
   [[nodiscard]] std::size_t get_feed_count() const { return feeds_.size(); }
 
   // Starts a new epoch, whose clock is off by `clock_offset`. An uncommitted record may survive.
@@ -63,6 +64,8 @@ class PublisherSimulation {
   struct Feed {
     double rate = 0;
     std::vector<std::pair<TimePoint, FeedPrefix>> commits = {{}};
+    TimePoint closing_time = TimePoint::max();
+    std::optional<UnixMicros> start_time;  // An added feed commits nothing until it is known.
   };
 
   void commit_packets();
@@ -75,10 +78,12 @@ class PublisherSimulation {
   void check_view(const FrontierView& view);
   void check_feed(const FeedFrontier& entry, const FrontierView& view);
   void check_merged_windows(const Frontier& frontier);
+  void check_time_ranges(const FrontierView& view);
 
   std::mt19937_64 random_;
   TimePoint now_{std::chrono::hours(1)};
   Duration clock_offset_{};
+  bool has_clock_skew_ = false;
   std::vector<Feed> feeds_;
   std::vector<FeedInfo> configured_feeds_;
   std::optional<PublisherState> publisher_;
@@ -90,6 +95,7 @@ class PublisherSimulation {
   FrontierView last_view_{.frontier = std::make_shared<const Frontier>()};
   std::vector<std::pair<UnixMicros, std::uint64_t>> served_versions_;
   std::map<std::uint64_t, Cut> merged_cuts_;  // Answered at kMinLevel, by index.
+  std::vector<std::pair<UnixMicros, std::vector<FeedId>>> active_feeds_by_time_;
 };
 
 }  // namespace trafmat

@@ -47,10 +47,9 @@ TEST_F(PublisherStateTest, EvaluationsThatNeverEndNeitherDelayFrontiersNorStopLa
   simulation_.conditions.evaluation_delay = 10h;
   const auto observations = simulation_.run_for(60s);
   EXPECT_EQ(observations.stale_count, 0u);
-  // Each kind of frontier has two rounds per publication limit.
+  // The sealed frontier has two rounds per publication limit, and advances the open one too.
   const PublisherConfig config;
-  EXPECT_NEAR(observations.round_count,
-              2 * (60s / config.sealed_lag.publication + 60s / config.open_lag.publication), 4);
+  EXPECT_NEAR(observations.round_count, 2 * (60s / config.sealed_lag.publication), 4);
   EXPECT_LE(observations.record_count, observations.round_count);
 }
 
@@ -132,7 +131,7 @@ void inject_random_event(PublisherSimulation& simulation, bool has_clock_skew,
   if (event == 0) {
     simulation.add_feed(4e7);
   } else if (event == 1) {
-    simulation.retire_feed(feed);
+    simulation.retire_feed(feed, draw_delay(14));
   } else if (event < 5) {
     simulation.set_rate(feed, random() % 4 * 1e7);
   } else if (event < 10) {

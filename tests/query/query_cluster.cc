@@ -63,12 +63,14 @@ QueryCluster::QueryCluster(const LogClusterOptions& options, const QueryConfig& 
   TRAFMAT_CHECK(get_windows("query?level=17") == "not_sealed");
 }
 
-void QueryCluster::append_packets(FeedId feed, std::uint64_t valid_count, UnixMicros time) {
+void QueryCluster::append_packets(FeedId feed, std::uint64_t valid_count, UnixMicros time,
+                                  std::string checkpoint) {
   const std::shared_ptr<LogWriter> writer = wait_for_writer(feed);
   const LogTail tail = writer->get_tail();
   RecordMetadata metadata{.sequences = {tail.sequence_end, tail.sequence_end + 1 + valid_count},
                           .valid = {tail.valid_end, tail.valid_end + valid_count},
-                          .time = std::max(tail.time, time)};
+                          .time = std::max(tail.time, time),
+                          .checkpoint = std::move(checkpoint)};
   for (auto index = tail.valid_end >> kMinLevel; index < metadata.valid.end >> kMinLevel; ++index) {
     metadata.boundary_sequences.push_back(tail.sequence_end + 1 +
                                           get_window_range(kMinLevel, index).end - tail.valid_end);
@@ -82,19 +84,20 @@ void QueryCluster::append_packets(FeedId feed, std::uint64_t valid_count, UnixMi
 void QueryCluster::add_feed(FeedId feed) {
   TestNode& node = nodes.get_node(0);
   ASSERT_OK(node.run_blocking(node.view.add_feed(feed)));
-  wait_for_feed_changes();
+  wait_for_feed_change(feed);
 }
 
 void QueryCluster::retire_feed(FeedId feed) {
   TestNode& node = nodes.get_node(0);
   ASSERT_OK(node.run_blocking(node.view.retire_feed(feed)));
-  wait_for_feed_changes();
+  wait_for_feed_change(feed);
 }
 
-void QueryCluster::wait_for_feed_changes() {
+void QueryCluster::wait_for_feed_change(FeedId feed) {
   nodes.wait_until_converged();
-  ASSERT_TRUE(wait_until(
-      [&] { return nodes.get_node(0).run_blocking(get_service(0).wait_for_feed_changes()).ok(); }));
+  ASSERT_TRUE(wait_until([&] {
+    return nodes.get_node(0).run_blocking(get_service(0).wait_for_feed_change(feed)).ok();
+  }));
 }
 
 std::shared_ptr<LogWriter> QueryCluster::wait_for_writer(LogId log) {
@@ -118,11 +121,13 @@ Result<std::string> QueryCluster::send_request(const std::string& target) {
   }
   const NodeId node = choose_node();
   QueryService& service = get_service(node);
-  return nodes.get_node(node).run_blocking(
-      target.starts_with("query")     ? service.answer_query(parameters)
-      : target.starts_with("history") ? service.answer_history(parameters)
-      : target.starts_with("follow")  ? service.follow_windows(parameters)
-                                      : service.list_windows(parameters));
+  TRAFMAT_ASSIGN(const SharedBytes body,
+                 nodes.get_node(node).run_blocking(
+                     target.starts_with("query")     ? service.answer_query(parameters)
+                     : target.starts_with("history") ? service.answer_history(parameters)
+                     : target.starts_with("follow")  ? service.follow_windows(parameters)
+                                                     : service.list_windows(parameters)));
+  return std::string(as_string_view(body.span()));
 }
 
 Result<std::string> QueryCluster::retry_request(const std::string& target) {

@@ -29,7 +29,8 @@ class QueryCluster {
   explicit QueryCluster(const LogClusterOptions& options, const QueryConfig& config = {});
 
   // Commits one invalid header, then `valid_count` valid ones.
-  void append_packets(FeedId feed, std::uint64_t valid_count, UnixMicros time = get_unix_micros());
+  void append_packets(FeedId feed, std::uint64_t valid_count, UnixMicros time = get_unix_micros(),
+                      std::string checkpoint = {});
 
   // Both wait until the publisher has applied the change.
   void add_feed(FeedId feed);
@@ -53,7 +54,7 @@ class QueryCluster {
 
  private:
   NodeId choose_node();
-  void wait_for_feed_changes();
+  void wait_for_feed_change(FeedId feed);
 
   std::uint32_t node_count_;
   std::atomic<NodeId> next_node_ = 0;

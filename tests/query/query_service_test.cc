@@ -2,10 +2,14 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <filesystem>
 #include <future>
+#include <thread>
 
+#include "protocol/ingest.pb.h"
 #include "query/frontier.h"
 #include "query/query_cluster.h"
+#include "storage/segment_format.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {
@@ -183,6 +187,122 @@ TEST(QueryServiceTest, AddingAndRetiringFeedsChangesNoEarlierAnswer) {
   EXPECT_EQ(cluster.get_windows("query?level=17&at=" + time), "0:5 1:3 2:4");
 }
 
+std::string format_range_feeds(const json::value& answer) {
+  std::string text(answer.at("state").as_string());
+  for (const json::value& window : answer.at("windows").as_array()) {
+    text += fmt::format(" {}", window.at("feed").as_int64());
+  }
+  return text;
+}
+
+TEST(QueryServiceTest, RetirementClosesTheLogAndSealsItsTimeRanges) {
+  QueryCluster cluster({.feed_count = 2});
+  const std::string from = format_current_time();
+  cluster.append_packets(0, 5);
+  cluster.retire_feed(0);
+  const std::string target = "query?from=" + from + "&to=" + format_current_time();
+  const Result<Future<Status>> commit = cluster.wait_for_writer(0)->append(
+      {{.sequences = {6, 7}, .valid = {5, 6}, .time = get_unix_micros()}, {}});
+  ASSERT_FALSE(commit);
+  EXPECT_EQ(commit.error().code, ErrorCode::kNotFound);
+  cluster.append_packets(1, 5);
+  EXPECT_TRUE(
+      wait_until([&] { return format_range_feeds(cluster.get_answer(target)) == "sealed 0 1"; }));
+
+  // A feed can still be added before a future time.
+  cluster.retire_feed(1);
+  EXPECT_EQ(format_range_feeds(cluster.get_answer("query?from=-1h&to=2200-01-01T00:00:00Z")),
+            "open 0 1");
+}
+
+TEST(QueryServiceTest, FeedsThatAreAddedLaterNeitherJoinNorExpireASealedRange) {
+  QueryCluster cluster({.node_count = 1,
+                        .log = {.feed_retention = {.max_bytes = 1},
+                                .publisher_retention = {.max_bytes = 1},
+                                .retention_delay = 0s,
+                                .segment_bytes = 1}});
+  const std::string from = format_current_time();
+  cluster.append_packets(0, kWindow);
+  const std::string to = format_current_time();
+  const std::string target = "query?from=" + from + "&to=" + to;
+  cluster.append_packets(0, kWindow);
+  const std::string body = cluster.retry_request(target).value();
+  ASSERT_EQ(format_range_feeds(json::parse(body)), "sealed 0");
+
+  cluster.add_feed(1);
+  cluster.add_feed(2);
+  ASSERT_TRUE(wait_until([&] {
+    cluster.append_packets(1, get_window_size(kMaxLevel));
+    return cluster.wait_for_writer(1)->get_tail().valid_floor > 0;
+  }));
+  ASSERT_TRUE(wait_until([&] {
+    cluster.nodes.stop_node(0);  // Empties the cache of frontiers.
+    cluster.nodes.start_node(0);
+    cluster.append_packets(0, kWindow);
+    return cluster.get_windows("query?level=17&at=" + to) == "expired";
+  }));
+  const Result<std::string> later_body = cluster.retry_request(target);
+  ASSERT_OK(later_body);
+  EXPECT_EQ(*later_body, body);
+  EXPECT_EQ(cluster.get_answer("history?level=17&feeds=0&from=" + from + "&to=" + to)
+                .at_pointer("/points/0/error"),
+            "expired");
+}
+
+TEST(QueryServiceTest, HistoryHasTheWindowsOfAFeedThatWasRetiredWithinAStep) {
+  QueryCluster cluster({.node_count = 1});
+  const auto count_peak_windows = [&] {
+    std::int64_t window_count = 0;
+    const json::value history = cluster.get_answer("history?level=17&peaks=windows&step=1h");
+    for (const json::value& point : history.at("points").as_array()) {
+      window_count += point.at_pointer("/step/peak_cuts").as_int64();
+    }
+    return window_count;
+  };
+  cluster.append_packets(0, 2 * kWindow);
+  cluster.add_feed(1);
+  cluster.retire_feed(0);
+  EXPECT_EQ(count_peak_windows(), 2);
+
+  cluster.append_packets(1, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "1:0"));
+  cluster.add_feed(2);
+  cluster.append_packets(2, 3 * kWindow);
+  cluster.retire_feed(2);
+  EXPECT_EQ(count_peak_windows(), 6);
+}
+
+TEST(QueryServiceTest, OpenPrefixIsNeverBehindAnEarlierAnswerOfAnyNode) {
+  // The publisher's evaluations never end, so its frontiers stand still.
+  QueryCluster cluster({}, {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}}});
+  const auto get_open_end = [&](const char* level) {
+    Result<ResolvedCut> cut;
+    EXPECT_TRUE(wait_until([&] {
+      cut = cluster.nodes.get_node(0).run_blocking(
+          cluster.get_service(0).resolve_cut({{"level", level}, {"index", "open"}}));
+      return cut.ok();
+    }));
+    return cut.value().windows.at(0).valid.end;
+  };
+  ASSERT_EQ(get_open_end("27"), 0U);
+  cluster.evaluator.is_paused = true;
+  std::uint64_t valid_end = 0;
+  for (const Parameters& earlier : std::vector<Parameters>{{{"from", "-1h"}},
+                                                           {{"level", "17"}, {"index", "1"}},
+                                                           {{"from", "-1h"}, {"feeds", "0"}}}) {
+    cluster.append_packets(0, kWindow + 1);
+    valid_end += kWindow + 1;
+    ASSERT_TRUE(wait_until([&] {
+      return cluster.nodes.get_node(1)
+          .run_blocking(cluster.get_service(1).resolve_cut(earlier))
+          .ok();
+    }));
+    EXPECT_EQ(get_open_end("17"), valid_end);
+    EXPECT_EQ(get_open_end("27"), valid_end);
+  }
+  cluster.evaluator.is_paused = false;
+}
+
 TEST(QueryServiceTest, BelowTheRetentionFloorOnlyStoredSummariesAreAnswered) {
   QueryCluster cluster(
       {.node_count = 1,
@@ -220,7 +340,7 @@ TEST(QueryServiceTest, NodesCacheStoredSummariesBeforeAnyQueryForThem) {
   QueryCluster cluster({.node_count = kNodeCount}, {.publisher = {.silence_threshold = 1h}});
   const auto fetch_frontier_and_count_cached_bytes = [&](NodeId id) {
     TestNode& node = cluster.nodes.get_node(id);
-    std::ignore = node.run_blocking(cluster.get_service(id).wait_for_feed_changes());
+    std::ignore = node.run_blocking(cluster.get_service(id).wait_for_feed_change(0));
     return node.run_blocking(cluster.get_service(id).get_status()).cached_summary_bytes;
   };
   for (NodeId id = 0; id < kNodeCount; ++id) {
@@ -483,6 +603,144 @@ TEST(QueryServiceTest, PeaksCoverEveryPacketOnceAcrossAPublisherFailover) {
     }
     ASSERT_TRUE(wait_until(has_covered_every_packet));
   }
+}
+
+// Returns the highest peak of `metric` in the last minute, or null.
+json::value get_recent_peak(QueryCluster& cluster, const std::string& metric) {
+  json::value highest;
+  const json::value history = cluster.get_answer("history?from=-1m&step=1h");
+  for (const json::value& point : history.at("points").as_array()) {
+    const json::value& peak = point.at_pointer("/step/peaks/" + metric);
+    if (!peak.is_null() &&
+        (highest.is_null() || peak.at("value").as_int64() > highest.at("value").as_int64())) {
+      highest = peak;
+    }
+  }
+  return highest;
+}
+
+TEST(QueryServiceTest, PeaksHaveTheFramesOfAFeedWhoseClockWasAhead) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  cluster.append_packets(0, 10, get_unix_micros() + (1h / 1us));
+  cluster.append_packets(0, 1000);
+  EXPECT_TRUE(wait_until([&] {
+    const json::value peak = get_recent_peak(cluster, "valid_packets");
+    return !peak.is_null() && peak.at("value").as_int64() >= 1000;
+  }));
+}
+
+TEST(QueryServiceTest, IntervalOfMixedSamplingRatesHasPacketPeaks) {
+  QueryCluster cluster({.node_count = 1, .feed_count = 2}, {.publisher = {.peak_interval = 1s}});
+  wire::FeedCheckpoint sampled;
+  sampled.mutable_totals()->set_sampling_rate(1000);
+  // The frames share an interval unless the recorder runs between their commits.
+  json::value peak;
+  for (int attempt = 1; attempt < 20 && peak.is_null(); ++attempt) {
+    const UnixMicros time = get_unix_micros();
+    cluster.append_packets(0, 3'000'000 * attempt, time);
+    cluster.append_packets(1, 5, time, sampled.SerializeAsString());
+    ASSERT_TRUE(wait_until([&] {
+      peak = get_recent_peak(cluster, "valid_packets");
+      return !peak.is_null() && peak.at("value").as_int64() >= 3'000'000 * attempt;
+    }));
+    if (peak.as_object().contains("mixed_rates")) {
+      EXPECT_EQ(peak.at("value"), (3'000'000 * attempt) + 5000);
+    } else {
+      peak = nullptr;
+    }
+  }
+  ASSERT_FALSE(peak.is_null());
+  // FakeEvaluator ranks one destination with 2 packets in every cut.
+  EXPECT_EQ(get_recent_peak(cluster, "max_destination_packets").at("value"), 2 + (2 * 1000));
+}
+
+TEST(QueryServiceTest, PublisherContinuesWithoutACopyOfItsLastRecord) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.append_packets(0, kWindow);
+  cluster.add_feed(1);
+  cluster.retire_feed(1);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  const std::filesystem::path directory = cluster.nodes.get_node(0).data_directory / "segments";
+  // The first restart closes the segment of the last record.
+  cluster.nodes.stop_node(0);
+  cluster.nodes.start_node(0);
+  const Epoch epoch = cluster.wait_for_writer(kPublisherLog)->get_epoch();
+  cluster.nodes.stop_node(0);
+  for (const auto& file : std::filesystem::directory_iterator(directory)) {
+    const std::optional<SegmentId> id = parse_segment_name(file.path().filename().string());
+    if (id && id->log == kPublisherLog && id->epoch < epoch) {
+      std::filesystem::remove(file.path());
+    }
+  }
+  cluster.nodes.start_node(0);
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:1"));
+  const std::string target = "query?level=17&at=" + format_current_time();
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:2"));
+  EXPECT_EQ(cluster.get_windows(target), "0:1");
+}
+
+// A successor's records are later than the last one, whatever its clock says.
+TEST(QueryServiceTest, PastTimeIsAnsweredOnlyOnceThePublishersLogHasReachedIt) {
+  QueryCluster cluster({.node_count = 1},
+                       {.publisher = {.silence_threshold = 1h, .peak_interval = 1h}});
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  const UnixMicros time = get_unix_micros();
+  EXPECT_EQ(cluster.get_windows("query?level=17&at=" + format_time(time)), "0:0");
+  EXPECT_GE(cluster.wait_for_writer(kPublisherLog)->get_tail().time, time);
+}
+
+TEST(QueryServiceTest, EvaluationOutlivesItsQueryForASlowRetry) {
+  QueryCluster cluster({.node_count = 1}, {.small_cut_timeout = 50ms});
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  const int call_count = cluster.evaluator.call_count;
+  cluster.evaluator.is_paused = true;
+  const std::string target = "query?level=17&index=0&metrics=all";
+  EXPECT_EQ(cluster.send_request(target).error().code, ErrorCode::kTimeout);
+  std::this_thread::sleep_for(6s);
+  cluster.evaluator.is_paused = false;
+  EXPECT_EQ(cluster.get_windows(target), "0:0");
+  EXPECT_EQ(cluster.evaluator.call_count, call_count + 1);
+}
+
+TEST(QueryServiceTest, UnsentFollowResponsesAreBounded) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.append_packets(0, 256 * kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:255"));
+  TestNode& node = cluster.nodes.get_node(0);
+  const auto follow_windows = [&] {
+    return node.run_blocking(
+        cluster.get_service(0).follow_windows({{"level", "17"}, {"cursor", "17"}, {"top", "100"}}));
+  };
+  std::vector<SharedBytes> bodies;
+  std::size_t byte_count = 0;
+  Result<SharedBytes> body = follow_windows();
+  for (; body; body = follow_windows()) {
+    byte_count += bodies.emplace_back(*body).size();
+    ASSERT_LE(byte_count, node.context.memory.get_limit_bytes() / 8);
+  }
+  EXPECT_EQ(body.error().code, ErrorCode::kOverloaded);
+  bodies.clear();
+  EXPECT_TRUE(wait_until([&] { return follow_windows().ok(); }));
+}
+
+TEST(QueryServiceTest, HistoryThatExceedsTheMemoryOfAResponseIsRefused) {
+  QueryCluster cluster({.node_count = 1}, {.response_fraction = 1.0 / 32768});
+  const std::string from = format_current_time();
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  const std::string target = "history?level=17&from=" + from;
+  EXPECT_EQ(cluster.get_windows(target + "&top=100"), "too_large");
+  EXPECT_TRUE(cluster.retry_request(target).ok());
+}
+
+TEST(QueryServiceTest, HistoryHasAtMost500Steps) {
+  QueryCluster cluster({.node_count = 1});
+  EXPECT_EQ(cluster.get_answer("history?from=-100s&step=200ms").at("points").as_array().size(),
+            500U);
 }
 
 TEST(QueryServiceTest, FollowerGetsEveryWindowOnceAndNoFeedStarves) {

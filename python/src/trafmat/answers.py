@@ -68,6 +68,7 @@ class Peak(_TimeRange):
     value: int
     address: NotRequired[str]
     sampling_rate: NotRequired[int]
+    mixed_rates: NotRequired[bool]
     # With peaks="windows":
     feed: NotRequired[int]
     index: NotRequired[int]
@@ -92,7 +93,7 @@ class HistoryPoint(StepPoint, QueryAnswer):
 
 
 class ExpiredPoint(StepPoint):
-    error: Literal["expired"]
+    error: Literal["expired", "not_sealed"]
 
 
 class FeedWindows(TypedDict):

@@ -28,6 +28,7 @@ std::vector<LogId> list_logs(const Placement& placement) {
 LeaderHost::LeaderHost(const Executor& executor, const LogConfig& config, ClusterView& cluster)
     : executor_(executor),
       config_(config),
+      cluster_(cluster),
       self_{cluster.get_node_id(), cluster.get_incarnation()},
       environment_(executor, cluster),
       repair_limiter_(config.repair_bytes_per_second) {}
@@ -138,8 +139,8 @@ void LeaderHost::start_leader(LogId log) {
 void LeaderHost::handle_ready(LogId log, AssignedLog& state) {
   state.problem.clear();
   state.restart_delay = {};
-  state.writer =
-      std::make_shared<EpochWriter>(executor_, log, *state.leader, config_.max_pending_bytes);
+  state.writer = std::make_shared<EpochWriter>(executor_, log, *state.leader, cluster_,
+                                               config_.max_pending_bytes);
   if (extension_factory_ && log != kPublisherLog) {
     state.extension =
         extension_factory_({executor_, *state.leader, *state.writer, repair_limiter_, placement_});

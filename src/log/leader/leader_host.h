@@ -36,6 +36,11 @@ class LeaderHost {
   // Returns the ready Leader of `log`, valid until the caller suspends, or kUnavailable.
   Result<Leader*> find_leader(LogId log);
 
+  // `log` must have a ready Leader. The caller confirms the leadership if `consistency` needs it.
+  [[nodiscard]] LogTail read_tail(LogId log, Consistency consistency) {
+    return logs_.at(log).writer->read_tail(consistency);
+  }
+
   // `log` must have a ready Leader.
   [[nodiscard]] LogStatus get_status(LogId log) const;
   // Of the ready Leaders.
@@ -62,6 +67,7 @@ class LeaderHost {
 
   Executor executor_;
   LogConfig config_;
+  ClusterView& cluster_;
   Member self_;
   ClusterEnvironment environment_;
   RateLimiter repair_limiter_;

@@ -55,9 +55,10 @@ Task<RpcResult<wire::log::LeaderResponse>> LeaderServer::handle_request(
 Task<Status> LeaderServer::answer_query(const LeaderQuery& query, wire::log::LeaderAnswer& answer) {
   TRAFMAT_CO_ASSIGN(Leader* const leader, host_.find_leader(query.log()));
   switch (query.kind_case()) {
-    case LeaderQuery::kTailIsConfirmed: {
-      *answer.mutable_tail() = to_wire(leader->get_tail());
-      if (!query.tail_is_confirmed()) {
+    case LeaderQuery::kTailConsistency: {
+      const auto consistency = static_cast<Consistency>(query.tail_consistency());
+      *answer.mutable_tail() = to_wire(host_.read_tail(query.log(), consistency));
+      if (consistency == Consistency::kCommitted) {
         break;
       }
       const Status status = co_await host_.find_writer(query.log())->confirm_leadership();

@@ -25,7 +25,9 @@ class LogWriter {
   // ranges continue theirs (or the tail) and its time is not earlier.
   //
   // An immediate error retains nothing, so the same position can be appended again: kOverloaded
-  // (LogConfig::max_pending_bytes are uncommitted), kDiskFull, or kNotLeader.
+  // (LogConfig::max_pending_bytes are uncommitted), kDiskFull, kNotLeader, or kNotFound once this
+  // node's placement shows the feed as retired. An earlier epoch may have reported its tail as
+  // closed, so refresh the placement before the first append to a feed.
   //
   // Futures complete in order, when the record is durable on a quorum. There is no timeout: a
   // record stays pending while no quorum is reachable. A future fails only with kNotLeader, when

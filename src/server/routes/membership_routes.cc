@@ -19,9 +19,9 @@ Task<HttpResult> run_operation(const Operation& operation, std::uint32_t id_coun
   co_return make_json_response({});
 }
 
-Task<Status> change_feeds(Task<Status> change, QueryService* queries) {
+Task<Status> change_feeds(Task<Status> change, QueryService* queries, FeedId feed) {
   TRAFMAT_CO_TRY(co_await std::move(change));
-  co_return co_await queries->wait_for_feed_changes();
+  co_return co_await queries->wait_for_feed_change(feed);
 }
 
 Task<Status> remove_drained_node(ClusterView* cluster, LogService* logs, NodeId node) {
@@ -62,9 +62,10 @@ void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService&
                       .handler = std::bind_front(run_operation, std::move(operation), id_count)});
   };
   add_operation("PUT", "/v1/feeds/*", kMaxFeedCount,
-                [&](FeedId feed) { return change_feeds(cluster.add_feed(feed), &queries); });
-  add_operation("DELETE", "/v1/feeds/*", kMaxFeedCount,
-                [&](FeedId feed) { return change_feeds(cluster.retire_feed(feed), &queries); });
+                [&](FeedId feed) { return change_feeds(cluster.add_feed(feed), &queries, feed); });
+  add_operation("DELETE", "/v1/feeds/*", kMaxFeedCount, [&](FeedId feed) {
+    return change_feeds(cluster.retire_feed(feed), &queries, feed);
+  });
   add_operation("PUT", "/v1/nodes/*/drain", kMaxNodeCount,
                 [&cluster](NodeId node) { return cluster.set_node_draining(node, true); });
   add_operation("DELETE", "/v1/nodes/*/drain", kMaxNodeCount,

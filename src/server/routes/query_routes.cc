@@ -4,9 +4,9 @@
 namespace trafmat {
 namespace {
 
-Task<HttpResult> respond_with_json(Task<Result<std::string>> answer) {
-  TRAFMAT_CO_ASSIGN(std::string body, co_await std::move(answer));
-  co_return HttpResponse{.body = SharedBytes::from_string(std::move(body))};
+Task<HttpResult> respond_with_json(Task<Result<SharedBytes>> answer) {
+  TRAFMAT_CO_ASSIGN(SharedBytes body, co_await std::move(answer));
+  co_return HttpResponse{.body = std::move(body)};
 }
 
 }  // namespace

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "query/publisher_log_reader.h"
+
+namespace trafmat {
+
+// Returns `last`, the newest frontier of a log in record format version 1, with the fields that
+// this format lacks. A change of feeds whose record has expired precedes all times.
+Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, FrontierPtr last);
+
+}  // namespace trafmat
