@@ -19,10 +19,14 @@ class ClusterEnvironment final : public LeaderEnvironment {
   void load_head(LogId log, HeadCallback done) override;
   void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) override;
   void update_metadata(MetadataUpdate update, UpdateCallback done) override;
+  [[nodiscard]] const MaintenanceLimits& get_maintenance_limits() const override {
+    return maintenance_limits_;
+  }
 
  private:
   Executor executor_;
   ClusterView& cluster_;
+  MaintenanceLimits maintenance_limits_;
 };
 
 }  // namespace trafmat

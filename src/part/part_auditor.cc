@@ -12,6 +12,10 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMaxConsecutiveSurveyCount = 64;
 constexpr std::uint64_t kMaxVisitRepairBytes = std::uint64_t{64} << 20;
 constexpr std::size_t kRepairConcurrency = 16;
+// A repair that has failed this often has a cause other than its target. It then waits until the
+// targets that it excluded have accepted other repairs.
+constexpr int kMinPostponedFailureCount = 3;
+constexpr int kPostponedExclusionPeriodCount = 3;
 
 void merge_nodes(std::set<NodeId> nodes, std::vector<NodeId>& output) {
   nodes.insert(output.begin(), output.end());
@@ -168,10 +172,14 @@ void PartAuditor::start_visit() {
                           : std::nullopt;
   if (!due && !urgent) {
     consecutive_survey_count_ = 0;
+    if (ledger_.get_unsettled_ranges().empty()) {
+      repair_failures_.clear();
+    }
     return;
   }
   consecutive_survey_count_ = urgent ? 0 : consecutive_survey_count_ + 1;
-  visit_ = Visit{.should_repair = urgent.has_value()};
+  visit_ =
+      Visit{.should_repair = urgent.has_value(), .precedes_checkpoint = phase_ != Phase::kActive};
   environment_.read_manifests(urgent ? *urgent : *due, [this](Result<ManifestBatch> batch) {
     batch ? handle_batch(std::move(*batch)) : visit_.reset();
   });
@@ -184,6 +192,10 @@ void PartAuditor::handle_batch(ManifestBatch batch) {
       return activate();
     }
     ledger_.clear_range(batch.range);
+    return start_visit();
+  }
+  if (visit_->precedes_checkpoint) {
+    visit_.reset();
     return start_visit();
   }
   const OffsetRange range = batch.range;
@@ -201,6 +213,7 @@ void PartAuditor::handle_listings(ManifestBatch batch,
   std::erase_if(batch.manifests,
                 [&](const ManifestPtr& manifest) { return manifest->valid.end <= floor; });
   RepairPlan plan = plan_repairs(batch.manifests, listings, holders_.get_required_tolerance());
+  const bool has_postponed_repair = postpone_failing_repairs(plan.repairs);
 
   ledger_.clear_range(range);
   if (!visit_->should_repair) {
@@ -214,7 +227,7 @@ void PartAuditor::handle_listings(ManifestBatch batch,
     TimePoint repair_time = TimePoint::max();
     if (!plan.repairs.empty()) {
       repair_time = environment_.get_time();
-    } else if (holders_.lacks_target()) {
+    } else if (has_postponed_repair || holders_.lacks_target()) {
       repair_time = environment_.get_time() + config_.exclusion_period;
     }
     ledger_.add_unsettled_range(range.begin,
@@ -239,6 +252,15 @@ void PartAuditor::handle_listings(ManifestBatch batch,
   finish_operation();
 }
 
+bool PartAuditor::postpone_failing_repairs(std::vector<PartRepair>& repairs) const {
+  return std::erase_if(repairs, [this](const PartRepair& repair) {
+           const auto failures = repair_failures_.find(repair.manifest->get_part_id(repair.index));
+           return failures != repair_failures_.end() &&
+                  failures->second.count >= kMinPostponedFailureCount &&
+                  environment_.get_time() < failures->second.retry_time;
+         }) > 0;
+}
+
 void PartAuditor::start_repair() {
   if (visit_->repairs.empty()) {
     return;
@@ -247,9 +269,15 @@ void PartAuditor::start_repair() {
   visit_->repairs.pop_front();
   ++visit_->pending_count;
   const auto handle_result = [this, repair](const Status& status) {
+    const PartId id = repair.manifest->get_part_id(repair.index);
     if (status) {
+      repair_failures_.erase(id);
       repaired_bytes_ += repair.manifest->parts[repair.index].byte_count;
     } else if (repair.manifest->valid.end > environment_.get_extent().floor) {
+      RepairFailures& failures = repair_failures_[id];
+      ++failures.count;
+      failures.retry_time =
+          environment_.get_time() + (kPostponedExclusionPeriodCount * config_.exclusion_period);
       holders_.exclude_target(repair.target);
       std::erase_if(visit_->repairs,
                     [&](const PartRepair& other) { return other.target == repair.target; });

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "log/log_types.h"
@@ -40,10 +41,17 @@ class PartAuditor {
 
   struct Visit {
     bool should_repair = false;
-    OffsetRange range;         // Empty until the manifests are read.
-    bool is_outdated = false;  // A node has changed since the listing began.
+    bool precedes_checkpoint = false;  // Its range was chosen before a checkpoint was adopted.
+    OffsetRange range;                 // Empty until the manifests are read.
+    bool is_outdated = false;          // A node has changed since the listing began.
     std::deque<PartRepair> repairs;
     std::size_t pending_count = 0;
+  };
+
+  // The failed repairs of one part.
+  struct RepairFailures {
+    int count = 0;
+    TimePoint retry_time;
   };
 
   void run_periodic_checks();
@@ -53,6 +61,8 @@ class PartAuditor {
   void start_visit();
   void handle_batch(ManifestBatch batch);
   void handle_listings(ManifestBatch batch, const std::map<NodeId, HolderListing>& listings);
+  // Removes the repairs that have failed repeatedly and recently. Returns whether there were any.
+  bool postpone_failing_repairs(std::vector<PartRepair>& repairs) const;
   void start_repair();
   void finish_operation();
 
@@ -73,6 +83,7 @@ class PartAuditor {
   std::uint64_t scan_position_ = 0;
   std::size_t consecutive_survey_count_ = 0;
   std::optional<Visit> visit_;
+  std::map<PartId, RepairFailures> repair_failures_;
   std::uint64_t repaired_bytes_ = 0;
 };
 

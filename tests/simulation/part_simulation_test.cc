@@ -34,6 +34,12 @@ TEST(PartSimulationTest, DownDrainingNodeWithRelocatedPartsIsNotDrained) {
   }
 }
 
+TEST(PartSimulationTest, ActivationDuringTheFirstReadVisitsNoSettledFrame) {
+  for (const std::uint64_t seed : {31598, 57184}) {
+    EXPECT_EQ(run_part_simulation(seed).violation, "") << "seed=" << seed;
+  }
+}
+
 TEST(PartSimulationTest, SeedsReachEveryCriticalSituation) {
   std::vector<std::string_view> missing = {"adopted record",
                                            "corrupt disk",

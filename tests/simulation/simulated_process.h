@@ -27,6 +27,9 @@ class SimulatedProcess final : public LeaderEnvironment {
   void load_head(LogId log, HeadCallback done) override;
   void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) override;
   void update_metadata(MetadataUpdate update, UpdateCallback done) override;
+  [[nodiscard]] const MaintenanceLimits& get_maintenance_limits() const override {
+    return maintenance_limits_;
+  }
 
   // Runs `action` now, or after the current pause.
   void run_action(std::function<void()> action);
@@ -72,6 +75,7 @@ class SimulatedProcess final : public LeaderEnvironment {
   std::optional<SimulatedIngest> ingest_;
   std::string problem_;
   bool is_audit_due_ = false;
+  MaintenanceLimits maintenance_limits_;
 };
 
 }  // namespace trafmat::simulation

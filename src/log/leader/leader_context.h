@@ -24,6 +24,16 @@ inline constexpr Duration kControlTimeout = std::chrono::seconds(1);
 inline constexpr Duration kDiskTimeout = std::chrono::seconds(10);
 inline constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
+// Returns the timeout of a request that carries `byte_count` bytes, after `timeout_count` earlier
+// attempts have timed out. On a slow link, a retry also waits for the bytes of those attempts.
+[[nodiscard]] inline Duration get_transfer_timeout(std::uint64_t byte_count, int timeout_count) {
+  constexpr int kMaxDoublingCount = 10;
+  constexpr Duration kMaxTimeout = std::chrono::minutes(10);
+  const Duration transfer_time = std::chrono::microseconds(timeout_count == 0 ? 0 : byte_count);
+  return std::min(kMaxTimeout, kDiskTimeout + (transfer_time *
+                                               (1 << std::min(timeout_count, kMaxDoublingCount))));
+}
+
 using StatusCallback = std::function<void(Status)>;
 
 [[nodiscard]] inline bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {

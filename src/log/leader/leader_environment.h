@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "log/maintenance/concurrency_limit.h"
 #include "log/metadata/metadata.h"
 #include "log/replica/replica_messages.h"
 
@@ -37,6 +38,9 @@ class LeaderEnvironment {
   virtual void load_head(LogId log, HeadCallback done) = 0;
   virtual void load_segments(LogId log, OffsetRange sequences, SegmentsCallback done) = 0;
   virtual void update_metadata(MetadataUpdate update, UpdateCallback done) = 0;
+
+  // Shared by the leaders of the process.
+  [[nodiscard]] virtual const MaintenanceLimits& get_maintenance_limits() const = 0;
 };
 
 // Forwards to a LeaderEnvironment and discards the callbacks that arrive after its destruction, so
@@ -83,6 +87,9 @@ class ScopedEnvironment final : public LeaderEnvironment {
   }
   void update_metadata(MetadataUpdate update, UpdateCallback done) override {
     target_.update_metadata(std::move(update), guard_callback(std::move(done)));
+  }
+  [[nodiscard]] const MaintenanceLimits& get_maintenance_limits() const override {
+    return target_.get_maintenance_limits();
   }
 
  private:

@@ -135,11 +135,15 @@ const SegmentProgress* Replicator::find_stalled_segment() const {
   const OffsetRange uncommitted{get_commit_end(), appended_.sequences.end};
   for (const SegmentProgress& segment : segments_) {
     if (!intersect_ranges(segment.sequences, uncommitted).empty() &&
-        !segment.has_healthy_quorum()) {
+        (!segment.has_healthy_quorum() || !has_enough_members(segment))) {
       return &segment;
     }
   }
   return nullptr;
+}
+
+bool Replicator::has_enough_members(const SegmentProgress& segment) const {
+  return segment.members.size() >= get_quorum_size(context_.get_group_size());
 }
 
 Replicator::Buffer::iterator Replicator::find_record(std::uint64_t sequence_begin) {
@@ -192,15 +196,17 @@ void Replicator::send_append(const SegmentProgress& segment, MemberProgress& pro
   }
   ++progress.pending_request_count;
   environment_.call_replica(
-      progress.member.node, std::move(request), kDiskTimeout,
+      progress.member.node, std::move(request),
+      get_transfer_timeout(byte_count, progress.timeout_count),
       [this, id = segment.id, node = progress.member.node, failure_count = progress.failure_count,
-       request_end = progress.sent_end](const Result<ReplicaResponse>& response) {
-        handle_append_response(id, node, failure_count, request_end, response);
+       request_end = progress.sent_end,
+       start_time = environment_.get_time()](const Result<ReplicaResponse>& response) {
+        handle_append_response(id, node, failure_count, request_end, start_time, response);
       });
 }
 
 void Replicator::handle_append_response(SegmentId segment, NodeId node, std::uint64_t failure_count,
-                                        std::uint64_t request_end,
+                                        std::uint64_t request_end, TimePoint start_time,
                                         const Result<ReplicaResponse>& response) {
   MemberProgress* progress = find_member(segment, node);
   if (progress == nullptr) {
@@ -214,6 +220,9 @@ void Replicator::handle_append_response(SegmentId segment, NodeId node, std::uin
     progress->acknowledged_end = std::max(progress->acknowledged_end, response->durable_end);
     progress->sent_end = std::max(progress->sent_end, progress->acknowledged_end);
     progress->error.reset();
+    if (environment_.get_time() - start_time < kDiskTimeout) {
+      progress->timeout_count = 0;
+    }
     commit_records();
   } else if (is_current && progress->acknowledged_end < request_end) {
     // Otherwise there is nothing to resend, and so no success that would clear the error.
@@ -228,6 +237,7 @@ void Replicator::handle_append_response(SegmentId segment, NodeId node, std::uin
 void Replicator::retry_after_error(SegmentId segment, MemberProgress& progress,
                                    const Error& error) {
   ++progress.failure_count;
+  progress.timeout_count += error.code == ErrorCode::kTimeout ? 1 : 0;
   progress.error = error;
   progress.pending_request_count = 0;
   progress.sent_end = progress.acknowledged_end;
@@ -253,7 +263,7 @@ void Replicator::handle_member_error(MemberProgress& progress, const Error& erro
 
 void Replicator::commit_records() {
   for (SegmentProgress& segment : segments_) {
-    if (!segment.sequences.contains(get_commit_end())) {
+    if (!segment.sequences.contains(get_commit_end()) || !has_enough_members(segment)) {
       continue;
     }
     const std::uint64_t quorum_end = get_quorum_end(segment);

@@ -19,6 +19,7 @@ struct MemberProgress {
   std::size_t pending_request_count = 0;
   std::uint64_t failure_count = 0;  // Errors of requests from before the last failure are ignored.
   std::optional<Error> error;       // Of the last append, until one succeeds.
+  int timeout_count = 0;            // Of appends, since one last took less than kDiskTimeout.
   bool is_backing_off = false;
   bool is_dropped = false;  // Gets no more records. Its acknowledgements still count.
 
@@ -87,13 +88,16 @@ class Replicator {
   using Buffer = std::deque<BufferedRecord>;
 
   [[nodiscard]] std::uint64_t get_commit_end() const { return last_committed_.sequences.end; }
+  // False for a segment from before the cluster grew whose members are less than a quorum now.
+  [[nodiscard]] bool has_enough_members(const SegmentProgress& segment) const;
   Buffer::iterator find_record(std::uint64_t sequence_begin);
   MemberProgress* find_member(SegmentId segment, NodeId node);
 
   void send_records();
   void send_append(const SegmentProgress& segment, MemberProgress& progress);
   void handle_append_response(SegmentId segment, NodeId node, std::uint64_t failure_count,
-                              std::uint64_t request_end, const Result<ReplicaResponse>& response);
+                              std::uint64_t request_end, TimePoint start_time,
+                              const Result<ReplicaResponse>& response);
   void retry_after_error(SegmentId segment, MemberProgress& progress, const Error& error);
   void handle_member_error(MemberProgress& progress, const Error& error);
   void commit_records();

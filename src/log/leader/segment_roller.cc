@@ -11,6 +11,8 @@ constexpr std::size_t kMaxOpenSegments = 16;
 constexpr int kSegmentsPerRetentionLimit = 8;
 constexpr std::uint64_t kMinEarlyRollBytes = std::uint64_t{32} << 20;
 constexpr Duration kFailedRollDelay = std::chrono::milliseconds(500);
+constexpr std::size_t kMaxOptionalRollCount = 8;  // Per process.
+constexpr Duration kPermitPollInterval = std::chrono::milliseconds(50);
 
 void add_open_segment(LogHead& head, const OpenSegment& segment) {
   head.open_segments.push_back(segment);
@@ -47,7 +49,7 @@ void SegmentRoller::check_segments() {
   if (!is_closing_ && replicator_.can_close_oldest_segment()) {
     close_oldest_segment();
   }
-  if (!creation_ && should_roll()) {
+  if (!creation_ && should_roll() && try_admit_roll()) {
     start_roll();
   }
 }
@@ -108,6 +110,22 @@ bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
   return preferred_count < available_count;
 }
 
+// One node's restart makes every log want a better group at once.
+bool SegmentRoller::try_admit_roll() {
+  if (is_segment_full(replicator_.get_segments().back()) ||
+      replicator_.find_stalled_segment() != nullptr || needs_takeover_end()) {
+    return true;
+  }
+  permit_ = environment_.get_maintenance_limits().rolls.try_acquire_permit(kMaxOptionalRollCount);
+  if (!permit_ && !std::exchange(is_waiting_for_permit_, true)) {
+    environment_.schedule_callback(kPermitPollInterval, [this] {
+      is_waiting_for_permit_ = false;
+      check_segments();
+    });
+  }
+  return permit_ != nullptr;
+}
+
 void SegmentRoller::start_roll() {
   header_.expected_bytes = replicator_.get_segments().back().committed.byte_count;
   header_.commit_end = replicator_.get_last_committed().sequences.end;
@@ -140,6 +158,7 @@ void SegmentRoller::open_segment(const OpenSegment& segment) {
 
 void SegmentRoller::finish_roll(Duration delay) {
   creation_.reset();
+  permit_.reset();
   next_roll_time_ = context_.environment.get_time() + delay;
   check_segments();
 }

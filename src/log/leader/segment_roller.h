@@ -21,6 +21,7 @@ class SegmentRoller {
                 std::function<void(const SegmentProgress&)> on_closed,
                 std::function<void()> on_takeover_stored)
       : context_(context),
+        environment_(context.environment),
         chain_(chain),
         replicator_(replicator),
         on_closed_(std::move(on_closed)),
@@ -39,6 +40,7 @@ class SegmentRoller {
   [[nodiscard]] bool should_roll() const;
   [[nodiscard]] bool is_segment_full(const SegmentProgress& segment) const;
   [[nodiscard]] bool can_improve_group(const SegmentProgress& segment) const;
+  [[nodiscard]] bool try_admit_roll();
   void start_roll();
   void open_segment(const OpenSegment& segment);
   void finish_roll(Duration delay);
@@ -46,15 +48,18 @@ class SegmentRoller {
   void finish_close();
 
   LeaderContext& context_;
+  ScopedEnvironment environment_;
   SegmentChain& chain_;
   Replicator& replicator_;
   std::function<void(const SegmentProgress&)> on_closed_;
   std::function<void()> on_takeover_stored_;   // Null once it was called.
   std::unique_ptr<SegmentCreation> creation_;  // Set while a roll is in progress.
+  ConcurrencyLimit::Permit permit_;            // Of a roll that only improves the group.
   SegmentHeader header_;
   std::uint64_t last_index_ = 0;
   TimePoint next_roll_time_;
   bool is_closing_ = false;
+  bool is_waiting_for_permit_ = false;
 };
 
 }  // namespace trafmat

@@ -248,8 +248,7 @@ void Takeover::start_transfer(std::size_t index) {
       targets.push_back(node);
     }
   }
-  if (complete_nodes.size() >=
-      get_quorum_size(std::min(segment.nodes.size(), context_.get_group_size()))) {
+  if (complete_nodes.size() >= get_quorum_size(context_.get_group_size())) {
     return replicate_segment(index + 1);
   }
   // A member needs only the tail; any other node needs the whole segment.

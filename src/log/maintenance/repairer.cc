@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kPassDelay = std::chrono::milliseconds(200);  // Batches changes.
 constexpr Duration kPassInterval = std::chrono::seconds(1);      // While repairs are outstanding.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(5);
+// Per process. A segment with one complete copy can use as many again.
+constexpr std::size_t kMaxTransferCount = 8;
+constexpr Duration kPermitPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kMaxUnreadableDelay = std::chrono::seconds(16);
 
 void merge_nodes(std::set<NodeId> nodes, std::vector<NodeId>& output) {
   nodes.insert(output.begin(), output.end());
@@ -105,6 +109,7 @@ void Repairer::start_pass() {
     schedule_pass(kPassInterval);
   } else {
     transfer_failure_times_.clear();
+    unreadable_segments_.clear();
   }
   if (!is_repairing_) {
     repair_next_segment();
@@ -126,12 +131,27 @@ void Repairer::repair_next_segment() {
     if (auditor_.find_permanent_copies(*segment).size() >= context_.get_group_size()) {
       return record_copies(segment->id, std::nullopt);
     }
-    if (const std::optional<NodeId> target = select_target(*segment)) {
+    const auto backoff = unreadable_segments_.find(segment->id);
+    const std::optional<NodeId> target = select_target(*segment);
+    if (!target || (backoff != unreadable_segments_.end() &&
+                    environment_.get_time() < backoff->second.end_time)) {
+      continue;
+    }
+    if (try_admit_transfer(*segment)) {
       return start_transfer(*segment, *target);
     }
+    queue_.push_front(segment->id);
+    return environment_.schedule_callback(kPermitPollInterval, [this] { repair_next_segment(); });
   }
   auditor_.set_segment_in_repair(std::nullopt);
   is_repairing_ = false;
+}
+
+bool Repairer::try_admit_transfer(const StoredSegment& segment) {
+  const bool is_urgent = auditor_.find_copies(segment, CopyHealth::kComplete).size() <= 1;
+  permit_ = environment_.get_maintenance_limits().transfers.try_acquire_permit(
+      is_urgent ? 2 * kMaxTransferCount : kMaxTransferCount);
+  return permit_ != nullptr;
 }
 
 void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
@@ -141,6 +161,13 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
         const Member member = transfer_->get_target();
         repaired_bytes_ += transfer_->get_transferred_bytes();
         transfer_.reset();
+        permit_.reset();
+        // Each attempt reads the segment up to its unreadable record, within the repair rate.
+        if (!status.ok() && status.error().code == ErrorCode::kCorrupt) {
+          Backoff& backoff = unreadable_segments_[id];
+          backoff.delay = std::clamp(2 * backoff.delay, kPassInterval, kMaxUnreadableDelay);
+          backoff.end_time = environment_.get_time() + backoff.delay;
+        }
         const StoredSegment* current = chain_.find_closed_segment(id);
         if (!status.ok() || current == nullptr) {
           transfer_failure_times_[member.node] = environment_.get_time();

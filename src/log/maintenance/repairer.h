@@ -38,6 +38,7 @@ class Repairer {
   void schedule_pass(Duration delay);
   void start_pass();
   void repair_next_segment();
+  [[nodiscard]] bool try_admit_transfer(const StoredSegment& segment);
   void start_transfer(const StoredSegment& segment, NodeId target);
   void record_copies(SegmentId id, std::optional<Member> added);
 
@@ -48,8 +49,15 @@ class Repairer {
   ChainSurvey survey_;
   std::deque<SegmentId> queue_;
   std::unique_ptr<SegmentTransfer> transfer_;
+  ConcurrencyLimit::Permit permit_;  // Of transfer_.
   std::uint64_t repaired_bytes_ = 0;
   std::map<NodeId, TimePoint> transfer_failure_times_;  // The last one of each target.
+  // The segments of which no copy had some record intact at the last attempt.
+  struct Backoff {
+    Duration delay{};
+    TimePoint end_time;
+  };
+  std::map<SegmentId, Backoff> unreadable_segments_;
   bool is_repairing_ = false;
   bool is_pass_scheduled_ = false;
   bool is_queue_outdated_ = false;

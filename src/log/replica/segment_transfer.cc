@@ -7,6 +7,10 @@ namespace trafmat {
 
 namespace {
 
+// A smaller read that times out has another cause than a slow link.
+constexpr std::uint64_t kMinSlowReadBytes = std::uint64_t{1} << 20;
+constexpr int kMaxTimeoutRoundCount = 4;
+
 // Each chunk waits for a read and a sync, so a takeover copies a lagging member's tail in few.
 std::size_t get_chunk_bytes(const LogConfig& config, TransferUrgency urgency) {
   constexpr std::size_t kMinChunkBytes = std::size_t{4} << 20;
@@ -57,8 +61,16 @@ void SegmentTransfer::continue_transfer() {
               [this](const ReplicaResponse&) { continue_transfer(); });
 }
 
-void SegmentTransfer::read_records(std::size_t attempt_count) {
+void SegmentTransfer::read_records(std::size_t attempt_count, bool has_timeout) {
+  // A read returns at least one record, which can exceed a chunk.
+  const std::uint64_t max_byte_count = std::min<std::uint64_t>(
+      segment_.extent.byte_count, get_chunk_bytes(context_.config, TransferUrgency::kTakeover));
   if (attempt_count == segment_.nodes.size()) {
+    if (has_timeout && max_byte_count >= kMinSlowReadBytes &&
+        timeout_round_count_ < kMaxTimeoutRoundCount) {
+      ++timeout_round_count_;
+      return read_records(0);
+    }
     return finish_transfer(make_error(ErrorCode::kCorrupt,
                                       "no reachable copy of segment {} has sequence {} intact",
                                       format_segment_id(segment_.id), next_sequence_));
@@ -71,12 +83,15 @@ void SegmentTransfer::read_records(std::size_t attempt_count) {
                              .query = {.range = {next_sequence_, end},
                                        .sequence_limit = end,
                                        .max_bytes = get_chunk_bytes(context_.config, urgency_)}},
-                            kDiskTimeout, [this, attempt_count](Result<ReplicaResponse> response) {
+                            get_transfer_timeout(max_byte_count, timeout_round_count_),
+                            [this, attempt_count, has_timeout](Result<ReplicaResponse> response) {
                               if (response.ok()) {
                                 return write_records(std::move(response->records));
                               }
                               std::ranges::rotate(segment_.nodes, segment_.nodes.begin() + 1);
-                              read_records(attempt_count + 1);
+                              read_records(
+                                  attempt_count + 1,
+                                  has_timeout || response.error().code == ErrorCode::kTimeout);
                             });
 }
 

@@ -29,7 +29,7 @@ class SegmentTransfer {
  private:
   void inspect_copy(const ReplicaResponse& response);
   void continue_transfer();
-  void read_records(std::size_t attempt_count);
+  void read_records(std::size_t attempt_count, bool has_timeout = false);
   void write_records(std::vector<LogRecord> records);
   void call_target(ReplicaRequest request, std::function<void(const ReplicaResponse&)> next_step);
   void finish_transfer(const Status& status);
@@ -42,6 +42,7 @@ class SegmentTransfer {
   StatusCallback done_;
   std::uint64_t next_sequence_;
   std::uint64_t transferred_bytes_ = 0;
+  int timeout_round_count_ = 0;  // Rounds of reads in which no source answered in time.
   bool is_verifying_sources_ = false;
 };
 

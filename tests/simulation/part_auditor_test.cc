@@ -1,0 +1,78 @@
+#include "part/part_auditor.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulator.h"
+
+namespace trafmat::simulation {
+namespace {
+
+constexpr NodeId kNodeCount = 5;
+constexpr std::uint64_t kFramePacketCount = 100;
+
+// Two frames with one part on each node. Every repair of the first frame fails.
+class PartAuditorTest : public testing::Test, public AuditEnvironment {
+ protected:
+  PartAuditorTest() {
+    for (std::uint64_t frame = 0; frame < 2; ++frame) {
+      Manifest manifest{.valid = {frame * kFramePacketCount, (frame + 1) * kFramePacketCount},
+                        .grouping = {.data_part_count = 3, .group_count = 1}};
+      for (NodeId node = 0; node < kNodeCount; ++node) {
+        manifest.parts.push_back({.node = node, .byte_count = 1});
+        parts_[node].push_back({manifest.get_part_id(node), manifest.valid.end});
+      }
+      manifests_.push_back(std::make_shared<const Manifest>(std::move(manifest)));
+    }
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      placement_->nodes.push_back({.id = node, .incarnation = 1, .is_up = true});
+    }
+  }
+
+  [[nodiscard]] TimePoint get_time() const override { return simulator_.get_time(); }
+  void schedule_callback(Duration delay, std::function<void()> callback) override {
+    simulator_.schedule_event(delay, std::move(callback));
+  }
+  [[nodiscard]] LogExtent get_extent() const override {
+    return {0, 2 * kFramePacketCount, 2 * kFramePacketCount};
+  }
+  void read_manifests(OffsetRange, std::function<void(Result<ManifestBatch>)> done) override {
+    schedule_callback(
+        1ms, [this, done] { done(ManifestBatch{{0, 2 * kFramePacketCount}, {0}, manifests_}); });
+  }
+  void call_holder(NodeId node, AuditRequest,
+                   std::function<void(Result<AuditResponse>)> done) override {
+    schedule_callback(1ms, [this, node, done] { done(AuditResponse{.parts = parts_[node]}); });
+  }
+  void repair_part(const PartRepair& repair, std::function<void(Status)> done) override {
+    Status status = Error{ErrorCode::kUnavailable, "the part is neither readable nor computable"};
+    if (repair.manifest == manifests_[1]) {
+      status = {};
+      parts_[repair.target].push_back({.id = repair.manifest->get_part_id(repair.index),
+                                       .valid_end = repair.manifest->valid.end,
+                                       .is_relocated = true});
+      has_repaired_second_frame_ = true;
+    }
+    schedule_callback(1ms, [done, status] { done(status); });
+  }
+
+  Simulator simulator_{0, false};
+  std::shared_ptr<Placement> placement_ = std::make_shared<Placement>();
+  std::vector<ManifestPtr> manifests_;
+  std::map<NodeId, std::vector<PartInfo>> parts_;
+  bool has_repaired_second_frame_ = false;
+};
+
+TEST_F(PartAuditorTest, RepairThatAlwaysFailsStarvesNoOtherGroup) {
+  parts_[0].clear();
+  parts_[1].erase(parts_[1].begin());
+  const LogConfig config;
+  RateLimiter limiter(config.repair_bytes_per_second);
+  const PartAuditor auditor(0, 1, config, placement_, *this, limiter);
+
+  simulator_.run_for(60s);
+
+  EXPECT_TRUE(has_repaired_second_frame_);
+}
+
+}  // namespace
+}  // namespace trafmat::simulation

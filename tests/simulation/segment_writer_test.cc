@@ -1,0 +1,131 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+#include "log/leader/segment_roller.h"
+#include "log/replica/segment_transfer.h"
+#include "simulation/simulator.h"
+
+namespace trafmat::simulation {
+namespace {
+
+// The writing side of one log.
+struct SegmentWriter {
+  SegmentWriter(LogId log, LeaderEnvironment& environment, RateLimiter& limiter,
+                PlacementPtr placement)
+      : context{log, {0, 1}, {}, environment, limiter, NodeSelector(0, std::move(placement))} {}
+
+  LeaderContext context;
+  SegmentChain chain{context, {}, {[] {}, [](const Error&) {}}};
+  Replicator replicator{context, {}, {[](const LogRecord&) {}, [] {}, [] {}}};
+  SegmentRoller roller{context, chain, replicator, [](const SegmentProgress&) {}, [] {}};
+};
+
+// Each node completes one request at a time, even after its timeout. etcd never answers.
+class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
+ protected:
+  [[nodiscard]] TimePoint get_time() const override { return simulator_.get_time(); }
+  [[nodiscard]] UnixMicros get_wall_time() const override { return 0; }
+  void schedule_callback(Duration delay, std::function<void()> callback) override {
+    simulator_.schedule_event(delay, std::move(callback));
+  }
+  void load_head(LogId, HeadCallback) override {}
+  void load_segments(LogId, OffsetRange, SegmentsCallback) override {}
+  void update_metadata(MetadataUpdate, UpdateCallback) override {}
+  [[nodiscard]] const MaintenanceLimits& get_maintenance_limits() const override { return limits_; }
+
+  void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
+                    ReplicaCallback done) override {
+    ReplicaResponse response{.incarnation = 1};
+    if (request.operation == ReplicaOperation::kCreate) {
+      rolling_logs_.insert(request.segment.log);
+    } else if (request.operation == ReplicaOperation::kRead) {
+      response.records = {record_};
+    } else if (!request.records.empty()) {
+      response.durable_end = request.records.back().metadata.sequences.end;
+    }
+    const bool has_payload = !request.records.empty() || !response.records.empty();
+    TimePoint& end_time = idle_times_[node];
+    end_time = std::max(end_time, get_time()) + (has_payload && node != 0 ? transfer_time_ : 1ms);
+    const Duration latency = end_time - get_time();
+    schedule_callback(std::min(latency, timeout), [=] {
+      latency <= timeout ? done(response) : done(Error{ErrorCode::kTimeout, "no response"});
+    });
+  }
+
+  // Starts a log in a cluster of `node_count` nodes, with a segment on the first `member_count`.
+  SegmentWriter& start_writer(NodeId node_count, NodeId member_count) {
+    const auto placement = std::make_shared<Placement>();
+    OpenSegment segment{.id = {static_cast<LogId>(writers_.size()), 1, 0}};
+    for (NodeId node = 0; node < node_count; ++node) {
+      placement->nodes.push_back({.id = node, .incarnation = 1, .is_up = true});
+      if (node < member_count) {
+        segment.members.push_back({node, 1});
+      }
+    }
+    SegmentWriter& writer = writers_.emplace_back(segment.id.log, *this, limiter_, placement);
+    writer.replicator.start_segment(segment);
+    return writer;
+  }
+
+  // Makes the record take 17 s on each link.
+  void limit_bandwidth() {
+    record_.payload = SharedBytes::from_string(std::string(20 << 20, 'x'));
+    transfer_time_ = 17s;
+  }
+
+  Simulator simulator_{0, false};
+  MaintenanceLimits limits_;
+  RateLimiter limiter_{LogConfig().repair_bytes_per_second};
+  LogRecord record_{.metadata = {.sequences = {0, 1}}};
+  Duration transfer_time_ = 1ms;
+  std::map<NodeId, TimePoint> idle_times_;
+  std::set<LogId> rolling_logs_;
+  std::deque<SegmentWriter> writers_;
+};
+
+TEST_F(SegmentWriterTest, OneCopyCommitsNothingOnceTheClusterHasGrown) {
+  Replicator& replicator = start_writer(2, 1).replicator;
+  replicator.append_records({record_});
+  simulator_.run_for(1s);
+  EXPECT_EQ(replicator.get_last_committed().sequences.end, 0U);
+
+  replicator.start_segment({{0, 1, 1}, {{0, 1}, {1, 1}}});
+  simulator_.run_for(1s);
+  EXPECT_EQ(replicator.get_last_committed().sequences.end, 1U);
+}
+
+TEST_F(SegmentWriterTest, FewLogsOfAProcessImproveTheirGroupsAtATime) {
+  while (writers_.size() < 100) {
+    start_writer(3, 2).roller.check_segments();
+  }
+  simulator_.run_for(1s);
+  EXPECT_EQ(rolling_logs_.size(), 8U);
+
+  writers_.pop_front();
+  simulator_.run_for(1s);
+  EXPECT_EQ(rolling_logs_.size(), 9U);
+}
+
+TEST_F(SegmentWriterTest, RecordCommitsAlthoughItsTransferExceedsTheDiskTimeout) {
+  limit_bandwidth();
+  Replicator& replicator = start_writer(3, 3).replicator;
+  replicator.append_records({record_});
+  simulator_.run_for(60s);
+  EXPECT_EQ(replicator.get_last_committed().sequences.end, 1U);
+}
+
+TEST_F(SegmentWriterTest, SegmentIsCopiedAlthoughItsReadExceedsTheDiskTimeout) {
+  limit_bandwidth();
+  StoredSegment segment{.id = {0, 1, 0}, .nodes = {1}};
+  segment.extent.add_record(record_);
+  bool is_copied = false;
+  const SegmentTransfer transfer(start_writer(2, 2).context, segment, 0, TransferUrgency::kTakeover,
+                                 [&](const Status& status) { is_copied = status.ok(); });
+  simulator_.run_for(60s);
+  EXPECT_TRUE(is_copied);
+}
+
+}  // namespace
+}  // namespace trafmat::simulation
