@@ -76,6 +76,10 @@ Status MembershipRecorder::write_if_changed() {
       current.node_incarnations[node.id] = node.incarnation;
     }
   }
+  for (const FeedInfo& feed : placement->feeds) {
+    current.feeds.push_back(
+        {.id = feed.id, .is_retired = feed.is_retired, .is_initial = feed.is_initial});
+  }
   if (current == saved_) {
     return {};
   }

@@ -252,6 +252,21 @@ TEST(RecoveryPlanTest, OldCopyOfADiskIsMissingAndItsInventoryFileIsOutdated) {
               HasSubstr("nodes 1 have run since"));
 }
 
+TEST(RecoveryPlanTest, SavedFeedsReplaceTheConfiguredOnes) {
+  const std::vector<FeedInfo> feeds = {{.id = 0, .is_retired = true},
+                                       {.id = 2, .is_initial = false}};
+  const SavedMembership older{.cluster_id = 5, .incarnation = 1, .feeds = {{.id = 0}}};
+  const SavedMembership newer{.cluster_id = 5, .incarnation = 2, .feeds = feeds};
+  const std::vector copies = {make_copy(1, 0, {0, 9})};
+
+  const RecoveryPlan plan = plan_recovery({{0, {5, 6}, copies, {}, older},
+                                           {1, {5, 6}, copies, {}, from_wire(to_wire(newer))}},
+                                          {2, 4})
+                                .value();
+
+  EXPECT_EQ(plan.cluster.placement.feeds, feeds);
+}
+
 TEST(RecoveryPlanTest, RecoveredLogsReuseNoEpochOfAMissingDisk) {
   const RecoveryPlan plan = plan_recovery({{0, {5, 6}, {make_copy(4, 0, {0, 9})}}}, {3, 2}).value();
 

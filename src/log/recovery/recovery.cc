@@ -151,11 +151,32 @@ void restore_nodes(Placement& placement, const std::vector<DiskInventory>& inven
   }
 }
 
-// Adds the feeds that joined after the cluster was created, and retires feeds.
+// Replaces the configured feeds by those that any disk has saved. Both addition and retirement are
+// permanent.
+void restore_saved_feeds(Placement& placement, const std::vector<DiskInventory>& inventories) {
+  std::map<FeedId, FeedInfo> feeds;
+  bool has_saved_feeds = false;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.membership && inventory.membership->incarnation != 0) {
+      has_saved_feeds = true;
+      for (const FeedInfo& feed : inventory.membership->feeds) {
+        feeds.try_emplace(feed.id, feed).first->second.is_retired |= feed.is_retired;
+      }
+    }
+  }
+  if (has_saved_feeds) {
+    placement.feeds.clear();
+    for (const auto& [id, feed] : feeds) {
+      placement.feeds.push_back(feed);
+    }
+  }
+}
+
+// Adds and retires feeds according to the segments, for disks without a saved list of feeds.
 Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inventories) {
   for (const DiskInventory& inventory : inventories) {
     for (const CopyState& copy : inventory.copies) {
-      if (copy.id.log != kPublisherLog) {
+      if (copy.id.log != kPublisherLog && placement.find_feed(copy.id.log) == nullptr) {
         TRAFMAT_TRY(apply_feed_addition(placement, copy.id.log));
       }
     }
@@ -292,6 +313,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   TRAFMAT_TRY(check_files_are_current(inventories));
   TRAFMAT_TRY(check_histories(inventories));
   restore_nodes(placement, inventories);
+  restore_saved_feeds(placement, inventories);
   TRAFMAT_TRY(restore_feeds(placement, inventories));
   RecoveryPlan plan{.cluster = {identity.cluster_id, identity.key_fingerprint, placement}};
   plan.history = restore_history(placement, inventories);

@@ -34,7 +34,7 @@ Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segmen
 Status write_inventory(const std::filesystem::path& path, const DiskInventory& inventory);
 Result<DiskInventory> read_inventory(const std::filesystem::path& path);
 
-// The size of the cluster when it was created. node_count applies if no disk has a membership.
+// The size of the cluster when it was created. It applies if no disk has saved the membership.
 struct InitialClusterSize {
   std::uint32_t node_count = 0;
   std::uint32_t feed_count = 0;

@@ -42,19 +42,31 @@ wire::log::SavedMembership to_wire(const SavedMembership& membership) {
   message.set_incarnation(membership.incarnation);
   message.mutable_node_incarnations()->insert(membership.node_incarnations.begin(),
                                               membership.node_incarnations.end());
+  for (const FeedInfo& feed : membership.feeds) {
+    wire::log::SavedFeed& entry = *message.add_feeds();
+    entry.set_id(feed.id);
+    entry.set_is_retired(feed.is_retired);
+    entry.set_is_initial(feed.is_initial);
+  }
   return message;
 }
 
 SavedMembership from_wire(const wire::log::SavedMembership& message) {
-  return {.cluster_id = message.cluster_id(),
-          .placement_version = message.placement_version(),
-          .nodes = {message.nodes().begin(), message.nodes().end()},
-          .draining_nodes = {message.draining_nodes().begin(), message.draining_nodes().end()},
-          .is_repair_pending = message.is_repair_pending(),
-          .history = decode_history(message.history()),
-          .incarnation = message.incarnation(),
-          .node_incarnations = {message.node_incarnations().begin(),
-                                message.node_incarnations().end()}};
+  std::vector<FeedInfo> feeds;
+  for (const wire::log::SavedFeed& entry : message.feeds()) {
+    feeds.push_back(
+        {.id = entry.id(), .is_retired = entry.is_retired(), .is_initial = entry.is_initial()});
+  }
+  return {
+      .cluster_id = message.cluster_id(),
+      .placement_version = message.placement_version(),
+      .nodes = {message.nodes().begin(), message.nodes().end()},
+      .draining_nodes = {message.draining_nodes().begin(), message.draining_nodes().end()},
+      .is_repair_pending = message.is_repair_pending(),
+      .history = decode_history(message.history()),
+      .incarnation = message.incarnation(),
+      .node_incarnations = {message.node_incarnations().begin(), message.node_incarnations().end()},
+      .feeds = std::move(feeds)};
 }
 
 Status write_membership(const std::filesystem::path& path, const SavedMembership& membership) {

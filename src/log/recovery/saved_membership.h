@@ -26,6 +26,7 @@ struct SavedMembership {
   EtcdHistory history;
   Incarnation incarnation = 0;                      // Of the process that saved this.
   std::map<NodeId, Incarnation> node_incarnations;  // Of the nodes that have joined.
+  std::vector<FeedInfo> feeds;  // Only their ids, is_initial and is_retired are set.
 
   [[nodiscard]] bool has_node(NodeId node) const;
 
