@@ -115,10 +115,13 @@ struct ClusterView::State {
                            "data_directory",
                            config.node_id);
     }
+    TRAFMAT_CO_ASSIGN(const std::uint64_t generation_id,
+                      co_await read_generation_id(*unguarded_etcd));
     // This process already listens at its own address, but does not answer yet.
-    if (listed != nullptr && listed->is_up && listed->rpc_address != config.rpc_address) {
+    if (generation_id != 0 && listed != nullptr && listed->is_up &&
+        listed->rpc_address != config.rpc_address) {
       co_return co_await check_node_id_is_free(services.runtime, config, server.get_config().tls,
-                                               listed->rpc_address, incarnation);
+                                               listed->rpc_address, incarnation, generation_id);
     }
     co_return Status{};
   }

@@ -16,8 +16,10 @@ void register_identity_handler(RpcServer& server, NodeId node, Incarnation incar
 }
 
 Task<Status> check_node_id_is_free(Runtime& runtime, const ClusterConfig& config, TlsFiles tls,
-                                   std::string address, Incarnation incarnation) {
-  RpcClientConfig client_config{.address_overrides = config.address_overrides};
+                                   std::string address, Incarnation incarnation,
+                                   std::uint64_t generation_id) {
+  RpcClientConfig client_config{.cluster_id = generation_id,
+                                .address_overrides = config.address_overrides};
   TRAFMAT_CO_ASSIGN(client_config.tls, create_tls_context(tls));
   RpcClient client(runtime, std::move(client_config));
   const auto response = co_await client.call(address, kProcessIdentityMethod, {});

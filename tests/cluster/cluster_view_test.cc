@@ -237,6 +237,20 @@ TEST(ClusterViewTest, RefusesAnotherKeyAnotherClusterAndAUsedNodeId) {
   EXPECT_EQ(cluster.wait_until_converged()->nodes.size(), 1U);
 }
 
+TEST(ClusterViewTest, NodeOfAnotherClusterAtTheListedAddressIsNoDuplicate) {
+  TestCluster cluster({.node_count = 1});
+  const std::string address = cluster.get_node(0).server.get_address();
+  cluster.stop_node(0);
+  const TestCluster other({.node_count = 1, .adjust_config = [&](auto& server, auto&) {
+                             server.listen_address = address;
+                           }});
+
+  EXPECT_EQ(get_initialization_error(
+                {.etcd_endpoints = {cluster.get_etcd_endpoint()}, .key_fingerprint = 1})
+                .message,
+            "initialization succeeded");
+}
+
 TEST(ClusterViewTest, RemovedNodeDoesNotReturnWithItsDisk) {
   const TestCluster cluster({.node_count = 1});
   const Error error = get_initialization_error({.node_id = 1,

@@ -159,6 +159,11 @@ EtcdHistory create_recovered_history(const std::vector<EtcdHistory>& disk_histor
   return history;
 }
 
+Task<Result<std::uint64_t>> read_generation_id(EtcdClient& etcd) {
+  TRAFMAT_CO_ASSIGN(const StoredHistory stored, co_await read_history(etcd));
+  co_return stored.history.generation_id;
+}
+
 Task<Status> store_recovered_history(EtcdClient& etcd, EtcdHistory history) {
   EtcdTransaction transaction{.puts = list_puts(encode_history(history))};
   TRAFMAT_CO_TRY(co_await etcd.commit_transaction(std::move(transaction)));

@@ -66,6 +66,9 @@ Status update_history(EtcdHistory& history, const std::vector<EtcdEntry>& entrie
 
 // The remaining functions take a client without a HistoryGuard.
 
+// Returns 0 if etcd has no history.
+Task<Result<std::uint64_t>> read_generation_id(EtcdClient& etcd);
+
 Task<Status> store_recovered_history(EtcdClient& etcd, EtcdHistory history);
 
 // Returns kConflict unless etcd has every write that `node` knows of, or was rebuilt afterward. If
