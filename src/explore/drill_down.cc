@@ -21,6 +21,7 @@ constexpr RpcMethod<wire::DrillDownRequest, wire::DrillDownResponse> kDrillDownM
 
 // The peers of a prefix with up to about this many links are computed from the links themselves.
 constexpr std::uint32_t kMaxCollectedLinkCount = 1U << 17;
+constexpr std::size_t kPeerCacheDivisor = 512;
 
 // Each acquisition bounds only its own reads from the log, so large ones run one at a time.
 std::size_t choose_concurrent_feed_count(const Cut& cut, const TileSet& tiles,
@@ -124,7 +125,11 @@ void rank_peers(const std::vector<RankedKey>& links, Axis axis, std::uint32_t to
 
 DrillDownEvaluator::DrillDownEvaluator(JobContext context, ClusterView& cluster,
                                        LayerSource& layers, Evaluator& evaluator)
-    : context_(context), cluster_(cluster), layers_(layers), evaluator_(evaluator) {
+    : context_(context),
+      cluster_(cluster),
+      layers_(layers),
+      evaluator_(evaluator),
+      peers_(context.memory, context.memory.get_limit_bytes() / kPeerCacheDivisor) {
   cluster.get_rpc_server().register_handler(kDrillDownMethod, [&layers, context](auto request) {
     return scan_local_shard(std::move(request.message), layers, context);
   });
@@ -132,14 +137,10 @@ DrillDownEvaluator::DrillDownEvaluator(JobContext context, ClusterView& cluster,
 
 Task<Result<PerAxis<PeerSummary>>> DrillDownEvaluator::evaluate_query(DrillDownQuery query) {
   TRAFMAT_CO_ASSIGN(const PrefixScan scan, co_await scan_shards(query));
-  std::vector<Task<Result<PeerSummary>>> tasks(kAxes.size());
-  for (const Axis axis : kAxes) {
-    tasks[axis] = summarize_peers(query, axis, scan.traffic[axis]);
-  }
-  auto results = co_await gather_results(std::move(tasks));
+  // One at a time, because the request has the slots and the memory of one evaluation.
   PerAxis<PeerSummary> summaries;
   for (const Axis axis : kAxes) {
-    TRAFMAT_CO_ASSIGN(summaries[axis], std::move(results[axis]));
+    TRAFMAT_CO_ASSIGN(summaries[axis], co_await summarize_peers(query, axis, scan.traffic[axis]));
   }
   co_return summaries;
 }
@@ -178,6 +179,13 @@ Task<Result<PeerSummary>> DrillDownEvaluator::summarize_peers(const DrillDownQue
     co_return summary;
   }
 
+  const PeersKey key(query.cut, query.prefix.address, query.prefix.length, axis, query.top_count);
+  {
+    const std::lock_guard lock(mutex_);
+    if (const std::shared_ptr<const PeerSummary> cached = peers_.find_value(key)) {
+      co_return *cached;
+    }
+  }
   const bool is_sent = axis == kSourceAxis;
   QueryOptions options{.top_count = query.top_count, .count_unique_addresses = true};
   (is_sent ? options.source_filter : options.destination_filter).included = {query.prefix};
@@ -185,6 +193,10 @@ Task<Result<PeerSummary>> DrillDownEvaluator::summarize_peers(const DrillDownQue
                     co_await evaluator_.evaluate(query.cut, options, context_.priority));
   summary.peer_count = (is_sent ? metrics.unique_destinations : metrics.unique_sources).value_or(0);
   summary.top_peers = std::move(is_sent ? metrics.top_destinations : metrics.top_sources);
+  const std::lock_guard lock(mutex_);
+  peers_.insert_value(key, std::make_shared<const PeerSummary>(summary),
+                      (summary.top_peers.size() * sizeof(Ranking::value_type)) +
+                          (query.cut.size() * (sizeof(FeedRange) + sizeof(LinkTotals))));
   co_return summary;
 }
 

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <mutex>
+#include <tuple>
 #include <vector>
 
 #include "common/cut.h"
 #include "common/summary.h"
 #include "evaluate/job_context.h"
 #include "explore/prefix_scan.h"
+#include "query/lru_cache.h"
 
 namespace trafmat {
 
@@ -48,6 +52,10 @@ class DrillDownEvaluator {
   ClusterView& cluster_;
   const LayerSource& layers_;
   Evaluator& evaluator_;
+  // The peers of recent evaluations, so that a retry of a drill-down that timed out continues.
+  using PeersKey = std::tuple<Cut, std::uint32_t, std::uint32_t, Axis, std::uint32_t>;
+  std::mutex mutex_;
+  LruCache<PeersKey, std::shared_ptr<const PeerSummary>> peers_;
 };
 
 }  // namespace trafmat

@@ -16,6 +16,7 @@ inline constexpr int kSplitLevel = 20;
 struct TileConfig {
   // Holds unnamed spill files. Created on first use. If empty, layers that do not fit are dropped.
   std::filesystem::path spill_directory;
+  std::uint64_t disk_reserve_bytes = 0;  // As in SegmentStoreConfig.
 
   // The levels above kSplitLevel at which an owner sums its layers, in increasing order.
   // journal/cascade-levels.md compares the alternatives.

@@ -1,8 +1,11 @@
 #include "tile/layers/spill_directory.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include <fstream>
+#include <thread>
 
 #include "support/test_utilities.h"
 #include "tile/layer_fingerprint.h"
@@ -56,6 +59,26 @@ TEST_F(SpillDirectoryTest, SpilledLayerIsEqualInEveryRangeAndLeavesNoFile) {
   EXPECT_GT(spills_.get_spilled_bytes(), 0U);
   spilled_.reset();
   EXPECT_EQ(spills_.get_spilled_bytes(), 0U);
+}
+
+TEST(SpillReserveTest, SpillsLeaveHalfOfTheDiskReserve) {
+  constexpr std::uint64_t kReserveBytes = 512 << 10;
+  const TemporaryDirectory directory;
+  // The mount disappears with this thread's namespace.
+  std::jthread([&] {
+    if (unshare(CLONE_NEWNS) != 0 ||
+        mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("tmpfs", directory.get_path().c_str(), "tmpfs", 0, "size=4m") != 0) {
+      GTEST_SKIP() << "mounting a file system needs root";
+    }
+    SpillDirectory spills(directory.get_path(), kReserveBytes);
+    const std::vector<std::uint8_t> bytes(64 << 10);
+    std::vector<SpillDirectory::BytesReader> readers;
+    while (Result<SpillDirectory::BytesReader> reader = spills.spill_bytes(bytes)) {
+      readers.push_back(std::move(*reader));
+    }
+    EXPECT_EQ(std::filesystem::space(directory.get_path()).available, kReserveBytes / 2);
+  }).join();
 }
 
 TEST_F(SpillDirectoryTest, ChangedBytesAreDetected) {

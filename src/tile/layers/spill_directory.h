@@ -18,7 +18,10 @@ namespace trafmat {
 // or the process ends. Thread-safe.
 class SpillDirectory {
  public:
-  explicit SpillDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  // Writes fail with kDiskFull rather than leave less than half of `disk_reserve_bytes` free. The
+  // log needs that for takeovers, and the first half lets queries continue on a full disk.
+  explicit SpillDirectory(std::filesystem::path path, std::uint64_t disk_reserve_bytes = 0)
+      : path_(std::move(path)), disk_reserve_bytes_(disk_reserve_bytes) {}
 
   // Returns a packed layer equal to `layer` whose blocks are read from a file, and verified, on
   // each access. `on_read_error` runs on the reading thread if that fails. Blocks while writing.
@@ -38,6 +41,7 @@ class SpillDirectory {
   Result<std::shared_ptr<File>> get_writable_file();
 
   const std::filesystem::path path_;
+  const std::uint64_t disk_reserve_bytes_;
   std::mutex mutex_;
   std::weak_ptr<File> newest_file_;
   const std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes_ =
