@@ -11,6 +11,8 @@ namespace {
 // The scratch memory of FrameBuilder when every link is distinct.
 constexpr std::size_t kScratchBytesPerInputByte = 6;
 constexpr std::size_t kMaxScratchBytes = std::size_t{52} << 20;
+constexpr std::size_t kLargeScratchDivisor = 8;
+constexpr Duration kScratchTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -35,11 +37,18 @@ Task<Result<std::vector<SharedBytes>>> build_raw_frame(ServiceContext& context,
                          batches.size(), header_count, kMaxFrameBatchCount, kMaxFrameHeaderCount);
   }
   const std::size_t byte_count = header_count * sizeof(PacketHeader);
+  const std::size_t scratch_bytes =
+      std::min(kScratchBytesPerInputByte * byte_count, kMaxScratchBytes);
+  // Spills and running evaluations soon make room for a build that is large for this node.
+  Result<MemoryReservation> scratch = Error();
+  if (scratch_bytes > context.memory.get_limit_bytes() / kLargeScratchDivisor) {
+    scratch = co_await context.memory.reserve(scratch_bytes, kScratchTimeout);
+  }
   co_return co_await run_ingest_job(context.workers, byte_count, [&] {
-    // The workers bound the total. Waiting for memory instead could starve every build once the
-    // queued batches fill the budget.
-    const MemoryReservation scratch = context.memory.force_reserve(
-        std::min(kScratchBytesPerInputByte * byte_count, kMaxScratchBytes));
+    // The workers bound the total. Waiting longer could starve every build once the queued batches
+    // fill the budget.
+    const MemoryReservation reservation =
+        scratch.ok() ? std::move(*scratch) : context.memory.force_reserve(scratch_bytes);
     return builder.build_frame(position, spans, layout->get_splitter(), layout->min_split_bytes);
   });
 }

@@ -258,7 +258,9 @@ class Node::Services {
   void create_services() {
     logs_ = make_log_service(context_, config_.log, *cluster_, *store_);
     parts_.emplace(context_, config_.log, *cluster_, *logs_, *part_store_);
-    tiles_.emplace(context_, TileConfig{.spill_directory = directory_.get_spill_directory()},
+    tiles_.emplace(context_,
+                   TileConfig{.spill_directory = directory_.get_spill_directory(),
+                              .disk_reserve_bytes = config_.store.reserve_bytes},
                    *cluster_, *logs_, *parts_);
     ingest_.emplace(
         context_, key_, *cluster_, *logs_, [this](FeedId feed) { return tiles_->has_credit(feed); },

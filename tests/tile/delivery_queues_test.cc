@@ -144,5 +144,15 @@ TEST(DeliveryBacklogTest, OnlyTheFeedThatCausesABacklogLosesItsCredit) {
   EXPECT_TRUE(backlog.has_credit(3, kMaxLag, 1000));
 }
 
+TEST(DeliveryBacklogTest, ManyFeedsCannotEachAddAWindow) {
+  DeliveryBacklog backlog;
+  for (FeedId feed = 0; feed < kMaxFeedCount; ++feed) {
+    if (backlog.has_credit(feed, std::chrono::seconds(1), 1000)) {
+      backlog.add_delivery(feed, {}, 100);
+    }
+  }
+  EXPECT_EQ(backlog.byte_count, 3000);
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -51,6 +51,11 @@ void DeliveryBacklog::add_delivery(FeedId feed, Duration age, std::size_t delive
 }
 
 bool DeliveryBacklog::has_credit(FeedId feed, Duration max_feed_lag, std::size_t max_bytes) const {
+  // Otherwise each of many feeds could add a window before it has its share.
+  constexpr std::size_t kMaxExcessFactor = 3;
+  if (byte_count >= kMaxExcessFactor * max_bytes) {
+    return false;
+  }
   const auto entry = feeds.find(feed);
   return entry == feeds.end() ||
          (entry->second.lag < max_feed_lag &&

@@ -39,6 +39,7 @@ struct DeliveryBacklog {
   void add_delivery(FeedId feed, Duration age, std::size_t delivery_bytes);
 
   // When the feeds together exceed `max_bytes`, only those with an equal share of it or more wait.
+  // All wait at three times `max_bytes`.
   [[nodiscard]] bool has_credit(FeedId feed, Duration max_feed_lag, std::size_t max_bytes) const;
 };
 
