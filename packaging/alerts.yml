@@ -9,7 +9,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
       - alert: TrafmatFeedUnavailable
-        expr: min by (feed, feed_name) (trafmat_feed_problem) == 1
+        # A feed without a working leader has no trafmat_feed_problem.
+        expr: >-
+          min by (feed, feed_name) (trafmat_feed_problem) == 1
+          or max by (feed, feed_name) (trafmat_feed_configured) unless on (feed) trafmat_feed_problem
         for: 30s
         labels: { severity: critical }
         annotations:

@@ -158,6 +158,7 @@ struct FrontierView {
   // The feeds whose lag may exceed LagLimits::refusal, sorted.
   std::vector<FeedId> stale_sealed_feeds;
   std::vector<FeedId> stale_open_feeds;
+  std::uint64_t overdue_interval_count = 0;  // Peak intervals that should be stored by now.
 };
 
 // The selectors that queries asked for. Bit L stands for all feeds at level L, and bit 0 for any

@@ -81,7 +81,8 @@ Task<Status> FrontierClient::refresh_view(SelectorDemand demand) {
       .time = message.time(),
       .stale_sealed_feeds = {message.stale_sealed_feeds().begin(),
                              message.stale_sealed_feeds().end()},
-      .stale_open_feeds = {message.stale_open_feeds().begin(), message.stale_open_feeds().end()}};
+      .stale_open_feeds = {message.stale_open_feeds().begin(), message.stale_open_feeds().end()},
+      .overdue_interval_count = message.overdue_interval_count()};
   publisher_log_.cache_frontier(last_view_.frontier);
   if (message.has_frontier()) {
     on_new_frontier_(previous, last_view_.frontier);

@@ -7,24 +7,29 @@ namespace {
 // frontier without the feed.
 constexpr UnixMicros kAdditionMarginMicros = 60'000'000;
 
-// Returns the times of the last frontier without `predicate` and the first one with it, or zeros if
-// the former has expired.
-Task<Result<TimeRange>> find_change(PublisherLogReader& publisher_log, std::uint64_t last_version,
+// Returns the times of the last frontier without `predicate` and the first one with it.
+Task<Result<TimeRange>> read_change(PublisherLogReader& publisher_log, std::uint64_t last_version,
                                     PublisherLogReader::Predicate predicate) {
   TRAFMAT_CO_ASSIGN(const std::uint64_t version,
                     co_await publisher_log.find_first_version(last_version, std::move(predicate)));
-  const Result<FrontierPtr> before = co_await publisher_log.read_frontier(version - 1);
-  const Result<FrontierPtr> after = co_await publisher_log.read_frontier(version);
-  if (before && after) {
-    co_return TimeRange{(*before)->time, (*after)->time};
-  }
-  const Error error = before ? after.error() : before.error();
-  co_return error.code == ErrorCode::kExpired ? Result<TimeRange>(TimeRange{}) : error;
+  TRAFMAT_CO_ASSIGN(const FrontierPtr before, co_await publisher_log.read_frontier(version - 1));
+  TRAFMAT_CO_ASSIGN(const FrontierPtr after, co_await publisher_log.read_frontier(version));
+  co_return TimeRange{before->time, after->time};
 }
 
 }  // namespace
 
-Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, FrontierPtr last) {
+Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, FrontierPtr last,
+                                           bool accepts_lost_records) {
+  const auto find_change = [&](std::uint64_t last_version,
+                               PublisherLogReader::Predicate predicate) -> Task<Result<TimeRange>> {
+    const Result<TimeRange> change =
+        co_await read_change(publisher_log, last_version, std::move(predicate));
+    if (!change && (accepts_lost_records || change.error().code == ErrorCode::kExpired)) {
+      co_return TimeRange{};
+    }
+    co_return change;
+  };
   Frontier frontier = *last;
   for (FeedFrontier& entry : frontier.feeds) {
     const FeedId feed = entry.feed;
@@ -35,13 +40,13 @@ Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, Fr
       return past.find_feed(feed) != nullptr && past.find_feed(feed)->is_retired;
     };
     TRAFMAT_CO_ASSIGN(const TimeRange addition,
-                      co_await find_change(publisher_log, entry.first_version, is_listed));
+                      co_await find_change(entry.first_version, is_listed));
     entry.watermark = {std::max(entry.sealed_end, entry.open.valid_end), entry.open.sequence_end};
     entry.addition_time = addition.to;
     entry.min_frame_time = std::max<UnixMicros>(addition.from - kAdditionMarginMicros, 0);
     if (entry.is_retired) {
       TRAFMAT_CO_ASSIGN(const TimeRange retirement,
-                        co_await find_change(publisher_log, last->version, is_retired));
+                        co_await find_change(last->version, is_retired));
       entry.retirement_time = retirement.to;
     }
   }

@@ -27,6 +27,8 @@ class PeakRecorder {
   // Moves the cursors back to the `rollbacks` that they do not reflect yet.
   void apply_rollbacks(const std::vector<FeedRollback>& rollbacks);
 
+  // The start of the next interval.
+  [[nodiscard]] UnixMicros get_next_time() const { return next_time_; }
   [[nodiscard]] const PeakCursors& get_cursors() const { return cursors_; }
 
  private:

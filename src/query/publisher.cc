@@ -16,8 +16,8 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kCommitWaitTimeout = std::chrono::seconds(1);
-// The copies of the last peaks may be lost, and the alerts need new ones.
-constexpr Duration kPeakIndexTimeout = std::chrono::seconds(30);
+// The publisher continues without an old record that has been unreadable for this long.
+constexpr Duration kLostRecordTimeout = std::chrono::seconds(30);
 constexpr UnixMicros kUnindexedMicros = 60'000'000;
 
 // Archiving and peaks yield to rebuilds and to the next frontier, which queries are waiting for.
@@ -33,6 +33,7 @@ wire::ConfirmFrontierResponse encode_view(const FrontierView& view, std::uint64_
     *response.mutable_frontier() = to_wire(*view.frontier);
   }
   response.set_time(view.time);
+  response.set_overdue_interval_count(view.overdue_interval_count);
   response.mutable_stale_sealed_feeds()->Assign(view.stale_sealed_feeds.begin(),
                                                 view.stale_sealed_feeds.end());
   response.mutable_stale_open_feeds()->Assign(view.stale_open_feeds.begin(),
@@ -64,6 +65,7 @@ struct Publisher::Session {
 
   std::shared_ptr<LogWriter> writer;
   PublisherState state;
+  TimePoint peak_time = Clock::now();  // When the interval that is being recorded began.
   Notifier input_received;
   Notifier actions_started;
   std::map<FrontierKind, std::deque<WorkContextPtr>> round_contexts;  // The last two, oldest first.
@@ -137,6 +139,9 @@ Task<Result<FrontierView>> Publisher::confirm_view(SelectorDemand demand) {
   do {
     if (std::optional<FrontierView> view = session->get_current_state().get_view()) {
       view->time = std::min(view->time, confirmed_time);
+      // An interval is stored within two intervals of its end.
+      view->overdue_interval_count = std::max<std::int64_t>(
+          ((Clock::now() - session->peak_time) / config_.peak_interval) - 2, 0);
       co_return std::move(*view);
     }
   } while (!session->has_ended() && co_await session->actions_started.wait_until(deadline));
@@ -172,10 +177,11 @@ Task<> Publisher::run_epoch(std::shared_ptr<LogWriter> writer) {
 Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter> writer) {
   const LogTail tail = writer->get_tail();
   const bool is_migrated = tail.checkpoint.empty() && tail.sequence_end != 0;
+  const TimePoint deadline = Clock::now() + kLostRecordTimeout;
   for (int attempt = 0; !writer->get_loss().is_ready(); ++attempt) {
     Result<FrontierPtr> frontier = co_await publisher_log_.read_last_frontier(tail);
     if (frontier && is_migrated) {
-      frontier = co_await migrate_frontier(publisher_log_, *frontier);
+      frontier = co_await migrate_frontier(publisher_log_, *frontier, Clock::now() >= deadline);
     }
     if (frontier) {
       co_return std::make_shared<Session>(writer, config_, *frontier, is_migrated);
@@ -279,7 +285,7 @@ Task<> Publisher::evaluate_window(SessionPtr session, ArchiveEvaluation evaluati
 Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
   Result<PublisherRecord> stored = PublisherRecord();
   if (published->peak_index_version != 0) {
-    const TimePoint deadline = Clock::now() + kPeakIndexTimeout;
+    const TimePoint deadline = Clock::now() + kLostRecordTimeout;
     stored = co_await retry_with_backoff(
         kCommitWaitTimeout,
         [&] { return publisher_log_.read_record(published->peak_index_version, true); },
@@ -301,6 +307,8 @@ Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
   PeakRecorder recorder(config_.peak_interval, start_time, std::move(last.peak_cursors), cluster_,
                         logs_, summaries_);
   while (!session->has_ended()) {
+    session->peak_time =
+        Clock::now() - std::chrono::microseconds(get_unix_micros() - recorder.get_next_time());
     recorder.apply_rollbacks(session->state.get_published_frontier()->rollbacks);
     if (const std::optional<PeakSpan> interval = co_await recorder.evaluate_next_interval()) {
       session->prepare_input().add_peak_interval(*interval, recorder.get_cursors());

@@ -33,8 +33,8 @@ Task<> export_traffic_metrics(FrontierClient& frontiers, PublisherLogReader& pub
   }
   metrics
       .get_gauge("traffic_skipped_intervals",
-                 "The intervals of the last minute that the peaks omit.")
-      .Set(static_cast<double>(peaks.skipped_cut_count));
+                 "The intervals that the peaks omit: skipped in the last minute, or overdue.")
+      .Set(static_cast<double>(peaks.skipped_cut_count + view->overdue_interval_count));
 }
 
 }  // namespace trafmat

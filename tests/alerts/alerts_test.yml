@@ -1,5 +1,21 @@
 rule_files: [../../packaging/alerts.yml]
 tests:
+  - name: A feed with a problem or without a leader raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'trafmat_feed_configured{feed="0"}', values: 1x5 }
+      - { series: 'trafmat_feed_problem{feed="0"}', values: 0x5 }
+      - { series: 'trafmat_feed_configured{feed="1"}', values: 1x5 }
+      - { series: 'trafmat_feed_problem{feed="1"}', values: 1x5 }
+      - { series: 'trafmat_feed_configured{feed="2", feed_name="bern"}', values: 1x5 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: TrafmatFeedUnavailable
+        exp_alerts:
+          - exp_labels: { feed: "1", severity: critical }
+            exp_annotations: { summary: Feed 1 accepts no batches }
+          - exp_labels: { feed: "2", feed_name: bern, severity: critical }
+            exp_annotations: { summary: Feed 2 accepts no batches }
   - name: Only a silent feed that is not retired raises an alert
     interval: 1m
     input_series:

@@ -629,6 +629,19 @@ TEST(QueryServiceTest, PeaksHaveTheFramesOfAFeedWhoseClockWasAhead) {
   }));
 }
 
+TEST(QueryServiceTest, GaugesCountTheIntervalsThatAreOverdue) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 100ms}});
+  cluster.evaluator.is_paused = true;
+  cluster.append_packets(0, 10);
+  EXPECT_TRUE(wait_until([&] {
+    Metrics metrics;
+    cluster.nodes.get_node(0).run_blocking(cluster.get_service(0).export_metrics(metrics));
+    return testing::Value(metrics.serialize_text(),
+                          testing::ContainsRegex("\ntrafmat_traffic_skipped_intervals [1-9]"));
+  }));
+  cluster.evaluator.is_paused = false;
+}
+
 TEST(QueryServiceTest, IntervalOfMixedSamplingRatesHasPacketPeaks) {
   QueryCluster cluster({.node_count = 1, .feed_count = 2}, {.publisher = {.peak_interval = 1s}});
   wire::FeedCheckpoint sampled;

@@ -186,13 +186,29 @@ Task<std::string> StatusService::get_metrics_text() {
   const std::vector<LogStatus> logs = co_await sources_.logs.get_local_log_statuses();
   const PlacementPtr placement = sources_.cluster.get_placement();
   const auto names = sources_.feed_names.get_table();
+  const auto make_feed_labels = [&](FeedId feed) {
+    prometheus::Labels labels = {{"feed", std::to_string(feed)}};
+    if (const std::string_view name = names->get_name(feed); !name.empty()) {
+      labels["feed_name"] = name;
+    }
+    return labels;
+  };
+  // A few nodes list every feed, so that an alert can name one that no node leads.
+  constexpr std::ptrdiff_t kFeedListingNodeCount = 8;
+  const std::vector<NodeId> up_nodes = placement->get_up_nodes();
+  if (std::ranges::lower_bound(up_nodes, sources_.cluster.get_node_id()) - up_nodes.begin() <
+      kFeedListingNodeCount) {
+    for (const FeedInfo& feed : placement->feeds) {
+      snapshot
+          .get_gauge("feed_configured", "1 for each feed of the cluster.",
+                     make_feed_labels(feed.id))
+          .Set(1);
+    }
+  }
   for (const LogStatus& log : logs) {
     if (const FeedInfo* feed = placement->find_feed(log.log)) {
-      prometheus::Labels labels = {{"feed", std::to_string(log.log)}};
-      if (const std::string_view name = names->get_name(log.log); !name.empty()) {
-        labels["feed_name"] = name;
-      }
-      export_status_fields(describe_feed(*feed, log, reports), "feed", labels, snapshot);
+      export_status_fields(describe_feed(*feed, log, reports), "feed", make_feed_labels(log.log),
+                           snapshot);
     } else {
       export_status_fields(describe_log(log), "publisher", {}, snapshot);
     }
