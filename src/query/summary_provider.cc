@@ -200,8 +200,8 @@ Task<> SummaryProvider::prefetch_stored_summaries(FrontierPtr previous, Frontier
     }
     publisher_log_.cache_frontier(record->frontier);
     for (const CutSummaryPtr& summary : record->summaries) {
-      if (Cut cut = make_cut(summary->windows); !current->overlaps_rollback(cut)) {
-        cache_summary({std::move(cut), {.top_count = kStoredTopCount}}, summary);
+      if (const Cut cut = make_cut(summary->windows); !current->overlaps_rollback(cut)) {
+        cache_summary({cut, {.top_count = kStoredTopCount}}, summary);
       }
     }
   }
