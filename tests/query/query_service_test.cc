@@ -249,6 +249,22 @@ TEST(QueryServiceTest, FeedsThatAreAddedLaterNeitherJoinNorExpireASealedRange) {
             "expired");
 }
 
+TEST(QueryServiceTest, UndecidedFeedChangeBlocksNoOtherFeed) {
+  // No poll is confirmed after the first one, so a change stays undecided.
+  QueryCluster cluster({.node_count = 1},
+                       {.publisher = {.sealed_lag = {1s, 1s, 1h}, .confirmation_interval = 1h}});
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  TestNode& node = cluster.nodes.get_node(0);
+  ASSERT_OK(node.run_blocking(node.view.add_feed(1)));
+  ASSERT_TRUE(wait_until([&] { return cluster.send_request("follow?level=17&feeds=1").ok(); }));
+  ASSERT_FALSE(node.run_blocking(cluster.get_service(0).wait_for_feed_change(1)));
+  for (const char* target : {"follow?level=17&feeds=0&cursor=17", "history?level=17&feeds=0",
+                             "windows?level=17&feeds=0", "history?from=-1m", "query?from=-1m"}) {
+    EXPECT_TRUE(cluster.retry_request(target).ok()) << target;
+  }
+}
+
 TEST(QueryServiceTest, HistoryHasTheWindowsOfAFeedThatWasRetiredWithinAStep) {
   QueryCluster cluster({.node_count = 1});
   const auto count_peak_windows = [&] {
@@ -657,7 +673,9 @@ TEST(QueryServiceTest, IntervalOfMixedSamplingRatesHasPacketPeaks) {
       return !peak.is_null() && peak.at("value").as_int64() >= 3'000'000 * attempt;
     }));
     if (peak.as_object().contains("mixed_rates")) {
-      EXPECT_EQ(peak.at("value"), (3'000'000 * attempt) + 5000);
+      // The samples of an earlier attempt can be in the same interval.
+      EXPECT_THAT(peak.at("value").as_int64() - (std::int64_t{3'000'000} * attempt),
+                  testing::AnyOf(5000, 10'000));
     } else {
       peak = nullptr;
     }
