@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model).
 - **Symptom:** 410 while another client asked for the same cut by index.
 - **Cause:** it joined a request that had no hint of the stored summary.
-- **Fix:** after a 410, a request looks for its own stored summary.
+- **Fix:** after any refusal, a request looks for its own stored summary.
 - **Test:** only the script.
-- **Cost:** one read after a 410.
+- **Cost:** one read after a refusal.

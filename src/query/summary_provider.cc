@@ -64,6 +64,11 @@ WorkContextPtr create_waiter_context(Requester requester) {
   return context;
 }
 
+// kExpired is final, so it is withheld while a stored summary may only be unreachable.
+bool hides_expiry(const Error& read_error, const Error& evaluation_error) {
+  return is_retryable(read_error.code) && evaluation_error.code == ErrorCode::kExpired;
+}
+
 Task<> cancel_after_timeout(WorkContextPtr context, Duration timeout) {
   co_await sleep_for(timeout);
   context->cancel();
@@ -174,11 +179,10 @@ Task<Result<CutSummaryPtr>> SummaryProvider::get_summary(CutSummaryRequest reque
   }
   const Result<CutSummaryPtr>& result = outcome.get_value();
   // The request that this one joined may have had no hint of the stored summary.
-  if (!result && result.error().code == ErrorCode::kExpired &&
-      has_default_metrics(request.options)) {
+  if (!result && has_default_metrics(request.options)) {
     const Result<CutSummaryPtr> stored =
         co_await publisher_log_.find_summary(request.cut, request.hint);
-    if (stored ? *stored != nullptr : is_retryable(stored.error().code)) {
+    if (stored ? *stored != nullptr : hides_expiry(stored.error(), result.error())) {
       co_return stored;
     }
   }
@@ -306,10 +310,8 @@ Task<Result<CutSummaryPtr>> SummaryProvider::load_or_evaluate(CutSummaryRequest 
     co_return stored;
   }
   Result<CutSummaryPtr> evaluated = co_await admit_and_evaluate(std::move(request));
-  // kExpired is final, so it is withheld while a stored summary may only be unreachable.
-  const bool may_be_stored = !stored && is_retryable(stored.error().code);
-  const bool is_expired = !evaluated && evaluated.error().code == ErrorCode::kExpired;
-  co_return may_be_stored&& is_expired ? stored : evaluated;
+  co_return !stored && !evaluated && hides_expiry(stored.error(), evaluated.error()) ? stored
+                                                                                     : evaluated;
 }
 
 Task<Result<CutSummaryPtr>> SummaryProvider::admit_and_evaluate(CutSummaryRequest request) {

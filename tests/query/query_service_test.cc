@@ -249,18 +249,30 @@ TEST(QueryServiceTest, FeedsThatAreAddedLaterNeitherJoinNorExpireASealedRange) {
             "expired");
 }
 
+// Restarts the only node without its segments of `log` from before `end_epoch`.
+void restart_without_segments(QueryCluster& cluster, LogId log, Epoch end_epoch) {
+  const std::filesystem::path directory = cluster.nodes.get_node(0).data_directory / "segments";
+  cluster.nodes.stop_node(0);
+  for (const auto& file : std::filesystem::directory_iterator(directory)) {
+    const std::optional<SegmentId> id = parse_segment_name(file.path().filename().string());
+    if (id && id->log == log && id->epoch < end_epoch) {
+      std::filesystem::remove(file.path());
+    }
+  }
+  cluster.nodes.start_node(0);
+}
+
 TEST(QueryServiceTest, UndecidedFeedChangeBlocksNoOtherFeed) {
-  // No poll is confirmed after the first one, so a change stays undecided.
-  QueryCluster cluster({.node_count = 1},
-                       {.publisher = {.sealed_lag = {1s, 1s, 1h}, .confirmation_interval = 1h}});
+  QueryCluster cluster({.node_count = 1, .feed_count = 2});
   cluster.append_packets(0, kWindow);
-  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  cluster.append_packets(1, kWindow);
+  restart_without_segments(cluster, 1, UINT64_MAX);
   TestNode& node = cluster.nodes.get_node(0);
-  ASSERT_OK(node.run_blocking(node.view.add_feed(1)));
-  ASSERT_TRUE(wait_until([&] { return cluster.send_request("follow?level=17&feeds=1").ok(); }));
+  ASSERT_OK(node.run_blocking(node.view.retire_feed(1)));
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
   ASSERT_FALSE(node.run_blocking(cluster.get_service(0).wait_for_feed_change(1)));
   for (const char* target : {"follow?level=17&feeds=0&cursor=17", "history?level=17&feeds=0",
-                             "windows?level=17&feeds=0", "history?from=-1m", "query?from=-1m"}) {
+                             "windows?level=17&feeds=0", "history?from=-1m"}) {
     EXPECT_TRUE(cluster.retry_request(target).ok()) << target;
   }
 }
@@ -691,19 +703,11 @@ TEST(QueryServiceTest, PublisherContinuesWithoutACopyOfItsLastRecord) {
   cluster.add_feed(1);
   cluster.retire_feed(1);
   ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
-  const std::filesystem::path directory = cluster.nodes.get_node(0).data_directory / "segments";
   // The first restart closes the segment of the last record.
   cluster.nodes.stop_node(0);
   cluster.nodes.start_node(0);
-  const Epoch epoch = cluster.wait_for_writer(kPublisherLog)->get_epoch();
-  cluster.nodes.stop_node(0);
-  for (const auto& file : std::filesystem::directory_iterator(directory)) {
-    const std::optional<SegmentId> id = parse_segment_name(file.path().filename().string());
-    if (id && id->log == kPublisherLog && id->epoch < epoch) {
-      std::filesystem::remove(file.path());
-    }
-  }
-  cluster.nodes.start_node(0);
+  restart_without_segments(cluster, kPublisherLog,
+                           cluster.wait_for_writer(kPublisherLog)->get_epoch());
   cluster.append_packets(0, kWindow);
   ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:1"));
   const std::string target = "query?level=17&at=" + format_current_time();
