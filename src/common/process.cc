@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -148,6 +149,12 @@ std::size_t get_cpu_count() {
   cpu_set_t cpus;
   TRAFMAT_CHECK(sched_getaffinity(0, sizeof(cpus), &cpus) == 0);
   return std::min<std::size_t>(CPU_COUNT(&cpus), get_cgroup_limits().cpu_count);
+}
+
+std::size_t get_descriptor_limit() {
+  rlimit limit{};
+  TRAFMAT_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return limit.rlim_cur;
 }
 
 std::uint64_t get_physical_memory_bytes() {

@@ -57,6 +57,9 @@ Result<ProcessUsage> read_process_usage(int pid);
 // The number of processors that this process may run on, at most its control group's quota.
 [[nodiscard]] std::size_t get_cpu_count();
 
+// The soft RLIMIT_NOFILE.
+[[nodiscard]] std::size_t get_descriptor_limit();
+
 // The machine's memory, or the limit of this process's control group if that is lower.
 [[nodiscard]] std::uint64_t get_physical_memory_bytes();
 

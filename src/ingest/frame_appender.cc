@@ -63,8 +63,10 @@ Task<RpcResult<wire::BatchDecision>> FrameAppender::append_frame(
     const CallOptions options{
         frame.timeout, is_split(frame) ? Attachments{frame.attachments.front()} : frame.attachments,
         frame.connection_index};
-    TRAFMAT_CO_ASSIGN(auto response, co_await channel_->call(kAppendFrameMethod, frame.request,
-                                                             options, should_retry));
+    const auto& method =
+        frame.request.has_raw_position() ? kAppendRawFrameMethod : kAppendFrameMethod;
+    TRAFMAT_CO_ASSIGN(auto response,
+                      co_await channel_->call(method, frame.request, options, should_retry));
     channel_->note_placement_version(response.message.placement_version());
     if (!response.message.has_outdated_receipts()) {
       co_return response;

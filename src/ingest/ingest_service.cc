@@ -89,12 +89,15 @@ IngestService::IngestService(ServiceContext& context, const AnonymizationKey& ke
                           std::bind_front(&IngestService::find_leader, this));
   server.register_handler(kOpenSessionMethod, executor_,
                           std::bind_front(&IngestService::open_session, this));
-  server.register_handler(
-      kAppendFrameMethod, executor_, [this](RpcRequest<wire::AppendFrameRequest> request) {
-        const WorkContextPtr feed_context =
-            WorkContext::create({Priority::kIngest, get_feed_principal(request.message.feed())});
-        return run_in_context(feed_context, append_frame(std::move(request)));
-      });
+  static_assert(kMaxFrameBytes < kMaxIngestRequestBytes);
+  for (const auto& method : {kAppendFrameMethod, kAppendRawFrameMethod}) {
+    server.register_handler(
+        method, executor_, [this](RpcRequest<wire::AppendFrameRequest> request) {
+          const WorkContextPtr feed_context =
+              WorkContext::create({Priority::kIngest, get_feed_principal(request.message.feed())});
+          return run_in_context(feed_context, append_frame(std::move(request)));
+        });
+  }
   server.register_handler(kCheckBatchesMethod, executor_,
                           std::bind_front(&IngestService::check_batches, this));
   logs.add_writer_listener([this](std::shared_ptr<LogWriter> writer) {
@@ -193,6 +196,8 @@ Task<RpcResult<wire::BatchDecision>> IngestService::append_raw_frame(
                          pending_bytes);
   }
   raw_frame_bytes_.Increment(static_cast<double>(byte_count));
+  // The RPC server's admission bounds the total.
+  const MemoryReservation reservation = context_.memory.force_reserve(byte_count);
   pending_bytes += byte_count;
   auto response = co_await build_and_append_frame(appender, std::move(request));
   pending_bytes -= byte_count;

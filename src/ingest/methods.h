@@ -16,6 +16,9 @@ inline constexpr RpcMethod<wire::OpenSessionRequest, wire::OpenSessionResponse> 
     "ingest.open_session", TrafficClass::kControl, RpcAccess::kNodesAndCollectors};
 inline constexpr RpcMethod<wire::AppendFrameRequest, wire::BatchDecision> kAppendFrameMethod{
     "ingest.append_frame", TrafficClass::kBulk, RpcAccess::kNodesAndCollectors};
+// For a request with a raw_position. Such requests have their own share of a node's memory.
+inline constexpr RpcMethod<wire::AppendFrameRequest, wire::BatchDecision> kAppendRawFrameMethod{
+    "ingest.append_raw_frame", TrafficClass::kBulk, RpcAccess::kNodesAndCollectors};
 inline constexpr RpcMethod<wire::CheckBatchesRequest, wire::BatchDecision> kCheckBatchesMethod{
     "ingest.check_batches", TrafficClass::kBulk};
 

@@ -57,7 +57,7 @@ Task<RpcResult<wire::BatchDecision>> RawFrameRouter::send_frame(
   const TimePoint start_time = Clock::now();
   const Executor executor = co_await asio::this_coro::executor;
   const Response response = start_task(
-      executor, channel_.call_node(builder, kAppendFrameMethod, request, std::move(options)));
+      executor, channel_.call_node(builder, kAppendRawFrameMethod, request, std::move(options)));
   const bool is_answered =
       co_await wait_for_response(builder.id, request.raw_position().sequence(), response);
   mean_latency_ += (Clock::now() - start_time - mean_latency_) / kSmoothingFrameCount;

@@ -21,6 +21,12 @@ constexpr std::size_t kMaxWriteBytes = std::size_t{240} << 10;
 // A connection that sends less cannot fill a link.
 constexpr std::size_t kBytesPerWindowSample = std::size_t{32} << 10;
 
+// The memory of an empty message or attachment.
+constexpr std::size_t kBytesPerPart = 128;
+
+// The body of a refused request is read into a buffer of this size, repeatedly.
+constexpr std::size_t kDiscardBufferBytes = std::size_t{16} << 10;
+
 // Removes up to `byte_count` bytes, and empty buffers, from the front of `targets`. Returns the
 // excess of `byte_count`.
 std::size_t advance_targets(std::span<asio::mutable_buffer>& targets, std::size_t byte_count) {
@@ -58,9 +64,17 @@ struct Channel::IncomingEnvelope {
   std::vector<ByteBuffer> parts;  // The message, then the attachments.
   std::vector<asio::mutable_buffer> targets;
   std::span<asio::mutable_buffer> unfilled_targets;
+  Result<RequestAdmission> admission = RequestAdmission();
+  std::unique_ptr<TransferTimeout> timeout;  // Keeps a stalled sender from holding its permit.
 
   Envelope finish_envelope() && {
     Envelope envelope{header.call_id, header.method_id, {}, work, (header.flags & kIsUpdate) != 0};
+    if (!admission.ok()) {
+      envelope.payload = admission.error();
+      envelope.is_refused = true;
+      return envelope;
+    }
+    envelope.permit = std::move(admission->permit);
     if (header.error_code != 0) {
       envelope.payload = Error{std::min(ErrorCode{header.error_code}, ErrorCode::kInternal),
                                std::string(as_string_view(parts[0].span()))};
@@ -112,7 +126,8 @@ bool Channel::copy_unread_bytes(std::span<asio::mutable_buffer>& targets) {
   return targets.empty();
 }
 
-Task<Status> Channel::read_exactly(std::span<asio::mutable_buffer> targets) {
+Task<Status> Channel::read_exactly(std::span<asio::mutable_buffer> targets,
+                                   TransferTimeout* timeout) {
   std::array<asio::mutable_buffer, kMaxBuffersPerSystemCall> buffers;
   for (copy_unread_bytes(targets); !targets.empty();) {
     std::size_t count = std::min(targets.size(), buffers.size() - 1);
@@ -123,6 +138,9 @@ Task<Status> Channel::read_exactly(std::span<asio::mutable_buffer> targets) {
     const Stream::Transfer transfer = co_await stream_.read_some(std::span(buffers).first(count));
     if (transfer.error) {
       co_return stream_.describe_failure("receive", transfer.error);
+    }
+    if (timeout != nullptr) {
+      timeout->record_progress(transfer.byte_count);
     }
     unread_ = asio::buffer(read_buffer_, advance_targets(targets, transfer.byte_count));
   }
@@ -146,7 +164,7 @@ Task<Result<Envelope>> Channel::receive_envelope() {
       if (targets.empty()) {
         co_return make_fragment_error(header.call_id);
       }
-      TRAFMAT_CO_TRY(co_await read_exactly(targets));
+      TRAFMAT_CO_TRY(co_await read_exactly(targets, incoming.timeout.get()));
       if (incoming.unfilled_targets.empty()) {
         co_return std::move(*fragmented_envelopes_.extract(entry).mapped()).finish_envelope();
       }
@@ -155,7 +173,7 @@ Task<Result<Envelope>> Channel::receive_envelope() {
     TRAFMAT_CO_ASSIGN(IncomingEnvelope incoming, co_await read_prefix(header));
     if ((header.flags & kIsFragmented) == 0) {
       if (!copy_unread_bytes(incoming.unfilled_targets)) {
-        TRAFMAT_CO_TRY(co_await read_exactly(incoming.unfilled_targets));
+        TRAFMAT_CO_TRY(co_await read_exactly(incoming.unfilled_targets, incoming.timeout.get()));
       }
       co_return std::move(incoming).finish_envelope();
     }
@@ -167,12 +185,9 @@ Task<Result<Envelope>> Channel::receive_envelope() {
   }
 }
 
-// Reads what lies between `header` and the body, and allocates the body.
+// Reads what lies between `header` and the body, and allocates the body once it is admitted.
 Task<Result<Channel::IncomingEnvelope>> Channel::read_prefix(EnvelopeHeader header) {
   TRAFMAT_CO_TRY(check_payload_size(header.message_bytes, header.attachment_count));
-  if ((header.flags & kKnowsExtensions) != 0) {
-    enable_extensions();
-  }
   const bool has_work = (header.flags & kHasWork) != 0;
   WireWork work;
   std::vector<std::uint32_t> part_sizes(1 + std::size_t{header.attachment_count});
@@ -182,14 +197,29 @@ Task<Result<Channel::IncomingEnvelope>> Channel::read_prefix(EnvelopeHeader head
   if (std::span<asio::mutable_buffer> rest = targets; !copy_unread_bytes(rest)) {
     TRAFMAT_CO_TRY(co_await read_exactly(rest));
   }
-  TRAFMAT_CO_TRY(
-      check_payload_size(std::accumulate(part_sizes.begin(), part_sizes.end(), std::size_t{0}), 0));
+  const std::size_t body_bytes =
+      std::accumulate(part_sizes.begin(), part_sizes.end(), std::size_t{0});
+  TRAFMAT_CO_TRY(check_payload_size(body_bytes, 0));
 
   IncomingEnvelope incoming{header, has_work ? std::optional(decode_work(work)) : std::nullopt};
-  incoming.parts.reserve(part_sizes.size());
-  incoming.targets.reserve(part_sizes.size());
-  for (const std::uint32_t size : part_sizes) {
-    incoming.targets.emplace_back(incoming.parts.emplace_back(size).data(), size);
+  if (admitter_ && ((header.flags & kIsUpdate) == 0 || body_bytes + header.attachment_count > 0)) {
+    incoming.admission =
+        co_await admitter_(header.method_id, body_bytes + part_sizes.size() * kBytesPerPart);
+  }
+  if (incoming.admission.ok()) {
+    incoming.parts.reserve(part_sizes.size());
+    incoming.targets.reserve(part_sizes.size());
+    for (const std::uint32_t size : part_sizes) {
+      incoming.targets.emplace_back(incoming.parts.emplace_back(size).data(), size);
+    }
+    if (incoming.admission->memory != nullptr && body_bytes > unread_.size()) {
+      incoming.timeout = std::make_unique<TransferTimeout>(stream_, *incoming.admission->memory);
+    }
+  } else {
+    std::uint8_t* const buffer = incoming.parts.emplace_back(kDiscardBufferBytes).data();
+    for (std::size_t offset = 0; offset < body_bytes; offset += kDiscardBufferBytes) {
+      incoming.targets.emplace_back(buffer, std::min(kDiscardBufferBytes, body_bytes - offset));
+    }
   }
   incoming.unfilled_targets = incoming.targets;
   co_return incoming;

@@ -4,16 +4,19 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "common/memory_budget.h"
 #include "common/notifier.h"
 #include "common/runtime.h"
 #include "rpc/envelope_queue.h"
 #include "rpc/send_window.h"
 #include "rpc/stream.h"
+#include "rpc/transfer_timeout.h"
 
 namespace trafmat {
 
@@ -23,6 +26,16 @@ namespace trafmat {
 // Returns kTooLarge if the sizes exceed the limits in method.h.
 Status check_payload_size(std::size_t byte_count, std::size_t attachment_count);
 Status check_payload_size(const RpcPayload& payload);
+
+// The charges of a request, taken before its body is allocated.
+struct RequestAdmission {
+  const FairSemaphore* memory = nullptr;  // Of `permit`; null if the request is not limited.
+  FairSemaphore::Permit permit;           // Passes to the envelope.
+  MemoryReservation reservation;          // Until the body has arrived.
+};
+
+using RequestAdmitter =
+    std::function<Task<Result<RequestAdmission>>(std::uint32_t method_id, std::size_t byte_count)>;
 
 // Sends and receives envelopes on a stream. Use it on the stream's executor, through a shared_ptr.
 class Channel : public std::enable_shared_from_this<Channel> {
@@ -36,8 +49,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // write failure closes the channel, so receive_envelope reports it.
   void send_envelope(Envelope envelope, SendLane lane = {});
 
-  // Call if the peer has announced kRpcExtensionLevel.
-  void enable_extensions() { queue_.enable_extensions(); }
+  // The channel is not read while `admitter` waits.
+  void set_request_admitter(RequestAdmitter admitter) { admitter_ = std::move(admitter); }
 
   [[nodiscard]] std::size_t get_unsent_bytes() const {
     return queue_.get_body_bytes() + encoded_bytes_;
@@ -58,7 +71,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Returns true if the bytes that were read ahead fill `targets`. Otherwise, pass the rest of them
   // to read_exactly(), which reads large ones directly from the stream.
   bool copy_unread_bytes(std::span<asio::mutable_buffer>& targets);
-  Task<Status> read_exactly(std::span<asio::mutable_buffer> targets);
+  Task<Status> read_exactly(std::span<asio::mutable_buffer> targets,
+                            TransferTimeout* timeout = nullptr);
 
   void post_write();
   void write_queued_bytes();
@@ -66,6 +80,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void update_send_window(std::size_t sent_bytes);
 
   Stream stream_;
+  RequestAdmitter admitter_;
   std::array<std::uint8_t, 2048> read_buffer_{};
   asio::const_buffer unread_;  // Within read_buffer_.
   std::map<std::uint64_t, std::shared_ptr<IncomingEnvelope>> fragmented_envelopes_;  // By call id.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "common/fair_semaphore.h"
 #include "common/work_context.h"
 #include "rpc/method.h"
 
@@ -26,6 +27,9 @@ struct Envelope {
   Result<RpcPayload> payload;
   std::optional<WorkAttributes> work;  // Of the caller, if it has a context.
   bool is_update = false;
+  // Of a received request. If it was refused, its body was discarded and `payload` is the reason.
+  bool is_refused = false;
+  FairSemaphore::Permit permit;
 };
 
 }  // namespace trafmat

@@ -5,15 +5,8 @@
 namespace trafmat {
 
 void EnvelopeQueue::push_envelope(Envelope envelope, SendLane lane) {
-  if (envelope.is_update && !has_extensions_) {
-    return;
-  }
-  Entry entry{lane, {.call_id = envelope.call_id, .method_id = envelope.method_id}};
-  if (has_extensions_) {
-    entry.work = envelope.work;
-    entry.header.flags =
-        kKnowsExtensions | (envelope.work ? kHasWork : 0) | (envelope.is_update ? kIsUpdate : 0);
-  }
+  Entry entry{lane, {.call_id = envelope.call_id, .method_id = envelope.method_id}, envelope.work};
+  entry.header.flags = (envelope.work ? kHasWork : 0) | (envelope.is_update ? kIsUpdate : 0);
   if (envelope.payload.ok()) {
     entry.parts = std::move(envelope.payload->attachments);
     entry.parts.insert(entry.parts.begin(), std::move(envelope.payload->message));
@@ -38,8 +31,7 @@ std::size_t EnvelopeQueue::take_bytes(std::size_t max_body_bytes, std::deque<Sha
     const SendLane lane = entry.lane;
     std::size_t byte_count = 0;
     if ((entry.header.flags & kIsFragmented) == 0) {
-      if (has_extensions_ && entry.body_bytes > max_body_bytes &&
-          fragmented_count_ < kMaxFragmentedEnvelopeCount) {
+      if (entry.body_bytes > max_body_bytes && fragmented_count_ < kMaxFragmentedEnvelopeCount) {
         entry.header.flags |= kIsFragmented;
         ++fragmented_count_;
       }

@@ -14,9 +14,6 @@ namespace trafmat {
 // A large one is sent in fragments, between which other lanes get their turns. Performs no I/O.
 class EnvelopeQueue {
  public:
-  // Until then, the peer is taken to know neither work attributes nor fragments.
-  void enable_extensions() { has_extensions_ = true; }
-
   // `envelope` must pass check_payload_size.
   void push_envelope(Envelope envelope, SendLane lane);
 
@@ -45,7 +42,6 @@ class EnvelopeQueue {
   FairQueue<Entry> queue_{kTypicalEnvelopeBytes};
   std::size_t body_bytes_ = 0;
   std::size_t fragmented_count_ = 0;
-  bool has_extensions_ = false;
 };
 
 }  // namespace trafmat

@@ -30,8 +30,9 @@ Status check_hello_format(const RpcHello& hello) {
   }
   if (hello.version != kRpcVersion) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "RPC version={} is not supported: the server has version {}", hello.version,
-                      kRpcVersion);
+                      "RPC version={} is not supported: the server has version {}. Run the same "
+                      "release on all nodes and collectors",
+                      hello.version, kRpcVersion);
   }
   return check_token_size(hello.token_bytes);
 }
@@ -95,9 +96,6 @@ Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, Traffic
         may_be_rotated ? ErrorCode::kUnavailable : refusal.code, "{} refused the connection: {}{}",
         address, refusal.message,
         may_be_rotated ? "; waiting for a new token in " + config->token_path : "");
-  }
-  if (reply->method_id >= kRpcExtensionLevel) {
-    channel->enable_extensions();
   }
   *config->was_accepted = true;
   co_return channel;

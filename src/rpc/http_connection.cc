@@ -14,6 +14,7 @@
 
 #include "common/future.h"
 #include "common/notifier.h"
+#include "rpc/http_parser.h"
 #include "rpc/stream.h"
 
 namespace trafmat {
@@ -22,8 +23,6 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr std::size_t kBodyPartBytes = std::size_t{64} << 10;
-// Beast's default of 8 KiB is too small for an export's header, which lists a range for each feed.
-constexpr std::uint32_t kMaxHeaderBytes = 64 << 10;
 
 HttpClientResponse convert_header(const http::response_header<>& header) {
   HttpClientResponse response{.status = header.result_int()};
@@ -113,8 +112,8 @@ struct HttpConnection::Session {
   std::optional<Error> failure;
   Notifier state_changed;
   std::size_t outstanding_count = 0;
-  boost::beast::flat_buffer input;
-  std::optional<http::response_parser<http::buffer_body>> parser;
+  boost::beast::flat_buffer input{std::size_t{2} * kMaxHttpHeaderBytes};
+  std::optional<BoundedHttpParser<false, http::buffer_body>> parser;
 };
 
 HttpConnection::HttpConnection(std::string address, TlsContext tls)
@@ -168,8 +167,7 @@ Task<Result<HttpClientResponse>> HttpConnection::receive_header(Duration timeout
   const std::shared_ptr<Session> session = session_;
   TRAFMAT_CHECK(session != nullptr, "no request was sent to {}", address_);
   TRAFMAT_CO_TRY(co_await session->wait_until_connected());
-  session->parser.emplace().body_limit(UINT64_MAX);
-  session->parser->header_limit(kMaxHeaderBytes);
+  session->parser.emplace();
   const StreamTimeout stream_timeout(*session->stream, deadline - Clock::now());
   boost::system::error_code error;
   co_await http::async_read_header(*session->stream, session->input, *session->parser,

@@ -16,6 +16,8 @@ namespace trafmat {
 // Limits of one request or response. A larger one fails with kTooLarge.
 inline constexpr std::size_t kMaxRpcMessageBytes = std::size_t{256} << 20;  // With attachments.
 inline constexpr std::size_t kMaxRpcAttachmentCount = 16384;
+// Of a request of a method that collectors may call.
+inline constexpr std::size_t kMaxIngestRequestBytes = std::size_t{98} << 20;
 
 // Each class has its own connection to a peer, so its calls never queue behind another class.
 enum class TrafficClass : std::uint8_t {

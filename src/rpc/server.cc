@@ -1,9 +1,12 @@
 #include "rpc/server.h"
 
+#include <atomic>
 #include <boost/asio/dispatch.hpp>
 #include <boost/asio/post.hpp>
+#include <map>
 #include <unordered_map>
 
+#include "common/process.h"
 #include "rpc/channel.h"
 #include "rpc/handshake.h"
 #include "rpc/listener.h"
@@ -13,6 +16,21 @@ namespace trafmat {
 namespace {
 
 constexpr std::chrono::seconds kHandshakeTimeout{10};
+constexpr std::chrono::seconds kAdmissionTimeout{2};
+// The requests of each ingest method share this fraction of the budget. One share for all would
+// deadlock, because the handler of a raw frame calls the other methods on other nodes.
+constexpr std::size_t kMethodShareDivisor = 4;
+constexpr std::size_t kBytesPerRunningRequest = std::size_t{4} << 10;
+constexpr std::size_t kMaxUnsentCollectorBytes = std::size_t{64} << 10;
+
+// Of the connections in their handshake, and of those of collectors.
+std::size_t choose_max_connection_count(const MemoryBudget& budget) {
+  constexpr std::size_t kMemoryBytesPerConnection = std::size_t{64} << 10;
+  constexpr std::size_t kMinConnectionCount = 64;
+  return std::max(
+      kMinConnectionCount,
+      std::min(get_descriptor_limit() / 6, budget.get_limit_bytes() / kMemoryBytesPerConnection));
+}
 
 // An accepted connection. Confined to `executor`.
 struct ServerConnection {
@@ -25,20 +43,24 @@ struct ServerConnection {
 
   [[nodiscard]] bool exceeds_limits(const RpcServerConfig& config) const {
     return running_request_count >= config.max_connection_requests ||
-           running_request_bytes + channel->get_unsent_bytes() > config.max_connection_bytes;
+           running_request_bytes + channel->get_unsent_bytes() > config.max_connection_bytes ||
+           (!caller->is_node && channel->get_unsent_bytes() > kMaxUnsentCollectorBytes);
   }
 };
 
 // Counts `request` as running until the returned function is called, from any thread.
 RpcServer::Responder begin_request(const std::shared_ptr<ServerConnection>& connection,
-                                   const Envelope& request, const WorkContextPtr& context) {
+                                   Envelope& request, const WorkContextPtr& context) {
   const std::size_t byte_count = request.payload->get_byte_count();
   ++connection->running_request_count;
   connection->running_request_bytes += byte_count;
   if (context && is_read(request.work->priority)) {
     connection->read_contexts[request.call_id] = context;
   }
-  return [connection, call_id = request.call_id, byte_count](Result<RpcPayload> response) {
+  return [connection, call_id = request.call_id, byte_count,
+          permit = std::make_shared<FairSemaphore::Permit>(std::move(request.permit))](
+             Result<RpcPayload> response) {
+    *permit = {};
     asio::dispatch(connection->executor,
                    [connection, call_id, byte_count, response = std::move(response)]() mutable {
                      --connection->running_request_count;
@@ -62,6 +84,8 @@ struct RpcServer::State {
     prometheus::Counter* request_count;
     prometheus::Counter* request_bytes;
     prometheus::Counter* response_bytes;
+    // Bounds the requests of all connections, if collectors may call the method.
+    std::unique_ptr<FairSemaphore> request_memory;
   };
 
   State(ServiceContext& service_context, RpcServerConfig settings)
@@ -81,6 +105,33 @@ struct RpcServer::State {
                         entry->second.name);
     }
     return &entry->second;
+  }
+
+  Task<Result<RequestAdmission>> admit_request(const Caller* caller, std::uint32_t method_id,
+                                               std::size_t byte_count) const {
+    TRAFMAT_CO_ASSIGN(const Method* method, find_method(method_id, *caller));
+    RequestAdmission admission{method->request_memory.get()};
+    if (admission.memory == nullptr) {
+      co_return admission;
+    }
+    if (byte_count > kMaxIngestRequestBytes) {
+      co_return make_error(ErrorCode::kTooLarge,
+                           "byte_count={} exceeds the limit of {} for method={}", byte_count,
+                           kMaxIngestRequestBytes, method->name);
+    }
+    TRAFMAT_CO_ASSIGN(admission.permit,
+                      co_await method->request_memory->acquire_permit(
+                          byte_count + kBytesPerRunningRequest, kAdmissionTimeout));
+    const std::size_t budget_bytes = context.memory.get_limit_bytes();
+    if (byte_count <= budget_bytes / kMethodShareDivisor / 2) {
+      admission.reservation = context.memory.force_reserve(byte_count);
+    } else {
+      // It exceeds the share. The majority of the budget admits any size, but one at a time.
+      TRAFMAT_CO_ASSIGN(admission.reservation,
+                        co_await context.memory.reserve(std::min(byte_count, budget_bytes / 2 + 1),
+                                                        kAdmissionTimeout));
+    }
+    co_return admission;
   }
 
   static Task<> run_handler(const Method* method, RpcPayload request,
@@ -121,15 +172,40 @@ struct RpcServer::State {
     }
   }
 
-  Task<> accept_connection(Stream stream) {
-    if (!co_await stream.accept_tls(tls, kHandshakeTimeout, /*request_certificate=*/true,
-                                    &context.workers)) {
-      co_return;
+  // Returns nullopt if the TLS handshake fails.
+  Task<std::optional<Result<AcceptedClient>>> perform_handshake(Stream& stream) {
+    // Clients that only hold connections can neither use up the descriptors nor lock others out.
+    const std::uint64_t handshake_id = next_handshake_id++;
+    handshakes.emplace(handshake_id, &stream);
+    if (handshakes.size() > max_connection_count) {
+      handshakes.extract(handshakes.begin()).mapped()->close();
     }
-    Result<AcceptedClient> client;
-    {
+    std::optional<Result<AcceptedClient>> client;
+    if (co_await stream.accept_tls(tls, kHandshakeTimeout, /*request_certificate=*/true,
+                                   &context.workers)) {
       const StreamTimeout timeout(stream, kHandshakeTimeout);
       client = co_await receive_hello(&stream, &config, cluster_id);
+    }
+    handshakes.erase(handshake_id);
+    co_return client;
+  }
+
+  // Runs on the control loop.
+  Task<> accept_connection(Stream stream) {
+    std::optional<Result<AcceptedClient>> handshake = co_await perform_handshake(stream);
+    if (!handshake) {
+      co_return;
+    }
+    Result<AcceptedClient>& client = *handshake;
+    if (client.ok() && !client->caller.is_node) {
+      if (collector_connection_count >= max_connection_count) {
+        client = make_error(ErrorCode::kOverloaded,
+                            "collectors have {} connections, the limit for this node's "
+                            "memory_limit and RLIMIT_NOFILE",
+                            max_connection_count);
+      } else {
+        ++collector_connection_count;
+      }
     }
     if (!client.ok()) {
       std::make_shared<Channel>(std::move(stream))->send_envelope({.payload = client.error()});
@@ -141,9 +217,13 @@ struct RpcServer::State {
     spawn_task(executor, start_connection(std::move(stream), std::move(*client)));
   }
 
-  Task<> start_connection(Stream stream, AcceptedClient client) const {
+  Task<> start_connection(Stream stream, AcceptedClient client) {
     const auto channel = std::make_shared<Channel>(std::move(stream));
-    channel->send_envelope({.method_id = kRpcExtensionLevel, .payload = RpcPayload{}});
+    channel->set_request_admitter(
+        [this, caller = client.caller](std::uint32_t method_id, std::size_t byte_count) {
+          return admit_request(&caller, method_id, byte_count);
+        });
+    channel->send_envelope({.payload = RpcPayload{}});
     Result<Envelope> request = co_await channel->receive_envelope();
     if (request && client.caller.is_node && client.traffic_class == TrafficClass::kReplication &&
         channel->is_idle()) {
@@ -157,12 +237,15 @@ struct RpcServer::State {
   }
 
   Task<> serve_requests(std::shared_ptr<Channel> channel, AcceptedClient client,
-                        Result<Envelope> request) const {
+                        Result<Envelope> request) {
     const auto connection = std::make_shared<ServerConnection>(
         ServerConnection{channel->get_stream().get_executor(), channel,
                          std::make_shared<const Caller>(client.caller)});
-    while (request.ok() && request->payload.ok() && is_still_authorized(client, config)) {
-      if (!request->is_update) {
+    while (request.ok() && (request->payload.ok() || request->is_refused) &&
+           is_still_authorized(client, config)) {
+      if (request->is_refused) {
+        channel->send_envelope({request->call_id, 0, request->payload.error()});
+      } else if (!request->is_update) {
         // A collector cannot choose its class or principal.
         const WorkContextPtr work_context =
             request->work && client.caller.is_node ? WorkContext::create(*request->work) : nullptr;
@@ -179,6 +262,7 @@ struct RpcServer::State {
       request = co_await channel->receive_envelope();
     }
     channel->get_stream().close();
+    collector_connection_count -= client.caller.is_node ? 0 : 1;
     for (const auto& [call_id, work_context] : connection->read_contexts) {
       work_context->cancel();
     }
@@ -193,6 +277,10 @@ struct RpcServer::State {
   TlsContext tls;
   std::uint64_t cluster_id = 0;
   bool is_started = false;
+  const std::size_t max_connection_count = choose_max_connection_count(context.memory);
+  std::map<std::uint64_t, Stream*> handshakes;  // In progress, oldest first.
+  std::uint64_t next_handshake_id = 0;
+  std::atomic<std::size_t> collector_connection_count = 0;
   std::unordered_map<std::uint32_t, Method> methods;  // Constant after start().
 };
 
@@ -234,6 +322,11 @@ void RpcServer::register_payload_handler(std::string_view name, RpcAccess access
       &metrics.get_counter("rpc_requests_total", "RPC requests received.", labels),
       &metrics.get_counter("rpc_request_bytes_total", "Bytes of RPC requests received.", labels),
       &metrics.get_counter("rpc_response_bytes_total", "Bytes of RPC responses sent.", labels)};
+  if (access == RpcAccess::kNodesAndCollectors) {
+    method.request_memory = std::make_unique<FairSemaphore>(
+        fmt::format("memory for method={}", name),
+        state_->context.memory.get_limit_bytes() / kMethodShareDivisor);
+  }
   const bool is_new = state_->methods.emplace(compute_method_id(name), std::move(method)).second;
   TRAFMAT_CHECK(is_new, "the id of method={} is already registered", name);
 }

@@ -14,7 +14,9 @@ namespace trafmat {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::array<char, 4> kRpcMagic = {'T', 'M', 'R', 'P'};
-inline constexpr std::uint8_t kRpcVersion = 1;
+// Raise it with every incompatible change of a message or of its meaning, such as the tile of a
+// link.
+inline constexpr std::uint8_t kRpcVersion = 2;
 inline constexpr std::size_t kMaxRpcTokenBytes = 1024;
 
 // The first bytes that a client sends. The token follows, and the server answers with an envelope.
@@ -27,15 +29,10 @@ struct RpcHello {
 };
 static_assert(sizeof(RpcHello) == 16);
 
-// A server that knows the flags below states this as the method id of its answer to the hello.
-// Those of release 0.1.0 state 0, and get no flag.
-inline constexpr std::uint32_t kRpcExtensionLevel = 1;
-
-inline constexpr std::uint8_t kKnowsExtensions = 1;  // The receiver may use flags too.
-inline constexpr std::uint8_t kHasWork = 2;          // A WireWork follows the header.
-inline constexpr std::uint8_t kIsUpdate = 4;         // Only changes the work of a running request.
-inline constexpr std::uint8_t kIsFragmented = 8;     // The body follows in fragments.
-inline constexpr std::uint8_t kIsFragment = 16;      // `message_bytes` of that body follow.
+inline constexpr std::uint8_t kHasWork = 2;       // A WireWork follows the header.
+inline constexpr std::uint8_t kIsUpdate = 4;      // Only changes the work of a running request.
+inline constexpr std::uint8_t kIsFragmented = 8;  // The body follows in fragments.
+inline constexpr std::uint8_t kIsFragment = 16;   // `message_bytes` of that body follow.
 
 inline constexpr std::size_t kMaxFragmentedEnvelopeCount = 4;  // Incomplete, in one direction.
 

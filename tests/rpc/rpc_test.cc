@@ -29,6 +29,8 @@ constexpr Method kWaitMethod{"test.wait", TrafficClass::kBulk};
 constexpr Method kOversizeMethod{"test.oversize", TrafficClass::kMembership};
 constexpr Method kWriteFeedMethod{"test.write_feed", TrafficClass::kControl,
                                   RpcAccess::kNodesAndCollectors};
+constexpr Method kHoldFrameMethod{"test.hold_frame", TrafficClass::kBulk,
+                                  RpcAccess::kNodesAndCollectors};
 constexpr Duration kTimeout = 2min;
 constexpr std::uint64_t kClusterId = 77;
 
@@ -52,11 +54,13 @@ struct TestServer {
     });
     server.register_handler(kCountMethod, context.runtime.get_next_executor(),
                             [this](auto) -> Response { co_return make_number(request_count++); });
-    server.register_handler(kBlockMethod, [this](auto request) -> Response {
-      ++request_count;
-      co_await release.wait();
-      co_return request.message;
-    });
+    for (const Method& method : {kBlockMethod, kHoldFrameMethod}) {
+      server.register_handler(method, [this](auto request) -> Response {
+        ++request_count;
+        co_await release.wait();
+        co_return request.message;
+      });
+    }
     server.register_handler(kWaitMethod, [this](auto request) -> Response {
       handler_context.set_value(get_work_context());
       co_await release.wait_unless_cancelled();
@@ -307,6 +311,30 @@ TEST_P(RpcTest, FullQueuesPushBackWithoutBlockingOtherTrafficClasses) {
   EXPECT_TRUE(wait_until([&] { return execute_call(kEchoMethod).ok(); }));
 }
 
+TEST_P(RpcTest, IngestRequestsOfAllConnectionsShareOneMemoryLimit) {
+  const SharedBytes frame = SharedBytes::from_string(std::string(100'000, 'x'));
+  std::vector<Future<RpcResult<Number>>> calls;
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    calls.push_back(
+        start_task(runtime_.get_next_executor(),
+                   client_->call(address_, kHoldFrameMethod, {}, {kTimeout, {frame}, index})));
+  }
+  const auto count_refusals = [&] {
+    return std::ranges::count_if(calls, [](const auto& call) {
+      return call.is_ready() && call.get_value().error().code == ErrorCode::kOverloaded;
+    });
+  };
+  ASSERT_TRUE(wait_until([&] { return count_refusals() + server_->request_count == 8; }));
+  EXPECT_LE(server_->request_count, 2U);  // A quarter of the budget of 1 MiB.
+
+  // A refused body is skipped, so its connection stays usable.
+  server_->release.set_value(true);
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    EXPECT_OK(runtime_.run_blocking(
+        client_->call(address_, kHoldFrameMethod, {}, {kTimeout, {frame}, index})));
+  }
+}
+
 TEST_P(RpcTest, MembershipCallsDoNotNeedTheGeneralLoops) {
   std::promise<void> resume;
   const std::shared_future<void> resumed = resume.get_future();
@@ -423,6 +451,7 @@ TEST_F(RpcWireTest, InvalidHelloIsRefusedWithItsReason) {
   const std::vector<std::pair<RpcHello, std::string>> cases = {
       {{.magic = {'G', 'E', 'T', ' '}}, "RPC protocol"},
       {{.version = 99}, "version=99"},
+      {{.version = 1}, "version=1"},
       {{.token_bytes = 2000}, "token_bytes=2000"}};
   for (const auto& [hello, expected_text] : cases) {
     EXPECT_THAT(runtime_.run_blocking(exchange_bytes(hello)).at(0).payload.error().message,
@@ -445,17 +474,6 @@ TEST_F(RpcWireTest, InvalidFragmentsCloseOnlyTheirConnection) {
       count_envelopes(begin_body(1), begin_body(2), begin_body(3), begin_body(4), begin_body(5)),
       1U);
   EXPECT_OK(execute_call(kEchoMethod));
-}
-
-TEST(EnvelopeQueueTest, PeerWithoutExtensionsGetsNoFlag) {
-  const SharedBytes attachment = SharedBytes::from_string(std::string(1 << 20, 'x'));
-  EnvelopeQueue queue;
-  queue.push_envelope({1, 2, RpcPayload{{}, {attachment}}, WorkAttributes()}, {});
-  queue.push_envelope({1, 0, RpcPayload{}, WorkAttributes(), /*is_update=*/true}, {});
-  std::deque<SharedBytes> output;
-  EXPECT_EQ(queue.take_bytes(1024, output), sizeof(EnvelopeHeader) + 4 + attachment.size());
-  EXPECT_EQ(load_unaligned<EnvelopeHeader>(output.front().data()).flags, 0);
-  EXPECT_TRUE(queue.empty());
 }
 
 TEST_F(RpcWireTest, OversizedEnvelopeClosesOnlyItsConnection) {

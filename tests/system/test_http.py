@@ -103,6 +103,24 @@ def test_captures_and_compressed_data_are_refused_as_batches(api):
     assert api.request("POST", BATCH_TARGET, headers.tobytes()).json["duplicate"] is False
 
 
+def test_incompressible_batches_are_refused_if_compressed(api):
+    headers = b"".join(random.Random(index).randbytes(8) + b"\0" for index in range(20))
+    # A zstd frame with one raw block, and xz and gzip members that store their input.
+    zstd = b"\x28\xB5\x2F\xFD\x20" + struct.pack("<BHB", 180, 180 << 3 | 1, 0) + headers
+    stored = gzip.compress(headers, compresslevel=0, mtime=0)
+    named = stored[:3] + b"\x08" + stored[4:10] + b"ab\0" + stored[10:]
+    for body in [zstd, named, lzma.compress(headers)]:
+        response = api.request("POST", BATCH_TARGET, body + bytes(-len(body) % 9))
+        assert response.status == 400 and "not a .hdr stream" in response.json["message"]
+    assert api.request("POST", BATCH_TARGET, zstd[:-9]).status == 200
+
+
+def test_bad_batch_parameter_voids_the_pipelined_successor(api):
+    request = encode_batch_request("x", bytes(9)) + encode_batch_request(0, bytes(18))
+    assert re.findall(rb"HTTP/1.1 (\d+)", exchange_bytes(api, request)) == [b"400"]
+    assert api.request("POST", BATCH_TARGET, bytes(9)).json["next_sequence"] == 1
+
+
 def test_repeated_header_that_forms_a_chain_of_erf_records_is_accepted(api):
     body = struct.pack("<IIB", 0x00120000, 0, 11) * 100  # Type 11 and 18 bytes, as ERF.
     assert api.request("POST", BATCH_TARGET, body).status == 200

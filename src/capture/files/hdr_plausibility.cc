@@ -61,6 +61,25 @@ bool resembles_compressed_data(ByteSpan bytes, const CompressionFormat& format) 
   return format.name != "gzip" || (has_known_flags && has_known_system);
 }
 
+// Compressors store incompressible input verbatim, so all its statuses can be defined. Headers
+// do not form a complete file by chance. The work is at most proportional to the size of `bytes`.
+bool is_complete_compressed_file(ByteSpan bytes, const CompressionFormat& format) {
+  const std::size_t max_output_bytes = 2 * bytes.size() + kProbeBytes;
+  const std::unique_ptr<Decompressor> decompressor = format.make_decompressor();
+  std::array<std::uint8_t, kProbeBytes> output{};
+  for (std::size_t output_bytes = 0; output_bytes <= max_output_bytes;) {
+    const Result<std::size_t> count = decompressor->decompress_bytes(bytes, output);
+    if (!count.ok() || (*count == 0 && decompressor->is_within_member())) {
+      return false;
+    }
+    output_bytes += *count;
+    if (!decompressor->is_within_member() && bytes.size() < sizeof(PacketHeader)) {
+      return output_bytes > 0;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool has_foreign_signature(ByteSpan bytes) {
@@ -90,14 +109,14 @@ bool is_compressed_content(ByteSpan bytes) {
 
 Status check_hdr_content(ByteSpan bytes) {
   const CompressionFormat* format = find_compression_by_signature(bytes);
-  // Nothing is decompressed, so that untrusted data costs little.
   const bool has_foreign_content = has_foreign_signature(bytes) &&
                                    has_many_undefined_statuses(bytes) &&
                                    (format == nullptr || resembles_compressed_data(bytes, *format));
   // Most bytes of a capture can be zero, which is a defined status. One undefined status is still
   // required, because packets on the wire can imitate any structure but cannot cause that.
   if (has_foreign_content ||
-      (has_capture_structure(bytes) && count_undefined_statuses(bytes) != 0)) {
+      (has_capture_structure(bytes) && count_undefined_statuses(bytes) != 0) ||
+      (format != nullptr && is_complete_compressed_file(bytes, *format))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "not a .hdr stream but a capture or compressed data");
   }

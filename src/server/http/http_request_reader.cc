@@ -3,7 +3,7 @@
 #include <boost/asio/as_tuple.hpp>
 #include <boost/beast/http/read.hpp>
 
-#include "server/http/http_transfer_timeout.h"
+#include "rpc/transfer_timeout.h"
 
 namespace trafmat {
 namespace {
@@ -11,7 +11,6 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr auto kNoThrow = asio::as_tuple(asio::use_awaitable);
-constexpr std::uint32_t kMaxHeaderBytes = 64 << 10;
 // This much of a body must arrive before memory is reserved for all of it.
 constexpr std::size_t kUnchargedBodyBytes = std::size_t{16} << 10;
 constexpr Duration kMemoryTimeout = std::chrono::seconds(2);
@@ -44,21 +43,24 @@ Status check_body_size(const HttpRequestParser& parser, std::size_t max_body_byt
 
 HttpRequestReader::HttpRequestReader(Stream& stream, std::string_view first_bytes,
                                      FairSemaphore& body_memory, MemoryBudget& budget)
-    : stream_(stream), body_memory_(body_memory), budget_(budget), input_(2 * kMaxHeaderBytes) {
+    : stream_(stream),
+      body_memory_(body_memory),
+      budget_(budget),
+      input_(std::size_t{2} * kMaxHttpHeaderBytes) {
   input_.commit(asio::buffer_copy(input_.prepare(first_bytes.size()), asio::buffer(first_bytes)));
 }
 
 Error HttpRequestReader::record_read_error(const boost::system::error_code& error) {
   has_ended_ = error == asio::error::eof || error == http::error::end_of_stream ||
                error == http::error::partial_message;
-  const bool exceeds_limit = error == http::error::body_limit || error == http::error::header_limit;
+  const bool exceeds_limit = error == http::error::body_limit ||
+                             error == http::error::header_limit ||
+                             error == http::error::buffer_overflow;
   return make_error(exceeds_limit ? ErrorCode::kTooLarge : ErrorCode::kInvalidArgument,
                     "cannot read the HTTP request: {}", error.message());
 }
 
 Task<std::optional<Status>> HttpRequestReader::read_header(HttpRequestParser& parser) {
-  parser.header_limit(kMaxHeaderBytes);
-  parser.body_limit(UINT64_MAX);  // Each route has its own limit.
   const auto [error, size] = co_await http::async_read_header(stream_, input_, parser, kNoThrow);
   if (!error) {
     co_return Status{};
@@ -113,7 +115,7 @@ Task<Status> HttpRequestReader::buffer_input(std::size_t byte_count) {
 }
 
 Task<Result<SharedBytes>> HttpRequestReader::read_chunked_body(HttpRequestParser& parser) {
-  HttpTransferTimeout timeout(stream_, body_memory_);
+  TransferTimeout timeout(stream_, body_memory_);
   parser.eager(true);
   while (!parser.is_done()) {
     const auto [error, size] = co_await http::async_read_some(stream_, input_, parser, kNoThrow);
@@ -127,7 +129,7 @@ Task<Result<SharedBytes>> HttpRequestReader::read_chunked_body(HttpRequestParser
 
 // Reading past the parser saves a copy of every raw batch.
 Task<Result<SharedBytes>> HttpRequestReader::read_sized_body(std::size_t byte_count) {
-  HttpTransferTimeout timeout(stream_, body_memory_);
+  TransferTimeout timeout(stream_, body_memory_);
   ByteBuffer body(byte_count);
   const asio::mutable_buffer target(body.data(), body.size());
   const std::size_t buffered_bytes = asio::buffer_copy(target, input_.data());

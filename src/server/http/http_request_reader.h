@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <optional>
 #include <string_view>
@@ -9,11 +8,12 @@
 #include "common/bytes.h"
 #include "common/fair_semaphore.h"
 #include "common/memory_budget.h"
+#include "rpc/http_parser.h"
 #include "rpc/stream.h"
 
 namespace trafmat {
 
-using HttpRequestParser = boost::beast::http::request_parser<boost::beast::http::string_body>;
+using HttpRequestParser = BoundedHttpParser<true, boost::beast::http::string_body>;
 
 // A request body and its charges.
 struct HttpRequestBody {

@@ -4,7 +4,7 @@
 #include <boost/beast/core/buffers_suffix.hpp>
 #include <boost/beast/http/status.hpp>
 
-#include "server/http/http_transfer_timeout.h"
+#include "rpc/transfer_timeout.h"
 
 namespace trafmat {
 namespace {
@@ -82,7 +82,7 @@ Task<bool> HttpResponseWriter::write_bytes(std::string prefix, ByteSpan body,
                                            std::string_view suffix) {
   boost::beast::buffers_suffix<std::array<asio::const_buffer, 3>> unsent(
       {asio::buffer(prefix), asio::buffer(body.data(), body.size()), asio::buffer(suffix)});
-  HttpTransferTimeout timeout(stream_, memory_);
+  TransferTimeout timeout(stream_, memory_);
   while (asio::buffer_size(unsent) > 0) {
     const auto [error, size] =
         co_await stream_.async_write_some(unsent, asio::as_tuple(asio::use_awaitable));

@@ -27,6 +27,11 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
 
 // "+" is not decoded as a space, so that a time with a UTC offset needs no escaping.
 Result<Parameters> decode_parameters(const boost::urls::url_view& url) {
+  constexpr std::size_t kMaxParameterCount = 64;
+  if (const std::size_t count = url.encoded_params().size(); count > kMaxParameterCount) {
+    return make_error(ErrorCode::kInvalidArgument, "parameter_count={} exceeds the limit of {}",
+                      count, kMaxParameterCount);
+  }
   Parameters parameters;
   for (const auto& parameter : url.encoded_params()) {
     const std::string name = parameter.key.decode();
@@ -82,6 +87,9 @@ Result<RoutedRequest> HttpRouter::route_request(const HttpRequestHead& head) con
     TRAFMAT_ASSIGN(request.parameters, decode_parameters(*url));
     if (rewriter_ && route.authentication != Authentication::kNever) {
       TRAFMAT_TRY(rewriter_(route, request));
+    }
+    if (route.check_head) {
+      TRAFMAT_TRY(route.check_head(request));
     }
     return RoutedRequest{&route, std::move(request)};
   }

@@ -34,6 +34,9 @@ struct HttpRoute {
   std::size_t (*estimate_response_memory)(const Parameters&) = estimate_ranking_response;
   // Then the work of a GET is cancelled. Until then it outlives a 503, so that a retry finds it.
   std::optional<Duration> timeout = std::chrono::seconds(60);
+  // Runs before the body is read. After an Error, no later request of the connection starts,
+  // unless there is no body.
+  std::function<Status(const HttpRequest&)> check_head;
   // Runs on the connection's event loop, in the request's work context.
   std::function<Task<HttpResult>(HttpRequest)> handler;
 };

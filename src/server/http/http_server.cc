@@ -2,10 +2,14 @@
 
 #include <boost/asio/as_tuple.hpp>
 
+#include "common/process.h"
+
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxConnectionCount = 8192;
+// Storage and RPC need the other descriptors.
+constexpr std::size_t kDescriptorShareDivisor = 3;
 // A connection can hold two of the largest headers, or TLS records, without being admitted.
 constexpr std::size_t kMemoryBytesPerConnection = std::size_t{256} << 10;
 // What the kernel buffers beyond this would hide a stalled client and escape the memory limit.
@@ -29,8 +33,8 @@ HttpServer::HttpServer(ServiceContext& context, const HttpRouter& router, TlsCon
     : resources_{context, router},
       tls_(std::move(tls)),
       listener_(context.runtime),
-      connections_(std::min(kMaxConnectionCount,
-                            context.memory.get_limit_bytes() / kMemoryBytesPerConnection),
+      connections_(std::min({kMaxConnectionCount, get_descriptor_limit() / kDescriptorShareDivisor,
+                             context.memory.get_limit_bytes() / kMemoryBytesPerConnection}),
                    context.metrics.get_gauge("http_connections", "Open HTTP connections.")) {}
 
 Status HttpServer::listen(const std::string& address) {

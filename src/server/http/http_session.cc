@@ -1,5 +1,7 @@
 #include "server/http/http_session.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/as_tuple.hpp>
 #include <deque>
 
@@ -26,6 +28,29 @@ std::string get_peer_address(Stream& stream) {
   return fmt::format("{}:{}", peer.address().to_string(), peer.port());
 }
 
+// Charges the state of one request to its server and to the budget, until destruction.
+class ExchangeCharge {
+ public:
+  ExchangeCharge(HttpResources& resources, const HttpRequestParser& parser)
+      : total_bytes_(resources.exchange_bytes),
+        reservation_(resources.context.memory.force_reserve(estimate_bytes(parser))) {
+    *total_bytes_ += reservation_.size();
+  }
+  ExchangeCharge(const ExchangeCharge&) = delete;
+  ExchangeCharge& operator=(const ExchangeCharge&) = delete;
+  ~ExchangeCharge() { *total_bytes_ -= reservation_.size(); }
+
+ private:
+  // Coroutine frames and futures, the parameters, and an error message that quotes the request.
+  static std::size_t estimate_bytes(const HttpRequestParser& parser) {
+    constexpr std::size_t kFixedBytes = std::size_t{4} << 10;
+    return kFixedBytes + 3 * (parser.get().method_string().size() + parser.get().target().size());
+  }
+
+  std::shared_ptr<std::atomic<std::size_t>> total_bytes_;
+  MemoryReservation reservation_;
+};
+
 // One request, until its response is sent.
 struct Exchange {
   HttpFraming framing;
@@ -34,15 +59,27 @@ struct Exchange {
   std::optional<HttpResponse> response;
   FairSemaphore::Permit response_permit;
   MemoryReservation response_reservation;
+  std::unique_ptr<ExchangeCharge> charge;
 };
 
 using ExchangePtr = std::shared_ptr<Exchange>;
+
+// An exception fails its request instead of ending the process.
+template <typename T>
+Task<Result<T>> catch_exception(Task<Result<T>> task) {
+  try {
+    co_return co_await std::move(task);
+  } catch (const std::exception& exception) {
+    spdlog::error("an HTTP request threw an exception: {}", exception.what());
+  }
+  co_return make_error(ErrorCode::kInternal, "the request failed; see the log of this node");
+}
 
 // A handler can outlive its session.
 Task<> run_handler(RoutedRequest routed, HttpRequestBody body, ExchangePtr exchange,
                    MemoryBudget* budget, std::shared_ptr<Notifier> changed) {
   routed.request.body = std::move(body.bytes);
-  HttpResult result = co_await routed.route->handler(std::move(routed.request));
+  HttpResult result = co_await catch_exception(routed.route->handler(std::move(routed.request)));
   const HttpResponse& response =
       exchange->response.emplace(result ? std::move(*result) : make_error_response(result.error()));
   if (!response.body_stream) {
@@ -90,7 +127,8 @@ class HttpSession {
   Task<> read_requests() {
     for (bool keep_alive = true; keep_alive && is_writing_ && !is_closing_;) {
       if (exchanges_.size() >= kMaxPipelinedRequests || read_count_ >= kMaxPipelinedReads ||
-          request_bytes_ >= kMaxPipelinedBytes) {
+          request_bytes_ >= kMaxPipelinedBytes ||
+          (!exchanges_.empty() && *resources_.exchange_bytes >= resources_.max_exchange_bytes)) {
         co_await changed_->wait();
         continue;
       }
@@ -100,8 +138,10 @@ class HttpSession {
         co_return;
       }
       const auto exchange = std::make_shared<Exchange>();
-      const Status status =
-          *header_status ? co_await start_request(parser, exchange) : *header_status;
+      exchange->charge = std::make_unique<ExchangeCharge>(resources_, parser);
+      const Status status = *header_status
+                                ? co_await catch_exception(start_request(parser, exchange))
+                                : *header_status;
       if (is_closing_) {
         co_return;
       }

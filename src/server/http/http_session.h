@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <string_view>
 
 #include "common/fair_semaphore.h"
@@ -20,6 +22,11 @@ struct HttpResources {
   // From the admission of a request until its response is sent.
   std::size_t response_memory_bytes = context.memory.get_limit_bytes() / 8;
   FairSemaphore response_memory{"memory for its response", response_memory_bytes};
+  // The state of all unanswered requests, without their bodies. Above the limit, a connection is
+  // read only while it has no such request. Shared, because a request can outlive the server.
+  std::size_t max_exchange_bytes = context.memory.get_limit_bytes() / 8;
+  std::shared_ptr<std::atomic<std::size_t>> exchange_bytes =
+      std::make_shared<std::atomic<std::size_t>>(0);
 };
 
 // Serves the requests of `connection`, which begin with `first_bytes`, until it ends. Each handler

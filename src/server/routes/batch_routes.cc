@@ -14,20 +14,35 @@ RawBatchPipeline& get_pipeline(IngestService& ingest, std::any& connection_state
   return *std::any_cast<PipelinePtr&>(connection_state);
 }
 
-Task<HttpResult> post_batch(IngestService* ingest, HttpRequest request) {
-  TRAFMAT_CO_ASSIGN(const FeedId feed,
-                    parse_integer("feed", request.path_argument, 0, kPublisherLog - 1));
-  if (!request.principal.can_write_feed(feed)) {
-    co_return make_error(ErrorCode::kPermissionDenied, "credential={} cannot write to feed={}",
-                         request.principal.name, feed);
-  }
-  TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {"first_sequence"}));
-  TRAFMAT_CO_ASSIGN(const auto text, get_required_parameter(request.parameters, "first_sequence"));
-  TRAFMAT_CO_ASSIGN(const std::uint64_t first_sequence, parse_integer("first_sequence", text));
+struct BatchHead {
+  FeedId feed = 0;
+  std::uint64_t first_sequence = 0;
+};
 
+Result<BatchHead> parse_batch_head(const HttpRequest& request) {
+  TRAFMAT_ASSIGN(const FeedId feed,
+                 parse_integer("feed", request.path_argument, 0, kPublisherLog - 1));
+  if (!request.principal.can_write_feed(feed)) {
+    return make_error(ErrorCode::kPermissionDenied, "credential={} cannot write to feed={}",
+                      request.principal.name, feed);
+  }
+  TRAFMAT_TRY(check_parameter_names(request.parameters, {"first_sequence"}));
+  TRAFMAT_ASSIGN(const auto text, get_required_parameter(request.parameters, "first_sequence"));
+  TRAFMAT_ASSIGN(const std::uint64_t first_sequence, parse_integer("first_sequence", text));
+  return BatchHead{feed, first_sequence};
+}
+
+Status check_batch_head(const HttpRequest& request) {
+  TRAFMAT_TRY(parse_batch_head(request));
+  return {};
+}
+
+Task<HttpResult> post_batch(IngestService* ingest, HttpRequest request) {
+  TRAFMAT_CO_ASSIGN(const BatchHead head, parse_batch_head(request));
   RawBatchPipeline& pipeline = get_pipeline(*ingest, *request.connection_state);
   const Result<BatchOutcome> outcome =
-      co_await pipeline.submit_batch(feed, first_sequence, std::move(request.body)).wait();
+      co_await pipeline.submit_batch(head.feed, head.first_sequence, std::move(request.body))
+          .wait();
   if (outcome && !outcome->refusal) {
     co_return make_json_response(
         {{"next_sequence", outcome->next_sequence}, {"duplicate", outcome->duplicate}});
@@ -48,6 +63,7 @@ void add_batch_routes(HttpRouter& router, IngestService& ingest) {
                     .role = "",
                     .max_body_bytes = kMaxBatchHeaderCount * sizeof(PacketHeader),
                     .priority = Priority::kIngest,
+                    .check_head = check_batch_head,
                     .handler = std::bind_front(post_batch, &ingest)});
 }
 

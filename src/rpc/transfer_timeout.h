@@ -10,9 +10,9 @@ namespace trafmat {
 
 // Closes `stream` if one transfer takes a minute, or if it stalls while other requests wait for
 // `memory`, of which the transfer holds a part. Must not outlive either.
-class HttpTransferTimeout {
+class TransferTimeout {
  public:
-  HttpTransferTimeout(Stream& stream, const FairSemaphore& memory);
+  TransferTimeout(Stream& stream, const FairSemaphore& memory);
 
   void record_progress(std::size_t byte_count);
 

@@ -1,4 +1,4 @@
-#include "server/http/http_transfer_timeout.h"
+#include "rpc/transfer_timeout.h"
 
 #include <boost/asio/steady_timer.hpp>
 
@@ -12,7 +12,7 @@ constexpr std::size_t kMinIntervalBytes = std::size_t{16} << 10;
 
 }  // namespace
 
-struct HttpTransferTimeout::State {
+struct TransferTimeout::State {
   Stream& stream;
   const FairSemaphore& memory;
   asio::steady_timer timer{stream.get_executor()};
@@ -20,16 +20,16 @@ struct HttpTransferTimeout::State {
   std::size_t interval_bytes = 0;
 };
 
-HttpTransferTimeout::HttpTransferTimeout(Stream& stream, const FairSemaphore& memory)
+TransferTimeout::TransferTimeout(Stream& stream, const FairSemaphore& memory)
     : state_(std::make_shared<State>(stream, memory)) {
   schedule_check(state_);
 }
 
-void HttpTransferTimeout::record_progress(std::size_t byte_count) {
+void TransferTimeout::record_progress(std::size_t byte_count) {
   state_->interval_bytes += byte_count;
 }
 
-void HttpTransferTimeout::schedule_check(const std::shared_ptr<State>& state) {
+void TransferTimeout::schedule_check(const std::shared_ptr<State>& state) {
   state->timer.expires_after(kCheckInterval);
   state->timer.async_wait([weak_state = std::weak_ptr(state)](const auto& /*error*/) {
     const std::shared_ptr<State> live_state = weak_state.lock();
