@@ -92,6 +92,38 @@ constexpr std::size_t kOpenMessageBytes = std::size_t{1} << 19;
 // Hashes again, because the top bits of the hashes in one round can be nearly constant.
 std::size_t get_cache_slot(AddressHash hash) { return hash_address(hash) >> (32 - kCacheBits); }
 
+// Returns the remainder of an address that probably has most of the entries of a large block.
+std::optional<std::uint32_t> find_repeated_remainder(std::span<const NarrowEntry::Word> entries) {
+  constexpr std::size_t kMinEntryCount = 64;
+  constexpr std::size_t kSampleCount = 4;
+  for (std::size_t index = 0; entries.size() >= kMinEntryCount && index < kSampleCount; ++index) {
+    const std::uint32_t remainder = NarrowEntry::get_remainder(entries[index]);
+    if (remainder == NarrowEntry::get_remainder(entries[entries.size() - 1 - (2 * index)])) {
+      return remainder;
+    }
+  }
+  return std::nullopt;
+}
+
+// Adds a block in which one wide entry replaces the narrow ones that have `remainder`.
+void add_combined_block(std::uint32_t partition, std::span<const NarrowEntry::Word> narrow,
+                        std::span<const WideEntry::Word> wide, std::uint32_t remainder,
+                        TotalsMessageWriter& writer) {
+  std::array<NarrowEntry::Word, kMaxBlockEntryCount + kLinkPadding> other_entries{};
+  std::size_t other_count = 0;
+  AddressTotals totals;
+  for (const NarrowEntry::Word entry : narrow) {
+    if (NarrowEntry::get_remainder(entry) == remainder) {
+      totals += NarrowEntry::get_totals(entry);
+    } else {
+      other_entries[other_count++] = entry;
+    }
+  }
+  std::vector<WideEntry::Word> wide_entries(wide.begin(), wide.end());
+  wide_entries.push_back(WideEntry::encode_entry(remainder, totals));
+  writer.add_block(partition, std::span(other_entries).first(other_count), wide_entries);
+}
+
 }  // namespace
 
 TotalsEncoder::TotalsEncoder(Axis axis, std::span<const std::uint32_t> partition_boundaries)
@@ -228,7 +260,13 @@ void TotalsEncoder::finish_block(std::uint32_t index) {
   const auto boundary = std::ranges::upper_bound(partition_boundaries_, partition);
   TRAFMAT_CHECK(boundary != partition_boundaries_.begin() &&
                 boundary != partition_boundaries_.end());
-  writers_[boundary - partition_boundaries_.begin() - 1].add_block(partition, narrow, wide);
+  TotalsMessageWriter& writer = writers_[boundary - partition_boundaries_.begin() - 1];
+  // A large row or column bypasses the cache if its batches alternate with those of a scan.
+  if (const std::optional<std::uint32_t> remainder = find_repeated_remainder(narrow)) {
+    add_combined_block(partition, narrow, wide, *remainder, writer);
+  } else {
+    writer.add_block(partition, narrow, wide);
+  }
 }
 
 }  // namespace trafmat

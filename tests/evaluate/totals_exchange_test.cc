@@ -10,6 +10,7 @@
 #include "evaluate/totals_outbox.h"
 #include "evaluate/totals_reducer.h"
 #include "evaluate/wire_format.h"
+#include "support/test_utilities.h"
 
 namespace trafmat {
 namespace {
@@ -158,6 +159,34 @@ TEST(TotalsExchangeTest, MalformedControlMessagesAreRefused) {
   report.bounds[kSourceAxis].heavy_buckets.push_back({1U << kMinBucketBits, {1, 1}});
   EXPECT_FALSE(decode_shard_report(encode_shard_report(report)).ok());
   EXPECT_FALSE(decode_exchange_round(encode_exchange_round({.partition_boundaries = {2, 1}})).ok());
+}
+
+TEST(TotalsEncoderTest, LargeColumnBetweenScanBatchesYieldsFewEntries) {
+  constexpr std::uint32_t kVictim = 7;
+  constexpr std::size_t kBatchCount = 640;
+  TotalsEncoder encoder(kDestinationAxis, kOneReducer);
+  std::uint32_t next_address = kVictim + 1;
+  for (std::size_t batch_index = 0; batch_index < kBatchCount; ++batch_index) {
+    AddressBatch batch;
+    batch.size = batch.link_count = AddressBatch::kMaxSize;
+    for (std::size_t index = 0; index < batch.size; ++index) {
+      batch.hashes[index] = hash_address(batch_index % 2 == 0 ? next_address++ : kVictim);
+      batch.totals[index] = pack_totals({2, 1});
+    }
+    encoder.add_batch(batch);
+  }
+  const TotalsMessages messages = std::move(encoder).finish_messages().front();
+  TotalsIndex index;
+  for (const SharedBytes& message : messages) {
+    ASSERT_OK(index.add_message(message.span()));
+  }
+  constexpr std::size_t kVictimLinkCount = kBatchCount / 2 * AddressBatch::kMaxSize;
+  EXPECT_LT(index.get_entry_count(get_totals_partition(kDestinationAxis, hash_address(kVictim))),
+            kVictimLinkCount / 20);
+  const AxisRanker ranker = reduce_messages(messages).value()[kDestinationAxis];
+  EXPECT_EQ(ranker.address_count, kVictimLinkCount + 1);
+  EXPECT_EQ(ranker.by_degree.get_sorted_entries().front().value, kVictimLinkCount);
+  EXPECT_EQ(ranker.by_packets.get_sorted_entries().front().value, 2 * kVictimLinkCount);
 }
 
 TEST(TotalsOutboxTest, ResponsesStayWithinTheAttachmentLimit) {
