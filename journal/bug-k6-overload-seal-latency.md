@@ -1,0 +1,11 @@
+# Overloaded nodes kept acknowledging while sealed windows were late
+
+Known from an earlier run; an independent tester (a model) wrote the script. Five nodes on one processor answered a sealed level-22 window after 7 to 10 s.
+
+- **Cause.** Ingest was already held back by late seals, but seals took 20 parts of the workers' time and queries 3.
+- **Fix.** Queries have the same weight as seals on the workers. An overload then delays the seals, which withholds credit.
+  Connections and scans keep their weights.
+- **Test.** `WorkerPoolTest.SaturatedSealsLeaveQueriesAnEqualShare`.
+- **Result.** The slowest window took 4.8 and 3.9 s in two runs, against 9.2 s. Ingest took 14 and 11 s, against 13 s.
+  A heavier overload or a larger window can still take over 5 s.
+- **Cost.** On saturated processors, analysts can take half of the seals' time instead of an eighth.
