@@ -269,6 +269,10 @@ void ClusterView::set_recovering(bool is_recovering) {
   state_->get_member().rebalancer.set_recovering(is_recovering);
 }
 
+void ClusterView::set_disk_delay(Duration delay) {
+  state_->get_member().rebalancer.set_disk_delay(delay);
+}
+
 void ClusterView::set_prepared_tiles(const TileSet& tiles) {
   state_->get_member().rebalancer.set_prepared_tiles(tiles);
 }

@@ -117,6 +117,8 @@ class ClusterView {
   // While any node is recovering, only overloaded nodes are relieved, because that load is
   // temporary.
   void set_recovering(bool is_recovering);
+  // States for how long this node's disk has been stalled. It counts as the node's delay.
+  void set_disk_delay(Duration delay);
   // Planned tiles move to this node once they are among `tiles`. Initially all tiles are.
   void set_prepared_tiles(const TileSet& tiles);
 

@@ -17,6 +17,9 @@ namespace {
 
 constexpr std::size_t kCacheShareDivisor = 8;
 constexpr Duration kIndexChargeInterval = std::chrono::seconds(5);
+constexpr Duration kStallReportInterval = std::chrono::milliseconds(250);
+// A shorter disk operation is no reason to move the node's roles.
+constexpr Duration kMinReportedStall = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -26,6 +29,7 @@ class PartService::State {
         PartStore& parts)
       : executor(context.runtime.get_next_executor()),
         memory(context.memory),
+        cluster(cluster),
         store(parts),
         cache(context.memory, std::min(config.max_cache_bytes,
                                        context.memory.get_limit_bytes() / kCacheShareDivisor)),
@@ -123,6 +127,14 @@ class PartService::State {
     }
   }
 
+  Task<> report_stalls_periodically() {
+    while (true) {
+      co_await sleep_for(kStallReportInterval);
+      const Duration duration = store.get_stall_duration();
+      cluster.set_disk_delay(duration >= kMinReportedStall ? duration : Duration::zero());
+    }
+  }
+
   Task<> scrub_periodically() {
     while (true) {
       co_await store.scrub_parts([this](std::uint64_t byte_count) {
@@ -134,6 +146,7 @@ class PartService::State {
 
   Executor executor;
   MemoryBudget& memory;
+  ClusterView& cluster;
   PartStore& store;
   PartCache cache;
   ClusterAudit audit;
@@ -166,6 +179,7 @@ void PartService::start() {
   state_->audit.start(state_->executor);
   spawn_task(state_->executor, state_->scrub_periodically());
   spawn_task(state_->executor, state_->charge_index_periodically());
+  spawn_task(state_->executor, state_->report_stalls_periodically());
 }
 
 PartStore& PartService::get_store() { return state_->store; }

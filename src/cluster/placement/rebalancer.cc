@@ -117,9 +117,9 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   wire::NodeLoadResponse response;
   response.set_utilization(busy_seconds / seconds);
   response.set_is_recovering(is_recovering_);
-  response.set_queueing_seconds(
-      std::max(to_seconds(workers_.get_queueing_delay(Priority::kSeal)),
-               starved_share * to_seconds(workers_.get_queueing_delay(Priority::kQuery))));
+  response.set_queueing_seconds(std::max(
+      to_seconds(std::max(workers_.get_queueing_delay(Priority::kSeal), disk_delay_.load())),
+      starved_share * to_seconds(workers_.get_queueing_delay(Priority::kQuery))));
   utilization_.Set(response.utilization());
   const std::lock_guard lock(mutex_);
   for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {

@@ -32,6 +32,7 @@ class Rebalancer {
   void record_delivery_end(NodeId owner);
   void record_part_delay(NodeId owner, double seconds);
   void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
+  void set_disk_delay(Duration delay) { disk_delay_ = delay; }
   void set_prepared_tiles(const TileSet& tiles);
 
  private:
@@ -69,6 +70,7 @@ class Rebalancer {
   WorkerPool& workers_;
   prometheus::Gauge& utilization_;
   std::atomic<bool> is_recovering_ = false;
+  std::atomic<Duration> disk_delay_ = Duration::zero();
   OverloadDetector overloads_;
   LoadController controller_;
   std::map<NodeId, Poll> polls_;         // Those whose responses no sample has used.
