@@ -32,7 +32,9 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   }
   void load_head(LogId, HeadCallback) override {}
   void load_segments(LogId, OffsetRange, SegmentsCallback) override {}
-  void update_metadata(MetadataUpdate, UpdateCallback) override {}
+  void update_metadata(MetadataUpdate update, UpdateCallback) override {
+    updated_logs_.insert(update.log);
+  }
   [[nodiscard]] const MaintenanceLimits& get_maintenance_limits() const override { return limits_; }
 
   void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
@@ -82,6 +84,7 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   Duration transfer_time_ = 1ms;
   std::map<NodeId, TimePoint> idle_times_;
   std::set<LogId> rolling_logs_;
+  std::set<LogId> updated_logs_;
   std::deque<SegmentWriter> writers_;
 };
 
@@ -101,11 +104,35 @@ TEST_F(SegmentWriterTest, FewLogsOfAProcessImproveTheirGroupsAtATime) {
     start_writer(3, 2).roller.check_segments();
   }
   simulator_.run_for(1s);
-  EXPECT_EQ(rolling_logs_.size(), 8U);
+  EXPECT_EQ(rolling_logs_.size(), 4U);
 
   writers_.pop_front();
   simulator_.run_for(1s);
-  EXPECT_EQ(rolling_logs_.size(), 9U);
+  EXPECT_EQ(rolling_logs_.size(), 5U);
+}
+
+TEST_F(SegmentWriterTest, TakeoversQueueFewCreationsAndAllFinish) {
+  idle_times_[0] = idle_times_[1] = idle_times_[2] = get_time() + 3s;
+  std::deque<SegmentCreation> creations;
+  std::size_t success_count = 0;
+  while (creations.size() < 100) {
+    LeaderContext& context = start_writer(3, 3).context;
+    creations.emplace_back(context, SegmentId{context.log, 2, 0}, SegmentHeader{}, SegmentId{},
+                           /*is_urgent=*/true, [&](const Result<OpenSegment>& segment) {
+                             success_count += segment.ok();
+                           });
+  }
+  simulator_.run_for(1s);
+  EXPECT_EQ(rolling_logs_.size(), 12U);
+  simulator_.run_for(3s);
+  EXPECT_EQ(success_count, 100U);
+}
+
+TEST_F(SegmentWriterTest, RollThatAddsAMemberWaitsForItsBusyDisk) {
+  idle_times_[2] = get_time() + 3s;
+  start_writer(3, 2).roller.check_segments();
+  simulator_.run_for(4s);
+  EXPECT_EQ(updated_logs_.size(), 1U);
 }
 
 TEST_F(SegmentWriterTest, RecordCommitsAlthoughItsTransferExceedsTheDiskTimeout) {

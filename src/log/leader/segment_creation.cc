@@ -7,20 +7,37 @@ namespace trafmat {
 namespace {
 
 constexpr Duration kUrgentGracePeriod = std::chrono::milliseconds(50);
+// Per process. It exceeds the limits of the other rolls, which therefore cannot block a takeover.
+constexpr std::size_t kMaxUrgentCreationCount = 12;
+constexpr Duration kUrgentPermitPollInterval = std::chrono::milliseconds(10);
 constexpr std::size_t kMaxDeclinedCount = 6;
 
 }  // namespace
 
 SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentHeader header,
-                                 SegmentId newest_segment, bool is_urgent, Callback done)
+                                 SegmentId newest_segment, bool is_urgent, Callback done,
+                                 std::function<bool()> can_wait)
     : context_(context),
       environment_(context.environment),
       header_(std::move(header)),
       newest_segment_(newest_segment),
       is_urgent_(is_urgent),
       done_(std::move(done)),
+      can_wait_(std::move(can_wait)),
       segment_{.id = id} {
-  const std::vector<NodeId> nodes = context.rank_nodes(id);
+  start_creation();
+}
+
+void SegmentCreation::start_creation() {
+  if (is_urgent_) {
+    permit_ =
+        environment_.get_maintenance_limits().creations.try_acquire_permit(kMaxUrgentCreationCount);
+    if (!permit_) {
+      return environment_.schedule_callback(kUrgentPermitPollInterval,
+                                            [this] { start_creation(); });
+    }
+  }
+  const std::vector<NodeId> nodes = context_.rank_nodes(segment_.id);
   candidates_.assign(nodes.begin(), nodes.end());
   request_copies();
 }
@@ -78,9 +95,7 @@ void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>
         node == context_.self.node ? segment_.members.begin() : segment_.members.end(),
         {node, response->incarnation});
     if (segment_.members.size() == get_quorum_size(context_.get_group_size())) {
-      environment_.schedule_callback(
-          is_urgent_ ? kUrgentGracePeriod : context_.config.slow_member_timeout,
-          [this] { finish_creation(); });
+      schedule_finish();
     }
   } else if (response.error().code == ErrorCode::kOverloaded &&
              declined_nodes_.size() < kMaxDeclinedCount + context_.get_group_size()) {
@@ -100,7 +115,16 @@ void SegmentCreation::handle_response(NodeId node, const Result<ReplicaResponse>
   request_copies();
 }
 
+void SegmentCreation::schedule_finish() {
+  environment_.schedule_callback(
+      is_urgent_ ? kUrgentGracePeriod : context_.config.slow_member_timeout, [this] {
+        const bool should_wait = can_wait_ && can_wait_();
+        should_wait ? schedule_finish() : finish_creation();
+      });
+}
+
 void SegmentCreation::finish_creation() {
+  permit_.reset();
   for (const NodeId node : pending_nodes_) {
     context_.remove_copy(node, segment_.id);
     if (!is_urgent_) {

@@ -17,14 +17,17 @@ class SegmentCreation {
   // Once a quorum has copies, waits for the remaining member only briefly if `is_urgent`, and
   // otherwise for LogConfig::slow_member_timeout. `done` may destroy this object.
   SegmentCreation(LeaderContext& context, SegmentId id, SegmentHeader header,
-                  SegmentId newest_segment, bool is_urgent, Callback done);
+                  SegmentId newest_segment, bool is_urgent, Callback done,
+                  std::function<bool()> can_wait = nullptr);
 
  private:
+  void start_creation();
   void request_copies();
   [[nodiscard]] std::uint64_t get_min_free_bytes(NodeId node) const;
   void handle_response(NodeId node, const Result<ReplicaResponse>& response);
   // Tries `node` again after the remaining preferred candidates.
   void defer_candidate(NodeId node);
+  void schedule_finish();
   void finish_creation();
 
   LeaderContext& context_;
@@ -33,6 +36,9 @@ class SegmentCreation {
   SegmentId newest_segment_;
   bool is_urgent_;
   Callback done_;
+  // While it returns true, a quorum does not end the creation before the other requests do.
+  std::function<bool()> can_wait_;
+  ConcurrencyLimit::Permit permit_;  // Of an urgent creation.
   OpenSegment segment_;
   std::deque<NodeId> candidates_;
   std::vector<NodeId> pending_nodes_;

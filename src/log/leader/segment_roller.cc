@@ -11,7 +11,7 @@ constexpr std::size_t kMaxOpenSegments = 16;
 constexpr int kSegmentsPerRetentionLimit = 8;
 constexpr std::uint64_t kMinEarlyRollBytes = std::uint64_t{32} << 20;
 constexpr Duration kFailedRollDelay = std::chrono::milliseconds(500);
-constexpr std::size_t kMaxOptionalRollCount = 8;  // Per process.
+constexpr std::size_t kMaxOptionalRollCount = 4;  // Per process.
 constexpr Duration kPermitPollInterval = std::chrono::milliseconds(50);
 
 void add_open_segment(LogHead& head, const OpenSegment& segment) {
@@ -92,31 +92,40 @@ bool SegmentRoller::is_segment_full(const SegmentProgress& segment) const {
          (byte_count >= kMinEarlyRollBytes && exceeds_limit_share);
 }
 
-bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
-  const std::size_t available_count =
-      context_.selector.get_preferred_group_size(context_.environment.get_time());
+bool SegmentRoller::has_dead_member(const SegmentProgress& segment) const {
   const Placement& placement = context_.get_placement();
-  std::size_t preferred_count = 0;
-  for (const MemberProgress& progress : segment.members) {
-    // A dead member could block takeovers and confirmed reads, so even a smaller group, or one of
-    // full disks, is better.
-    if (progress.is_dropped ||
-        (!placement.is_node_up(progress.member.node) &&
-         placement.get_up_nodes().size() >= get_quorum_size(context_.get_group_size()))) {
-      return true;
-    }
-    preferred_count += context_.is_preferred(progress.member.node) ? 1 : 0;
-  }
-  return preferred_count < available_count;
+  return std::ranges::any_of(segment.members, [&](const MemberProgress& progress) {
+    return progress.is_dropped ||
+           (!placement.is_node_up(progress.member.node) &&
+            placement.get_up_nodes().size() >= get_quorum_size(context_.get_group_size()));
+  });
 }
 
-// One node's restart makes every log want a better group at once.
+bool SegmentRoller::can_improve_group(const SegmentProgress& segment) const {
+  const auto preferred_count =
+      std::ranges::count_if(segment.members, [this](const MemberProgress& progress) {
+        return context_.is_preferred(progress.member.node);
+      });
+  // A dead member could block takeovers and confirmed reads, so even a smaller group, or one of
+  // full disks, is better.
+  return has_dead_member(segment) ||
+         std::cmp_less(preferred_count,
+                       context_.selector.get_preferred_group_size(context_.environment.get_time()));
+}
+
+bool SegmentRoller::is_roll_optional() const {
+  return !is_segment_full(replicator_.get_segments().back()) &&
+         replicator_.find_stalled_segment() == nullptr && !needs_takeover_end();
+}
+
+// One node's restart makes every log need a better group at once.
 bool SegmentRoller::try_admit_roll() {
-  if (is_segment_full(replicator_.get_segments().back()) ||
-      replicator_.find_stalled_segment() != nullptr || needs_takeover_end()) {
+  if (!is_roll_optional()) {
     return true;
   }
-  permit_ = environment_.get_maintenance_limits().rolls.try_acquire_permit(kMaxOptionalRollCount);
+  permit_ = environment_.get_maintenance_limits().creations.try_acquire_permit(
+      has_dead_member(replicator_.get_segments().back()) ? 2 * kMaxOptionalRollCount
+                                                         : kMaxOptionalRollCount);
   if (!permit_ && !std::exchange(is_waiting_for_permit_, true)) {
     environment_.schedule_callback(kPermitPollInterval, [this] {
       is_waiting_for_permit_ = false;
@@ -135,7 +144,9 @@ void SegmentRoller::start_roll() {
       replicator_.find_stalled_segment() != nullptr || needs_takeover_end(),
       [this](const Result<OpenSegment>& segment) {
         segment.ok() ? open_segment(*segment) : finish_roll(kFailedRollDelay);
-      });
+      },
+      // An abandoned copy still takes its disk's time, so a disk that is behind would stay behind.
+      [this] { return is_roll_optional() && !has_dead_member(replicator_.get_segments().back()); });
 }
 
 void SegmentRoller::open_segment(const OpenSegment& segment) {

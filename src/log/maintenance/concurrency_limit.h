@@ -20,10 +20,11 @@ class ConcurrencyLimit {
   Permit token_ = std::make_shared<const char>();
 };
 
-// The disk work that the leaders of one process can postpone. Without a bound, many logs queue more
-// of it than the disks finish before it times out, and its retries keep the queues that long.
+// The disk work that the leaders of one process start besides appends. Without a bound, many logs
+// queue more of it than the disks finish before it times out, and its retries keep the queues that
+// long.
 struct MaintenanceLimits {
-  ConcurrencyLimit rolls;
+  ConcurrencyLimit creations;
   ConcurrencyLimit transfers;
 };
 

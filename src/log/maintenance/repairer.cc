@@ -13,7 +13,7 @@ constexpr Duration kPassDelay = std::chrono::milliseconds(200);  // Batches chan
 constexpr Duration kPassInterval = std::chrono::seconds(1);      // While repairs are outstanding.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(5);
 // Per process. A segment with one complete copy can use as many again.
-constexpr std::size_t kMaxTransferCount = 8;
+constexpr std::size_t kMaxTransferCount = 4;
 constexpr Duration kPermitPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxUnreadableDelay = std::chrono::seconds(16);
 
