@@ -8,5 +8,6 @@
   intervals and an audit timeout later than the damage. It is the one step that depends on time, and it releases only bytes that are still unreadable.
 - **Tests:** `PartStoreTest.RestartKeepsThePartsBehindACorruptRecordOfAnOpenFile`, `UnreadableFileIsDeletedOnlyOnceNoFeedIsDegraded`, and
   `PartServiceTest.UnreadableFileIsDeletedOnceItsPartsAreRestored`.
+  `RestartKnowsEveryPartAfterRandomDamageAndItsRepair` repeats damage, repair and a restart on real files.
 - **Cost:** one damaged byte copies up to 256 MiB on the local disk. No format changed.
 - **Not changed:** a log's copy still ends at its first invalid record, because a takeover relies on copies without gaps. Repair replaces it whole.

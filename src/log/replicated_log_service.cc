@@ -151,7 +151,7 @@ class ReplicatedLogService final : public LogService {
   Task<ReplicaStatus> get_replica_status() override {
     return call_on(executor_, [this] {
       const Replica& replica = replica_.get_replica();
-      const Status health = store_.check_health();
+      const Status health = store_.check_health() ? store_.check_progress() : store_.check_health();
       return ReplicaStatus{.problem = !health            ? health.error().message
                                       : store_.is_full() ? "the disk is full"
                                                          : "",

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <atomic>
 #include <cerrno>
 #include <fstream>
@@ -61,6 +63,23 @@ TEST_F(DiskDamageTest, OnlyCopyCountsAgainOnceItIsReadable) {
   std::filesystem::rename(path.parent_path() / "hidden", path);
 
   EXPECT_TRUE(wait_until_repaired());
+}
+
+// Expected to fail: repair deletes a copy only once the other copies have every record intact.
+TEST_F(DiskDamageTest, TwoCopiesThatAreCorruptInDifferentRecordsAreRepaired) {
+  options_.log.scrub_interval = 100ms;
+  start_cluster(2);
+  append_until(40);
+  const std::filesystem::path directory = cluster_->get_node(1).data_directory;
+  cluster_->stop_node(1);
+  corrupt_record(cluster_->get_node(0).data_directory, 1);
+  corrupt_record(directory, 2);
+  cluster_->start_node(1);
+
+  expect_records(0, 0, 40);
+  const bool is_repaired =
+      wait_until([&] { return stores_all_records(0, 40) && stores_all_records(1, 40); }, 6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
 }
 
 TEST_F(DiskDamageTest, TailIsConfirmedAlthoughAFailedSyncLeavesNoWriteQuorum) {

@@ -213,6 +213,9 @@ TEST_F(PartServiceTest, StalledDiskFailsLocalReadsAndItsPartsAreRestoredElsewher
               read.get_value().error().code == ErrorCode::kUnavailable);
   EXPECT_OK(read_part(node, frames_[0], node));
   EXPECT_TRUE(wait_until([&] { return count_parts(5) == 1; }));
+  EXPECT_THAT(
+      stalled_node.run_blocking(cluster_->get_log_node(node).logs->get_replica_status()).problem,
+      testing::HasSubstr("the disk is stalled"));
   const Result<FileDescriptor> writer = open_file(fifo_path, O_RDWR);
   cluster_.reset();
 }

@@ -11,6 +11,7 @@
 #include "storage/compaction_policy.h"
 #include "storage/read_fault.h"
 #include "storage/segment_format.h"
+#include "support/seeds.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {
@@ -398,6 +399,56 @@ TEST_F(PartStoreTest, UnreadableFileIsDeletedOnlyOnceNoFeedIsDegraded) {
   EXPECT_TRUE(std::filesystem::exists(get_file_path(0)));
   store_->release_damage(Clock::now(), {});
   EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
+}
+
+// Each round damages one page of a running store, scrubs, writes the parts that are no longer
+// listed as repair would, and restarts with the damage still present.
+TEST_F(PartStoreTest, RestartKnowsEveryPartAfterRandomDamageAndItsRepair) {
+  constexpr std::uint64_t kFramesPerRound = 6;
+  config_.spare_lifetime = {};  // A reused file would keep its read fault.
+  for (const std::uint64_t seed : list_seeds(6)) {
+    close_store();
+    std::filesystem::remove_all(config_.directory);
+    limits_.max_entry_bytes = seed % 2 == 0 ? 0 : UINT64_MAX;
+    reopen_store();
+    std::mt19937_64 random(seed);
+    for (std::uint64_t frame_end = kFramesPerRound; frame_end <= 72; frame_end += kFramesPerRound) {
+      write_frames(2, {frame_end - kFramesPerRound, frame_end});
+      const std::vector<SegmentInfo> files = segments_->list_part_files();
+      const SegmentInfo& file = files[random() % files.size()];
+      const std::uint64_t end = kPageSize + file.byte_count;
+      const std::uint64_t offset = std::array<std::uint64_t, 4>{
+          40, random() % end, end - 50, round_up(end, kPageSize)}[random() % 4];
+      const bool is_read_error = random() % 2 == 0;
+      // The link keeps the inode from being reused after compaction has deleted the file.
+      const std::filesystem::path path = config_.directory / fmt::format("link-{}", frame_end);
+      std::error_code error;
+      std::filesystem::create_hard_link(config_.directory / format_segment_name(file.id), path,
+                                        error);
+      // The last page of an open file is written again, which repairs a sector.
+      const bool is_final = file.is_closed || offset + kPageSize < end;
+      std::optional<ScopedReadFault> fault;
+      if (!error && is_final && is_read_error) {
+        fault.emplace(path, OffsetRange{offset, offset + 1});
+      } else if (!error && is_final) {
+        corrupt_file(path, static_cast<std::streamoff>(offset));
+      }
+      scrub_parts();
+      for (FeedId feed = 0; feed < 2; ++feed) {
+        const PartPin pin = pin_parts(feed, {0, UINT64_MAX});
+        for (std::uint64_t frame = 0; frame < frame_end; ++frame) {
+          PartInfo info = make_info(feed, frame, frame % 4 == 0 ? 70'000 : 9'000);
+          info.is_relocated = true;
+          if (store_->list_parts(feed, {info.id.valid_begin, info.valid_end}).empty()) {
+            ASSERT_OK(write_part(info));
+          }
+        }
+      }
+      reopen_store();
+      ASSERT_EQ(verify_parts(0) + verify_parts(1), 2 * frame_end)
+          << "seed=" << seed << " frame_end=" << frame_end << " offset=" << offset;
+    }
+  }
 }
 
 TEST_F(PartStoreTest, LackOfDescriptorsIsNeitherDamageNorADiskFailure) {
