@@ -77,6 +77,17 @@ Result<InputKind> detect_kind(const std::string& name) {
 }
 
 Result<std::unique_ptr<ByteSource>> open_byte_source(const Input& input, const StopFlag& stop) {
+  if (input.open_error) {
+    return *input.open_error;
+  }
+  if (input.listed_file) {
+    FileDescriptor descriptor(fcntl(input.listed_file->descriptor.get(), F_DUPFD_CLOEXEC, 0));
+    if (descriptor.get() < 0 || lseek(descriptor.get(), 0, SEEK_SET) < 0) {
+      return make_system_error(errno, "open");
+    }
+    return make_descriptor_source(std::move(descriptor), stop, input.may_grow,
+                                  input.listed_file->head);
+  }
   FileDescriptor descriptor(input.name == "-" ? dup(STDIN_FILENO)
                                               : open(input.name.c_str(), O_RDONLY | O_CLOEXEC));
   if (descriptor.get() < 0) {
@@ -175,6 +186,10 @@ Result<std::unique_ptr<HeaderSource>> Input::open_source(const StopFlag& stop,
     return prefix_error(get_display_name(), source.error());
   }
   return std::make_unique<NamedSource>(get_display_name(), std::move(*source));
+}
+
+Result<FileStatus> Input::read_status() const {
+  return listed_file ? read_file_status(listed_file->descriptor.get()) : read_file_status(name);
 }
 
 bool Input::is_regular_file() const {

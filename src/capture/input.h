@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "capture/files/file_status.h"
 #include "capture/ip_address.h"
 #include "capture/stream_source.h"
 
@@ -32,6 +33,11 @@ struct InputSettings {
   std::vector<IpNetwork> senders;  // See open_udp_listener().
 };
 
+struct ListedFile {
+  FileDescriptor descriptor;
+  std::string head;  // Of read_file_head().
+};
+
 // An input as a user names it.
 struct Input {
   // `name` is "-", "udp://[address]:port", a path or, if no such path exists, a network interface.
@@ -42,6 +48,9 @@ struct Input {
   // `stop` must outlive the source. Errors, including the source's, begin with the input's name.
   [[nodiscard]] Result<std::unique_ptr<HeaderSource>> open_source(const StopFlag& stop,
                                                                   ChecksumOrder order) const;
+
+  // Requires InputKind::kFile.
+  Result<FileStatus> read_status() const;
 
   // Includes standard input that is redirected from a file.
   [[nodiscard]] bool is_regular_file() const;
@@ -61,6 +70,14 @@ struct Input {
   std::vector<IpNetwork> senders;
   // If set, a regular file continues after its current end for as long as this returns true.
   std::function<bool()> may_grow;
+  // If set, the file that had the name when it was listed.
+  std::shared_ptr<const ListedFile> listed_file;
+  // If set, opening the input fails with it.
+  std::optional<Error> open_error;
+  // If not 0, the input is from a directory, and every file that sorts before it and has at most
+  // this FileStatus::change_time was an earlier input.
+  std::int64_t listing_change_time = 0;
+  bool is_first_followed = false;  // The oldest capture of a followed directory at the start.
 };
 
 }  // namespace trafmat

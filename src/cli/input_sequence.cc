@@ -25,7 +25,7 @@ Result<InputSequence> InputSequence::create(const std::vector<std::string>& name
         names.size() != 1 || !std::filesystem::is_directory(names.front(), ignored)) {
       return make_error(ErrorCode::kInvalidArgument, "--follow requires one directory as INPUT");
     }
-    sequence.follower_.emplace(names.front(), settings);
+    sequence.follower_ = std::make_unique<DirectoryFollower>(names.front(), settings);
     return sequence;
   }
   TRAFMAT_ASSIGN(sequence.inputs_, resolve_inputs(names, settings));
@@ -48,6 +48,7 @@ Status InputSequence::collect_inputs(
     TRAFMAT_ASSIGN(FeedWriterConfig config, make_config(input));
     Status status = collector.collect_input(input, std::move(config), token);
     reports_.push_back(collector.get_status().current);
+    reports_.back().input.listed_file.reset();  // Closes the file.
     return status;
   };
   for (const Input& input : inputs_) {
@@ -72,7 +73,7 @@ Status InputSequence::collect_inputs(
     if (!is_caused_by_file(status.error()) || !status.error().message.starts_with(input->name)) {
       return status;
     }
-    if (status.error().code == ErrorCode::kNotFound && follower_->find_successor(input->name)) {
+    if (follower_->defer_to_original()) {
       continue;
     }
     fmt::print(stderr,

@@ -2,10 +2,11 @@
 
 #include <deque>
 #include <functional>
-#include <optional>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "capture/directory_follower.h"
 #include "capture/input_list.h"
 #include "client/input_collector.h"
 
@@ -32,7 +33,7 @@ class InputSequence {
 
  private:
   std::vector<Input> inputs_;
-  std::optional<DirectoryFollower> follower_;
+  std::unique_ptr<DirectoryFollower> follower_;
   std::deque<InputReport> reports_;
 };
 

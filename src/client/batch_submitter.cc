@@ -39,6 +39,9 @@ Status BatchSubmitter::add_read(std::span<const PacketHeader> headers,
 
 Status BatchSubmitter::finish_input() {
   following_loss_ += resampler_.take_loss();
+  if (options_.advance_cursor && !following_loss_.is_empty()) {
+    cursor_ = options_.advance_cursor({});  // It records that loss.
+  }
   if (held_headers_.empty() && !following_loss_.is_empty()) {
     held_headers_.push_back(kLossMarker);
   }

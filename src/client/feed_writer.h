@@ -54,12 +54,14 @@ struct FeedWriterConfig {
 };
 
 struct FeedWriterStatus {
-  bool is_open = false;  // Whether the session has opened, which sets the next four fields.
+  bool is_open = false;  // Whether the session has opened, which sets the next five fields.
   // Where the feed ended at that time.
   std::uint64_t first_sequence = 0;
   std::uint64_t first_valid_offset = 0;
   // The last committed cursors of earlier inputs that share an alias, newest first.
   std::vector<std::string> input_cursors;
+  // See OpenSessionResponse::omitted_inputs_time.
+  std::int64_t omitted_inputs_time = 0;
   // Cursors reach the log, so a content digest in one must be keyed with this secret.
   std::string cursor_key;
   // Of the newest packets in the spool or else in the feed, before this writer's.
@@ -92,7 +94,7 @@ class FeedWriter {
   // Submits `headers`, 1 to kMaxBatchHeaderCount PacketHeader records, without copying them.
   // A writer that has the key aggregates them on the calling thread.
   // Returns kOverloaded, retaining nothing, if the buffer is full, or the permanent failure.
-  // `input_cursor` describes the input's position after the batch in at most 64 bytes.
+  // `input_cursor` describes the input's position after the batch in at most kMaxInputCursorBytes.
   virtual Status try_submit_batch(const SharedBytes& headers,
                                   std::string_view input_cursor = {}) = 0;
 

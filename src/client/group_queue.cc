@@ -158,6 +158,7 @@ Task<Status> GroupQueue::open_session(std::unique_ptr<LeaderChannel> channel) {
     fields.first_sequence = session.next_sequence();
     fields.first_valid_offset = session.next_valid_offset();
     fields.input_cursors.assign(session.input_cursors().begin(), session.input_cursors().end());
+    fields.omitted_inputs_time = session.omitted_inputs_time();
     fields.cursor_key = session.cursor_key();
     if (fields.recovered_header_count == 0) {
       fields.earlier_sampling_rate = std::max(session.sampling_rate(), 1u);

@@ -1,12 +1,11 @@
 #include "client/input_aliases.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
 #include <xxh_x86dispatch.h>
 
-#include <cerrno>
 #include <filesystem>
 #include <random>
+
+#include "capture/files/file_status.h"
 
 namespace trafmat {
 namespace {
@@ -15,21 +14,27 @@ std::uint64_t hash_alias(const Input& input, std::string_view text) {
   return XXH3_64bits_withSeed(text.data(), text.size(), static_cast<XXH64_hash_t>(input.format));
 }
 
-Result<std::vector<std::uint64_t>> compute_file_aliases(const Input& input) {
-  struct statx status{};
-  if (statx(AT_FDCWD, input.name.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
-    return make_system_error(errno, input.name);
-  }
-  // An open file that was deleted has no path, and gets the alias of the empty path.
+struct FileAliases {
+  std::uint64_t path = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t directory = 0;
+};
+
+std::string get_directory(const std::string& path) {
+  return std::filesystem::path(path).remove_filename() / ".";
+}
+
+std::uint64_t hash_path(const Input& input, const std::string& path) {
   std::error_code ignored;
-  const std::string path = std::filesystem::canonical(input.name, ignored);
-  // File systems give a deleted file's inode number to the next new file.
-  const statx_timestamp birth_time =
-      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp{};
-  const std::string inode =
-      fmt::format("{}:{}:{}:{}.{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
-                  birth_time.tv_sec, birth_time.tv_nsec);
-  return std::vector{hash_alias(input, remove_compression_suffix(path)), hash_alias(input, inode)};
+  return hash_alias(
+      input, remove_compression_suffix(std::filesystem::weakly_canonical(path, ignored).string()));
+}
+
+Result<FileAliases> compute_file_aliases(const Input& input) {
+  TRAFMAT_ASSIGN(const FileStatus file, input.read_status());
+  TRAFMAT_ASSIGN(const FileStatus directory, read_file_status(get_directory(input.name)));
+  return FileAliases{hash_path(input, input.name), hash_alias(input, file.id.format_text()),
+                     hash_alias(input, directory.id.format_text())};
 }
 
 // Release 0.1.0 hashed the timestamp's bits, which depend on the file's format. These are the
@@ -48,34 +53,68 @@ std::vector<std::uint64_t> compute_version_1_aliases(const Input& input, Capture
 
 }  // namespace
 
-Status set_input_aliases(const Input& input, CaptureTime first_timestamp,
-                         const InputStatistics& statistics, FeedWriterConfig& config) {
-  if (first_timestamp != 0) {
+Result<InputOrigin> set_input_aliases(const Input& input,
+                                      std::optional<CaptureTime> first_timestamp,
+                                      const InputStatistics& statistics, FeedWriterConfig& config) {
+  FileAliases file;
+  if (input.kind == InputKind::kFile) {
+    TRAFMAT_ASSIGN(file, compute_file_aliases(input));
+    config.input_aliases = {file.path, file.inode, file.directory};
+  }
+  if (first_timestamp) {
+    // A file whose first timestamp is 0 can have been recorded as one without timestamps.
+    config.lookup_aliases =
+        *first_timestamp == 0
+            ? std::vector{file.path, file.inode}
+            : compute_version_1_aliases(input, *first_timestamp, statistics.first_timestamp);
     // The leader replaces the position of the previous input if all aliases are equal.
     std::random_device entropy;
     config.input_aliases = {hash_alias(input, "capture"),
-                            hash_alias(input, fmt::format("capture from {}", first_timestamp)),
+                            hash_alias(input, fmt::format("capture from {}", *first_timestamp)),
                             std::uniform_int_distribution<std::uint64_t>()(entropy)};
-    config.lookup_aliases =
-        compute_version_1_aliases(input, first_timestamp, statistics.first_timestamp);
-  } else if (input.kind == InputKind::kFile) {
-    TRAFMAT_ASSIGN(config.input_aliases, compute_file_aliases(input));
   }
   // Only these can be an earlier file of a reused alias. Another would match it by chance.
-  config.includes_replaced_inputs = statistics.is_compressed || first_timestamp != 0;
-  return {};
+  config.includes_replaced_inputs = statistics.is_compressed || first_timestamp;
+  return InputOrigin{.path_id = static_cast<std::uint32_t>(file.path),
+                     .inode_id = static_cast<std::uint32_t>(file.inode),
+                     .directory_id = static_cast<std::uint32_t>(file.directory),
+                     .is_compressed = statistics.is_compressed ? 1U : 0U,
+                     .listing_change_time = input.listing_change_time};
 }
 
-std::vector<std::uint64_t> compute_failure_aliases(const Input& input,
-                                                   const InputStatistics& statistics,
-                                                   const Error& error) {
-  const Result<std::vector<std::uint64_t>> aliases = compute_file_aliases(input);
-  if (!aliases.ok()) {
-    return {};
+std::optional<std::string> find_origin_file(const Input& input, const InputOrigin& origin,
+                                            bool matches_path) {
+  const Result<std::vector<std::string>> paths = list_regular_files(get_directory(input.name));
+  if (!paths.ok()) {
+    return std::nullopt;
   }
-  // A ring of files reuses inodes, but not timestamps.
-  return {hash_alias(input, fmt::format("failure of {} from {}: {}", aliases->back(),
-                                        statistics.first_timestamp, error.message))};
+  for (const std::string& path : *paths) {
+    const Result<FileStatus> status = read_file_status(path);
+    if ((status.ok() && static_cast<std::uint32_t>(hash_alias(input, status->id.format_text())) ==
+                            origin.inode_id) ||
+        (matches_path && static_cast<std::uint32_t>(hash_path(input, path)) == origin.path_id)) {
+      return path;
+    }
+  }
+  return std::nullopt;
+}
+
+void set_failure_aliases(const Input& input, const InputStatistics& statistics, const Error& error,
+                         FeedWriterConfig& config) {
+  const Result<FileAliases> file = compute_file_aliases(input);
+  if (!file.ok() || error.code == ErrorCode::kNotFound) {
+    return;
+  }
+  // A ring of files reuses inodes and paths, but not timestamps.
+  const auto hash_failure = [&](std::uint64_t file_alias, std::string_view message) {
+    return hash_alias(input, fmt::format("failure of {} from {}: {}", file_alias,
+                                         statistics.first_timestamp, message));
+  };
+  const std::string_view cause = std::string_view(error.message).substr(input.name.size());
+  config.input_aliases = {hash_failure(statistics.first_timestamp != 0 ? 0 : file->inode, cause)};
+  config.lookup_aliases = {hash_failure(file->inode, error.message)};  // As of release 0.2.0.
+  (find_compression_by_suffix(input.name) != nullptr ? config.lookup_aliases : config.input_aliases)
+      .push_back(hash_failure(file->path, cause));
 }
 
 }  // namespace trafmat

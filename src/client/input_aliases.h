@@ -1,25 +1,34 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <optional>
+#include <string>
 
 #include "capture/input.h"
 #include "client/feed_writer.h"
+#include "client/input_cursor.h"
 
 namespace trafmat {
 
-// Sets the aliases of `config`, by which the feed's leader finds the positions of earlier inputs.
-// A shared alias makes two inputs candidates for having the same packets; their cursors decide.
+// Sets the aliases of `config`, by which the feed's leader finds the positions of earlier inputs,
+// and returns the input's origin. A shared alias makes two inputs candidates for having the same
+// packets; their cursors decide.
 //
 // A capture with a `first_timestamp` shares an alias with every capture of its format, and one with
 // those that begin at the same time. Any other regular file has the aliases of its canonical path,
-// less a compression suffix, and of its inode. Any other stream has none.
-Status set_input_aliases(const Input& input, CaptureTime first_timestamp,
-                         const InputStatistics& statistics, FeedWriterConfig& config);
+// less a compression suffix, of its inode and of its directory. Any other stream has none.
+Result<InputOrigin> set_input_aliases(const Input& input,
+                                      std::optional<CaptureTime> first_timestamp,
+                                      const InputStatistics& statistics, FeedWriterConfig& config);
 
-// Returns an alias of `error` in this file, or none if the file no longer exists.
-[[nodiscard]] std::vector<std::uint64_t> compute_failure_aliases(const Input& input,
-                                                                 const InputStatistics& statistics,
-                                                                 const Error& error);
+// Returns the path of a file in the directory of `input` that has the inode of `origin` or, with
+// `matches_path`, its path.
+[[nodiscard]] std::optional<std::string> find_origin_file(const Input& input,
+                                                          const InputOrigin& origin,
+                                                          bool matches_path);
+
+// Sets the aliases of `error` in this file, under any name. Sets none if the file no longer exists.
+void set_failure_aliases(const Input& input, const InputStatistics& statistics, const Error& error,
+                         FeedWriterConfig& config);
 
 }  // namespace trafmat

@@ -42,7 +42,7 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
 Status InputCollector::record_unread_packets(const Error& error, FeedWriterConfig config,
                                              const Token& token) {
   config.spool_directory.clear();
-  config.input_aliases = compute_failure_aliases(input_, get_status().current.statistics, error);
+  set_failure_aliases(input_, get_status().current.statistics, error, config);
   TRAFMAT_TRY(open_writer(std::move(config), token));
   if (!writer_->get_status().input_cursors.empty()) {
     return {};
@@ -99,11 +99,7 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   if (!keeps_session) {
     TRAFMAT_TRY(open_writer(std::move(config), token));
   }
-  FeedWriterStatus session = writer_->get_status();
-  if (replays_ || !has_aliases_) {
-    session.input_cursors.clear();
-  }
-  resumer_->start_resuming(session);
+  resumer_->start_resuming(writer_->get_status(), replays_ || !has_aliases_);
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <xxh_x86dispatch.h>
 
 #include <algorithm>
+#include <type_traits>
 
 namespace trafmat {
 namespace {
@@ -10,24 +11,31 @@ namespace {
 // Version 1: the version byte, an 8-byte header count, a 16-byte digest and the prefix digests.
 // Version 2: the version byte, a 7-byte header count, an 8-byte digest, the first and the last
 // timestamp, the tail digests and the prefix digests.
-constexpr char kUntimedVersion = 1;
-constexpr char kTimedVersion = 2;
-constexpr std::size_t kUntimedFixedBytes = 25;
-constexpr std::size_t kTimedFixedBytes = 40;
-constexpr std::size_t kTimedCountBytes = 7;
-constexpr std::size_t kTimedDigestBytes = 8;
+// Version 3: the version byte, the count and the digest of version 1, one byte that tells whether
+// there are timestamps, the fields of visit_version_3_fields() and the prefix digests.
+constexpr std::size_t kVersion2CountBytes = 7;
+constexpr std::size_t kVersion2DigestBytes = 8;
 constexpr std::size_t kPrefixDigestBytes = 4;
 constexpr std::uint64_t kPrefixRatio = 16;
 constexpr std::uint64_t kMaxPrefixCount = std::uint64_t{1} << 20;
 
 template <typename T>
 void append_field(const T& field, std::string& output, std::size_t size = sizeof(T)) {
+  static_assert(std::has_unique_object_representations_v<T>);
   output.append(reinterpret_cast<const char*>(&field), size);
 }
 
-template <typename T>
-void take_field(std::string_view& input, T& field, std::size_t size = sizeof(T)) {
-  input.remove_prefix(input.copy(reinterpret_cast<char*>(&field), size));
+void visit_version_3_fields(auto& position, const auto& visit) {
+  visit(position.origin);
+  visit(position.distinct_tail_count);
+  visit(position.leading_loss);
+  visit(position.trailing_loss);
+  if (position.profile) {
+    visit(*position.profile);
+    visit(position.tail_digests);
+    visit(position.head_anchor);
+    visit(position.tail_anchors);
+  }
 }
 
 AesKey encrypt_hash(const AnonymizationKey& key, XXH128_hash_t hash) {
@@ -40,49 +48,62 @@ AesKey encrypt_hash(const AnonymizationKey& key, XXH128_hash_t hash) {
 template <typename T, std::size_t Size>
 void shift_in(std::span<const T> values, std::array<T, Size>& tail) {
   values = values.last(std::min(values.size(), Size));
-  std::ranges::copy(values, std::copy(tail.begin() + values.size(), tail.end(), tail.begin()));
+  std::ranges::copy(values, std::shift_left(tail.begin(), tail.end(), std::ssize(values)));
 }
 
 }  // namespace
 
+std::uint32_t compute_header_digest(const AnonymizationKey& key, const PacketHeader& header) {
+  return load_unaligned<std::uint32_t>(
+      encrypt_hash(key, XXH3_128bits(&header, sizeof(header))).data());
+}
+
 std::optional<InputPosition> InputPosition::parse_bytes(std::string_view serialized) {
-  const bool is_timed = serialized.starts_with(kTimedVersion);
-  if (serialized.size() < (is_timed ? kTimedFixedBytes : kUntimedFixedBytes) ||
-      (!is_timed && serialized[0] != kUntimedVersion)) {
-    return std::nullopt;
-  }
-  serialized.remove_prefix(1);
+  bool is_complete = true;
+  const auto take_bytes = [&](void* field, std::size_t size) {
+    is_complete &= serialized.size() >= size;
+    serialized.remove_prefix(serialized.copy(static_cast<char*>(field), size));
+  };
+  const auto take_field = [&](auto& field) { take_bytes(&field, sizeof(field)); };
   InputPosition position;
-  take_field(serialized, position.header_count,
-             is_timed ? kTimedCountBytes : sizeof(std::uint64_t));
-  position.digest = serialized.substr(0, is_timed ? kTimedDigestBytes : sizeof(AesKey));
-  serialized.remove_prefix(position.digest.size());
-  if (is_timed) {
-    take_field(serialized, position.first_timestamp);
-    take_field(serialized, position.last_timestamp);
-    take_field(serialized, position.tail_digests);
+  take_field(position.version);
+  const bool is_version_2 = position.version == 2;
+  take_bytes(&position.header_count, is_version_2 ? kVersion2CountBytes : sizeof(std::uint64_t));
+  position.digest.resize(is_version_2 ? kVersion2DigestBytes : sizeof(AesKey));
+  take_bytes(position.digest.data(), position.digest.size());
+  if (is_version_2) {
+    CaptureProfile& profile = position.profile.emplace();
+    take_field(profile.first_timestamp);
+    take_field(profile.last_timestamp);
+    take_field(position.tail_digests);
+    const auto [begin, end] = std::minmax(profile.first_timestamp, profile.last_timestamp);
+    profile.ranges.front() = {begin, end};
+  } else if (position.version == kVersion) {
+    std::uint8_t has_timestamps = 0;
+    take_field(has_timestamps);
+    if (has_timestamps != 0) {
+      position.profile.emplace();
+    }
+    visit_version_3_fields(position, take_field);
   }
   position.prefix_digests = serialized;
-  return position.has_timestamps() == is_timed ? std::optional(position) : std::nullopt;
+  is_complete &= position.header_count == 0 || serialized.size() >= kPrefixDigestBytes;
+  return is_complete && position.version >= 1 && position.version <= kVersion
+             ? std::optional(position)
+             : std::nullopt;
 }
 
 std::string InputPosition::serialize() const {
-  std::string serialized(1, has_timestamps() ? kTimedVersion : kUntimedVersion);
-  if (!has_timestamps()) {
-    append_field(header_count, serialized);
-    return serialized + digest + prefix_digests;
-  }
-  append_field(header_count, serialized, kTimedCountBytes);
-  serialized += digest.substr(0, kTimedDigestBytes);
-  append_field(first_timestamp, serialized);
-  append_field(last_timestamp, serialized);
-  append_field(tail_digests, serialized);
+  std::string serialized(1, kVersion);
+  append_field(header_count, serialized);
+  serialized += digest;
+  append_field(static_cast<std::uint8_t>(profile.has_value()), serialized);
+  visit_version_3_fields(*this, [&](const auto& field) { append_field(field, serialized); });
   return serialized + prefix_digests;
 }
 
-bool InputPosition::has_same_first_header(const InputPosition& other) const {
-  return prefix_digests.substr(0, kPrefixDigestBytes) ==
-         other.prefix_digests.substr(0, kPrefixDigestBytes);
+std::uint32_t InputPosition::get_first_header_digest() const {
+  return load_unaligned<std::uint32_t>(as_byte_span(prefix_digests).data());
 }
 
 bool InputPosition::may_precede(const InputPosition& other) const {
@@ -96,11 +117,18 @@ bool InputPosition::has_same_headers(const InputPosition& other) const {
 
 void PacketTail::advance_past(std::span<const PacketHeader> headers,
                               std::span<const CaptureTime> timestamps) {
-  if (!timestamps.empty()) {
-    packet_count_ += headers.size();
-    shift_in(headers, headers_);
-    shift_in(timestamps, timestamps_);
+  packet_count_ += headers.size();
+  shift_in(headers, headers_);
+  shift_in(timestamps, timestamps_);
+}
+
+std::uint8_t PacketTail::count_distinct_headers() const {
+  const auto headers = std::span(headers_).last(std::min(packet_count_, headers_.size()));
+  std::uint8_t count = 0;
+  for (auto header = headers.begin(); header != headers.end(); ++header) {
+    count += std::find(headers.begin(), header, *header) == header ? 1 : 0;
   }
+  return count;
 }
 
 std::uint32_t PacketTail::compute_digest(const AnonymizationKey& key,
@@ -113,21 +141,19 @@ std::uint32_t PacketTail::compute_digest(const AnonymizationKey& key,
   return load_unaligned<std::uint32_t>(encrypt_hash(key, hash).data());
 }
 
-bool PacketTail::is_tail_of(const AnonymizationKey& key, const InputPosition& position) const {
-  const std::size_t index =
-      std::min(packet_count_, position.header_count) >= kTailPacketCounts.back() ? 1 : 0;
-  return get_last_timestamp() == position.last_timestamp &&
-         compute_digest(key, kTailPacketCounts[index]) == position.tail_digests[index];
-}
-
 InputCursor::InputCursor(const AnonymizationKey& key) : key_(key), hash_state_(XXH3_createState()) {
   TRAFMAT_CHECK(XXH3_128bits_reset(hash_state_.get()) == XXH_OK);
 }
 
 void InputCursor::advance_past(std::span<const PacketHeader> headers,
                                std::span<const CaptureTime> timestamps) {
-  if (position_.header_count == 0 && !timestamps.empty()) {
-    position_.first_timestamp = timestamps.front();
+  if (!timestamps.empty()) {
+    if (!position_.profile) {
+      position_.profile.emplace();
+      first_packet_ = last_packet_ = {headers.front(), timestamps.front()};
+    }
+    position_.profile->add_timestamps(timestamps, position_.header_count);
+    update_anchors(headers, timestamps);
   }
   tail_.advance_past(headers, timestamps);
   while (!headers.empty()) {
@@ -147,12 +173,43 @@ void InputCursor::advance_past(std::span<const PacketHeader> headers,
 InputPosition InputCursor::compute_position() const {
   InputPosition position = position_;
   append_field(compute_digest(), position.digest);
-  if (position.has_timestamps()) {
-    position.last_timestamp = tail_.get_last_timestamp();
+  position.distinct_tail_count = tail_.count_distinct_headers();
+  if (position.profile) {
     std::ranges::transform(kTailPacketCounts, position.tail_digests.begin(),
                            [&](std::size_t count) { return tail_.compute_digest(key_, count); });
+    position.tail_anchors = {make_anchor(last_packet_),
+                             recent_packet_ ? make_anchor(*recent_packet_) : PacketAnchor{}};
   }
   return position;
+}
+
+void InputCursor::update_anchors(std::span<const PacketHeader> headers,
+                                 std::span<const CaptureTime> timestamps) {
+  const auto get_packet = [&](std::size_t index) {
+    return Packet{headers[index], timestamps[index]};
+  };
+  for (std::size_t index = 0; position_.head_anchor.is_set == 0 && index < headers.size();
+       ++index) {
+    if (get_packet(index).differs_from(first_packet_)) {
+      position_.head_anchor = make_anchor(get_packet(index));
+    }
+  }
+  const Packet previous = std::exchange(last_packet_, get_packet(headers.size() - 1));
+  for (std::size_t index = headers.size(); index-- > 0;) {
+    if (get_packet(index).differs_from(last_packet_)) {
+      recent_packet_ = get_packet(index);
+      return;
+    }
+  }
+  if (previous.differs_from(last_packet_)) {
+    recent_packet_ = previous;
+  } else if (recent_packet_ && !recent_packet_->differs_from(last_packet_)) {
+    recent_packet_.reset();
+  }
+}
+
+PacketAnchor InputCursor::make_anchor(const Packet& packet) const {
+  return {packet.timestamp, compute_header_digest(key_, packet.header), 1};
 }
 
 AesKey InputCursor::compute_digest() const {

@@ -9,8 +9,9 @@
 #include <string_view>
 
 #include "anonymize/key.h"
-#include "capture/decoding/captured_packet.h"
+#include "client/capture_profile.h"
 #include "common/packet_header.h"
+#include "common/packet_loss.h"
 
 struct XXH3_state_s;
 
@@ -19,47 +20,81 @@ namespace trafmat {
 // The numbers of last packets that a position has a digest of.
 inline constexpr std::array<std::size_t, 2> kTailPacketCounts = {2, 32};
 
+// Where an input was read from. Input cursors store its bytes.
+struct InputOrigin {
+  // Hashes of the file's path less a compression suffix, of its inode, and of its directory's
+  // inode. 0 for a stream.
+  std::uint32_t path_id = 0;
+  std::uint32_t inode_id = 0;
+  std::uint32_t directory_id = 0;
+  std::uint32_t is_compressed = 0;
+  // Input::listing_change_time.
+  std::int64_t listing_change_time = 0;
+  // The greatest timestamp of the captures that the feed got before this input.
+  CaptureTime earlier_max_time = 0;
+};
+
+// One packet of a capture, by which it is found among other packets.
+struct PacketAnchor {
+  CaptureTime timestamp = 0;
+  std::uint32_t header_digest = 0;
+  std::uint32_t is_set = 0;
+};
+
+[[nodiscard]] std::uint32_t compute_header_digest(const AnonymizationKey& key,
+                                                  const PacketHeader& header);
+
 // A position in an input, as a feed's log records it. Every digest is keyed, because an unkeyed one
 // would let a reader of the log confirm guesses of real addresses.
 struct InputPosition {
-  // Returns nullopt unless `serialized` is a result of serialize().
+  static constexpr char kVersion = 3;
+
+  // Returns nullopt unless `serialized` is a result of serialize(), of this or an earlier version.
   static std::optional<InputPosition> parse_bytes(std::string_view serialized);
 
-  // Returns at most 64 bytes: version 2 with timestamps, and otherwise version 1.
+  // Returns at most kMaxInputCursorBytes, in kVersion.
   [[nodiscard]] std::string serialize() const;
 
-  [[nodiscard]] bool has_timestamps() const { return first_timestamp != 0; }
-  // A time range with less than a packet per minute spans separate captures or a step of the clock,
-  // and says nothing about the time between.
-  [[nodiscard]] bool has_continuous_range() const {
-    return has_timestamps() &&
-           (last_timestamp - first_timestamp) / header_count < 60 * kMicrosecondsPerSecond;
-  }
-  [[nodiscard]] bool has_same_first_header(const InputPosition& other) const;
+  // Of compute_header_digest(). Requires a header.
+  [[nodiscard]] std::uint32_t get_first_header_digest() const;
   // Returns whether `other` is a later position, and no digest shows that it is in another input.
   [[nodiscard]] bool may_precede(const InputPosition& other) const;
   [[nodiscard]] bool has_same_headers(const InputPosition& other) const;
+  // Whether the last headers vary too much to recur by chance, as those of a burst would.
+  [[nodiscard]] bool has_diverse_tail() const { return distinct_tail_count >= 8; }
 
+  char version = kVersion;
   std::uint64_t header_count = 0;
   std::string digest;          // Of all headers before the position.
   std::string prefix_digests;  // Short ones of the first 1, 16, 256, ..., 2^20 of them.
-  CaptureTime first_timestamp = 0;
-  CaptureTime last_timestamp = 0;
+
+  // Since version 2, if the input has timestamps. Version 2 has only the first and the last one.
+  std::optional<CaptureProfile> profile;
   // Of the last kTailPacketCounts headers and their timestamps.
   std::array<std::uint32_t, kTailPacketCounts.size()> tail_digests{};
+
+  // Since version 3.
+  InputOrigin origin;
+  std::uint8_t distinct_tail_count = 0;  // The different ones among the last 32 headers.
+  // The losses that the feed has from before the first header, and from after the position.
+  PacketLoss leading_loss;
+  PacketLoss trailing_loss;
+  // With timestamps: the first packet that differs from the first in both header and timestamp,
+  // the last packet, and a recent one that differs from the last in both.
+  PacketAnchor head_anchor;
+  std::array<PacketAnchor, 2> tail_anchors;
 };
 
 // The last packets before a position.
 class PacketTail {
  public:
-  // `timestamps` has one element per header.
+  // `timestamps` is empty, or has one element per header.
   void advance_past(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
 
-  [[nodiscard]] CaptureTime get_last_timestamp() const { return timestamps_.back(); }
+  [[nodiscard]] std::uint64_t get_packet_count() const { return packet_count_; }
+  [[nodiscard]] std::uint8_t count_distinct_headers() const;
   [[nodiscard]] std::uint32_t compute_digest(const AnonymizationKey& key,
                                              std::size_t packet_count) const;
-  // Returns whether `position` ends with these packets, by the longest digest that both have.
-  [[nodiscard]] bool is_tail_of(const AnonymizationKey& key, const InputPosition& position) const;
 
  private:
   std::uint64_t packet_count_ = 0;
@@ -67,17 +102,22 @@ class PacketTail {
   std::array<CaptureTime, kTailPacketCounts.back()> timestamps_{};
 };
 
-// Computes the position after the headers that it is given, however they are divided among calls.
+// Computes the position after the headers that it is given. Only the choice of tail_anchors depends
+// on how they are divided among calls.
 class InputCursor {
  public:
   // Starts at the first header.
   explicit InputCursor(const AnonymizationKey& key);
 
-  // `timestamps` is empty, or has one element per header.
+  // `timestamps` is empty in every call, or has one element per header.
   void advance_past(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
 
   [[nodiscard]] std::uint64_t get_header_count() const { return position_.header_count; }
+  [[nodiscard]] const std::optional<CaptureProfile>& get_profile() const {
+    return position_.profile;
+  }
   [[nodiscard]] const PacketTail& get_tail() const { return tail_; }
+  // Without an origin and losses.
   [[nodiscard]] InputPosition compute_position() const;
 
  private:
@@ -85,12 +125,27 @@ class InputCursor {
     void operator()(XXH3_state_s* state) const;
   };
 
+  struct Packet {
+    [[nodiscard]] bool differs_from(const Packet& other) const {
+      return header != other.header && timestamp != other.timestamp;
+    }
+
+    PacketHeader header{};
+    CaptureTime timestamp = 0;
+  };
+
+  void update_anchors(std::span<const PacketHeader> headers,
+                      std::span<const CaptureTime> timestamps);
+  [[nodiscard]] PacketAnchor make_anchor(const Packet& packet) const;
   [[nodiscard]] AesKey compute_digest() const;
 
   AnonymizationKey key_;
   std::unique_ptr<XXH3_state_s, HashStateDeleter> hash_state_;
   InputPosition position_;  // Without the digests that compute_position() adds.
   PacketTail tail_;
+  Packet first_packet_;
+  Packet last_packet_;
+  std::optional<Packet> recent_packet_;  // Differs from last_packet_.
   std::uint64_t next_prefix_count_ = 1;
 };
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,27 +12,44 @@ namespace trafmat {
 
 // Finds how many of an input's next packets a feed has from earlier inputs. Those are the packets
 // of an earlier input that begins here, or those up to the last packets of one that began before.
-// Performs no I/O.
+// A match that two consecutive files of one capture could also produce does not count. Performs no
+// I/O.
 class InputMatcher {
  public:
+  using Positions = std::vector<const InputPosition*>;
+
+  struct Match {
+    const InputPosition* end = nullptr;
+    std::uint64_t packet_count = 0;
+    bool is_whole = false;  // Whether the earlier input begins at the first compared packet.
+  };
+
   struct Outcome {
-    std::uint64_t committed_count = 0;
+    std::vector<Match> matches;
+    std::uint64_t committed_count = 0;  // Of the longest match.
     std::uint64_t compared_count = 0;
-    // If not 0, the input ended within an earlier one that begins alike and has this many packets.
-    std::uint64_t longer_input_count = 0;
+    // If set, the input ended within this earlier one, which begins alike.
+    const InputPosition* longer_input = nullptr;
+    // The earlier inputs in whose time ranges the input ended, where no digest can be compared.
+    Positions containing_inputs;
     // An earlier input has the same first packet and timestamp, and other packets after it.
     bool has_diverged = false;
-    // The input ended within the time range of an earlier one, where no digest can be compared.
-    bool ends_within_range = false;
+    // The input has packets of an earlier one, but not as one sequence with a unique end.
+    bool is_interleaved = false;
     bool is_confirmed = true;  // False if only a count of release 0.1.0 gave committed_count.
   };
 
-  // `starting` and `enclosing` are the last positions of the two kinds of earlier input. `tail` has
-  // the packets before the next. With `has_one_header_per_record`, the input has as many headers as
-  // release 0.1.0 found in it.
-  InputMatcher(const AnonymizationKey& key, std::vector<InputPosition> starting,
-               const std::vector<InputPosition>& enclosing, const PacketTail& tail,
-               bool has_one_header_per_record);
+  // `starting` and `enclosing` are the last positions of the two kinds of earlier input, and must
+  // outlive this object. `start` precedes the next packet, which has the timestamp `time`. With
+  // `has_one_header_per_record`, the input has as many headers as release 0.1.0 found in it.
+  InputMatcher(const AnonymizationKey& key, const Positions& starting, const Positions& enclosing,
+               const InputCursor& start, CaptureTime time, bool has_one_header_per_record);
+
+  // Tells that another earlier input begins after `packet_count` packets of the first timestamp. An
+  // enclosing input that reaches it is then no predecessor of this input.
+  void set_next_start(std::uint64_t packet_count) {
+    next_start_ = std::min(next_start_, packet_count);
+  }
 
   // Returns whether more packets can change the outcome.
   [[nodiscard]] bool is_searching() const { return !starting_.empty() || !enclosing_.empty(); }
@@ -39,29 +58,58 @@ class InputMatcher {
   void advance_past(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
 
   // Call it once the search or the input has ended.
-  [[nodiscard]] Outcome get_outcome() const;
+  [[nodiscard]] Outcome finish_search();
 
  private:
-  struct EnclosingInput {
-    InputPosition end;
-    std::uint64_t later_packet_count = 0;  // Packets seen so far that are not older than its last.
+  struct StartingInput {
+    const InputPosition* end = nullptr;
+    bool has_differed = false;
+    bool has_anchor = false;  // Whether its head_anchor was found.
   };
 
-  // Returns how many packets precede the next position that may end an earlier input.
-  std::size_t find_step_size(std::size_t max_count, std::span<const CaptureTime> timestamps);
-  void compare_starting_inputs();
-  void compare_enclosing_inputs();
+  struct EnclosingInput {
+    const InputPosition* end = nullptr;
+    CaptureProfile::TimeRange range{};  // The one that contains the newest packet.
+    CaptureTime first_range_end = 0;
+    std::array<bool, 2> has_anchors{};
+    std::uint64_t match_count = 0;
+    std::uint64_t matched_packet_count = 0;  // At the last match.
+  };
+
+  // Returns how many packets precede the next position that may decide on an earlier input.
+  std::size_t find_step_size(std::size_t max_count, std::span<const CaptureTime> timestamps) const;
+  void add_packets(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
+  // Each returns whether `input` is decided.
+  bool compare_starting_input(StartingInput& input, const InputPosition& position);
+  bool compare_enclosing_input(EnclosingInput& input);
+  // Records the result of the comparisons with `input`.
+  void decide_enclosing_input(const EnclosingInput& input);
+  void add_match(const Match& match);
+
+  [[nodiscard]] bool is_at_anchor(const PacketAnchor& anchor) const;
+  [[nodiscard]] bool is_at_tail(const InputPosition& end) const;
+  // Whether the input's timestamps show that its file does not precede that of `profile`.
+  [[nodiscard]] bool has_passed_start(const CaptureProfile& profile) const;
+  // Whether the input's file may follow that of `input`, by the timestamps.
+  [[nodiscard]] bool may_be_successor(const EnclosingInput& input) const;
+  // Whether the headers after the first `period` repeat the first ones, as periodic traffic does.
+  [[nodiscard]] bool has_period(std::uint64_t period) const;
 
   AnonymizationKey key_;
-  std::vector<InputPosition> starting_;  // Not yet decided, by header count.
+  std::vector<StartingInput> starting_;
   std::vector<EnclosingInput> enclosing_;
-  InputCursor cursor_;
-  PacketTail tail_;
+  InputCursor cursor_;  // Of the compared packets.
+  bool is_at_input_start_;
   bool has_one_header_per_record_;
-  std::uint64_t committed_count_ = 0;
-  bool has_starting_match_ = false;
-  bool has_diverged_ = false;
-  bool is_confirmed_ = true;
+  std::uint64_t next_start_ = UINT64_MAX;
+
+  // These include the packets before the compared ones.
+  PacketTail tail_;
+  CaptureProfile profile_;
+
+  PacketHeader last_header_{};
+  std::vector<PacketHeader> leading_headers_;  // While a predecessor is being compared.
+  Outcome outcome_;
 };
 
 }  // namespace trafmat

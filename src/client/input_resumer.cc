@@ -1,8 +1,10 @@
 #include "client/input_resumer.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "client/input_aliases.h"
+#include "ingest/methods.h"
 
 namespace trafmat {
 namespace {
@@ -10,6 +12,19 @@ namespace {
 constexpr std::string_view kReplayAdvice = "if these are other packets, send them with --replay";
 // Consecutive files overlap slightly if their timestamps come from several queues.
 constexpr CaptureTime kMaxRotationOverlap = kMicrosecondsPerSecond / 10;
+// A capture has no timestamps if this many of its first packets have the timestamp 0.
+constexpr std::uint64_t kUntimedPacketCount = std::uint64_t{1} << 16;
+// The packets of one timestamp that are read ahead to find where an earlier input begins.
+constexpr std::uint64_t kMaxHeldRunSize = std::uint64_t{1} << 22;
+// A timestamp that is further ahead of the cluster's clock is an error.
+constexpr CaptureTime kMaxClockSkew = 24 * 3600 * kMicrosecondsPerSecond;
+// A pause between two files is a gap if it is this many times the longest one within a file.
+constexpr CaptureTime kMinGapRatio = 4;
+
+PacketLoss subtract_saturating(PacketLoss loss, PacketLoss other) {
+  return loss - PacketLoss{std::min(loss.packet_count, other.packet_count),
+                           std::min(loss.unknown_loss_count, other.unknown_loss_count)};
+}
 
 template <typename T>
 std::span<const T> take_elements(std::span<const T>& elements, std::uint64_t max_count) {
@@ -34,22 +49,73 @@ InputResumer::InputResumer(Input input, SourceOpener open_source, const StopFlag
 
 Status InputResumer::set_aliases(FeedWriterConfig& config) {
   TRAFMAT_TRY(fetch_batch());
-  const std::span<const CaptureTime> timestamps = pending_.front().timestamps;
-  first_timestamp_ = timestamps.empty() ? 0 : timestamps.front();
-  return set_input_aliases(input_, first_timestamp_, source_->get_statistics(), config);
+  if (!pending_.front().timestamps.empty()) {
+    const CaptureTime time = pending_.front().timestamps.front();
+    bool has_timestamps = time != 0;
+    if (!has_timestamps) {
+      const bool may_block = !input_.is_regular_file() || input_.may_grow;
+      TRAFMAT_ASSIGN(const auto run, count_next_run(may_block ? 1 : kUntimedPacketCount));
+      has_timestamps = run.second;
+    }
+    first_timestamp_ = has_timestamps ? std::optional(time) : std::nullopt;
+  }
+  TRAFMAT_ASSIGN(origin_,
+                 set_input_aliases(input_, first_timestamp_, source_->get_statistics(), config));
+  return {};
 }
 
-void InputResumer::start_resuming(const FeedWriterStatus& session) {
+void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays) {
   std::ranges::copy(as_byte_span(session.cursor_key)
                         .first(std::min(session.cursor_key.size(), key_.bytes.size())),
                     key_.bytes.begin());
   cursor_.emplace(key_);
+  const auto omitted_time = static_cast<CaptureTime>(session.omitted_inputs_time);
+  CaptureTime unindexed_end_time = omitted_time;
+  bool is_newest_of_directory = true;
+  std::size_t capture_count = 0;
   for (const std::string& serialized : session.input_cursors) {
-    const std::optional<InputPosition> end = InputPosition::parse_bytes(serialized);
-    // One without timestamps was found by an alias of this input's start.
-    if (end && end->header_count != 0) {
-      earlier_inputs_.emplace(end->has_timestamps() ? end->first_timestamp : first_timestamp_,
-                              *end);
+    std::optional<InputPosition> end = InputPosition::parse_bytes(serialized);
+    if (!end) {
+      continue;
+    }
+    if (end->profile) {
+      origin_.earlier_max_time = std::max(
+          {origin_.earlier_max_time, end->origin.earlier_max_time, end->profile->get_max_time()});
+      if (++capture_count <= kMaxCursorsPerAlias) {
+        unindexed_end_time =
+            end->version > 2 ? end->origin.earlier_max_time : end->profile->first_timestamp;
+      }
+    }
+    if (end->origin.listing_change_time != 0 && end->origin.directory_id == origin_.directory_id &&
+        std::exchange(is_newest_of_directory, false)) {
+      is_sent_by_listing_ = !replays && omitted_time != 0 && is_listed_before(*end);
+      follows_missing_files_ =
+          input_.is_first_followed && first_timestamp_ && end->profile &&
+          *first_timestamp_ >
+              end->profile->get_max_time() + (kMinGapRatio * end->profile->max_forward_step);
+    }
+    // A file of this directory may have been renamed, and then compressed.
+    const bool may_be_original = origin_.is_compressed != 0 && end->origin.is_compressed == 0 &&
+                                 end->distinct_tail_count > 1;
+    if (replays || (!end->profile && !is_same_file(*end) && !may_be_original)) {
+      continue;
+    }
+    if (end->header_count != 0) {
+      earlier_inputs_.push_back({std::move(*end)});
+    } else if (pending_.front().headers.empty()) {
+      trailing_loss_ = end->trailing_loss;
+    }
+  }
+  if (omitted_time != 0 && first_timestamp_) {
+    origin_.earlier_max_time = std::max(origin_.earlier_max_time, unindexed_end_time);
+    if (!replays) {
+      unindexed_end_time_ =
+          unindexed_end_time > omitted_time + kMaxClockSkew ? omitted_time : unindexed_end_time;
+    }
+  }
+  for (EarlierInput& earlier : earlier_inputs_) {
+    if (earlier.end.profile) {
+      start_times_.emplace(earlier.end.profile->first_timestamp, &earlier);
     }
   }
 }
@@ -69,12 +135,21 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
     follows_new_packet_ = !has_skipped;
   }
   BatchView& batch = pending_.front();
+  const bool is_at_end = batch.headers.empty();
   output_ = batch.take_prefix(std::max<std::size_t>(find_match_start(batch), 1));
-  // A loss at the end was committed with the packet before it.
-  if (follows_new_packet_ || cursor_->get_header_count() == 0) {
-    loss_ += output_.loss;
+  if (!is_at_end || !has_trailing_loss_) {
+    state_loss(output_.loss);
   }
-  if (batch.headers.empty() && !output_.headers.empty()) {
+  if (is_at_end) {
+    trailing_loss_ += output_.loss;
+    return output_.headers;
+  }
+  has_trailing_loss_ = false;
+  // The gap at the end of a capture of samples is reported later if the capture continues.
+  if (input_.format == InputFormat::kPcap) {
+    trailing_loss_ = {};
+  }
+  if (batch.headers.empty()) {
     pending_.pop_front();
   }
   return output_.headers;
@@ -83,14 +158,16 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
 InputStatistics InputResumer::get_statistics() {
   InputStatistics statistics = source_ ? source_->get_statistics() : InputStatistics{};
   statistics.is_resumed_by_count = is_resumed_by_count_;
-  if (cursor_ && resumed_count_ == 0) {
-    const CaptureTime last_timestamp = cursor_->get_tail().get_last_timestamp();
-    statistics.shares_period = std::ranges::any_of(earlier_inputs_, [&](const auto& entry) {
-      const InputPosition& end = entry.second;
-      return end.has_continuous_range() &&
-             std::max(first_timestamp_, end.first_timestamp) + kMaxRotationOverlap <
-                 std::min(last_timestamp, end.last_timestamp);
-    });
+  if (cursor_ && cursor_->get_profile() && resumed_count_ == 0) {
+    const CaptureProfile& profile = *cursor_->get_profile();
+    for (const auto& [first_time, earlier] : start_times_) {
+      for (const CaptureProfile::TimeRange& range : earlier->end.profile->ranges) {
+        statistics.shares_period |=
+            range.begin < range.end &&
+            std::max(profile.first_timestamp, range.begin) + kMaxRotationOverlap <
+                std::min(profile.last_timestamp, range.end);
+      }
+    }
   }
   return statistics;
 }
@@ -98,7 +175,14 @@ InputStatistics InputResumer::get_statistics() {
 std::string InputResumer::advance_cursor(std::size_t header_count) {
   cursor_->advance_past(take_elements(output_.headers, header_count),
                         take_elements(output_.timestamps, header_count));
-  return cursor_->compute_position().serialize();
+  InputPosition position = cursor_->compute_position();
+  if (!first_timestamp_) {
+    position.profile.reset();
+  }
+  position.origin = origin_;
+  position.leading_loss = leading_loss_;
+  position.trailing_loss = trailing_loss_;
+  return position.serialize();
 }
 
 Status InputResumer::fetch_batch() {
@@ -113,7 +197,11 @@ Status InputResumer::fetch_batch() {
   }
   const Result<std::span<const PacketHeader>> headers = source_->read_headers();
   if (!headers.ok()) {
-    loss_ += follows_new_packet_ ? source_->take_loss() : PacketLoss{};
+    if (follows_new_packet_ && pending_.empty()) {
+      const PacketLoss loss = source_->take_loss();
+      state_loss(loss);
+      trailing_loss_ += loss;
+    }
     return headers.error();
   }
   pending_.push_back(
@@ -121,54 +209,250 @@ Status InputResumer::fetch_batch() {
   return {};
 }
 
+bool InputResumer::is_same_file(const InputPosition& end) const {
+  // An earlier version was found by an alias of this input's start.
+  return end.version < InputPosition::kVersion || end.origin.path_id == origin_.path_id ||
+         end.origin.inode_id == origin_.inode_id;
+}
+
+bool InputResumer::is_listed_before(const InputPosition& end) const {
+  const Result<FileStatus> status = input_.read_status();
+  if (!status.ok() || status->change_time > end.origin.listing_change_time) {
+    return false;
+  }
+  if (first_timestamp_ && end.profile) {
+    return *first_timestamp_ < end.profile->first_timestamp;
+  }
+  const std::optional<std::string> path = find_origin_file(input_, end.origin, true);
+  const auto get_name = [](const std::filesystem::path& file) { return file.filename(); };
+  return !first_timestamp_ && path &&
+         strverscmp(get_name(input_.name).c_str(), get_name(*path).c_str()) < 0;
+}
+
 std::size_t InputResumer::find_match_start(const BatchView& batch) const {
-  if (earlier_inputs_.empty() || first_timestamp_ == 0) {
+  if (start_times_.empty() || !first_timestamp_) {
     return batch.headers.size();
   }
   // Each timestamp is looked up only if it leaves the interval between two inputs' starts.
   CaptureTime free_begin = 0;
   CaptureTime free_end = 0;
-  const auto is_start = [&](CaptureTime time) {
+  for (std::size_t index = 0; index < batch.timestamps.size(); ++index) {
+    const CaptureTime time = batch.timestamps[index];
     if (time >= free_begin && time < free_end) [[likely]] {
-      return false;
+      continue;
     }
-    const auto next = earlier_inputs_.lower_bound(time);
-    free_begin = next == earlier_inputs_.begin() ? 0 : std::prev(next)->first + 1;
-    free_end = next == earlier_inputs_.end() ? UINT64_MAX : next->first;
-    return free_end == time && time != first_timestamp_;
-  };
-  return static_cast<std::size_t>(std::ranges::find_if(batch.timestamps, is_start) -
-                                  batch.timestamps.begin());
+    auto next = start_times_.lower_bound(time);
+    free_begin = next == start_times_.begin() ? 0 : std::prev(next)->first + 1;
+    free_end = next == start_times_.end() ? UINT64_MAX : next->first;
+    std::optional<std::uint32_t> digest;
+    for (; next != start_times_.end() && next->first == time; ++next) {
+      if (next->second->min_start <= cursor_->get_header_count() + index) {
+        digest = digest ? digest : compute_header_digest(key_, batch.headers[index]);
+        if (digest == next->second->end.get_first_header_digest()) {
+          return index;
+        }
+      }
+    }
+  }
+  return batch.headers.size();
+}
+
+Result<std::pair<std::uint64_t, bool>> InputResumer::count_next_run(std::uint64_t max_count) {
+  const CaptureTime time = pending_.front().timestamps.front();
+  std::uint64_t count = 0;
+  for (std::size_t index = 0; count <= max_count; ++index) {
+    if (index == pending_.size()) {
+      TRAFMAT_TRY(fetch_batch());
+    }
+    const std::span<const CaptureTime> timestamps = pending_[index].timestamps;
+    const auto other = std::ranges::find_if(timestamps, [&](CaptureTime t) { return t != time; });
+    count += static_cast<std::uint64_t>(other - timestamps.begin());
+    if (timestamps.empty() || other != timestamps.end()) {
+      return std::pair(count, !timestamps.empty());
+    }
+  }
+  return std::pair(count, false);
+}
+
+Result<bool> InputResumer::select_starting_input(EarlierInput& earlier,
+                                                 InputMatcher::Positions& starting) {
+  const InputPosition& end = earlier.end;
+  const CaptureProfile& profile = *end.profile;
+  const std::uint64_t start = cursor_->get_header_count();
+  if (start < earlier.min_start) {
+    return !earlier.has_first_header && profile.first_run_size != 0;
+  }
+  const bool has_first_header = compute_header_digest(key_, pending_.front().headers.front()) ==
+                                end.get_first_header_digest();
+  bool may_start = has_first_header;
+  bool may_enclose = true;
+  if (profile.is_instantaneous() && start == 0) {
+    // Packets of one link and timestamp, in a file beside this one, are those of its predecessor.
+    may_start = may_start && (end.distinct_tail_count != 1 || is_same_file(end) ||
+                              end.origin.directory_id != origin_.directory_id ||
+                              !find_origin_file(input_, end.origin, false));
+  } else if (profile.is_instantaneous()) {
+    // Its neighbors can have the same packets by chance, but they end or begin at its time.
+    const bool has_earlier_packet =
+        cursor_->get_profile()->get_min_time() + profile.get_reorder_margin() <
+        profile.get_min_time();
+    if (!has_earlier_packet) {
+      may_start = may_start && !follows_new_packet_ && end.has_diverse_tail();
+    } else if (may_start && follows_new_packet_ && !end.has_diverse_tail()) {
+      TRAFMAT_ASSIGN(const auto run, count_next_run(kMaxHeldRunSize));
+      may_start = run.second;
+      earlier.min_start = may_start ? 0 : start + run.first;
+    }
+  } else if (profile.first_run_size != 0) {
+    // If this input has its packets, their first runs end together.
+    TRAFMAT_ASSIGN(const auto run, count_next_run(profile.first_run_size + kMaxHeldRunSize));
+    if (run.first > profile.first_run_size) {
+      earlier.min_start = start + run.first - profile.first_run_size;
+      earlier.has_first_header =
+          run.second && compute_header_digest(
+                            key_, get_pending_packet(earlier.min_start - start).headers.front()) ==
+                            end.get_first_header_digest();
+      may_start = may_start && run.second && !earlier.has_first_header;
+    } else {
+      earlier.min_start = start + run.first;
+      earlier.has_first_header = false;
+    }
+    may_enclose = run.first < profile.first_run_size ||
+                  (profile.max_backward_step != 0 && run.first == profile.first_run_size);
+  }
+  if (may_start) {
+    starting.push_back(&end);
+  }
+  return may_enclose;
+}
+
+InputResumer::BatchView InputResumer::get_pending_packet(std::uint64_t index) const {
+  auto batch = pending_.begin();
+  for (; index >= batch->headers.size(); ++batch) {
+    index -= batch->headers.size();
+  }
+  return {.headers = batch->headers.subspan(index, 1),
+          .timestamps = batch->timestamps.subspan(index, 1)};
 }
 
 Result<bool> InputResumer::skip_committed_packets() {
   const std::uint64_t start = cursor_->get_header_count();
-  if (first_timestamp_ == 0 && start != 0) {
+  if (!first_timestamp_ && start != 0) {
+    return refusal_ ? Result<bool>(*refusal_) : false;
+  }
+  const PacketLoss preceding_loss = pending_.front().loss;
+  TRAFMAT_ASSIGN(InputMatcher matcher, make_matcher());
+  TRAFMAT_ASSIGN(const InputMatcher::Outcome outcome, run_matcher(std::move(matcher)));
+  // The feed has the loss within a match, and as much at its ends as its cursor states.
+  std::optional<PacketLoss> unstated_loss;
+  if (start != 0 && !has_trailing_loss_) {
+    unstated_loss = preceding_loss;
+  }
+  PacketLoss trailing_loss;
+  bool has_trailing_loss = outcome.longer_input != nullptr || !outcome.containing_inputs.empty();
+  for (const auto& [end, packet_count, is_whole] : outcome.matches) {
+    const bool has_losses = end->version == InputPosition::kVersion;
+    if (unstated_loss) {
+      unstated_loss = is_whole && has_losses
+                          ? std::optional(subtract_saturating(*unstated_loss, end->leading_loss))
+                          : std::nullopt;
+    }
+    if (packet_count == outcome.committed_count) {
+      trailing_loss += subtract_saturating(end->trailing_loss, trailing_loss);
+      has_trailing_loss |= !has_losses;
+    }
+    if (start == 0 && is_whole && (own_end_ == nullptr || end < own_end_)) {
+      own_end_ = end;
+    }
+    EarlierInput& earlier = *std::ranges::find(
+        earlier_inputs_, end, [](const EarlierInput& input) { return &input.end; });
+    earlier.is_matched = true;
+    earlier.min_start = end->profile && end->profile->is_instantaneous() ? UINT64_MAX : 0;
+  }
+  if (const Status status = check_outcome(outcome); !status.ok() && !refusal_) {
+    refusal_ = status.error();
+  }
+  if (start == 0) {
+    leading_loss_ = preceding_loss;
+  }
+  if (outcome.committed_count == 0) {
+    if (start == 0 && !refusal_) {
+      TRAFMAT_TRY(seek_to(start));
+      return check_unmatched_input();
+    }
+    TRAFMAT_TRY(refusal_ ? *refusal_ : seek_to(start));
     return false;
   }
-  const CaptureTime time = first_timestamp_ == 0 ? 0 : pending_.front().timestamps.front();
-  TRAFMAT_ASSIGN(const InputMatcher::Outcome outcome, run_matcher(make_matcher(time)));
-  TRAFMAT_TRY(check_outcome(outcome, start));
+  state_loss(unstated_loss.value_or(PacketLoss{}));
+  trailing_loss_ = trailing_loss;
+  has_trailing_loss_ = has_trailing_loss;
   TRAFMAT_TRY(seek_to(start + outcome.committed_count));
   is_resumed_by_count_ |= !outcome.is_confirmed;
   resumed_count_ += outcome.committed_count;
-  return outcome.committed_count != 0;
+  return true;
 }
 
-InputMatcher InputResumer::make_matcher(CaptureTime time) const {
-  std::vector<InputPosition> starting;
-  std::vector<InputPosition> enclosing;
-  const bool is_at_start = cursor_->get_header_count() == 0;
-  for (const auto& [first_time, end] : earlier_inputs_) {
-    if (first_time == time && (is_at_start || time != first_timestamp_)) {
-      starting.push_back(end);
-    } else if (!follows_new_packet_ && first_time < time && time <= end.last_timestamp &&
-               (is_at_start || first_time > first_timestamp_)) {
-      enclosing.push_back(end);  // Later on, only an input that began among the skipped packets.
+Result<bool> InputResumer::check_unmatched_input() {
+  if (is_sent_by_listing_) {
+    while (!pending_.front().headers.empty()) {
+      const std::size_t count = pending_.front().headers.size();
+      resumed_count_ += count;
+      TRAFMAT_TRY(seek_to(cursor_->get_header_count() + count));
+    }
+    has_trailing_loss_ = true;
+    return true;
+  }
+  if (first_timestamp_ && *first_timestamp_ < unindexed_end_time_) {
+    return make_error(ErrorCode::kConflict,
+                      "{} is older than captures that the feed can no longer compare it with, "
+                      "because of retention or {} later captures; {}",
+                      input_.get_display_name(), kMaxCursorsPerAlias, kReplayAdvice);
+  }
+  loss_.unknown_loss_count += follows_missing_files_ ? 1 : 0;
+  return false;
+}
+
+void InputResumer::state_loss(PacketLoss loss) {
+  loss_ += subtract_saturating(loss, trailing_loss_);
+  trailing_loss_ = subtract_saturating(trailing_loss_, loss);
+}
+
+Result<InputMatcher> InputResumer::make_matcher() {
+  const CaptureTime time = first_timestamp_ ? pending_.front().timestamps.front() : 0;
+  InputMatcher::Positions starting;
+  InputMatcher::Positions enclosing;
+  for (EarlierInput& earlier : earlier_inputs_) {
+    const std::optional<CaptureProfile>& profile = earlier.end.profile;
+    if (!profile) {
+      if (cursor_->get_header_count() == 0) {
+        starting.push_back(&earlier.end);
+      }
+      continue;
+    }
+    bool may_enclose = true;
+    if (profile->first_timestamp == time) {
+      TRAFMAT_ASSIGN(may_enclose, select_starting_input(earlier, starting));
+    }
+    if (may_enclose && !follows_new_packet_ && !earlier.is_matched &&
+        profile->find_range(time) != nullptr) {
+      enclosing.push_back(&earlier.end);
     }
   }
-  return {key_, std::move(starting), enclosing, cursor_->get_tail(),
-          input_.format == InputFormat::kPcap && input_.options.mtu == 0};
+  InputMatcher matcher(key_, starting, enclosing, *cursor_, time,
+                       input_.format == InputFormat::kPcap && input_.options.mtu == 0);
+  for (const EarlierInput& earlier : earlier_inputs_) {
+    if (earlier.has_first_header && earlier.min_start > cursor_->get_header_count()) {
+      matcher.set_next_start(earlier.min_start - cursor_->get_header_count());
+    }
+  }
+  if (!enclosing.empty() && cursor_->get_header_count() == 0 &&
+      start_times_.upper_bound(time) != start_times_.end()) {
+    TRAFMAT_ASSIGN(const auto run, count_next_run(kMaxHeldRunSize));
+    if (run.second && find_match_start(get_pending_packet(run.first)) == 0) {
+      matcher.set_next_start(run.first);
+    }
+  }
+  return matcher;
 }
 
 Result<InputMatcher::Outcome> InputResumer::run_matcher(InputMatcher matcher) {
@@ -192,24 +476,35 @@ Result<InputMatcher::Outcome> InputResumer::run_matcher(InputMatcher matcher) {
     matcher.advance_past(pending_[index].headers, pending_[index].timestamps);
     held_count += pending_[index].headers.size();
   }
-  return matcher.get_outcome();
+  return matcher.finish_search();
 }
 
-Status InputResumer::check_outcome(const InputMatcher::Outcome& outcome,
-                                   std::uint64_t start) const {
+Status InputResumer::check_outcome(const InputMatcher::Outcome& outcome) const {
   const std::string name = input_.get_display_name();
-  if (outcome.longer_input_count != 0) {
+  const bool has_unmatched_packets = outcome.compared_count > outcome.committed_count;
+  if (outcome.longer_input != nullptr && has_unmatched_packets &&
+      (outcome.longer_input->profile || is_same_file(*outcome.longer_input))) {
     return make_error(ErrorCode::kConflict,
                       "{} has shrunk to {} of the {} packets that the feed has from it; {}", name,
-                      outcome.compared_count, outcome.longer_input_count, kReplayAdvice);
+                      outcome.compared_count, outcome.longer_input->header_count, kReplayAdvice);
   }
-  if (outcome.has_diverged && start == 0) {
+  if (outcome.has_diverged && outcome.committed_count == 0) {
     return make_error(ErrorCode::kConflict,
                       "{} begins with the same packet and timestamp as an input that the feed has, "
                       "but continues differently, as a filtered or merged copy does; {}",
                       name, kReplayAdvice);
   }
-  if (outcome.ends_within_range) {
+  if (outcome.is_interleaved && outcome.committed_count == 0) {
+    return make_error(ErrorCode::kConflict,
+                      "{} has packets of an input that the feed has, but where they end cannot be "
+                      "determined, as in a filtered or merged copy; {}",
+                      name, kReplayAdvice);
+  }
+  // An input that the feed has a part of was accepted beside the older ones that enclose it.
+  if (has_unmatched_packets &&
+      std::ranges::any_of(outcome.containing_inputs, [&](const InputPosition* end) {
+        return own_end_ == nullptr || end < own_end_;
+      })) {
     return make_error(ErrorCode::kConflict,
                       "{} ends within the time range of an input that the feed has, as an excerpt "
                       "of it does; {}",

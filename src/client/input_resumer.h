@@ -31,8 +31,8 @@ class InputResumer final : public HeaderSource {
   // Blocks until the first packet arrives, which identifies the input.
   Status set_aliases(FeedWriterConfig& config);
 
-  // Without `session.input_cursors`, every packet is new.
-  void start_resuming(const FeedWriterStatus& session);
+  // With `replays`, every packet is new.
+  void start_resuming(const FeedWriterStatus& session, bool replays = false);
 
   Result<std::span<const PacketHeader>> read_headers() override;
   PacketLoss take_loss() override { return std::exchange(loss_, {}); }
@@ -45,7 +45,7 @@ class InputResumer final : public HeaderSource {
   std::string advance_cursor(std::size_t header_count);
 
   // 0 if the input has no timestamps.
-  [[nodiscard]] CaptureTime get_first_timestamp() const { return first_timestamp_; }
+  [[nodiscard]] CaptureTime get_first_timestamp() const { return first_timestamp_.value_or(0); }
   // The number of packets that were left out so far.
   [[nodiscard]] std::uint64_t get_resumed_count() const { return resumed_count_; }
 
@@ -62,15 +62,38 @@ class InputResumer final : public HeaderSource {
     std::shared_ptr<const HeaderBatch> owner;  // If null, the source owns the memory.
   };
 
+  struct EarlierInput {
+    InputPosition end;
+    std::uint64_t min_start = 0;    // It does not begin before this header.
+    bool has_first_header = false;  // Whether the header at min_start is its first one.
+    bool is_matched = false;
+  };
+
   // Appends one read to pending_, which has no headers at the end of the input.
   Status fetch_batch();
-  // Returns the index in `batch` of the next packet at which an earlier input may be found.
+  // Returns whether `end` was read from this file, by its path or inode.
+  [[nodiscard]] bool is_same_file(const InputPosition& end) const;
+  // Returns whether `end` shows that its run had sent this file, which has not changed since.
+  [[nodiscard]] bool is_listed_before(const InputPosition& end) const;
+  // Returns the index in `batch` of the next packet at which an earlier input may begin.
   [[nodiscard]] std::size_t find_match_start(const BatchView& batch) const;
+  // Returns how many next packets have the same timestamp, and whether another one follows them.
+  // Stops counting soon after `max_count`.
+  Result<std::pair<std::uint64_t, bool>> count_next_run(std::uint64_t max_count);
+  // Adds `earlier`, which begins at the next packet's timestamp, to `starting` if it may begin at
+  // that packet. Returns whether it may have begun before.
+  Result<bool> select_starting_input(EarlierInput& earlier, InputMatcher::Positions& starting);
+  // Returns the packet at `index` in pending_.
+  [[nodiscard]] BatchView get_pending_packet(std::uint64_t index) const;
   // Skips the next packets that the feed has, and returns whether there were any.
   Result<bool> skip_committed_packets();
-  [[nodiscard]] InputMatcher make_matcher(CaptureTime time) const;
+  Result<InputMatcher> make_matcher();
   Result<InputMatcher::Outcome> run_matcher(InputMatcher matcher);
-  Status check_outcome(const InputMatcher::Outcome& outcome, std::uint64_t start) const;
+  Status check_outcome(const InputMatcher::Outcome& outcome) const;
+  // Handles an input of which no cursor has a packet. Returns whether it skipped the input.
+  Result<bool> check_unmatched_input();
+  // Adds the part of `loss` that the feed does not have to loss_.
+  void state_loss(PacketLoss loss);
   // Discards headers until cursor_ is at `header_count`, from the start if it is past that.
   Status seek_to(std::uint64_t header_count);
 
@@ -79,14 +102,26 @@ class InputResumer final : public HeaderSource {
   const StopFlag& stop_;
   std::size_t max_held_header_count_;
   std::unique_ptr<HeaderSource> source_;
-  CaptureTime first_timestamp_ = 0;
+  std::optional<CaptureTime> first_timestamp_;
+  InputOrigin origin_;
 
   AnonymizationKey key_;
-  std::multimap<CaptureTime, InputPosition> earlier_inputs_;  // By first timestamp.
+  std::vector<EarlierInput> earlier_inputs_;               // Newest first.
+  std::multimap<CaptureTime, EarlierInput*> start_times_;  // Of those that have timestamps.
+  const InputPosition* own_end_ = nullptr;  // The newest one that this input begins with.
+  // The feed can have packets before this time that no cursor describes.
+  CaptureTime unindexed_end_time_ = 0;
+  bool is_sent_by_listing_ = false;  // Of is_listed_before(), if a cursor may be missing.
+  bool follows_missing_files_ = false;
+  std::optional<Error> refusal_;  // Of any further new packet.
+
   std::optional<InputCursor> cursor_;  // Before output_, which precedes pending_.
   BatchView output_;
   std::deque<BatchView> pending_;
   PacketLoss loss_;
+  PacketLoss leading_loss_;         // As in InputPosition.
+  PacketLoss trailing_loss_;        // Likewise, for the position before pending_.
+  bool has_trailing_loss_ = false;  // Whether the feed has any loss at that position.
   std::uint64_t resumed_count_ = 0;
   bool follows_new_packet_ = false;
   bool is_resumed_by_count_ = false;

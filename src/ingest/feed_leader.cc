@@ -15,8 +15,6 @@ namespace {
 
 // Tile credit and space in the log are polled.
 constexpr Duration kAppendRetryInterval = std::chrono::milliseconds(5);
-// All captures share an alias, as do the files that rotation gives one path.
-constexpr std::size_t kMaxCursorsPerAlias = 1024;
 
 wire::BatchDecision make_decision(FeedPosition end) {
   wire::BatchDecision decision;
@@ -50,6 +48,11 @@ class CursorSearch {
   }
 
   [[nodiscard]] const std::vector<std::string>& get_cursors() const { return cursors_; }
+  [[nodiscard]] bool has_omitted_input() const {
+    return max_match_count_ > 1 && std::ranges::any_of(match_counts_, [&](const auto& entry) {
+             return entry.second > max_match_count_;
+           });
+  }
 
  private:
   std::size_t max_match_count_;
@@ -100,9 +103,7 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
 
   TRAFMAT_CO_TRY(co_await confirm_end());
   if (!request.input_aliases().empty()) {
-    TRAFMAT_CO_ASSIGN(const auto cursors,
-                      co_await find_input_cursors(request, std::move(checkpoint)));
-    response.mutable_input_cursors()->Assign(cursors.begin(), cursors.end());
+    TRAFMAT_CO_TRY(co_await find_input_cursors(request, std::move(checkpoint), response));
   }
   co_return response;
 }
@@ -275,16 +276,27 @@ Task<Result<wire::FeedCheckpoint>> FeedLeader::read_checkpoint(std::uint64_t seq
   co_return parse_feed_checkpoint(records->front().metadata.checkpoint);
 }
 
-Task<Result<std::vector<std::string>>> FeedLeader::find_input_cursors(
-    const wire::OpenSessionRequest& request, wire::FeedCheckpoint checkpoint) {
+Task<Status> FeedLeader::find_input_cursors(const wire::OpenSessionRequest& request,
+                                            wire::FeedCheckpoint checkpoint,
+                                            wire::OpenSessionResponse& response) {
   CursorSearch search(request);
+  UnixMicros time = state_.get_time();  // No input of `checkpoint` was written later.
   while (true) {
     search.add_checkpoint(checkpoint);
+    if (response.omitted_inputs_time() == 0 && search.has_omitted_input()) {
+      response.set_omitted_inputs_time(time);
+    }
+    time = checkpoint.older_inputs_time() != 0 ? checkpoint.older_inputs_time() : time;
     const std::uint64_t sequence_end = checkpoint.older_inputs_sequence_end();
     if (sequence_end <= writer_->get_tail().sequence_floor) {
+      if (sequence_end != 0 && response.omitted_inputs_time() == 0) {
+        response.set_omitted_inputs_time(time);
+      }
       input_checkpoints_.erase(input_checkpoints_.begin(),
                                input_checkpoints_.upper_bound(sequence_end));
-      co_return search.get_cursors();
+      response.mutable_input_cursors()->Assign(search.get_cursors().begin(),
+                                               search.get_cursors().end());
+      co_return Status{};
     }
     if (!input_checkpoints_.contains(sequence_end)) {
       TRAFMAT_CO_ASSIGN(checkpoint, co_await read_checkpoint(sequence_end));

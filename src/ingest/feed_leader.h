@@ -62,8 +62,10 @@ class FeedLeader {
   Task<Result<std::vector<BatchEntry>>> read_batches(OffsetRange sequences);
   // Returns the checkpoint of the committed record that has the header at sequence_end - 1.
   Task<Result<wire::FeedCheckpoint>> read_checkpoint(std::uint64_t sequence_end);
-  Task<Result<std::vector<std::string>>> find_input_cursors(const wire::OpenSessionRequest& request,
-                                                            wire::FeedCheckpoint checkpoint);
+  // Sets input_cursors and omitted_inputs_time of `response`.
+  Task<Status> find_input_cursors(const wire::OpenSessionRequest& request,
+                                  wire::FeedCheckpoint checkpoint,
+                                  wire::OpenSessionResponse& response);
 
   FeedState state_;
   std::shared_ptr<LogWriter> writer_;

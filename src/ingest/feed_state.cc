@@ -14,8 +14,8 @@ std::pair<Epoch, std::uint64_t> get_order(const wire::CollectorSession& session)
   return {session.epoch(), session.number()};
 }
 
-// `sequence_end` is the end of the record that `checkpoint` was copied from.
-void record_input(const wire::InputProgress& input, std::uint64_t sequence_end,
+// `sequence_end` and `time` are those of the record that `checkpoint` was copied from.
+void record_input(const wire::InputProgress& input, std::uint64_t sequence_end, UnixMicros time,
                   wire::FeedCheckpoint& checkpoint) {
   auto& inputs = *checkpoint.mutable_inputs();
   if (!inputs.empty() && std::ranges::equal(inputs.rbegin()->aliases(), input.aliases())) {
@@ -23,6 +23,7 @@ void record_input(const wire::InputProgress& input, std::uint64_t sequence_end,
   } else if (inputs.size() == FeedState::kMaxCheckpointInputCount) {
     inputs.Clear();
     checkpoint.set_older_inputs_sequence_end(sequence_end);
+    checkpoint.set_older_inputs_time(time);
   }
   *inputs.Add() = input;
 }
@@ -133,7 +134,7 @@ RecordMetadata FeedState::make_metadata(const wire::AppendFrameRequest& request,
   checkpoint.set_is_from_session(request.session().number() != 0);
   checkpoint.set_is_from_input(!request.input().aliases().empty());
   if (checkpoint.is_from_input()) {
-    record_input(request.input(), end_.sequence, checkpoint);
+    record_input(request.input(), end_.sequence, time_, checkpoint);
   }
   checkpoint.set_append_id(request.append_id());
   record_annotations(request.annotations(), frame.valid, checkpoint);

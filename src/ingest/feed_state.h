@@ -44,6 +44,7 @@ class FeedState {
   void accept_record(const RecordMetadata& metadata);
 
   [[nodiscard]] FeedPosition get_end() const { return end_; }
+  [[nodiscard]] UnixMicros get_time() const { return time_; }  // Of the last record.
   [[nodiscard]] const wire::FeedCheckpoint& get_checkpoint() const { return checkpoint_; }
 
  private:

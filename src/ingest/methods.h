@@ -31,6 +31,8 @@ inline constexpr Duration kLeaderCallTimeout = std::chrono::seconds(15);
 
 // Limits of a wire::InputProgress.
 inline constexpr int kMaxInputAliasCount = 4;
-inline constexpr std::size_t kMaxInputCursorBytes = 64;
+inline constexpr std::size_t kMaxInputCursorBytes = 320;
+// All captures share an alias, as do the files of one directory.
+inline constexpr std::size_t kMaxCursorsPerAlias = 1024;
 
 }  // namespace trafmat

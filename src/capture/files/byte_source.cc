@@ -4,24 +4,49 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 namespace trafmat {
 namespace {
 
+constexpr std::size_t kComparedBytes = 4096;
+
+Result<std::string> read_range(int descriptor, off_t offset, std::size_t size) {
+  std::string bytes(size, '\0');
+  const ssize_t count = pread(descriptor, bytes.data(), size, offset);
+  if (count < 0) {
+    return make_system_error(errno, "read");
+  }
+  bytes.resize(static_cast<std::size_t>(count));
+  return bytes;
+}
+
+// Returns -1 unless `descriptor` is a regular file.
+off_t find_file_offset(int descriptor) {
+  struct stat status{};
+  return fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) ? lseek(descriptor, 0, SEEK_CUR)
+                                                                    : -1;
+}
+
 class DescriptorSource final : public ByteSource {
  public:
-  DescriptorSource(FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow)
-      : descriptor_(std::move(descriptor)), stop_(stop), may_grow_(std::move(may_grow)) {}
+  DescriptorSource(FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow,
+                   std::string head)
+      : descriptor_(std::move(descriptor)),
+        stop_(stop),
+        may_grow_(std::move(may_grow)),
+        offset_(find_file_offset(descriptor_.get())),
+        head_(std::move(head)) {}
 
   Result<std::size_t> read_bytes(std::span<std::uint8_t> output) override {
     while (true) {
       TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(descriptor_.get(), stop_));
       const ssize_t count = is_readable ? read(descriptor_.get(), output.data(), output.size()) : 0;
+      if (count >= 0 && is_readable && offset_ >= 0) {
+        TRAFMAT_TRY(verify_content(as_string_view(output.first(static_cast<std::size_t>(count)))));
+      }
       if (count == 0 && is_readable && may_grow_) {
-        if (has_shrunk()) {
-          return std::size_t{0};
-        }
         if (may_grow_()) {
           poll(nullptr, 0, kStopPollMilliseconds);
         } else {
@@ -51,16 +76,32 @@ class DescriptorSource final : public ByteSource {
   }
 
  private:
-  // A program that rotates through one file truncates it.
-  [[nodiscard]] bool has_shrunk() const {
-    struct stat status{};
-    return fstat(descriptor_.get(), &status) == 0 &&
-           status.st_size < lseek(descriptor_.get(), 0, SEEK_CUR);
+  // A program that reuses a file truncates it, and may have written past offset_ again. If the
+  // earlier bytes are intact after a read, the `new_bytes` of that read continue them.
+  Status verify_content(std::string_view new_bytes) {
+    TRAFMAT_ASSIGN(const std::string head, read_range(descriptor_.get(), 0, head_.size()));
+    TRAFMAT_ASSIGN(const std::string tail,
+                   read_range(descriptor_.get(), offset_ - std::ssize(tail_), tail_.size()));
+    if (head != head_ || tail != tail_) {
+      return make_error(ErrorCode::kNotFound,
+                        "the file was truncated or rewritten after {} bytes were read", offset_);
+    }
+    if (offset_ == std::ssize(head_) || offset_ == 0) {
+      const auto size = static_cast<std::size_t>(offset_);
+      head_.replace(size, new_bytes.size(), new_bytes.substr(0, kComparedBytes - size));
+    }
+    offset_ += std::ssize(new_bytes);
+    tail_ += new_bytes.substr(new_bytes.size() - std::min(new_bytes.size(), kComparedBytes));
+    tail_.erase(0, tail_.size() - std::min(tail_.size(), kComparedBytes));
+    return {};
   }
 
   FileDescriptor descriptor_;
   const StopFlag& stop_;
   std::function<bool()> may_grow_;
+  off_t offset_;  // Of find_file_offset().
+  std::string head_;
+  std::string tail_;  // The bytes before offset_.
 };
 
 }  // namespace
@@ -79,9 +120,15 @@ Result<bool> wait_until_readable(int descriptor, const StopFlag& stop) {
   return false;
 }
 
+Result<std::string> read_file_head(int descriptor) {
+  return read_range(descriptor, 0, kComparedBytes);
+}
+
 std::unique_ptr<ByteSource> make_descriptor_source(FileDescriptor descriptor, const StopFlag& stop,
-                                                   std::function<bool()> may_grow) {
-  return std::make_unique<DescriptorSource>(std::move(descriptor), stop, std::move(may_grow));
+                                                   std::function<bool()> may_grow,
+                                                   std::string head) {
+  return std::make_unique<DescriptorSource>(std::move(descriptor), stop, std::move(may_grow),
+                                            std::move(head));
 }
 
 }  // namespace trafmat

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 
 #include "capture/header_source.h"
 #include "common/bytes.h"
@@ -31,9 +32,14 @@ class ByteSource {
   [[nodiscard]] virtual InputStatistics get_statistics() const { return {}; }
 };
 
+// Returns the first 4 KiB of a regular file, which identify its content while it grows.
+Result<std::string> read_file_head(int descriptor);
+
 // Reads a file or a pipe. At the end of a file, it waits for more while `may_grow` is set and
-// returns true. `stop` must outlive the source.
+// returns true. A read fails with kNotFound if the file no longer begins with `head` or has the
+// bytes of earlier reads. `stop` must outlive the source.
 [[nodiscard]] std::unique_ptr<ByteSource> make_descriptor_source(
-    FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow = {});
+    FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow = {},
+    std::string head = {});
 
 }  // namespace trafmat

@@ -1,0 +1,272 @@
+#include "capture/directory_follower.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <chrono>
+#include <condition_variable>
+#include <cstring>
+#include <ranges>
+
+#include "capture/input_list.h"
+
+namespace trafmat {
+namespace {
+
+// A file that has not changed for this long is not being written.
+constexpr std::chrono::seconds kIdleTime(1);
+constexpr std::chrono::milliseconds kPollInterval(kStopPollMilliseconds);
+// The pause between two listings is at least this many times their duration.
+constexpr int kListingPauseRatio = 4;
+
+bool is_idle(const FileStatus& status) {
+  const auto age = std::chrono::system_clock::now().time_since_epoch() -
+                   std::chrono::nanoseconds(status.modification_time);
+  return std::chrono::abs(age) >= kIdleTime;
+}
+
+bool is_compressed(const std::string& path) { return find_compression_by_suffix(path) != nullptr; }
+
+Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path) {
+  TRAFMAT_ASSIGN(FileDescriptor descriptor, open_file(path, O_RDONLY));
+  TRAFMAT_ASSIGN(std::string head, read_file_head(descriptor.get()));
+  return std::make_shared<const ListedFile>(std::move(descriptor), std::move(head));
+}
+
+}  // namespace
+
+bool DirectoryFollower::File::has_head(std::string_view head) const {
+  return head.size() >= head_size &&
+         std::hash<std::string_view>()(head.substr(0, head_size)) == head_hash;
+}
+
+Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& stop) {
+  std::unique_lock lock(mutex_);
+  current_.reset();
+  if (!listing_thread_.joinable()) {
+    listing_status_ = update_listing();
+    listing_thread_ =
+        std::jthread([this](const std::stop_token& token) { run_listing_loop(token); });
+  }
+  while (!stop) {
+    TRAFMAT_TRY(listing_status_);
+    // A compressed file cannot be verified while it grows.
+    if (const FilePtr file = find_next_file();
+        file && (file->is_gone || !is_compressed(file->path) || is_idle(file->status))) {
+      if (std::optional<Input> input = open_input(file)) {
+        return input;
+      }
+    }
+    lock.unlock();
+    std::this_thread::sleep_for(kPollInterval / 4);
+    lock.lock();
+  }
+  return std::optional<Input>();
+}
+
+bool DirectoryFollower::defer_to_original() {
+  const std::lock_guard lock(mutex_);
+  // A rewritten file leaves the listing while it is current_, so that it is not reported again.
+  if (!current_ || !update_listing().ok() || !is_compressed(current_->path)) {
+    return false;
+  }
+  current_->is_deferred = has_original(*current_);
+  return current_->is_deferred || (current_->is_unread() && !current_->is_gone);
+}
+
+Status DirectoryFollower::update_listing() {
+  TRAFMAT_ASSIGN(const FileStatus directory, read_file_status(directory_));
+  TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_regular_files(directory_));
+  const std::uint64_t first_new_serial = next_serial_;
+  std::map<FileId, FilePtr> files;
+  bool is_complete = true;
+  for (const std::string& path : paths) {
+    if (const Result<FilePtr> file = inspect_file(path); file.ok()) {
+      files.emplace((*file)->status.id, *file);
+    } else if (file.error().code == ErrorCode::kNotFound) {
+      is_complete = false;
+    } else {
+      return file.error();
+    }
+  }
+  // A listing can miss a file that is renamed meanwhile, and the next one has its new name.
+  TRAFMAT_ASSIGN(const FileStatus later_directory, read_file_status(directory_));
+  is_complete &= later_directory.change_time == directory.change_time;
+  listing_change_time_ = is_complete ? directory.change_time : listing_change_time_;
+
+  std::swap(files, files_);
+  for (const auto& [id, file] : files) {
+    const auto [entry, is_missing] = files_.emplace(id, file);
+    if (is_missing ? !is_complete : entry->second == file) {
+      continue;
+    }
+    if (is_missing) {
+      files_.erase(entry);
+    }
+    file->is_gone = true;
+    if (const FilePtr copy = find_copy(*file, first_new_serial)) {
+      copy->serial = std::min(copy->serial, file->serial);
+    } else if (file != current_ && file->is_unread() && file->status.size != 0) {
+      lost_files_.push_back(file);
+    }
+  }
+  for (const FilePtr& file : files_ | std::views::values) {
+    if (file->is_deferred && !has_original(*file)) {
+      file->is_deferred = false;
+      file->read_status.reset();
+    }
+  }
+  return {};
+}
+
+Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::string& path) {
+  const auto find_file = [&](const FileId& id) {
+    const auto entry = files_.find(id);
+    return entry == files_.end() ? nullptr : entry->second;
+  };
+  TRAFMAT_ASSIGN(FileStatus status, read_file_status(path));
+  FilePtr file = find_file(status.id);
+  if (!file || !file->status.has_same_version(status)) {
+    Input input = resolve_input(path);
+    TRAFMAT_ASSIGN(input.listed_file, open_listed_file(path));
+    TRAFMAT_ASSIGN(status, input.read_status());
+    const std::string& head = input.listed_file->head;
+    file = find_file(status.id);
+    if (!file || status.size < file->status.size || !file->has_head(head)) {
+      file = std::make_shared<File>(File{.serial = next_serial_++});
+    }
+    file->head_size = head.size();
+    file->head_hash = std::hash<std::string_view>()(head);
+    if (file->first_timestamp.value_or(0) == 0) {
+      file->first_timestamp = read_first_timestamp(input);
+    }
+  }
+  file->path = path;
+  file->status = status;
+  return file;
+}
+
+DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
+                                                        std::uint64_t first_new_serial) const {
+  for (const FilePtr& other : files_ | std::views::values) {
+    const bool has_same_time = file.first_timestamp == other->first_timestamp;
+    const bool has_same_stem = other->path != file.path && remove_compression_suffix(other->path) ==
+                                                               remove_compression_suffix(file.path);
+    // Files with coarse timestamps, or none, can have the same first one without being copies.
+    const bool is_new = other->serial >= first_new_serial;
+    const bool is_compressed_copy = is_compressed(other->path) && !is_compressed(file.path);
+    if ((has_same_stem && (has_same_time || file.first_timestamp.value_or(0) == 0 ||
+                           other->first_timestamp.value_or(0) == 0)) ||
+        (has_same_time && (file.first_timestamp.value_or(0) != 0 ? is_new || is_compressed_copy
+                                                                 : is_new && is_compressed_copy))) {
+      return other;
+    }
+  }
+  return nullptr;
+}
+
+bool DirectoryFollower::has_original(const File& file) const {
+  return is_compressed(file.path) &&
+         std::ranges::any_of(files_ | std::views::values, [&](const FilePtr& other) {
+           return !is_compressed(other->path) &&
+                  (other->path == remove_compression_suffix(file.path) ||
+                   (file.first_timestamp.value_or(0) != 0 &&
+                    other->first_timestamp == file.first_timestamp));
+         });
+}
+
+DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
+  FilePtr next;
+  const auto consider_file = [&](const FilePtr& file) {
+    if (!next || std::pair(file->first_timestamp.value_or(0), file->serial) <
+                     std::pair(next->first_timestamp.value_or(0), next->serial)) {
+      next = file;
+    }
+  };
+  std::ranges::for_each(lost_files_, consider_file);
+  for (const FilePtr& file : files_ | std::views::values) {
+    if (file == current_ || !file->is_unread() || file->status.size == 0) {
+      continue;
+    }
+    // The order of a file is unknown until its first packet is written. Later files wait for a
+    // compressed one only if they cannot follow its original instead.
+    if (is_idle(file->status) ||
+        (is_compressed(file->path) ? !has_original(*file) : file->first_timestamp.has_value())) {
+      consider_file(file);
+    }
+  }
+  return next;
+}
+
+std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
+  if (file->is_gone) {
+    std::erase(lost_files_, file);
+    has_returned_capture_ = true;
+    return Input{.name = file->path,
+                 .open_error = make_error(ErrorCode::kNotFound,
+                                          "the file was deleted or rewritten before it was read")};
+  }
+  const auto listed_file = open_listed_file(file->path);
+  const Result<FileStatus> status =
+      listed_file.ok() ? read_file_status((*listed_file)->descriptor.get()) : listed_file.error();
+  if (!status.ok() || status->id != file->status.id || !file->has_head((*listed_file)->head) ||
+      (file->first_timestamp.value_or(0) == 0 && is_idle(file->status) &&
+       !status->has_same_version(file->status))) {
+    if (!status.ok() && status.error().code != ErrorCode::kNotFound) {
+      listing_status_ = status.error();
+    }
+    return std::nullopt;
+  }
+  current_ = file;
+  file->read_status = file->status = *status;
+  Input input = resolve_input(file->path);
+  input.listed_file = *listed_file;
+  if (!is_compressed(file->path) && (file->first_timestamp || !find_next_file())) {
+    input.may_grow = [this, descriptor = input.listed_file->descriptor.get()] {
+      return check_growth(descriptor);
+    };
+  }
+  input.is_first_followed =
+      file->first_timestamp.value_or(0) != 0 && !std::exchange(has_returned_capture_, true);
+  input.listing_change_time = listing_change_time_;
+  for (const FilePtr& other : files_ | std::views::values) {
+    if (other->is_unread() && other->first_timestamp == file->first_timestamp &&
+        strverscmp(other->path.c_str(), file->path.c_str()) < 0) {
+      input.listing_change_time =
+          std::min(input.listing_change_time, other->status.change_time - 1);
+    }
+  }
+  return input;
+}
+
+Input DirectoryFollower::resolve_input(const std::string& path) const {
+  // If the file is unsupported, reading it says so.
+  const Result<Input> input = Input::resolve(path, settings_);
+  return input.ok() ? *input : Input{.name = path};
+}
+
+// The source is at the end of the file, and reads once more after a result of false.
+bool DirectoryFollower::check_growth(int descriptor) {
+  const std::lock_guard lock(mutex_);
+  const Result<FileStatus> status = read_file_status(descriptor);
+  if (!status.ok() || !listing_status_.ok()) {
+    return false;
+  }
+  current_->read_status = *status;
+  return !is_idle(*status) || (!status->is_deleted && !find_next_file());
+}
+
+void DirectoryFollower::run_listing_loop(const std::stop_token& stop) {
+  std::condition_variable_any timer;
+  std::unique_lock lock(mutex_);
+  std::chrono::nanoseconds pause = kPollInterval;
+  while (!timer.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); }) &&
+         listing_status_.ok()) {
+    const auto start_time = std::chrono::steady_clock::now();
+    listing_status_ = update_listing();
+    pause = std::max<std::chrono::nanoseconds>(
+        kPollInterval, kListingPauseRatio * (std::chrono::steady_clock::now() - start_time));
+  }
+}
+
+}  // namespace trafmat

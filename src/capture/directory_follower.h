@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "capture/input.h"
+
+namespace trafmat {
+
+// Follows a directory in which one program writes and rotates captures. A thread lists it also
+// while the caller reads or waits, so that a file whose content disappears unread is reported.
+class DirectoryFollower {
+ public:
+  DirectoryFollower(std::string directory, InputSettings settings)
+      : directory_(std::move(directory)), settings_(std::move(settings)) {}
+
+  // Waits for a file that is new, or has changed since it was returned, and returns nullopt after a
+  // stop request. The input grows with its file, until that is idle and another one is waiting. It
+  // must be read before the next call. If its content is gone, it has an open_error.
+  Result<std::optional<Input>> wait_for_input(const StopFlag& stop);
+
+  // Call it if the last input has failed. Returns whether that is a compressed copy whose original
+  // exists, or which has changed since. The copy is then returned again once it is complete.
+  [[nodiscard]] bool defer_to_original();
+
+ private:
+  // One content of a file, from its creation or truncation to its deletion or truncation.
+  struct File {
+    std::string path;
+    FileStatus status;
+    std::size_t head_size = 0;
+    std::size_t head_hash = 0;
+    std::optional<CaptureTime> first_timestamp;  // Of read_first_timestamp().
+    std::uint64_t serial = 0;                    // Orders files with equal first timestamps.
+    std::optional<FileStatus> read_status;       // Of the version that was read.
+    bool is_deferred = false;                    // By defer_to_original().
+    bool is_gone = false;
+
+    [[nodiscard]] bool is_unread() const {
+      return !read_status || !read_status->has_same_version(status);
+    }
+    [[nodiscard]] bool has_head(std::string_view head) const;
+  };
+  using FilePtr = std::shared_ptr<File>;
+
+  // These require mutex_.
+  Status update_listing();
+  // Returns the file at `path`, which is a new object unless it continues a listed content.
+  Result<FilePtr> inspect_file(const std::string& path);
+  // Returns a listed file that has the content of `file`, or null.
+  [[nodiscard]] FilePtr find_copy(const File& file, std::uint64_t first_new_serial) const;
+  [[nodiscard]] bool has_original(const File& file) const;
+  // Returns the first unread file, except current_, that can be read or must be waited for.
+  [[nodiscard]] FilePtr find_next_file() const;
+  // Returns nullopt if the path of `file` has another content.
+  std::optional<Input> open_input(const FilePtr& file);
+  [[nodiscard]] Input resolve_input(const std::string& path) const;
+
+  bool check_growth(int descriptor);
+  void run_listing_loop(const std::stop_token& stop);
+
+  std::string directory_;
+  InputSettings settings_;
+
+  std::mutex mutex_;  // Guards the next members, and the files.
+  Status listing_status_;
+  std::map<FileId, FilePtr> files_;
+  std::vector<FilePtr> lost_files_;  // Gone, and not yet returned.
+  FilePtr current_;
+  std::uint64_t next_serial_ = 0;
+  std::int64_t listing_change_time_ = 0;
+  bool has_returned_capture_ = false;
+
+  std::jthread listing_thread_;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace trafmat {
+
+// Identifies a file through renames. File systems give a deleted file's inode number to the next
+// new file, so it includes the birth time, where one is recorded.
+struct FileId {
+  [[nodiscard]] std::string format_text() const;
+  auto operator<=>(const FileId&) const = default;
+
+  std::uint32_t device_major = 0;
+  std::uint32_t device_minor = 0;
+  std::uint64_t inode = 0;
+  std::int64_t birth_seconds = 0;
+  std::uint32_t birth_nanoseconds = 0;
+};
+
+struct FileStatus {
+  [[nodiscard]] bool has_same_version(const FileStatus& other) const {
+    return size == other.size && modification_time == other.modification_time;
+  }
+
+  FileId id;
+  std::uint64_t size = 0;
+  bool is_deleted = false;
+  // Nanoseconds since 1970. A rename also updates change_time, which no program can set.
+  std::int64_t modification_time = 0;
+  std::int64_t change_time = 0;
+};
+
+Result<FileStatus> read_file_status(const std::string& path);
+Result<FileStatus> read_file_status(int descriptor);
+
+// Returns the paths of the regular files in `directory`, except hidden ones, in natural order.
+Result<std::vector<std::string>> list_regular_files(const std::string& directory);
+
+}  // namespace trafmat

@@ -1,0 +1,154 @@
+"""Files that are rotated, renamed, compressed, rewritten and deleted around a collector."""
+
+import gzip
+import json
+import os
+import random
+import struct
+
+import pytest
+from harness.collection import open_collector, run_collect, wait_for_seen_packets
+from harness.processes import TIMEOUT_SECONDS, wait_until
+
+FILE_HEADER = struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
+
+
+def make_record(microseconds, source):
+    return struct.pack("<4I", 1_700_000_000 + microseconds // 10**6, microseconds % 10**6, 20,
+                       20) + struct.pack(">BxH8xII", 0x45, 20, source, 1)
+
+
+def make_records(begin, end):
+    return b"".join(make_record(100 * index, index) for index in range(begin, end))
+
+
+def make_capture(number):
+    return FILE_HEADER + make_records(100 * number, 100 * number + 100)
+
+
+def write_idle_file(path, content):
+    hidden_path = path.with_name(".partial")
+    hidden_path.write_bytes(content)
+    os.utime(hidden_path, (1, 1))
+    hidden_path.rename(path)
+
+
+def wait_for_counts(cluster, valid_count, loss_count):
+    def get_status():
+        status = cluster.api.get_status()["feeds"][0]
+        return status if status.get("valid_packets", 0) >= valid_count else None
+
+    status = wait_until(get_status)
+    assert (status["valid_packets"], status["unknown_losses"]) == (valid_count, loss_count)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(node_count=1)
+
+
+@pytest.fixture
+def directory(tmp_path):
+    (tmp_path / "captures").mkdir()
+    return tmp_path / "captures"
+
+
+@pytest.mark.parametrize("seed, burst_size, run_size", [(1, 16, 8), (2, 100, 30), (3, 3, 200)])
+def test_random_rotations_are_accepted_whole_and_once(
+        cluster, directory, seed, burst_size, run_size):
+    generator = random.Random(seed)
+    count = 0
+    for number in range(60):
+        end = count + generator.randint(1, generator.choice([5, 100]))
+        (directory / f"{number}.pcap").write_bytes(FILE_HEADER + b"".join(
+            make_record(index // run_size, index // burst_size) for index in range(count, end)))
+        count = end
+    for expected in (count, 0):
+        assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == expected
+
+
+def test_rewritten_file_is_one_loss_and_is_read_from_its_start(cluster, directory):
+    (directory / "0.pcap").write_bytes(make_capture(0))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 100, 0)
+        with open(directory / "0.pcap", "r+b") as file:
+            file.write(FILE_HEADER + make_records(200, 500))
+        wait_for_counts(cluster, 400, 1)
+
+
+def test_files_keep_their_order_and_identity_during_an_outage(cluster, directory):
+    for number in range(4):
+        write_idle_file(directory / f"capture.{3 - number}", make_capture(number))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", "--format=json", directory,
+                        first_message=b"retrying") as follower:
+        (directory / "capture.1").unlink()
+        write_idle_file(directory / "newest", make_capture(4))  # Can reuse the inode.
+        for index in (3, 2, 0):
+            (directory / f"capture.{index}").rename(directory / f"capture.{index + 1}")
+        (directory / "newest").rename(directory / "capture.0")
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 400, 1)
+        follower.terminate()
+        report = json.loads(follower.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert [entry["name"][-1] for entry in report["inputs"]] == ["3", "3", "1", "1", "0"]
+
+
+def test_file_without_packets_does_not_precede_the_backlog(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open(directory / "1.pcap", "wb", buffering=0) as file:
+        file.write(FILE_HEADER)
+        with open_collector(cluster, "--follow", "--format=json", directory) as follower:
+            file.write(make_records(100, 200))
+            wait_for_counts(cluster, 200, 0)
+            follower.terminate()
+            report = json.loads(follower.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert report["inputs"][-1]["name"].endswith("1.pcap")
+
+
+def test_incomplete_copy_beside_its_original_is_no_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    write_idle_file(directory / "0.pcap.gz", gzip.compress(make_capture(0))[:-100])
+    write_idle_file(directory / "1.pcap", make_capture(1))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 200, 0)
+
+
+def test_damaged_file_is_one_loss_after_renaming_and_compression(cluster, directory):
+    content = make_capture(0) + b"\xFF" * 100
+    for number, name in enumerate(["current.pcap", "0.pcap.gz"], 1):
+        write_idle_file(directory / name, content if number == 1 else gzip.compress(content))
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+        with open_collector(cluster, "--follow", directory, first_message=b"warning"):
+            wait_for_counts(cluster, 100 + 100 * number, 1)
+        (directory / name).unlink()
+
+
+@pytest.mark.parametrize("next_number, loss_count", [(1, 0), (2, 1)])
+def test_file_that_was_deleted_while_stopped_is_a_loss(cluster, directory, next_number, loss_count):
+    for number, counts in [(0, (100, 0)), (next_number, (200, loss_count))]:
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+        with open_collector(cluster, "--follow", directory):
+            wait_for_counts(cluster, *counts)
+        (directory / f"{number}.pcap").unlink()
+
+
+def test_renamed_and_compressed_hdr_file_counts_once(cluster, directory):
+    content = b"".join(struct.pack("<IIB", index, 1, 0) for index in range(100))
+    (directory / "current.hdr").write_bytes(content)
+    run_collect(cluster, directory)
+    (directory / "1.hdr.gz").write_bytes(gzip.compress(content))
+    (directory / "current.hdr").unlink()
+    assert json.loads(run_collect(cluster, directory).stdout)["resumed_packets"] == 100
+    wait_for_seen_packets(cluster, 100)
+
+
+def test_directory_of_more_captures_than_are_compared_counts_once(cluster, directory, tmp_path):
+    for number in range(1030):
+        (directory / f"{number}.pcap").write_bytes(
+            FILE_HEADER + make_records(3 * number, 3 * number + 3))
+    run_collect(cluster, directory)
+    (tmp_path / "overlap.pcap").write_bytes(FILE_HEADER + make_records(1, 6))
+    result = run_collect(cluster, tmp_path / "overlap.pcap", check=False)
+    assert "1024 later captures" in result.stderr
+    wait_for_seen_packets(cluster, 3090)
