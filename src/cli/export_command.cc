@@ -10,7 +10,6 @@
 #include "cli/client_options.h"
 #include "cli/export_options.h"
 #include "cli/export_output.h"
-#include "cli/secret_files.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -88,18 +87,19 @@ json::object convert_export_headers(const ResponseHeaders& headers) {
   return manifest;
 }
 
-void print_export_summary(const ResponseHeaders& headers, std::uint64_t byte_count) {
+std::string format_export_summary(const ResponseHeaders& headers, std::uint64_t byte_count) {
   const std::string totals =
       headers.contains("trafmat-links")
           ? fmt::format("{} links, {} packets, ", headers.at("trafmat-links"),
                         headers.at("trafmat-packets"))
           : "";
-  fmt::print(stderr, "exported {}{}\n{}; valid offsets by feed: {}\n", totals,
-             format_byte_size(byte_count), describe_selection(convert_export_headers(headers)),
-             headers.at("trafmat-cut"));
+  std::string summary = fmt::format(
+      "exported {}{}\n{}; valid offsets by feed: {}\n", totals, format_byte_size(byte_count),
+      describe_selection(convert_export_headers(headers)), headers.at("trafmat-cut"));
   for (const auto& caveat : convert_caveats(headers)) {
-    fmt::print(stderr, "{}: {}\n", caveat.key_c_str(), format_cell(caveat.value()));
+    summary += fmt::format("{}: {}\n", caveat.key_c_str(), format_cell(caveat.value()));
   }
+  return summary;
 }
 
 struct ExportCommand {
@@ -146,27 +146,24 @@ struct ExportCommand {
     return {};
   }
 
-  Status check_manifest_path() const {
-    const auto resolve_path = [](const std::string& path) {
-      return std::filesystem::weakly_canonical(std::filesystem::absolute(path));
-    };
-    if (!manifest_path.empty() && !output_path.empty() &&
-        resolve_path(manifest_path) == resolve_path(output_path)) {
-      return make_error(ErrorCode::kInvalidArgument, "--manifest={} would replace the export",
-                        manifest_path);
-    }
-    return check_file_is_replaceable(manifest_path);
-  }
-
   Status download_links(const std::string& format) const {
-    TRAFMAT_TRY(check_manifest_path());
+    ExportDestination links_file;
+    ExportDestination manifest_file;
+    TRAFMAT_TRY(links_file.open(output_path));
+    if (!manifest_path.empty()) {
+      TRAFMAT_TRY(manifest_file.open(manifest_path));
+      if (manifest_file.shares_file_with(links_file)) {
+        return make_error(ErrorCode::kInvalidArgument, "--manifest={} would replace the export",
+                          manifest_path);
+      }
+    }
     TRAFMAT_ASSIGN(const auto api, client.create_client());
     ApiRequest request{.path = "/v1/export", .parameters = parameters};
     request.parameters["format"] = format;
     ResponseHeaders headers;
     std::uint64_t byte_count = 0;
     Sha256 checksum;
-    TRAFMAT_TRY(write_export(output_path, [&](ExportOutput& output) {
+    TRAFMAT_TRY(links_file.write([&](ExportOutput& output) {
       const auto write_part = [&](const HttpClientResponse& response, std::string_view part) {
         if (headers.empty()) {
           headers = response.headers;
@@ -181,18 +178,21 @@ struct ExportCommand {
       };
       return api->stream_response(request, write_part);
     }));
-    print_export_summary(headers, byte_count);
-    if (manifest_path.empty()) {
-      return {};
+    const std::string summary = format_export_summary(headers, byte_count);
+    if (!manifest_path.empty()) {
+      json::object manifest = convert_export_headers(headers);
+      manifest["parameters"] = json::value_from(request.parameters);
+      manifest["bytes"] = byte_count;
+      manifest["sha256"] = checksum.finish_digest();
+      TRAFMAT_TRY(manifest_file.write([&](ExportOutput& output) {
+        return output.write_bytes(as_byte_span(json::serialize(manifest) + "\n"));
+      }));
+      TRAFMAT_TRY(manifest_file.commit());
     }
-
-    json::object manifest = convert_export_headers(headers);
-    manifest["parameters"] = json::value_from(request.parameters);
-    manifest["bytes"] = byte_count;
-    manifest["sha256"] = checksum.finish_digest();
-    return write_export(manifest_path, [&](ExportOutput& output) {
-      return output.write_bytes(as_byte_span(json::serialize(manifest) + "\n"));
-    });
+    // Nothing may fail after this, because a failure promises an unchanged file.
+    TRAFMAT_TRY(links_file.commit());
+    std::fputs(summary.c_str(), stderr);
+    return {};
   }
 
   Status run() const {

@@ -1,13 +1,17 @@
 #include "cli/export_output.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
+#include <csignal>
 #include <cstdio>
-#include <filesystem>
+#include <random>
+#include <tuple>
 
 #include "cli/secret_files.h"
 #include "common/file.h"
@@ -19,27 +23,27 @@ namespace {
 constexpr Duration kProgressInterval = std::chrono::milliseconds(200);
 constexpr std::string_view kEraseLine = "\r\x1b[K";
 
-// Removes what follows `initial_size` in a regular file, or else appends a line that no reader
-// takes for data.
-void invalidate_output(int descriptor, off_t initial_size) {
-  if (::ftruncate(descriptor, initial_size) == 0) {
-    ::lseek(descriptor, 0, SEEK_END);
-  } else {
-    static_cast<void>(write_all(descriptor, as_byte_span("\ntrafmat: the export is incomplete\n")));
-  }
+constexpr std::string_view kIncompleteLine = "\ntrafmat: the export is incomplete\n";
+constexpr int kMaxLinkCount = 40;
+
+std::array<std::atomic<ExportDestination*>, 2> open_destinations;
+
+bool is_descriptor_path(const std::filesystem::path& path) {
+  std::error_code ignored;
+  return std::filesystem::equivalent(path.parent_path(), "/proc/self/fd", ignored);
 }
 
-Status write_to_descriptor(int descriptor, const ExportWriter& writer) {
-  struct stat initial_state{};
-  if (::fstat(descriptor, &initial_state) != 0) {
-    return make_system_error(errno, "fstat the output");
+// Stops at /proc/self/fd/N, to which /dev/stdout and /dev/fd/N lead.
+Result<std::filesystem::path> follow_links(const std::string& path) {
+  std::filesystem::path target = std::filesystem::absolute(path);
+  for (int link_count = 0; link_count < kMaxLinkCount; ++link_count) {
+    target = std::filesystem::weakly_canonical(target.parent_path()) / target.filename();
+    if (is_descriptor_path(target) || !std::filesystem::is_symlink(target)) {
+      return target;
+    }
+    target = target.parent_path() / std::filesystem::read_symlink(target);
   }
-  ExportOutput output(descriptor);
-  Status status = writer(output);
-  if (!status && output.get_written_bytes() > 0) {
-    invalidate_output(descriptor, initial_state.st_size);
-  }
-  return status;
+  return make_system_error(ELOOP, "cannot write " + path);
 }
 
 // Gives the open file the group of the file at `path`, if there is one, and at most its
@@ -55,28 +59,6 @@ Status inherit_permissions(const std::filesystem::path& path, int descriptor, mo
   return ::fchmod(descriptor, state.st_mode & max_mode) == 0
              ? Status()
              : make_system_error(errno, "keep the permissions of " + path.string());
-}
-
-Status replace_file(const std::filesystem::path& path, const ExportWriter& writer,
-                    mode_t max_mode) {
-  TRAFMAT_TRY(check_file_is_replaceable(path));
-  const std::string partial_path = path.string() + ".partial";
-  ::unlink(partial_path.c_str());  // A leftover may be a link, or have other permissions.
-  TRAFMAT_ASSIGN(const FileDescriptor file,
-                 open_file(partial_path, O_WRONLY | O_CREAT | O_EXCL,
-                           std::filesystem::exists(path) ? 0600 : max_mode));
-  Status status = inherit_permissions(path, file.get(), max_mode);
-  if (status) {
-    status = write_to_descriptor(file.get(), writer);
-  }
-  if (status &&
-      (::fdatasync(file.get()) != 0 || std::rename(partial_path.c_str(), path.c_str()) != 0)) {
-    status = make_system_error(errno, "save " + path.string());
-  }
-  if (!status) {
-    ::unlink(partial_path.c_str());
-  }
-  return status;
 }
 
 }  // namespace
@@ -106,18 +88,146 @@ void ExportOutput::print_progress() const {
     const auto percent = std::min<std::uint64_t>(100 * written_bytes_ / estimated_bytes_, 99);
     bar = fmt::format("[{:<50}] {:2}% ", std::string(percent / 2, '#'), percent);
   }
-  fmt::print(stderr, "{}{}{}", kEraseLine, bar, format_byte_size(written_bytes_));
+  std::fputs(fmt::format("{}{}{}", kEraseLine, bar, format_byte_size(written_bytes_)).c_str(),
+             stderr);
+}
+
+ExportDestination::~ExportDestination() {
+  discard_output();
+  for (std::atomic<ExportDestination*>& entry : open_destinations) {
+    if (entry == this) {
+      entry = nullptr;
+    }
+  }
+}
+
+Status ExportDestination::open(const std::string& path, mode_t max_mode) {
+  auto* const slot =
+      std::ranges::find_if(open_destinations, [](const auto& entry) { return entry == nullptr; });
+  TRAFMAT_CHECK(slot != open_destinations.end());
+  *slot = this;
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    if (const auto previous = std::signal(signal_number, handle_signal); previous != SIG_DFL) {
+      std::signal(signal_number, previous);
+    }
+  }
+
+  if (path.empty() || path == "-") {
+    path_ = "/proc/self/fd/1";
+    inherited_descriptor_ = STDOUT_FILENO;
+  } else {
+    TRAFMAT_ASSIGN(path_, follow_links(path));
+    // The descriptors that this process opened itself have FD_CLOEXEC.
+    if (is_descriptor_path(path_) &&
+        (!absl::SimpleAtoi(path_.filename().string(), &inherited_descriptor_) ||
+         ::fcntl(inherited_descriptor_, F_GETFD) != 0)) {
+      return make_system_error(EBADF, "cannot write " + path);
+    }
+  }
+  if (inherited_descriptor_ >= 0) {
+    return (max_mode & S_IRWXO) == 0 ? restrict_descriptor(inherited_descriptor_, path_.string())
+                                     : Status();
+  }
+  const bool is_device = std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_);
+  return is_device ? Status() : create_partial_file(max_mode);
+}
+
+Status ExportDestination::create_partial_file(mode_t max_mode) {
+  TRAFMAT_TRY(check_file_is_replaceable(path_));
+  partial_path_ = fmt::format("{}.{:08x}.partial", path_.string(), std::random_device()());
+  TRAFMAT_ASSIGN(file_, open_file(partial_path_, O_WRONLY | O_CREAT | O_EXCL,
+                                  std::filesystem::exists(path_) ? 0600 : max_mode));
+  has_partial_file_ = true;
+  return inherit_permissions(path_, file_.get(), max_mode);
+}
+
+bool ExportDestination::shares_file_with(const ExportDestination& other) const {
+  std::error_code ignored;
+  return std::filesystem::exists(path_)
+             ? std::filesystem::is_regular_file(path_) &&
+                   std::filesystem::equivalent(path_, other.path_, ignored)
+             : path_ == other.path_;
+}
+
+Status ExportDestination::write(const ExportWriter& writer) {
+  if (inherited_descriptor_ >= 0) {
+    return write_to_descriptor(inherited_descriptor_, writer);
+  }
+  if (has_partial_file_) {
+    ExportOutput output(file_.get());
+    TRAFMAT_TRY(writer(output));
+    return ::fdatasync(file_.get()) == 0 ? Status()
+                                         : make_system_error(errno, "save " + path_.string());
+  }
+  // A named pipe is open only here, because its reader may wait for the end of another one.
+  TRAFMAT_ASSIGN(file_, open_file(path_, O_WRONLY));
+  TRAFMAT_TRY(write_to_descriptor(file_.get(), writer));
+  direct_descriptor_ = -1;
+  file_ = FileDescriptor();
+  return {};
+}
+
+Status ExportDestination::write_to_descriptor(int descriptor, const ExportWriter& writer) {
+  struct stat state{};
+  if (::fstat(descriptor, &state) != 0) {
+    return make_system_error(errno, "fstat the output");
+  }
+  initial_size_ = state.st_size;
+  direct_descriptor_ = descriptor;
+  ExportOutput output(descriptor);
+  Status status = writer(output);
+  if (output.get_written_bytes() == 0) {
+    direct_descriptor_ = -1;
+  }
+  return status;
+}
+
+Status ExportDestination::commit() {
+  if (has_partial_file_ && std::rename(partial_path_.c_str(), path_.c_str()) != 0) {
+    return make_system_error(errno, "save " + path_.string());
+  }
+  has_partial_file_ = false;
+  direct_descriptor_ = -1;
+  return {};
+}
+
+void ExportDestination::discard_output() {
+  if (has_partial_file_) {
+    ::unlink(partial_path_.c_str());
+  }
+  const int descriptor = direct_descriptor_;
+  if (descriptor < 0) {
+    return;
+  }
+  if (::ftruncate(descriptor, initial_size_) == 0) {
+    ::lseek(descriptor, 0, SEEK_END);
+  } else {
+    std::ignore = ::write(descriptor, kIncompleteLine.data(), kIncompleteLine.size());
+  }
+}
+
+void ExportDestination::handle_signal(int signal_number) {
+  ::alarm(1);  // Ends the process if a full pipe blocks the last line.
+  for (ExportDestination* destination : open_destinations) {
+    if (destination == nullptr) {
+      continue;
+    }
+    // Another thread may still be writing, so it loses its descriptor first.
+    if (const int descriptor = destination->direct_descriptor_; descriptor >= 0) {
+      destination->direct_descriptor_ = ::dup(descriptor);
+      ::close(descriptor);
+    }
+    destination->discard_output();
+  }
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
 }
 
 Status write_export(const std::string& path, const ExportWriter& writer, mode_t max_mode) {
-  if (path.empty() || path == "-") {
-    return write_to_descriptor(STDOUT_FILENO, writer);
-  }
-  if (std::filesystem::exists(path) && !std::filesystem::is_regular_file(path)) {
-    TRAFMAT_ASSIGN(const FileDescriptor device, open_file(path, O_WRONLY));
-    return write_to_descriptor(device.get(), writer);
-  }
-  return replace_file(std::filesystem::weakly_canonical(path), writer, max_mode);
+  ExportDestination destination;
+  TRAFMAT_TRY(destination.open(path, max_mode));
+  TRAFMAT_TRY(destination.write(writer));
+  return destination.commit();
 }
 
 }  // namespace trafmat

@@ -17,6 +17,7 @@ struct FollowCommand {
   ApiRequest request{.path = "/v1/follow"};
   std::string cursor_path;
   std::uint64_t max_window_count = UINT64_MAX;
+  std::uint64_t max_response_window_count = 256;
 
   void add_options(CLI::App& command) {
     client.add_options(command);
@@ -32,6 +33,10 @@ struct FollowCommand {
         ->excludes(cursor);
     command.add_option("--count", max_window_count, "Exit after this many windows")
         ->check(CLI::PositiveNumber);
+    command.add_option("--limit", max_response_window_count, "The most windows per request")
+        ->check(CLI::PositiveNumber);
+    add_parameter_option(command, request.parameters, "wait",
+                         "The longest wait of one request: at most 30s (default: 20s)");
     add_parameter_option(command, request.parameters, "top",
                          "Entries per ranking: 1 to 100 (default: 10)");
     add_metric_options(command, request.parameters);
@@ -56,14 +61,16 @@ struct FollowCommand {
   }
 
   Status run() {
-    constexpr std::uint64_t kMaxWindowsPerRequest = 256;
     TRAFMAT_ASSIGN(const auto api, client.create_client());
     if (!cursor_path.empty() && std::filesystem::exists(cursor_path)) {
-      TRAFMAT_ASSIGN(request.parameters["cursor"], read_text_file(cursor_path));
+      TRAFMAT_ASSIGN(const std::string cursor, read_text_file(cursor_path));
+      if (!cursor.empty()) {
+        request.parameters["cursor"] = cursor;
+      }
     }
     while (max_window_count > 0) {
       request.parameters["limit"] =
-          std::to_string(std::min(max_window_count, kMaxWindowsPerRequest));
+          std::to_string(std::min(max_window_count, max_response_window_count));
       TRAFMAT_ASSIGN(const std::string body, api->send_request(request));
       TRAFMAT_TRY(print_response(json::parse(body)));
     }

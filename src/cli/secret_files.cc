@@ -44,12 +44,14 @@ std::string_view identify_secret_file(const std::filesystem::path& path) {
 
 }  // namespace
 
-Status restrict_standard_output() {
+Status restrict_standard_output() { return restrict_descriptor(STDOUT_FILENO, "standard output"); }
+
+Status restrict_descriptor(int descriptor, std::string_view name) {
   struct stat state{};
-  if (::fstat(STDOUT_FILENO, &state) == 0 && S_ISREG(state.st_mode) &&
+  if (::fstat(descriptor, &state) == 0 && S_ISREG(state.st_mode) &&
       (state.st_mode & (S_IRWXG | S_IRWXO)) != 0 &&
-      ::fchmod(STDOUT_FILENO, state.st_mode & S_IRWXU) != 0) {
-    return make_system_error(errno, "cannot make the file of standard output private");
+      ::fchmod(descriptor, state.st_mode & S_IRWXU) != 0) {
+    return make_system_error(errno, fmt::format("cannot make the file of {} private", name));
   }
   return {};
 }

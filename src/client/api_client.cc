@@ -1,8 +1,11 @@
 #include "client/api_client.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <boost/json.hpp>
 #include <boost/url/url.hpp>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -51,35 +54,54 @@ Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClusterFile& cluster,
 
 Result<std::string> ApiClient::send_request(const ApiRequest& request) {
   std::string body;
-  TRAFMAT_TRY(stream_response(request, [&](const HttpClientResponse&, std::string_view part) {
+  const auto append_part = [&](const HttpClientResponse&, std::string_view part) {
     body += part;
     return Status();
+  };
+  TRAFMAT_TRY(call_nodes(request, append_part, [&] {
+    body.clear();
+    return true;
   }));
   return body;
 }
 
 Status ApiClient::stream_response(const ApiRequest& request, const BodyConsumer& consumer) {
-  const TimePoint start_time = Clock::now();
   bool has_consumed = false;
   const BodyConsumer tracking_consumer = [&](const HttpClientResponse& header,
                                              std::string_view part) {
     has_consumed = true;
     return consumer(header, part);
   };
+  return call_nodes(request, tracking_consumer, [&] { return !has_consumed; });
+}
+
+Status ApiClient::call_nodes(const ApiRequest& request, const BodyConsumer& consumer,
+                             const std::function<bool()>& prepare_retry) {
+  const TimePoint start_time = Clock::now();
+  std::map<std::string, TimePoint> ready_times;
   while (true) {
-    Status status =
-        runtime_.run_blocking(call_node(addresses_.front(), request, tracking_consumer));
-    if (status || has_consumed || !is_retryable(status.error().code) ||
-        Clock::now() - start_time >= retry_timeout_) {
+    Status status = runtime_.run_blocking(
+        call_node(addresses_.front(), request, consumer, ready_times[addresses_.front()]));
+    if (status || !is_retryable(status.error().code) || !prepare_retry()) {
       return status;
     }
+    const TimePoint now = Clock::now();
+    const auto get_ready_time = [&](const std::string& address) {
+      return std::max(ready_times[address], now);
+    };
     std::ranges::rotate(addresses_, addresses_.begin() + 1);
-    std::this_thread::sleep_for(kRetryInterval / addresses_.size());
+    std::ranges::rotate(addresses_, std::ranges::min_element(addresses_, {}, get_ready_time));
+    const TimePoint ready_time = get_ready_time(addresses_.front());
+    if (ready_time - start_time >= retry_timeout_) {
+      return status;
+    }
+    std::this_thread::sleep_for(
+        std::max<Duration>(kRetryInterval / std::ssize(addresses_), ready_time - now));
   }
 }
 
 Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& request,
-                                  const BodyConsumer& consumer) const {
+                                  const BodyConsumer& consumer, TimePoint& ready_time) const {
   HttpClientRequest message{.method = request.method,
                             .target = encode_target(request),
                             .body = SharedBytes::from_string(request.body)};
@@ -93,6 +115,10 @@ Task<Status> ApiClient::call_node(const std::string& address, const ApiRequest& 
   TRAFMAT_CO_ASSIGN(HttpClientResponse response,
                     co_await connection.wait_while_responsive(
                         connection.receive_header(kResponseTimeout), kConnectTimeout));
+  if (std::uint32_t seconds = 0; response.headers.contains("retry-after") &&
+                                 absl::SimpleAtoi(response.headers.at("retry-after"), &seconds)) {
+    ready_time = Clock::now() + std::chrono::seconds(seconds);
+  }
   while (true) {
     TRAFMAT_CO_ASSIGN(const std::string part,
                       co_await connection.receive_body_part(kResponseTimeout));

@@ -20,7 +20,8 @@ struct ApiRequest {
 };
 
 // A blocking client of the HTTP API. After a retryable error it tries the next node, until
-// `retry_timeout` has passed. A response other than 200 is returned as the server's Error.
+// `retry_timeout` has passed, and calls no node again before its Retry-After. A response other than
+// 200 is returned as the server's Error.
 class ApiClient {
  public:
   // Receives consecutive parts of a body, on another thread. An Error ends the request.
@@ -30,15 +31,20 @@ class ApiClient {
   static Result<std::unique_ptr<ApiClient>> create(const ClusterFile& cluster, std::string token,
                                                    Duration retry_timeout);
 
-  // Returns the response body.
+  // Returns the response body. Also retries after a truncated one.
   Result<std::string> send_request(const ApiRequest& request);
 
   // Does not retry once `consumer` has been called.
   Status stream_response(const ApiRequest& request, const BodyConsumer& consumer);
 
  private:
+  // Calls `prepare_retry` before each retry, which it can forbid by returning false.
+  Status call_nodes(const ApiRequest& request, const BodyConsumer& consumer,
+                    const std::function<bool()>& prepare_retry);
+
+  // Sets `ready_time` if the response has a Retry-After.
   Task<Status> call_node(const std::string& address, const ApiRequest& request,
-                         const BodyConsumer& consumer) const;
+                         const BodyConsumer& consumer, TimePoint& ready_time) const;
 
   Runtime runtime_{1};
   std::vector<std::string> addresses_;  // Shuffled, so that clients spread over the nodes.

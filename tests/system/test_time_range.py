@@ -65,7 +65,7 @@ def test_every_interface_selects_the_same_range(start_cluster, tmp_path):
     times = send_thirds(cluster)
     client = trafmat.Client.from_cluster_file(cluster.cluster_file)
     answer = client.query_cut(start=times[1], end=times[2])
-    selector = trafmat.pin_cut(answer)
+    selector = {"start": answer["from"], "end": answer["to"]}
     sources, destinations, packets = compute_links(cluster.key, select_cut(answer, HEADERS))
 
     links = client.read_links(**selector)

@@ -39,6 +39,27 @@ class CutTotals(Cut):
     unique_links: int
 
 
+class ExportedWindow(TypedDict):
+    feed: int
+    index: NotRequired[int]  # Absent in a time range.
+    valid_begin: int
+    valid_end: int
+
+
+class ExportSummary(_OptionalTimeRange, Quality):
+    """What an export's response states about its cut."""
+
+    state: Literal["sealed", "open"]
+    level: NotRequired[int]
+    windows: list[ExportedWindow]
+    silent_feeds: NotRequired[list[int]]
+    missing_feeds: NotRequired[list[int]]
+    key_fingerprint: str
+    # Absent for format="tar":
+    valid_packets: NotRequired[int]
+    unique_links: NotRequired[int]
+
+
 class RankedAddress(TypedDict):
     address: str
     value: int

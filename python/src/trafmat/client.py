@@ -6,10 +6,12 @@ import shutil
 from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Any, BinaryIO, Literal, Unpack, cast
+from typing import Any, Literal, Unpack, cast
 
 from .answers import (
-    DrillDown, ExpiredPoint, FeedWindows, HeatMap, HistoryPoint, QueryAnswer, StepPoint)
+    DrillDown, ExpiredPoint, ExportSummary, FeedWindows, HeatMap, HistoryPoint, QueryAnswer,
+    StepPoint)
+from .export_summary import parse_export_summary
 from .follower import WindowFollower
 from .links import Links, parse_links
 from .output_files import replace_file, select_export_format
@@ -24,7 +26,7 @@ _MAX_FOLLOW_WAIT_SECONDS = 20
 
 
 class Client:
-    """Calls any node of a cluster. Thread-safe.
+    """Calls any node of a cluster. Threads and forked processes can share it.
 
     After a connection error, a 429, a 503 or `response_timeout` seconds without data, a request is
     repeated on the next node, until `retry_timeout` seconds after its first failure. `ca_file`
@@ -48,13 +50,13 @@ class Client:
         token_file = token_file or os.environ.get("TRAFMAT_TOKEN_FILE")
         if not path:
             raise ValueError("path is required unless TRAFMAT_CLUSTER is set")
-        cluster = json.loads(Path(path).read_text())
+        cluster = json.loads(Path(path).read_text("utf-8-sig"))
         if "nodes" not in cluster or cluster.get("format_version", 1) != 1:
             raise ValueError(f"path={path} is not a cluster file with format_version=1")
         ca_file = Path(path).parent / cluster["ca_file"] if cluster.get("ca_file") else None
         scheme = "https" if ca_file else "http"
         return cls([f"{scheme}://{node['http_address']}" for node in cluster["nodes"]],
-                   token=Path(token_file).read_text() if token_file else None,
+                   token=Path(token_file).read_text("utf-8-sig") if token_file else None,
                    ca_file=ca_file, **timeouts)
 
     def close(self) -> None:
@@ -125,20 +127,22 @@ class Client:
     def export_file(self, path: str | Path, *,
                     format: ExportFormat | None = None,
                     byte_order: Literal["numeric", "swapped"] | None = None,
-                    **parameters: Unpack[ExportParameters]) -> None:
+                    **parameters: Unpack[ExportParameters]) -> ExportSummary:
         """Streams a cut to `path`, which is replaced only by a complete export.
 
-        `format` defaults to the extension of `path`.
+        Returns the cut, with its missing feeds, loss and sampling rate, which most formats cannot
+        hold. `format` defaults to the extension of `path`.
         """
         request = dict(
             parameters, format=select_export_format(Path(path), format), byte_order=byte_order)
         with replace_file(Path(path)) as file:
-            def write_body(body: BinaryIO) -> None:
+            def write_body(response: Any) -> ExportSummary:
                 file.seek(0)
                 file.truncate()
-                shutil.copyfileobj(body, file)
+                shutil.copyfileobj(response, file)
+                return parse_export_summary(response.headers)
 
-            self._transport.send_request("/v1/export", request, None, write_body)
+            return self._transport.send_request("/v1/export", request, None, write_body)
 
     def reveal_pseudonyms(self, pseudonyms: Iterable[Prefix]) -> list[str]:
         """Returns the real addresses of 1 to 1,000 pseudonyms. The cluster audits the request."""

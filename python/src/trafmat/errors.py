@@ -29,6 +29,9 @@ class ExpiredError(TrafmatError):
 class UnavailableError(TrafmatError):
     """No node answered within retry_timeout. The request may still have taken effect."""
 
+    retry_after: float = 0
+    """The Retry-After of the last response, in seconds."""
+
 
 class BatchRefusedError(TrafmatError):
     """The batch was not saved, because it does not continue the feed's log."""

@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Mapping
 
 from .answers import FollowedAnswer
+from .parameters import format_parameters
 from .transport import Transport
 
 
@@ -17,10 +18,10 @@ class WindowFollower:
     def __init__(self, transport: Transport, parameters: Mapping[str, object]) -> None:
         """Fixes the start, without waiting for a window."""
         self._transport = transport
-        self._parameters = parameters
+        self._parameters = format_parameters(parameters)
         self._answers: deque[FollowedAnswer] = deque()
         self.cursor = str(parameters["cursor"] or transport.request_json(
-            "/v1/follow", parameters)["cursor"])
+            "/v1/follow", self._parameters)["cursor"])
 
     def __iter__(self) -> "WindowFollower":
         return self

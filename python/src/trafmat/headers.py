@@ -30,9 +30,12 @@ def _convert_addresses(name: str, values: ArrayLike) -> NDArray[np.uint32]:
 def make_headers(sources: ArrayLike, destinations: ArrayLike,
                  statuses: ArrayLike = 0) -> NDArray[np.void]:
     """Returns an array of HEADER_DTYPE from integers or dotted quads. Scalars are broadcast."""
-    columns = np.broadcast_arrays(_convert_addresses("sources", sources),
-                                  _convert_addresses("destinations", destinations),
-                                  _check_integers("statuses", statuses, 255))
+    arrays = (_convert_addresses("sources", sources),
+              _convert_addresses("destinations", destinations),
+              _check_integers("statuses", statuses, 255))
+    if any(array.ndim > 1 for array in arrays):
+        raise ValueError("sources, destinations and statuses must be scalars or one-dimensional")
+    columns = np.broadcast_arrays(*arrays)
     headers = np.empty(columns[0].shape, HEADER_DTYPE)
     headers["source"], headers["destination"], headers["status"] = columns
     return headers

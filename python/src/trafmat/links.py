@@ -4,7 +4,7 @@ import functools
 import json
 import struct
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, BinaryIO, NamedTuple
+from typing import TYPE_CHECKING, Any, BinaryIO, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,7 +37,7 @@ def _format_octet_pairs(suffix: str) -> NDArray[np.object_]:
     return np.array([f"{value >> 8}.{value & 255}{suffix}" for value in range(1 << 16)], object)
 
 
-def _label_addresses(addresses: NDArray[np.uint32]) -> tuple[NDArray[np.intp], NDArray[np.object_]]:
+def _label_addresses(addresses: NDArray[np.uint32]) -> tuple[NDArray[Any], NDArray[np.object_]]:
     """Returns an index for each address, and the distinct dotted quads that they select."""
     distinct, indexes = np.unique(addresses, return_inverse=True)
     high_parts, low_parts = _format_octet_pairs("."), _format_octet_pairs("")
@@ -79,6 +79,9 @@ class Links:
         else:
             rows, sources = _label_addresses(self.sources)
             columns, destinations = _label_addresses(self.destinations)
+        if max(len(sources), len(destinations)) < 2**31:
+            # scipy.sparse.csgraph refuses 64-bit indexes in some versions.
+            rows, columns = rows.astype(np.int32), columns.astype(np.int32)
         packets = scipy.sparse.csr_array((self.packets.astype(np.int64), (rows, columns)),
                                          shape=(len(sources), len(destinations)))
         return LabeledMatrix(packets, sources, destinations)

@@ -50,12 +50,16 @@ class ExportParameters(Selector, Filters):
 
 
 def pin_cut(answer: Cut) -> Selector:
-    """Returns keyword arguments that select the same sealed windows or time range as `answer`."""
+    """Returns keyword arguments that select the same sealed windows or time range as `answer`.
+
+    Raises ValueError for an open cut, which more packets can still join.
+    """
+    if answer["state"] != "sealed":
+        raise ValueError(f"a cut with state={answer['state']} cannot be selected again; a time "
+                         "range is sealed once each of its feeds has a batch after its end")
     feeds = [window["feed"] for window in answer["windows"]]
     if "from" in answer:
         return {"start": answer["from"], "end": answer["to"], "feeds": feeds or "all"}
-    if answer["state"] != "sealed":
-        raise ValueError(f"a cut with state={answer['state']} cannot be selected again")
     return {
         "level": answer["level"],
         "feeds": feeds,
@@ -69,15 +73,23 @@ def _format_value(name: str, value: object) -> str:
             raise ValueError(f"{name}={value} must have a time zone")
         return value.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
     if isinstance(value, timedelta):
-        return f"{value // timedelta(milliseconds=1)}ms"
+        milliseconds = value // timedelta(milliseconds=1)
+        is_present = milliseconds == 0 and name in ("at", "start", "end")
+        return "now" if is_present else f"{milliseconds}ms"
     if isinstance(value, Iterable) and not isinstance(value, (str, IPv4Network, IPv6Network)):
         return ",".join(map(str, value))
     return str(value)
 
 
+def format_parameters(parameters: Mapping[str, object]) -> dict[str, str]:
+    """Omits None. Consumes iterators, so that the result can be sent more than once."""
+    return {name: _format_value(name, value)
+            for name, value in parameters.items() if value is not None}
+
+
 def encode_parameters(parameters: Mapping[str, object]) -> str:
     """Omits None and empty exclusions. The server refuses any other empty list."""
-    pairs = [(_API_NAMES.get(name, name), _format_value(name, value))
-             for name, value in parameters.items() if value is not None]
-    pairs = [(name, text) for name, text in pairs if text or not name.startswith("exclude_")]
+    pairs = [(_API_NAMES.get(name, name), text)
+             for name, text in format_parameters(parameters).items()
+             if text or not name.startswith("exclude_")]
     return urlencode(pairs, safe=",/:", quote_via=quote)

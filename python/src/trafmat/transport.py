@@ -1,13 +1,16 @@
 """HTTP requests that fail over between the nodes of a cluster."""
 
+import functools
 import ipaddress
 import json
+import math
+import os
 import random
 import re
 import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, BinaryIO, TypeVar
+from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 import urllib3
@@ -38,7 +41,10 @@ def _is_loopback_url(url: str) -> bool:
 
 
 class Transport:
-    """Uses one node until it fails, then the next. Thread-safe. Requests must be idempotent."""
+    """Uses one node until it fails, then the next. Requests must be idempotent.
+
+    Threads and forked processes can share it.
+    """
 
     def __init__(self, urls: Sequence[str], token: str | None, ca_file: str | None,
                  response_timeout: float, retry_timeout: float) -> None:
@@ -52,56 +58,86 @@ class Transport:
         self._urls = [url.rstrip("/") for url in urls]
         self._node_index = random.SystemRandom().randrange(len(urls))
         self._retry_timeout = retry_timeout
-        self._connections = urllib3.PoolManager(
+        self._create_pool = functools.partial(
+            urllib3.PoolManager,
             headers={"Authorization": f"Bearer {token}"} if token else {},
             ca_certs=ca_file,
             maxsize=MAX_IDLE_CONNECTIONS,
             retries=False,
             timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_SECONDS, read=response_timeout),
         )
+        self._process_pool = os.getpid(), self._create_pool()
 
     def close(self) -> None:
-        self._connections.clear()
+        self._get_pool().clear()
 
     def request_json(self, path: str, parameters: Mapping[str, object],
                      body: bytes | None = None) -> Any:
         return self.send_request(path, parameters, body, json.load)
 
     def send_request(self, path: str, parameters: Mapping[str, object], body: bytes | None,
-                     read_body: Callable[[BinaryIO], T]) -> T:
+                     read_body: Callable[[Any], T]) -> T:
         """Sends GET, or POST if there is a `body`, and returns the result of `read_body`.
 
-        `read_body` must read to the end. If the response is truncated, it is called again with the
-        response to a new request.
+        `read_body` gets the urllib3 response, and must read it to the end. If the response is
+        truncated, it is called again with the response to a new request.
         """
         query_string = encode_parameters(parameters)
         target = f"{path}?{query_string}" if query_string else path
         deadline = None
         backoff_seconds = MIN_BACKOFF_SECONDS
+        node_count = len(self._urls)
+        ready_times = [0.0] * node_count  # When each node may be called again.
+        failure: TrafmatError | None = None
+        node_index = self._node_index
         while True:
-            node_index = self._node_index
             url = self._urls[node_index]
             try:
                 return self._call_node(url + target, body, read_body)
-            except (urllib3.exceptions.HTTPError, UnavailableError) as error:
+            except UnavailableError as error:
+                failure = error
+                ready_times[node_index] = time.monotonic() + error.retry_after
+            except urllib3.exceptions.HTTPError as error:
                 if _is_certificate_error(error):
-                    raise TrafmatError(f"the certificate of {url} is invalid: {error}") from error
-                self._node_index = (node_index + 1) % len(self._urls)
-                deadline = deadline or time.monotonic() + self._retry_timeout
-                if time.monotonic() >= deadline:
-                    if isinstance(error, UnavailableError):
-                        raise
-                    raise UnavailableError(f"no complete response from {url}: {error}") from error
-            time.sleep(backoff_seconds)
+                    ready_times[node_index] = math.inf
+                    failure = failure or TrafmatError(
+                        f"the certificate of {url} is invalid: {error}")
+                else:
+                    failure = UnavailableError(f"no complete response from {url}: {error}")
+                failure.__cause__ = failure.__cause__ or error
+            now = time.monotonic()
+            deadline = deadline or now + self._retry_timeout
+            successors = [(node_index + step + 1) % node_count for step in range(node_count)]
+            node_index = min(successors, key=lambda index: max(ready_times[index], now))
+            self._node_index = node_index
+            if max(ready_times[node_index], now) >= deadline:
+                raise failure
+            time.sleep(max(backoff_seconds, ready_times[node_index] - now))
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
-    def _call_node(self, url: str, body: bytes | None, read_body: Callable[[BinaryIO], T]) -> T:
-        response: Any = self._connections.urlopen(
+    def _get_pool(self) -> urllib3.PoolManager:
+        """Processes that shared a connection after fork() would read each other's responses."""
+        process_id, pool = self._process_pool
+        if process_id != os.getpid():
+            pool = self._create_pool()
+            self._process_pool = os.getpid(), pool
+        return pool
+
+    def _call_node(self, url: str, body: bytes | None, read_body: Callable[[Any], T]) -> T:
+        response: Any = self._get_pool().urlopen(
             "GET" if body is None else "POST", url, body=body, redirect=False,
             preload_content=False, enforce_content_length=True)
         try:
+            # http.client takes the end of the stream for the end of the header and of such a body.
+            if not response.chunked and response.length_remaining is None:
+                raise urllib3.exceptions.ProtocolError(
+                    f"the response with HTTP status={response.status} has neither Content-Length "
+                    "nor Transfer-Encoding: chunked, so it may be truncated")
             if response.status != 200:
-                raise parse_error_response(response.status, response.read())
+                error = parse_error_response(response.status, response.read())
+                if isinstance(error, UnavailableError):
+                    error.retry_after = urllib3.Retry().get_retry_after(response) or 0
+                raise error
             return read_body(response)
         except BaseException:
             response.close()
