@@ -87,6 +87,31 @@ class Browser:
             "    ? Response.json({error, message: 'refused by the test'}, {status})"
             "    : originalFetch(url, options);", path, status, error)
 
+    def hold_requests(self, path):
+        """Delays the page's requests for `path` until release_request()."""
+        self.driver.execute_script(
+            "const [path] = arguments, originalFetch = fetch;"
+            "window.heldRequests = [];"
+            "window.fetch = (url, options) => !url.startsWith(path) ? originalFetch(url, options)"
+            "    : new Promise(resolve => heldRequests.push(async () => {"
+            "        const body = await (await originalFetch(url, options)).json();"
+            "        resolve({ok: true, json: async () => body}); }));", path)
+
+    def release_request(self):
+        """Answers the oldest held request, and returns when the page has processed that."""
+        self.driver.execute_async_script(
+            "heldRequests.shift()().then(() => setTimeout(arguments[0], 100))")
+
+    def change_answers(self, path, statement):
+        """Runs the JavaScript `statement` on `answer`, for each later response from `path`."""
+        self.driver.execute_script(
+            "const [path] = arguments, originalFetch = fetch;"
+            "window.fetch = async (url, options) => {"
+            "  const response = await originalFetch(url, options);"
+            "  if (!url.startsWith(path) || !response.ok) return response;"
+            f"  const answer = await response.json(); {statement};"
+            "  return Response.json(answer); };", path)
+
     def count_pixel_columns(self, selector, color):
         """Returns the number of a canvas's columns, below its legend, that contain `color`."""
         return self.driver.execute_script(

@@ -29,6 +29,10 @@ export interface Cut extends Quality {
   missing_feeds?: number[];
 }
 
+export interface WindowList {
+  feeds: { feed: number; index_begin: number; windows: FeedWindow[] }[];
+}
+
 export interface RankedAddress {
   address: string;
   value: number;

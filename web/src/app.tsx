@@ -1,4 +1,4 @@
-import { useState } from "react";
+import { useEffect, useState } from "react";
 import type { ClusterStatus } from "./answers";
 import { tokenStore } from "./api";
 import { AddressSearch } from "./components/address_search";
@@ -8,15 +8,15 @@ import { FeedContext } from "./feeds";
 import { DrillDownPage } from "./pages/drill_down_page";
 import { HealthPage } from "./pages/health_page";
 import { TrafficPage } from "./pages/traffic_page";
-import { getBackgroundIntervalMs, getLiveIntervalMs } from "./poll_policies";
-import { type Resource, failureCountStore, useResource } from "./resource";
+import { getLiveIntervalMs, getStatusIntervalMs } from "./poll_policies";
+import { type Resource, failureCountStore, isUnresponsiveStore, useResource } from "./resource";
 import { makeViewUrl, useView } from "./view";
 
 function getHealthLabel(
-  { answer, error, isLate }: Resource<ClusterStatus>,
+  { answer, error, isLate, isOutdated }: Resource<ClusterStatus>,
   hasFailures: boolean,
 ): string {
-  if (!answer || error || isLate) return "unknown";
+  if (!answer || error || isLate || isOutdated) return "unknown";
   if (!answer.healthy) return "degraded";
   if (hasFailures) return "unknown";
   return answer.warnings.length > 0 ? "warning" : "healthy";
@@ -39,8 +39,11 @@ function Session({ hasToken }: { hasToken: boolean }) {
   const status = useResource<ClusterStatus>(
     "status",
     {},
-    isHealthPage || hasFailures ? getLiveIntervalMs : getBackgroundIntervalMs,
+    isHealthPage || hasFailures ? getLiveIntervalMs : getStatusIntervalMs,
   );
+  const probe = useResource("../healthz", {}, getLiveIntervalMs);
+  const isUnresponsive = probe.error?.status === 0 || probe.isLate === true;
+  useEffect(() => isUnresponsiveStore.setValue(isUnresponsive), [isUnresponsive]);
   const [isSigningIn, setIsSigningIn] = useState(false);
   const isDenied = status.error?.status === 401 || status.error?.status === 403;
   return (

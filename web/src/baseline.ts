@@ -1,7 +1,8 @@
 // The earlier cut with which the Traffic page compares the one that it shows.
 
-import type { Cut, QueryAnswer } from "./answers";
+import type { Cut, FeedWindow, QueryAnswer } from "./answers";
 import type { Parameters } from "./api";
+import { type BaselinePlan, loadBaseline } from "./baseline_request";
 import { getEndTimeMs, getExplicitParameters } from "./cut";
 import { type Resource, useResource } from "./resource";
 import { encodeTime, parseDurationMs } from "./time";
@@ -18,14 +19,32 @@ export interface Baseline extends Resource<QueryAnswer> {
   obstacle?: string;
 }
 
-function shiftCut(cut: Cut, offsetMs: number, stepMs: number): Parameters | null {
+function shiftCut(
+  cut: Cut,
+  offsetMs: number,
+  stepMs: number,
+  isIndexed: boolean,
+): Parameters | null {
   const selector = getExplicitParameters(cut);
   const endMs = getEndTimeMs(cut);
   if (!selector || endMs === undefined || !(offsetMs < endMs)) return null;
-  const shiftedEndMs = stepMs * Math.floor((endMs - offsetMs) / stepMs);
-  if (!cut.from) return { ...selector, index: "", at: encodeTime(shiftedEndMs) };
-  const from = encodeTime(shiftedEndMs - (endMs - Date.parse(cut.from)));
-  return { from, to: encodeTime(shiftedEndMs) };
+  const shiftTime = (timeMs: number) => stepMs * Math.floor((timeMs - offsetMs) / stepMs);
+  const shiftedEndMs = shiftTime(endMs);
+  if (cut.from) {
+    const from = encodeTime(shiftedEndMs - (endMs - Date.parse(cut.from)));
+    return { from, to: encodeTime(shiftedEndMs) };
+  }
+  const shifted = { ...selector, index: "", at: encodeTime(shiftedEndMs) };
+  if (!isIndexed || cut.windows.length === 1) return shifted;
+  const plan: BaselinePlan = {
+    endTime: encodeTime(endMs),
+    shifts: cut.windows.map(({ feed, index = 0, time_end: timeEnd }) => ({
+      feed,
+      index,
+      at: encodeTime(shiftTime(timeEnd ? Date.parse(timeEnd) : endMs)),
+    })),
+  };
+  return { ...shifted, plan: JSON.stringify(plan) };
 }
 
 function findObstacle(cut: Cut, baseline?: Cut): string | undefined {
@@ -34,7 +53,11 @@ function findObstacle(cut: Cut, baseline?: Cut): string | undefined {
   if (!baseline) return;
   if (baseline.missing_feeds?.length) return "Some of these feeds had no sealed window then.";
   const getRate = ({ sampling_rate: rate = 1 }: Cut) => rate;
-  return getRate(cut) === getRate(baseline) ? undefined : "The sampling rate has changed.";
+  const hasRateChanged = ({ feed, sampling_rate: rate }: FeedWindow) =>
+    baseline.windows.some((earlier) => earlier.feed === feed && earlier.sampling_rate !== rate);
+  const isMixed = getRate(cut) === null;
+  if (getRate(cut) !== getRate(baseline) || (isMixed && cut.windows.some(hasRateChanged)))
+    return "The sampling rate has changed.";
 }
 
 /** `options` are the parameters of the view's query, without its cut. */
@@ -44,10 +67,18 @@ export function useBaseline(cut: Cut | undefined, options: Parameters): Baseline
   const stepMs = isLive(view)
     ? Math.min(Math.ceil(offsetMs * LIVE_STEP_SHARE + 1), MAX_LIVE_STEP_MS)
     : 1;
-  const selector = cut && shiftCut(cut, offsetMs, stepMs);
+  const selector = cut && shiftCut(cut, offsetMs, stepMs, Boolean(getCutParameters(view).index));
   const parameters = { feeds: view.feeds, ...selector, ...options, top: `${BASELINE_TOP_COUNT}` };
   const subject = JSON.stringify([getCutParameters(view), parameters.feeds, view.compare, options]);
-  const resource = useResource<QueryAnswer>("query", selector ? parameters : null, null, subject);
+  const resource = useResource<QueryAnswer>(
+    "query",
+    selector ? parameters : null,
+    null,
+    subject,
+    loadBaseline,
+  );
   if (Number.isNaN(offsetMs)) return { ...resource, obstacle: "The offset must be such as -1h." };
+  if (offsetMs >= ((cut && getEndTimeMs(cut)) ?? Infinity))
+    return { ...resource, obstacle: "The offset reaches back before 1970." };
   return { ...resource, obstacle: cut && findObstacle(cut, resource.answer) };
 }

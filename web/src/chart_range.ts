@@ -4,7 +4,7 @@ import type { Cut } from "./answers";
 import type { Parameters } from "./api";
 import { getEndTimeMs } from "./cut";
 import { encodeTime, parseDurationMs } from "./time";
-import { type View, getCutParameters, getDelay, isLive } from "./view";
+import { type View, getCutParameters, getDelay, hasFixedEnd } from "./view";
 
 /** The API's default. */
 const STEP_COUNT = 60;
@@ -27,12 +27,13 @@ export function getChartRange(view: View, cut?: Cut): ChartRange {
   const nowMs = Date.now();
   const rangeMs = parseDurationMs(view.range);
   const delayMs = parseDurationMs(getDelay(view));
-  const selectedTimeMs = isLive(view) ? nowMs - delayMs || undefined : getFixedTimeMs(view, cut);
+  const delayedTimeMs = delayMs < nowMs ? nowMs - delayMs : undefined;
+  const selectedTimeMs = hasFixedEnd(view) ? getFixedTimeMs(view, cut) : delayedTimeMs;
   const endMs = Math.min((selectedTimeMs ?? nowMs) + rangeMs / 2, nowMs);
   const spanMs: ChartRange["spanMs"] = [endMs - rangeMs, endMs];
   // A delayed view gets relative times, so that its requests stay the same.
   const encodeEnd = (timeMs: number) =>
-    isLive(view) ? `-${Math.round(nowMs - timeMs)}ms` : encodeTime(timeMs);
+    hasFixedEnd(view) ? encodeTime(timeMs) : `-${Math.round(nowMs - timeMs)}ms`;
   const parameters: Parameters =
     endMs < nowMs
       ? { from: encodeEnd(spanMs[0]), to: encodeEnd(endMs) }

@@ -1,9 +1,13 @@
-import type { Cut } from "./answers";
+import type { ClusterStatus, Cut } from "./answers";
 import { countPackets } from "./cut";
 
 export const getLiveIntervalMs = () => 2000;
 export const getHistoryIntervalMs = () => 5000;
-export const getBackgroundIntervalMs = () => 30_000;
+
+/** A status calls every node: 100 ms per node bounds the load of one console. */
+export function getStatusIntervalMs({ nodes }: ClusterStatus): number {
+  return Math.min(Math.max(getLiveIntervalMs(), 100 * nodes.length), 30_000);
+}
 
 /** For answers that read every link: 10 s per 2^26 packets bounds the load of one console. */
 export function getScanIntervalMs(cut: Cut): number {

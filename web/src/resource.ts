@@ -1,5 +1,5 @@
 import { useEffect, useState } from "react";
-import { type ApiError, type Parameters, callApi, encodeParameters } from "./api";
+import { type ApiError, type ApiResult, type Parameters, callApi, encodeParameters } from "./api";
 import { createStore } from "./store";
 
 const RETRY_INTERVAL_MS = 2000;
@@ -10,12 +10,16 @@ const FINAL_STATUSES = [400, 401, 403, 410, 413];
 /** The number of resources whose last request got no response or a server error. */
 export const failureCountStore = createStore(0);
 
+/** Whether the node that served the page has stopped responding. No polled answer is then current. */
+export const isUnresponsiveStore = createStore(false);
+
 export interface ResourceState<T> {
-  /** The last answer to the current request. It is stale if `error` or `isLate` is set. */
+  /** The last answer to the current request. It is stale if `error`, `isLate` or `isOutdated` is set. */
   answer?: T;
   answerTimeMs?: number;
   error?: ApiError;
   isLate?: boolean;
+  isOutdated?: boolean;
 }
 
 export interface Resource<T> extends ResourceState<T> {
@@ -32,13 +36,14 @@ export type PollPolicy<T> = (answer: T) => number;
 /**
  * Gets an endpoint, and polls it while the tab is visible unless `getIntervalMs` is null. Null
  * `parameters` send no request. A change of `subject`, which defaults to the parameters, discards
- * the previous answer. `getIntervalMs` must have a stable identity.
+ * the previous answer. `getIntervalMs` and `loadAnswer` must have stable identities.
  */
 export function useResource<T>(
   path: string,
   parameters: Parameters | null,
   getIntervalMs: PollPolicy<T> | null,
   subject?: string,
+  loadAnswer: (target: string, options: RequestInit) => Promise<ApiResult<T>> = callApi,
 ): Resource<T> {
   const target = parameters && `${path}?${encodeParameters(parameters)}`;
   const key = target && (subject ?? target);
@@ -59,7 +64,7 @@ export function useResource<T>(
     };
     const sendRequest = async () => {
       timer = setTimeout(() => updateState({ isLate: true }), LATE_RESPONSE_MS);
-      const result = await callApi<T>(target, { signal: controller.signal });
+      const result = await loadAnswer(target, { signal: controller.signal });
       clearTimeout(timer);
       if (controller.signal.aborted) return;
       if ("answer" in result) {
@@ -75,7 +80,7 @@ export function useResource<T>(
       controller.abort();
       clearTimeout(timer);
     };
-  }, [target, key, getIntervalMs, reloadCount]);
+  }, [target, key, getIntervalMs, loadAnswer, reloadCount]);
 
   const current = state.key === key ? state : {};
   const isFailing = current.error && (current.error.status === 0 || current.error.status >= 500);
@@ -87,5 +92,6 @@ export function useResource<T>(
     return () => addFailures(-1);
   }, [isFailing]);
 
-  return { ...current, reload: () => setReloadCount(reloadCount + 1) };
+  const isOutdated = isUnresponsiveStore.useValue() && getIntervalMs !== null;
+  return { ...current, isOutdated, reload: () => setReloadCount(reloadCount + 1) };
 }

@@ -8,8 +8,10 @@ export function parseDurationMs(text: string): number {
   return Number(count) * (UNITS_MS[unit] ?? NaN);
 }
 
+/** A time that Date cannot represent becomes text that the API refuses. */
 export function encodeTime(timeMs: number): string {
-  return new Date(timeMs).toISOString();
+  const date = new Date(timeMs);
+  return Number.isNaN(date.getTime()) ? `${timeMs}` : date.toISOString();
 }
 
 /** Converts a time as the page shows it to RFC 3339, and keeps any other text. */

@@ -19,10 +19,12 @@ const DEFAULT_VIEW = {
   /** With `to`, a time range that overrides `level`, `index` and `at`. */
   from: "",
   to: "",
-  /** FEED:INDEX pairs or FROM/TO, which override the selection above. */
+  /** FEED:INDEX pairs or FROM/TO, which override the selection above. See makePin. */
   pin: "",
   /** The same, for the cut in which `address` was clicked. It ends with the drill-down. */
   clicked: "",
+  /** While a peak is open: the changes that Back to live applies, as a query string. */
+  resume: "",
   history: "",
   top: "10",
   group: "32",
@@ -40,7 +42,15 @@ const DEFAULT_VIEW = {
 export type View = typeof DEFAULT_VIEW;
 
 export const UNPIN = { pin: "", clicked: "" };
-export const NO_SELECTOR = { ...UNPIN, index: "", at: "", from: "", to: "" };
+export const NO_SELECTOR = { ...UNPIN, index: "", at: "", from: "", to: "", resume: "" };
+export const NO_FILTERS = {
+  sources: "",
+  destinations: "",
+  exclude_sources: "",
+  exclude_destinations: "",
+};
+
+const PIN_MARKS = ["silent_feeds", "missing_feeds"] as const;
 
 function parseView(fragment: string): View {
   const parameters = new URLSearchParams(fragment.slice(1));
@@ -73,12 +83,21 @@ export function changeView(changes: Partial<View>): void {
   location.hash = makeViewUrl(parseView(location.hash), changes);
 }
 
-/** Returns the `pin` that selects `cut` again. Open windows cannot be pinned. */
+/**
+ * Returns the `pin` that selects `cut` again. Open windows cannot be pinned. The answer to an index
+ * has no PIN_MARKS, so they follow the pairs, as in 0:7,1:3~silent_feeds:1.
+ */
 export function makePin(cut: Cut): string {
   if (cut.from && cut.to) return `${cut.from}/${cut.to}`;
-  return cut.state === "sealed"
-    ? cut.windows.map(({ feed, index }) => [feed, index].join(":")).join()
-    : "";
+  if (cut.state !== "sealed") return "";
+  const marks = PIN_MARKS.map((name) => (cut[name]?.length ? `~${name}:${cut[name].join()}` : ""));
+  return cut.windows.map(({ feed, index }) => [feed, index].join(":")).join() + marks.join("");
+}
+
+export function getPinMarks(view: View): Pick<Cut, (typeof PIN_MARKS)[number]> {
+  const parseMark = (name: string) =>
+    new RegExp(`~${name}:([\\d,]+)`).exec(getPin(view))?.[1]?.split(",").map(Number);
+  return Object.fromEntries(PIN_MARKS.map((name) => [name, parseMark(name)]));
 }
 
 export function getPin({ address, clicked, pin }: View): string {
@@ -86,12 +105,12 @@ export function getPin({ address, clicked, pin }: View): string {
 }
 
 export function makeDrillDownUrl(view: View, address: string, cut: Cut): string {
-  return makeViewUrl(view, { address, clicked: makePin(cut) });
+  return makeViewUrl(view, { address, clicked: makePin({ ...getPinMarks(view), ...cut }) });
 }
 
 export function getCutParameters(view: View): Parameters {
   const { level, feeds, index, at } = view;
-  const pin = getPin(view);
+  const [pin] = getPin(view).split("~");
   if (pin && !pin.includes("/"))
     return { level, feeds: pin.replace(/:\d+/g, ""), index: pin.replace(/\d+:/g, "") };
   const [from = "", to = ""] = pin ? pin.split("/") : [view.from, view.to];
@@ -109,9 +128,17 @@ function getEndSelector(view: View): string {
   return index || at || to;
 }
 
-/** Whether the selected cut advances with time. */
+export function hasFixedEnd(view: View): boolean {
+  return /^\d/.test(getEndSelector(view));
+}
+
+/** Whether either end of the selected cut advances with time. */
 export function isLive(view: View): boolean {
-  return !/^\d/.test(getEndSelector(view));
+  return !hasFixedEnd(view) || /^(-|now)/.test(getCutParameters(view).from ?? "");
+}
+
+export function followsPresent(view: View): boolean {
+  return !hasFixedEnd(view) && !getDelay(view);
 }
 
 /** Returns how far a live view is behind the present, such as 1h, or nothing. */
@@ -120,7 +147,7 @@ export function getDelay(view: View): string {
 }
 
 /** Returns the changes that make the view follow the present, with the same kind of cut. */
-export function getLiveChanges({ index, from, to }: View): Partial<View> {
+export function getLiveChanges({ index, from, to, resume }: View): Partial<View> {
   const duration = from.startsWith("-") && (!to || to === "now") ? from : "-5m";
   return {
     ...UNPIN,
@@ -128,5 +155,18 @@ export function getLiveChanges({ index, from, to }: View): Partial<View> {
     to: "",
     index: /^\d/.test(index) ? "" : index,
     from: from && duration,
+    resume: "",
+    ...Object.fromEntries(new URLSearchParams(resume)),
   };
+}
+
+/** Returns the changes that show a peak's interval as it was measured: all feeds, no filters. */
+export function getPeakChanges(view: View, from: string, to: string): Partial<View> {
+  const changes = { ...NO_SELECTOR, ...NO_FILTERS, feeds: "", group: DEFAULT_VIEW.group, from, to };
+  const live = { ...view, ...getLiveChanges(view) };
+  const replaced = (Object.keys(changes) as (keyof typeof changes)[]).filter(
+    (name) => live[name] !== changes[name],
+  );
+  const resume = new URLSearchParams(replaced.map((name) => [name, live[name]])).toString();
+  return { ...changes, resume };
 }

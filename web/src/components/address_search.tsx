@@ -1,27 +1,31 @@
-import { type FormEvent, useState } from "react";
+import { type FormEvent, useEffect, useState } from "react";
+import { selectAddressKind, useAddressKind } from "../address_kind";
 import { useMapping } from "../mapping";
 import { PREFIX_PATTERN } from "../prefix";
-import { createSessionStore } from "../store";
 import { changeView, getLiveChanges, useView } from "../view";
 import { ErrorNotice } from "./resource_view";
-
-// If a sign-in or a reload reset it, the next real address would be put in the URL.
-const kindStore = createSessionStore("address_kind", "pseudonym");
 
 /** Opens a live drill-down. A real address is sent only in a request body, never in the URL. */
 export function AddressSearch() {
   const view = useView();
-  const kind = kindStore.useValue();
+  const kind = useAddressKind();
   const [text, setText] = useState("");
-  const { mapAddress, error, clearError } = useMapping("anonymize");
+  const { mapAddress, cancelMapping, isPending, error } = useMapping("anonymize");
+  // A late answer must not replace a view that the user has opened since.
+  useEffect(() => cancelMapping, [view, cancelMapping]);
 
   const changeText = (value: string) => {
-    setText(value.trim());
-    clearError();
+    setText(value);
+    cancelMapping();
+  };
+  const changeKind = (value: string) => {
+    selectAddressKind(value);
+    cancelMapping();
   };
   const submitSearch = async (event: FormEvent) => {
     event.preventDefault();
-    const address = kind === "pseudonym" ? text : (await mapAddress(text))?.pseudonym;
+    const prefix = text.trim();
+    const address = kind === "pseudonym" ? prefix : (await mapAddress(prefix))?.pseudonym;
     if (!address) return;
     changeView({ ...getLiveChanges(view), page: "", address });
     changeText("");
@@ -31,8 +35,10 @@ export function AddressSearch() {
       <select
         aria-label="Kind of address"
         value={kind}
-        onChange={(event) => kindStore.setValue(event.target.value)}
+        required
+        onChange={(event) => changeKind(event.target.value)}
       >
+        {!kind && <option value="">Select a kind</option>}
         <option value="pseudonym">Pseudonym</option>
         <option value="real">Real address</option>
       </select>
@@ -43,12 +49,17 @@ export function AddressSearch() {
         autoComplete="off"
         spellCheck={false}
         required
-        pattern={PREFIX_PATTERN}
+        pattern={`\\s*${PREFIX_PATTERN}\\s*`}
         title="An IPv4 address or a CIDR prefix"
         value={text}
         onChange={(event) => changeText(event.target.value)}
       />
       <button>Drill down</button>
+      {isPending && (
+        <p className="notice" role="status">
+          Looking up this address…
+        </p>
+      )}
       {error && <ErrorNotice error={error} />}
     </form>
   );

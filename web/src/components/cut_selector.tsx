@@ -7,11 +7,10 @@ import {
   UNPIN,
   type View,
   changeView,
+  followsPresent,
   getCutParameters,
-  getDelay,
   getLiveChanges,
   getPin,
-  isLive,
   useView,
 } from "../view";
 import { Badge } from "./layout";
@@ -102,7 +101,7 @@ export function CutSelector() {
         <TextField label="Index" name="index" placeholder="5 or 5,9,7" />
       )}
       {getPin(view) && <button onClick={() => changeView(UNPIN)}>Unpin</button>}
-      {(!isLive(view) || getDelay(view)) && (
+      {!followsPresent(view) && (
         <button className="primary" onClick={() => changeView(getLiveChanges(view))}>
           Back to live
         </button>

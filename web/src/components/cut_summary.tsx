@@ -10,7 +10,17 @@ import {
   formatSamplingRate,
   formatTime,
 } from "../format";
-import { type View, changeView, getDelay, isLive, makePin, useView } from "../view";
+import {
+  type View,
+  changeView,
+  followsPresent,
+  getDelay,
+  getPinMarks,
+  hasFixedEnd,
+  isLive,
+  makePin,
+  useView,
+} from "../view";
 import { FeedLabel } from "./feed_label";
 import { Badge, type Column, Table } from "./layout";
 
@@ -33,6 +43,7 @@ const WINDOW_COLUMNS: Column<FeedWindow>[] = [
 
 function describeSelector(view: View): string {
   if (!isLive(view)) return "fixed";
+  if (hasFixedEnd(view)) return "moving start";
   return getDelay(view) ? `delayed by ${getDelay(view)}` : "live";
 }
 
@@ -45,14 +56,17 @@ function formatExportCommand(parameters: Parameters): string {
   return ["trafmat export", ...options].join(" ");
 }
 
-/** Names whatever the counts of `cut` omit. */
-function CoverageBadges({ cut }: { cut: Cut }) {
+/** Names whatever the counts of `cut` omit. `isCurrent` says that it follows the present. */
+export function CoverageBadges({ cut, isCurrent }: { cut: Cut; isCurrent?: boolean }) {
   const feeds = useFeeds();
-  const {
-    silent_feeds: silentFeeds = [],
-    missing_feeds: missingFeeds = [],
-    sampling_rate: rate = 1,
-  } = cut;
+  const { missing_feeds: missingFeeds = [], sampling_rate: rate = 1 } = cut;
+  const hasState = (state: string) => (id: number) =>
+    isCurrent && feeds.some((feed) => feed.feed === id && feed.state === state);
+  const retiredFeeds = getFeeds(cut).filter(hasState("retired"));
+  // An answer to index=latest has no silent_feeds.
+  const silentFeeds = (
+    cut.silent_feeds ?? (cut.from ? [] : getFeeds(cut).filter(hasState("silent")))
+  ).filter((id) => !retiredFeeds.includes(id));
   const lossyFeeds = getFeeds({
     windows: cut.windows.filter((window) => window.lost_packets || window.unknown_losses),
   });
@@ -60,6 +74,9 @@ function CoverageBadges({ cut }: { cut: Cut }) {
     <>
       {silentFeeds.length > 0 && (
         <Badge state="silent">silent: {describeFeeds(feeds, silentFeeds)}</Badge>
+      )}
+      {retiredFeeds.length > 0 && (
+        <Badge state="retired">retired: {describeFeeds(feeds, retiredFeeds)}</Badge>
       )}
       {missingFeeds.length > 0 && (
         <Badge state="missing">no sealed window: {describeFeeds(feeds, missingFeeds)}</Badge>
@@ -97,7 +114,7 @@ export function CutSummary({ cut, exportFilters, children }: CutSummaryProps) {
         <div className="toolbar">
           <Badge state={cut.state} />
           <Badge state={describeSelector(view)} />
-          <CoverageBadges cut={cut} />
+          <CoverageBadges cut={{ ...getPinMarks(view), ...cut }} isCurrent={followsPresent(view)} />
           {isLive(view) && selector && (
             <button onClick={() => changeView({ pin: makePin(cut) })}>Pin</button>
           )}

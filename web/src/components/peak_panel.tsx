@@ -1,8 +1,8 @@
-import type { Cut, PeakHistory } from "../answers";
+import type { Cut, PeakHistory, PeakStep } from "../answers";
 import { type ChartRange, getChartRange } from "../chart_range";
 import { getHistoryIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
-import { NO_SELECTOR, changeView, useView } from "../view";
+import { changeView, getPeakChanges, useView } from "../view";
 import { LINK_METRICS } from "./chart_metrics";
 import { RangeField } from "./history_panel";
 import { Panel } from "./layout";
@@ -11,24 +11,40 @@ import { TimeChart } from "./time_chart";
 
 const PEAK_INTERVAL_MS = 5000;
 
+function findCaveat({ peaks, skipped_peak_cuts: skippedCount }: PeakStep): string | undefined {
+  const durationMs = Math.max(
+    ...LINK_METRICS.map(({ peakName }) => {
+      const peak = peaks[peakName];
+      return peak ? Date.parse(peak.to) - Date.parse(peak.from) : 0;
+    }),
+  );
+  const caveats = [
+    skippedCount > 0 && `Intervals that are not covered: ${skippedCount}.`,
+    durationMs > PEAK_INTERVAL_MS &&
+      `This interval has delayed packets and spans ${Math.ceil(durationMs / 1000)} s, so its time range can count more.`,
+  ];
+  return caveats.filter(Boolean).join(" ") || undefined;
+}
+
 function PeakChart({ points, range }: PeakHistory & { range: ChartRange }) {
+  const view = useView();
   const steps = points.map(({ step }) => step).filter((step) => step.peak_cuts > 0);
   if (steps.length === 0) return <p className="placeholder">No peaks in this time range</p>;
   const openPeak = (index: number, seriesIndex: number) => {
     const [step, metric] = [steps[index], LINK_METRICS[seriesIndex]];
     if (!step || !metric) return;
     const { from, to } = step.peaks[metric.peakName] ?? step;
-    changeView({ ...NO_SELECTOR, feeds: "", from, to });
+    changeView(getPeakChanges(view, from, to));
     scrollTo(0, 0);
   };
   return (
     <>
       <TimeChart
         {...range}
-        points={steps.map(({ to, skipped_peak_cuts: skippedCount }) => ({
+        points={steps.map((step) => ({
           // A step has the intervals that begin in it.
-          timeMs: PEAK_INTERVAL_MS * Math.ceil(Date.parse(to) / PEAK_INTERVAL_MS),
-          caveat: skippedCount > 0 ? `Intervals that are not covered: ${skippedCount}.` : undefined,
+          timeMs: PEAK_INTERVAL_MS * Math.ceil(Date.parse(step.to) / PEAK_INTERVAL_MS),
+          caveat: findCaveat(step),
         }))}
         maxGapMs={1.9 * Math.max(range.stepMs, PEAK_INTERVAL_MS)}
         series={LINK_METRICS.map(({ label, color, peakName }) => ({

@@ -36,15 +36,20 @@ export function ResourceView<T>({
   notSealed?: ReactNode;
   children: (answer: T) => ReactNode;
 }) {
-  const { answer, answerTimeMs, error, isLate } = resource;
+  const { answer, answerTimeMs, error, isLate, isOutdated } = resource;
   if (error?.error === "not_sealed") return notSealed;
-  const isStale = answer !== undefined && (error !== undefined || isLate);
+  const isStale = answer !== undefined && (error !== undefined || isLate || isOutdated);
   return (
     <>
       {error && <ErrorNotice error={error} isRetrying={isRetried(error)} />}
       {!error && answer === undefined && (
         <p className="placeholder" aria-busy>
           Loading…
+        </p>
+      )}
+      {!error && answer === undefined && isLate && (
+        <p className="notice" role="status">
+          {isOutdated ? ERROR_TITLES.unreachable : "No response has arrived yet. Still waiting."}
         </p>
       )}
       {isStale && (

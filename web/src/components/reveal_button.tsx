@@ -6,7 +6,7 @@ import { ErrorNotice } from "./resource_view";
 /** Holds the real address only in its state, until it is unmounted. */
 export function RevealButton({ pseudonym }: { pseudonym: string }) {
   const [address, setAddress] = useState<string>();
-  const { mapAddress, error } = useMapping("reveal");
+  const { mapAddress, isPending, error } = useMapping("reveal");
   if (address) return <Badge state="revealed">Real address: {address}</Badge>;
   const revealAddress = async () => {
     const mapping = await mapAddress(pseudonym);
@@ -14,7 +14,9 @@ export function RevealButton({ pseudonym }: { pseudonym: string }) {
   };
   return (
     <>
-      <button onClick={() => void revealAddress()}>Reveal (audited)</button>
+      <button onClick={() => void revealAddress()}>
+        {isPending ? "Revealing…" : "Reveal (audited)"}
+      </button>
       {error && <ErrorNotice error={error} />}
     </>
   );

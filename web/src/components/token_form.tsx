@@ -7,7 +7,7 @@ export function TokenForm({ error }: { error?: ApiError }) {
   const [text, setText] = useState("");
   const submitToken = (event: FormEvent) => {
     event.preventDefault();
-    tokenStore.setValue(text);
+    tokenStore.setValue(text.trim());
   };
   return (
     <form className="token-form" onSubmit={submitToken}>
@@ -21,11 +21,11 @@ export function TokenForm({ error }: { error?: ApiError }) {
           type="password"
           aria-label="Token"
           placeholder="Token"
-          pattern="[!-~]+"
+          pattern="\s*[!-~]+\s*"
           required
           autoFocus
           value={text}
-          onChange={(event) => setText(event.target.value.trim())}
+          onChange={(event) => setText(event.target.value)}
         />
         <button className="primary">Continue</button>
       </Panel>

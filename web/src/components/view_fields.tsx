@@ -1,6 +1,7 @@
 // Form controls that edit one field of the view.
 
 import { useState } from "react";
+import { flushSync } from "react-dom";
 import { normalizeTime } from "../time";
 import { type View, changeView, useView } from "../view";
 
@@ -58,7 +59,7 @@ export function SelectField({
   );
 }
 
-/** Applies its value on Enter and when it loses the focus. */
+/** Applies its value on Enter and when it loses the focus. Escape discards it. */
 export function TextField({
   label,
   name,
@@ -87,6 +88,8 @@ export function TextField({
         onBlur={applyDraft}
         onKeyDown={(event) => {
           if (event.key === "Enter") applyDraft();
+          // An enclosing menu moves the focus during the same event.
+          if (event.key === "Escape") flushSync(() => setDraft(undefined));
         }}
       />
     </label>

@@ -12,17 +12,17 @@ import { RevealButton } from "../components/reveal_button";
 import { formatInteger } from "../format";
 import { getScanIntervalMs } from "../poll_policies";
 import { useResource } from "../resource";
-import { changeView, getCutParameters, getPin, isLive, useView } from "../view";
+import {
+  NO_FILTERS,
+  changeView,
+  getCutParameters,
+  getFilterParameters,
+  getPin,
+  isLive,
+  useView,
+} from "../view";
 
-const NETWORK_RANKINGS = {
-  address: "",
-  clicked: "",
-  group: "16",
-  sources: "",
-  destinations: "",
-  exclude_sources: "",
-  exclude_destinations: "",
-};
+const NETWORK_RANKINGS = { ...NO_FILTERS, address: "", clicked: "", group: "16" };
 
 const FEED_COLUMNS: Column<DrillDown["feeds"][number]>[] = [
   { title: "Feed", isText: true, renderCell: (row) => <FeedLabel feed={row.feed} /> },
@@ -99,6 +99,11 @@ export function DrillDownPage() {
         </button>
         <RevealButton pseudonym={address} />
       </div>
+      {Object.values(getFilterParameters(view)).some(Boolean) && (
+        <p className="notice" role="status">
+          This page ignores the filters of the Traffic page, and counts all traffic of the address.
+        </p>
+      )}
       <ResourceView resource={drillDown} notSealed={<NotSealedNotice />}>
         {(answer) => <Peers answer={answer} />}
       </ResourceView>

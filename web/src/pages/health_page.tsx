@@ -106,7 +106,13 @@ function Health(sample: StatusSample) {
     <>
       <section className="panel summary" aria-label="Cluster">
         <Statistic label="Nodes up" value={formatStateCount(status.nodes, "up")} />
-        <Statistic label="Active feeds" value={formatStateCount(feeds, "active")} />
+        <Statistic
+          label="Active feeds"
+          value={formatStateCount(
+            feeds.filter(({ state }) => state !== "retired"),
+            "active",
+          )}
+        />
         <Statistic
           label="Degraded segments"
           value={formatInteger(status.degraded_segments)}

@@ -2,7 +2,7 @@ import type { QueryAnswer } from "../answers";
 import { BASELINE_TOP_COUNT, type Baseline, useBaseline } from "../baseline";
 import { LINK_METRICS } from "../components/chart_metrics";
 import { CutSelector } from "../components/cut_selector";
-import { CutSummary } from "../components/cut_summary";
+import { CoverageBadges, CutSummary } from "../components/cut_summary";
 import { HeatMapPanel } from "../components/heat_map_panel";
 import { HistoryPanel } from "../components/history_panel";
 import { Statistic } from "../components/layout";
@@ -86,9 +86,12 @@ function BaselineSummary({ baseline }: { baseline: Baseline }) {
       <strong>Baseline</strong>
       {baseline.obstacle ?? (
         <ResourceView resource={baseline} notSealed="No window had been sealed then.">
-          {(cut) =>
-            `${formatTimeSpan(cut)}. "new" marks an entry outside its top ${BASELINE_TOP_COUNT}.`
-          }
+          {(cut) => (
+            <div className="toolbar">
+              {formatTimeSpan(cut)}. "new" marks an entry outside its top {BASELINE_TOP_COUNT}.
+              <CoverageBadges cut={cut} />
+            </div>
+          )}
         </ResourceView>
       )}
     </section>
