@@ -92,7 +92,11 @@ Status DirectoryFollower::update_listing() {
   // A listing can miss a file that is renamed meanwhile, and the next one has its new name.
   TRAFMAT_ASSIGN(const FileStatus later_directory, read_file_status(directory_));
   is_complete &= later_directory.change_time == directory.change_time;
-  listing_change_time_ = is_complete ? directory.change_time : listing_change_time_;
+  if (is_complete) {
+    for (const FilePtr& file : files | std::views::values) {
+      listing_change_time_ = std::max(listing_change_time_, file->status.change_time);
+    }
+  }
 
   std::swap(files, files_);
   for (const auto& [id, file] : files) {

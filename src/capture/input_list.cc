@@ -29,14 +29,18 @@ Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
       TRAFMAT_ASSIGN(inputs.emplace_back(), Input::resolve(name, settings));
       continue;
     }
-    TRAFMAT_ASSIGN(const FileStatus directory, read_file_status(name));
     TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_regular_files(name));
     if (paths.empty()) {
       return make_error(ErrorCode::kNotFound, "{}: the directory has no files", name);
     }
     TRAFMAT_ASSIGN(std::vector<Input> files, resolve_inputs(paths, settings));
+    std::int64_t change_time = 0;
+    for (const Input& file : files) {
+      TRAFMAT_ASSIGN(const FileStatus status, file.read_status());
+      change_time = std::max(change_time, status.change_time);
+    }
     for (Input& file : sort_by_first_timestamp(std::move(files))) {
-      file.listing_change_time = directory.change_time;
+      file.listing_change_time = change_time;
       inputs.push_back(std::move(file));
     }
   }

@@ -97,6 +97,7 @@ std::string InputPosition::serialize() const {
   std::string serialized(1, kVersion);
   append_field(header_count, serialized);
   serialized += digest;
+  serialized.append(sizeof(AesKey) - digest.size(), 0);  // That of version 2 is shorter.
   append_field(static_cast<std::uint8_t>(profile.has_value()), serialized);
   visit_version_3_fields(*this, [&](const auto& field) { append_field(field, serialized); });
   return serialized + prefix_digests;

@@ -5,10 +5,11 @@ import json
 import os
 import random
 import struct
+import subprocess
 
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
-from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
 
 FILE_HEADER = struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
 
@@ -96,14 +97,21 @@ def test_files_keep_their_order_and_identity_during_an_outage(cluster, directory
 
 def test_file_without_packets_does_not_precede_the_backlog(cluster, directory):
     write_idle_file(directory / "0.pcap", make_capture(0))
-    with open(directory / "1.pcap", "wb", buffering=0) as file:
-        file.write(FILE_HEADER)
-        with open_collector(cluster, "--follow", "--format=json", directory) as follower:
-            file.write(make_records(100, 200))
+    (directory / "1.pcap").write_bytes(FILE_HEADER)
+
+    def touch_file_and_check_backlog():
+        (directory / "1.pcap").touch()
+        return cluster.api.get_status()["feeds"][0].get("valid_packets") == 100
+
+    command = [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0"]
+    with subprocess.Popen([*command, "--follow", directory]) as follower:
+        try:
+            wait_until(touch_file_and_check_backlog)
+            with open(directory / "1.pcap", "ab") as file:
+                file.write(make_records(100, 200))
             wait_for_counts(cluster, 200, 0)
-            follower.terminate()
-            report = json.loads(follower.communicate(timeout=TIMEOUT_SECONDS)[0])
-    assert report["inputs"][-1]["name"].endswith("1.pcap")
+        finally:
+            follower.kill()
 
 
 def test_incomplete_copy_beside_its_original_is_no_loss(cluster, directory):
