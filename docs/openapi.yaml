@@ -432,6 +432,10 @@ paths:
           schema: {type: string}
           example: analyst,reveal
         - {name: feeds, in: query, description: The feeds that it may write, schema: {type: string}, example: 0-3}
+      requestBody:
+        description: The token, as 48 random hexadecimal digits. With it, the request can be repeated. Without it, the node chooses one.
+        content:
+          text/plain: {schema: {type: string, pattern: "^[0-9a-fA-F]{48}$"}}
       responses:
         "200":
           description: The token cannot be obtained again.
@@ -908,6 +912,7 @@ components:
         running_evaluations: {$ref: "#/components/schemas/Count"}
         queued_evaluations: {$ref: "#/components/schemas/Count"}
         certificate_remaining_seconds: {type: integer}
+        audit_copies_pending: {type: boolean}
         feed_lag_seconds: {type: object, additionalProperties: {type: number}}
     NodeStatus:
       type: object
@@ -976,6 +981,7 @@ components:
               problem: {$ref: "#/components/schemas/Problem"}
               version: {type: string}
               database_bytes: {$ref: "#/components/schemas/Count"}
+              certificate_remaining_seconds: {type: integer}
         publisher: {$ref: "#/components/schemas/LogStatus"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         feeds: {type: array, items: {$ref: "#/components/schemas/FeedStatus"}}

@@ -81,6 +81,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 60 days"
+      - alert: TrafmatEtcdCertificateExpiring
+        expr: trafmat_etcd_certificate_remaining_seconds < 60 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of the etcd member {{ $labels.member }} expires within 60 days"
       - alert: TrafmatRequestsRefused
         expr: sum(rate(trafmat_http_responses_total{code=~"429|5.."}[5m])) / sum(rate(trafmat_http_responses_total[5m])) > 0.01
         for: 5m

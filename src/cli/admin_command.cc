@@ -5,6 +5,7 @@
 #include "cli/client_options.h"
 #include "cli/secret_files.h"
 #include "cli/table.h"
+#include "server/credential_table.h"
 
 namespace trafmat {
 namespace {
@@ -64,9 +65,27 @@ struct AdminCommand {
                          "Feeds that it may write, such as 0-3,7");
   }
 
-  Status run() const {
+  // After a lost response, the retry finds nothing to remove. Listing the credentials first tells
+  // that from a mistyped name.
+  Status remove_credential() const {
+    TRAFMAT_ASSIGN(const std::string body, client.send_request({.path = "/v1/credentials"}));
+    const boost::json::value listing = boost::json::parse(body);
+    const bool existed = std::ranges::any_of(
+        listing.at("credentials").as_array(),
+        [&](const auto& entry) { return format_cell(entry.at("name")) == argument; });
+    const Result<std::string> response = client.send_request(request);
+    return response || (existed && response.error().code == ErrorCode::kNotFound)
+               ? Status()
+               : response.error();
+  }
+
+  Status run() {
+    if (request.method == "DELETE" && request.path.starts_with("/v1/credentials/")) {
+      return remove_credential();
+    }
     if (request.method == "POST") {  // Its token is returned only once.
       TRAFMAT_TRY(restrict_standard_output());
+      request.body = generate_token();  // Makes a retry a repeat.
     }
     TRAFMAT_ASSIGN(const std::string body, client.send_request(request));
     const boost::json::object response = boost::json::parse(body).as_object();

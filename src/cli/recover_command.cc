@@ -17,6 +17,7 @@
 #include "server/data_directory.h"
 #include "server/deployment/local_cluster.h"
 #include "server/node_config.h"
+#include "server/table_snapshot.h"
 
 namespace trafmat {
 namespace {
@@ -35,8 +36,12 @@ Result<DiskInventory> scan_node(const NodeConfig& config) {
   }
   TRAFMAT_ASSIGN(const DataDirectory directory,
                  DataDirectory::open(config.data_directory, config.cluster.node_id));
-  return scan_disk(config.cluster.node_id, directory.get_segment_directory(),
-                   directory.get_membership_file(), compute_key_fingerprint(key));
+  TRAFMAT_ASSIGN(DiskInventory inventory,
+                 scan_disk(config.cluster.node_id, directory.get_segment_directory(),
+                           directory.get_membership_file(), compute_key_fingerprint(key)));
+  inventory.tables =
+      read_saved_tables(directory.get_credentials_file(), directory.get_feed_names_file());
+  return inventory;
 }
 
 Result<LogId> parse_log_id(const std::string& name) {
@@ -183,9 +188,11 @@ struct RecoverCommand {
       TRAFMAT_ASSIGN(inventories.emplace_back(), scan_node(config));
     }
     const ClusterConfig& cluster = configs.front().cluster;
-    TRAFMAT_ASSIGN(
-        const RecoveryPlan plan,
-        plan_recovery(inventories, {cluster.initial_node_count, cluster.initial_feed_count}));
+    TRAFMAT_ASSIGN(RecoveryPlan plan, plan_recovery(inventories, {cluster.initial_node_count,
+                                                                  cluster.initial_feed_count}));
+    std::vector<TableSnapshot> snapshots(inventories.size());
+    std::ranges::transform(inventories, snapshots.begin(), &DiskInventory::tables);
+    plan.tables = merge_saved_tables(snapshots);
     print_plan(plan);
     if (is_dry_run) {
       return {};

@@ -1,56 +1,81 @@
 #pragma once
 
+#include <sys/types.h>
+
+#include <boost/json/object.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <istream>
 #include <map>
-#include <set>
+#include <optional>
+#include <span>
 #include <string>
-#include <utility>
 #include <vector>
 
-#include "common/clock.h"
-#include "common/identifiers.h"
 #include "common/result.h"
+#include "explore/audit_record.h"
 
-// One node's audit records: JSON objects with `time` and `node` fields, one per line.
 namespace trafmat {
 
-// Keeps the newest `limit` distinct records that are older than `before_time`.
-class AuditPage {
+// By origin: a hash of the set of that node's records.
+using AuditDigests = std::map<NodeId, std::uint64_t>;
+
+// One node's audit records, one per line, with an index in memory. A damaged or torn line counts
+// as absent. A missing file has no records. Blocking, and not thread-safe.
+class AuditFile {
  public:
-  AuditPage(UnixMicros before_time, std::size_t limit) : before_time_(before_time), limit_(limit) {}
+  // Applied to the fields of a record of format 1. Every node must compute the same result.
+  using Upgrader = std::function<void(boost::json::object&)>;
 
-  // Ignores a malformed record, which a crash can leave before its request is answered.
-  void add_record(std::string record);
+  AuditFile(std::filesystem::path path, Upgrader upgrader)
+      : path_(std::move(path)), upgrader_(std::move(upgrader)) {}
 
-  // Newest first.
-  [[nodiscard]] std::vector<std::string> get_records() const;
+  // Returns once `record` is durable.
+  Status append_record(const std::string& record);
+
+  // As append_record(), for each intact one of `records` that the file lacks.
+  Status restore_records(std::span<const std::string> records);
+
+  Result<AuditDigests> get_digests();
+
+  // Returns the oldest `limit` keys after `after` of the records of `origin`.
+  Result<std::vector<AuditKey>> list_keys(NodeId origin, AuditKey after, std::size_t limit);
+
+  // Returns those of `keys` that the file lacks.
+  Result<std::vector<AuditKey>> find_missing_keys(std::vector<AuditKey> keys);
+
+  // Removes keys from the end of `keys`, and returns about `max_bytes` of their intact records.
+  Result<std::vector<std::string>> read_records(std::vector<AuditKey>& keys, std::size_t max_bytes);
+
+  // Returns the newest records that are older than `before`.
+  Result<AuditPage> read_page(AuditKey before, std::size_t limit);
+
+  // Makes the next call verify the whole file again.
+  void clear_index();
 
  private:
-  UnixMicros before_time_;
-  std::size_t limit_;
-  std::set<std::pair<UnixMicros, std::string>, std::greater<>> records_;
+  struct Entry {
+    NodeId origin = 0;
+    std::uint64_t offset = 0;
+  };
+
+  // Indexes the lines that were added since the last call, and converts those of format 1.
+  Status update_index();
+  // Returns whether a line has format 1.
+  Result<bool> index_new_lines();
+  Status convert_file();
+  [[nodiscard]] std::optional<std::string> upgrade_line(const std::string& line) const;
+  // Removes a damaged record from the index, so that another node restores it.
+  std::optional<std::string> read_record(std::istream& file, AuditKey key);
+
+  const std::filesystem::path path_;
+  const Upgrader upgrader_;
+  std::map<AuditKey, Entry> index_;
+  AuditDigests digests_;
+  std::uint64_t indexed_bytes_ = 0;
+  ino_t indexed_inode_ = 0;
 };
-
-// Blocks until `record` is durable. Calls for one `path` must not overlap.
-Status append_audit_record(const std::filesystem::path& path, const std::string& record);
-
-// As append_audit_record(), for each of `records` that `path` lacks.
-Status restore_audit_records(const std::filesystem::path& path, std::set<std::string> records);
-
-struct AuditChunk {
-  std::map<NodeId, std::vector<std::string>> records;  // By the node that created them.
-  std::uint64_t end_offset = 0;
-};
-
-// Reads about `max_bytes` from `offset`, which is 0 or an earlier chunk's end. At the end of the
-// file, the chunk ends at `offset`.
-Result<AuditChunk> read_audit_chunk(const std::filesystem::path& path, std::uint64_t offset,
-                                    std::size_t max_bytes);
-
-// Adds every record of `path` to `page`. A missing file has none.
-Status read_audit_records(const std::filesystem::path& path, AuditPage& page);
 
 }  // namespace trafmat

@@ -1,12 +1,12 @@
 #include "explore/audit_log.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
-#include <boost/json/serialize.hpp>
 #include <utility>
 
 #include "cluster/cluster_view.h"
 #include "common/future.h"
-#include "explore/audit_file.h"
 #include "protocol/explore.pb.h"
 
 namespace trafmat {
@@ -16,115 +16,202 @@ constexpr RpcMethod<wire::AuditAppendRequest, wire::AuditAppendResponse> kAppend
     "audit.append"};
 constexpr RpcMethod<wire::AuditListRequest, wire::AuditListResponse> kListAuditMethod{
     "audit.list", TrafficClass::kBulk};
+constexpr RpcMethod<wire::AuditCompareRequest, wire::AuditCompareResponse> kCompareAuditMethod{
+    "audit.compare", TrafficClass::kBulk};
 constexpr RpcMethod<wire::AuditRestoreRequest, wire::AuditAppendResponse> kRestoreAuditMethod{
     "audit.restore", TrafficClass::kBulk};
 
-constexpr Duration kRepairCheckInterval = std::chrono::seconds(1);
+constexpr Duration kRepairInterval = std::chrono::seconds(2);
 constexpr std::size_t kRepairChunkBytes = std::size_t{1} << 20;
+constexpr std::size_t kComparedKeyCount = 16384;
+// This many nodes can refuse a record, as with a full disk, and be replaced by their successors.
+constexpr std::size_t kSpareReplicaCount = 3;
 
-Task<RpcResult<wire::AuditAppendResponse>> append_local_record(wire::AuditAppendRequest request,
-                                                               const std::filesystem::path& path,
-                                                               WorkerPool& disk_thread) {
-  TRAFMAT_CO_TRY(co_await disk_thread.run(
-      Priority::kIngest, [&] { return append_audit_record(path, request.record()); }));
-  co_return wire::AuditAppendResponse();
+using WireKeys = google::protobuf::RepeatedPtrField<wire::AuditKey>;
+
+void add_wire_keys(std::span<const AuditKey> keys, WireKeys& output) {
+  for (const AuditKey& key : keys) {
+    wire::AuditKey& message = *output.Add();
+    message.set_time(key.time);
+    message.set_checksum(key.checksum);
+  }
 }
 
-RpcResult<wire::AuditAppendResponse> restore_local_records(const wire::AuditRestoreRequest& request,
-                                                           const std::filesystem::path& path) {
-  TRAFMAT_TRY(restore_audit_records(path, {request.records().begin(), request.records().end()}));
+std::vector<AuditKey> parse_wire_keys(const WireKeys& messages) {
+  std::vector<AuditKey> keys;
+  for (const wire::AuditKey& message : messages) {
+    keys.push_back({message.time(), message.checksum()});
+  }
+  return keys;
+}
+
+RpcResult<wire::AuditAppendResponse> make_append_response(const Status& status) {
+  TRAFMAT_TRY(status);
   return wire::AuditAppendResponse();
 }
 
 RpcResult<wire::AuditListResponse> list_local_records(const wire::AuditListRequest& request,
-                                                      const std::filesystem::path& path) {
-  AuditPage page(request.before_time(), std::min(request.limit(), AuditLog::kMaxListedRecordCount));
-  TRAFMAT_TRY(read_audit_records(path, page));
+                                                      AuditFile& file) {
+  TRAFMAT_ASSIGN(
+      const AuditPage page,
+      file.read_page({request.before_time(), request.before_checksum()}, request.limit()));
   wire::AuditListResponse response;
-  for (std::string& record : page.get_records()) {
-    response.add_records(std::move(record));
+  for (const auto& [key, record] : page.get_records()) {
+    response.add_records(record);
   }
   return response;
 }
 
-// Returns the first eligible nodes in cyclic id order from `origin`, which created the record.
+RpcResult<wire::AuditCompareResponse> compare_local_records(
+    const wire::AuditCompareRequest& request, AuditFile& file) {
+  TRAFMAT_ASSIGN(AuditDigests digests, file.get_digests());
+  TRAFMAT_ASSIGN(const auto missing_keys, file.find_missing_keys(parse_wire_keys(request.keys())));
+  wire::AuditCompareResponse response;
+  response.set_digest(digests[request.origin()]);
+  add_wire_keys(missing_keys, *response.mutable_missing_keys());
+  return response;
+}
+
+// Returns the first eligible nodes in cyclic id order from `origin`, which created the record: its
+// replicas, and then the spare ones.
 std::vector<NodeId> select_replicas(const Placement& placement, NodeId origin) {
   std::vector<NodeId> nodes = placement.get_eligible_nodes();
   std::ranges::rotate(nodes, std::ranges::lower_bound(nodes, origin));
-  nodes.resize(std::min(nodes.size(), placement.get_replica_count()));
+  nodes.resize(std::min(nodes.size(), placement.get_replica_count() + kSpareReplicaCount));
   return nodes;
 }
 
-std::vector<Incarnation> list_eligible_processes(const Placement& placement) {
+Status check_copy_count(std::size_t copy_count, std::size_t required_count,
+                        std::string_view cause) {
+  if (copy_count < required_count) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the audit record has {} of the required {} copies: {}", copy_count,
+                      required_count, cause.empty() ? "too few nodes are up" : cause);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::uint64_t hash_audit_holders(const Placement& placement) {
   std::vector<Incarnation> processes;
   for (const NodeInfo& node : placement.nodes) {
     if (node.is_eligible()) {
       processes.push_back(node.incarnation);
     }
   }
-  return processes;
+  return XXH3_64bits(processes.data(), processes.size() * sizeof(Incarnation));
 }
 
-std::map<NodeId, wire::AuditRestoreRequest> make_restore_requests(const AuditChunk& chunk,
-                                                                  const Placement& placement) {
-  std::map<NodeId, wire::AuditRestoreRequest> requests;
-  for (const auto& [origin, records] : chunk.records) {
-    for (const NodeId replica : select_replicas(placement, origin)) {
-      requests[replica].mutable_records()->Add(records.begin(), records.end());
-    }
-  }
-  return requests;
-}
-
-}  // namespace
-
-AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, std::filesystem::path path)
-    : cluster_(cluster), disk_thread_(disk_thread), path_(std::move(path)) {
-  cluster.get_rpc_server().register_handler(kAppendAuditMethod, [this](auto request) {
-    return append_local_record(std::move(request.message), path_, disk_thread_);
-  });
-  cluster.get_rpc_server().register_handler(kListAuditMethod, [this](const auto& request) {
-    return disk_thread_.run(Priority::kQuery, [this, message = request.message] {
-      return list_local_records(message, path_);
+AuditLog::AuditLog(ClusterView& cluster, WorkerPool& disk_thread, AuditFile file,
+                   Duration scrub_interval)
+    : cluster_(cluster),
+      disk_thread_(disk_thread),
+      file_(std::move(file)),
+      scrub_interval_(scrub_interval) {
+  RpcServer& server = cluster.get_rpc_server();
+  server.register_handler(kAppendAuditMethod, [this](auto request) {
+    return disk_thread_.run(Priority::kIngest, [this, message = std::move(request.message)] {
+      has_records_ = true;
+      return make_append_response(file_.append_record(message.record()));
     });
   });
-  cluster.get_rpc_server().register_handler(kRestoreAuditMethod, [this](auto request) {
-    return disk_thread_.run(Priority::kQuery, [this, message = std::move(request.message)] {
-      return restore_local_records(message, path_);
+  server.register_handler(kRestoreAuditMethod, [this](auto request) {
+    return use_file([this, message = std::move(request.message)] {
+      has_records_ = true;
+      const std::vector<std::string> records(message.records().begin(), message.records().end());
+      return make_append_response(file_.restore_records(records));
+    });
+  });
+  server.register_handler(kListAuditMethod, [this](const auto& request) {
+    return use_file(
+        [this, message = request.message] { return list_local_records(message, file_); });
+  });
+  server.register_handler(kCompareAuditMethod, [this](auto request) {
+    return use_file([this, message = std::move(request.message)] {
+      return compare_local_records(message, file_);
     });
   });
 }
 
 Task<> AuditLog::repair_continuously() {
-  std::vector<Incarnation> repaired_processes;
+  TimePoint scrub_time = Clock::now() + scrub_interval_;
   while (true) {
-    co_await sleep_for(kRepairCheckInterval);
-    const PlacementPtr placement = cluster_.get_placement();
-    if (auto processes = list_eligible_processes(*placement); processes != repaired_processes) {
-      const Status status = co_await send_records_to_replicas(placement);
-      repaired_processes = status.ok() ? std::move(processes) : std::vector<Incarnation>();
+    if (Clock::now() >= scrub_time) {
+      co_await use_file([this] { file_.clear_index(); });
+      scrub_time = Clock::now() + scrub_interval_;
+    }
+    PlacementPtr placement = cluster_.get_placement();
+    const std::uint64_t holders_hash = hash_audit_holders(*placement);
+    const Status status = co_await confirm_copies(placement);
+    confirmed_holders_hash_ = status ? holders_hash : 0;
+    for (const TimePoint deadline = Clock::now() + kRepairInterval;
+         Clock::now() < deadline && hash_audit_holders(*placement) == holders_hash;) {
+      placement = co_await cluster_.wait_for_placement(placement->version, deadline);
     }
   }
 }
 
-Task<Status> AuditLog::send_records_to_replicas(PlacementPtr placement) {
+Task<Status> AuditLog::confirm_copies(PlacementPtr placement) {
+  TRAFMAT_CO_ASSIGN(const AuditDigests digests, co_await use_file([this] {
+                      Result<AuditDigests> result = file_.get_digests();
+                      has_records_ = !result || !result->empty();
+                      return result;
+                    }));
   Status status;
-  for (std::uint64_t offset = 0;;) {
-    TRAFMAT_CO_ASSIGN(const AuditChunk chunk, co_await disk_thread_.run(Priority::kQuery, [&] {
-      return read_audit_chunk(path_, offset, kRepairChunkBytes);
-    }));
-    if (std::exchange(offset, chunk.end_offset) == chunk.end_offset) {
-      co_return status;
-    }
-    auto requests = make_restore_requests(chunk, *placement);
-    requests.erase(cluster_.get_node_id());
-    for (const auto& [replica, request] : requests) {
-      if (const auto response = co_await cluster_.call(replica, kRestoreAuditMethod, request);
-          !response) {
-        status = response.error();
+  for (const auto& [origin, digest] : digests) {
+    const std::vector<NodeId> replicas = select_replicas(*placement, origin);
+    const std::size_t required_count = std::max(
+        std::min(replicas.size(), placement->get_replica_count()), placement->get_write_quorum());
+    std::size_t copy_count = 0;
+    for (auto replica = replicas.begin(); replica != replicas.end() && copy_count < required_count;
+         ++replica) {
+      if (*replica == cluster_.get_node_id() ||
+          co_await complete_replica(*replica, origin, digest)) {
+        ++copy_count;
       }
     }
+    status = status ? check_copy_count(copy_count, required_count, "") : status;
   }
+  co_return status;
+}
+
+// Sends `replica` the records of `origin` that it lacks. `digest` is that of this node's.
+Task<Status> AuditLog::complete_replica(NodeId replica, NodeId origin, std::uint64_t digest) {
+  wire::AuditCompareRequest request;
+  request.set_origin(origin);
+  TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call(replica, kCompareAuditMethod, request));
+  const std::pair digests(digest, response.message.digest());
+  if (digests.first == digests.second || compared_digests_[{replica, origin}] == digests) {
+    co_return Status{};
+  }
+  bool was_complete = true;
+  for (AuditKey after{INT64_MIN};;) {
+    TRAFMAT_CO_ASSIGN(const std::vector<AuditKey> keys, co_await use_file([&] {
+                        return file_.list_keys(origin, after, kComparedKeyCount);
+                      }));
+    if (keys.empty()) {
+      break;
+    }
+    after = keys.back();
+    request.clear_keys();
+    add_wire_keys(keys, *request.mutable_keys());
+    TRAFMAT_CO_ASSIGN(response, co_await cluster_.call(replica, kCompareAuditMethod, request));
+    for (auto missing_keys = parse_wire_keys(response.message.missing_keys());
+         !missing_keys.empty();) {
+      was_complete = false;
+      TRAFMAT_CO_ASSIGN(const std::vector<std::string> records, co_await use_file([&] {
+                          return file_.read_records(missing_keys, kRepairChunkBytes);
+                        }));
+      wire::AuditRestoreRequest restore;
+      restore.mutable_records()->Add(records.begin(), records.end());
+      TRAFMAT_CO_TRY(co_await cluster_.call(replica, kRestoreAuditMethod, restore));
+    }
+  }
+  if (was_complete && response.message.digest() == digests.second) {
+    compared_digests_[{replica, origin}] = digests;
+  }
+  co_return Status{};
 }
 
 Task<Status> AuditLog::append_event(boost::json::object event) {
@@ -134,56 +221,60 @@ Task<Status> AuditLog::append_event(boost::json::object event) {
                              {"sequence", next_sequence_++}};
   record.insert(event.begin(), event.end());
   wire::AuditAppendRequest request;
-  request.set_record(boost::json::serialize(record));
+  request.set_record(encode_audit_record(record));
 
   const PlacementPtr placement = cluster_.get_placement();
-  std::vector<Task<RpcResult<wire::AuditAppendResponse>>> calls;
-  for (const NodeId node : select_replicas(*placement, cluster_.get_node_id())) {
-    calls.push_back(cluster_.call(node, kAppendAuditMethod, request));
-  }
+  const std::vector<NodeId> replicas = select_replicas(*placement, cluster_.get_node_id());
+  const std::size_t quorum = placement->get_write_quorum();
   std::size_t copy_count = 0;
-  std::string cause = "too few nodes are up";
-  for (const auto& response : co_await gather_results(std::move(calls))) {
-    if (response) {
-      ++copy_count;
-    } else {
-      cause = response.error().message;
+  std::string cause;
+  for (auto replica = replicas.begin(); replica != replicas.end() && copy_count < quorum;) {
+    std::vector<Task<RpcResult<wire::AuditAppendResponse>>> calls;
+    while (replica != replicas.end() &&
+           copy_count + calls.size() < std::max(placement->get_replica_count(), quorum)) {
+      calls.push_back(cluster_.call(*replica++, kAppendAuditMethod, request));
+    }
+    for (const auto& response : co_await gather_results(std::move(calls))) {
+      if (response) {
+        ++copy_count;
+      } else {
+        cause = response.error().message;
+      }
     }
   }
-  const auto quorum = std::clamp<std::size_t>(placement->get_replica_count(), 1, 2);
-  if (copy_count < quorum) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the audit record has {} of the required {} copies: {}", copy_count,
-                         quorum, cause);
-  }
-  co_return Status{};
+  co_return check_copy_count(copy_count, quorum, cause);
 }
 
-Task<AuditListing> AuditLog::list_records(UnixMicros before_time, std::uint32_t limit) {
+Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
   wire::AuditListRequest request;
-  request.set_before_time(before_time);
-  request.set_limit(limit);
-  AuditListing listing;
-  AuditPage page(before_time, limit);
+  request.set_before_time(cursor.before.time);
+  request.set_before_checksum(cursor.before.checksum);
+  request.set_limit(cursor.remaining_count);
+  AuditPage page(cursor.remaining_count);
   // Asking one node at a time bounds the memory.
   const PlacementPtr placement = cluster_.get_placement();
   for (const NodeInfo& node : placement->nodes) {
     RpcResult<wire::AuditListResponse> response;
-    if (node.is_up) {
+    if (node.is_up && !cursor.unreachable_nodes.contains(node.id)) {
       response = co_await cluster_.call(node.id, kListAuditMethod, request);
     }
     if (!response) {
-      listing.unreachable_nodes.push_back(node.id);
+      cursor.unreachable_nodes.insert(node.id);
       continue;
     }
-    co_await disk_thread_.run(Priority::kQuery, [&] {
-      for (const std::string& record : response->message.records()) {
-        page.add_record(record);
+    for (std::string& record : *response->message.mutable_records()) {
+      if (const auto info = verify_audit_record(record)) {
+        page.add_record(info->key, std::move(record));
       }
-    });
+    }
   }
-  listing.records = page.get_records();
-  co_return listing;
+  if (page.is_full()) {
+    cursor.remaining_count -= page.get_records().size();
+    cursor.before = page.get_records().rbegin()->first;
+  } else {
+    cursor.remaining_count = 0;
+  }
+  co_return page;
 }
 
 }  // namespace trafmat

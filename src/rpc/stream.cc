@@ -173,6 +173,10 @@ Task<Status> Stream::run_tls_handshake(WorkerPool* workers) {
   }
 }
 
+const X509* Stream::get_peer_certificate() const {
+  return tls_ ? tls_->get_peer_certificate() : nullptr;
+}
+
 bool Stream::has_verified_peer_certificate() const {
   return tls_ && tls_->has_verified_peer_certificate();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <cstddef>
 #include <memory>
@@ -48,6 +50,8 @@ class Stream {
                           WorkerPool* workers = nullptr);
 
   [[nodiscard]] bool has_verified_peer_certificate() const;
+  // Null without TLS. Valid as long as the stream.
+  [[nodiscard]] const X509* get_peer_certificate() const;
 
   [[nodiscard]] Executor get_executor() { return socket_.get_executor(); }
   [[nodiscard]] asio::ip::tcp::socket& get_socket() { return socket_; }

@@ -226,6 +226,8 @@ void TlsSession::commit_input(std::size_t byte_count) {
   unread_input_ = input_.span().first(byte_count);
 }
 
+const X509* TlsSession::get_peer_certificate() const { return SSL_get0_peer_certificate(ssl_); }
+
 bool TlsSession::has_verified_peer_certificate() const {
   return SSL_get0_peer_certificate(ssl_) != nullptr && SSL_get_verify_result(ssl_) == X509_V_OK;
 }

@@ -53,6 +53,7 @@ class TlsSession {
   void commit_input(std::size_t byte_count);
 
   [[nodiscard]] bool has_verified_peer_certificate() const;
+  [[nodiscard]] const X509* get_peer_certificate() const;
 
   // Empty unless an operation returned kFailed.
   [[nodiscard]] const std::string& get_failure_reason() const { return failure_reason_; }

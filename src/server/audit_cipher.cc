@@ -2,8 +2,10 @@
 
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
+#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
+#include <array>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <memory>
@@ -44,11 +46,29 @@ bool apply_cipher(const AesKey& key, std::span<std::uint8_t> message, bool encry
 }  // namespace
 
 void AuditCipher::encrypt_pseudonyms(boost::json::object& record) const {
+  std::array<std::uint8_t, kNonceBytes> nonce{};
+  TRAFMAT_CHECK(RAND_bytes(nonce.data(), nonce.size()) == 1);
+  encrypt_with_nonce(record, nonce);
+}
+
+void AuditCipher::encrypt_stored_pseudonyms(boost::json::object& record) const {
+  if (!record.contains("pseudonyms")) {
+    return;
+  }
+  const std::string text = boost::json::serialize(record);
+  std::array<std::uint8_t, EVP_MAX_MD_SIZE> digest{};
+  TRAFMAT_CHECK(HMAC(EVP_sha256(), key_.data(), static_cast<int>(key_.size()),
+                     as_byte_span(text).data(), text.size(), digest.data(), nullptr) != nullptr);
+  encrypt_with_nonce(record, std::span(digest).first(kNonceBytes));
+}
+
+void AuditCipher::encrypt_with_nonce(boost::json::object& record, ByteSpan nonce) const {
   const std::string text = boost::json::serialize(record.at("pseudonyms"));
   std::vector<std::uint8_t> message(kHeaderBytes + text.size() + kTagBytes);
   message[0] = kFormatVersion;
   std::ranges::copy(text, get_payload(message).begin());
-  TRAFMAT_CHECK(RAND_bytes(&message[1], kNonceBytes) == 1 && apply_cipher(key_, message, true));
+  std::ranges::copy(nonce, &message[1]);
+  TRAFMAT_CHECK(apply_cipher(key_, message, true));
   record.stable_erase("pseudonyms");
   record["encrypted_pseudonyms"] = format_hex(message);
 }

@@ -3,6 +3,7 @@
 #include <boost/json/object.hpp>
 
 #include "anonymize/key.h"
+#include "common/bytes.h"
 
 // A caller can send a real address for a pseudonym, and no node can tell them apart. The
 // `pseudonyms` of an audit record are therefore stored and replicated as `encrypted_pseudonyms`: in
@@ -16,10 +17,15 @@ class AuditCipher {
 
   void encrypt_pseudonyms(boost::json::object& record) const;
 
+  // Encrypts a record of release 0.1.0, with a nonce that every node derives alike from it.
+  void encrypt_stored_pseudonyms(boost::json::object& record) const;
+
   // Leaves `record` unchanged if it is not encrypted, or damaged.
   void decrypt_pseudonyms(boost::json::object& record) const;
 
  private:
+  void encrypt_with_nonce(boost::json::object& record, ByteSpan nonce) const;
+
   AesKey key_;
 };
 

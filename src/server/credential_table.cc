@@ -13,12 +13,6 @@ namespace {
 
 constexpr std::size_t kMaxNameLength = 64;
 
-std::string generate_token() {
-  std::array<std::uint8_t, kTokenLength / 2> bytes{};
-  TRAFMAT_CHECK(RAND_priv_bytes(bytes.data(), bytes.size()) == 1);
-  return format_hex(bytes);
-}
-
 Status validate_principal(const Principal& principal) {
   const std::string& name = principal.name;
   const auto is_name_character = [](char character) {
@@ -45,6 +39,12 @@ Status validate_principal(const Principal& principal) {
 }
 
 }  // namespace
+
+std::string generate_token() {
+  std::array<std::uint8_t, kTokenLength / 2> bytes{};
+  TRAFMAT_CHECK(RAND_priv_bytes(bytes.data(), bytes.size()) == 1);
+  return format_hex(bytes);
+}
 
 Result<CredentialTable> CredentialTable::parse(const std::string& text) {
   TRAFMAT_ASSIGN(const auto message,
@@ -73,8 +73,20 @@ std::string CredentialTable::serialize() const {
   return serialize_table_message(std::move(message));
 }
 
-Result<std::string> CredentialTable::add_credential(const Principal& principal) {
+Status CredentialTable::add_credential(const Principal& principal, std::string_view token) {
   TRAFMAT_TRY(validate_principal(principal));
+  if (token.size() != kTokenLength || !std::ranges::all_of(token, absl::ascii_isxdigit)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the token of credential={} must have {} hexadecimal digits", principal.name,
+                      kTokenLength);
+  }
+  if (const Result<Principal> owner = authenticate_token(token)) {
+    return owner->name == principal.name && owner->roles == principal.roles &&
+                   owner->feeds == principal.feeds
+               ? Status()
+               : make_error(ErrorCode::kConflict, "the token belongs to credential={}",
+                            owner->name);
+  }
   if (std::ranges::any_of(principals_,
                           [&](const auto& entry) { return entry.second.name == principal.name; })) {
     return make_error(ErrorCode::kConflict, "credential={} already exists", principal.name);
@@ -83,10 +95,9 @@ Result<std::string> CredentialTable::add_credential(const Principal& principal) 
     return make_error(ErrorCode::kTooLarge, "a cluster has at most {} credentials",
                       kMaxCredentialCount);
   }
-  std::string token = generate_token();
   principals_[compute_sha256(token)] = principal;
   ++revision_;
-  return token;
+  return {};
 }
 
 Status CredentialTable::remove_credential(std::string_view name) {

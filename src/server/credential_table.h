@@ -13,6 +13,8 @@ namespace trafmat {
 
 inline constexpr std::size_t kTokenLength = 48;  // Hexadecimal digits.
 
+[[nodiscard]] std::string generate_token();
+
 // A cluster's credentials. It holds only the SHA-256 of each token.
 class CredentialTable {
  public:
@@ -24,8 +26,8 @@ class CredentialTable {
   // Increases with every change.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
-  // Returns the new credential's token, or kConflict if its name is in use.
-  Result<std::string> add_credential(const Principal& principal);
+  // Returns kConflict if the name or the token is in use, unless this repeats an earlier call.
+  Status add_credential(const Principal& principal, std::string_view token);
   Status remove_credential(std::string_view name);
 
   // Returns kUnauthenticated for an unknown token.

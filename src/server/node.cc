@@ -19,6 +19,7 @@
 #include "part/part_service.h"
 #include "query/query_service.h"
 #include "rpc/address.h"
+#include "server/audit_cipher.h"
 #include "server/credential_table.h"
 #include "server/data_directory.h"
 #include "server/deployment/certificate_authority.h"
@@ -147,10 +148,10 @@ class Node::Services {
     }
     context_.stop();
     if (credentials_) {
-      credentials_->save_table();
+      std::ignore = credentials_->save_table();
     }
     if (feed_names_) {
-      feed_names_->save_table();
+      std::ignore = feed_names_->save_table();
     }
   }
 
@@ -209,7 +210,7 @@ class Node::Services {
     etcd_monitor_.emplace(context_.runtime.get_next_executor(), etcd_config);
     TRAFMAT_ASSIGN(const CredentialTable credentials,
                    read_initial_credentials(config_.credentials_file));
-    credentials_.emplace(context_, *cluster_, metadata_disk_thread_, "credentials",
+    credentials_.emplace(context_, *cluster_, metadata_disk_thread_, kCredentialTableName,
                          directory_.get_credentials_file());
     TRAFMAT_TRY(retry_until_etcd_answers([&] { return credentials_->initialize(credentials); }));
     // A credential can be revoked while the store opens.
@@ -217,7 +218,7 @@ class Node::Services {
 
     TRAFMAT_ASSIGN(const FeedNameTable names,
                    FeedNameTable::create_initial(config_.initial_feed_names));
-    feed_names_.emplace(context_, *cluster_, metadata_disk_thread_, "feed_names",
+    feed_names_.emplace(context_, *cluster_, metadata_disk_thread_, kFeedNameTableName,
                         directory_.get_feed_names_file());
     TRAFMAT_TRY(retry_until_etcd_answers([&] { return feed_names_->initialize(names); }));
     feed_names_->start();
@@ -268,11 +269,15 @@ class Node::Services {
     evaluator_ = make_evaluator(context_, {}, *cluster_, *tiles_);
     queries_.emplace(context_, make_query_config(config_), *cluster_, *logs_, *evaluator_);
     explore_.emplace(context_, ExploreConfig(), *cluster_, *tiles_, *evaluator_, *queries_);
-    audit_.emplace(*cluster_, metadata_disk_thread_, config_.data_directory / "audit.jsonl");
+    audit_.emplace(
+        *cluster_, metadata_disk_thread_,
+        AuditFile(config_.data_directory / "audit.jsonl",
+                  std::bind_front(&AuditCipher::encrypt_stored_pseudonyms, AuditCipher(key_))),
+        config_.log.scrub_interval);
     membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
                         directory_.get_membership_file(), saved_membership_);
     status_.emplace(StatusSources{context_, *cluster_, *store_, *part_store_, *logs_, *tiles_,
-                                  *queries_, *etcd_monitor_, *feed_names_,
+                                  *queries_, *etcd_monitor_, *feed_names_, *audit_,
                                   find_certificate_expiry(config_), config_.memory_limit_bytes});
   }
 
@@ -309,7 +314,7 @@ class Node::Services {
     add_explore_routes(router_, *explore_, compute_key_fingerprint(key_));
     add_reveal_routes(router_, key_, context_.workers, *audit_);
     add_status_routes(router_, *status_);
-    add_membership_routes(router_, *cluster_, *logs_, *queries_);
+    add_membership_routes(router_, *cluster_, *logs_, *queries_, *status_);
     add_credential_routes(router_, *credentials_);
     add_feed_name_routes(router_, *cluster_, *feed_names_);
     add_console_routes(router_);
@@ -317,7 +322,12 @@ class Node::Services {
   }
 
   Result<Principal> authenticate_token(std::string_view token) const {
-    return credentials_->get_table()->authenticate_token(token);
+    TRAFMAT_ASSIGN(const auto table, credentials_->get_confirmed_table());
+    Result<Principal> principal = table->authenticate_token(token);
+    if (!principal) {
+      TRAFMAT_TRY(credentials_->check_is_current());
+    }
+    return principal;
   }
 
   Result<std::vector<FeedId>> authenticate_collector(std::string_view token) const {

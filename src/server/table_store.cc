@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "common/file.h"
 #include "common/future.h"
 #include "protocol/server.pb.h"
@@ -14,10 +16,19 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 // The time that a change allows a poll to take.
 constexpr Duration kPollDuration = std::chrono::seconds(1);
+constexpr int kBroadcastsPerLease = 5;
 // Limits the polls of a large cluster to 40 per second.
 constexpr Duration kPollIntervalPerNode = std::chrono::milliseconds(25);
 
 using AdoptMethod = RpcMethod<wire::AdoptTableRequest, wire::AdoptTableResponse>;
+using ReadMethod = RpcMethod<wire::ReadTableRequest, wire::ReadTableResponse>;
+
+// A stopped node that is being removed counts neither toward a majority nor against it.
+bool is_voter(const NodeInfo& node) { return node.is_up || !node.is_draining; }
+
+std::size_t count_voters(const Placement& placement) {
+  return std::ranges::count_if(placement.nodes, is_voter);
+}
 
 }  // namespace
 
@@ -36,8 +47,19 @@ TableStore<Table>::TableStore(ServiceContext& context, ClusterView& cluster,
       [this](auto request) -> Task<RpcResult<wire::AdoptTableResponse>> {
         TRAFMAT_CO_ASSIGN(auto table, Table::parse(request.message.table_json()));
         adopt_if_newer(std::move(table));
-        co_await disk_thread_.run(Priority::kIngest, [this] { save_table(); });
+        TRAFMAT_CO_TRY(
+            co_await disk_thread_.run(Priority::kIngest, [this] { return save_table(); }));
         co_return wire::AdoptTableResponse();
+      });
+  cluster.get_rpc_server().register_handler(
+      ReadMethod{read_method_name_},
+      [this](auto request) -> Task<RpcResult<wire::ReadTableResponse>> {
+        wire::ReadTableResponse response;
+        if (const auto table = get_table();
+            table->get_revision() > request.message.known_revision()) {
+          response.set_table_json(table->serialize());
+        }
+        co_return response;
       });
 }
 
@@ -49,9 +71,8 @@ Task<Status> TableStore<Table>::initialize(Table initial_table) {
       adopt_if_newer(std::move(*saved));
     }
   }
-  // Of tables with equal revisions, all nodes take the one in etcd.
   co_return co_await commit_change([&](Table& table) {
-    if (initial_table.get_revision() > table.get_revision()) {
+    if (table.get_revision() == 0) {
       table = initial_table;
     }
     return Status();
@@ -84,22 +105,97 @@ Duration TableStore<Table>::get_poll_interval() const {
 }
 
 template <typename Table>
+Duration TableStore<Table>::get_broadcast_timeout() const {
+  return get_poll_interval() + kPollDuration;
+}
+
+template <typename Table>
+Duration TableStore<Table>::get_lease_duration() const {
+  return kBroadcastsPerLease * get_broadcast_timeout();
+}
+
+template <typename Table>
+Result<std::shared_ptr<const Table>> TableStore<Table>::get_confirmed_table() const {
+  TRAFMAT_TRY(check_confirmation_age(get_lease_duration()));
+  return get_table();
+}
+
+template <typename Table>
+Status TableStore<Table>::check_is_current() const {
+  return check_confirmation_age(get_broadcast_timeout());
+}
+
+template <typename Table>
+Status TableStore<Table>::check_confirmation_age(Duration max_age) const {
+  if (const Duration age = Clock::now() - confirmation_time_.load(); age > max_age) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "neither etcd nor half of the nodes have confirmed this node's {} for {:.0f} s", name_,
+        to_seconds(age));
+  }
+  return {};
+}
+
+template <typename Table>
+void TableStore<Table>::record_confirmation(TimePoint request_time) {
+  const std::lock_guard lock(table_mutex_);
+  confirmation_time_ = std::max(confirmation_time_.load(), request_time);
+}
+
+// A complete change is on a majority of the nodes, so any half includes one of them.
+template <typename Table>
+Task<> TableStore<Table>::confirm_with_peers() {
+  const TimePoint request_time = Clock::now();
+  const PlacementPtr placement = cluster_.get_placement();
+  wire::ReadTableRequest request;
+  request.set_known_revision(get_table()->get_revision());
+  const auto missing_count = std::make_shared<std::ptrdiff_t>(
+      static_cast<std::ptrdiff_t>(count_voters(*placement) + 1) / 2);
+  const Executor executor = co_await asio::this_coro::executor;
+  for (const NodeInfo& node : placement->nodes | std::views::filter(is_voter)) {
+    spawn_task(executor,
+               [this, node_id = node.id, request, request_time, missing_count]() -> Task<> {
+                 const auto response = co_await cluster_.call(
+                     node_id, ReadMethod{read_method_name_}, request,
+                     {.timeout = get_lease_duration() / 2, .allows_down_node = true});
+                 if (!response) {
+                   co_return;
+                 }
+                 if (Result<Table> table = Table::parse(response->message.table_json())) {
+                   adopt_if_newer(std::move(*table));
+                 }
+                 if (--*missing_count == 0) {
+                   record_confirmation(request_time);
+                 }
+               });
+  }
+}
+
+template <typename Table>
 Task<> TableStore<Table>::poll_for_changes() {
   const Executor executor = co_await asio::this_coro::executor;
   while (true) {
     co_await sleep_for(get_poll_interval());
-    disk_thread_.post(Priority::kIngest, [this] { save_table(); });  // Retries a failed save.
+    disk_thread_.post(Priority::kIngest,
+                      [this] { std::ignore = save_table(); });  // Retries a failed save.
     // A poll that was lost in a partition must not delay the next one until it times out.
     spawn_task(executor, synchronize_if_changed());
+    if (Clock::now() - etcd_response_time_.load() > get_poll_interval() + kPollDuration / 2) {
+      co_await confirm_with_peers();
+    }
   }
 }
 
 template <typename Table>
 Task<> TableStore<Table>::synchronize_if_changed() {
+  const TimePoint request_time = Clock::now();
   // A transaction without operations tests the revision without transferring the table.
   const auto unchanged =
       co_await etcd_.commit_transaction({.conditions = {{etcd_key_, known_revision_}}});
-  if (unchanged && !unchanged->succeeded) {
+  if (unchanged && unchanged->succeeded) {
+    etcd_response_time_ = request_time;
+    record_confirmation(request_time);
+  } else if (unchanged) {
     if (const Status status = co_await synchronize_table(); !status) {
       spdlog::warn("cannot read the {}: {}", name_, status.error().message);
     }
@@ -113,18 +209,22 @@ std::shared_ptr<const Table> TableStore<Table>::get_table() const {
 }
 
 template <typename Table>
-Task<Status> TableStore<Table>::update_table(std::function<Status(Table&)> change) {
+Task<Status> TableStore<Table>::update_table(std::function<Status(Table&)> change,
+                                             bool waits_for_leases) {
   const Status status = co_await commit_change(std::move(change));
   // `change` may fail because an earlier attempt, whose response from etcd was lost, has applied
   // it.
   if (status || !is_retryable(status.error().code)) {
-    co_await broadcast_table();
+    const Status broadcast = co_await broadcast_table(waits_for_leases);
+    if (!broadcast && (status || status.error().code == ErrorCode::kNotFound)) {
+      co_return broadcast;
+    }
   }
   co_return status;
 }
 
 template <typename Table>
-Task<> TableStore<Table>::broadcast_table() {
+Task<Status> TableStore<Table>::broadcast_table(bool waits_for_leases) {
   // A node that this misses joins later, and then reads the change from etcd.
   const Status refresh = co_await cluster_.refresh_placement();
   const AdoptMethod method{adopt_method_name_};
@@ -132,8 +232,8 @@ Task<> TableStore<Table>::broadcast_table() {
   request.set_table_json(get_table()->serialize());
   const RpcPayload payload = serialize_payload(request, {});
   std::vector<Task<Result<RpcPayload>>> calls;
-  const Duration timeout = get_poll_interval() + kPollDuration;
-  const TimePoint deadline = Clock::now() + timeout;
+  const Duration timeout = get_broadcast_timeout();
+  const TimePoint deadline = Clock::now() + (waits_for_leases ? get_lease_duration() : timeout);
   // A node that is marked down may still serve clients.
   const PlacementPtr placement = cluster_.get_placement();
   for (const NodeInfo& node : placement->nodes) {
@@ -145,11 +245,28 @@ Task<> TableStore<Table>::broadcast_table() {
     // By the deadline, a node that reaches etcd has polled it.
     co_await sleep_for(deadline - Clock::now());
   }
+  std::size_t saved_count = 0;
+  std::string cause;
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    if (!responses[index]) {
+      cause = responses[index].error().message;
+    } else if (is_voter(placement->nodes[index])) {
+      ++saved_count;
+    }
+  }
+  if (const std::size_t voter_count = count_voters(*placement); saved_count <= voter_count / 2) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the change of the {} is in etcd, but only {} of {} nodes have saved it; "
+                         "repeat it to confirm it: {}",
+                         name_, saved_count, voter_count, cause);
+  }
+  co_return Status{};
 }
 
 template <typename Table>
 Task<Status> TableStore<Table>::commit_change(std::function<Status(Table&)> change) {
   while (true) {
+    const TimePoint request_time = Clock::now();
     TRAFMAT_CO_ASSIGN(const std::optional<EtcdEntry> entry, co_await etcd_.get_entry(etcd_key_));
     const EtcdRevision mod_revision = entry ? entry->mod_revision : 0;
     Table stored;
@@ -157,6 +274,8 @@ Task<Status> TableStore<Table>::commit_change(std::function<Status(Table&)> chan
       TRAFMAT_CO_ASSIGN(stored, Table::parse(entry->value));
     }
     adopt_if_newer(stored);
+    etcd_response_time_ = request_time;
+    record_confirmation(request_time);
     Table table = *get_table();
     TRAFMAT_CO_TRY(change(table));
     if (table.get_revision() == stored.get_revision()) {
@@ -178,23 +297,24 @@ void TableStore<Table>::adopt_if_newer(Table table) {
   const std::lock_guard lock(table_mutex_);
   if (table.get_revision() > table_->get_revision()) {
     table_ = std::make_shared<Table>(std::move(table));
-    disk_thread_.post(Priority::kIngest, [this] { save_table(); });
+    disk_thread_.post(Priority::kIngest, [this] { std::ignore = save_table(); });
   }
 }
 
 template <typename Table>
-void TableStore<Table>::save_table() {
+Status TableStore<Table>::save_table() {
   std::shared_ptr<const Table> table = get_table();
   if (table == saved_table_) {
-    return;
+    return {};
   }
   if (const Status status = write_file_atomically(saved_file_, table->serialize()); !status) {
     if (std::exchange(unsaved_table_, table) != table) {
       spdlog::warn("cannot save the {}, retrying: {}", name_, status.error().message);
     }
-    return;
+    return status;
   }
   saved_table_ = std::move(table);
+  return {};
 }
 
 template class TableStore<CredentialTable>;

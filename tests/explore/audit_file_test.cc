@@ -2,6 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/json/serialize.hpp>
+#include <fstream>
+#include <ranges>
+
+#include "common/file.h"
 #include "support/test_utilities.h"
 
 namespace trafmat {
@@ -9,50 +14,95 @@ namespace {
 
 using testing::ElementsAre;
 
-std::string make_record(UnixMicros time) {
-  return fmt::format(R"({{"time":"{}","node":7}})", format_time(time));
+boost::json::object make_fields(UnixMicros time, std::string_view text = "") {
+  return {{"time", format_time(time)}, {"node", 7}, {"text", text}};
 }
 
-TEST(AuditFileTest, TornRecordHidesNeitherEarlierNorLaterRecords) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "audit.jsonl";
-  ASSERT_OK(append_audit_record(path, make_record(1)));
-  ASSERT_OK(append_audit_record(path, make_record(2)));
-  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 5);
-  ASSERT_OK(append_audit_record(path, make_record(3)));
-
-  AuditPage page(INT64_MAX, 10);
-  ASSERT_OK(read_audit_records(path, page));
-  EXPECT_THAT(page.get_records(), ElementsAre(make_record(3), make_record(1)));
+std::string make_record(UnixMicros time, std::string_view text = "") {
+  return encode_audit_record(make_fields(time, text));
 }
 
-TEST(AuditFileTest, MissingFileIsEmptyButUnreadableFileIsAnError) {
-  const TemporaryDirectory directory;
-  AuditPage page(INT64_MAX, 10);
-  EXPECT_OK(read_audit_records(directory.get_path() / "absent", page));
-  EXPECT_FALSE(read_audit_records(directory.get_path(), page).ok());
-}
-
-TEST(AuditFileTest, ChunksHoldEachRestoredRecordOnce) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "audit.jsonl";
-  ASSERT_OK(append_audit_record(path, make_record(2)));
-  ASSERT_OK(restore_audit_records(path, {make_record(1), make_record(2), make_record(3)}));
-
-  AuditChunk chunk;
-  for (const UnixMicros time : {2, 1, 3}) {
-    chunk = read_audit_chunk(path, chunk.end_offset, 1).value();
-    EXPECT_THAT(chunk.records[7], ElementsAre(make_record(time)));
+class AuditFileTest : public testing::Test {
+ protected:
+  std::vector<std::string> list_records(AuditKey before = {INT64_MAX}, std::size_t limit = 10) {
+    const AuditPage page = file_.read_page(before, limit).value();
+    const auto records = page.get_records() | std::views::values;
+    return {records.begin(), records.end()};
   }
-  EXPECT_EQ(read_audit_chunk(path, chunk.end_offset, 1)->end_offset, chunk.end_offset);
+
+  const TemporaryDirectory directory_;
+  const std::filesystem::path path_ = directory_.get_path() / "audit.jsonl";
+  AuditFile file_{path_, [](boost::json::object& fields) { fields["text"] = "upgraded"; }};
+};
+
+TEST_F(AuditFileTest, TornRecordHidesNeitherEarlierNorLaterRecords) {
+  ASSERT_OK(file_.append_record(make_record(1)));
+  ASSERT_OK(file_.append_record(make_record(2)));
+  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 5);
+  ASSERT_OK(file_.append_record(make_record(3)));
+  EXPECT_THAT(list_records(), ElementsAre(make_record(3), make_record(1)));
 }
 
-TEST(AuditPageTest, KeepsTheNewestDistinctRecordsBeforeItsTime) {
-  AuditPage page(5, 2);
+TEST_F(AuditFileTest, MissingFileIsEmptyButUnreadableFileIsAnError) {
+  EXPECT_THAT(list_records(), ElementsAre());
+  std::filesystem::create_directories(path_ / "entry");
+  EXPECT_FALSE(file_.read_page({INT64_MAX}, 10).ok());
+}
+
+TEST_F(AuditFileTest, RestoringAddsEachMissingRecordOnce) {
+  ASSERT_OK(file_.append_record(make_record(2)));
+  ASSERT_OK(file_.restore_records(std::vector{make_record(1), make_record(2), make_record(3)}));
+  EXPECT_EQ(*read_file(path_),
+            fmt::format("{}\n{}\n{}\n", make_record(2), make_record(1), make_record(3)));
+  std::vector<AuditKey> keys = file_.list_keys(7, {}, 10).value();
+  for (const UnixMicros time : {3, 2, 1}) {
+    EXPECT_THAT(file_.read_records(keys, 1).value(), ElementsAre(make_record(time)));
+  }
+  EXPECT_TRUE(keys.empty());
+}
+
+TEST_F(AuditFileTest, NoFlippedBitYieldsARecord) {
+  const std::string record = make_record(1, "ana");
+  for (std::size_t bit = 0; bit < 8 * record.size(); ++bit) {
+    std::string damaged = record;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
+    EXPECT_FALSE(verify_audit_record(damaged) || parse_unchecked_audit_record(damaged)) << damaged;
+  }
+}
+
+TEST_F(AuditFileTest, RecordThatIsDamagedAfterIndexingBecomesMissing) {
+  ASSERT_OK(file_.append_record(make_record(1, "ana")));
+  const std::vector<AuditKey> keys = file_.list_keys(7, {}, 10).value();
+  const AuditDigests digests = file_.get_digests().value();
+  std::fstream(path_).seekp(static_cast<std::streamoff>(make_record(1, "ana").find("ana"))) << 'c';
+
+  EXPECT_THAT(list_records(), ElementsAre());
+  EXPECT_EQ(*file_.find_missing_keys(keys), keys);
+  ASSERT_OK(file_.restore_records(std::vector{make_record(1, "ana")}));
+  EXPECT_EQ(*file_.get_digests(), digests);
+}
+
+TEST_F(AuditFileTest, RecordsOfFormat1AreConverted) {
+  ASSERT_OK(write_file_atomically(path_, boost::json::serialize(make_fields(1)) + "\ntorn"));
+  EXPECT_THAT(list_records(), ElementsAre(make_record(1, "upgraded")));
+  EXPECT_EQ(*read_file(path_), make_record(1, "upgraded") + "\ntorn\n");
+}
+
+TEST_F(AuditFileTest, PageKeepsTheNewestDistinctRecordsBeforeItsTime) {
   for (const UnixMicros time : {4, 1, 5, 4, 3, 6, 2}) {
-    page.add_record(make_record(time));
+    ASSERT_OK(file_.append_record(make_record(time)));
   }
-  EXPECT_THAT(page.get_records(), ElementsAre(make_record(4), make_record(3)));
+  EXPECT_THAT(list_records({5}, 2), ElementsAre(make_record(4), make_record(3)));
+}
+
+TEST(AuditPageTest, EndsWithTheRecordThatFillsIt) {
+  AuditPage page(10);
+  for (const UnixMicros time : {1, 4, 2, 4, 3}) {
+    page.add_record({time}, std::string(AuditPage::kMaxBytes / 2, 'x'));
+  }
+  EXPECT_TRUE(page.is_full());
+  EXPECT_THAT(page.get_records(),
+              ElementsAre(testing::Key(AuditKey{4}), testing::Key(AuditKey{3})));
 }
 
 }  // namespace

@@ -97,7 +97,9 @@ def test_names_are_saved_once_the_disk_accepts_them(start_cluster):
     cluster = start_cluster(node_count=1)
     path = cluster.directory / "node-0" / "feed-names.json"
     path.mkdir()
-    assert cluster.api.request("PUT", "/v1/feeds/0/name?name=ams").status == 200
+    refusal = cluster.api.request_once("PUT", "/v1/feeds/0/name?name=ams")
+    assert refusal.status == 503 and "only 0 of 1 nodes have saved it" in refusal.json["message"]
+    assert get_names(cluster.api) == ["ams"]
     path.rmdir()
     wait_until(path.exists)
     assert "ams" in path.read_text()

@@ -1,5 +1,6 @@
 """Repeated runs of `trafmat init`, which start no process."""
 
+import shutil
 import tomllib
 
 import pytest
@@ -78,3 +79,13 @@ def test_failed_first_run_can_be_corrected(tmp_path):
     assert run_init(site, "a", "--set", "memory_limit=1MiB", check=False).returncode == 1
     run_init(site, "a", "--analysts", "ana")
     assert '"ana"' in (site / "node-0" / "credentials.json").read_text()
+
+
+def test_run_on_a_backup_of_the_secrets_keeps_the_tokens(site):
+    secrets = read_files(site / "tokens") | read_files(site / "authority")
+    for path in site.iterdir():
+        if path.name not in ("tokens", "authority"):
+            shutil.rmtree(path)
+    run_init(site, "a,b,c", "--feeds", 2, "--analysts", "ana")
+    for path in [*(site / "tokens").iterdir(), site / "authority" / "credentials.json"]:
+        assert path.read_bytes() == secrets[path]

@@ -107,6 +107,7 @@ struct Placement {
 
   // The size of a replica group: min(3, configured nodes).
   [[nodiscard]] std::size_t get_replica_count() const;
+  [[nodiscard]] std::size_t get_write_quorum() const { return get_replica_count() > 1 ? 2 : 1; }
 
   // These take O(kTileCount) time.
   [[nodiscard]] TileSet get_planned_tiles(NodeId id) const;

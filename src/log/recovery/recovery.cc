@@ -280,6 +280,7 @@ Status write_inventory(const std::filesystem::path& path, const DiskInventory& i
     *message.mutable_membership() = to_wire(*inventory.membership);
   }
   message.mutable_part_floors()->insert(inventory.part_floors.begin(), inventory.part_floors.end());
+  message.mutable_tables()->insert(inventory.tables.begin(), inventory.tables.end());
   message.set_copy_count(inventory.copies.size());
   return write_file_atomically(path, message.SerializeAsString());
 }
@@ -300,6 +301,7 @@ Result<DiskInventory> read_inventory(const std::filesystem::path& path) {
   }
   inventory.retired_feeds.assign(message.retired_feeds().begin(), message.retired_feeds().end());
   inventory.part_floors.insert(message.part_floors().begin(), message.part_floors().end());
+  inventory.tables.insert(message.tables().begin(), message.tables().end());
   if (message.has_membership()) {
     inventory.membership = from_wire(message.membership());
   }
@@ -364,6 +366,10 @@ Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan) {
   TRAFMAT_CO_TRY(co_await check_etcd_is_empty(etcd));
   for (auto& [log, metadata] : plan.logs) {
     TRAFMAT_CO_TRY(co_await overwrite_log_metadata(etcd, log, std::move(metadata)));
+  }
+  for (const auto& [key, table] : plan.tables) {
+    EtcdTransaction transaction{.puts = {{key, table}}};
+    TRAFMAT_CO_TRY(co_await etcd.commit_transaction(std::move(transaction)));
   }
   TRAFMAT_CO_TRY(co_await store_recovered_history(etcd, plan.history));
   TRAFMAT_CO_ASSIGN(const bool is_stored, co_await replace_cluster_record(etcd, plan.cluster));

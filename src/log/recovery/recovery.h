@@ -23,7 +23,8 @@ struct DiskInventory {
   std::vector<FeedId> retired_feeds;  // According to the newest stored record of the publisher.
   std::optional<SavedMembership> membership;
   PartFloors part_floors;
-  bool is_from_file = false;  // The disk may have changed since.
+  std::map<std::string, std::string> tables;  // The saved credentials and feed names, by etcd key.
+  bool is_from_file = false;                  // The disk may have changed since.
 };
 
 // Returns kConflict if the node is running or its files were written with another key.
@@ -45,7 +46,8 @@ struct RecoveryPlan {
   ClusterRecord cluster;
   EtcdHistory history;
   std::map<LogId, LogMetadata> logs;
-  std::vector<std::string> risks;  // Reasons why acknowledged records may be missing.
+  std::map<std::string, std::string> tables;  // By etcd key.
+  std::vector<std::string> risks;             // Reasons why acknowledged records may be missing.
 };
 
 // Returns kConflict if the disks belong to different clusters or to different histories of one, or

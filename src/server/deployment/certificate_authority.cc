@@ -207,9 +207,13 @@ Status remove_old_authorities(const std::filesystem::path& authority_directory,
 
 Result<UnixMicros> read_certificate_expiry(const std::filesystem::path& path) {
   TRAFMAT_ASSIGN(const std::vector<CertificatePtr> chain, read_certificates(path));
+  return get_certificate_expiry(*chain.front());
+}
+
+Result<UnixMicros> get_certificate_expiry(const X509& certificate) {
   std::tm expiry{};
-  if (ASN1_TIME_to_tm(X509_get0_notAfter(chain.front().get()), &expiry) != 1) {
-    return make_error(ErrorCode::kInvalidArgument, "{} has an invalid expiry time", path.string());
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "the certificate has an invalid expiry time");
   }
   return UnixMicros{timegm(&expiry)} * 1'000'000;
 }

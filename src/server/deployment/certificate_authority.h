@@ -1,5 +1,7 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -31,5 +33,6 @@ Status remove_old_authorities(const std::filesystem::path& authority_directory,
 
 // Returns when the first certificate in a PEM file expires.
 Result<UnixMicros> read_certificate_expiry(const std::filesystem::path& path);
+Result<UnixMicros> get_certificate_expiry(const X509& certificate);
 
 }  // namespace trafmat

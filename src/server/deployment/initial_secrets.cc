@@ -21,8 +21,15 @@ Status ensure_credentials(const std::filesystem::path& table_file,
   TRAFMAT_TRY(make_directories(token_directory));
   CredentialTable table;
   for (const Principal& principal : principals) {
-    TRAFMAT_ASSIGN(const std::string token, table.add_credential(principal));
-    TRAFMAT_TRY(write_file_atomically(token_directory / (principal.name + ".token"), token + "\n"));
+    // An existing file can be the only copy of a token that a restored cluster expects.
+    const std::filesystem::path path = token_directory / (principal.name + ".token");
+    std::error_code ignored;
+    const bool is_new = !std::filesystem::exists(path, ignored);
+    TRAFMAT_ASSIGN(const std::string token, is_new ? generate_token() : read_text_file(path));
+    TRAFMAT_TRY(table.add_credential(principal, token));
+    if (is_new) {
+      TRAFMAT_TRY(write_file_atomically(path, token + "\n"));
+    }
   }
   return write_file_atomically(table_file, table.serialize());
 }

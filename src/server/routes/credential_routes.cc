@@ -31,11 +31,11 @@ Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
     TRAFMAT_CO_ASSIGN(principal.feeds,
                       parse_id_list("feeds", request.parameters["feeds"], kMaxFeedCount - 1));
   }
-  std::string token;
-  TRAFMAT_CO_TRY(co_await store->update_table([&](CredentialTable& table) -> Status {
-    TRAFMAT_ASSIGN(token, table.add_credential(principal));
-    return {};
-  }));
+  // A client that chooses the token can repeat the request after a lost response.
+  const std::string token =
+      request.body.empty() ? generate_token() : std::string(as_string_view(request.body.span()));
+  TRAFMAT_CO_TRY(co_await store->update_table(
+      [&](CredentialTable& table) { return table.add_credential(principal, token); }));
   co_return make_json_response({{"token", token}});
 }
 
@@ -58,6 +58,7 @@ void add_credential_routes(HttpRouter& router, CredentialStore& credentials) {
                       .path = path,
                       .authentication = Authentication::kAlways,
                       .role = kOperatorRole,
+                      .max_body_bytes = kTokenLength,
                       .handler = std::bind_front(handler, &credentials)});
   };
   add_route("GET", "/v1/credentials", list_credentials);

@@ -1,4 +1,5 @@
 #include "cluster/unknown_feed.h"
+#include "common/list_text.h"
 #include "common/text.h"
 #include "server/feed_name_table.h"
 #include "server/routes/routes.h"
@@ -12,7 +13,7 @@ namespace json = boost::json;
 Task<HttpResult> list_feeds(ClusterView* cluster, FeedNameStore* store, HttpRequest request) {
   TRAFMAT_CO_TRY(check_parameter_names(request.parameters, {}));
   const PlacementPtr placement = cluster->get_placement();
-  const auto names = store->get_table();
+  TRAFMAT_CO_ASSIGN(const auto names, store->get_confirmed_table());
   json::array feeds;
   for (const FeedInfo& feed : placement->feeds) {
     json::object entry{{"feed", feed.id}, {"retired", feed.is_retired}};
@@ -32,20 +33,35 @@ Task<HttpResult> name_feed(ClusterView* cluster, FeedNameStore* store, HttpReque
   if (cluster->get_placement()->find_feed(feed) == nullptr) {
     co_return co_await explain_unknown_feed(*cluster, feed);
   }
+  // A cut-off node must stop selecting another feed by this name before the change is complete.
+  const Result<std::string> holder = store->get_table()->resolve_names("name", name);
   TRAFMAT_CO_TRY(co_await store->update_table(
-      [&](FeedNameTable& table) { return table.set_name(feed, std::string(name)); }));
+      [&](FeedNameTable& table) { return table.set_name(feed, std::string(name)); },
+      /*waits_for_leases=*/holder && *holder != std::to_string(feed)));
   co_return make_json_response({});
+}
+
+Result<std::string> resolve_list(const FeedNameStore& store, std::string_view parameter_name,
+                                 std::string_view list) {
+  if (std::ranges::none_of(split_list(list), is_feed_name)) {
+    return std::string(list);
+  }
+  TRAFMAT_ASSIGN(const auto table, store.get_confirmed_table());
+  Result<std::string> ids = table->resolve_names(parameter_name, list);
+  if (!ids) {
+    TRAFMAT_TRY(store.check_is_current());
+  }
+  return ids;
 }
 
 // No handler sees a name, so no answer depends on one.
 Status resolve_feed_names(const FeedNameStore* store, const HttpRoute& route,
                           HttpRequest& request) {
   if (route.path.starts_with("/v1/feeds/*") && is_feed_name(request.path_argument)) {
-    TRAFMAT_ASSIGN(request.path_argument,
-                   store->get_table()->resolve_names("feed", request.path_argument));
+    TRAFMAT_ASSIGN(request.path_argument, resolve_list(*store, "feed", request.path_argument));
   }
   if (const auto list = request.parameters.find("feeds"); list != request.parameters.end()) {
-    TRAFMAT_ASSIGN(list->second, store->get_table()->resolve_names("feeds", list->second));
+    TRAFMAT_ASSIGN(list->second, resolve_list(*store, "feeds", list->second));
   }
   return {};
 }

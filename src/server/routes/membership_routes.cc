@@ -4,6 +4,7 @@
 #include "query/query_service.h"
 #include "server/routes/routes.h"
 #include "server/status/cluster_status.h"
+#include "server/status/status_service.h"
 
 namespace trafmat {
 namespace {
@@ -24,11 +25,13 @@ Task<Status> change_feeds(Task<Status> change, QueryService* queries, FeedId fee
   co_return co_await queries->wait_for_feed_change(feed);
 }
 
-Task<Status> remove_drained_node(ClusterView* cluster, LogService* logs, NodeId node) {
+Task<Status> remove_drained_node(ClusterView* cluster, LogService* logs, StatusService* status,
+                                 NodeId node) {
   if (may_store_segments(co_await logs->get_log_statuses(), node)) {
     co_return make_error(ErrorCode::kConflict, "node={} still stores segments; drain it first",
                          node);
   }
+  TRAFMAT_CO_TRY(co_await status->check_audit_copies());
   co_return co_await cluster->remove_node(node);
 }
 
@@ -51,7 +54,7 @@ Task<HttpResult> list_nodes(ClusterView* cluster, HttpRequest request) {
 }  // namespace
 
 void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService& logs,
-                           QueryService& queries) {
+                           QueryService& queries, StatusService& status) {
   router.add_route(
       {.path = "/v1/nodes", .role = "", .handler = std::bind_front(list_nodes, &cluster)});
   const auto add_operation = [&](const char* method, const char* path, std::uint32_t id_count,
@@ -71,7 +74,7 @@ void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService&
   add_operation("DELETE", "/v1/nodes/*/drain", kMaxNodeCount,
                 [&cluster](NodeId node) { return cluster.set_node_draining(node, false); });
   add_operation("DELETE", "/v1/nodes/*", kMaxNodeCount,
-                std::bind_front(remove_drained_node, &cluster, &logs));
+                std::bind_front(remove_drained_node, &cluster, &logs, &status));
 }
 
 }  // namespace trafmat

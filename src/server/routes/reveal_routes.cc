@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <boost/json/value_from.hpp>
 #include <memory>
 
@@ -82,8 +83,45 @@ void replace_pseudonyms_with_count(json::object& record) {
   }
 }
 
-// A recorded pseudonym can be a real address that was sent by mistake, so only a credential that
-// may see real addresses gets the values.
+// The body of GET /v1/audit, which holds one page in memory at a time.
+struct AuditListing {
+  WorkerPool* workers;
+  AuditLog* audit;
+  AuditCipher cipher;
+  // A recorded pseudonym can be a real address that was sent by mistake, so only a credential that
+  // may see real addresses gets the values.
+  bool shows_pseudonyms = false;
+  AuditCursor cursor;
+  bool has_records = false;
+
+  [[nodiscard]] std::string format_records(const AuditPage& page) {
+    std::string text;
+    for (const auto& [key, stored] : page.get_records()) {
+      json::object record = decode_audit_record(stored);
+      cipher.decrypt_pseudonyms(record);
+      if (!shows_pseudonyms) {
+        replace_pseudonyms_with_count(record);
+      }
+      text += (std::exchange(has_records, true) ? "," : "") + json::serialize(record);
+    }
+    return text;
+  }
+
+  Task<Result<SharedBytes>> read_part() {
+    if (cursor.remaining_count == 0) {
+      co_return SharedBytes();
+    }
+    std::string text = has_records ? "" : R"({"records":[)";
+    const AuditPage page = co_await audit->read_page(cursor);
+    text += co_await workers->run(Priority::kQuery, [&] { return format_records(page); });
+    if (cursor.remaining_count == 0) {
+      text +=
+          fmt::format("],\"unreachable_nodes\":[{}]}}\n", fmt::join(cursor.unreachable_nodes, ","));
+    }
+    co_return SharedBytes::from_string(std::move(text));
+  }
+};
+
 Task<HttpResult> list_audit_records(WorkerPool* workers, AuditLog* audit, AuditCipher cipher,
                                     HttpRequest request) {
   const Parameters& parameters = request.parameters;
@@ -96,19 +134,13 @@ Task<HttpResult> list_audit_records(WorkerPool* workers, AuditLog* audit, AuditC
     TRAFMAT_CO_ASSIGN(before_time,
                       parse_time_parameter("before", parameters.at("before"), get_unix_micros()));
   }
-  const AuditListing listing = co_await audit->list_records(before_time, limit);
-  co_return co_await workers->run(Priority::kQuery, [&] {
-    json::array records;
-    for (const std::string& text : listing.records) {
-      json::object& record = records.emplace_back(json::parse(text)).as_object();
-      cipher.decrypt_pseudonyms(record);
-      if (!request.principal.has_role(kRevealRole)) {
-        replace_pseudonyms_with_count(record);
-      }
-    }
-    return make_json_response({{"records", std::move(records)},
-                               {"unreachable_nodes", json::value_from(listing.unreachable_nodes)}});
-  });
+  const auto listing = std::make_shared<AuditListing>(
+      AuditListing{workers,
+                   audit,
+                   cipher,
+                   request.principal.has_role(kRevealRole),
+                   {.before = {before_time}, .remaining_count = limit}});
+  co_return HttpResponse{.body_stream = [listing] { return listing->read_part(); }};
 }
 
 }  // namespace
@@ -129,6 +161,7 @@ void add_reveal_routes(HttpRouter& router, const AnonymizationKey& key, WorkerPo
       {.path = "/v1/audit",
        .authentication = Authentication::kAlways,
        .role = kOperatorRole,
+       .estimate_response_memory = [](const Parameters&) { return 8 * AuditPage::kMaxBytes; },
        .handler = std::bind_front(list_audit_records, &workers, &audit, AuditCipher(key))});
 }
 

@@ -29,7 +29,7 @@ void add_reveal_routes(HttpRouter& router, const AnonymizationKey& key, WorkerPo
                        AuditLog& audit);
 void add_status_routes(HttpRouter& router, StatusService& status);
 void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService& logs,
-                           QueryService& queries);
+                           QueryService& queries, StatusService& status);
 void add_credential_routes(HttpRouter& router, CredentialStore& credentials);
 // Also makes every endpoint accept a name wherever it accepts a feed's id.
 void add_feed_name_routes(HttpRouter& router, ClusterView& cluster, FeedNameStore& names);

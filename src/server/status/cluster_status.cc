@@ -23,10 +23,37 @@ bool may_list_node(const std::vector<LogStatus>& logs, std::vector<NodeId> LogSt
   });
 }
 
+bool is_field_false(const json::object& report, std::string_view key) {
+  const json::value* field = report.if_contains(key);
+  return field != nullptr && *field == false;
+}
+
+// The other holders of a stopped node's audit records restore their copies.
+bool may_hold_needed_audit_records(const NodeInfo& node, const NodeReports& reports) {
+  return std::ranges::any_of(reports, [&](const auto& entry) {
+    return (!node.is_up || entry.first == node.id) && may_lack_audit_copies(entry.second);
+  });
+}
+
+// After the stop, roles move through etcd, and new segments need a quorum of writable disks.
+bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
+                     const std::vector<LogStatus>& logs, const NodeReports& reports,
+                     bool is_etcd_usable) {
+  if (may_list_node(logs, &LogStatus::critical_nodes, node.id)) {
+    return false;
+  }
+  const std::size_t writable_count = std::ranges::count_if(reports, [&](const auto& entry) {
+    return entry.first != node.id && placement.find_node(entry.first)->is_eligible() &&
+           has_disk_space(entry.second);
+  });
+  return !node.is_up || (is_etcd_usable && !may_hold_needed_audit_records(node, reports) &&
+                         writable_count >= placement.get_write_quorum());
+}
+
 std::string_view get_node_state(const NodeInfo& node, const Placement& placement,
-                                const std::vector<LogStatus>& logs) {
+                                const std::vector<LogStatus>& logs, const NodeReports& reports) {
   if (node.is_draining && !may_store_segments(logs, node.id) &&
-      placement.get_owned_tiles(node.id).none()) {
+      !may_hold_needed_audit_records(node, reports) && placement.get_owned_tiles(node.id).none()) {
     return "drained";
   }
   if (!node.is_up) {
@@ -68,13 +95,15 @@ void append_packet_counts(const LogTail& tail, json::object& output) {
 }
 
 json::object describe_node(const NodeInfo& node, const Placement& placement,
-                           const std::vector<LogStatus>& logs, const NodeReports& reports) {
-  json::object output{{"id", node.id},
-                      {"http_address", node.http_address},
-                      {"state", get_node_state(node, placement, logs)},
-                      {"safe_to_stop", !may_list_node(logs, &LogStatus::critical_nodes, node.id)},
-                      {"weight", node.weight},
-                      {"capacity_percent", node.capacity_percent}};
+                           const std::vector<LogStatus>& logs, const NodeReports& reports,
+                           bool is_etcd_usable) {
+  json::object output{
+      {"id", node.id},
+      {"http_address", node.http_address},
+      {"state", get_node_state(node, placement, logs, reports)},
+      {"safe_to_stop", is_safe_to_stop(node, placement, logs, reports, is_etcd_usable)},
+      {"weight", node.weight},
+      {"capacity_percent", node.capacity_percent}};
   if (const auto report = reports.find(node.id); report != reports.end()) {
     for (const auto& [key, value] : report->second) {
       output[key] = value;
@@ -92,6 +121,12 @@ json::value convert_problem(const std::string& problem) {
 bool may_store_segments(const std::vector<LogStatus>& logs, NodeId node) {
   return may_list_node(logs, &LogStatus::storing_nodes, node);
 }
+
+bool may_lack_audit_copies(const json::object& report) {
+  return !is_field_false(report, "audit_copies_pending");
+}
+
+bool has_disk_space(const json::object& report) { return is_field_false(report, "disk_full"); }
 
 json::object describe_log(const LogStatus& log) {
   json::object output{{"leader", log.leader == kNoNode ? json::value() : json::value(log.leader)},
@@ -135,12 +170,14 @@ json::object describe_feed(const FeedInfo& feed, const LogStatus& log, const Nod
 }
 
 json::object describe_cluster(std::uint64_t cluster_id, const Placement& placement,
-                              const std::vector<LogStatus>& logs, const NodeReports& reports) {
+                              const std::vector<LogStatus>& logs, const NodeReports& reports,
+                              bool is_etcd_usable) {
   bool is_healthy = true;
   json::array nodes;
   for (const NodeInfo& node : placement.nodes) {
-    json::object status = describe_node(node, placement, logs, reports);
-    is_healthy &= status["state"] == "drained" || (node.is_up && status["problem"].is_null());
+    json::object status = describe_node(node, placement, logs, reports, is_etcd_usable);
+    is_healthy &= status["state"] == "drained" ||
+                  (node.is_up && status["problem"].is_null() && !may_lack_audit_copies(status));
     nodes.emplace_back(std::move(status));
   }
   json::array feeds;

@@ -19,12 +19,16 @@ using NodeReports = std::map<NodeId, boost::json::object>;
 // False only if every log's leader has confirmed that `node` stores none of its segments.
 [[nodiscard]] bool may_store_segments(const std::vector<LogStatus>& logs, NodeId node);
 
+// These take the report of a node, which is unfavorable if the node did not answer.
+[[nodiscard]] bool may_lack_audit_copies(const boost::json::object& report);
+[[nodiscard]] bool has_disk_space(const boost::json::object& report);
+
 [[nodiscard]] boost::json::object describe_log(const LogStatus& log);
 [[nodiscard]] boost::json::object describe_feed(const FeedInfo& feed, const LogStatus& log,
                                                 const NodeReports& reports);
 [[nodiscard]] boost::json::object describe_cluster(std::uint64_t cluster_id,
                                                    const Placement& placement,
                                                    const std::vector<LogStatus>& logs,
-                                                   const NodeReports& reports);
+                                                   const NodeReports& reports, bool is_etcd_usable);
 
 }  // namespace trafmat

@@ -4,6 +4,8 @@
 
 #include "common/future.h"
 #include "common/text.h"
+#include "rpc/stream.h"
+#include "server/deployment/certificate_authority.h"
 
 namespace trafmat {
 namespace {
@@ -36,9 +38,17 @@ json::object describe_member(const std::string& address, const EtcdGateway::Resp
   return member;
 }
 
+// etcd reads its certificate for each connection, so only a new one shows a renewal.
+Task<Result<UnixMicros>> fetch_certificate_expiry(std::string address, TlsContext tls) {
+  TRAFMAT_CO_ASSIGN(const Stream stream,
+                    co_await Stream::connect(address, std::move(tls), kTimeout));
+  co_return get_certificate_expiry(*stream.get_peer_certificate());
+}
+
 }  // namespace
 
-EtcdMonitor::EtcdMonitor(const Executor& executor, const EtcdConfig& config) : executor_(executor) {
+EtcdMonitor::EtcdMonitor(const Executor& executor, const EtcdConfig& config)
+    : executor_(executor), tls_(config.tls) {
   for (const std::string& address : config.endpoints) {
     members_.push_back({address, std::make_unique<EtcdGateway>(
                                      executor, EtcdConfig{{address}, config.tls, kTimeout})});
@@ -49,7 +59,11 @@ Task<json::array> EtcdMonitor::describe_members() {
   const TimePoint deadline = Clock::now() + kTimeout;
   std::vector<Future<EtcdGateway::Response>> responses;
   responses.reserve(members_.size());
+  std::vector<Future<Result<UnixMicros>>> expiries;
   for (const Member& member : members_) {
+    if (tls_) {
+      expiries.push_back(start_task(executor_, fetch_certificate_expiry(member.address, tls_)));
+    }
     responses.push_back(
         start_task(executor_, member.gateway->send_read("/v3/maintenance/status", {})));
   }
@@ -61,6 +75,12 @@ Task<json::array> EtcdMonitor::describe_members() {
     }
     members.emplace_back(
         describe_member(members_[members.size()].address, co_await response.wait()));
+  }
+  for (std::size_t index = 0; index < expiries.size(); ++index) {
+    if (co_await expiries[index].wait_until(deadline) && expiries[index].get_value()) {
+      members[index].as_object()["certificate_remaining_seconds"] =
+          (*expiries[index].get_value() - get_unix_micros()) / 1'000'000;
+    }
   }
   co_return members;
 }

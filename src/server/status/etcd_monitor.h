@@ -24,6 +24,7 @@ class EtcdMonitor {
   };
 
   Executor executor_;
+  TlsContext tls_;
   std::vector<Member> members_;
 };
 

@@ -3,11 +3,13 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
+#include <ranges>
 
 #include "cluster/cluster_view.h"
 #include "cluster/relay/relay_groups.h"
 #include "common/future.h"
 #include "common/process.h"
+#include "explore/audit_log.h"
 #include "log/log_service.h"
 #include "protocol/server.pb.h"
 #include "query/query_service.h"
@@ -58,9 +60,13 @@ void export_status_fields(const json::object& status, std::string_view subject,
 StatusService::StatusService(StatusSources sources) : sources_(sources) {
   sources_.cluster.get_rpc_server().register_handler(
       kNodeStatusMethod, sources_.context.runtime.get_next_executor(),
-      [this](RpcRequest<wire::NodeStatusRequest>) -> Task<RpcResult<wire::NodeStatusResponse>> {
+      [this](RpcRequest<wire::NodeStatusRequest> request)
+          -> Task<RpcResult<wire::NodeStatusResponse>> {
+        json::object status = co_await get_node_status();
+        status["audit_copies_pending"] =
+            sources_.audit.has_unconfirmed_copies(request.message.audit_holders_hash());
         wire::NodeStatusResponse response;
-        response.set_json(json::serialize(co_await get_node_status()));
+        response.set_json(json::serialize(status));
         co_return response;
       });
   sources_.cluster.get_rpc_server().register_handler(
@@ -123,6 +129,8 @@ Task<json::object> StatusService::get_node_status() {
       {"corrupt_parts", parts.corrupt_part_count},
       {"compacted_bytes", parts.compacted_bytes},
       {"scrubbed_bytes", replicas.scrubbed_bytes + parts.scrubbed_bytes},
+      {"audit_copies_pending",
+       sources_.audit.has_unconfirmed_copies(hash_audit_holders(*placement))},
       {"tiles", tiles.owned_tile_count},
       {"tile_memory_bytes", tiles.memory_bytes},
       {"tile_spilled_bytes", tiles.spilled_bytes},
@@ -148,27 +156,38 @@ Task<json::object> StatusService::get_cluster_status() {
   co_return co_await collect_cluster_status();
 }
 
-Task<json::object> StatusService::collect_cluster_status() {
-  const PlacementPtr placement = sources_.cluster.get_placement();
+Task<NodeReports> StatusService::collect_node_reports(PlacementPtr placement,
+                                                      std::vector<NodeId> nodes) {
+  wire::NodeStatusRequest request;
+  request.set_audit_holders_hash(hash_audit_holders(*placement));
   std::map<NodeId, Task<RpcResult<wire::NodeStatusResponse>>> calls;
-  for (const NodeInfo& node : placement->nodes) {
-    if (node.is_up) {
-      calls.emplace(node.id, sources_.cluster.call(node.id, kNodeStatusMethod, {},
-                                                   {.timeout = kNodeStatusTimeout}));
-    }
+  for (const NodeId node : nodes) {
+    calls.emplace(node, sources_.cluster.call(node, kNodeStatusMethod, request,
+                                              {.timeout = kNodeStatusTimeout}));
   }
-  const auto etcd_members =
-      start_task(co_await asio::this_coro::executor, sources_.etcd.describe_members());
-  const std::vector<LogStatus> logs = co_await sources_.logs.get_log_statuses();
   NodeReports reports;
   for (auto& [node, call] : calls) {
     const auto response = co_await std::move(call);
     reports[node] = response ? json::parse(response->message.json()).as_object()
                              : json::object{{"problem", response.error().message}};
   }
-  json::object status =
-      describe_cluster(sources_.cluster.get_cluster_id(), *placement, logs, reports);
+  co_return reports;
+}
+
+Task<json::object> StatusService::collect_cluster_status() {
+  const PlacementPtr placement = sources_.cluster.get_placement();
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto reports =
+      start_task(executor, collect_node_reports(placement, placement->get_up_nodes()));
+  const auto etcd_members = start_task(executor, sources_.etcd.describe_members());
+  const std::vector<LogStatus> logs = co_await sources_.logs.get_log_statuses();
   json::array etcd = co_await etcd_members.wait();
+  const bool is_etcd_usable = !sources_.cluster.get_status().has_etcd_lost_data &&
+                              std::ranges::any_of(etcd, [](const json::value& member) {
+                                return member.at("problem").is_null();
+                              });
+  json::object status = describe_cluster(sources_.cluster.get_cluster_id(), *placement, logs,
+                                         co_await reports.wait(), is_etcd_usable);
   status["etcd"] = std::move(etcd);
   const auto names = sources_.feed_names.get_table();
   for (json::value& feed : status["feeds"].as_array()) {
@@ -236,6 +255,39 @@ Task<Status> StatusService::check_logs_writable() {
   for (const LogStatus& log : co_await sources_.logs.get_log_statuses()) {
     if (!log.problem.empty()) {
       co_return make_error(ErrorCode::kUnavailable, "log={}: {}", log.log, log.problem);
+    }
+  }
+  co_return co_await check_disks_have_space();
+}
+
+// A log reports full disks only while an append is waiting.
+Task<Status> StatusService::check_disks_have_space() {
+  constexpr std::ptrdiff_t kNodesPerRound = 8;
+  const PlacementPtr placement = sources_.cluster.get_placement();
+  const std::vector<NodeId> nodes = placement->get_eligible_nodes();
+  std::size_t writable_count = 0;
+  for (auto begin = nodes.begin();
+       begin != nodes.end() && writable_count < placement->get_write_quorum();) {
+    const auto end = begin + std::min(kNodesPerRound, nodes.end() - begin);
+    const NodeReports reports =
+        co_await collect_node_reports(placement, {std::exchange(begin, end), end});
+    writable_count += std::ranges::count_if(reports | std::views::values, has_disk_space);
+  }
+  if (writable_count < placement->get_write_quorum()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "{} of the required {} nodes have reported free disk space",
+                         writable_count, placement->get_write_quorum());
+  }
+  co_return Status();
+}
+
+Task<Status> StatusService::check_audit_copies() {
+  const PlacementPtr placement = sources_.cluster.get_placement();
+  for (const auto& [node, report] :
+       co_await collect_node_reports(placement, placement->get_up_nodes())) {
+    if (may_lack_audit_copies(report)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "node={} has not confirmed the copies of its audit records", node);
     }
   }
   co_return Status();

@@ -1,14 +1,18 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "cluster/placement/placement.h"
 #include "common/identifiers.h"
 #include "common/service_context.h"
 
 namespace trafmat {
 
+class AuditLog;
 class ClusterView;
 class EtcdMonitor;
 class FeedNameTable;
@@ -30,6 +34,7 @@ struct StatusSources {
   QueryService& queries;
   EtcdMonitor& etcd;
   TableStore<FeedNameTable>& feed_names;
+  AuditLog& audit;
   std::optional<UnixMicros> certificate_expiry;  // The earliest of those that this node loaded.
   std::uint64_t memory_limit_bytes = 0;
 };
@@ -51,7 +56,14 @@ class StatusService {
   Status check_joined() const;
   Task<Status> check_logs_writable();
 
+  // Succeeds if every node that is up has confirmed the copies of its audit records.
+  Task<Status> check_audit_copies();
+
  private:
+  Task<std::map<NodeId, boost::json::object>> collect_node_reports(PlacementPtr placement,
+                                                                   std::vector<NodeId> nodes);
+  Task<Status> check_disks_have_space();
+
   // Calls every node.
   Task<boost::json::object> collect_cluster_status();
 

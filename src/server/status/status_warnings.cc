@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json/value.hpp>
+#include <optional>
 #include <set>
 
 namespace trafmat {
@@ -13,11 +14,25 @@ namespace json = boost::json;
 constexpr std::int64_t kSecondsPerDay = 86'400;
 constexpr std::int64_t kCertificateWarningDays = 60;
 
+// Returns nullopt unless the certificate of a node or an etcd member needs a warning.
+std::optional<std::int64_t> find_remaining_certificate_days(const json::value& report) {
+  const json::value* seconds = report.as_object().if_contains("certificate_remaining_seconds");
+  if (seconds == nullptr) {
+    return std::nullopt;
+  }
+  const auto days = seconds->to_number<std::int64_t>() / kSecondsPerDay;
+  return days < kCertificateWarningDays ? std::optional(days) : std::nullopt;
+}
+
 void check_etcd_members(const json::array& members, json::array& warnings) {
   for (const json::value& member : members) {
     if (const json::string* problem = member.at("problem").if_string()) {
       warnings.emplace_back(fmt::format(
           "etcd member {}: {}", member.at("etcd_address").as_string().c_str(), problem->c_str()));
+    }
+    if (const auto days = find_remaining_certificate_days(member)) {
+      warnings.emplace_back(fmt::format("the certificate of etcd member {} expires in {} days",
+                                        member.at("etcd_address").as_string().c_str(), *days));
     }
   }
 }
@@ -30,13 +45,9 @@ void check_nodes(const json::array& nodes, json::array& warnings) {
     if (const json::value* version = node.as_object().if_contains("version")) {
       versions.emplace(version->as_string());
     }
-    if (const json::value* seconds =
-            node.as_object().if_contains("certificate_remaining_seconds")) {
-      if (const auto days = seconds->to_number<std::int64_t>() / kSecondsPerDay;
-          days < kCertificateWarningDays) {
-        expiring_nodes.push_back(node.at("id").to_number<std::int64_t>());
-        min_remaining_days = std::min(min_remaining_days, days);
-      }
+    if (const auto days = find_remaining_certificate_days(node)) {
+      expiring_nodes.push_back(node.at("id").to_number<std::int64_t>());
+      min_remaining_days = std::min(min_remaining_days, *days);
     }
   }
   if (versions.size() > 1) {

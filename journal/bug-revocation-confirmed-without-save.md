@@ -1,0 +1,8 @@
+# A revocation was confirmed although no node had saved it
+
+- **Found by** an independent tester (a model).
+- **Symptom:** On full disks the command succeeded, and the token worked after `recover`.
+- **Cause:** A failed save was only logged.
+- **Fix:** The change gives 503 until a majority has saved it. `test_names_are_saved_once_the_disk_accepts_them` expected the false confirmation, and now expects the 503.
+- **Test:** `test_revocation_is_confirmed_only_once_a_majority_has_saved_it`.
+- **Cost:** With half of the nodes down, a change applies but is not confirmed.

@@ -1,0 +1,155 @@
+"""Credentials and feed names under lost responses, partitions, failed saves and recovery."""
+
+import contextlib
+import os
+import signal
+import socket
+import threading
+import time
+from pathlib import Path
+
+from harness.api import Api
+from harness.processes import run_trafmat, wait_until
+from system.test_etcd_loss import site  # noqa: F401
+
+LEASE_SECONDS = 10
+
+
+def connect_to_node(site, name, node):  # noqa: F811
+    api = site.connect_as(name)
+    api.addresses = sorted(api.addresses)[node:node + 1]
+    return api
+
+
+@contextlib.contextmanager
+def pause_processes(site, *names):  # noqa: F811
+    for name in names:
+        site.running[name].send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for name in names:
+            site.running[name].send_signal(signal.SIGCONT)
+
+
+def test_tables_stay_trusted_without_etcd_but_not_without_peers_too(site):  # noqa: F811
+    site.create_cluster()
+    analyst = connect_to_node(site, "ana", 0)
+    with pause_processes(site, "etcd-0"):
+        time.sleep(LEASE_SECONDS + 1)
+        assert analyst.request("GET", "/v1/feeds").status == 200
+        with pause_processes(site, "node-1", "node-2"):
+            wait_until(lambda: analyst.request_once("GET", "/v1/feeds").status == 503)
+            assert "credentials" in analyst.request_once("GET", "/v1/node").json["message"]
+    assert analyst.request("GET", "/v1/feeds").status == 200
+
+
+def test_cut_off_node_resolves_no_feed_name(start_cluster):
+    cluster = start_cluster()
+    api = Api(cluster.api.addresses[:1])
+    assert api.request("PUT", "/v1/feeds/0/name?name=uplink").status == 200
+    children = Path(f"/proc/{cluster.supervisor.pid}/task").glob("*/children")
+    pids = {int(pid) for path in children for pid in path.read_text().split()}
+    pids.remove(cluster.nodes[0]["pid"])
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        for name in ["unknown", "uplink"]:
+            wait_until(lambda: "feed_names" in api.request_once(
+                "GET", f"/v1/query?level=16&feeds={name}").json["message"])
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    assert api.request("GET", "/v1/windows?level=17&feeds=uplink").status == 200
+
+
+def test_recovery_keeps_changes_that_the_first_node_lacks(site):  # noqa: F811
+    site.create_cluster()
+    site.run_as("operator", "admin", "remove-credential", "ana")
+    site.run_as("operator", "admin", "name-feed", 1, "uplink")
+    site.stop_processes("node-0", "node-1", "node-2")
+    site.erase_data("node-0")
+    site.replace_etcd()
+    site.recover_etcd(site.write_inventories([1, 2]))
+
+    site.start_nodes([0])
+    assert connect_to_node(site, "ana", 0).request("GET", "/v1/feeds").status == 401
+    feeds = connect_to_node(site, "operator", 0).get_json("/v1/feeds")["feeds"]
+    assert feeds[1]["name"] == "uplink"
+
+
+def test_revocation_is_confirmed_only_once_a_majority_has_saved_it(start_cluster):
+    cluster = start_cluster()
+    operator = Api(cluster.api.addresses[:1], cluster.read_token("operator"))
+    assert operator.request("POST", "/v1/credentials/ben?roles=analyst").status == 200
+    paths = [Path(node["data_directory"]) / "credentials.json" for node in cluster.nodes[1:]]
+    for path in paths:
+        path.unlink()
+        path.mkdir()
+    for _ in range(2):
+        refusal = operator.request_once("DELETE", "/v1/credentials/ben")
+        assert refusal.status == 503 and "only 1 of 3 nodes" in refusal.json["message"]
+    paths[0].rmdir()
+    assert operator.request("DELETE", "/v1/credentials/ben").status == 404
+    assert "ben" not in paths[0].read_text()
+
+
+@contextlib.contextmanager
+def drop_first_change_response(address):
+    """Yields the address of a proxy that loses the first response to a POST or DELETE."""
+    host, port = address.split(":")
+    has_dropped = threading.Event()
+
+    def copy_responses(server, client, is_change):
+        with contextlib.suppress(OSError):
+            while response := server.recv(65536):
+                if is_change.is_set() and not has_dropped.is_set():
+                    has_dropped.set()
+                    break
+                client.sendall(response)
+            client.shutdown(socket.SHUT_RDWR)
+
+    def serve_client(client):
+        is_change = threading.Event()
+        with client, socket.create_connection((host, int(port))) as server:
+            threading.Thread(
+                target=copy_responses, args=(server, client, is_change), daemon=True).start()
+            with contextlib.suppress(OSError):
+                while request := client.recv(65536):
+                    if request.startswith((b"POST", b"DELETE")):
+                        is_change.set()
+                    server.sendall(request)
+
+    def accept_clients(listener):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(
+                    target=serve_client, args=(listener.accept()[0],), daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=accept_clients, args=(listener,), daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+        listener.shutdown(socket.SHUT_RDWR)
+    assert has_dropped.is_set()
+
+
+def test_admin_reports_a_change_whose_response_was_lost(start_cluster):
+    cluster = start_cluster(node_count=1)
+    address = cluster.api.addresses[0]
+    proxied_file = cluster.directory / "proxied.json"
+
+    def run_admin(*arguments, check=True):
+        with drop_first_change_response(address) as proxy_address:
+            proxied_file.write_text(
+                cluster.cluster_file.read_text().replace(address, proxy_address))
+            return run_trafmat("admin", "--cluster", proxied_file, "--token-file",
+                               cluster.directory / "tokens" / "operator.token", *arguments,
+                               check=check)
+
+    token = run_admin("add-credential", "cleo", "--roles", "analyst").stdout.strip()
+    analyst = Api([address], token)
+    assert analyst.request("GET", "/v1/node").status == 200
+    assert "exists" in run_admin("add-credential", "cleo", "--roles", "analyst", check=False).stderr
+    run_admin("remove-credential", "cleo")
+    assert analyst.request("GET", "/v1/node").status == 401
+    assert "does not exist" in run_admin("remove-credential", "cleo", check=False).stderr
