@@ -88,7 +88,7 @@ class OperationCaller:
                 values.setdefault(name, parameter["example"])
             if parameter["in"] == "path":
                 path = path.replace(f"{{{name}}}", str(values.pop(name)))
-        if "requestBody" in operation:
+        if operation.get("requestBody", {}).get("required"):
             json_body = operation["requestBody"]["content"].get("application/json")
             body = json.dumps(json_body["example"]) if json_body else bytes(9)
         response = self.api.request(operation["method"], f"{path}?{urlencode(values)}", body)
