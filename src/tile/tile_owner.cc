@@ -147,7 +147,8 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
 
   // A late response slows the leader while this node is short of memory.
   co_await compactor_.wait_for_spills(response_deadline);
-  while (reload_count_ > kMaxPendingReloadCount &&
+  // A rebuilding owner withholds no credit, so this delay would only make it look overloaded.
+  while (reload_count_ > kMaxPendingReloadCount && !is_rebuilding_ &&
          co_await reload_finished_.wait_until(start_time + kMaxReloadDelay)) {
   }
   wire::TileDeliveryResponse response;

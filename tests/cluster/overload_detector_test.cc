@@ -125,6 +125,27 @@ TEST_F(OverloadDetectorTest, RebuildThatDelaysSeveralBusyNodesOverloadsNone) {
   EXPECT_THAT(run_for(120s), IsEmpty());
 }
 
+TEST_F(OverloadDetectorTest, StragglerIsNotOverloadedWhileTheOthersAreBusy) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_[2] = 1;
+  for (const NodeId node : placement_.get_up_nodes()) {
+    utilizations_[node] = 0.8;
+  }
+  EXPECT_THAT(run_for(20s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, RebuildAfterAnOverloadHasNoFurtherStraggler) {
+  is_recovering_ = true;
+  delays_ = {{2, 0.25}};
+  utilizations_ = {{2, 1}};
+  EXPECT_THAT(run_for(10s), ElementsAre(2));
+  run_for(40s);
+  delays_ = {{3, 0.25}};
+  utilizations_ = {{3, 1}};
+  EXPECT_THAT(run_for(20s), IsEmpty());
+}
+
 TEST_F(OverloadDetectorTest, SlowLinkIsAttributedToItsNodeWithFewPeers) {
   struct Scenario {
     DeliveryTimes times;

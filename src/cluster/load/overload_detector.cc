@@ -115,6 +115,7 @@ NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
   // One sample after a pause in the sampling must not replace the averages.
   const double weight = std::min(seconds / kAveragingSeconds, 0.5);
   std::vector<std::pair<double, NodeId>> owners;
+  double total_utilization = 0;
   for (const NodeInfo& info : placement.nodes) {
     Node& node = nodes_[info.id];
     if (info.is_overloaded || !info.is_eligible()) {
@@ -125,19 +126,27 @@ NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
     node.mean_utilization =
         std::lerp(node.mean_utilization, get_or_zero(sample.utilizations, info.id), weight);
     owners.emplace_back(node.mean_delay, info.id);
+    total_utilization += node.mean_utilization;
   }
   const bool is_moving = sample.is_recovering || !placement.planned_tiles.empty();
   move_start_time_ = is_moving ? std::optional(move_start_time_.value_or(now)) : std::nullopt;
-  if (owners.size() < 2 || now < move_start_time_.value_or(now) + kMinMoveTime) {
+  has_overloaded_node_ = std::ranges::any_of(placement.nodes, &NodeInfo::is_overloaded) ||
+                         (has_overloaded_node_ && is_moving);
+  if (has_overloaded_node_ || owners.size() < 2 ||
+      now < move_start_time_.value_or(now) + kMinMoveTime) {
     return kNoNode;
   }
   std::ranges::sort(owners, std::greater());
   const auto [delay, id] = owners.front();
+  const double utilization = nodes_[id].mean_utilization;
+  // Nodes that are busy themselves would rebuild its tiles no sooner than it finishes.
+  const bool are_others_idle =
+      2 * (total_utilization - utilization) < utilization * static_cast<double>(owners.size() - 1);
   const bool leads_suspected_feed = std::ranges::any_of(suspected_feeds_, [&](const auto& entry) {
     return now < entry.second && placement.get_log_leader(entry.first) == owners.front().second;
   });
   return delay >= std::max(kMinStragglerSeconds, kStragglerRatio * owners[1].first) &&
-                 nodes_[id].mean_utilization >= LoadController::kDefaultBusyUtilization &&
+                 are_others_idle && utilization >= LoadController::kDefaultBusyUtilization &&
                  !leads_suspected_feed
              ? id
              : kNoNode;
