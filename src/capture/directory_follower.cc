@@ -230,6 +230,7 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
       return check_growth(descriptor);
     };
   }
+  input.has_successor = true;
   input.is_first_followed =
       file->first_timestamp.value_or(0) != 0 && !std::exchange(has_returned_capture_, true);
   input.listing_change_time = listing_change_time_;

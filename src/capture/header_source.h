@@ -27,6 +27,9 @@ struct SampleStatistics {
   std::uint64_t other_direction_sample_count = 0;  // Excluded by the SflowDirection.
   std::uint64_t ambiguous_sample_count = 0;        // See SflowDirection::kUnspecified.
   std::uint64_t unknown_template_set_count = 0;    // IPFIX data sets that could not be decoded.
+  std::uint64_t held_sample_count = 0;             // IPFIX records that still wait for their rate.
+  std::uint64_t unknown_rate_sample_count = 0;     // Those that were discarded without one.
+  bool has_unknown_rate = false;                   // See DecodeOptions::allows_unknown_rate.
   // One packet in this many was sampled. 0 before the first flow sample.
   std::uint32_t min_sampling_rate = 0;
   std::uint32_t max_sampling_rate = 0;

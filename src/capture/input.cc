@@ -181,7 +181,13 @@ Result<Input> Input::resolve(const std::string& name, const InputSettings& setti
 
 Result<std::unique_ptr<HeaderSource>> Input::open_source(const StopFlag& stop,
                                                          ChecksumOrder order) const {
-  Result<std::unique_ptr<HeaderSource>> source = open_unnamed_source(*this, stop, order);
+  Input input = *this;
+  // The next run reads a file again if this one is stopped.
+  input.options.is_continued = [&stop, is_file = kind == InputKind::kFile,
+                                has_successor = has_successor] {
+    return stop ? is_file : has_successor;
+  };
+  Result<std::unique_ptr<HeaderSource>> source = open_unnamed_source(input, stop, order);
   if (!source.ok()) {
     return prefix_error(get_display_name(), source.error());
   }

@@ -77,6 +77,7 @@ struct Input {
   // If not 0, the input is from a directory, and every file that sorts before it and has at most
   // this FileStatus::change_time was an earlier input.
   std::int64_t listing_change_time = 0;
+  bool has_successor = false;      // Whether another capture will be read after this one.
   bool is_first_followed = false;  // The oldest capture of a followed directory at the start.
 };
 

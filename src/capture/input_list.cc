@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <ranges>
 
 namespace trafmat {
 namespace {
@@ -44,12 +45,22 @@ Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
       inputs.push_back(std::move(file));
     }
   }
+  bool has_successor = false;
+  for (Input& input : std::views::reverse(inputs)) {
+    input.has_successor = has_successor;
+    std::error_code ignored;
+    has_successor |=
+        input.kind == InputKind::kFile && !std::filesystem::is_empty(input.name, ignored);
+  }
   return inputs;
 }
 
 std::optional<CaptureTime> read_first_timestamp(const Input& input) {
   const StopFlag stop = false;
-  const auto source = input.open_source(stop, ChecksumOrder::kAfterHeaders);
+  // The samples of a capture may depend on the previous one, but its datagrams do not.
+  Input packets = input;
+  packets.format = input.format == InputFormat::kHdr ? InputFormat::kHdr : InputFormat::kPcap;
+  const auto source = packets.open_source(stop, ChecksumOrder::kAfterHeaders);
   if (!source.ok()) {
     return 0;
   }

@@ -35,14 +35,17 @@ void add_sample_warnings(const Input& input, const SampleStatistics& samples, Wa
                  "{} IPFIX data sets arrived before their template and were not counted");
   list.add_count(samples.ignored_packet_count, "{} packets were not {} from a permitted sender",
                  is_sflow ? "sFlow version 5" : "IPFIX");
-  list.add_count(
-      samples.ambiguous_sample_count,
-      "{} egress samples are of packets that the same agent also samples at ingress, so "
-      "that traffic counts twice; choose --sflow-direction once, ingress, egress or both");
-  if (!is_sflow && samples.max_sampling_rate == 0 && samples.datagram_count != 0) {
+  list.add_count(samples.unknown_rate_sample_count,
+                 "{} IPFIX records were not counted, because their exporter stated no sampling "
+                 "rate for them; give it with --ipfix-sampling-rate");
+  if (samples.has_unknown_rate) {
     list.sentences.emplace_back(
-        "the IPFIX exporter has stated no sampling rate, so each record counts as one packet");
+        "the IPFIX exporter has stated no sampling rate, so the counts are of records, and the "
+        "packets that they represent are unknown; give the rate with --ipfix-sampling-rate");
   }
+  list.add_count(samples.held_sample_count,
+                 "{} IPFIX records wait for their exporter to state a sampling rate; if it states "
+                 "none, give it with --ipfix-sampling-rate");
 }
 
 void add_payload_warning(const Input& input, CarriedPayload payload, WarningList& list) {

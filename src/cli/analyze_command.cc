@@ -34,6 +34,7 @@ struct AnalyzeCommand {
     command.add_flag("--real-addresses", shows_real_addresses, "Skip anonymization")
         ->excludes("--key-file");
     input_options.add_options(command);
+    input_options.settings.options.allows_unknown_rate = true;
     add_parameter_option(command, parameters, "top",
                          "Entries per ranking: 1 to 10000 (default: 10)");
     add_filter_options(command, parameters);
@@ -112,6 +113,12 @@ struct AnalyzeCommand {
     append_resampling_json(matrix.resampling, report);
     print_resampling_warnings(matrix.resampling);
     append_summary_json(summary, query, report);
+    if (matrix.resampling.is_sampled && report.at("valid_packets") != matrix.status_counts[0]) {
+      // A filter selected a part of the input.
+      report["represented_packets"] =
+          report.at("valid_packets").to_number<std::uint64_t>() * matrix.resampling.sampling_rate;
+    }
+    clear_unknown_rate_json(matrix.statistics, report);
     append_maxima_json(report);
     boost::json::array& input_reports = report["inputs"].emplace_array();
     for (std::size_t index = 0; index < inputs.size(); ++index) {

@@ -7,6 +7,7 @@
 
 #include "block/frame_builder.h"
 #include "cli/input_options.h"
+#include "cli/resampling_output.h"
 #include "client/input_matrix.h"
 #include "common/service_context.h"
 #include "explore/archive_export.h"
@@ -58,6 +59,7 @@ class ArchiveWriter {
   }
 
   Status finish_archive() {
+    print_resampling_warnings(reader_.get_statistics());
     if (!member_headers_.empty() || member_count_ == 0) {
       start_member();
     }
@@ -105,10 +107,9 @@ class ArchiveWriter {
 };
 
 Task<Status> export_layers(std::vector<LayerPtr> layers, const ExportOptions& options,
-                           bool is_anonymized, JobContext context, ExportSink& sink) {
+                           boost::json::object description, JobContext context, ExportSink& sink) {
   TRAFMAT_CO_ASSIGN(const auto reader,
                     co_await open_layer_reader(std::move(layers), options.selection, context));
-  boost::json::object description{{"anonymized", is_anonymized}};
   co_return co_await export_matrix(*reader, options.format, std::move(description), context, sink);
 }
 
@@ -128,10 +129,15 @@ Status export_inputs(std::span<const Input> inputs, const CryptoPan* crypto_pan,
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     print_input_warnings(inputs[index], matrix.statistics[index]);
   }
+  print_resampling_warnings(matrix.resampling);
+  boost::json::object description{{"anonymized", crypto_pan != nullptr}};
+  append_resampling_json(matrix.resampling, description);
+  description.erase("represented_packets");  // The export may be filtered.
+  clear_unknown_rate_json(matrix.statistics, description);
   ServiceContext context(1, thread_count, SIZE_MAX);
   OutputSink sink(output);
   return context.runtime.run_blocking(
-      export_layers(std::move(matrix.layers), options, crypto_pan != nullptr,
+      export_layers(std::move(matrix.layers), options, std::move(description),
                     {context.workers, context.memory, Priority::kQuery}, sink));
 }
 

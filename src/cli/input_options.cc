@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "capture/input_warnings.h"
+#include "capture/sampling/sample_history.h"
 #include "cli/table.h"
 #include "common/process.h"
 
@@ -40,6 +41,7 @@ boost::json::object convert_sample_statistics(InputFormat format, const SampleSt
   } else {
     output["missing_records"] = samples.missing_count;
     output["unknown_template_sets"] = samples.unknown_template_set_count;
+    output["unknown_rate_samples"] = samples.unknown_rate_sample_count;
   }
   return output;
 }
@@ -65,8 +67,13 @@ void InputOptions::add_options(CLI::App& command) {
                                      {"egress", SflowDirection::kEgress},
                                      {"ingress", SflowDirection::kIngress},
                                      {"once", SflowDirection::kOnce}},
-                                    "The samples to count (default: both); once counts egress only "
+                                    "The samples to count (default: once); once counts egress only "
                                     "if the ingress is not sampled");
+  command
+      .add_option("--ipfix-sampling-rate", settings.options.ipfix_sampling_rate,
+                  "The sampling rate of IPFIX records whose exporter has stated none")
+      ->check(CLI::Range(1U, UINT32_MAX));
+  settings.options.sample_history = std::make_shared<SampleHistory>();
   // One thread reads, and it cannot keep more than this many busy.
   constexpr std::size_t kMaxDefaultThreadCount = 8;
   thread_count = std::min(get_cpu_count(), kMaxDefaultThreadCount);

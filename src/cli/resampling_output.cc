@@ -19,6 +19,16 @@ void append_resampling_json(const ResamplingStatistics& statistics, boost::json:
   }
 }
 
+void clear_unknown_rate_json(std::span<const InputStatistics> inputs, boost::json::object& output) {
+  for (const InputStatistics& input : inputs) {
+    for (const std::string_view name : {"sampling_rate", "represented_packets"}) {
+      if (input.samples && input.samples->has_unknown_rate && output.contains(name)) {
+        output[name] = nullptr;
+      }
+    }
+  }
+}
+
 std::optional<std::string> describe_thinning(const ResamplingStatistics& statistics) {
   if (statistics.thinned_sample_count == 0) {
     return std::nullopt;

@@ -176,6 +176,24 @@ TEST(InterfaceSourceTest, PacketsThatOverflowOneRingComeFromTheOthersInOrder) {
   });
 }
 
+TEST(InterfaceSourceTest, LostCarrierAndRestartAreOneUnknownLossEach) {
+  run_with_tap([](FileDescriptor device) {
+    const StopFlag stop = true;
+    for (const bool loses_carrier : {true, false}) {
+      const auto source = open_interface_source("tap0", stop, {}, {2, 1 << 20}).value();
+      for (int is_up : {0, 1}) {
+        if (loses_carrier) {
+          ASSERT_EQ(ioctl(device.get(), TUNSETCARRIER, &is_up), 0);
+        } else {
+          set_tap_flags(is_up != 0 ? IFF_UP : 0);
+        }
+      }
+      write_tcp_frame(device, 1, 10);
+      EXPECT_EQ(read_all_headers(*source).total_loss, (PacketLoss{0, 1}));
+    }
+  });
+}
+
 TEST(InterfaceSourceTest, FailsIfTheInterfaceIsDeletedAfterGoingDown) {
   run_with_tap([](FileDescriptor device) {
     StopFlag stop = false;

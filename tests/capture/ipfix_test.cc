@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "capture/sampling/sample_history.h"
 #include "support/capture_samples.h"
 
 namespace trafmat {
@@ -23,8 +24,9 @@ std::string make_sample(std::uint16_t selector, std::uint32_t source) {
   return encode_u16({0, selector}) + '\x22' + make_ipv4_frame(source, 9);
 }
 
-DecodedInput decode_messages(const std::vector<std::string>& messages) {
-  return decode_input(make_pcap_file(messages), InputFormat::kIpfix);
+DecodedInput decode_messages(const std::vector<std::string>& messages,
+                             const DecodeOptions& options = {}) {
+  return decode_input(make_pcap_file(messages), InputFormat::kIpfix, options);
 }
 
 // Starts a sequence with the rate 1:100 in record 0 and a sample in record 1.
@@ -86,8 +88,8 @@ TEST(IpfixTest, EachSourcePortHasItsOwnTemplatesAndSequence) {
   std::string other_session = make_message(900, make_ipfix_set(2, encode_u16({256, 1, 313, 20})) +
                                                     make_ipfix_set(256, make_ipv4_header(7, 8)));
   other_session.replace(kSourcePortOffset, 2, encode_u16({50001}));
-  const DecodedInput input =
-      decode_messages({make_first_message(), other_session, make_data_message(2)});
+  const DecodedInput input = decode_messages(
+      {make_first_message(), other_session, make_data_message(2)}, {.ipfix_sampling_rate = 1});
   EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 9, 0}, PacketHeader{7, 8, 0},
                                          PacketHeader{2, 9, 0}, PacketHeader{3, 9, 0}));
   EXPECT_EQ(input.total_loss, PacketLoss{});
@@ -101,7 +103,8 @@ TEST(IpfixTest, SectionWithAnOffsetOrOfAnotherLinkTypeIsSkipped) {
   }
   const DecodedInput input = decode_messages(
       {make_message(0, make_ipfix_set(2, encode_u16({256, 3, 408, 2, 409, 2, 315, 34})) +
-                           make_ipfix_set(256, records))});
+                           make_ipfix_set(256, records))},
+      {.ipfix_sampling_rate = 1});
   EXPECT_THAT(input.headers,
               ElementsAre(PacketHeader{1, 2, 0}, PacketHeader{0, 0, 5}, PacketHeader{0, 0, 5}));
 }
@@ -110,6 +113,104 @@ TEST(IpfixTest, DuplicateMessageCountsOnce) {
   EXPECT_EQ(decode_messages({make_first_message(), make_data_message(2), make_data_message(2)})
                 .headers.size(),
             3U);
+}
+
+TEST(IpfixTest, RecordsWaitForTheirRate) {
+  const DecodedInput input = decode_messages(
+      {make_message(0, make_templates()), make_data_message(0), make_first_message(2)});
+  EXPECT_THAT(input.sampling_rates, ElementsAre(100, 100, 100));
+  EXPECT_EQ(input.total_loss, PacketLoss{});
+}
+
+TEST(IpfixTest, UnknownRateIsNeverStatedAsOne) {
+  const std::vector messages = {make_message(0, make_templates()), make_data_message(0)};
+  const DecodedInput refused = decode_messages(messages);
+  ASSERT_FALSE(refused.status.ok());
+  EXPECT_THAT(refused.status.error().message, testing::HasSubstr("--ipfix-sampling-rate"));
+  EXPECT_TRUE(refused.headers.empty());
+  EXPECT_THAT(decode_messages(messages, {.ipfix_sampling_rate = 7}).sampling_rates,
+              ElementsAre(7, 7));
+  const DecodedInput allowed = decode_messages(messages, {.allows_unknown_rate = true});
+  EXPECT_EQ(allowed.headers.size(), 2U);
+  EXPECT_TRUE(allowed.statistics.samples.value_or(SampleStatistics{}).has_unknown_rate);
+
+  // Selector 2 does not get the rate of selector 1.
+  const DecodedInput mixed = decode_messages(
+      {make_first_message(), make_message(2, make_ipfix_set(256, make_sample(2, 1)))});
+  EXPECT_THAT(mixed.sampling_rates, ElementsAre(100));
+  EXPECT_EQ(mixed.total_loss, (PacketLoss{0, 1}));
+}
+
+TEST(IpfixTest, RateAppliesToItsScope) {
+  // ingressInterface, templateId, and selectionSequenceId with the rates of its selectors.
+  for (const std::uint16_t element : {10, 145, 301}) {
+    const std::uint16_t rate_scope = element == 301 ? 302 : element;
+    const std::uint16_t field = element == 145 ? 210 : element;  // paddingOctets.
+    std::string sets =
+        make_ipfix_set(2, encode_u16({256, 2, field, 2, 313, 20, 257, 2, field, 2, 313, 20})) +
+        make_ipfix_set(3,
+                       encode_u16({258, 2, 1, rate_scope, 2, 34, 2, 259, 2, 1, 301, 2, 302, 2})) +
+        make_ipfix_set(258, encode_u16({256, 1000, 257, 4000})) +
+        make_ipfix_set(259, encode_u16({256, 256, 257, 257}));
+    for (const std::uint16_t id : {256, 257}) {
+      sets += make_ipfix_set(id, encode_u16({id}) + make_ipv4_header(1, 2));
+    }
+    EXPECT_THAT(decode_messages({make_message(0, sets)}).sampling_rates, ElementsAre(1000, 4000));
+  }
+}
+
+TEST(IpfixTest, EqualOptionsOfTwoExportersApplyToBoth) {
+  const std::string options = make_templates() + make_ipfix_set(257, encode_u16({1, 1, 99}));
+  const DecodedInput input =
+      decode_messages({make_message(0, options, 1), make_message(0, options, 2),
+                       make_message(1, make_ipfix_set(256, make_sample(1, 1)), 1),
+                       make_message(1, make_ipfix_set(256, make_sample(1, 2)), 2)});
+  EXPECT_THAT(input.sampling_rates, ElementsAre(100, 100));
+  EXPECT_EQ(input.total_loss, PacketLoss{});
+}
+
+TEST(IpfixTest, MessageFromEitherRelayIsNoLoss) {
+  std::vector messages = {make_first_message()};
+  for (std::uint32_t index = 1; index < 20; ++index) {
+    const std::string sets = make_templates() + make_ipfix_set(256, make_sample(1, index));
+    messages.push_back(make_message(1 + index, sets, 1 + index % 2));
+    if (index % 5 != 0) {
+      messages.push_back(make_message(1 + index, sets, 2 - index % 2));
+    }
+  }
+  const DecodedInput input = decode_messages(messages);
+  EXPECT_EQ(input.headers.size(), 20U);
+  EXPECT_EQ(input.total_loss, PacketLoss{});
+}
+
+TEST(IpfixTest, LateMessageIsToldFromARestart) {
+  EXPECT_EQ(decode_messages({make_first_message(), make_data_message(2),
+                             make_message(2, make_templates()), make_data_message(4)})
+                .total_loss,
+            PacketLoss{});
+  EXPECT_EQ(decode_messages({make_first_message(2), make_data_message(0), make_data_message(4)})
+                .total_loss,
+            PacketLoss{});
+  EXPECT_EQ(decode_messages({make_first_message(), make_data_message(4), make_data_message(0),
+                             make_data_message(2)})
+                .total_loss,
+            (PacketLoss{200, 0}));
+}
+
+TEST(IpfixTest, RotatedCaptureContinuesThePreviousOne) {
+  bool is_continued = true;
+  const DecodeOptions options{.sample_history = std::make_shared<SampleHistory>(),
+                              .is_continued = [&] { return is_continued; }};
+  EXPECT_EQ(decode_messages({make_first_message(), make_data_message(4)}, options).total_loss,
+            PacketLoss{});
+  is_continued = false;
+  // It begins with a late message, and lacks one. Reading it again gives the same result.
+  for (int pass = 0; pass < 2; ++pass) {
+    const DecodedInput input =
+        decode_messages({make_data_message(2), make_data_message(8)}, options);
+    EXPECT_THAT(input.sampling_rates, ElementsAre(100, 100, 100, 100));
+    EXPECT_EQ(input.total_loss, (PacketLoss{200, 0}));
+  }
 }
 
 }  // namespace

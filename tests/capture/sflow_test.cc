@@ -141,6 +141,7 @@ TEST(SflowTest, PacketSampledAtIngressAndEgressCountsByDirection) {
       1, 1,
       {make_sample(1, 1, 1), make_sample(2, 2, 1), make_sample(3, 2, 3), make_sample(4, 0, 1)});
   for (const auto& [direction, expected] : std::map<SflowDirection, std::vector<std::uint32_t>>{
+           {SflowDirection::kUnspecified, {1, 3, 4}},
            {SflowDirection::kOnce, {1, 3, 4}},
            {SflowDirection::kIngress, {1, 4}},
            {SflowDirection::kEgress, {2, 3, 4}},
@@ -172,6 +173,91 @@ TEST(SflowTest, ReassemblesFragmentsInAnyOrderAndUsesAnIncompleteDatagram) {
   do {
     EXPECT_EQ(decode_input(make_pcap_file(fragments, 101), InputFormat::kSflow).headers.size(), 3U);
   } while (std::ranges::next_permutation(fragments).found);
+}
+
+// Returns the two IPv4 packets of make_numbered_datagram(index). The first has one whole sample.
+std::array<std::string, 2> make_fragments(std::uint32_t index) {
+  const std::string datagram = make_udp_datagram(6343, make_numbered_datagram(index));
+  std::array fragments = {make_ipv4_packet(1, 2, 17, datagram.substr(0, 200), 0x2000),
+                          make_ipv4_packet(1, 2, 17, datagram.substr(200), 200 / 8)};
+  for (std::string& fragment : fragments) {
+    fragment.replace(4, 2, encode_u16({static_cast<std::uint16_t>(index)}));
+  }
+  return fragments;
+}
+
+TEST(SflowTest, IncompleteDatagramKeepsItsPositionAndLosesOnlyItsRemainder) {
+  std::vector<std::string> packets;
+  for (std::uint32_t index = 0; index < 300; ++index) {
+    const auto [first, second] = make_fragments(index);
+    // The second fragment of datagram 5 is missing, and that of 10 is late. All others repeat.
+    packets.insert(packets.end(), index == 5 || index == 10 ? 0 : 2, second);
+    packets.insert(packets.end(), 2, first);
+    packets.insert(packets.end(), index == 12 ? 1 : 0, make_fragments(10)[1]);
+  }
+  const DecodedInput input = decode_input(make_pcap_file(packets, 101), InputFormat::kSflow);
+  EXPECT_EQ(input.headers.size(), 898U);
+  EXPECT_EQ(input.total_loss, (PacketLoss{200, 0}));
+  for (; packets.size() > 1; packets.resize(std::min<std::size_t>(packets.size() - 1, 60))) {
+    const DecodedInput prefix = decode_input(make_pcap_file(packets, 101), InputFormat::kSflow);
+    ASSERT_LE(prefix.headers.size(), input.headers.size());
+    EXPECT_TRUE(std::equal(prefix.headers.begin(), prefix.headers.end(), input.headers.begin()));
+  }
+}
+
+TEST(SflowTest, SteadyReorderingIsNoLoss) {
+  std::vector<std::uint32_t> indexes = {0};
+  for (std::uint32_t index = 2; index < 1006; index += 2) {
+    indexes.insert(indexes.end(), index <= 1000 ? 1 : 0, index);
+    indexes.insert(indexes.end(), index > 5 ? 1 : 0, index - 5);
+  }
+  EXPECT_EQ(measure_loss(indexes), PacketLoss{});
+}
+
+TEST(SflowTest, OnlyGapsOfEarlierEpochsAreClosed) {
+  const auto decoder = make_sflow_decoder({});
+  HeaderBatch batch;
+  const auto decode_index = [&](std::uint32_t index) {
+    decoder->decode_datagram({}, as_byte_span(make_numbered_datagram(index)), batch);
+  };
+  decode_index(1);
+  decode_index(3);
+  const std::uint64_t epoch = decoder->advance_epoch();
+  decode_index(5);
+  decoder->close_gaps(epoch);
+  decode_index(4);
+  EXPECT_FALSE(decoder->has_open_gaps());
+  EXPECT_EQ(decoder->take_loss(), (PacketLoss{300, 0}));
+}
+
+TEST(SflowTest, GapIsStatedDespiteAnUptimeWrapOrAnIrregularSource) {
+  const auto make_datagram = [](std::uint32_t sequence, std::uint32_t sample,
+                                std::uint32_t uptime_ms) {
+    return make_sflow_datagram(
+        1, sequence,
+        {make_sflow_flow_sample(1, {make_record(1)}, {.sequence = sequence, .source = 1}),
+         make_sflow_flow_sample(1, {make_record(1)}, {.sequence = sample})},
+        uptime_ms);
+  };
+  EXPECT_EQ(
+      decode_datagrams({make_datagram(1, 1, UINT32_MAX), make_datagram(101, 101, 5)}).total_loss,
+      (PacketLoss{198, 0}));
+  EXPECT_EQ(
+      decode_datagrams({make_datagram(1, 1, 0), make_datagram(2, 5, 0), make_datagram(4, 20, 0)})
+          .total_loss,
+      (PacketLoss{1, 1}));
+}
+
+TEST(SflowTest, DatagramFromEitherRelayIsNoLoss) {
+  std::vector<std::string> frames;
+  for (std::uint32_t index = 0; index < 20; ++index) {
+    frames.push_back(make_udp_frame(make_numbered_datagram(index), 1 + index % 2));
+    frames.insert(frames.end(), index % 5 == 4 ? 0 : 1,
+                  make_udp_frame(make_numbered_datagram(index), 2 - index % 2));
+  }
+  const DecodedInput input = decode_input(make_pcap_file(frames), InputFormat::kSflow);
+  EXPECT_EQ(input.headers.size(), 60U);
+  EXPECT_EQ(input.total_loss, PacketLoss{});
 }
 
 TEST(SflowTest, CountsSequenceGapsPerAgent) {

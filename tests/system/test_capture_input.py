@@ -255,6 +255,8 @@ def test_field_inputs_give_their_values(start_cluster):
         assert report["inputs"][0].get("sflow", {}).items() >= case.get("sflow", {}).items()
         assert "sequence gaps" not in result.stderr and not report.get("lost_packets"), name
         if "total_packets" in case and "--sources" not in arguments:
+            if report.get("sampling_rate", 1) is None:
+                arguments += ["--ipfix-sampling-rate", "1"]
             run_collect(cluster, *arguments, feed=feed)
             answer = query_whole_feed(cluster, case["total_packets"], feed)
             assert [answer[key] for key in METRICS] == [case[key] for key in METRICS], name

@@ -1,8 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 
 namespace trafmat {
+
+class SampleHistory;
 
 enum class InputFormat : std::uint8_t {
   kHdr,
@@ -13,7 +17,7 @@ enum class InputFormat : std::uint8_t {
 
 // Which flow samples count, by where their data source sampled the packet.
 enum class SflowDirection : std::uint8_t {
-  kUnspecified,  // As kBoth, but the statistics count the samples that kOnce would leave out.
+  kUnspecified,  // As kOnce, and the statistics count the samples left out as ambiguous.
   // All but the egress samples of packets that entered where the same agent samples the ingress.
   kOnce,
   kIngress,
@@ -27,6 +31,16 @@ struct DecodeOptions {
   // If not 0, a larger TCP packet counts as the segments that offload merged into it.
   std::uint32_t mtu = 0;
   SflowDirection sflow_direction = SflowDirection::kUnspecified;
+  // If not 0, the rate of the IPFIX records for which the exporter has stated none.
+  std::uint32_t ipfix_sampling_rate = 0;
+  // Whether IPFIX records count once each, instead of being refused, if no rate is stated at all.
+  // Only for a caller that can report the rate as unknown.
+  bool allows_unknown_rate = false;
+  // If set, a capture of samples continues the one that was read with this object before.
+  std::shared_ptr<SampleHistory> sample_history;
+  // If it returns true at the end of such a capture, later datagrams will be read, in this run or
+  // in the next one, so the capture's open gaps are no loss yet.
+  std::function<bool()> is_continued;
 };
 
 }  // namespace trafmat

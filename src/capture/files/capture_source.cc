@@ -3,8 +3,7 @@
 #include "capture/decoding/link_decoder.h"
 #include "capture/files/capture_decoder.h"
 #include "capture/files/capture_reader.h"
-#include "capture/sampling/fragment_reassembler.h"
-#include "capture/sampling/sample_decoder.h"
+#include "capture/sampling/sample_history.h"
 
 namespace trafmat {
 namespace {
@@ -40,24 +39,23 @@ class PacketCaptureSource final : public BatchSource {
 // The capture's own drops are datagrams, so the exporters' sequence numbers measure them instead.
 class SampleCaptureSource final : public BatchSource {
  public:
-  SampleCaptureSource(InputBuffer input, std::unique_ptr<SampleDecoder> decoder)
-      : reader_(std::move(input)), decoder_(std::move(decoder)) {}
+  SampleCaptureSource(InputBuffer input, InputFormat format, const DecodeOptions& options)
+      : reader_(std::move(input)),
+        state_{SampleDecoder::create(format, options)},
+        history_(options.sample_history),
+        is_continued_(options.is_continued) {}
 
   Result<std::span<const PacketHeader>> read_headers() override {
     batch_.clear_headers();
-    while (batch_.headers.empty()) {
-      batch_.loss += decoder_->take_loss();
+    while (batch_.headers.empty() && !is_at_end_) {
+      batch_.loss += state_.decoder->take_loss();
       if (packets_.empty()) {
         TRAFMAT_ASSIGN(packets_, reader_.read_packets());
       }
       if (!packets_.empty()) {
         decode_packets();
-      } else if (const std::optional<IpPayload> rest = reassembler_.take_incomplete_packet()) {
-        decode_payload(*rest);
-      } else {
-        decoder_->close_gaps();
-        batch_.loss += decoder_->take_loss();
-        break;
+      } else if (!decode_fragments()) {
+        TRAFMAT_TRY(finish_capture());
       }
     }
     return batch_.headers;
@@ -65,7 +63,7 @@ class SampleCaptureSource final : public BatchSource {
 
   InputStatistics get_statistics() override {
     InputStatistics statistics = reader_.get_statistics();
-    SampleStatistics& samples = statistics.samples.emplace(decoder_->get_statistics());
+    SampleStatistics& samples = statistics.samples.emplace(state_.decoder->get_statistics());
     samples.ignored_packet_count += ignored_packet_count_;
     return statistics;
   }
@@ -73,32 +71,79 @@ class SampleCaptureSource final : public BatchSource {
  private:
   // Decodes a prefix of packets_, up to the first loss.
   void decode_packets() {
-    for (; !packets_.empty() && !decoder_->has_loss(); packets_ = packets_.subspan(1)) {
-      timestamp_ = packets_.front().timestamp;
+    if (history_ && capture_key_.empty()) {
+      capture_key_ = SampleHistory::get_capture_key(packets_.front());
+      state_ = history_->begin_capture(packets_.front(), std::move(state_));
+      state_.initial_batch.loss += batch_.loss;
+      batch_ = std::exchange(state_.initial_batch, {});
+    }
+    for (; !packets_.empty() && !state_.decoder->has_loss(); packets_ = packets_.subspan(1)) {
       const std::optional<IpPayload> payload =
           find_ip_payload(find_network_packet(packets_.front()));
       if (!payload || payload->protocol != kUdpProtocol) {
         ++ignored_packet_count_;
-      } else if (!payload->is_fragment()) {
-        decode_payload(*payload);
-      } else if (const std::optional<IpPayload> whole = reassembler_.add_fragment(*payload)) {
-        decode_payload(*whole);
+        continue;
+      }
+      // An incomplete datagram keeps its position among the others.
+      if (!state_.reassembler.continues_packet(*payload)) {
+        decode_fragments();
+      }
+      timestamp_ = packets_.front().timestamp;
+      state_.last_time = std::max(state_.last_time, timestamp_);
+      if (!payload->is_fragment()) {
+        decode_payload(*payload, {});
+      } else if (state_.reassembler.add_fragment(*payload)) {
+        decode_fragments();
       }
     }
   }
 
-  void decode_payload(const IpPayload& payload) {
+  // Returns false if the last fragment's datagram has no new leading bytes.
+  bool decode_fragments() {
+    const std::optional<FragmentReassembler::Prefix> prefix = state_.reassembler.take_prefix();
+    if (prefix) {
+      decode_payload(
+          prefix->payload,
+          {std::max(prefix->taken_bytes, kUdpHeaderBytes) - kUdpHeaderBytes, !prefix->is_complete});
+    }
+    return prefix.has_value();
+  }
+
+  void decode_payload(const IpPayload& payload, DatagramPart part) {
     const UdpDatagram datagram = find_udp_datagram(payload).value_or(UdpDatagram{});
-    decoder_->decode_datagram(
+    part.decoded_bytes = std::min(part.decoded_bytes, datagram.payload.size());
+    state_.decoder->decode_part(
         {make_ip_address(payload.addresses.first(payload.addresses.size() / 2)),
          datagram.source_port},
-        datagram.payload, batch_);
+        datagram.payload, part, batch_);
     batch_.timestamps.resize(batch_.headers.size(), timestamp_);
   }
 
+  Status finish_capture() {
+    is_at_end_ = true;
+    const bool is_continued = is_continued_ && is_continued_();
+    if (!is_continued) {
+      state_.decoder->finish_input(batch_);
+      batch_.timestamps.resize(batch_.headers.size(), timestamp_);
+    }
+    const PacketLoss loss = state_.decoder->take_loss();
+    if (history_) {
+      history_->finish_capture(capture_key_, state_);
+      if (!is_continued) {
+        history_->finish_input(batch_);
+      }
+    }
+    TRAFMAT_TRY(state_.decoder->check_sampling_rates());
+    batch_.loss += loss;
+    return {};
+  }
+
   CaptureReader reader_;
-  std::unique_ptr<SampleDecoder> decoder_;
-  FragmentReassembler reassembler_;
+  SampleCaptureState state_;
+  std::shared_ptr<SampleHistory> history_;
+  std::function<bool()> is_continued_;
+  std::string capture_key_;  // Empty before the first packet.
+  bool is_at_end_ = false;
   std::span<const CapturedPacket> packets_;  // Not yet decoded.
   CaptureTime timestamp_ = 0;                // Of the newest packet.
   std::uint64_t ignored_packet_count_ = 0;
@@ -111,8 +156,7 @@ std::unique_ptr<HeaderSource> make_capture_source(InputBuffer input, InputFormat
   if (format == InputFormat::kPcap) {
     return std::make_unique<PacketCaptureSource>(std::move(input), options);
   }
-  return std::make_unique<SampleCaptureSource>(std::move(input),
-                                               SampleDecoder::create(format, options));
+  return std::make_unique<SampleCaptureSource>(std::move(input), format, options);
 }
 
 }  // namespace trafmat

@@ -58,6 +58,7 @@ class InterfaceSource final : public HeaderSource {
         std::this_thread::sleep_for(kScanInterval);
         read_blocks();
       }
+      record_outages();
       if (Clock::now() >= next_check_time_) {
         next_check_time_ = Clock::now() + kInterfaceCheckInterval;
         add_drops(interface_.take_drop_count());
@@ -116,14 +117,26 @@ class InterfaceSource final : public HeaderSource {
 
   void wait_for_block() {
     poll(poll_requests_.data(), poll_requests_.size(), kStopPollMilliseconds);
+  }
+
+  // An outage is a lost carrier, the interface being set down, or both.
+  void record_outages() {
+    const std::uint64_t carrier_loss_count = interface_.take_carrier_loss_count();
+    bool was_set_down = false;
+    poll(poll_requests_.data(), poll_requests_.size(), 0);
     for (const pollfd& request : poll_requests_) {
       // Every ring reports once that the interface went down. Reading the error clears it.
       if (int error = 0; (request.revents & POLLERR) != 0) {
         socklen_t size = sizeof(error);
         getsockopt(request.fd, SOL_SOCKET, SO_ERROR, &error, &size);
-        loss_.unknown_loss_count += &request == poll_requests_.data() ? 1 : 0;
+        was_set_down |= &request == poll_requests_.data();
       }
     }
+    // Setting an interface down also drops its carrier, and either can be seen first.
+    const bool is_same_outage = std::exchange(has_unpaired_event_, false) && headers_.empty();
+    const std::uint64_t count = std::max<std::uint64_t>(carrier_loss_count, was_set_down ? 1 : 0);
+    loss_.unknown_loss_count += count - (count != 0 && is_same_outage ? 1 : 0);
+    has_unpaired_event_ = was_set_down != (carrier_loss_count != 0) && !is_same_outage;
   }
 
   Status stop_capture() {
@@ -149,6 +162,7 @@ class InterfaceSource final : public HeaderSource {
   CaptureDecoder decoder_;
   const StopFlag& stop_;
   bool is_stopped_ = false;
+  bool has_unpaired_event_ = false;  // The last record_outages() saw only one kind of event.
   TimePoint next_check_time_;
 
   std::vector<CapturedPacket> packets_;

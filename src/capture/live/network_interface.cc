@@ -4,6 +4,7 @@
 #include <linux/ethtool.h>
 #include <linux/if_link.h>
 #include <linux/if_packet.h>
+#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -12,7 +13,11 @@
 #include <algorithm>
 #include <cerrno>
 #include <memory>
+#include <optional>
 #include <utility>
+#include <vector>
+
+#include "common/bytes.h"
 
 namespace trafmat {
 namespace {
@@ -24,6 +29,31 @@ bool has_large_receive_offload(const FileDescriptor& socket, ifreq request) {
   ethtool_value setting{.cmd = ETHTOOL_GFLAGS};
   request.ifr_data = reinterpret_cast<char*>(&setting);
   return ioctl(socket.get(), SIOCETHTOOL, &request) == 0 && (setting.data & ETH_FLAG_LRO) != 0;
+}
+
+// Returns the interface's IFLA_CARRIER_DOWN_COUNT, or nullopt if it no longer exists.
+std::optional<std::uint32_t> read_carrier_loss_counter(const FileDescriptor& socket, int index) {
+  struct {
+    nlmsghdr header;
+    ifinfomsg link;
+  } const request{{sizeof(request), RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = index}};
+  std::vector<std::uint8_t> response(std::size_t{1} << 15);
+  // The kernel queues the response during send().
+  const ssize_t size = send(socket.get(), &request, sizeof(request), 0) < 0
+                           ? -1
+                           : recv(socket.get(), response.data(), response.size(), MSG_DONTWAIT);
+  if (size < 0 || load_unaligned<nlmsghdr>(response.data()).nlmsg_type != RTM_NEWLINK) {
+    return std::nullopt;
+  }
+  for (std::size_t offset = sizeof(request);
+       offset + sizeof(rtattr) + sizeof(std::uint32_t) <= static_cast<std::size_t>(size);) {
+    const auto attribute = load_unaligned<rtattr>(&response[offset]);
+    if (attribute.rta_type == IFLA_CARRIER_DOWN_COUNT) {
+      return load_unaligned<std::uint32_t>(&response[offset + sizeof(rtattr)]);
+    }
+    offset += round_up(std::max<std::size_t>(attribute.rta_len, sizeof(rtattr)), RTA_ALIGNTO);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -54,7 +84,13 @@ Result<NetworkInterface> NetworkInterface::open_for_capture(const std::string& n
                       "`ethtool -K {} lro off`",
                       name);
   }
+  interface.netlink_socket_ =
+      FileDescriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (interface.netlink_socket_.get() < 0) {
+    return make_system_error(errno, "cannot open a netlink socket");
+  }
   std::ignore = interface.take_drop_count();
+  std::ignore = interface.take_carrier_loss_count();
   return interface;
 }
 
@@ -65,6 +101,12 @@ Status NetworkInterface::check_existence() const {
     return make_error(ErrorCode::kIoError, "capture failed: the interface disappeared");
   }
   return {};
+}
+
+std::uint64_t NetworkInterface::take_carrier_loss_count() {
+  const std::optional<std::uint32_t> counter =
+      index_ == 0 ? std::nullopt : read_carrier_loss_counter(netlink_socket_, index_);
+  return counter ? *counter - std::exchange(carrier_loss_counter_, *counter) : 0;
 }
 
 std::uint64_t NetworkInterface::take_drop_count() {

@@ -26,10 +26,15 @@ class NetworkInterface {
   // Returns the number of packets that the hardware has had no room for since the previous call.
   [[nodiscard]] std::uint64_t take_drop_count();
 
+  // Returns the number of times that the link has lost its carrier since the previous call.
+  [[nodiscard]] std::uint64_t take_carrier_loss_count();
+
  private:
   FileDescriptor control_socket_;
   int index_ = 0;
   std::uint32_t drop_counter_ = 0;
+  FileDescriptor netlink_socket_;
+  std::uint32_t carrier_loss_counter_ = 0;
 };
 
 }  // namespace trafmat

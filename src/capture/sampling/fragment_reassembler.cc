@@ -1,44 +1,73 @@
 #include "capture/sampling/fragment_reassembler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace trafmat {
 namespace {
 
 // A packet is abandoned after this many later fragments, long before its 16-bit id is reused.
 constexpr std::uint64_t kMaxFragmentDistance = 256;
+// A shorter first fragment may lack the fields that tell datagrams apart.
+constexpr std::size_t kMinDistinctBytes = 64;
 
 }  // namespace
 
-std::optional<IpPayload> FragmentReassembler::add_fragment(const IpPayload& fragment) {
-  ++fragment_count_;
-  auto packet = std::ranges::find_if(pending_, [&](const Packet& other) {
-    return other.id == fragment.fragment_id && other.protocol == fragment.protocol &&
-           other.addresses == as_string_view(fragment.addresses);
-  });
-  if (packet == pending_.end()) {
-    packet =
-        pending_.insert(pending_.end(), {std::string(as_string_view(fragment.addresses)),
-                                         fragment.protocol, fragment.fragment_id, fragment_count_});
-  }
-  const std::pair range(fragment.fragment_offset, fragment.fragment_offset + fragment.bytes.size());
-  packet->bytes.resize(std::max(packet->bytes.size(), range.second));
-  std::ranges::copy(fragment.bytes, packet->bytes.data() + range.first);
-  packet->ranges.insert(std::ranges::upper_bound(packet->ranges, range), range);
-  if (!fragment.has_more_fragments) {
-    packet->total_bytes = fragment.fragment_offset + fragment.wire_bytes;
-  }
-  if (packet->count_leading_bytes() >= packet->total_bytes.value_or(SIZE_MAX)) {
-    return take_packet(packet);
-  }
-  if (fragment_count_ - pending_.front().first_fragment_index >= kMaxFragmentDistance) {
-    return take_incomplete_packet();
-  }
-  return std::nullopt;
+bool FragmentReassembler::continues_packet(const IpPayload& fragment) const {
+  return current_index_ && packets_[*current_index_].matches_fragment(fragment);
 }
 
-std::optional<IpPayload> FragmentReassembler::take_incomplete_packet() {
-  return pending_.empty() ? std::nullopt : std::optional(take_packet(pending_.begin()));
+bool FragmentReassembler::add_fragment(const IpPayload& fragment) {
+  ++fragment_count_;
+  const auto newest = std::find_if(packets_.rbegin(), packets_.rend(), [&](const Packet& other) {
+    return other.matches_fragment(fragment);
+  });
+  if (newest != packets_.rend()) {
+    current_index_ = static_cast<std::size_t>(packets_.rend() - newest) - 1;
+  } else {
+    while (!packets_.empty() &&
+           fragment_count_ - packets_.front().first_fragment_index >= kMaxFragmentDistance) {
+      packets_.pop_front();
+    }
+    current_index_ = packets_.size();
+    packets_.push_back({std::string(as_string_view(fragment.addresses)), fragment.protocol,
+                        fragment.fragment_id, fragment_count_});
+  }
+  Packet& packet = packets_[*current_index_];
+  const std::pair range(fragment.fragment_offset, fragment.fragment_offset + fragment.bytes.size());
+  if (!std::ranges::binary_search(packet.ranges, range)) {
+    packet.bytes.resize(std::max(packet.bytes.size(), range.second));
+    std::ranges::copy(fragment.bytes, packet.bytes.data() + range.first);
+    packet.ranges.insert(std::ranges::upper_bound(packet.ranges, range), range);
+  }
+  if (!fragment.has_more_fragments) {
+    packet.total_bytes = fragment.fragment_offset + fragment.wire_bytes;
+  }
+  return packet.is_complete();
+}
+
+std::optional<FragmentReassembler::Prefix> FragmentReassembler::take_prefix() {
+  if (!current_index_) {
+    return std::nullopt;
+  }
+  Packet& packet = packets_[*std::exchange(current_index_, std::nullopt)];
+  const ByteSpan bytes = ByteSpan(packet.bytes).first(packet.count_leading_bytes());
+  // Another relay or interface may have delivered the same first fragment.
+  if (const std::size_t first_bytes = packet.ranges.front().second;
+      packet.taken_bytes == 0 && first_bytes >= kMinDistinctBytes && first_bytes <= bytes.size() &&
+      first_fragments_.record_datagram(bytes.first(first_bytes).subspan(kUdpHeaderBytes), true,
+                                       0)) {
+    packet.taken_bytes = first_bytes;
+  }
+  if (bytes.size() <= packet.taken_bytes) {
+    return std::nullopt;
+  }
+  return Prefix{{.addresses = as_byte_span(packet.addresses),
+                 .protocol = packet.protocol,
+                 .bytes = bytes,
+                 .wire_bytes = bytes.size()},
+                std::exchange(packet.taken_bytes, bytes.size()),
+                packet.is_complete()};
 }
 
 std::size_t FragmentReassembler::Packet::count_leading_bytes() const {
@@ -49,14 +78,20 @@ std::size_t FragmentReassembler::Packet::count_leading_bytes() const {
   return count;
 }
 
-IpPayload FragmentReassembler::take_packet(const std::deque<Packet>::iterator& packet) {
-  result_ = std::move(*packet);
-  pending_.erase(packet);
-  const ByteSpan bytes = ByteSpan(result_.bytes).first(result_.count_leading_bytes());
-  return {.addresses = as_byte_span(result_.addresses),
-          .protocol = result_.protocol,
-          .bytes = bytes,
-          .wire_bytes = bytes.size()};
+bool FragmentReassembler::Packet::is_complete() const {
+  return count_leading_bytes() >= total_bytes.value_or(SIZE_MAX);
+}
+
+bool FragmentReassembler::Packet::matches_fragment(const IpPayload& fragment) const {
+  if (id != fragment.fragment_id || protocol != fragment.protocol ||
+      addresses != as_string_view(fragment.addresses)) {
+    return false;
+  }
+  const std::pair range(fragment.fragment_offset, fragment.fragment_offset + fragment.bytes.size());
+  return std::ranges::binary_search(ranges, range)
+             ? std::ranges::equal(ByteSpan(bytes).subspan(range.first, fragment.bytes.size()),
+                                  fragment.bytes)
+             : !is_complete();
 }
 
 }  // namespace trafmat

@@ -8,24 +8,37 @@
 #include <vector>
 
 #include "capture/decoding/ip_packet.h"
+#include "capture/sampling/recent_datagrams.h"
 
 namespace trafmat {
 
-// Reassembles the fragmented IPv4 and IPv6 packets of a capture, in any order. Performs no I/O.
+// Reassembles the fragmented IPv4 and IPv6 packets of a capture, in any order. The leading bytes of
+// a packet can be taken before the rest arrives, so that it keeps its position. Performs no I/O.
 class FragmentReassembler {
  public:
-  // Returns the packet that `fragment` completes, or the leading bytes of the oldest incomplete one
-  // if too many are pending. The result is valid until the next call.
-  std::optional<IpPayload> add_fragment(const IpPayload& fragment);
+  // The leading bytes of a packet. Valid until the next call.
+  struct Prefix {
+    IpPayload payload;
+    std::size_t taken_bytes = 0;  // Those that an earlier result had.
+    bool is_complete = false;
+  };
 
-  // Removes the oldest incomplete packet and returns its leading bytes, which may be none. Returns
-  // nullopt if there is no such packet. The result is valid until the next call.
-  std::optional<IpPayload> take_incomplete_packet();
+  // Returns whether `fragment` belongs to the same packet as the previous one.
+  [[nodiscard]] bool continues_packet(const IpPayload& fragment) const;
+
+  // Returns whether the packet of `fragment` is complete. Ignores a copy of a recent fragment.
+  bool add_fragment(const IpPayload& fragment);
+
+  // Returns the leading bytes of the packet of the last fragment, unless none of them are new.
+  std::optional<Prefix> take_prefix();
 
  private:
   struct Packet {
     // Returns the number of bytes from the start that have arrived.
     [[nodiscard]] std::size_t count_leading_bytes() const;
+    [[nodiscard]] bool is_complete() const;
+    // Returns false if `fragment` has another id, or contradicts the bytes that have arrived.
+    [[nodiscard]] bool matches_fragment(const IpPayload& fragment) const;
 
     std::string addresses;
     std::uint8_t protocol = 0;
@@ -34,12 +47,12 @@ class FragmentReassembler {
     std::vector<std::uint8_t> bytes;
     std::vector<std::pair<std::size_t, std::size_t>> ranges;  // Sorted.
     std::optional<std::size_t> total_bytes;
+    std::size_t taken_bytes = 0;
   };
 
-  IpPayload take_packet(const std::deque<Packet>::iterator& packet);
-
-  std::deque<Packet> pending_;  // Oldest first.
-  Packet result_;
+  std::deque<Packet> packets_;  // Oldest first, including complete ones.
+  std::optional<std::size_t> current_index_;
+  RecentDatagrams first_fragments_;  // Of the prefixes that were taken.
   std::uint64_t fragment_count_ = 0;
 };
 

@@ -2,7 +2,10 @@
 #include <map>
 
 #include "capture/decoding/packet_decoder.h"
+#include "capture/sampling/exporter_table.h"
+#include "capture/sampling/ipfix_rates.h"
 #include "capture/sampling/ipfix_record.h"
+#include "capture/sampling/ipfix_sequence.h"
 #include "capture/sampling/sample_decoder.h"
 
 namespace trafmat {
@@ -14,110 +17,186 @@ constexpr std::uint16_t kOptionsTemplateSet = 3;
 constexpr std::uint16_t kMinDataSet = 256;
 constexpr std::size_t kMessageHeaderBytes = 16;
 constexpr std::size_t kSetHeaderBytes = 4;
-// Limits the templates' fields and the selectors of all exporters together.
+// Limits the templates' fields and the rates of all exporters together.
 constexpr std::size_t kMaxStateCount = std::size_t{1} << 22;
-// A restart is a step back, or a step to the start of the sequence from too far before its end.
-constexpr std::uint32_t kMaxLateRecordCount = 1 << 12;
-constexpr std::uint32_t kMaxWrappingGap = 1 << 24;
+// Limits on the records that wait for their rate: of all exporters, and of one domain.
+constexpr std::size_t kMaxHeldHeaderCount = std::size_t{1} << 20;
+constexpr std::size_t kMaxHeldScopeCount = 4096;
+constexpr std::int64_t kRateTimeoutSeconds = 900;
 
 constexpr PacketHeader kUnsupportedHeader{
     .status = static_cast<std::uint8_t>(HeaderStatus::kUnsupportedEncapsulation)};
 
+// Records of one scope whose rate is unknown.
+struct HeldRecords {
+  std::vector<PacketHeader> headers;
+  std::uint64_t record_count = 0;  // Includes those that exceeded kMaxHeldHeaderCount.
+};
+
 // One observation domain of one transport session, which includes the source port (RFC 7011,
-// section 8.4). Its sequence numbers count data records.
+// section 8.4).
 struct Domain {
   std::map<std::uint16_t, IpfixTemplate> templates;
-  std::map<std::uint64_t, std::uint32_t> selector_rates;
-  std::uint32_t announced_rate = 0;  // From the newest options record that had one.
-  std::uint32_t sample_weight = 0;   // Of the newest sample.
-  std::optional<std::uint32_t> next_sequence;
-
-  // The open gap.
-  std::uint32_t missing_record_count = 0;
-  bool has_undecoded_records = false;  // The next message's sequence number will count them.
-  std::uint32_t gap_message_count = 0;
-
-  [[nodiscard]] bool has_open_gap() const {
-    return missing_record_count != 0 || has_undecoded_records;
-  }
+  IpfixRates rates;
+  IpfixSequence sequence;
+  std::map<IpfixScope, HeldRecords> held_records;
+  std::uint32_t hold_start_time = 0;  // The export time when held_records was last empty.
 };
+
+// Calls `visit(set_id, set)` for each set, up to a malformed one. Returns whether there is none.
+template <typename Visitor>
+bool visit_sets(ByteSpan sets, Visitor visit) {
+  for (ByteReader reader(sets); !reader.get_remaining().empty();) {
+    const std::uint16_t set_id = reader.read_u16();
+    const std::size_t set_bytes = reader.read_u16();
+    ByteReader set(reader.read_bytes(std::max(set_bytes, kSetHeaderBytes) - kSetHeaderBytes));
+    visit(set_id, set);
+    if (set_bytes < kSetHeaderBytes || reader.is_overrun() || set.is_overrun()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool has_packet_records(ByteSpan sets, const Domain& domain) {
+  bool has_records = false;
+  visit_sets(sets, [&](std::uint16_t set_id, const ByteReader&) {
+    const auto layout = domain.templates.find(set_id);
+    has_records |= layout != domain.templates.end() && !layout->second.is_options;
+  });
+  return has_records;
+}
 
 class IpfixDecoder final : public SampleDecoder {
  public:
-  explicit IpfixDecoder(const DecodeOptions& options) : options_(options) {}
+  explicit IpfixDecoder(const DecodeOptions& options)
+      : decapsulates_(options.decapsulates),
+        allows_unknown_rate_(options.allows_unknown_rate),
+        default_rate_(options.ipfix_sampling_rate) {}
 
-  void decode_datagram(const UdpEndpoint& sender, ByteSpan datagram, HeaderBatch& batch) override {
+  [[nodiscard]] std::unique_ptr<SampleDecoder> clone() const override {
+    return std::make_unique<IpfixDecoder>(*this);
+  }
+
+  void decode_part(const UdpEndpoint& sender, ByteSpan datagram, DatagramPart part,
+                   HeaderBatch& batch) override {
     ByteReader reader(datagram);
     const std::uint16_t version = reader.read_u16();
     const std::size_t message_bytes = reader.read_u16();
-    reader.skip_bytes(4);  // The export time.
-    const std::uint32_t sequence = reader.read_u32();
+    IpfixSequence::Message message{.export_time = reader.read_u32(), .sequence = reader.read_u32()};
     const std::pair key(sender, reader.read_u32());
     if (version != kVersion || reader.is_overrun() || message_bytes < kMessageHeaderBytes) {
       ++statistics_.ignored_packet_count;
       return;
     }
-    if (domains_.size() == kMaxExporterCount && !domains_.contains(key)) {
+    const std::optional<std::size_t> index = domains_.find_or_insert(key, kMaxExporterCount);
+    if (!index) {
       ++statistics_.ignored_packet_count;
       ++loss_.unknown_loss_count;
       return;
     }
-    // Two exporters can send equal templates in the same second, so only data is a duplicate.
-    Domain& domain = domains_[key];
-    const bool is_duplicate = !recent_datagrams_.record_datagram(datagram, true);
-    ++(is_duplicate ? statistics_.duplicate_datagram_count : statistics_.datagram_count);
     const ByteSpan sets = reader.read_bytes(message_bytes - kMessageHeaderBytes);
-    const SetCounts counts = decode_sets(sets, domain, is_duplicate ? nullptr : &batch);
-    if (is_duplicate) {
+    if (check_duplicate(datagram, sets, *index, batch)) {
+      ++statistics_.duplicate_datagram_count;
       return;
     }
-    const bool is_malformed = counts.is_malformed || reader.is_overrun();
-    statistics_.malformed_datagram_count += is_malformed ? 1 : 0;
-    statistics_.unknown_template_set_count += counts.unknown_set_count;
-    open_gap_count_ -= domain.has_open_gap() ? 1 : 0;
-    track_sequence(domain, sequence, counts.record_count);
-    domain.has_undecoded_records = is_malformed || counts.unknown_set_count != 0;
-    open_gap_count_ += domain.has_open_gap() ? 1 : 0;
+    Domain& domain = domains_.get_states()[*index];
+    if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
+      expire_held_records(domain, batch);
+    }
+    if (domain.held_records.empty()) {
+      domain.hold_start_time = message.export_time;
+    }
+    const bool is_well_formed =
+        decode_sets(sets, datagram.first(part.decoded_bytes), domain, message, batch) &&
+        !reader.is_overrun();
+    count_datagram(part, !is_well_formed);
+    message.has_undecoded_records |= !is_well_formed;
+    open_gap_count_ -= domain.sequence.has_open_gap() ? 1 : 0;
+    domain.sequence.track_message(message, epoch_, statistics_, loss_);
+    open_gap_count_ += domain.sequence.has_open_gap() ? 1 : 0;
   }
 
-  void close_gaps() override {
-    for (auto& [key, domain] : domains_) {
-      close_gap(domain);
-      if (std::exchange(domain.has_undecoded_records, false)) {
-        ++loss_.unknown_loss_count;
-        domain.next_sequence.reset();
-      }
+  void close_gaps(std::uint64_t end_epoch) override {
+    for (Domain& domain : domains_.get_states()) {
+      close_domain_gaps(domain, end_epoch);
     }
-    open_gap_count_ = 0;
+  }
+
+  void finish_input(HeaderBatch& batch) override {
+    close_gaps(UINT64_MAX);
+    for (Domain& domain : domains_.get_states()) {
+      expire_held_records(domain, batch);
+    }
+  }
+
+  void reset_sequences() override {
+    close_gaps(UINT64_MAX);
+    for (Domain& domain : domains_.get_states()) {
+      domain.sequence = {};
+    }
+    recent_datagrams_ = {};
+  }
+
+  [[nodiscard]] Status check_sampling_rates() const override {
+    if (statistics_.unknown_rate_sample_count != 0 && !has_known_rate_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the IPFIX exporter stated no sampling rate for {} records; give it with "
+                        "--ipfix-sampling-rate, which is 1 if every packet is exported",
+                        statistics_.unknown_rate_sample_count);
+    }
+    return {};
   }
 
  private:
-  struct SetCounts {
-    std::uint32_t record_count = 0;
-    std::uint32_t unknown_set_count = 0;
-    bool is_malformed = false;
-  };
+  // Returns whether `datagram` is a copy. If another sender delivered the original, both are relays
+  // of one exporter, and share its state from now on.
+  bool check_duplicate(ByteSpan datagram, ByteSpan sets, std::size_t index, HeaderBatch& batch) {
+    const std::optional<std::size_t> original =
+        recent_datagrams_.record_datagram(datagram, true, index);
+    const std::size_t original_index = domains_.resolve_index(original.value_or(index));
+    if (original_index == index) {
+      return original.has_value();
+    }
+    Domain& domain = domains_.get_states()[index];
+    Domain& target = domains_.get_states()[original_index];
+    // Two exporters can send equal templates and options in the same second.
+    if (!has_packet_records(sets, domain) && !has_packet_records(sets, target)) {
+      return recent_datagrams_.record_datagram(datagram, true, index, index + 1).has_value();
+    }
+    close_domain_gaps(domain, UINT64_MAX);
+    target.templates.merge(domain.templates);
+    target.rates.merge_from(domain.rates);
+    domain.rates = target.rates;
+    release_held_records(domain, batch);
+    release_held_records(target, batch);
+    expire_held_records(domain, batch);
+    domains_.replace_state(index, original_index);
+    return true;
+  }
 
-  // Reads only the templates if `batch` is null.
-  SetCounts decode_sets(ByteSpan sets, Domain& domain, HeaderBatch* batch) {
-    SetCounts counts;
-    for (ByteReader reader(sets); !reader.get_remaining().empty() && !counts.is_malformed;) {
-      const std::uint16_t set_id = reader.read_u16();
-      const std::size_t set_bytes = reader.read_u16();
-      ByteReader set(reader.read_bytes(std::max(set_bytes, kSetHeaderBytes) - kSetHeaderBytes));
+  void close_domain_gaps(Domain& domain, std::uint64_t end_epoch) {
+    if (domain.sequence.has_open_gap()) {
+      domain.sequence.close_gaps(end_epoch, loss_);
+      open_gap_count_ -= domain.sequence.has_open_gap() ? 0 : 1;
+    }
+  }
+
+  // Makes `message` describe the records that end after `decoded_part`. Returns whether `sets` is
+  // well formed.
+  bool decode_sets(ByteSpan sets, ByteSpan decoded_part, Domain& domain,
+                   IpfixSequence::Message& message, HeaderBatch& batch) {
+    return visit_sets(sets, [&](std::uint16_t set_id, ByteReader& set) {
       if (set_id == kTemplateSet || set_id == kOptionsTemplateSet) {
         read_templates(set, set_id == kOptionsTemplateSet, domain);
-      } else if (set_id >= kMinDataSet && batch != nullptr) {
-        const auto layout = domain.templates.find(set_id);
-        if (layout == domain.templates.end()) {
-          ++counts.unknown_set_count;
-        } else {
-          counts.record_count += read_records(set, layout->second, domain, *batch);
-        }
+      } else if (const auto layout = domain.templates.find(set_id);
+                 set_id >= kMinDataSet && layout != domain.templates.end()) {
+        read_records(set, *layout, decoded_part, domain, message, batch);
+      } else if (set_id >= kMinDataSet) {
+        ++statistics_.unknown_template_set_count;
+        message.has_undecoded_records = true;
       }
-      counts.is_malformed = set_bytes < kSetHeaderBytes || reader.is_overrun() || set.is_overrun();
-    }
-    return counts;
+    });
   }
 
   void read_templates(ByteReader& set, bool is_options, Domain& domain) {
@@ -139,90 +218,119 @@ class IpfixDecoder final : public SampleDecoder {
     }
   }
 
-  // Returns the number of records.
-  std::uint32_t read_records(ByteReader& set, const IpfixTemplate& layout, Domain& domain,
-                             HeaderBatch& batch) {
-    std::uint32_t count = 0;
+  void read_records(ByteReader& set, const std::pair<const std::uint16_t, IpfixTemplate>& entry,
+                    ByteSpan decoded_part, Domain& domain, IpfixSequence::Message& message,
+                    HeaderBatch& batch) {
+    const auto& [template_id, layout] = entry;
     // Padding is shorter than any record.
-    for (; set.get_remaining().size() >= layout.min_record_bytes; ++count) {
-      const IpfixRecord record = IpfixRecord::read_from(set, layout);
+    while (set.get_remaining().size() >= layout.min_record_bytes) {
+      IpfixRecord record = IpfixRecord::read_from(set, layout);
       if (set.is_overrun()) {
         break;
       }
+      const bool is_decoded =
+          set.get_remaining().data() <= decoded_part.data() + decoded_part.size();
+      ++(is_decoded ? message.sequence : message.record_count);
       if (layout.is_options) {
         record_options(record, domain);
-      } else if (record.packet) {
-        const std::uint32_t rate = find_sampling_rate(record, domain);
-        record_sampling_rate(rate);
-        domain.sample_weight = std::max(rate, 1U);
-        batch.headers.push_back(record.is_supported
-                                    ? decode_packet(*record.packet, options_.decapsulates)
-                                    : kUnsupportedHeader);
-        batch.sampling_rates.push_back(domain.sample_weight);
-      } else {
-        ++statistics_.headerless_sample_count;
+      } else if (!is_decoded) {
+        record.scope[kTemplateScope] = template_id;
+        decode_record(record, domain, batch);
       }
     }
-    return count;
+    if (layout.is_options) {
+      release_held_records(domain, batch);
+    }
   }
 
   void record_options(const IpfixRecord& record, Domain& domain) {
-    if (record.sampling_rate == 0) {
+    if (state_count_ < kMaxStateCount) {
+      const std::size_t initial_size = domain.rates.get_size();
+      domain.rates.record_options(record);
+      state_count_ += domain.rates.get_size() - initial_size;
+    }
+  }
+
+  void decode_record(const IpfixRecord& record, Domain& domain, HeaderBatch& batch) {
+    if (!record.packet) {
+      ++statistics_.headerless_sample_count;
       return;
     }
-    domain.announced_rate = record.sampling_rate;
-    if (record.selector_id && state_count_ < kMaxStateCount) {
-      state_count_ +=
-          domain.selector_rates.insert_or_assign(*record.selector_id, record.sampling_rate).second;
-    }
-  }
-
-  static std::uint32_t find_sampling_rate(const IpfixRecord& record, const Domain& domain) {
-    if (record.sampling_rate != 0) {
-      return record.sampling_rate;
-    }
-    const auto entry = record.selector_id ? domain.selector_rates.find(*record.selector_id)
-                                          : domain.selector_rates.end();
-    return entry != domain.selector_rates.end() ? entry->second : domain.announced_rate;
-  }
-
-  void track_sequence(Domain& domain, std::uint32_t sequence, std::uint32_t record_count) {
-    const std::uint32_t expected = domain.next_sequence.value_or(sequence);
-    const std::uint32_t skipped_count = sequence - expected;
-    if (skipped_count != 0 && expected - sequence <= kMaxLateRecordCount &&
-        domain.missing_record_count != 0 && record_count <= domain.missing_record_count) {
-      ++statistics_.late_datagram_count;
-      domain.missing_record_count -= record_count;
+    const PacketHeader header =
+        record.is_supported ? decode_packet(*record.packet, decapsulates_) : kUnsupportedHeader;
+    std::uint32_t rate =
+        record.sampling_rate != 0 ? record.sampling_rate : domain.rates.find_rate(record.scope);
+    rate = rate != 0 ? rate : default_rate_;
+    if (rate != 0) {
+      record_known_rate(rate);
+      append_headers({&header, 1}, rate, domain, batch);
       return;
     }
-    domain.next_sequence = sequence + record_count;
-    const bool has_restarted =
-        skipped_count > INT32_MAX || (sequence < expected && skipped_count > kMaxWrappingGap);
-    if (has_restarted || ++domain.gap_message_count > kMaxReorderDistance) {
-      close_gap(domain);
+    if (domain.held_records.size() == kMaxHeldScopeCount &&
+        !domain.held_records.contains(record.scope)) {
+      expire_held_records(domain, batch);
     }
-    if (has_restarted) {
-      loss_.unknown_loss_count += domain.has_undecoded_records ? 1 : 0;
-    } else if (skipped_count != 0) {
-      ++statistics_.sequence_gap_count;
-      statistics_.missing_count += skipped_count;
-      domain.gap_message_count = domain.missing_record_count == 0 ? 0 : domain.gap_message_count;
-      domain.missing_record_count +=
-          std::min(skipped_count, UINT32_MAX - domain.missing_record_count);
+    HeldRecords& held = domain.held_records[record.scope];
+    ++held.record_count;
+    if (++statistics_.held_sample_count <= kMaxHeldHeaderCount || counts_unknown_rate()) {
+      held.headers.push_back(header);
+    }
+    if (statistics_.held_sample_count > kMaxHeldHeaderCount && counts_unknown_rate()) {
+      expire_held_records(domain, batch);
     }
   }
 
-  void close_gap(Domain& domain) {
-    if (domain.missing_record_count != 0 && domain.sample_weight == 0) {
-      ++loss_.unknown_loss_count;
+  void append_headers(std::span<const PacketHeader> headers, std::uint32_t rate, Domain& domain,
+                      HeaderBatch& batch) {
+    domain.sequence.set_sample_weight(rate);
+    for (const PacketHeader& header : headers) {
+      batch.headers.push_back(header);
+      batch.sampling_rates.push_back(rate);
     }
-    loss_.packet_count += std::uint64_t{domain.missing_record_count} * domain.sample_weight;
-    domain.missing_record_count = 0;
-    domain.gap_message_count = 0;
   }
 
-  DecodeOptions options_;
-  std::map<std::pair<UdpEndpoint, std::uint32_t>, Domain> domains_;
+  void release_held_records(Domain& domain, HeaderBatch& batch) {
+    std::erase_if(domain.held_records, [&](const auto& entry) {
+      const auto& [scope, held] = entry;
+      const std::uint32_t rate = domain.rates.find_rate(scope);
+      if (rate != 0) {
+        record_known_rate(rate);
+        append_headers(held.headers, rate, domain, batch);
+        loss_.packet_count += (held.record_count - held.headers.size()) * rate;
+        statistics_.held_sample_count -= held.record_count;
+      }
+      return rate != 0;
+    });
+  }
+
+  void expire_held_records(Domain& domain, HeaderBatch& batch) {
+    const bool is_counted = counts_unknown_rate();
+    loss_.unknown_loss_count += domain.held_records.empty() || is_counted ? 0 : 1;
+    for (const auto& [scope, held] : std::exchange(domain.held_records, {})) {
+      statistics_.held_sample_count -= held.record_count;
+      if (is_counted) {
+        statistics_.has_unknown_rate = true;
+        append_headers(held.headers, 1, domain, batch);
+      } else {
+        statistics_.unknown_rate_sample_count += held.record_count;
+      }
+    }
+  }
+
+  [[nodiscard]] bool counts_unknown_rate() const {
+    return allows_unknown_rate_ && !has_known_rate_;
+  }
+
+  void record_known_rate(std::uint32_t rate) {
+    has_known_rate_ = true;
+    record_sampling_rate(rate);
+  }
+
+  bool decapsulates_;
+  bool allows_unknown_rate_;
+  std::uint32_t default_rate_;
+  bool has_known_rate_ = false;
+  ExporterTable<std::pair<UdpEndpoint, std::uint32_t>, Domain> domains_;
   std::size_t state_count_ = 0;
 };
 

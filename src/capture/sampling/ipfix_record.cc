@@ -11,9 +11,16 @@ constexpr std::uint16_t kVariableLength = UINT16_MAX;
 constexpr std::uint64_t kEthernetFrameType = 1;
 
 enum Element : std::uint16_t {
+  kIngressInterface = 10,
+  kEgressInterface = 14,
   kSamplingInterval = 34,
   kSamplerId = 48,
   kSamplerRandomInterval = 50,
+  kObservationPointId = 138,
+  kLineCardId = 141,
+  kMeteringProcessId = 143,
+  kTemplateId = 145,
+  kSelectionSequenceId = 301,
   kSelectorId = 302,
   kSamplingPacketInterval = 305,
   kSamplingPacketSpace = 306,
@@ -27,6 +34,11 @@ enum Element : std::uint16_t {
   kSectionOffset = 409,
   kSectionExportedOctets = 410,
 };
+
+// In the order of IpfixScope.
+constexpr std::array<Element, IpfixScope().size()> kScopeElements = {
+    kSelectorId,      kSelectionSequenceId, kTemplateId, kIngressInterface,
+    kEgressInterface, kObservationPointId,  kLineCardId, kMeteringProcessId};
 
 ByteSpan read_field(ByteReader& reader, std::size_t length) {
   if (length == kVariableLength) {
@@ -121,7 +133,10 @@ IpfixRecord IpfixRecord::read_from(ByteReader& reader, const IpfixTemplate& layo
         break;
       case kSamplerId:
       case kSelectorId:
-        record.selector_id = parse_unsigned(value);
+        record.scope[kSelectorScope] = parse_unsigned(value);
+        if (layout.is_options) {
+          record.selector_ids.push_back(parse_unsigned(value));
+        }
         break;
       case kSamplingInterval:
       case kSamplerRandomInterval:
@@ -139,6 +154,11 @@ IpfixRecord IpfixRecord::read_from(ByteReader& reader, const IpfixTemplate& layo
         sampling = {.selected = parse_float(value), .population = 1};
         break;
       default:
+        if (const auto* element = std::ranges::find(kScopeElements, field.element);
+            element != kScopeElements.end()) {
+          record.scope[static_cast<std::size_t>(element - kScopeElements.begin())] =
+              parse_unsigned(value);
+        }
         break;
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -25,6 +26,10 @@ struct IpfixTemplate {
   bool is_options = false;
 };
 
+// The values of the elements that tell which sampler a record belongs to.
+using IpfixScope = std::array<std::optional<std::uint64_t>, 8>;
+enum IpfixScopeIndex : std::uint8_t { kSelectorScope, kSelectionSequenceScope, kTemplateScope };
+
 struct IpfixRecord {
   // The result is meaningless if `reader` is then overrun.
   static IpfixRecord read_from(ByteReader& reader, const IpfixTemplate& layout);
@@ -32,8 +37,9 @@ struct IpfixRecord {
   std::optional<CapturedPacket> packet;
   // False if `packet` does not begin with its first header, or is a frame other than Ethernet.
   bool is_supported = true;
-  std::optional<std::uint64_t> selector_id;
-  std::uint32_t sampling_rate = 0;  // 0 if the record states none.
+  IpfixScope scope;
+  std::vector<std::uint64_t> selector_ids;  // Only of an options record.
+  std::uint32_t sampling_rate = 0;          // 0 if the record states none.
 };
 
 }  // namespace trafmat

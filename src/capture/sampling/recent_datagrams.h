@@ -1,7 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
+#include <cstdint>
+#include <optional>
 #include <queue>
 
 #include "common/bytes.h"
@@ -12,16 +14,18 @@ namespace trafmat {
 // exporter never sends equal ones, because each has a sequence number and a time.
 class RecentDatagrams {
  public:
-  // Returns false if `datagram` equals one of the last 65,536, which `may_repeat` can rule out.
-  bool record_datagram(ByteSpan datagram, bool may_repeat);
+  // If `datagram` equals one of the last 65,536 with the same `seed`, which `may_repeat` can rule
+  // out, returns the `exporter_index` that the original was recorded with.
+  std::optional<std::size_t> record_datagram(ByteSpan datagram, bool may_repeat,
+                                             std::size_t exporter_index, std::uint64_t seed = 0);
 
  private:
-  // Returns false if recent_hashes_ has `hash` already.
-  bool insert_hash(std::size_t hash);
+  std::optional<std::size_t> insert_hash(std::size_t hash, std::size_t exporter_index);
 
-  boost::unordered_flat_set<std::size_t> recent_hashes_;
-  std::queue<std::size_t> hash_order_;       // The elements of recent_hashes_, oldest first.
-  std::queue<std::size_t> deferred_hashes_;  // Newer ones, inserted before the next lookup.
+  boost::unordered_flat_map<std::size_t, std::size_t> recent_hashes_;  // To exporter indexes.
+  std::queue<std::size_t> hash_order_;  // The keys of recent_hashes_, oldest first.
+  // Newer elements, inserted before the next lookup.
+  std::queue<std::pair<std::size_t, std::size_t>> deferred_hashes_;
 };
 
 }  // namespace trafmat

@@ -11,6 +11,12 @@
 
 namespace trafmat {
 
+// The samples to decode of a datagram whose fragments do not arrive together.
+struct DatagramPart {
+  std::size_t decoded_bytes = 0;  // Samples that end within so many bytes were decoded before.
+  bool is_incomplete = false;     // The last, truncated sample may be completed later.
+};
+
 // Extracts sampled packets from the datagrams of any number of exporters, and finds the samples
 // that are missing. Performs no I/O.
 class SampleDecoder {
@@ -20,24 +26,42 @@ class SampleDecoder {
 
   virtual ~SampleDecoder() = default;
 
+  [[nodiscard]] virtual std::unique_ptr<SampleDecoder> clone() const = 0;
+
   // Appends a header and a sampling rate to `batch` for each sampled packet. Accepts arbitrary
-  // bytes. A copy of a recent datagram appends nothing.
-  virtual void decode_datagram(const UdpEndpoint& sender, ByteSpan datagram,
-                               HeaderBatch& batch) = 0;
+  // bytes. A copy of a recent datagram appends nothing. A sample whose rate is unknown is held, and
+  // appended by the datagram that states its rate.
+  void decode_datagram(const UdpEndpoint& sender, ByteSpan datagram, HeaderBatch& batch) {
+    decode_part(sender, datagram, {}, batch);
+  }
+  virtual void decode_part(const UdpEndpoint& sender, ByteSpan datagram, DatagramPart part,
+                           HeaderBatch& batch) = 0;
 
   // A gap in an exporter's sequence stays open for a while, because a late datagram may fill it.
   [[nodiscard]] bool has_open_gaps() const { return open_gap_count_ != 0; }
-  // Turns all open gaps into loss.
-  virtual void close_gaps() = 0;
+  // Returns an epoch that is above that of every open gap, and is that of the gaps that open next.
+  std::uint64_t advance_epoch() { return ++epoch_; }
+  // Turns the open gaps of the epochs before `end_epoch` into loss.
+  virtual void close_gaps(std::uint64_t end_epoch) = 0;
+  void close_gaps() { close_gaps(UINT64_MAX); }
+  // Closes all gaps, and turns the held samples into loss unless DecodeOptions::allows_unknown_rate
+  // appends them to the batch.
+  virtual void finish_input(HeaderBatch& /*batch*/) { close_gaps(); }
+  // Closes all gaps, and forgets sequence numbers and recent datagrams. Keeps templates and rates.
+  virtual void reset_sequences() = 0;
+
+  // Fails if samples were discarded because their rate is unknown, and no sample has had a rate.
+  [[nodiscard]] virtual Status check_sampling_rates() const { return {}; }
 
   [[nodiscard]] bool has_loss() const { return !loss_.is_empty(); }
   // Returns the loss since the previous call, in packets on the wire.
   [[nodiscard]] PacketLoss take_loss() { return std::exchange(loss_, {}); }
 
   [[nodiscard]] const SampleStatistics& get_statistics() const { return statistics_; }
+  void reset_statistics() { statistics_ = {.held_sample_count = statistics_.held_sample_count}; }
 
  protected:
-  // A datagram that is further behind means that its exporter restarted.
+  // A gap is closed after this many later datagrams.
   static constexpr std::uint32_t kMaxReorderDistance = 64;
   static constexpr std::size_t kMaxExporterCount = std::size_t{1} << 16;
 
@@ -49,10 +73,21 @@ class SampleDecoder {
     }
   }
 
+  // Counts a datagram that is no duplicate once, as malformed unless its last part is well formed.
+  void count_datagram(DatagramPart part, bool is_malformed) {
+    if (part.decoded_bytes == 0) {
+      ++statistics_.datagram_count;
+    } else if (statistics_.malformed_datagram_count != 0) {
+      --statistics_.malformed_datagram_count;
+    }
+    statistics_.malformed_datagram_count += is_malformed ? 1 : 0;
+  }
+
   RecentDatagrams recent_datagrams_;
   SampleStatistics statistics_;
   PacketLoss loss_;
   std::size_t open_gap_count_ = 0;
+  std::uint64_t epoch_ = 0;
 };
 
 [[nodiscard]] std::unique_ptr<SampleDecoder> make_sflow_decoder(const DecodeOptions& options);

@@ -1,9 +1,11 @@
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <map>
 
 #include "capture/decoding/packet_decoder.h"
 #include "capture/files/byte_reader.h"
+#include "capture/sampling/exporter_table.h"
 #include "capture/sampling/sample_decoder.h"
 #include "capture/sampling/sflow_stream.h"
 
@@ -85,11 +87,45 @@ struct FlowSampleHeader {
   std::uint64_t output = 0;
 };
 
+// The ports at which one switch samples the packets that enter.
+class IngressPorts {
+ public:
+  void record_ingress(std::uint64_t port, std::uint32_t rate) {
+    if (remaining_packets_.size() < kMaxPortCount || remaining_packets_.contains(port)) {
+      remaining_packets_[port] = kMaxMissedSampleCount * std::max(rate, 1U);
+    }
+  }
+
+  // Returns whether the packets that an egress sample stands for were also sampled at `input_port`.
+  bool record_egress(std::uint64_t input_port, std::uint32_t rate) {
+    const auto entry = remaining_packets_.find(input_port);
+    if (entry == remaining_packets_.end() || entry->second == 0) {
+      return false;
+    }
+    entry->second -= std::min<std::uint64_t>(entry->second, std::max(rate, 1U));
+    return true;
+  }
+
+ private:
+  static constexpr std::size_t kMaxPortCount = std::size_t{1} << 14;
+  // A port is no longer sampled once egress samples show that it should have sent this many. The
+  // margin allows for multicast, which leaves through many ports.
+  static constexpr std::uint64_t kMaxMissedSampleCount = 4096;
+
+  boost::unordered_flat_map<std::uint64_t, std::uint64_t> remaining_packets_;  // By port.
+};
+
 class SflowDecoder final : public SampleDecoder {
  public:
-  explicit SflowDecoder(const DecodeOptions& options) : options_(options) {}
+  explicit SflowDecoder(const DecodeOptions& options)
+      : decapsulates_(options.decapsulates), direction_(options.sflow_direction) {}
 
-  void decode_datagram(const UdpEndpoint& sender, ByteSpan datagram, HeaderBatch& batch) override {
+  [[nodiscard]] std::unique_ptr<SampleDecoder> clone() const override {
+    return std::make_unique<SflowDecoder>(*this);
+  }
+
+  void decode_part(const UdpEndpoint& sender, ByteSpan datagram, DatagramPart part,
+                   HeaderBatch& batch) override {
     ByteReader reader(datagram);
     const std::uint32_t version = reader.read_u32();
     const std::uint32_t address_type = reader.read_u32();
@@ -101,76 +137,97 @@ class SflowDecoder final : public SampleDecoder {
         as_string_view(reader.read_bytes(kAddressBytes[address_type] + kWordBytes));
     const std::uint32_t sequence = reader.read_u32();
     const std::uint32_t uptime_ms = reader.read_u32();
-    Agent* agent = reader.is_overrun() ? nullptr : find_agent(agent_id);
-    if (!recent_datagrams_.record_datagram(datagram,
-                                           agent == nullptr || sequence <= agent->max_sequence)) {
+    if (reader.is_overrun()) {
+      count_datagram(part, true);
+      return;
+    }
+    // The sender is part of the key, because switches that were given no agent address share one.
+    const std::optional<std::size_t> index =
+        exporters_.find_or_insert({std::string(agent_id), sender.address}, kMaxExporterCount);
+    if (check_duplicate(datagram, agent_id, sequence, index)) {
       ++statistics_.duplicate_datagram_count;
       return;
     }
-    ++statistics_.datagram_count;
-    SflowStream* stream = nullptr;
-    if (agent != nullptr) {
-      agent->max_sequence = std::max(agent->max_sequence, sequence);
-      stream = find_stream(*agent, sender.address);
+    Exporter untracked;
+    Exporter& exporter = index ? exporters_.get_states()[*index] : untracked;
+    if (!exporter.switch_index) {
+      exporter.switch_index = switches_.find_or_insert(
+          {std::string(agent_id.substr(0, kAddressBytes[address_type])), sender.address},
+          kMaxExporterCount);
     }
-    if (stream != nullptr) {
-      open_gap_count_ -= stream->has_open_gap() ? 1 : 0;
-      stream->track_datagram(sequence, uptime_ms);
+    SflowStream& stream = exporter.stream;
+    open_gap_count_ -= stream.has_open_gap() ? 1 : 0;
+    if (part.decoded_bytes <= datagram.size() - reader.get_remaining().size()) {
+      stream.track_datagram(sequence, uptime_ms, get_context());
+    } else {
+      stream.track_remainder(sequence);
     }
-    const bool is_well_formed = decode_samples(reader, stream, batch);
-    statistics_.malformed_datagram_count += is_well_formed ? 0 : 1;
-    if (stream != nullptr) {
-      if (!is_well_formed) {
-        stream->track_damage();
-      }
-      open_gap_count_ += stream->has_open_gap() ? 1 : 0;
+    const std::uint8_t* decoded_end = datagram.data() + part.decoded_bytes;
+    const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
+      return (format != kFlowSample && format != kExpandedFlowSample) ||
+             (part.is_incomplete && reader.is_overrun()) ||
+             sample.data() + sample.size() <= decoded_end ||
+             decode_flow_sample(sample, format == kExpandedFlowSample, exporter, batch);
+    });
+    count_datagram(part, !is_well_formed);
+    if (!is_well_formed) {
+      stream.track_damage(sequence, get_context());
+    }
+    open_gap_count_ += index && stream.has_open_gap() ? 1 : 0;
+  }
+
+  void close_gaps(std::uint64_t end_epoch) override {
+    for (Exporter& exporter : exporters_.get_states()) {
+      close_stream_gaps(exporter.stream, end_epoch);
     }
   }
 
-  void close_gaps() override {
-    for (auto& [id, agent] : agents_) {
-      for (auto& [sender, stream] : agent.streams) {
-        stream.close_gap();
-      }
-    }
-    open_gap_count_ = 0;
+  void reset_sequences() override {
+    close_gaps(UINT64_MAX);
+    exporters_ = {};
+    recent_datagrams_ = {};
   }
 
  private:
-  struct Agent {
-    std::uint32_t max_sequence = 0;  // Includes the time before any restart.
-    // By sender, because switches that were given no agent address share one.
-    std::map<IpAddress, SflowStream> streams;
+  // One sub-agent.
+  struct Exporter {
+    SflowStream stream;
+    std::optional<std::size_t> switch_index;
   };
 
-  // The next two return null once there are too many exporters to follow.
-  Agent* find_agent(std::string_view id) {
-    if (const auto entry = agents_.find(id); entry != agents_.end()) {
-      return &entry->second;
+  SflowStream::Context get_context() { return {statistics_, loss_, epoch_}; }
+
+  void close_stream_gaps(SflowStream& stream, std::uint64_t end_epoch) {
+    if (stream.has_open_gap()) {
+      stream.close_gaps(end_epoch, loss_);
+      open_gap_count_ -= stream.has_open_gap() ? 0 : 1;
     }
-    return agents_.size() < kMaxExporterCount ? &agents_[std::string(id)] : nullptr;
   }
 
-  SflowStream* find_stream(Agent& agent, const IpAddress& sender) {
-    if (const auto entry = agent.streams.find(sender); entry != agent.streams.end()) {
-      return &entry->second;
+  // Returns whether `datagram` is a copy. If another sender delivered the original, both are relays
+  // of one exporter, and share its state from now on.
+  bool check_duplicate(ByteSpan datagram, std::string_view agent_id, std::uint32_t sequence,
+                       std::optional<std::size_t> index) {
+    auto entry = max_sequences_.find(agent_id);
+    if (entry == max_sequences_.end() && index) {
+      entry = max_sequences_.emplace(agent_id, 0).first;
     }
-    if (stream_count_ == kMaxExporterCount) {
-      return nullptr;
+    const bool may_repeat = entry == max_sequences_.end() || sequence <= entry->second;
+    if (!may_repeat) {
+      entry->second = sequence;
     }
-    ++stream_count_;
-    return &agent.streams.try_emplace(sender, statistics_, loss_).first->second;
+    const std::optional<std::size_t> original =
+        recent_datagrams_.record_datagram(datagram, may_repeat, index.value_or(SIZE_MAX));
+    if (index && original && *original != SIZE_MAX &&
+        exporters_.resolve_index(*original) != *index) {
+      close_stream_gaps(exporters_.get_states()[*index].stream, UINT64_MAX);
+      exporters_.replace_state(*index, exporters_.resolve_index(*original));
+    }
+    return original.has_value();
   }
 
-  // The next three return whether their bytes are well formed.
-  bool decode_samples(ByteReader reader, SflowStream* stream, HeaderBatch& batch) {
-    return visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
-      return (format != kFlowSample && format != kExpandedFlowSample) ||
-             decode_flow_sample(sample, format == kExpandedFlowSample, stream, batch);
-    });
-  }
-
-  bool decode_flow_sample(ByteSpan bytes, bool is_expanded, SflowStream* stream,
+  // The next two return whether their bytes are well formed.
+  bool decode_flow_sample(ByteSpan bytes, bool is_expanded, Exporter& exporter,
                           HeaderBatch& batch) {
     ByteReader reader(bytes);
     FlowSampleHeader sample = is_expanded ? FlowSampleHeader::read_expanded(reader)
@@ -178,7 +235,7 @@ class SflowDecoder final : public SampleDecoder {
     if (reader.is_overrun()) {
       return false;
     }
-    const bool is_counted = check_direction(sample, stream);
+    const bool is_counted = check_direction(sample, exporter);
     const std::uint32_t weight = is_counted ? std::max(sample.sampling_rate, 1U) : 0;
     bool is_well_formed = true;
     if (is_counted) [[likely]] {
@@ -195,10 +252,8 @@ class SflowDecoder final : public SampleDecoder {
     } else {
       ++statistics_.other_direction_sample_count;
     }
-    if (stream != nullptr) {
-      sample.counters.weight = weight;
-      stream->track_sample(sample.counters, sample.is_ingress());
-    }
+    sample.counters.weight = weight;
+    exporter.stream.track_sample(sample.counters, get_context());
     return is_well_formed;
   }
 
@@ -220,7 +275,7 @@ class SflowDecoder final : public SampleDecoder {
           append_header(link_layer
                             ? decode_packet({*link_layer, header,
                                              frame_bytes - std::min(stripped_bytes, frame_bytes)},
-                                            options_.decapsulates)
+                                            decapsulates_)
                             : NetworkPacket{HeaderStatus::kUnsupportedEncapsulation}.get_header());
         }
       } else if (format == kIpv4Record) {
@@ -239,20 +294,23 @@ class SflowDecoder final : public SampleDecoder {
   }
 
   // Returns whether the sample counts.
-  bool check_direction(const FlowSampleHeader& sample, const SflowStream* stream) {
-    if (options_.sflow_direction == SflowDirection::kUnspecified && !sample.is_egress())
-        [[likely]] {
-      return true;
-    }
+  bool check_direction(const FlowSampleHeader& sample, const Exporter& exporter) {
     if (sample.is_ingress() == sample.is_egress()) {
       return true;  // The sample does not show its direction.
     }
-    const bool is_repeated =
-        sample.is_egress() && stream != nullptr && stream->has_sampled_ingress(sample.input);
-    switch (options_.sflow_direction) {
+    bool is_repeated = false;
+    if (exporter.switch_index) {
+      IngressPorts& ports = switches_.get_states()[*exporter.switch_index];
+      if (sample.is_ingress()) {
+        ports.record_ingress(sample.input, sample.sampling_rate);
+      } else {
+        is_repeated = ports.record_egress(sample.input, sample.sampling_rate);
+      }
+    }
+    switch (direction_) {
       case SflowDirection::kUnspecified:
         statistics_.ambiguous_sample_count += is_repeated ? 1 : 0;
-        break;
+        [[fallthrough]];
       case SflowDirection::kOnce:
         return !is_repeated;
       case SflowDirection::kIngress:
@@ -265,9 +323,13 @@ class SflowDecoder final : public SampleDecoder {
     return true;
   }
 
-  DecodeOptions options_;
-  std::map<std::string, Agent, std::less<>> agents_;  // By agent address and sub-agent id.
-  std::size_t stream_count_ = 0;
+  bool decapsulates_;
+  SflowDirection direction_;
+  // By agent address and sub-agent id. Includes the time before any restart.
+  std::map<std::string, std::uint32_t, std::less<>> max_sequences_;
+  ExporterTable<std::pair<std::string, IpAddress>, Exporter> exporters_;  // Also by sender.
+  ExporterTable<std::pair<std::string, IpAddress>, IngressPorts>
+      switches_;  // Without sub-agent id.
 };
 
 }  // namespace

@@ -1,129 +1,189 @@
 #include "capture/sampling/sflow_stream.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace trafmat {
 namespace {
 
 constexpr std::int32_t kMaxReorderDistance = 64;  // The size of received_mask_.
 constexpr std::uint32_t kMaxReorderMilliseconds = 1000;
+// A lower uptime has wrapped around if that makes it at most this much later.
+constexpr std::uint32_t kMaxWrappingMilliseconds = 24 * 3600 * 1000;
 constexpr std::size_t kMaxSourceCount = std::size_t{1} << 14;
+constexpr std::size_t kMaxLostGapCount = 64;
+constexpr std::size_t kMaxSampleGapCount = 4096;
 constexpr std::uint64_t kMaxSamplesPerDatagram = 2048;
 
 }  // namespace
 
-void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms) {
+template <typename Predicate>
+void SflowStream::close_leading_gaps(Predicate is_expired, PacketLoss& loss) {
+  // A gap of samples opens no earlier than the gaps of datagrams that explain it.
+  for (; !datagram_gaps_.empty() && is_expired(datagram_gaps_.front());
+       datagram_gaps_.erase(datagram_gaps_.begin())) {
+    close_datagram_gap(datagram_gaps_.front(), loss);
+  }
+  auto gap = sample_gaps_.begin();
+  for (; gap != sample_gaps_.end() && (datagram_gaps_.empty() || is_expired(*gap)); ++gap) {
+    close_sample_gap(*gap, loss);
+  }
+  sample_gaps_.erase(sample_gaps_.begin(), gap);
+}
+
+void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms,
+                                 const Context& context) {
   const auto distance = static_cast<std::int32_t>(sequence - sequence_);
-  is_late_ = received_mask_ != 0 && distance < 0 && distance > -kMaxReorderDistance &&
-             (received_mask_ >> -distance & 1) == 0;
+  const auto has_datagram = [&](const Gap& gap) {
+    return gap.contains_sequence(sequence) && uptime_ms <= gap.uptime_ms &&
+           gap.uptime_ms - uptime_ms <= kMaxReorderMilliseconds;
+  };
+  is_late_ =
+      received_mask_ != 0 && distance < 0 &&
+      (distance > -kMaxReorderDistance ? (received_mask_ >> -distance & 1) == 0
+                                       : std::ranges::any_of(datagram_gaps_, has_datagram) ||
+                                             std::ranges::any_of(lost_datagrams_, has_datagram));
   if (is_late_) {
-    ++statistics_.late_datagram_count;
-    received_mask_ |= std::uint64_t{1} << -distance;
-    if (gap_ && gap_->datagram_count != 0) {
-      --gap_->datagram_count;
-    }
+    ++context.statistics.late_datagram_count;
+    received_mask_ |= distance > -kMaxReorderDistance ? std::uint64_t{1} << -distance : 0;
+    fill_gap(datagram_gaps_, 0, sequence);
     return;
   }
   const bool has_restarted = received_mask_ == 0 || distance <= 0 ||
-                             (distance > kMaxReorderDistance && uptime_ms < uptime_ms_);
-  if (gap_ && (has_restarted || sequence_ - gap_->sequence >= kMaxReorderDistance ||
-               uptime_ms_ - gap_->uptime_ms >= kMaxReorderMilliseconds)) {
-    close_gap();
-  }
-  sequence_ = sequence;
+                             (distance > kMaxReorderDistance && uptime_ms < uptime_ms_ &&
+                              uptime_ms - uptime_ms_ > kMaxWrappingMilliseconds);
+  close_leading_gaps(
+      [&](const Gap& gap) {
+        return has_restarted || sequence_ - gap.datagram_sequence >= kMaxReorderDistance ||
+               uptime_ms_ - gap.uptime_ms >= kMaxReorderMilliseconds;
+      },
+      context.loss);
+  const std::uint32_t expected = std::exchange(sequence_, sequence) + 1;
   uptime_ms_ = uptime_ms;
   if (has_restarted) {
     received_mask_ = 1;
     sources_.clear();
-    recent_sources_ = {};
+    lost_datagrams_.clear();
     return;
   }
   received_mask_ = (distance < kMaxReorderDistance ? received_mask_ << distance : 0) | 1;
-  if (distance > 1) {
-    ++statistics_.sequence_gap_count;
-    statistics_.missing_count += static_cast<std::uint64_t>(distance - 1);
-    open_gap(static_cast<std::uint64_t>(distance - 1));
+  if (sequence != expected) {
+    ++context.statistics.sequence_gap_count;
+    context.statistics.missing_count += sequence - expected;
+    open_datagram_gap(expected, sequence - expected, context.epoch);
   }
 }
 
-void SflowStream::track_any_sample(FlowSampleCounters sample, bool is_ingress) {
+void SflowStream::track_remainder(std::uint32_t sequence) {
+  is_late_ = sequence != sequence_;
+  fill_gap(datagram_gaps_, 0, sequence);
+}
+
+void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& context) {
   const auto entry = sources_.find(sample.source_id);
   if (entry == sources_.end()) [[unlikely]] {
     if (sources_.size() < kMaxSourceCount) {
-      sources_[sample.source_id] = {sample.source_id,       sample.sequence, sample.drop_count,
-                                    absent_datagram_count_, false,           is_ingress};
+      sources_[sample.source_id] = {.sequence = sample.sequence,
+                                    .drop_count = sample.drop_count,
+                                    .absent_datagram_count = absent_datagram_count_,
+                                    .has_counted_samples = sample.weight != 0,
+                                    .has_excluded_samples = sample.weight == 0};
     }
     return;
   }
   Source& source = entry->second;
-  recent_sources_[sample.source_id % recent_sources_.size()] = &source;
-  source.has_ingress |= is_ingress;
+  (sample.weight != 0 ? source.has_counted_samples : source.has_excluded_samples) = true;
+  const bool is_uniform = source.has_counted_samples != source.has_excluded_samples;
   if (is_late_ && static_cast<std::int32_t>(sample.sequence - source.sequence) <= 0) [[unlikely]] {
-    if (gap_) {
-      gap_->packet_count -= std::min<std::uint64_t>(gap_->packet_count, sample.weight);
-    }
+    fill_gap(sample_gaps_, sample.source_id, sample.sequence);
     return;
   }
-  track_sample_sequence(source, sample);
+  const std::uint32_t expected = std::exchange(source.sequence, sample.sequence) + 1;
+  const std::uint64_t absent_begin = source.absent_datagram_count;
+  // Other absent datagrams can follow a late one.
+  source.absent_datagram_count = is_late_ ? absent_begin : absent_datagram_count_;
+  if (sample.sequence != expected) [[unlikely]] {
+    const std::uint64_t absent_count = absent_datagram_count_ - absent_begin;
+    if (absent_count == 0) {
+      source.is_irregular |= !has_open_gap();
+    } else if (source.has_counted_samples) {
+      Gap gap = make_gap(expected, sample.sequence - expected, absent_begin, context.epoch);
+      gap.source_id = sample.source_id;
+      gap.weight = sample.weight;
+      gap.is_measurable =
+          is_uniform && !source.is_irregular && gap.size <= absent_count * kMaxSamplesPerDatagram;
+      if (datagram_gaps_.empty() && !is_late_) {
+        close_sample_gap(gap, context.loss);
+      } else if (sample_gaps_.size() < kMaxSampleGapCount) {
+        sample_gaps_.push_back(gap);
+      } else {
+        ++context.loss.unknown_loss_count;
+      }
+    }
+  }
   // The counter decreases if the agent resets it.
   const auto drop_count = static_cast<std::int32_t>(
       sample.drop_count - std::exchange(source.drop_count, sample.drop_count));
   if (drop_count > 0) [[unlikely]] {
-    statistics_.dropped_sample_count += static_cast<std::uint64_t>(drop_count);
-    loss_.packet_count += static_cast<std::uint64_t>(drop_count) * sample.weight;
+    context.statistics.dropped_sample_count += static_cast<std::uint64_t>(drop_count);
+    context.loss += is_uniform ? PacketLoss{static_cast<std::uint64_t>(drop_count) * sample.weight}
+                               : PacketLoss{.unknown_loss_count = 1};
   }
 }
 
-void SflowStream::track_sample_sequence(Source& source, const FlowSampleCounters& sample) {
-  const std::uint32_t skipped_count =
-      sample.sequence - std::exchange(source.sequence, sample.sequence) - 1;
-  const std::uint64_t absent_count =
-      absent_datagram_count_ - std::exchange(source.absent_datagram_count, absent_datagram_count_);
-  if (absent_count == 0) [[likely]] {
-    source.is_irregular |= skipped_count != 0 && !gap_;
-  } else if (source.is_irregular || skipped_count > absent_count * kMaxSamplesPerDatagram) {
-    return;
-  }
-  if (skipped_count == 0) [[likely]] {
-    if (gap_ && absent_count != 0) {
-      ++gap_->intact_source_count;
-    }
-  } else if (absent_count != 0) {
-    (gap_ ? gap_->packet_count : loss_.packet_count) +=
-        std::uint64_t{skipped_count} * sample.weight;
-  }
-}
-
-void SflowStream::track_damage() {
+void SflowStream::track_damage(std::uint32_t sequence, const Context& context) {
   // Sources of the damaged datagram itself may have lost their later samples.
-  open_gap(1);
+  open_datagram_gap(sequence, 1, context.epoch);
 }
 
-bool SflowStream::has_sampled_ingress(std::uint64_t source_id) const {
-  const auto entry = sources_.find(source_id);
-  return entry != sources_.end() && entry->second.has_ingress;
+void SflowStream::close_gaps(std::uint64_t end_epoch, PacketLoss& loss) {
+  close_leading_gaps([&](const Gap& gap) { return gap.epoch < end_epoch; }, loss);
 }
 
-void SflowStream::close_gap() {
-  if (!gap_) {
-    return;
+SflowStream::Gap SflowStream::make_gap(std::uint32_t first_sequence, std::uint32_t size,
+                                       std::uint64_t absent_begin, std::uint64_t epoch) const {
+  return {first_sequence,         size,      size,       absent_begin,
+          absent_datagram_count_, sequence_, uptime_ms_, epoch};
+}
+
+void SflowStream::open_datagram_gap(std::uint32_t first_sequence, std::uint32_t size,
+                                    std::uint64_t epoch) {
+  absent_datagram_count_ += size;
+  datagram_gaps_.push_back(make_gap(first_sequence, size, absent_datagram_count_ - size, epoch));
+}
+
+void SflowStream::fill_gap(std::vector<Gap>& gaps, std::uint64_t source_id,
+                           std::uint32_t sequence) {
+  const auto gap = std::ranges::find_if(gaps, [&](const Gap& other) {
+    return other.source_id == source_id && other.contains_sequence(sequence);
+  });
+  if (gap != gaps.end() && --gap->missing_count == 0) {
+    gaps.erase(gap);
   }
-  loss_.packet_count += gap_->packet_count;
+}
+
+void SflowStream::close_datagram_gap(const Gap& gap, PacketLoss& loss) {
+  const bool is_measured = std::ranges::any_of(sample_gaps_, [&](const Gap& samples) {
+    return samples.absent_begin < gap.absent_end && samples.absent_end >= gap.absent_end;
+  });
   // The datagrams had only counters if every source has shown that it lost no sample.
-  if (gap_->datagram_count != 0 && gap_->packet_count == 0 &&
-      gap_->intact_source_count < sources_.size()) {
-    ++loss_.unknown_loss_count;
+  if (!is_measured && std::ranges::any_of(sources_, [&](const auto& entry) {
+        return entry.second.absent_datagram_count < gap.absent_end;
+      })) {
+    ++loss.unknown_loss_count;
   }
-  gap_.reset();
+  if (lost_datagrams_.size() == kMaxLostGapCount) {
+    lost_datagrams_.erase(lost_datagrams_.begin());
+  }
+  lost_datagrams_.push_back(gap);
 }
 
-void SflowStream::open_gap(std::uint64_t datagram_count) {
-  if (!gap_) {
-    gap_ = Gap{.sequence = sequence_, .uptime_ms = uptime_ms_};
+void SflowStream::close_sample_gap(const Gap& gap, PacketLoss& loss) const {
+  if (lost_datagrams_.empty() || lost_datagrams_.back().absent_end <= gap.absent_begin) {
+    return;  // Every datagram has arrived, so the source's sequence is irregular.
   }
-  gap_->datagram_count += datagram_count;
-  gap_->intact_source_count = 0;
-  absent_datagram_count_ += datagram_count;
+  loss += gap.is_measurable ? PacketLoss{std::uint64_t{gap.missing_count} * gap.weight}
+                            : PacketLoss{.unknown_loss_count = 1};
 }
 
 }  // namespace trafmat

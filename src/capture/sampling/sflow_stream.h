@@ -1,9 +1,8 @@
 #pragma once
 
-#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <optional>
-#include <unordered_map>
+#include <vector>
 
 #include "capture/header_source.h"
 
@@ -22,75 +21,80 @@ struct FlowSampleCounters {
 // is missing, and those of each data source's samples show how many packets.
 class SflowStream {
  public:
-  // Adds to `statistics` and `loss`, which must outlive this object.
-  SflowStream(SampleStatistics& statistics, PacketLoss& loss)
-      : statistics_(statistics), loss_(loss) {}
+  struct Context {
+    SampleStatistics& statistics;
+    PacketLoss& loss;
+    std::uint64_t epoch;  // Of the gaps that open.
+  };
 
-  SflowStream(const SflowStream&) = delete;
-  SflowStream& operator=(const SflowStream&) = delete;
+  // Call one of these two before a datagram's samples. The second is for the rest of a datagram
+  // that was tracked as damaged.
+  void track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms, const Context& context);
+  void track_remainder(std::uint32_t sequence);
+  void track_sample(const FlowSampleCounters& sample, const Context& context);
+  // Call it if the datagram with `sequence` may have had more samples than were tracked.
+  void track_damage(std::uint32_t sequence, const Context& context);
 
-  // Call it before the datagram's samples.
-  void track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms);
-  [[gnu::always_inline]] void track_sample(const FlowSampleCounters& sample, bool is_ingress) {
-    // The fast path: a recent source, with nothing absent, late or dropped since its last sample.
-    Source* source = recent_sources_[sample.source_id % recent_sources_.size()];
-    if (source == nullptr || source->id != sample.source_id || is_late_ ||
-        source->absent_datagram_count != absent_datagram_count_ ||
-        source->drop_count != sample.drop_count) [[unlikely]] {
-      track_any_sample(sample, is_ingress);
-      return;
-    }
-    if (sample.sequence != source->sequence + 1 && !gap_) [[unlikely]] {
-      source->is_irregular = true;
-    }
-    source->sequence = sample.sequence;
-    if (is_ingress) {
-      source->has_ingress = true;
-    }
+  [[nodiscard]] bool has_open_gap() const {
+    return !datagram_gaps_.empty() || !sample_gaps_.empty();
   }
-  // Call it if the last datagram may have had more samples than were tracked.
-  void track_damage();
-
-  [[nodiscard]] bool has_sampled_ingress(std::uint64_t source_id) const;
-
-  [[nodiscard]] bool has_open_gap() const { return gap_.has_value(); }
-  void close_gap();
+  // Closes those of the epochs before `end_epoch`.
+  void close_gaps(std::uint64_t end_epoch, PacketLoss& loss);
 
  private:
   struct Source {
-    std::uint64_t id = 0;
     std::uint32_t sequence = 0;
     std::uint32_t drop_count = 0;
     std::uint64_t absent_datagram_count = 0;  // That of the stream at this source's last sample.
     // Its sequence has jumped although no datagram was absent, so it cannot measure a loss.
     bool is_irregular = false;
-    bool has_ingress = false;
+    // If it has both, the number of its missing samples that would count is unknown.
+    bool has_counted_samples = false;
+    bool has_excluded_samples = false;
   };
 
-  // Absent datagrams, from the first until it is too late for them to arrive.
+  // A range of sequence numbers, of datagrams or of one source's samples, that may still arrive.
   struct Gap {
-    std::uint32_t sequence = 0;
+    [[nodiscard]] bool contains_sequence(std::uint32_t value) const {
+      return value - first_sequence < size;
+    }
+
+    std::uint32_t first_sequence = 0;
+    std::uint32_t size = 0;
+    std::uint32_t missing_count = 0;
+    // The values of absent_datagram_count_ before and after the datagrams that it concerns.
+    std::uint64_t absent_begin = 0;
+    std::uint64_t absent_end = 0;
+    // When it opened.
+    std::uint32_t datagram_sequence = 0;
     std::uint32_t uptime_ms = 0;
-    std::uint64_t datagram_count = 0;
-    std::uint64_t packet_count = 0;
-    std::size_t intact_source_count = 0;  // Sources that have shown that they lost no sample.
+    std::uint64_t epoch = 0;
+    // Only of samples.
+    std::uint64_t source_id = 0;
+    std::uint32_t weight = 0;
+    bool is_measurable = true;
   };
 
-  void open_gap(std::uint64_t datagram_count);
-  void track_any_sample(FlowSampleCounters sample, bool is_ingress);
-  void track_sample_sequence(Source& source, const FlowSampleCounters& sample);
+  [[nodiscard]] Gap make_gap(std::uint32_t first_sequence, std::uint32_t size,
+                             std::uint64_t absent_begin, std::uint64_t epoch) const;
+  void open_datagram_gap(std::uint32_t first_sequence, std::uint32_t size, std::uint64_t epoch);
+  static void fill_gap(std::vector<Gap>& gaps, std::uint64_t source_id, std::uint32_t sequence);
+  template <typename Predicate>
+  void close_leading_gaps(Predicate is_expired, PacketLoss& loss);
+  void close_datagram_gap(const Gap& gap, PacketLoss& loss);
+  void close_sample_gap(const Gap& gap, PacketLoss& loss) const;
 
-  SampleStatistics& statistics_;
-  PacketLoss& loss_;
   // Of the newest datagram that was not late.
   std::uint32_t sequence_ = 0;
   std::uint32_t uptime_ms_ = 0;
   std::uint64_t received_mask_ = 0;          // Bit i is set if sequence_ - i has arrived.
   bool is_late_ = false;                     // Describes the current datagram.
   std::uint64_t absent_datagram_count_ = 0;  // Skipped or damaged ones. Never decreases.
-  std::optional<Gap> gap_;
-  std::unordered_map<std::uint64_t, Source> sources_;
-  std::array<Source*, 64> recent_sources_{};  // A direct-mapped cache of sources_.
+  // Each is oldest first.
+  std::vector<Gap> datagram_gaps_;
+  std::vector<Gap> sample_gaps_;
+  std::vector<Gap> lost_datagrams_;  // The newest closed gaps.
+  boost::unordered_flat_map<std::uint64_t, Source> sources_;
 };
 
 }  // namespace trafmat

@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
+#include <cstdio>
 #include <utility>
 
 #include "common/clock.h"
@@ -52,11 +53,27 @@ class UdpListener final : public BatchSource {
 
   Result<std::span<const PacketHeader>> read_headers() override {
     batch_.clear_headers();
-    while (batch_.headers.empty() && !is_at_end_) {
-      TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(socket_.get(), stop_));
-      is_at_end_ = !is_readable;
+    if (const auto sample = std::exchange(retained_sample_, std::nullopt)) {
+      batch_.headers.push_back(sample->first);
+      batch_.sampling_rates.push_back(sample->second);
+    }
+    // A loss is delivered with a header, so the last one is retained while a gap is open.
+    while (!is_at_end_ && batch_.headers.size() <= (decoder_->has_open_gaps() ? 1U : 0U)) {
+      if (decoder_->has_open_gaps()) {
+        is_at_end_ = stop_;
+      } else {
+        TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(socket_.get(), stop_));
+        is_at_end_ = !is_readable;
+      }
       TRAFMAT_TRY(receive_datagrams(is_at_end_ ? kMaxQueuedDatagramCount : kMaxDatagramsPerRead));
       TRAFMAT_TRY(measure_loss());
+      TRAFMAT_TRY(decoder_->check_sampling_rates());
+      warn_of_held_samples();
+    }
+    if (decoder_->has_open_gaps()) {
+      retained_sample_.emplace(batch_.headers.back(), batch_.sampling_rates.back());
+      batch_.headers.pop_back();
+      batch_.sampling_rates.pop_back();
     }
     return batch_.headers;
   }
@@ -100,6 +117,8 @@ class UdpListener final : public BatchSource {
       return drop_count - measured_drop_count_ >
              decoder_->get_statistics().missing_count - measured_missing_count_;
     };
+    // A gap that opens during the wait gets its own timeout in the next call.
+    const std::uint64_t epoch = decoder_->advance_epoch();
     const TimePoint deadline = Clock::now() + kGapTimeout;
     while (!is_at_end_ && (decoder_->has_open_gaps() || has_unmeasured_drops()) &&
            Clock::now() < deadline) {
@@ -107,8 +126,10 @@ class UdpListener final : public BatchSource {
       poll(&request, 1, static_cast<int>(kGapTimeout.count() / 10));
       TRAFMAT_TRY(receive_datagrams(kMaxDatagramsPerRead));
     }
-    if (decoder_->has_open_gaps()) {
-      decoder_->close_gaps();
+    if (is_at_end_) {
+      decoder_->finish_input(batch_);
+    } else if (decoder_->has_open_gaps()) {
+      decoder_->close_gaps(epoch);
     }
     if (drop_count != measured_drop_count_) {
       batch_.loss.unknown_loss_count += has_unmeasured_drops() ? 1 : 0;
@@ -117,6 +138,18 @@ class UdpListener final : public BatchSource {
     }
     batch_.loss += decoder_->take_loss();
     return {};
+  }
+
+  // No read returns while all samples are held, so the caller cannot report that.
+  void warn_of_held_samples() {
+    const SampleStatistics& statistics = decoder_->get_statistics();
+    if (statistics.held_sample_count != 0 && statistics.max_sampling_rate == 0 &&
+        !std::exchange(has_warned_, true)) {
+      std::ignore = std::fputs(
+          "warning: IPFIX records wait for their exporter to state a sampling rate; if it states "
+          "none, give it with --ipfix-sampling-rate\n",
+          stderr);
+    }
   }
 
   [[nodiscard]] std::uint64_t read_drop_count() const {
@@ -132,6 +165,8 @@ class UdpListener final : public BatchSource {
   const StopFlag& stop_;
   bool is_at_end_ = false;
   bool is_drained_ = false;
+  bool has_warned_ = false;
+  std::optional<std::pair<PacketHeader, std::uint32_t>> retained_sample_;  // With its rate.
   std::uint64_t refused_count_ = 0;
   // The socket's drops and the decoder's missing datagrams when the two were last compared.
   std::uint64_t measured_drop_count_ = 0;

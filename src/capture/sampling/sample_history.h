@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "capture/sampling/fragment_reassembler.h"
+#include "capture/sampling/sample_decoder.h"
+
+namespace trafmat {
+
+// What a capture of sFlow or IPFIX has shown of its exporters so far.
+struct SampleCaptureState {
+  [[nodiscard]] SampleCaptureState clone() const {
+    return {decoder->clone(), reassembler, initial_batch, first_time, last_time};
+  }
+
+  std::unique_ptr<SampleDecoder> decoder;
+  FragmentReassembler reassembler;
+  HeaderBatch
+      initial_batch;  // What the previous capture left open, if this one does not follow it.
+  // Of the packets of the current capture.
+  CaptureTime first_time = 0;
+  CaptureTime last_time = 0;
+};
+
+// Passes the exporters' templates, rates and sequence numbers from each capture to the next one of
+// a rotation. A recent capture that is read again begins with the same state as before, so that it
+// gives the same headers. Not thread-safe.
+class SampleHistory {
+ public:
+  // Returns the state for the capture that begins with `first_packet`. That is `empty_state` if
+  // the capture is older than the previous one.
+  [[nodiscard]] SampleCaptureState begin_capture(const CapturedPacket& first_packet,
+                                                 SampleCaptureState empty_state);
+
+  // Records the state at the end of the capture with the key of get_capture_key().
+  void finish_capture(const std::string& key, const SampleCaptureState& state);
+
+  // Adds to `batch` what the newest capture left open. Call it if no capture follows.
+  void finish_input(HeaderBatch& batch);
+
+  [[nodiscard]] static std::string get_capture_key(const CapturedPacket& first_packet);
+
+ private:
+  struct Capture {
+    std::string key;
+    SampleCaptureState initial_state;
+  };
+
+  std::deque<Capture> captures_;    // The most recent ones, oldest first.
+  SampleCaptureState final_state_;  // Of the newest one, or its initial state until it ends.
+  bool has_newest_ended_ = false;
+  CaptureTime max_time_ = 0;  // Of all captures.
+};
+
+}  // namespace trafmat
