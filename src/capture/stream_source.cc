@@ -41,7 +41,7 @@ Result<const CompressionFormat*> detect_compression(InputBuffer& input, InputFor
   return is_compressed_content(input.get_bytes()) ? compression : nullptr;
 }
 
-Status check_hdr_input(InputBuffer& input) {
+Status check_hdr_input(InputBuffer& input, bool has_compression_suffix) {
   TRAFMAT_TRY(input.read_at_least(sizeof(PacketHeader)));
   if (has_foreign_signature(input.get_bytes())) {
     TRAFMAT_TRY(input.read_at_least(kProbeBytes));
@@ -51,7 +51,8 @@ Status check_hdr_input(InputBuffer& input) {
   if (input.get_bytes().size() < kMinCheckedBytes) {
     return {};
   }
-  if (const Status status = check_hdr_content(input.get_bytes()); !status.ok()) {
+  if (const Status status = check_hdr_content(input.get_bytes(), has_compression_suffix);
+      !status.ok()) {
     return make_error(status.error().code, "{}; check the file name and --input-format",
                       status.error().message);
   }
@@ -74,7 +75,8 @@ Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSou
   // A capture program creates its next file before it writes the header. An empty pipe means that
   // the program failed.
   if (format == InputFormat::kHdr || (!has_bytes && input.get_statistics().progress)) {
-    TRAFMAT_TRY(check_hdr_input(input));
+    TRAFMAT_TRY(check_hdr_input(
+        input, compression == nullptr && find_compression_by_suffix(file_name) != nullptr));
     return std::make_unique<HdrSource>(std::move(input));
   }
   return make_capture_source(std::move(input), format, options);

@@ -147,6 +147,47 @@ TEST(StreamSourceTest, MergedPacketIsSplitByTheMtuOrReportedAsUnknownLoss) {
             PacketLoss{});
 }
 
+TEST(StreamSourceTest, MergedPacketInATunnelSharesTheMtuWithItsHeaders) {
+  const auto make_file = [](std::uint16_t checksum) {
+    return make_pcap_file({make_ipv4_packet(7, 8, 4, make_tcp_frame(2896, checksum).substr(14))},
+                          101);
+  };
+  const std::string file = make_file(1 + 2 + 6 + 32 + 2896);
+  for (const bool decapsulates : {false, true}) {
+    EXPECT_EQ(decode_input(file, InputFormat::kPcap, {decapsulates, 1500}).headers.size(), 3U);
+    EXPECT_EQ(decode_input(file, InputFormat::kPcap, DecodeOptions{decapsulates}).total_loss,
+              (PacketLoss{0, 1}));
+  }
+  // A mirrored packet has its final checksum.
+  EXPECT_EQ(decode_input(make_file(0), InputFormat::kPcap, {true, 2948}).headers.size(), 1U);
+}
+
+TEST(StreamSourceTest, ImpossiblePcapRecordIsAnError) {
+  const std::string packet = make_ipv4_frame(1, 2);
+  const std::string file = make_pcap_file({packet});
+  for (const std::string& record : {std::string(16, 0), encode_u32({1 << 30, 0, 50'000, 34}),
+                                    encode_u32({1 << 30, 1 << 30, 34, 34}) + packet}) {
+    const DecodedInput input = decode_input(file + record, InputFormat::kPcap);
+    EXPECT_EQ(input.headers.size(), 1U);
+    EXPECT_FALSE(input.status.ok());
+  }
+  // A step of the clock, and a writer that leaves out the original length.
+  EXPECT_OK(decode_input(file + encode_u32({1 << 30, 0, 34, 34}) + packet +
+                             encode_u32({1 << 30, 0, 34, 0}) + packet,
+                         InputFormat::kPcap)
+                .status);
+}
+
+TEST(StreamSourceTest, ArchiveOrUnsupportedCompressionIsNoHdrStream) {
+  const std::string noise(900, '\x77');
+  const std::string zeros(900, 0);
+  EXPECT_FALSE(decode_input(noise, InputFormat::kHdr, SIZE_MAX, "a.hdr.gz").status.ok());
+  EXPECT_FALSE(decode_input("\x02\x21\x4C\x18" + noise, InputFormat::kHdr).status.ok());
+  EXPECT_FALSE(
+      decode_input(std::string(zeros).replace(257, 5, "ustar"), InputFormat::kHdr).status.ok());
+  EXPECT_EQ(decode_input(zeros, InputFormat::kHdr, SIZE_MAX, "a.hdr.gz").headers.size(), 100U);
+}
+
 TEST(StreamSourceTest, TruncatedFileGivesCompletePackets) {
   const std::string packet = make_ipv4_frame(1, 2);
   const std::vector<std::pair<std::string, std::string>> formats = {
@@ -165,8 +206,8 @@ TEST(StreamSourceTest, TruncatedFileGivesCompletePackets) {
 }
 
 TEST(StreamSourceTest, ReadsConcatenatedPcapFiles) {
-  const std::string files = make_pcap_file({make_ipv4_frame(1, 2), ""}) + make_pcap_file({}) +
-                            make_pcap_file({make_ipv4_header(3, 4)}, 101);
+  const std::string files = make_pcap_file({make_ipv4_frame(1, 2)}) + encode_u32({0, 1, 0, 0}) +
+                            make_pcap_file({}) + make_pcap_file({make_ipv4_header(3, 4)}, 101);
   for (const std::size_t read_size : {1, 4096}) {
     const DecodedInput input = decode_input(files, InputFormat::kPcap, read_size);
     ASSERT_OK(input.status);

@@ -55,6 +55,12 @@ std::optional<std::size_t> count_wire_packets(const NetworkPacket& packet, std::
   return is_merged ? std::nullopt : std::optional<std::size_t>(1);
 }
 
+bool is_offloaded_tcp(const NetworkPacket& packet) {
+  const std::optional<IpPayload> payload = find_ip_payload(packet);
+  return payload && !payload->is_fragment() && payload->protocol == kTcpProtocol &&
+         is_left_to_offload(packet, *payload);
+}
+
 std::optional<std::size_t> count_segments(std::uint8_t protocol, ByteSpan captured,
                                           std::size_t wire_bytes, std::size_t segment_bytes) {
   // A corrupt length must not expand one record into millions. Linux merges up to 512 KiB.

@@ -16,6 +16,10 @@ inline constexpr std::uint32_t kEthernetMtu = 1500;
 [[nodiscard]] std::optional<std::size_t> count_wire_packets(const NetworkPacket& packet,
                                                             std::uint32_t mtu);
 
+// Returns whether `packet` is TCP that the capturing host left to offload, rather than a copy from
+// the wire. In a tunnel, its segments then share the MTU with the tunnel's headers.
+[[nodiscard]] bool is_offloaded_tcp(const NetworkPacket& packet);
+
 // Returns the number of segments with up to `segment_bytes` of data in a TCP or UDP packet, of
 // which `captured` is a prefix of the `wire_bytes` from the transport header on. Returns nullopt if
 // `captured` lacks the header's length.

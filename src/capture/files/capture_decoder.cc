@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "capture/decoding/link_decoder.h"
 #include "capture/decoding/merged_packet.h"
 #include "capture/decoding/packet_decoder.h"
 
@@ -50,7 +51,7 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     const std::size_t index = packet_count + added_count;
     const CapturedPacket& packet = packets[packet_count++];
     const NetworkPacket network = find_counted_packet(packet, options_.decapsulates);
-    const std::size_t count = count_headers(network);
+    const std::size_t count = count_headers(packet, network);
     if (count > 1) {
       added_count += count - 1;
       resize_batch(packets.size() + added_count);
@@ -72,11 +73,26 @@ std::size_t CaptureDecoder::get_mtu() const {
   return options_.mtu != 0 ? options_.mtu : kEthernetMtu;
 }
 
-std::size_t CaptureDecoder::count_headers(const NetworkPacket& network) {
-  if (network.bytes.size() + network.uncaptured_bytes <= get_mtu()) {
+std::size_t CaptureDecoder::count_headers(const CapturedPacket& packet,
+                                          const NetworkPacket& network) {
+  const auto get_size = [](const NetworkPacket& part) {
+    return part.bytes.size() + part.uncaptured_bytes;
+  };
+  if (packet.get_wire_bytes() <= get_mtu() && get_size(network) <= get_mtu()) {
     return 1;
   }
-  const std::optional<std::size_t> count = count_wire_packets(network, options_.mtu);
+  const NetworkPacket outer = options_.decapsulates ? find_network_packet(packet, true) : network;
+  const NetworkPacket inner = options_.decapsulates ? network : find_counted_packet(packet, true);
+  std::optional<std::size_t> count = 1;
+  if (inner.bytes.data() > outer.bytes.data() && get_size(outer) > get_mtu() &&
+      is_offloaded_tcp(inner)) {
+    const auto tunnel_bytes = static_cast<std::size_t>(inner.bytes.data() - outer.bytes.data());
+    count = options_.mtu > tunnel_bytes
+                ? count_wire_packets(inner, options_.mtu - static_cast<std::uint32_t>(tunnel_bytes))
+                : std::nullopt;
+  } else if (get_size(network) > get_mtu()) {
+    count = count_wire_packets(network, options_.mtu);
+  }
   // A skipped packet belongs to no window, however many it stands for.
   if (!count && network.status == HeaderStatus::kValid) {
     ++merged_packet_count_;

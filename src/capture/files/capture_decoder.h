@@ -29,8 +29,9 @@ class CaptureDecoder {
 
  private:
   [[nodiscard]] std::size_t get_mtu() const;
-  // Returns the number of packets that `network` stands for, or records that it is unknown.
-  std::size_t count_headers(const NetworkPacket& network);
+  // Returns the number of packets that `network`, the counted part of `packet`, stands for, or
+  // records that it is unknown.
+  std::size_t count_headers(const CapturedPacket& packet, const NetworkPacket& network);
 
   DecodeOptions options_;
   PayloadProbe probe_;

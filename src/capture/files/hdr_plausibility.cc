@@ -50,6 +50,24 @@ bool has_capture_structure(ByteSpan bytes) {
                           : version == "\0\2\0\4"sv || version == "\2\0\4\0"sv;
 }
 
+// Of formats that are not supported: legacy LZ4, LZMA, a skippable frame, zip and 7z.
+bool has_unsupported_signature(ByteSpan bytes) {
+  using std::string_view_literals::operator""sv;
+  const std::string_view text = as_string_view(bytes);
+  return (text.size() >= 4 && bytes[0] >> 4 == 5 && text.substr(1, 3) == "\x2A\x4D\x18") ||
+         std::ranges::any_of(
+             std::array{"\x02\x21\x4C\x18"sv, "\x5D\0\0"sv, "PK\3\4"sv, "7z\xBC\xAF"sv},
+             [&](std::string_view signature) { return text.starts_with(signature); });
+}
+
+// The first header of a tar archive has a magic, and an octal mode that gives an undefined status.
+bool is_tar_archive(ByteSpan bytes) {
+  constexpr std::size_t kMagicOffset = 257;
+  return bytes.size() > kMagicOffset &&
+         as_string_view(bytes).substr(kMagicOffset).starts_with("ustar") &&
+         count_undefined_statuses(bytes) != 0;
+}
+
 // Tells corrupt compressed data from a .hdr stream that begins with the signature. That of gzip is
 // short, so its other header fields must also have values that RFC 1952 defines.
 bool resembles_compressed_data(ByteSpan bytes, const CompressionFormat& format) {
@@ -107,7 +125,14 @@ bool is_compressed_content(ByteSpan bytes) {
   return has_output || resembles_compressed_data(bytes, *format);
 }
 
-Status check_hdr_content(ByteSpan bytes) {
+Status check_hdr_content(ByteSpan bytes, bool has_compression_suffix) {
+  if (is_tar_archive(bytes) ||
+      (has_unsupported_signature(bytes) && has_many_undefined_statuses(bytes)) ||
+      (has_compression_suffix && count_undefined_statuses(bytes) != 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "not a .hdr stream but an archive, or compressed data that is corrupt or of "
+                      "an unsupported format");
+  }
   const CompressionFormat* format = find_compression_by_signature(bytes);
   const bool has_foreign_content = has_foreign_signature(bytes) &&
                                    has_many_undefined_statuses(bytes) &&

@@ -19,7 +19,8 @@ inline constexpr std::size_t kProbeBytes = 4096;
 // headers.
 [[nodiscard]] bool is_compressed_content(ByteSpan bytes);
 
-// Returns kInvalidArgument if `bytes` is a capture or compressed data instead of headers.
-Status check_hdr_content(ByteSpan bytes);
+// Returns kInvalidArgument if `bytes` is a capture, an archive or compressed data instead of
+// headers. `has_compression_suffix` is set if only the file's name says that it is compressed.
+Status check_hdr_content(ByteSpan bytes, bool has_compression_suffix = false);
 
 }  // namespace trafmat

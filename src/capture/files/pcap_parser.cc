@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "capture/files/capture_parser.h"
 
 namespace trafmat {
@@ -9,6 +11,12 @@ constexpr std::size_t kFileHeaderBytes = 24;
 constexpr std::size_t kRecordHeaderBytes = 16;
 // Four times libpcap's largest snapshot length for the supported link types.
 constexpr std::size_t kMaxPacketBytes = std::size_t{1} << 20;
+// A record whose timestamp is further from that of an earlier one may be no record at all.
+constexpr std::uint32_t kMaxStepSeconds = 24 * 3600;
+
+bool is_time_jump(std::uint32_t seconds, std::uint32_t earlier_seconds) {
+  return seconds - earlier_seconds + kMaxStepSeconds > 2 * kMaxStepSeconds;
+}
 
 bool is_pcap_magic(std::uint32_t magic) {
   return magic == kMicrosecondMagic || magic == kNanosecondMagic;
@@ -43,9 +51,11 @@ class PcapParser final : public CaptureParser {
         return make_error(ErrorCode::kInvalidArgument,
                           "corrupt pcap record: the captured length exceeds {}", kMaxPacketBytes);
       }
+      TRAFMAT_TRY(check_record_header(bytes.first(kRecordHeaderBytes)));
       if (bytes.size() < kRecordHeaderBytes + captured_bytes) {
         break;
       }
+      earlier_seconds_ = load_field<std::uint32_t>(bytes, 0);
       record_first_timestamp(bytes, 0);
       const ByteSpan packet = bytes.subspan(kRecordHeaderBytes, captured_bytes);
       if (link_layer_ == LinkLayer::kErf) [[unlikely]] {
@@ -67,25 +77,50 @@ class PcapParser final : public CaptureParser {
     return seconds * kMicrosecondsPerSecond + (has_nanoseconds ? fraction / 1000 : fraction);
   }
 
+  // Some writers exceed the snapshot length, the original length or one second, so those fields
+  // show corruption only together with a jump in time.
+  Status check_record_header(ByteSpan header) const {
+    if (std::ranges::all_of(header, [](std::uint8_t byte) { return byte == 0; })) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "corrupt pcap record: its header is all zeros, as in a preallocated file");
+    }
+    const auto captured_bytes = load_field<std::uint32_t>(header, 8);
+    const auto wire_bytes = load_field<std::uint32_t>(header, 12);
+    const bool has_impossible_field =
+        captured_bytes == 0 || captured_bytes > wire_bytes || wire_bytes > kMaxPacketBytes ||
+        (snapshot_bytes_ != 0 && captured_bytes > snapshot_bytes_) ||
+        load_field<std::uint32_t>(header, 4) > (has_nanoseconds_ ? 1'000'000'000U : 1'000'000U);
+    if (has_impossible_field && earlier_seconds_ &&
+        is_time_jump(load_field<std::uint32_t>(header, 0), *earlier_seconds_)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "corrupt pcap record: its timestamp jumps, and its lengths or its fraction "
+                        "of a second are impossible");
+    }
+    return {};
+  }
+
   void parse_plain_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) const {
-    if (has_first_timestamp() && !is_big_endian() && link_layer_ != LinkLayer::kErf) {
-      bytes = has_nanoseconds_ ? parse_little_endian_records<true>(link_layer_, bytes, packets)
-                               : parse_little_endian_records<false>(link_layer_, bytes, packets);
+    if (earlier_seconds_ && !is_big_endian() && link_layer_ != LinkLayer::kErf) {
+      bytes =
+          has_nanoseconds_
+              ? parse_little_endian_records<true>(link_layer_, *earlier_seconds_, bytes, packets)
+              : parse_little_endian_records<false>(link_layer_, *earlier_seconds_, bytes, packets);
     }
   }
 
   // The fast path: parses the leading records that are complete, valid and not empty, and returns
   // the remaining bytes.
   template <bool HasNanoseconds>
-  static ByteSpan parse_little_endian_records(LinkLayer link_layer, ByteSpan bytes,
+  static ByteSpan parse_little_endian_records(LinkLayer link_layer, std::uint32_t earlier_seconds,
+                                              ByteSpan bytes,
                                               std::vector<CapturedPacket>& packets) {
     while (bytes.size() >= kRecordHeaderBytes) {
       const auto load_word = [&](std::size_t offset) {
         return load_unaligned<std::uint32_t>(&bytes[offset]);
       };
       const std::size_t captured_bytes = load_word(8);
-      if (captured_bytes - 1 >= std::min(kMaxPacketBytes, bytes.size() - kRecordHeaderBytes))
-          [[unlikely]] {
+      if (captured_bytes - 1 >= std::min(kMaxPacketBytes, bytes.size() - kRecordHeaderBytes) ||
+          is_time_jump(load_word(0), earlier_seconds)) [[unlikely]] {
         break;
       }
       append_packet(link_layer, bytes.subspan(kRecordHeaderBytes, captured_bytes), load_word(12),
@@ -103,12 +138,16 @@ class PcapParser final : public CaptureParser {
     // The upper half of the field describes frame check sequences.
     TRAFMAT_ASSIGN(link_layer_, get_link_layer(load_field<std::uint32_t>(header, 20) & 0xFFFF));
     has_nanoseconds_ = load_field<std::uint32_t>(header, 0) == kNanosecondMagic;
+    snapshot_bytes_ = load_field<std::uint32_t>(header, 16);
+    earlier_seconds_.reset();
     has_file_header_ = true;
     return {};
   }
 
   bool has_file_header_ = false;
   bool has_nanoseconds_ = false;
+  std::uint32_t snapshot_bytes_ = 0;
+  std::optional<std::uint32_t> earlier_seconds_;  // Of a record after the last file header.
   LinkLayer link_layer_ = LinkLayer::kEthernet;
 };
 

@@ -24,7 +24,7 @@ struct ResamplingStatistics {
 
 // Converts samples of any rates to one rate, so that their counts can be added. A sample of rate r
 // yields r / rate headers, rounded up or down at random so that this is the expected value. See
-// journal/sampling.md. Deterministic. Not thread-safe.
+// journal/sampling.md. Deterministic for a seed. Not thread-safe.
 class Resampler {
  public:
   // A sample that would yield more headers than this counts as lost instead.
@@ -37,7 +37,7 @@ class Resampler {
   };
 
   // If `rate` is 0, the first call of resample() chooses it.
-  explicit Resampler(std::uint32_t rate = 0) : rate_(rate) {}
+  explicit Resampler(std::uint32_t rate = 0, std::uint64_t seed = 1) : rate_(rate), random_(seed) {}
 
   [[nodiscard]] bool has_rate() const { return rate_ != 0; }
 
@@ -61,7 +61,7 @@ class Resampler {
   void append_copies(const PacketHeader& header, std::uint32_t rate);
 
   std::uint32_t rate_;
-  std::mt19937_64 random_{1};  // NOLINT(cert-msc51-cpp): equal inputs must give equal outputs.
+  std::mt19937_64 random_;
   std::vector<PacketHeader> output_;
   PacketLoss wire_loss_;
   PacketLoss taken_loss_;
