@@ -167,7 +167,9 @@ struct RecoverCommand {
     if (!output_path.empty()) {
       return save_inventory(configs);
     }
-    return forced_logs.empty() ? rebuild_etcd(configs) : force_takeovers(configs.front().cluster);
+    const ClusterConfig& cluster =
+        local_cluster ? local_cluster->get_cluster_config() : configs.front().cluster;
+    return forced_logs.empty() ? rebuild_etcd(configs, cluster) : force_takeovers(cluster);
   }
 
   Status save_inventory(const std::vector<NodeConfig>& configs) const {
@@ -179,7 +181,7 @@ struct RecoverCommand {
     return write_inventory(output_path, inventory);
   }
 
-  Status rebuild_etcd(const std::vector<NodeConfig>& configs) const {
+  Status rebuild_etcd(const std::vector<NodeConfig>& configs, const ClusterConfig& cluster) const {
     std::vector<DiskInventory> inventories;
     for (const Path& path : inventory_paths) {
       TRAFMAT_ASSIGN(inventories.emplace_back(), read_inventory(path));
@@ -187,7 +189,6 @@ struct RecoverCommand {
     for (const NodeConfig& config : configs) {
       TRAFMAT_ASSIGN(inventories.emplace_back(), scan_node(config));
     }
-    const ClusterConfig& cluster = configs.front().cluster;
     TRAFMAT_ASSIGN(RecoveryPlan plan, plan_recovery(inventories, {cluster.initial_node_count,
                                                                   cluster.initial_feed_count}));
     std::vector<TableSnapshot> snapshots(inventories.size());

@@ -85,6 +85,26 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
   return status;
 }
 
+Status write_file_through_spare(const std::filesystem::path& path, std::string_view contents) {
+  if (std::error_code ignored; !std::filesystem::exists(path, ignored)) {
+    TRAFMAT_TRY(write_file_atomically(path, contents));
+  }
+  const std::string spare_path = path.string() + ".spare";
+  const std::string previous_path = path.string() + ".previous";
+  TRAFMAT_ASSIGN(const FileDescriptor spare, open_file(spare_path, O_WRONLY | O_CREAT));
+  TRAFMAT_TRY(write_all(spare.get(), as_byte_span(contents)));
+  unlink(previous_path.c_str());  // Left by a crash.
+  if (ftruncate(spare.get(), std::ssize(contents)) != 0 || fsync(spare.get()) != 0 ||
+      link(path.c_str(), previous_path.c_str()) != 0 ||
+      rename(spare_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(errno, "cannot write " + path.string());
+  }
+  // Before this, a crash could leave the spare as a second name of `path`.
+  TRAFMAT_TRY(sync_directory(path.parent_path()));
+  rename(previous_path.c_str(), spare_path.c_str());  // After a failure, the next call creates one.
+  return {};
+}
+
 Status make_directories(const std::filesystem::path& path) {
   std::filesystem::path directory;
   for (const std::filesystem::path& component : path) {

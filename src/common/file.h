@@ -48,6 +48,10 @@ Result<std::string> read_text_file(const std::filesystem::path& path);
 Status write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                              mode_t mode = 0600);
 
+// As write_file_atomically, but overwrites the blocks of the previous version but one, which it
+// keeps as `path`.spare. It thus works on a full disk, unless `contents` needs more blocks.
+Status write_file_through_spare(const std::filesystem::path& path, std::string_view contents);
+
 // Creates `path` and its missing parents.
 Status make_directories(const std::filesystem::path& path);
 

@@ -210,12 +210,12 @@ std::shared_ptr<const Table> TableStore<Table>::get_table() const {
 
 template <typename Table>
 Task<Status> TableStore<Table>::update_table(std::function<Status(Table&)> change,
-                                             bool waits_for_leases) {
+                                             TableConfirmation confirmation) {
   const Status status = co_await commit_change(std::move(change));
   // `change` may fail because an earlier attempt, whose response from etcd was lost, has applied
   // it.
   if (status || !is_retryable(status.error().code)) {
-    const Status broadcast = co_await broadcast_table(waits_for_leases);
+    const Status broadcast = co_await broadcast_table(confirmation);
     if (!broadcast && (status || status.error().code == ErrorCode::kNotFound)) {
       co_return broadcast;
     }
@@ -224,7 +224,7 @@ Task<Status> TableStore<Table>::update_table(std::function<Status(Table&)> chang
 }
 
 template <typename Table>
-Task<Status> TableStore<Table>::broadcast_table(bool waits_for_leases) {
+Task<Status> TableStore<Table>::broadcast_table(TableConfirmation confirmation) {
   // A node that this misses joins later, and then reads the change from etcd.
   const Status refresh = co_await cluster_.refresh_placement();
   const AdoptMethod method{adopt_method_name_};
@@ -233,7 +233,9 @@ Task<Status> TableStore<Table>::broadcast_table(bool waits_for_leases) {
   const RpcPayload payload = serialize_payload(request, {});
   std::vector<Task<Result<RpcPayload>>> calls;
   const Duration timeout = get_broadcast_timeout();
-  const TimePoint deadline = Clock::now() + (waits_for_leases ? get_lease_duration() : timeout);
+  const TimePoint deadline =
+      Clock::now() +
+      (confirmation == TableConfirmation::kMajorityAndLeases ? get_lease_duration() : timeout);
   // A node that is marked down may still serve clients.
   const PlacementPtr placement = cluster_.get_placement();
   for (const NodeInfo& node : placement->nodes) {
@@ -254,7 +256,8 @@ Task<Status> TableStore<Table>::broadcast_table(bool waits_for_leases) {
       ++saved_count;
     }
   }
-  if (const std::size_t voter_count = count_voters(*placement); saved_count <= voter_count / 2) {
+  if (const std::size_t voter_count = count_voters(*placement);
+      saved_count <= (confirmation == TableConfirmation::kOneNode ? 0 : voter_count / 2)) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the change of the {} is in etcd, but only {} of {} nodes have saved it; "
                          "repeat it to confirm it: {}",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -12,6 +13,13 @@
 #include "server/table_snapshot.h"
 
 namespace trafmat {
+
+// What TableStore::update_table waits for.
+enum class TableConfirmation : std::uint8_t {
+  kOneNode,  // For a change whose loss grants nothing, and whose result a refusal would lose.
+  kMajority,
+  kMajorityAndLeases,  // Also until unresponsive nodes have stopped using the old table.
+};
 
 // Keeps one Table on all nodes: a CredentialTable or a FeedNameTable. etcd orders the changes, and
 // each node saves the newest table in its data directory, so that they survive the loss of etcd's
@@ -45,17 +53,17 @@ class TableStore {
   Task<Status> synchronize_after_join();
 
   // Applies `change` atomically for the whole cluster. It may be called more than once.
-  // Returns once every node has saved the new table or has had time to read it from etcd, or, with
-  // `waits_for_leases`, has stopped using the old one. Returns kUnavailable, although the change
-  // applies, unless a majority of the nodes has saved it.
-  Task<Status> update_table(std::function<Status(Table&)> change, bool waits_for_leases = false);
+  // Returns once every node has saved the new table or has had time to read it from etcd. Returns
+  // kUnavailable, although the change applies, unless the nodes of `confirmation` have saved it.
+  Task<Status> update_table(std::function<Status(Table&)> change,
+                            TableConfirmation confirmation = TableConfirmation::kMajority);
 
   // Saves the table unless it is saved already. Call it on the disk thread or after that stops.
   Status save_table();
 
  private:
   Task<Status> commit_change(std::function<Status(Table&)> change);
-  Task<Status> broadcast_table(bool waits_for_leases);
+  Task<Status> broadcast_table(TableConfirmation confirmation);
   Task<Status> synchronize_table();
   [[nodiscard]] Duration get_poll_interval() const;
   [[nodiscard]] Duration get_broadcast_timeout() const;

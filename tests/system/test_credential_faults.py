@@ -81,11 +81,13 @@ def test_recovery_keeps_changes_that_the_first_node_lacks(site):  # noqa: F811
 def test_revocation_is_confirmed_only_once_a_majority_has_saved_it(start_cluster):
     cluster = start_cluster()
     operator = Api(cluster.api.addresses[:1], cluster.read_token("operator"))
+    wait_until(lambda: operator.get_status()["healthy"])
     assert operator.request("POST", "/v1/credentials/ben?roles=analyst").status == 200
     paths = [Path(node["data_directory"]) / "credentials.json" for node in cluster.nodes[1:]]
     for path in paths:
         path.unlink()
         path.mkdir()
+    assert operator.request_once("POST", "/v1/credentials/cleo?roles=analyst").json["token"]
     for _ in range(2):
         refusal = operator.request_once("DELETE", "/v1/credentials/ben")
         assert refusal.status == 503 and "only 1 of 3 nodes" in refusal.json["message"]

@@ -154,6 +154,21 @@ def test_removed_node_is_not_started_until_its_data_is_erased(start_cluster, tra
     assert [node["id"] for node in cluster.nodes] == [0, 1, 2, 3]
 
 
+def test_etcd_is_rebuilt_after_the_removal_of_node_0(start_cluster, traffic):
+    cluster = start_cluster(node_count=4)
+    cluster.api.send_headers(0, traffic[0], end=SENT_COUNT)
+    assert cluster.api.request("PUT", "/v1/nodes/0/drain").status == 200
+    wait_until(lambda: list_node_states(cluster)[0] == "drained")
+    cluster.kill_node(0)
+    wait_until(lambda: cluster.api.request("DELETE", "/v1/nodes/0").status == 200)
+    delete_etcd(cluster)
+    run_trafmat("recover", "--data-dir", cluster.directory)
+
+    cluster.start()
+
+    assert cluster.api.get_status()["feeds"][0]["next_sequence"] == SENT_COUNT
+
+
 def test_inventory_of_a_lost_disk_creates_no_directory(cluster, tmp_path):
     cluster.stop()
     node = cluster.nodes[1]

@@ -74,7 +74,7 @@ Status write_membership(const std::filesystem::path& path, const SavedMembership
   file.set_format_version(kFormatVersion);
   file.set_membership(to_wire(membership).SerializeAsString());
   file.set_checksum(compute_checksum(file));
-  return write_file_atomically(path, file.SerializeAsString());
+  return write_file_through_spare(path, file.SerializeAsString());
 }
 
 std::optional<SavedMembership> read_membership(const std::filesystem::path& path) {

@@ -55,6 +55,11 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path get_cluster_file_path() const;
   [[nodiscard]] std::filesystem::path get_node_log_path(NodeId node) const;
 
+  // Has the current etcd endpoints, unlike the file of a removed node.
+  [[nodiscard]] const ClusterConfig& get_cluster_config() const {
+    return node_configs_.front().cluster;
+  }
+
   [[nodiscard]] ChildProcess& get_node_process(NodeId node) { return nodes_.at(node); }
 
  private:

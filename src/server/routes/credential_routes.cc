@@ -35,7 +35,8 @@ Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
   const std::string token =
       request.body.empty() ? generate_token() : std::string(as_string_view(request.body.span()));
   TRAFMAT_CO_TRY(co_await store->update_table(
-      [&](CredentialTable& table) { return table.add_credential(principal, token); }));
+      [&](CredentialTable& table) { return table.add_credential(principal, token); },
+      TableConfirmation::kOneNode));
   co_return make_json_response({{"token", token}});
 }
 

@@ -37,7 +37,8 @@ Task<HttpResult> name_feed(ClusterView* cluster, FeedNameStore* store, HttpReque
   const Result<std::string> holder = store->get_table()->resolve_names("name", name);
   TRAFMAT_CO_TRY(co_await store->update_table(
       [&](FeedNameTable& table) { return table.set_name(feed, std::string(name)); },
-      /*waits_for_leases=*/holder && *holder != std::to_string(feed)));
+      holder && *holder != std::to_string(feed) ? TableConfirmation::kMajorityAndLeases
+                                                : TableConfirmation::kMajority));
   co_return make_json_response({});
 }
 
