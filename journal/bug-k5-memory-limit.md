@@ -11,6 +11,8 @@ Known from an earlier run; an independent tester (a model) wrote the script. Nod
 | Between a scan's batches, a flood's victim bypassed the encoder's cache. Its reducer decoded 2.3 million entries at once. | A block that one address dominates is combined | `TotalsEncoderTest.LargeColumnBetweenScanBatchesYieldsFewEntries` |
 
 The script now peaks at 183 MiB. The run with faults peaks at 231 MiB, against 328 MiB without the last fix, and its 1,279 answers are exact.
+The promise check (`--scans --set memory_limit=256MiB --random-faults 20 --seed 3`, four processors) held every promise. An earlier run on three
+missed `recovery`, when a node became [overloaded](bug-k9-overload-detector-suspended.md) during a rebuild.
 
 The remaining calls of `force_reserve` in the tile, evaluation and exploration code have these bounds:
 

@@ -146,6 +146,16 @@ TEST_F(OverloadDetectorTest, RebuildAfterAnOverloadHasNoFurtherStraggler) {
   EXPECT_THAT(run_for(20s), IsEmpty());
 }
 
+TEST_F(OverloadDetectorTest, StragglerIsOverloadedAfterAShortRebuild) {
+  placement_.find_node(9)->is_up = false;
+  is_recovering_ = true;
+  delays_ = {{2, 0.25}};
+  utilizations_ = {{2, 1}};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(6s), ElementsAre(2));
+}
+
 TEST_F(OverloadDetectorTest, SlowLinkIsAttributedToItsNodeWithFewPeers) {
   struct Scenario {
     DeliveryTimes times;

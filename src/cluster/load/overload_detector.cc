@@ -128,7 +128,10 @@ NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
     owners.emplace_back(node.mean_delay, info.id);
     total_utilization += node.mean_utilization;
   }
-  const bool is_moving = sample.is_recovering || !placement.planned_tiles.empty();
+  if (sample.is_recovering || !placement.planned_tiles.empty()) {
+    move_end_time_ = now + kMinRebuildTime;
+  }
+  const bool is_moving = now < move_end_time_;
   move_start_time_ = is_moving ? std::optional(move_start_time_.value_or(now)) : std::nullopt;
   has_overloaded_node_ = std::ranges::any_of(placement.nodes, &NodeInfo::is_overloaded) ||
                          (has_overloaded_node_ && is_moving);

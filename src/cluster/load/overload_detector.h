@@ -43,6 +43,7 @@ class OverloadDetector {
   std::optional<TimePoint> rebuild_end_time_;
   std::optional<TimePoint> sample_time_;      // Of the previous sample.
   std::optional<TimePoint> move_start_time_;  // Since when tiles are being rebuilt or copied.
+  TimePoint move_end_time_;  // Until when the LoadController ignores the load because of that.
   // Whether a node became overloaded since then. Further ones would prolong the rebuild forever.
   bool has_overloaded_node_ = false;
 };
