@@ -8,6 +8,7 @@
 #include "cli/answer_output.h"
 #include "cli/client_options.h"
 #include "cli/collect_progress.h"
+#include "cli/diagnostics.h"
 #include "cli/feed_names.h"
 #include "cli/input_options.h"
 #include "cli/input_sequence.h"
@@ -16,12 +17,14 @@
 #include "client/input_collector.h"
 #include "common/list_text.h"
 #include "common/text.h"
+#include "server/feed_name_table.h"
 
 namespace trafmat {
 namespace {
 
 constexpr Duration kMonitorInterval = std::chrono::milliseconds(50);
-// After a termination signal, how long buffered headers have to be acknowledged.
+// After a termination signal, how long buffered headers have to be acknowledged. Writes to the
+// spool continue beyond it.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
 
 std::string describe_spool(const CollectionStatus& status) {
@@ -31,8 +34,8 @@ std::string describe_spool(const CollectionStatus& status) {
 
 // The collecting thread is blocked in a retry loop, so it cannot be joined.
 [[noreturn]] void exit_without_acknowledgement(const CollectionStatus& status) {
-  fmt::print(stderr, "trafmat collect: interrupted with {} headers unacknowledged{}\n",
-             status.writer.buffered_header_count, describe_spool(status));
+  print_diagnostic("trafmat collect: interrupted with {} headers unacknowledged{}\n",
+                   status.writer.buffered_header_count, describe_spool(status));
   std::_Exit(1);
 }
 
@@ -40,16 +43,19 @@ std::string describe_spool(const CollectionStatus& status) {
 void monitor_collection(const InputCollector& collector, const std::future<Status>& result,
                         CollectProgress& progress, StopFlag& stop) {
   TimePoint deadline = TimePoint::max();
+  bool is_exit_forced = false;
   while (result.wait_for(kMonitorInterval) != std::future_status::ready) {
     const CollectionStatus status = collector.get_status();
     progress.report_status(status);
     if (wait_for_termination_signal({})) {
-      deadline = Clock::now() + (stop.exchange(true) ? Duration{} : kShutdownTimeout);
+      stop = true;
+      is_exit_forced = deadline != TimePoint::max();
+      deadline = Clock::now() + kShutdownTimeout;
     }
     if (status.writer.failure) {
       stop = true;
     }
-    if (Clock::now() >= deadline) {
+    if (is_exit_forced || (Clock::now() >= deadline && !status.writer.is_spool_pending)) {
       progress.clear_line();
       CollectProgress::print_warnings(status);
       exit_without_acknowledgement(status);
@@ -61,7 +67,7 @@ void monitor_collection(const InputCollector& collector, const std::future<Statu
 struct CollectCommand {
   ClientOptions client{.retry_timeout = "unlimited"};
   std::string feed_text;
-  FeedId feed = 0;
+  FeedId feed = 0;  // Unless feed_text is a name.
   std::vector<std::string> input_names;
   bool follows = false;
   bool replays = false;
@@ -138,9 +144,20 @@ struct CollectCommand {
     return InputSequence::create(input_names, settings, follows);
   }
 
+  // The feed writer repeats a lookup, and reports its retries.
+  [[nodiscard]] ClientOptions make_lookup_client() const {
+    ClientOptions options = client;
+    options.retry_timeout = "1s";
+    return options;
+  }
+
   Result<FeedWriterConfig> make_writer_config(const Input& input) const {
     FeedWriterConfig config{
         .feed = feed, .max_buffered_headers = UINT64_MAX, .spool_directory = spool_directory};
+    config.feed_name = is_feed_name(feed_text) ? feed_text : "";
+    config.resolve_feed_name = [client = make_lookup_client()](const std::string& name) {
+      return resolve_feed(client, name);
+    };
     // 576 MiB holds 30 s of backbone traffic at the fastest feed's rate. A file can simply wait.
     const std::string default_size = input.kind == InputKind::kFile ? "128MiB" : "576MiB";
     TRAFMAT_ASSIGN(
@@ -153,7 +170,7 @@ struct CollectCommand {
 
   void print_report(const InputSequence& inputs, const CollectionStatus& status) const {
     boost::json::object report{
-        {"feed", feed},
+        {"feed", status.writer.is_open ? status.writer.feed : feed},
         {"first_sequence", status.writer.first_sequence},
         {"next_sequence", status.writer.first_sequence + status.writer.acknowledged_header_count},
         {"resumed_packets", status.resumed_header_count}};
@@ -184,9 +201,9 @@ struct CollectCommand {
   Status collect_input(ServiceContext& context, CollectorClient& collector_client, bool has_key) {
     TRAFMAT_ASSIGN(InputSequence inputs, resolve_inputs());
     if (!has_key && !std::exchange(spool_directory, {}).empty()) {
-      fmt::print(stderr,
-                 "warning: nothing is spooled without the key, because real addresses must not "
-                 "reach a disk\n");
+      print_diagnostic(
+          "warning: nothing is spooled without the key, because real addresses must not "
+          "reach a disk\n");
     }
     InputCollector::Token token{.path = client.token_path};
     if (!client.token_path.empty()) {
@@ -223,33 +240,35 @@ struct CollectCommand {
     return {};
   }
 
-  Result<std::vector<ClusterFileNode>> fetch_rpc_addresses() const {
-    TRAFMAT_ASSIGN(const std::string body, client.send_request({.path = "/v1/nodes"}));
+  Result<std::vector<std::string>> fetch_rpc_addresses() const {
+    TRAFMAT_ASSIGN(const std::string body,
+                   make_lookup_client().send_request({.path = "/v1/nodes"}));
     const boost::json::value document = boost::json::parse(body);
-    std::vector<ClusterFileNode> nodes;
+    std::vector<std::string> addresses;
     for (const boost::json::value& node : document.at("nodes").as_array()) {
-      nodes.push_back({.rpc_address = std::string(node.at("rpc_address").as_string())});
+      addresses.emplace_back(node.at("rpc_address").as_string());
     }
-    return nodes;
+    return addresses;
   }
 
   Status run() {
-    TRAFMAT_ASSIGN(feed, resolve_feed(client, feed_text));
-    TRAFMAT_ASSIGN(ClusterFile cluster, read_cluster_file(client.cluster_path));
-    if (std::ranges::all_of(cluster.nodes, &std::string::empty, &ClusterFileNode::rpc_address)) {
-      TRAFMAT_ASSIGN(cluster.nodes, fetch_rpc_addresses());
+    if (!is_feed_name(feed_text)) {
+      TRAFMAT_ASSIGN(feed, resolve_feed(client, feed_text));
     }
+    TRAFMAT_ASSIGN(ClusterFile cluster, read_cluster_file(client.cluster_path));
     if (!key_path.empty()) {
       cluster.key_file = key_path;
     }
     block_termination_signals();
     retain_freed_memory();
     ServiceContext context(1, input_options.thread_count, SIZE_MAX, kCollectorNiceIncrement);
-    TRAFMAT_ASSIGN(const auto collector_client, CollectorClient::create(context, cluster));
+    TRAFMAT_ASSIGN(const auto collector_client, CollectorClient::create(context, cluster, [this] {
+                     return fetch_rpc_addresses();
+                   }));
     Status status = collect_input(context, *collector_client, !cluster.key_file.empty());
     context.stop();
     if (!status && status.error().code == ErrorCode::kFenced) {
-      fmt::print(stderr, "trafmat collect: {}\n", status.error().message);
+      print_diagnostic("trafmat collect: {}\n", status.error().message);
       std::_Exit(fenced_exit_status);
     }
     return status;

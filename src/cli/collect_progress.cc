@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "capture/input_warnings.h"
+#include "cli/diagnostics.h"
 #include "cli/resampling_output.h"
 
 namespace trafmat {
@@ -23,7 +24,8 @@ std::vector<std::string> describe_problems(const CollectionStatus& status) {
   }
   if (status.writer.unrecovered_header_count > 0) {
     problems.push_back(fmt::format(
-        "{} spooled packets were lost, because the feed does not end where their frames begin",
+        "{} spooled packets were lost, because their frames had to move to another position"
+        " of the feed",
         status.writer.unrecovered_header_count));
   }
   if (status.writer.spool_error) {
@@ -40,12 +42,12 @@ std::vector<std::string> describe_problems(const CollectionStatus& status) {
 CollectProgress::CollectProgress() : is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 void CollectProgress::report_status(const CollectionStatus& status) {
-  const std::lock_guard lock(mutex_);
+  print_retry_cause();
   const auto& [input, statistics] = status.current;
   if (status.writer.is_open && (input.kind != InputKind::kFile || input.may_grow) &&
       !std::exchange(is_start_reported_, true)) {
-    fmt::print(stderr, "collecting {} from sequence {}\n", input.get_display_name(),
-               status.writer.first_sequence);
+    print_diagnostic("collecting {} from sequence {}\n", input.get_display_name(),
+                     status.writer.first_sequence);
   }
   const TimePoint now = Clock::now();
   if (now < status_time_ + (is_terminal_ ? kRefreshInterval : kLineInterval)) {
@@ -61,33 +63,41 @@ void CollectProgress::report_status(const CollectionStatus& status) {
   const std::uint64_t count = status.writer.acknowledged_header_count;
   const double rate = static_cast<double>(count - std::exchange(acknowledged_count_, count)) /
                       to_seconds(now - std::exchange(status_time_, now));
-  fmt::print(stderr, "{}{} packets acknowledged ({:.0f}/s), {} pending{}{}",
-             statistics.progress ? fmt::format("{:.0f}% read, ", 100 * *statistics.progress) : "",
-             count, rate, status.writer.buffered_header_count,
-             status.writer.spooled_header_count > 0
-                 ? fmt::format(" ({} spooled)", status.writer.spooled_header_count)
-                 : "",
-             is_terminal_ ? "" : "\n");
+  print_diagnostic(
+      "{}{} packets acknowledged ({:.0f}/s), {} pending{}{}",
+      statistics.progress ? fmt::format("{:.0f}% read, ", 100 * *statistics.progress) : "", count,
+      rate, status.writer.buffered_header_count,
+      status.writer.spooled_header_count > 0
+          ? fmt::format(" ({} spooled)", status.writer.spooled_header_count)
+          : "",
+      is_terminal_ ? "" : "\n");
 }
 
 void CollectProgress::print_warnings(const CollectionStatus& status) {
   for (const std::string& problem : describe_problems(status)) {
-    fmt::print(stderr, "warning: {}: {}\n", status.current.input.get_display_name(), problem);
+    print_diagnostic("warning: {}: {}\n", status.current.input.get_display_name(), problem);
   }
 }
 
 void CollectProgress::report_retry(const Error& cause) {
   const std::lock_guard lock(mutex_);
-  if (const TimePoint now = Clock::now(); now >= next_retry_report_time_) {
+  retry_message_ = cause.message;
+}
+
+void CollectProgress::print_retry_cause() {
+  std::unique_lock lock(mutex_);
+  const std::optional<std::string> message = std::exchange(retry_message_, std::nullopt);
+  lock.unlock();
+  if (const TimePoint now = Clock::now(); message && now >= next_retry_report_time_) {
     clear_line();
-    fmt::print(stderr, "retrying: {}\n", cause.message);
+    print_diagnostic("retrying: {}\n", *message);
     next_retry_report_time_ = now + kLineInterval;
   }
 }
 
 void CollectProgress::clear_line() const {
   if (is_terminal_) {
-    fmt::print(stderr, "\r\x1b[K");
+    print_diagnostic("\r\x1b[K");
   }
 }
 

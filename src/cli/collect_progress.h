@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,12 +11,13 @@
 namespace trafmat {
 
 // Reports a collection's progress, retries and losses on standard error: in one refreshed line on
-// a terminal, and as occasional lines otherwise. Thread-safe.
+// a terminal, and as occasional lines otherwise.
 class CollectProgress {
  public:
   CollectProgress();
 
   void report_status(const CollectionStatus& status);
+  // Thread-safe and non-blocking: the next report_status() prints it.
   void report_retry(const Error& cause);
   // Prints each kind of loss or problem in `status`.
   static void print_warnings(const CollectionStatus& status);
@@ -23,9 +25,13 @@ class CollectProgress {
   void clear_line() const;
 
  private:
+  void print_retry_cause();
+
   const bool is_terminal_;
 
-  std::mutex mutex_;
+  std::mutex mutex_;  // Guards retry_message_.
+  std::optional<std::string> retry_message_;
+
   bool is_start_reported_ = false;
   TimePoint status_time_ = Clock::now();
   std::uint64_t acknowledged_count_ = 0;  // At status_time_.

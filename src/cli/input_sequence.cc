@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "cli/diagnostics.h"
 #include "cli/input_options.h"
 
 namespace trafmat {
@@ -57,10 +58,15 @@ Status InputSequence::collect_inputs(
       break;
     }
   }
+  if (follower_) {
+    TRAFMAT_ASSIGN(FeedWriterConfig config, make_config({}));
+    TRAFMAT_TRY(collector.start_writer(std::move(config), token));
+  }
   while (follower_) {
     TRAFMAT_ASSIGN(const std::optional<Input> input, follower_->wait_for_input(stop));
     if (!input) {
-      break;
+      const std::optional<Error> failure = collector.get_status().writer.failure;
+      return failure ? Status(*failure) : Status{};
     }
     Status status = collect_next_input(*input);
     if (reports_.size() > kMaxFollowedReportCount) {
@@ -76,9 +82,9 @@ Status InputSequence::collect_inputs(
     if (follower_->defer_to_original()) {
       continue;
     }
-    fmt::print(stderr,
-               "warning: {}; recording a loss of unknown size, and continuing with the next file\n",
-               status.error().message);
+    print_diagnostic(
+        "warning: {}; recording a loss of unknown size, and continuing with the next file\n",
+        status.error().message);
     TRAFMAT_ASSIGN(FeedWriterConfig config, make_config(*input));
     TRAFMAT_TRY(collector.record_unread_packets(status.error(), std::move(config), token));
   }

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/diagnostics.h"
 
 namespace trafmat {
 
@@ -65,7 +66,7 @@ int run_command_line(int argc, char** argv) {
 
   const CLI::App* subcommand = app.get_subcommands().front();
   if (const Status status = actions.at(subcommand)(); !status) {
-    fmt::print(stderr, "trafmat {}: {}\n", subcommand->get_name(), status.error().message);
+    print_diagnostic("trafmat {}: {}\n", subcommand->get_name(), status.error().message);
     return 1;
   }
   if (std::fflush(stdout) != 0) {

@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "cli/client_options.h"
+#include "cli/diagnostics.h"
 #include "cli/secret_files.h"
 #include "cli/table.h"
 
@@ -95,10 +96,10 @@ struct AuditCommand {
                                      has_counts ? "pseudonym_count" : "pseudonyms"}),
                 format);
     if (has_counts) {
-      fmt::print(stderr, "to list the pseudonyms, use a credential with roles=operator,reveal\n");
+      print_diagnostic("to list the pseudonyms, use a credential with roles=operator,reveal\n");
     }
     if (const json::value& nodes = listing.at("unreachable_nodes"); !nodes.as_array().empty()) {
-      fmt::print(stderr, "warning: these nodes did not answer: {}\n", format_cell(nodes));
+      print_diagnostic("warning: these nodes did not answer: {}\n", format_cell(nodes));
     }
     return {};
   }

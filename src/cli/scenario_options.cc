@@ -1,5 +1,6 @@
 #include "cli/scenario_options.h"
 
+#include "cli/diagnostics.h"
 #include "cli/termination_signals.h"
 #include "common/text.h"
 
@@ -65,7 +66,7 @@ void add_traffic_options(CLI::App& command, ScenarioOptions& options) {
 
 RunCallbacks make_terminal_callbacks() {
   block_termination_signals();
-  return {.report_progress = [](const std::string& line) { fmt::print(stderr, "{}\n", line); },
+  return {.report_progress = [](const std::string& line) { print_diagnostic("{}\n", line); },
           .is_cancelled = [] { return wait_for_termination_signal(Duration::zero()); }};
 }
 

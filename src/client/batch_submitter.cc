@@ -15,8 +15,6 @@ static_assert(kMinFileBatchHeaderCount + Resampler::kMaxOutputCount <= kMaxBatch
 // The cluster counts as unavailable after this long without an answer. Until then the kernel
 // buffers a live input; afterward it is drained, because only this process counts drops exactly.
 constexpr Duration kStallTimeout = std::chrono::seconds(1);
-// Every record of the log has a header, so this one carries a loss that no packet follows.
-constexpr PacketHeader kLossMarker{.status = static_cast<std::uint8_t>(HeaderStatus::kOther)};
 
 }  // namespace
 

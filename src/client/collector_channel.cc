@@ -20,6 +20,17 @@ constexpr std::uint32_t kMaxTimeoutDoublingCount = 4;
 constexpr Duration kPlacementLifetime = std::chrono::seconds(5);
 // Callers choose connection indexes below 2^kGenerationShift.
 constexpr int kGenerationShift = 16;
+// A node counts as unreachable if it does not answer a lookup within kProbeTimeout.
+constexpr Duration kProbeTimeout = std::chrono::seconds(3);
+constexpr Duration kProbeInterval = std::chrono::seconds(1);
+
+// Every node accepts raw frames under their usual method.
+std::string_view get_forwarding_method_name(std::string_view name) {
+  if (name == kOpenSessionMethod.name) {
+    return kForwardOpenSessionMethod.name;
+  }
+  return name == kAppendFrameMethod.name ? kForwardFrameMethod.name : name;
+}
 
 }  // namespace
 
@@ -28,6 +39,13 @@ Task<Result<RpcPayload>> CollectorChannel::send_to_leader(const Call& call) {
   // seconds for their next retransmission.
   CallOptions options = call.options;
   options.connection_index += static_cast<std::uint32_t>(generation_) << kGenerationShift;
+  if (!relay_address_.empty()) {
+    auto response =
+        client_.send_request(relay_address_, get_forwarding_method_name(call.method_name),
+                             call.traffic_class, call.payload, options);
+    update_relay();
+    return response;
+  }
   return client_.send_request(leader_address_, call.method_name, call.traffic_class, call.payload,
                               options);
 }
@@ -43,6 +61,8 @@ Task<Status> CollectorChannel::refresh_leader() {
   }
   const Future<Status> lookup = lookup_.emplace();
   lookup_time_ = Clock::now();
+  executor_ = co_await asio::this_coro::executor;
+  update_relay();
   lookup.set_value(co_await query_next_node());
   co_return lookup.get_value();
 }
@@ -50,9 +70,51 @@ Task<Status> CollectorChannel::refresh_leader() {
 const std::string& CollectorChannel::select_lookup_address() {
   const std::size_t index = node_index_ + (lookup_count_++ % kLookupNodeCount);
   const std::string& address = node_addresses_[index % node_addresses_.size()];
-  // The old leader is the node most likely to have failed.
-  return address != leader_address_ ? address
-                                    : node_addresses_[(index + 1) % node_addresses_.size()];
+  // The old leader is the node most likely to have failed, but it may be the only one left.
+  return address != leader_address_ || failed_lookup_count_ > kLookupNodeCount
+             ? address
+             : node_addresses_[(index + 1) % node_addresses_.size()];
+}
+
+void CollectorChannel::update_node_addresses(const wire::FindFeedLeaderResponse& response) {
+  node_addresses_ = configured_addresses_;
+  for (const std::string& address : response.node_addresses()) {
+    if (std::ranges::find(configured_addresses_, address) == configured_addresses_.end()) {
+      node_addresses_.push_back(address);
+    }
+  }
+}
+
+void CollectorChannel::update_relay() {
+  if (leader_address_.empty() || Clock::now() < probe_time_ + kProbeInterval ||
+      (leader_probe_ && !leader_probe_->is_ready()) ||
+      (relay_probe_ && !relay_probe_->is_ready())) {
+    return;
+  }
+  const auto has_succeeded = [](const std::optional<Probe>& probe) {
+    return probe && probe->get_value().ok();
+  };
+  // Lookups stop while calls succeed, so an unread result may be outdated.
+  const bool is_recent = Clock::now() < probe_time_ + 2 * kProbeTimeout;
+  if (has_succeeded(leader_probe_)) {
+    relay_address_.clear();
+  } else if (leader_probe_ && is_recent && !has_succeeded(relay_probe_) &&
+             !responder_address_.empty()) {
+    relay_address_ = responder_address_;
+    ++generation_;
+  }
+  responder_address_.clear();
+  probe_time_ = Clock::now();
+  leader_probe_ = start_probe(leader_address_);
+  relay_probe_ = relay_address_.empty() ? std::nullopt : std::optional(start_probe(relay_address_));
+}
+
+CollectorChannel::Probe CollectorChannel::start_probe(const std::string& address) {
+  wire::FindFeedLeaderRequest request;
+  request.set_feed(feed_);
+  request.set_layout_version(layout_->placement_version);
+  return start_task(
+      executor_, client_.call(address, kFindFeedLeaderMethod, request, {.timeout = kProbeTimeout}));
 }
 
 void CollectorChannel::abandon_excluded_nodes(const PartLayout& previous) {
@@ -75,10 +137,13 @@ Task<Status> CollectorChannel::query_next_node() {
   const CallOptions options{.timeout =
                                 kMinLookupTimeout *
                                 (1 << std::min(failed_lookup_count_++, kMaxTimeoutDoublingCount))};
-  TRAFMAT_CO_ASSIGN(
-      const auto response,
-      co_await client_.call(select_lookup_address(), kFindFeedLeaderMethod, request, options));
+  const std::string address = select_lookup_address();
+  TRAFMAT_CO_ASSIGN(const auto response,
+                    co_await client_.call(address, kFindFeedLeaderMethod, request, options));
   failed_lookup_count_ = 0;
+  if (address != leader_address_) {
+    responder_address_ = address;
+  }
   if (response.message.placement_version() < layout_->placement_version &&
       Clock::now() < placement_time_ + kPlacementLifetime) {
     co_return Status{};
@@ -86,10 +151,14 @@ Task<Status> CollectorChannel::query_next_node() {
   if (response.message.has_layout()) {
     TRAFMAT_CO_ASSIGN(PartLayoutPtr layout, PartLayout::parse(response.message.layout()));
     abandon_excluded_nodes(*std::exchange(layout_, std::move(layout)));
+    update_node_addresses(response.message);
   }
   placement_time_ = Clock::now();
   if (response.message.rpc_address() != leader_address_) {
     leader_address_ = response.message.rpc_address();
+    relay_address_.clear();
+    leader_probe_.reset();
+    relay_probe_.reset();
     ++generation_;
   }
   co_return Status{};

@@ -8,16 +8,19 @@
 
 #include "common/future.h"
 #include "ingest/leader_channel.h"
+#include "protocol/ingest.pb.h"
 
 namespace trafmat {
 
-// Reaches a feed's leader from outside the cluster, by asking the nodes in turn where it is.
+// Reaches a feed's leader from outside the cluster, by asking the nodes in turn where it is. While
+// only other nodes are reachable, one of them forwards the calls.
 class CollectorChannel final : public LeaderChannel {
  public:
   // `node_addresses` must not be empty.
   CollectorChannel(RpcClient& client, std::vector<std::string> node_addresses, FeedId feed)
       : client_(client),
-        node_addresses_(std::move(node_addresses)),
+        configured_addresses_(std::move(node_addresses)),
+        node_addresses_(configured_addresses_),
         feed_(feed),
         node_index_(feed) {}
 
@@ -26,6 +29,8 @@ class CollectorChannel final : public LeaderChannel {
   Task<Status> refresh_leader() override;
 
  private:
+  using Probe = Future<RpcResult<wire::FindFeedLeaderResponse>>;
+
   Task<Result<RpcPayload>> send_to_leader(const Call& call) override;
   [[nodiscard]] std::uint64_t get_leader_generation() const override { return generation_; }
 
@@ -34,9 +39,14 @@ class CollectorChannel final : public LeaderChannel {
   // elsewhere at once, instead of filling a slow link for seconds.
   void abandon_excluded_nodes(const PartLayout& previous);
   Task<Status> query_next_node();
+  void update_node_addresses(const wire::FindFeedLeaderResponse& response);
+  // Applies the results of the last probes of the leader and the relay, and starts the next ones.
+  void update_relay();
+  [[nodiscard]] Probe start_probe(const std::string& address);
 
   RpcClient& client_;
-  std::vector<std::string> node_addresses_;
+  std::vector<std::string> configured_addresses_;
+  std::vector<std::string> node_addresses_;  // Those, and the other nodes of the cluster.
   FeedId feed_;
   std::size_t node_index_;  // The first of the nodes that lookups rotate among.
   std::size_t lookup_count_ = 0;
@@ -46,6 +56,13 @@ class CollectorChannel final : public LeaderChannel {
   PartLayoutPtr layout_ = std::make_shared<const PartLayout>();
   TimePoint placement_time_;
   std::uint64_t generation_ = 0;
+
+  std::string relay_address_;      // Empty while the leader is called directly.
+  std::string responder_address_;  // Of the last lookup that succeeded during the probes.
+  std::optional<Probe> leader_probe_;
+  std::optional<Probe> relay_probe_;
+  TimePoint probe_time_;
+  Executor executor_;  // Set by the first lookup.
 
   // Concurrent calls share the newest lookup.
   std::optional<Future<Status>> lookup_;

@@ -13,20 +13,28 @@ namespace {
 
 class RpcCollectorClient final : public CollectorClient {
  public:
-  RpcCollectorClient(ServiceContext& context, std::vector<std::string> node_addresses,
-                     TlsContext tls, std::unique_ptr<FrameBuilder> builder)
+  RpcCollectorClient(ServiceContext& context, AddressSource get_addresses, TlsContext tls,
+                     std::unique_ptr<FrameBuilder> builder)
       : context_(context),
-        node_addresses_(std::move(node_addresses)),
+        get_addresses_(std::move(get_addresses)),
         tls_(std::move(tls)),
         builder_(std::move(builder)) {}
 
   Result<std::unique_ptr<SessionWriter>> start_feed_writer(FeedWriterConfig config,
                                                            const std::string& token,
                                                            const std::string& token_path) override {
-    auto channel = std::make_unique<CollectorChannel>(get_rpc_client(token, token_path),
-                                                      node_addresses_, config.feed);
-    return start_session_writer({context_, spool_thread_, builder_.get()}, std::move(channel),
-                                std::move(config));
+    const auto create_channel = [this, &client = get_rpc_client(token, token_path)](
+                                    FeedId feed) -> Result<std::unique_ptr<LeaderChannel>> {
+      if (node_addresses_.empty()) {
+        TRAFMAT_ASSIGN(node_addresses_, get_addresses_());
+      }
+      if (node_addresses_.empty()) {
+        return make_error(ErrorCode::kUnavailable, "the cluster lists no node");
+      }
+      return std::make_unique<CollectorChannel>(client, node_addresses_, feed);
+    };
+    return start_session_writer({context_, spool_thread_, lookup_thread_, builder_.get()},
+                                create_channel, std::move(config));
   }
 
  private:
@@ -39,12 +47,14 @@ class RpcCollectorClient final : public CollectorClient {
   }
 
   ServiceContext& context_;
-  std::vector<std::string> node_addresses_;
+  AddressSource get_addresses_;
+  std::vector<std::string> node_addresses_;  // Confined to lookup_thread_.
   TlsContext tls_;
   std::unique_ptr<FrameBuilder> builder_;  // Null without a key.
   std::mutex mutex_;
   std::map<std::string, RpcClient> clients_by_token_;
   WorkerPool spool_thread_{1, "spool"};
+  WorkerPool lookup_thread_{1, "lookup"};
 };
 
 }  // namespace
@@ -57,14 +67,17 @@ Task<Result<std::unique_ptr<FeedWriter>>> CollectorClient::open_feed_writer(Feed
 }
 
 Result<std::unique_ptr<CollectorClient>> CollectorClient::create(ServiceContext& context,
-                                                                 const ClusterFile& cluster) {
+                                                                 const ClusterFile& cluster,
+                                                                 AddressSource fetch_addresses) {
   std::vector<std::string> node_addresses;
   for (const ClusterFileNode& node : cluster.nodes) {
     if (!node.rpc_address.empty()) {
       node_addresses.push_back(node.rpc_address);
     }
   }
-  if (node_addresses.empty()) {
+  if (!node_addresses.empty()) {
+    fetch_addresses = [node_addresses] { return node_addresses; };
+  } else if (!fetch_addresses) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the cluster file has no node with an rpc_address");
   }
@@ -74,7 +87,7 @@ Result<std::unique_ptr<CollectorClient>> CollectorClient::create(ServiceContext&
     TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(cluster.key_file));
     builder = std::make_unique<FrameBuilder>(key);
   }
-  return std::make_unique<RpcCollectorClient>(context, std::move(node_addresses), std::move(tls),
+  return std::make_unique<RpcCollectorClient>(context, std::move(fetch_addresses), std::move(tls),
                                               std::move(builder));
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "client/session_writer.h"
 #include "common/async.h"
@@ -15,10 +17,15 @@ namespace trafmat {
 // Thread-safe. Call context.stop() before destroying it.
 class CollectorClient {
  public:
+  // Blocks for one attempt to get the nodes' RPC addresses.
+  using AddressSource = std::function<Result<std::vector<std::string>>()>;
+
   // With cluster.key_file, frames are built on context.workers and real addresses stay in this
-  // process. Without it, raw batches are sent and the nodes anonymize them.
+  // process. Without it, raw batches are sent and the nodes anonymize them. If `cluster` has no RPC
+  // address, each writer calls `fetch_addresses` in the background.
   static Result<std::unique_ptr<CollectorClient>> create(ServiceContext& context,
-                                                         const ClusterFile& cluster);
+                                                         const ClusterFile& cluster,
+                                                         AddressSource fetch_addresses = {});
 
   virtual ~CollectorClient() = default;
 

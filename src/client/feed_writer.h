@@ -14,17 +14,26 @@
 #include "common/bytes.h"
 #include "common/identifiers.h"
 #include "common/result.h"
+#include "protocol/ingest.pb.h"
 
 namespace trafmat {
 
 struct FeedWriterConfig {
   FeedId feed = 0;
+  // If set, it replaces `feed`. It is resolved in the background while the writer buffers.
+  std::string feed_name;
+  // Blocks for one attempt. Required with feed_name, and for spooled frames that have a name.
+  std::function<Result<FeedId>(const std::string& name)> resolve_feed_name;
+  // The writer fences the collectors that started earlier. By default, the writer's creation.
+  std::optional<TimePoint> start_time;
+  // If set, the writer continues this session of a flushed writer, and fences no one.
+  std::optional<wire::CollectorSession> continued_session;
   // Identify an input that can be read again, so that a later writer with any of the same aliases
   // can resume it. Empty for a stream.
   std::vector<std::uint64_t> input_aliases;
   // Further aliases whose cursors to get. They are not recorded.
   std::vector<std::uint64_t> lookup_aliases;
-  // If set, the session fails with kFenced, and fences no one, unless the feed ends here.
+  // If set, the session fails, and fences no one, unless the feed ends here.
   std::optional<std::uint64_t> expected_sequence;
   // Whether to get the cursors of several inputs per alias, not only that of the newest.
   bool includes_replaced_inputs = false;
@@ -54,7 +63,9 @@ struct FeedWriterConfig {
 };
 
 struct FeedWriterStatus {
-  bool is_open = false;  // Whether the session has opened, which sets the next five fields.
+  bool is_open = false;  // Whether the session has opened, which sets the next seven fields.
+  FeedId feed = 0;
+  wire::CollectorSession session;
   // Where the feed ended at that time.
   std::uint64_t first_sequence = 0;
   std::uint64_t first_valid_offset = 0;
@@ -72,10 +83,11 @@ struct FeedWriterStatus {
   std::uint64_t buffered_bytes = 0;         // Their memory.
   std::uint64_t spooled_header_count = 0;   // Those of them that are in the spool.
   std::uint64_t spooled_bytes = 0;
-  // Headers from an earlier writer's spool: those that are sent, and those that count as lost
-  // because the feed no longer ends where their frames begin.
+  // Headers from an earlier writer's spool: those that are sent, and those that count as lost;
+  // see frame_relocation.h.
   std::uint64_t recovered_header_count = 0;
   std::uint64_t unrecovered_header_count = 0;
+  bool is_spool_pending = false;     // Whether the spool has writes left that can succeed.
   std::optional<Error> spool_error;  // Set while the spool is full or cannot be written.
   std::uint64_t acknowledged_frame_bytes = 0;
   std::uint64_t retry_count = 0;

@@ -44,6 +44,9 @@ Task<Result<std::size_t>> FrameSender::send_group(EncodedGroup group,
   if (status_.ok()) {
     status_ = status;
   }
+  if (status_.ok()) {
+    prototype_.set_committed_sequence(group.sequence_end);
+  }
   ++completed_count_;
   in_flight_bytes_ -= byte_count;
   progressed_.notify_all();
@@ -80,6 +83,7 @@ Task<Status> FrameSender::append_group(EncodedGroup& group,
       co_await progressed_.wait();
     }
     TRAFMAT_CO_TRY(status_);
+    request.set_committed_sequence(prototype_.committed_sequence());
     response = co_await appender_.append_frame(frame, should_retry_group);
   }
   if (!response.ok()) {

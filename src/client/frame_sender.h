@@ -18,6 +18,7 @@ namespace trafmat {
 struct EncodedGroup {
   std::uint64_t index = 0;  // Consecutive from 0 within a session.
   FeedPosition begin;
+  std::uint64_t sequence_end = 0;
   std::size_t batch_count = 0;
   // If true, there is one attachment of raw headers per batch; otherwise they are a result of
   // encode_frame().
@@ -32,7 +33,7 @@ struct EncodedGroup {
 // Confined to one executor.
 class FrameSender {
  public:
-  // `prototype` has the feed, the session and the input aliases.
+  // `prototype` has the feed, the session, the input aliases and the committed sequence.
   FrameSender(ServiceContext& context, std::unique_ptr<LeaderChannel> channel,
               wire::AppendFrameRequest prototype, std::size_t window_bytes)
       : appender_(context.workers, prototype.feed(), std::move(channel)),

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
+#include <string>
 #include <utility>
 
 #include "client/frame_encoder.h"
 #include "client/packed_headers.h"
-#include "ingest/methods.h"
+#include "client/session_request.h"
+#include "common/retry.h"
 
 namespace trafmat {
 namespace {
@@ -21,11 +24,10 @@ constexpr std::uint64_t kGroupOverheadBytes = 2048;
 constexpr std::uint64_t kMinReadAheadBytes = std::uint64_t{48} << 20;
 constexpr std::uint64_t kMaxStartedGroupCount = 64;
 constexpr Duration kSpoolRetryInterval = std::chrono::seconds(1);
-
-// Cursors compare like the groups' order.
-std::string format_spool_cursor(const Descriptor& descriptor) {
-  return fmt::format("{:016x}{:016x}", descriptor.run(), descriptor.index());
-}
+constexpr Duration kMaxLookupRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kEncodingPollInterval = std::chrono::milliseconds(5);
+// The group that is being written, and two that wait.
+constexpr std::ptrdiff_t kMinSpoolBacklogCount = 3;
 
 FeedPosition advance_position(FeedPosition position, const Descriptor& descriptor) {
   return {position.sequence + descriptor.header_count(),
@@ -45,21 +47,19 @@ PacketLoss compute_group_loss(const Descriptor& descriptor) {
   return loss;
 }
 
-// Replaces the packed headers of `group` with their frame.
-Status build_frame(const FrameBuilder& builder, const PartLayoutPtr& layout,
-                   std::size_t header_count, EncodedGroup& group) {
-  TRAFMAT_ASSIGN(const std::vector<PacketHeader> headers,
-                 unpack_headers(group.attachments, header_count, builder.get_crypto_pan()));
+// Replaces the attachments of `group` with the frame of `headers`.
+void build_frame(const FrameBuilder& builder, const PartLayoutPtr& layout, HeaderSpan headers,
+                 EncodedGroup& group) {
+  const std::size_t header_count = headers.size();
   auto assembler =
       std::make_unique<FrameAssembler>(builder, group.begin, FrameAssembler::Options{});
   group.batch_count = 0;
   for (std::size_t offset = 0; offset < header_count; offset += kMaxBatchHeaderCount) {
     assembler->add_batch(
-        std::span(headers).subspan(offset, std::min(kMaxBatchHeaderCount, header_count - offset)));
+        headers.subspan(offset, std::min(kMaxBatchHeaderCount, header_count - offset)));
     ++group.batch_count;
   }
   group.attachments = encode_frame(std::move(assembler), layout);
-  return {};
 }
 
 }  // namespace
@@ -83,11 +83,17 @@ void append_loss(std::uint64_t valid_offset, PacketLoss loss, wire::FrameAnnotat
 }
 
 GroupQueue::GroupQueue(WriterResources resources, std::shared_ptr<WriterState> state,
-                       std::unique_ptr<Spool> spool, std::vector<Descriptor> recovered)
-    : resources_(resources),
-      state_(std::move(state)),
-      spool_(std::move(spool)),
-      recovered_count_(recovered.size()) {
+                       std::unique_ptr<Spool> spool)
+    : resources_(resources), state_(std::move(state)), spool_(std::move(spool)) {
+  if (state_->get_config().feed_name.empty()) {
+    feed_ = state_->get_config().feed;
+  }
+  if (!spool_) {
+    return;
+  }
+  state_->access_fields([](Fields& fields) { fields.has_spool = true; });
+  std::vector<Descriptor> recovered = spool_->take_recovered_groups();
+  recovered_count_ = recovered.size();
   for (Descriptor& descriptor : recovered) {
     const auto group = std::make_shared<QueuedGroup>(
         QueuedGroup{.descriptor = std::move(descriptor), .is_spooled = true});
@@ -101,13 +107,15 @@ GroupQueue::GroupQueue(WriterResources resources, std::shared_ptr<WriterState> s
   }
 }
 
-Task<> GroupQueue::deliver_groups(std::unique_ptr<LeaderChannel> channel) {
+Task<> GroupQueue::deliver_groups(ChannelFactory create_channel) {
   if (spool_) {
     spawn_task(co_await asio::this_coro::executor, [self = shared_from_this()]() -> Task<> {
       static_cast<void>(co_await self->spool_groups());  // Ends with the writer's failure.
     });
+    spawn_task(co_await asio::this_coro::executor,
+               [self = shared_from_this()] { return self->maintain_run_marker(); });
   }
-  Status status = co_await open_session(std::move(channel));
+  Status status = co_await open_session(std::move(create_channel));
   if (status) {
     status = co_await start_groups();
   }
@@ -121,29 +129,73 @@ void GroupQueue::add_group(QueuedGroup group) {
   state_->notify_waiters();
 }
 
-Task<Status> GroupQueue::open_session(std::unique_ptr<LeaderChannel> channel) {
+template <typename Function>
+Task<std::invoke_result_t<Function&>> GroupQueue::retry_lookup(Function lookup) {
+  co_return co_await retry_with_backoff(
+      kMaxLookupRetryDelay, [&] { return resources_.lookup_thread.run(Priority::kIngest, lookup); },
+      [this](const Error& cause, Duration) { return state_->record_retry(cause); });
+}
+
+Task<Status> GroupQueue::resolve_feed() {
   const FeedWriterConfig& config = state_->get_config();
+  std::map<std::string, FeedId> feeds_by_name;
+  if (!feed_) {
+    TRAFMAT_CO_ASSIGN(
+        feed_, co_await retry_lookup([&] { return config.resolve_feed_name(config.feed_name); }));
+    feeds_by_name[config.feed_name] = *feed_;
+  }
+  std::vector<Descriptor> recovered;
+  for (std::uint64_t key = 0; key < recovered_count_; ++key) {
+    QueuedGroup& group = *groups_.at(key);
+    if (const std::string name = group.descriptor.feed_name(); !name.empty()) {
+      if (!feeds_by_name.contains(name)) {
+        const Result<FeedId> feed =
+            co_await retry_lookup([&] { return config.resolve_feed_name(name); });
+        if (!feed) {
+          co_return make_error(feed.error().code,
+                               "the spool directory {} has frames of the feed \"{}\": {}",
+                               config.spool_directory.string(), name, feed.error().message);
+        }
+        feeds_by_name[name] = *feed;
+      }
+      group.descriptor.set_feed(feeds_by_name.at(name));
+      group.descriptor.clear_feed_name();
+    }
+    group.is_foreign = spool_->is_foreign(group.descriptor, *feed_);
+    recovered.push_back(group.descriptor);
+  }
+  co_return spool_ ? spool_->check_groups(recovered, *feed_) : Status{};
+}
+
+Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
+  const FeedWriterConfig& config = state_->get_config();
+  TRAFMAT_CO_TRY(co_await resolve_feed());
+  TRAFMAT_CO_ASSIGN(std::unique_ptr<LeaderChannel> channel,
+                    co_await retry_lookup([&] { return create_channel(*feed_); }));
   const std::vector<std::uint64_t> aliases =
       spool_ ? std::vector{spool_->get_id()} : config.input_aliases;
   wire::OpenSessionRequest request;
-  request.set_feed(config.feed);
+  request.set_feed(*feed_);
   request.mutable_input_aliases()->Assign(aliases.begin(), aliases.end());
   request.mutable_input_aliases()->Add(config.lookup_aliases.begin(), config.lookup_aliases.end());
   if (config.expected_sequence) {
     request.set_expected_sequence(*config.expected_sequence);
+  }
+  if (config.continued_session) {
+    *request.mutable_continued_session() = *config.continued_session;
   }
   request.set_includes_replaced_inputs(config.includes_replaced_inputs);
   if (resources_.builder != nullptr) {
     request.set_key_fingerprint(resources_.builder->get_key_fingerprint());
   }
   TRAFMAT_CO_ASSIGN(
-      const auto response,
-      co_await channel->call(kOpenSessionMethod, request, {.timeout = kLeaderCallTimeout},
-                             [this](const Error& cause) { return state_->record_retry(cause); }));
-  const wire::OpenSessionResponse& session = response.message;
+      const wire::OpenSessionResponse session,
+      co_await request_session(*channel, std::move(request), *config.start_time,
+                               [this](const Error& cause) { return state_->record_retry(cause); }));
 
   wire::AppendFrameRequest prototype;
-  prototype.set_feed(config.feed);
+  prototype.set_feed(*feed_);
+  prototype.set_committed_sequence(session.next_sequence());
   *prototype.mutable_session() = session.session();
   prototype.mutable_input()->mutable_aliases()->Assign(aliases.begin(), aliases.end());
   sender_ = std::make_unique<FrameSender>(resources_.context, std::move(channel),
@@ -154,6 +206,8 @@ Task<Status> GroupQueue::open_session(std::unique_ptr<LeaderChannel> channel) {
   const FeedPosition origin = classify_recovered_groups(session);
   state_->update_fields([&](Fields& fields) {
     fields.is_open = true;
+    fields.feed = *feed_;
+    fields.session = session.session();
     fields.origin = origin;
     fields.first_sequence = session.next_sequence();
     fields.first_valid_offset = session.next_valid_offset();
@@ -170,29 +224,61 @@ Task<Status> GroupQueue::open_session(std::unique_ptr<LeaderChannel> channel) {
 }
 
 FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionResponse& session) {
-  const std::string cursor = session.input_cursors().empty() ? "" : session.input_cursors(0);
+  if (spool_ && !session.input_cursors().empty()) {
+    spool_cursor_ = SpoolCursor(session.input_cursors(0));
+  }
+  SpoolCursor cursor = spool_cursor_;
   FeedPosition position = position_;
+  QueuedGroup* last_lost_group = nullptr;
   for (std::uint64_t key = 0; key < recovered_count_; ++key) {
     QueuedGroup& group = *groups_.at(key);
-    const Descriptor& descriptor = group.descriptor;
-    const FeedPosition begin{descriptor.position().sequence(),
-                             descriptor.position().valid_offset()};
-    group.is_committed = format_spool_cursor(descriptor) <= cursor;
-    group.is_lost = !group.is_committed && descriptor.form() != Descriptor::PACKED &&
-                    (descriptor.form() != Descriptor::FRAME || begin != position);
+    Descriptor& descriptor = group.descriptor;
+    const std::uint64_t stored_count = descriptor.header_count();
+    group.is_committed = !group.is_foreign && spool_cursor_.covers_group(descriptor);
+    const bool is_pending = !group.is_foreign && !group.is_committed;
+    group.is_lost = is_pending && descriptor.form() == Descriptor::UNREADABLE;
+    const bool is_sent = is_pending && !group.is_lost;
+    if (is_pending) {
+      group.follows_missing_group = is_sent && !cursor.precedes_group(descriptor);
+      cursor.advance_past(descriptor);
+      last_lost_group = group.is_lost ? &group : nullptr;
+    }
+    if (is_sent && descriptor.form() == Descriptor::FRAME &&
+        FeedPosition{descriptor.position().sequence(), descriptor.position().valid_offset()} !=
+            position) {
+      group.relocation = relocate_descriptor(position.valid_offset, descriptor);
+    }
+    const std::uint64_t sent_count = is_sent ? descriptor.header_count() : 0;
+    position = is_sent ? advance_position(position, descriptor) : position;
     state_->access_fields([&](Fields& fields) {
-      if (group.is_committed || group.is_lost) {
-        fields.buffered_header_count -= descriptor.header_count();
-        fields.spooled_header_count -= descriptor.header_count();
-        fields.spooled_bytes -= group.get_byte_count();
-        fields.unrecovered_header_count += group.is_lost ? descriptor.header_count() : 0;
-      } else {
-        fields.recovered_header_count += descriptor.header_count();
-        position = advance_position(position, descriptor);
-      }
+      fields.buffered_header_count -= stored_count - sent_count;
+      fields.spooled_header_count -= stored_count - sent_count;
+      fields.spooled_bytes -= is_sent ? 0 : group.get_byte_count();
+      fields.recovered_header_count += sent_count;
+      fields.unrecovered_header_count += is_pending ? stored_count - sent_count : 0;
     });
   }
+  if (last_lost_group != nullptr) {
+    replace_with_loss_marker(*last_lost_group);
+    position = advance_position(position, last_lost_group->descriptor);
+  }
   return position;
+}
+
+void GroupQueue::replace_with_loss_marker(QueuedGroup& group) const {
+  Descriptor& descriptor = group.descriptor;
+  append_loss(0, compute_group_loss(descriptor), *descriptor.mutable_annotations());
+  descriptor.set_form(Descriptor::PACKED);
+  descriptor.set_header_count(1);
+  const SharedBytes batch = SharedBytes::copy_from(
+      {reinterpret_cast<const std::uint8_t*>(&kLossMarker), sizeof(kLossMarker)});
+  group.attachments = pack_headers({&batch, 1}, resources_.builder->get_crypto_pan());
+  group.is_lost = false;
+  state_->access_fields([&](Fields& fields) {
+    ++fields.buffered_header_count;
+    ++fields.spooled_header_count;
+    fields.spooled_bytes += group.get_byte_count();
+  });
 }
 
 Task<Status> GroupQueue::start_groups() {
@@ -204,29 +290,35 @@ Task<Status> GroupQueue::start_groups() {
     }));
     const GroupPtr group = groups_.at(key);
     const Descriptor& descriptor = group->descriptor;
-    if (group->is_committed) {
-      spool_->remove_group(descriptor);
+    if (group->is_committed || group->is_foreign) {
+      if (group->is_committed) {
+        spool_->remove_group(descriptor);
+      }
       groups_.erase(key);
       continue;
     }
     // No collector counted the packets between two runs.
     const bool is_live = descriptor.annotations().is_live();
-    if (std::exchange(follows_live_input_, is_live) && is_live && descriptor.index() == 0) {
+    if ((std::exchange(follows_live_input_, is_live) && is_live && descriptor.index() == 0) ||
+        group->follows_missing_group) {
       ++skipped_loss_.unknown_loss_count;
+    }
+    if (spool_) {
+      spool_cursor_.advance_past(descriptor);
     }
     if (group->is_lost) {
       // Its file stays until the next group has committed the loss.
       skipped_loss_ += compute_group_loss(descriptor);
       continue;
     }
-    EncodedGroup encoded{
-        .index = sent_count++,
-        .begin = std::exchange(position_, advance_position(position_, descriptor)),
-        .batch_count = descriptor.batch_count(),
-        .is_raw = descriptor.form() == Descriptor::RAW,
-        .attachments = group->attachments,
-        .input_cursor = spool_ ? format_spool_cursor(descriptor) : group->input_cursor,
-        .annotations = take_annotations(descriptor)};
+    EncodedGroup encoded{.index = sent_count++,
+                         .begin = std::exchange(position_, advance_position(position_, descriptor)),
+                         .sequence_end = position_.sequence,
+                         .batch_count = descriptor.batch_count(),
+                         .is_raw = descriptor.form() == Descriptor::RAW,
+                         .attachments = group->attachments,
+                         .input_cursor = spool_ ? spool_cursor_.serialize() : group->input_cursor,
+                         .annotations = take_annotations(descriptor)};
     in_flight_bytes_ += group->get_byte_count();
     spawn_task(executor, [self = shared_from_this(), key, encoded = std::move(encoded)]() mutable {
       return self->send_group(key, std::move(encoded));
@@ -245,7 +337,7 @@ wire::FrameAnnotations GroupQueue::take_annotations(const Descriptor& descriptor
 Task<> GroupQueue::send_group(std::uint64_t key, EncodedGroup encoded) {
   const GroupPtr group = groups_.at(key);
   const FeedPosition end = advance_position(encoded.begin, group->descriptor);
-  if (const Status status = co_await load_frame(group->descriptor, encoded); !status) {
+  if (const Status status = co_await load_frame(*group, encoded); !status) {
     state_->record_failure(status.error());
     co_return;
   }
@@ -269,18 +361,26 @@ Task<> GroupQueue::send_group(std::uint64_t key, EncodedGroup encoded) {
   }
 }
 
-Task<Status> GroupQueue::load_frame(const Descriptor& descriptor, EncodedGroup& encoded) {
+Task<Status> GroupQueue::load_frame(const QueuedGroup& group, EncodedGroup& encoded) {
+  const Descriptor& descriptor = group.descriptor;
   if (encoded.attachments.empty()) {
     TRAFMAT_CO_ASSIGN(encoded.attachments,
                       co_await resources_.spool_thread.run(
                           Priority::kIngest, [&] { return spool_->read_group(descriptor); }));
   }
-  if (descriptor.form() != Descriptor::PACKED) {
+  if (descriptor.form() != Descriptor::PACKED && !group.relocation) {
     co_return Status{};
   }
   co_return co_await resources_.context.workers.run(
-      Priority::kIngest, [&, layout = get_part_layout()] {
-        return build_frame(*resources_.builder, layout, descriptor.header_count(), encoded);
+      Priority::kIngest, [&, layout = get_part_layout()]() -> Status {
+        const CryptoPan& crypto_pan = resources_.builder->get_crypto_pan();
+        TRAFMAT_ASSIGN(
+            const std::vector<PacketHeader> headers,
+            group.relocation
+                ? expand_frame(encoded.attachments, *group.relocation, crypto_pan)
+                : unpack_headers(encoded.attachments, descriptor.header_count(), crypto_pan));
+        build_frame(*resources_.builder, layout, headers, encoded);
+        return {};
       });
 }
 
@@ -308,7 +408,7 @@ void GroupQueue::complete_groups(std::uint64_t key, FeedPosition end, std::size_
   });
 }
 
-// Spools in order, because a frame is useless after a restart unless all before it are sent.
+// Spools in order, because a missing group counts as a loss after a restart.
 Task<Status> GroupQueue::spool_groups() {
   for (std::uint64_t key = recovered_count_;; ++key) {
     TRAFMAT_CO_TRY(co_await state_->wait_until([&] {
@@ -346,9 +446,17 @@ Task<Status> GroupQueue::spool_group(std::uint64_t key, GroupPtr group) {
     co_return make_error(ErrorCode::kDiskFull, "the spool has reached its limit of {} bytes",
                          limit);
   }
-  TRAFMAT_CO_TRY(co_await resources_.spool_thread.run(Priority::kIngest, [&] {
-    return spool_->write_group(group->descriptor, group->attachments);
-  }));
+  Descriptor stored = group->descriptor;
+  if (feed_) {
+    stored.set_feed(*feed_);
+  } else {
+    stored.set_feed_name(state_->get_config().feed_name);
+  }
+  spooling_key_ = key;
+  const Status status = co_await resources_.spool_thread.run(
+      Priority::kIngest, [&] { return spool_->write_group(stored, group->attachments); });
+  spooling_key_.reset();
+  TRAFMAT_CO_TRY(status);
   if (key < completed_key_end_) {
     spool_->remove_group(group->descriptor);
     co_return Status{};
@@ -361,6 +469,57 @@ Task<Status> GroupQueue::spool_group(std::uint64_t key, GroupPtr group) {
     fields.spooled_header_count += group->descriptor.header_count();
   });
   co_return Status{};
+}
+
+bool GroupQueue::has_spool_backlog() const {
+  return spooling_key_ &&
+         std::distance(groups_.lower_bound(*spooling_key_), groups_.end()) >= kMinSpoolBacklogCount;
+}
+
+Task<> GroupQueue::spool_remaining_groups() {
+  // The successor may have captured the same packets as a fenced collector.
+  if (!spool_ || !sender_ || state_->access_fields([](const Fields& fields) {
+        return !fields.failure || fields.failure->code == ErrorCode::kFenced;
+      })) {
+    co_return;
+  }
+  // WriterState::wait_until() does not wait after a failure.
+  while (spooling_key_ ||
+         state_->access_fields([](const Fields& fields) { return fields.unencoded_bytes > 0; })) {
+    co_await sleep_for(kEncodingPollInterval);
+  }
+  Status status;
+  const std::map<std::uint64_t, GroupPtr> groups = groups_;
+  for (const auto& [key, group] : groups) {
+    if (status && !group->is_spooled && key >= completed_key_end_) {
+      status = co_await spool_group(key, group);
+    }
+  }
+  if (!status) {
+    state_->update_fields([&](Fields& fields) { fields.spool_error = status.error(); });
+  }
+}
+
+Task<> GroupQueue::maintain_run_marker() {
+  const auto is_durable = [this] {
+    return state_->access_fields([](const Fields& fields) {
+      return fields.is_input_ended && fields.buffered_header_count == fields.spooled_header_count;
+    });
+  };
+  if (!co_await state_->wait_until([this] {
+        return state_->access_fields([](const Fields& fields) { return fields.has_run_marker; });
+      })) {
+    co_return;
+  }
+  // The writes of groups report an unwritable spool.
+  static_cast<void>(co_await resources_.spool_thread.run(
+      Priority::kIngest, [this] { return spool_->create_run_marker(); }));
+  // After a failure the marker stays, because the rest of the stream is not read.
+  if ((co_await state_->wait_until(is_durable)).ok()) {
+    static_cast<void>(co_await resources_.spool_thread.run(
+        Priority::kIngest, [this] { return spool_->remove_run_marker(); }));
+  }
+  state_->update_fields([](Fields& fields) { fields.has_run_marker = false; });
 }
 
 }  // namespace trafmat

@@ -3,10 +3,14 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "client/frame_relocation.h"
 #include "client/frame_sender.h"
+#include "client/session_writer.h"
 #include "client/spool.h"
+#include "client/spool_cursor.h"
 #include "client/writer_state.h"
 #include "common/packet_loss.h"
 
@@ -16,6 +20,7 @@ namespace trafmat {
 struct WriterResources {
   ServiceContext& context;
   WorkerPool& spool_thread;
+  WorkerPool& lookup_thread;    // For the blocking lookups before a session.
   const FrameBuilder* builder;  // If null, the leader builds the frames.
 };
 
@@ -26,9 +31,15 @@ struct QueuedGroup {
   std::string input_cursor;
   TimePoint close_time;
   bool is_spooled = false;
-  // Of a recovered group that must not be sent: it is committed already, or it counts as lost.
+  // Of a recovered group that must not be sent: it is committed already, belongs to another feed or
+  // key, or counts as lost.
   bool is_committed = false;
+  bool is_foreign = false;
   bool is_lost = false;
+  bool follows_missing_group = false;
+  // Set if the feed does not end where the recovered frame begins. `descriptor` describes the
+  // result.
+  std::optional<std::vector<RelocatedSlice>> relocation;
 
   // What it is charged in memory or in the spool.
   [[nodiscard]] std::uint64_t get_byte_count() const;
@@ -42,12 +53,17 @@ void append_loss(std::uint64_t valid_offset, PacketLoss loss, wire::FrameAnnotat
 // to the spool. The tasks that it starts keep it alive. Confined to one executor.
 class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
  public:
-  // `spool` may be null. `recovered` are its groups, which precede all others.
+  // `spool` may be null. Its groups precede all others.
   GroupQueue(WriterResources resources, std::shared_ptr<WriterState> state,
-             std::unique_ptr<Spool> spool, std::vector<wire::GroupDescriptor> recovered);
+             std::unique_ptr<Spool> spool);
 
   // Runs until the writer fails or is destroyed.
-  Task<> deliver_groups(std::unique_ptr<LeaderChannel> channel);
+  Task<> deliver_groups(ChannelFactory create_channel);
+
+  // See SessionWriter::spool_buffered_batches().
+  Task<> spool_remaining_groups();
+  // Whether several groups wait for a write to the spool to finish.
+  [[nodiscard]] bool has_spool_backlog() const;
 
   // Calls may be out of the order of descriptor.index(). The caller has charged the group to the
   // buffered headers and bytes.
@@ -62,27 +78,39 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
  private:
   using GroupPtr = std::shared_ptr<QueuedGroup>;
 
-  Task<Status> open_session(std::unique_ptr<LeaderChannel> channel);
+  // Runs the blocking `lookup` until it succeeds or the writer stops retrying.
+  template <typename Function>
+  Task<std::invoke_result_t<Function&>> retry_lookup(Function lookup);
+  // Sets feed_, and marks the recovered groups of other feeds.
+  Task<Status> resolve_feed();
+  Task<Status> open_session(ChannelFactory create_channel);
   // Decides which recovered groups are sent, and returns the feed's position after those.
   FeedPosition classify_recovered_groups(const wire::OpenSessionResponse& session);
+  // Turns the lost `group` into one header that carries its loss.
+  void replace_with_loss_marker(QueuedGroup& group) const;
   Task<Status> start_groups();
   // Includes the loss of the groups that were skipped, and that of a restart.
   wire::FrameAnnotations take_annotations(const wire::GroupDescriptor& descriptor);
   Task<> send_group(std::uint64_t key, EncodedGroup encoded);
-  Task<Status> load_frame(const wire::GroupDescriptor& descriptor, EncodedGroup& encoded);
+  Task<Status> load_frame(const QueuedGroup& group, EncodedGroup& encoded);
   // Removes the groups up to `key`, which is acknowledged.
   void complete_groups(std::uint64_t key, FeedPosition end, std::size_t sent_bytes);
   Task<Status> spool_groups();
   Task<Status> spool_group(std::uint64_t key, GroupPtr group);
+  // Keeps a run marker from mark_running_capture() until a crash can lose nothing more.
+  Task<> maintain_run_marker();
 
   WriterResources resources_;
   std::shared_ptr<WriterState> state_;
   std::unique_ptr<Spool> spool_;
   std::unique_ptr<FrameSender> sender_;
+  std::optional<FeedId> feed_;                 // Unset until its name is resolved.
+  SpoolCursor spool_cursor_;                   // After the groups that were given to the sender.
+  std::optional<std::uint64_t> spooling_key_;  // Of the group that is being written.
 
   // A group's key is its index, after those of the recovered groups.
   std::map<std::uint64_t, GroupPtr> groups_;
-  std::uint64_t recovered_count_;
+  std::uint64_t recovered_count_ = 0;
   std::uint64_t completed_key_end_ = 0;
   // Of the groups that are sent, which excludes skipped ones.
   std::uint64_t loaded_count_ = 0;

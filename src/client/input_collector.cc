@@ -35,7 +35,10 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
                                : start_resumable_input(std::move(config), token));
   Status read_status = submit_remaining_headers();
   update_input_statistics();
-  TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
+  if (Status status = runtime_.run_blocking(writer_->flush()); !status) {
+    runtime_.run_blocking(writer_->spool_buffered_batches());
+    return status;
+  }
   return read_status;
 }
 
@@ -96,18 +99,33 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
       is_stream && (config.input_aliases.empty() ||
                     (is_recent(resumer_->get_first_timestamp()) &&
                      (!config.spool_directory.empty() || !writer_->get_status().is_open)));
+  if (keeps_session && !config.input_aliases.empty()) {
+    writer_->mark_running_capture();
+  }
   if (!keeps_session) {
+    // A writer with aliases has no spool, so another one sends that first.
+    if (!writer_ && !config.input_aliases.empty() && !config.spool_directory.empty()) {
+      FeedWriterConfig spool_config = config;
+      spool_config.input_aliases.clear();
+      spool_config.lookup_aliases.clear();
+      spool_config.includes_replaced_inputs = false;
+      TRAFMAT_TRY(start_writer(std::move(spool_config), token));
+    }
     TRAFMAT_TRY(open_writer(std::move(config), token));
   }
   resumer_->start_resuming(writer_->get_status(), replays_ || !has_aliases_);
   return {};
 }
 
-Status InputCollector::open_writer(FeedWriterConfig config, const Token& token) {
+Status InputCollector::start_writer(FeedWriterConfig config, const Token& token) {
+  config.start_time = start_time_;
   if (writer_) {
     TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_session(TimePoint::max())));
     TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
     FeedWriterStatus earlier = get_status().writer;
+    config.feed = earlier.feed;
+    config.feed_name.clear();
+    config.continued_session = earlier.session;
     config.expected_sequence = earlier.first_sequence + earlier.acknowledged_header_count;
     const std::lock_guard lock(mutex_);
     status_.writer = std::move(earlier);
@@ -120,10 +138,13 @@ Status InputCollector::open_writer(FeedWriterConfig config, const Token& token) 
   config.is_live = input_.is_live();
   TRAFMAT_ASSIGN(auto writer,
                  client_.start_feed_writer(std::move(config), token.value, token.path));
-  {
-    const std::lock_guard lock(mutex_);
-    writer_ = std::move(writer);
-  }
+  const std::lock_guard lock(mutex_);
+  writer_ = std::move(writer);
+  return {};
+}
+
+Status InputCollector::open_writer(FeedWriterConfig config, const Token& token) {
+  TRAFMAT_TRY(start_writer(std::move(config), token));
   if (!input_.is_live()) {
     TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_session(
         has_aliases_ ? TimePoint::max() : Clock::now() + kStreamSessionTimeout)));

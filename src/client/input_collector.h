@@ -50,8 +50,12 @@ class InputCollector {
         resampler_(sampling_rate),
         replays_(replays) {}
 
+  // Flushes the previous writer, and starts one that continues its session. The first call fences
+  // the feed's previous collector in the background, so it may precede the first input.
+  Status start_writer(FeedWriterConfig config, const Token& token);
+
   // Blocks until `input` has ended and is acknowledged. After a read error, it still waits for the
-  // acknowledgement of the preceding headers. Each call has a session of its own.
+  // acknowledgement of the preceding headers. Each call has a writer of its own.
   Status collect_input(Input input, FeedWriterConfig config, const Token& token);
 
   // Adds a loss of unknown size to the feed after collect_input() has returned `error`, unless an
@@ -75,6 +79,7 @@ class InputCollector {
   const StopFlag& stop_;
   Resampler resampler_;
   bool replays_;
+  TimePoint start_time_ = Clock::now();
 
   Input input_;
   CollectionStatus initial_status_;  // Before input_.

@@ -20,7 +20,8 @@ constexpr std::size_t kPlaneCount = 3;
 static_assert(kFirstLinkCode + kMaxFrameHeaderCount < std::size_t{1} << (8 * kPlaneCount));
 constexpr int kCompressionLevel = 1;
 
-// CryptoPan::reveal_address for both halves of many keys, which is an order of magnitude faster.
+}  // namespace
+
 std::vector<std::uint64_t> reveal_links(ByteSpan pseudonyms, const CryptoPan& crypto_pan) {
   constexpr std::uint64_t kHighestBits = 0x8000'0000'8000'0000;
   std::vector<std::uint64_t> links(pseudonyms.size() / sizeof(std::uint64_t));
@@ -36,8 +37,6 @@ std::vector<std::uint64_t> reveal_links(ByteSpan pseudonyms, const CryptoPan& cr
   }
   return links;
 }
-
-}  // namespace
 
 Attachments pack_headers(std::span<const SharedBytes> batches, const CryptoPan& crypto_pan) {
   std::size_t header_count = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -12,6 +13,11 @@
 // An anonymized, compressed form of headers that keeps their order. A frame is smaller, but can be
 // built only once the position of its headers in the feed is known.
 namespace trafmat {
+
+// CryptoPan::reveal_address for both halves of many link keys, which is an order of magnitude
+// faster.
+[[nodiscard]] std::vector<std::uint64_t> reveal_links(ByteSpan pseudonyms,
+                                                      const CryptoPan& crypto_pan);
 
 // `batches` are .hdr streams of at most kMaxFrameHeaderCount headers in total. Takes O(headers)
 // time.

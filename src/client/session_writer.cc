@@ -103,6 +103,17 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     co_return fits;
   }
 
+  Task<> spool_buffered_batches() {
+    std::unique_lock lock(mutex_);
+    const std::uint64_t index = open_group_.index;
+    const bool is_empty = open_group_.batch_count == 0;
+    lock.unlock();
+    if (!is_empty) {
+      close_group(index);
+    }
+    return run_on(executor_, queue_->spool_remaining_groups());
+  }
+
  private:
   void add_batch(const AnnotatedBatch& batch, const SharedBytes* owner, bool is_dropped) {
     const std::size_t header_count = batch.headers.size();
@@ -259,7 +270,9 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
         })) {
       return false;
     }
-    return !config_.spool_directory.empty() || queue_->get_size() < kMaxTimedGroupCount;
+    // Each group costs the spool two synchronizations, so a slow disk gets larger ones.
+    return config_.spool_directory.empty() ? queue_->get_size() < kMaxTimedGroupCount
+                                           : !queue_->has_spool_backlog();
   }
 
   Task<> close_group_after_delay(std::uint64_t index, Duration delay) {
@@ -381,15 +394,32 @@ class WriterHandle final : public SessionWriter {
     TRAFMAT_CO_TRY(co_await grouper_->wait_for_capacity(header_count, Duration::max()));
     co_return Status{};
   }
+  void mark_running_capture() override {
+    state_->update_fields([](Fields& fields) { fields.has_run_marker = fields.has_spool; });
+  }
+  Task<> spool_buffered_batches() override { return grouper_->spool_buffered_batches(); }
   Task<Status> flush() override {
+    state_->update_fields([](Fields& fields) { fields.is_input_ended = true; });
     TRAFMAT_CO_TRY(co_await wait_for_capacity(SIZE_MAX));
     // Even an empty input must not succeed on a feed that would refuse it.
     TRAFMAT_CO_TRY(co_await wait_for_session(TimePoint::max()));
+    // The session may have added a group that states a loss.
+    TRAFMAT_CO_TRY(co_await state_->wait_until([this] {
+      return state_->access_fields([](const Fields& fields) {
+        return fields.buffered_header_count == 0 && !fields.has_run_marker;
+      });
+    }));
     co_return Status{};
   }
 
   [[nodiscard]] FeedWriterStatus get_status() const override {
-    return state_->access_fields([](const FeedWriterStatus& status) { return status; });
+    return state_->access_fields([](const Fields& fields) {
+      FeedWriterStatus status = fields;
+      status.is_spool_pending = fields.has_spool && !fields.spool_error &&
+                                (fields.buffered_header_count > fields.spooled_header_count ||
+                                 (fields.is_input_ended && fields.has_run_marker));
+      return status;
+    });
   }
 
  private:
@@ -400,25 +430,25 @@ class WriterHandle final : public SessionWriter {
 }  // namespace
 
 Result<std::unique_ptr<SessionWriter>> start_session_writer(WriterResources resources,
-                                                            std::unique_ptr<LeaderChannel> channel,
+                                                            ChannelFactory create_channel,
                                                             FeedWriterConfig config) {
+  config.start_time = config.start_time.value_or(Clock::now());
   std::unique_ptr<Spool> spool;
-  std::vector<wire::GroupDescriptor> recovered;
   if (!config.spool_directory.empty()) {
     TRAFMAT_CHECK(resources.builder != nullptr && config.input_aliases.empty());
-    TRAFMAT_ASSIGN(spool, Spool::open(config.spool_directory, config.feed,
-                                      resources.builder->get_key_fingerprint()));
-    TRAFMAT_ASSIGN(recovered, spool->list_groups());
+    TRAFMAT_ASSIGN(spool,
+                   Spool::open(config.spool_directory,
+                               config.feed_name.empty() ? std::optional(config.feed) : std::nullopt,
+                               resources.builder->get_key_fingerprint()));
   }
   // The costly frames of an attacked feed then delay no other feed of this process.
   const Executor executor =
       bind_work_context(resources.context.runtime.get_next_executor(),
                         WorkContext::create({Priority::kIngest, get_feed_principal(config.feed)}));
   auto state = std::make_shared<WriterState>(std::move(config));
-  auto queue =
-      std::make_shared<GroupQueue>(resources, state, std::move(spool), std::move(recovered));
-  spawn_task(executor, [queue, channel = std::move(channel)]() mutable {
-    return queue->deliver_groups(std::move(channel));
+  auto queue = std::make_shared<GroupQueue>(resources, state, std::move(spool));
+  spawn_task(executor, [queue, create_channel = std::move(create_channel)] {
+    return queue->deliver_groups(create_channel);
   });
   auto grouper = std::make_shared<BatchGrouper>(resources, executor, state, std::move(queue));
   return std::make_unique<WriterHandle>(std::move(state), std::move(grouper));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -11,6 +12,10 @@ namespace trafmat {
 
 class LeaderChannel;
 struct WriterResources;
+
+// Every record of the log has a header, so this one carries a loss that no packet follows.
+inline constexpr PacketHeader kLossMarker{.status =
+                                              static_cast<std::uint8_t>(HeaderStatus::kOther)};
 
 // Headers with what the feed's log records about them.
 struct AnnotatedBatch {
@@ -38,11 +43,22 @@ class SessionWriter : public FeedWriter {
   // Records a batch that does not fit as lost. The loss commits even if no batch follows. A record
   // of the log needs a header, so it may submit the first one; it returns whether it did.
   virtual bool drop_batch(const AnnotatedBatch& batch) = 0;
+
+  // Declares that the input is the pipe of a running capture. If this writer then ends before
+  // flush() has made everything durable, the next one with its spool states an unknown loss.
+  virtual void mark_running_capture() = 0;
+
+  // Call it after flush() has failed. Moves the unacknowledged batches to the spool, unless the
+  // session has never opened or a newer collector has taken the feed.
+  virtual Task<> spool_buffered_batches() = 0;
 };
 
-// Opens a collector session through `channel` in the background.
+// Blocks for one attempt.
+using ChannelFactory = std::function<Result<std::unique_ptr<LeaderChannel>>(FeedId feed)>;
+
+// Opens a collector session in the background.
 Result<std::unique_ptr<SessionWriter>> start_session_writer(WriterResources resources,
-                                                            std::unique_ptr<LeaderChannel> channel,
+                                                            ChannelFactory create_channel,
                                                             FeedWriterConfig config);
 
 }  // namespace trafmat

@@ -10,16 +10,20 @@
 #include <charconv>
 #include <numeric>
 #include <optional>
+#include <ranges>
 #include <string>
 
+#include "common/clock.h"
 #include "common/random_id.h"
 
 namespace trafmat {
 namespace {
 
-constexpr std::uint32_t kSpoolVersion = 1;
+constexpr std::uint32_t kSpoolVersion = 2;
 constexpr std::string_view kStateFileName = "state";
 constexpr std::string_view kGroupExtension = ".group";
+constexpr std::string_view kMarkerExtension = ".running";
+constexpr std::uint64_t kMarkerIndex = UINT64_MAX;
 constexpr std::size_t kNumberDigitCount = 16;
 
 // The start of a group's file. The descriptor and the attachments follow.
@@ -33,7 +37,8 @@ std::uint64_t compute_checksum(std::string_view bytes) {
 }
 
 std::string format_group_name(const wire::GroupDescriptor& descriptor) {
-  return fmt::format("{:016x}-{:016x}{}", descriptor.run(), descriptor.index(), kGroupExtension);
+  return fmt::format("{:016x}-{:016x}{}", descriptor.run(), descriptor.index(),
+                     descriptor.index() == kMarkerIndex ? kMarkerExtension : kGroupExtension);
 }
 
 // Returns a descriptor with only the run and the index, if `name` begins with a group's name.
@@ -78,47 +83,94 @@ std::uint64_t sum_attachment_sizes(const wire::GroupDescriptor& descriptor) {
   return std::reduce(descriptor.attachment_sizes().begin(), descriptor.attachment_sizes().end());
 }
 
-Result<std::unique_ptr<Spool>> Spool::open(const std::filesystem::path& directory, FeedId feed,
+Result<std::unique_ptr<Spool>> Spool::open(const std::filesystem::path& directory,
+                                           std::optional<FeedId> feed,
                                            KeyFingerprint key_fingerprint) {
-  TRAFMAT_TRY(make_directories(directory));
-  TRAFMAT_ASSIGN(FileDescriptor lock, open_file(directory, O_RDONLY | O_DIRECTORY));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorCode::kConflict, "another collector uses the spool directory {}",
-                      directory.string());
+  std::unique_ptr<Spool> spool(new Spool(directory, key_fingerprint));
+  if (const Status status = spool->lock_directory(); status) {
+    TRAFMAT_TRY(spool->list_groups());
+  } else if (status.error().code != ErrorCode::kDiskFull) {  // Each write tries again.
+    return status.error();
   }
-  std::unique_ptr<Spool> spool(new Spool(directory, std::move(lock)));
-  TRAFMAT_TRY(spool->begin_run(feed, key_fingerprint));
+  TRAFMAT_TRY(spool->begin_run());
+  if (feed) {
+    TRAFMAT_TRY(spool->check_groups(spool->recovered_groups_, *feed));
+  }
   return spool;
 }
 
-Status Spool::begin_run(FeedId feed, KeyFingerprint key_fingerprint) {
-  const std::filesystem::path path = directory_ / kStateFileName;
-  if (std::error_code ignored; std::filesystem::exists(path, ignored)) {
-    TRAFMAT_ASSIGN(const std::string bytes, read_file(path));
-    if (!state_.ParseFromString(bytes) || state_.version() != kSpoolVersion) {
-      return make_error(ErrorCode::kCorrupt, "{} is not a spool's state of version {}",
-                        path.string(), kSpoolVersion);
-    }
+Status Spool::lock_directory() {
+  if (lock_.get() >= 0) {
+    return {};
   }
-  if (state_.id() == 0 || state_.feed() != feed || state_.key_fingerprint() != key_fingerprint) {
-    TRAFMAT_ASSIGN(const std::vector<wire::GroupDescriptor> groups, list_groups());
-    if (!groups.empty()) {
-      return make_error(ErrorCode::kConflict,
-                        "the spool directory {} has frames of another feed or key; deliver them "
-                        "first, or use another directory",
-                        directory_.string());
-    }
-    state_.set_version(kSpoolVersion);
-    state_.set_id(generate_random_id());
-    state_.set_feed(feed);
-    state_.set_key_fingerprint(key_fingerprint);
+  TRAFMAT_TRY(make_directories(directory_));
+  TRAFMAT_ASSIGN(FileDescriptor lock, open_file(directory_, O_RDONLY | O_DIRECTORY));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kConflict, "another collector uses the spool directory {}",
+                      directory_.string());
   }
-  state_.set_run_count(state_.run_count() + 1);
-  return write_file_atomically(path, state_.SerializeAsString());
+  lock_ = std::move(lock);
+  return {};
 }
 
-Result<std::vector<wire::GroupDescriptor>> Spool::list_groups() const {
-  std::vector<wire::GroupDescriptor> groups;
+Status Spool::begin_run() {
+  const std::filesystem::path path = directory_ / kStateFileName;
+  if (const Result<std::string> bytes = read_file(path);
+      !bytes || !state_.ParseFromString(*bytes)) {
+    state_.Clear();
+  }
+  if (state_.version() > kSpoolVersion) {
+    return make_error(ErrorCode::kCorrupt, "{} has version={}, which exceeds {}", path.string(),
+                      state_.version(), kSpoolVersion);
+  }
+  std::uint64_t id = state_.id();
+  std::uint64_t last_run = state_.run_count();
+  for (wire::GroupDescriptor& group : recovered_groups_) {
+    last_run = std::max(last_run, group.run());
+    if (group.spool_id() != 0) {
+      id = group.spool_id();
+    } else if (group.form() != wire::GroupDescriptor::UNREADABLE) {
+      if (state_.key_fingerprint() == 0) {
+        return make_error(ErrorCode::kCorrupt,
+                          "{} is damaged, and only it has the feed of the version 1 file {}; "
+                          "restore it, or empty the .group files to state them as lost",
+                          path.string(), get_path(group).string());
+      }
+      group.set_feed(state_.feed());
+      group.set_key_fingerprint(state_.key_fingerprint());
+    }
+  }
+  state_.set_version(kSpoolVersion);
+  state_.set_id(id != 0 ? id : generate_random_id());
+  // With the time, a directory that was restored from a copy does not repeat a run.
+  state_.set_run_count(std::max(last_run + 1, static_cast<std::uint64_t>(get_unix_micros())));
+  // Each group repeats the id and the run, so a failure loses nothing.
+  static_cast<void>(write_file_atomically(path, state_.SerializeAsString()));
+  return {};
+}
+
+bool Spool::is_foreign(const wire::GroupDescriptor& descriptor, FeedId feed) const {
+  return descriptor.form() != wire::GroupDescriptor::UNREADABLE &&
+         (descriptor.key_fingerprint() != key_fingerprint_ ||
+          (descriptor.feed_name().empty() && descriptor.feed() != feed));
+}
+
+Status Spool::check_groups(std::span<const wire::GroupDescriptor> groups, FeedId feed) const {
+  auto readable = groups | std::views::filter([](const wire::GroupDescriptor& group) {
+                    return group.form() != wire::GroupDescriptor::UNREADABLE;
+                  });
+  if (!readable.empty() &&
+      std::ranges::all_of(readable, [&](const auto& group) { return is_foreign(group, feed); })) {
+    return make_error(ErrorCode::kConflict,
+                      "the spool directory {} has frames of another feed or key; deliver them "
+                      "first, or use another directory",
+                      directory_.string());
+  }
+  return {};
+}
+
+Status Spool::list_groups() {
+  std::vector<wire::GroupDescriptor>& groups = recovered_groups_;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error);
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
@@ -127,7 +179,7 @@ Result<std::vector<wire::GroupDescriptor>> Spool::list_groups() const {
     if (!named) {
       continue;
     }
-    if (entry->path().extension() != kGroupExtension) {
+    if (entry->path().filename() != format_group_name(*named)) {
       unlink(entry->path().c_str());  // The temporary file of an interrupted write.
       continue;
     }
@@ -141,11 +193,14 @@ Result<std::vector<wire::GroupDescriptor>> Spool::list_groups() const {
   std::ranges::sort(groups, {}, [](const wire::GroupDescriptor& descriptor) {
     return std::pair(descriptor.run(), descriptor.index());
   });
-  return groups;
+  return {};
 }
 
-Status Spool::write_group(wire::GroupDescriptor descriptor, const Attachments& attachments) const {
+Status Spool::write_group(wire::GroupDescriptor descriptor, const Attachments& attachments) {
   TRAFMAT_CHECK(descriptor.form() != wire::GroupDescriptor::RAW);
+  TRAFMAT_TRY(lock_directory());
+  descriptor.set_spool_id(get_id());
+  descriptor.set_key_fingerprint(key_fingerprint_);
   std::string contents;
   for (const SharedBytes& attachment : attachments) {
     contents += as_string_view(attachment.span());
@@ -167,7 +222,7 @@ Result<Attachments> Spool::read_group(const wire::GroupDescriptor& descriptor) c
   if (!stored || offset > bytes.size() ||
       compute_checksum(as_string_view(bytes.span().subspan(offset))) !=
           stored->attachment_checksum()) {
-    TRAFMAT_TRY(write_file_atomically(path, {}));
+    TRAFMAT_TRY(open_file(path, O_WRONLY | O_TRUNC));  // Needs no free space.
     return make_error(ErrorCode::kCorrupt,
                       "{} is damaged; after a restart, its packets are counted as lost",
                       path.string());
@@ -182,6 +237,24 @@ Result<Attachments> Spool::read_group(const wire::GroupDescriptor& descriptor) c
 
 void Spool::remove_group(const wire::GroupDescriptor& descriptor) const {
   unlink(get_path(descriptor).c_str());
+}
+
+Status Spool::create_run_marker() {
+  TRAFMAT_TRY(lock_directory());
+  TRAFMAT_TRY(open_file(get_marker_path(), O_WRONLY | O_CREAT));
+  return sync_directory(directory_);
+}
+
+Status Spool::remove_run_marker() const {
+  unlink(get_marker_path().c_str());
+  return sync_directory(directory_);
+}
+
+std::filesystem::path Spool::get_marker_path() const {
+  wire::GroupDescriptor marker;
+  marker.set_run(get_run());
+  marker.set_index(kMarkerIndex);
+  return get_path(marker);
 }
 
 std::filesystem::path Spool::get_path(const wire::GroupDescriptor& descriptor) const {

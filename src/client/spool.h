@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "anonymize/key.h"
@@ -19,36 +21,58 @@ namespace trafmat {
 // operations block. Thread-safe.
 class Spool {
  public:
-  // Creates or locks `directory` and begins a new run. Fails if another process uses it, or if it
-  // has groups of another feed or key.
-  static Result<std::unique_ptr<Spool>> open(const std::filesystem::path& directory, FeedId feed,
+  // Creates or locks `directory` and begins a new run, also on a full or read-only disk. Fails if
+  // another process uses it, or as check_groups() does if `feed` is known.
+  static Result<std::unique_ptr<Spool>> open(const std::filesystem::path& directory,
+                                             std::optional<FeedId> feed,
                                              KeyFingerprint key_fingerprint);
 
   [[nodiscard]] std::uint64_t get_id() const { return state_.id(); }
   // Exceeds every earlier run's, and is at least 1.
   [[nodiscard]] std::uint64_t get_run() const { return state_.run_count(); }
 
-  // Returns the stored groups by run and index. A damaged file has the form UNREADABLE.
-  [[nodiscard]] Result<std::vector<wire::GroupDescriptor>> list_groups() const;
+  // Returns the groups of earlier runs by run and index, once. A damaged file has the form
+  // UNREADABLE.
+  [[nodiscard]] std::vector<wire::GroupDescriptor> take_recovered_groups() {
+    return std::move(recovered_groups_);
+  }
 
-  // Stores the group durably. `attachments` must be anonymized.
-  Status write_group(wire::GroupDescriptor descriptor, const Attachments& attachments) const;
+  // Whether the recovered group has another key, or the id of another feed than `feed`.
+  [[nodiscard]] bool is_foreign(const wire::GroupDescriptor& descriptor, FeedId feed) const;
 
-  // After kCorrupt, list_groups() reports the group as UNREADABLE.
+  // Fails if there are readable groups, and all are foreign.
+  Status check_groups(std::span<const wire::GroupDescriptor> groups, FeedId feed) const;
+
+  // Stores the group durably. `attachments` must be anonymized, and `descriptor` must have its
+  // feed. Calls must not overlap with each other or with create_run_marker().
+  Status write_group(wire::GroupDescriptor descriptor, const Attachments& attachments);
+
+  // After kCorrupt, the next run finds the group as UNREADABLE.
   [[nodiscard]] Result<Attachments> read_group(const wire::GroupDescriptor& descriptor) const;
 
   // Need not be durable or succeed, because the feed's log tells which groups are committed.
   void remove_group(const wire::GroupDescriptor& descriptor) const;
 
- private:
-  Spool(std::filesystem::path directory, FileDescriptor lock)
-      : directory_(std::move(directory)), lock_(std::move(lock)) {}
+  // Unless it is removed, the next run finds the marker as a last, UNREADABLE group of this run,
+  // and so states a loss of unknown size.
+  Status create_run_marker();
+  Status remove_run_marker() const;
 
-  Status begin_run(FeedId feed, KeyFingerprint key_fingerprint);
+ private:
+  Spool(std::filesystem::path directory, KeyFingerprint key_fingerprint)
+      : directory_(std::move(directory)), key_fingerprint_(key_fingerprint) {}
+
+  // Does nothing once it has succeeded.
+  Status lock_directory();
+  Status list_groups();
+  Status begin_run();
+  [[nodiscard]] std::filesystem::path get_marker_path() const;
   [[nodiscard]] std::filesystem::path get_path(const wire::GroupDescriptor& descriptor) const;
 
   std::filesystem::path directory_;
+  KeyFingerprint key_fingerprint_;
   FileDescriptor lock_;
+  std::vector<wire::GroupDescriptor> recovered_groups_;
   wire::SpoolState state_;
 };
 

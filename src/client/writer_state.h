@@ -17,6 +17,9 @@ class WriterState {
     // Of this writer's first header, after any recovered ones. Set when the session opens.
     std::optional<FeedPosition> origin;
     std::uint64_t unencoded_bytes = 0;  // A part of buffered_bytes.
+    bool has_spool = false;
+    bool is_input_ended = false;  // Set by flush().
+    bool has_run_marker = false;  // Also while it is being created. See Spool::create_run_marker().
     // Of the last acknowledgement, or of the first submission to an empty buffer.
     TimePoint progress_time = Clock::now();
   };

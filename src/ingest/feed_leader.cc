@@ -87,13 +87,18 @@ FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogSe
 
 Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     const wire::OpenSessionRequest& request) {
-  if (request.has_expected_sequence() && request.expected_sequence() != state_.get_end().sequence) {
-    // The end of a replaced leader is stale, and the refusal is permanent.
-    TRAFMAT_CO_TRY(co_await confirm_end());
-    co_return make_error(ErrorCode::kFenced, "another writer has appended, which fenced this one");
-  }
   wire::OpenSessionResponse response;
-  *response.mutable_session() = state_.open_session();
+  if (!request.has_continued_session() && request.start().epoch() != get_epoch()) {
+    response.set_clock_epoch(get_epoch());
+    response.set_clock_time(state_.get_takeover_time() +
+                            ((Clock::now() - takeover_time_) / std::chrono::microseconds(1)));
+    co_return response;
+  }
+  const Result<wire::CollectorSession> session = select_session(request);
+  if (!session) {
+    co_return co_await confirm_refusal(session.error());
+  }
+  *response.mutable_session() = *session;
   response.set_next_sequence(state_.get_end().sequence);
   response.set_next_valid_offset(state_.get_end().valid_offset);
   wire::FeedCheckpoint checkpoint = state_.get_checkpoint();
@@ -108,13 +113,47 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   co_return response;
 }
 
+Result<wire::CollectorSession> FeedLeader::select_session(const wire::OpenSessionRequest& request) {
+  const std::uint64_t end = state_.get_end().sequence;
+  if (request.expected_sequence() > end) {
+    return make_shortened_log_error(end, request.expected_sequence());
+  }
+  if (request.has_expected_sequence() && request.expected_sequence() < end) {
+    return make_error(ErrorCode::kFenced, "another writer has appended, which fenced this one");
+  }
+  if (!request.has_continued_session()) {
+    return state_.open_collector_session(request.collector_id(), request.start());
+  }
+  TRAFMAT_TRY(state_.admit_session(request.continued_session()));
+  return request.continued_session();
+}
+
+Task<Error> FeedLeader::confirm_refusal(Error refusal) {
+  // The state of a replaced leader is stale, and the refusal is permanent.
+  if (const Status status = co_await confirm_end(); !status) {
+    co_return status.error();
+  }
+  if (refusal.code == ErrorCode::kNotLeader) {
+    // No later epoch exists, so the history that had the session's epoch was discarded.
+    co_return make_error(ErrorCode::kGap, "{}; the cluster was restored", refusal.message);
+  }
+  co_return refusal;
+}
+
 Task<Result<wire::BatchDecision>> FeedLeader::append_frame(const wire::AppendFrameRequest& request,
                                                            const FrameRecord& record) {
   const FrameView& frame = record.frame;
   const TimePoint deadline = Clock::now() + kFrameAdmissionTimeout;
   while (!writer_->get_loss().is_ready()) {
-    TRAFMAT_CO_ASSIGN(const FrameAction action, state_.classify_frame(request, frame));
-    switch (action) {
+    const Result<FrameAction> action = state_.classify_frame(request, frame);
+    if (!action) {
+      const ErrorCode code = action.error().code;
+      if (code == ErrorCode::kGap || code == ErrorCode::kNotLeader) {
+        co_return co_await confirm_refusal(action.error());
+      }
+      co_return action.error();
+    }
+    switch (*action) {
       case FrameAction::kAppend:
         if (!are_receipts_current(request.feed(), frame.valid, request.receipts(),
                                   *cluster_.get_placement())) {

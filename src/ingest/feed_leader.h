@@ -33,7 +33,8 @@ class FeedLeader {
 
   [[nodiscard]] Epoch get_epoch() const { return writer_->get_epoch(); }
 
-  // Fences earlier sessions and waits until their accepted frames commit. Leaves cursor_key unset.
+  // Fences the collectors that started earlier, and waits until their accepted frames commit.
+  // Leaves cursor_key unset.
   Task<Result<wire::OpenSessionResponse>> open_session(const wire::OpenSessionRequest& request);
 
   // Completes when the decision is durable. Returns kNotFound if the feed is retired first.
@@ -52,6 +53,9 @@ class FeedLeader {
   Task<> wait_for_loss();
 
  private:
+  Result<wire::CollectorSession> select_session(const wire::OpenSessionRequest& request);
+  // Returns the error for a request that state_ has refused with `refusal`.
+  Task<Error> confirm_refusal(Error refusal);
   Status try_append_frame(const wire::AppendFrameRequest& request, const FrameRecord& record);
   Task<Result<wire::BatchDecision>> acknowledge_last_frame(const FrameRecord& record);
   // Waits until the records accepted so far have committed.
@@ -68,6 +72,7 @@ class FeedLeader {
                                   wire::OpenSessionResponse& response);
 
   FeedState state_;
+  TimePoint takeover_time_ = Clock::now();
   std::shared_ptr<LogWriter> writer_;
   LogService& logs_;
   ClusterView& cluster_;

@@ -67,13 +67,28 @@ void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange v
 
 }  // namespace
 
-Result<FeedState> FeedState::recover(Epoch epoch, const LogTail& tail) {
+Error make_shortened_log_error(std::uint64_t log_end, std::uint64_t expected_end) {
+  return make_error(ErrorCode::kGap,
+                    "the feed ends at sequence {}, but was acknowledged up to {}; the cluster was "
+                    "restored or a takeover was forced",
+                    log_end, expected_end);
+}
+
+Result<FeedState> FeedState::recover(Epoch epoch, const LogTail& tail, UnixMicros takeover_time) {
   FeedState state;
   TRAFMAT_ASSIGN(state.checkpoint_, parse_feed_checkpoint(tail.checkpoint));
   state.epoch_ = epoch;
   state.end_ = {tail.sequence_end, tail.valid_end};
   state.time_ = tail.time;
+  state.takeover_time_ = takeover_time;
+  state.limit_start_time();
   return state;
+}
+
+void FeedState::limit_start_time() {
+  if (checkpoint_.newest_session().start_time() > takeover_time_) {
+    checkpoint_.mutable_newest_session()->set_start_time(takeover_time_);
+  }
 }
 
 wire::CollectorSession FeedState::open_session() {
@@ -82,6 +97,20 @@ wire::CollectorSession FeedState::open_session() {
   session.set_number(session.number() + 1);
   checkpoint_.set_is_from_session(false);
   return session;
+}
+
+Result<wire::CollectorSession> FeedState::open_collector_session(
+    std::uint64_t collector_id, const wire::CollectorStart& start) {
+  wire::CollectorSession& newest = *checkpoint_.mutable_newest_session();
+  if (newest.number() != 0 && newest.collector_id() == collector_id) {
+    return newest;
+  }
+  if (start.latest_time() < newest.start_time()) {
+    return make_error(ErrorCode::kFenced, "a newer collector has fenced this one");
+  }
+  newest.set_collector_id(collector_id);
+  newest.set_start_time(start.earliest_time());
+  return open_session();
 }
 
 Status FeedState::admit_session(const wire::CollectorSession& session) {
@@ -101,6 +130,7 @@ Status FeedState::admit_session(const wire::CollectorSession& session) {
                       session.number());
   }
   *checkpoint_.mutable_newest_session() = session;
+  limit_start_time();
   checkpoint_.set_is_from_session(false);
   return {};
 }
@@ -113,6 +143,9 @@ Result<FrameAction> FeedState::classify_frame(const wire::AppendFrameRequest& re
                       kMaxInputAliasCount, kMaxInputCursorBytes);
   }
   TRAFMAT_TRY(check_losses(request.annotations(), frame.valid));
+  if (request.committed_sequence() > end_.sequence) {
+    return make_shortened_log_error(end_.sequence, request.committed_sequence());
+  }
   TRAFMAT_TRY(admit_session(request.session()));
   if (request.follows_own_frame() && frame.sequences.begin > end_.sequence) {
     return FrameAction::kWaitForPredecessor;

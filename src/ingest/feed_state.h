@@ -18,6 +18,9 @@ enum class FrameAction : std::uint8_t {
   kRefuseInterleaved,   // Another writer's record follows the session's last frame.
 };
 
+// Returns the kGap for a collector whose acknowledged frames the log no longer has.
+[[nodiscard]] Error make_shortened_log_error(std::uint64_t log_end, std::uint64_t expected_end);
+
 // The ordering and fencing rules of one feed during one epoch. It covers accepted records, whether
 // or not they have committed. Performs no I/O. Not thread-safe.
 class FeedState {
@@ -25,14 +28,22 @@ class FeedState {
   // A checkpoint lists this many inputs, and links to the record that lists the previous ones.
   static constexpr int kMaxCheckpointInputCount = 16;
 
-  // Continues from the tail that the leader of `epoch` took over.
-  static Result<FeedState> recover(Epoch epoch, const LogTail& tail);
+  // Continues from the tail that the leader of `epoch` took over at `takeover_time`.
+  static Result<FeedState> recover(Epoch epoch, const LogTail& tail, UnixMicros takeover_time = 0);
 
   // Returns a session that fences all earlier ones.
   [[nodiscard]] wire::CollectorSession open_session();
 
+  // Returns the session of a collector, which is new unless it has the newest one. Returns kFenced
+  // if the collector of the newest session started after `start`.
+  Result<wire::CollectorSession> open_collector_session(std::uint64_t collector_id,
+                                                        const wire::CollectorStart& start);
+
   // Returns kFenced if a newer session exists. A session that an earlier leader opened without a
   // record fences its predecessors from this call on.
+  Status admit_session(const wire::CollectorSession& session);
+
+  // Fails as admit_session() does, or with kGap if the log ends before request.committed_sequence.
   Result<FrameAction> classify_frame(const wire::AppendFrameRequest& request,
                                      const FrameView& frame);
 
@@ -43,6 +54,7 @@ class FeedState {
   // Call once the log has accepted a record with the result of make_metadata().
   void accept_record(const RecordMetadata& metadata);
 
+  [[nodiscard]] UnixMicros get_takeover_time() const { return takeover_time_; }
   [[nodiscard]] FeedPosition get_end() const { return end_; }
   [[nodiscard]] UnixMicros get_time() const { return time_; }  // Of the last record.
   [[nodiscard]] const wire::FeedCheckpoint& get_checkpoint() const { return checkpoint_; }
@@ -50,9 +62,12 @@ class FeedState {
  private:
   FeedState() = default;
 
-  Status admit_session(const wire::CollectorSession& session);
+  // Limits the newest session's start time to takeover_time_, because another leader's clock may
+  // be ahead of this one's.
+  void limit_start_time();
 
   Epoch epoch_ = 0;
+  UnixMicros takeover_time_ = 0;
   FeedPosition end_;
   UnixMicros time_ = 0;
   wire::FeedCheckpoint checkpoint_;

@@ -71,6 +71,21 @@ std::size_t choose_window_bytes(std::size_t budget_bytes) {
 
 }  // namespace
 
+template <typename Request, typename Response>
+Task<RpcResult<Response>> IngestService::forward_request(RpcMethod<Request, Response> method,
+                                                         RpcRequest<Request> request) {
+  const FeedId feed = request.message.feed();
+  TRAFMAT_CO_TRY(check_credential(*request.caller, feed));
+  // The RPC server's admission bounds the total.
+  const MemoryReservation reservation = context_.memory.force_reserve(
+      RpcPayload{.attachments = request.attachments}.get_byte_count());
+  PlacementChannel channel(cluster_, layouts_, feed);
+  const CallOptions options{kLeaderCallTimeout, std::move(request.attachments),
+                            kRawFrameConnectionIndex};
+  co_return co_await channel.call(method, request.message, options,
+                                  [](const Error&) { return false; });
+}
+
 IngestService::IngestService(ServiceContext& context, const AnonymizationKey& key,
                              ClusterView& cluster, LogService& logs, IngestThrottle throttle,
                              FeedStartTimeSource get_start_time)
@@ -98,6 +113,14 @@ IngestService::IngestService(ServiceContext& context, const AnonymizationKey& ke
           return run_in_context(feed_context, append_frame(std::move(request)));
         });
   }
+  server.register_handler(kForwardOpenSessionMethod, executor_,
+                          [this](RpcRequest<wire::OpenSessionRequest> request) {
+                            return forward_request(kOpenSessionMethod, std::move(request));
+                          });
+  server.register_handler(kForwardFrameMethod, executor_,
+                          [this](RpcRequest<wire::AppendFrameRequest> request) {
+                            return forward_request(kAppendFrameMethod, std::move(request));
+                          });
   server.register_handler(kCheckBatchesMethod, executor_,
                           std::bind_front(&IngestService::check_batches, this));
   logs.add_writer_listener([this](std::shared_ptr<LogWriter> writer) {
@@ -123,6 +146,9 @@ Task<RpcResult<wire::FindFeedLeaderResponse>> IngestService::find_leader(
   response.set_placement_version(placement->version);
   if (request.message.layout_version() != placement->version) {
     *response.mutable_layout() = make_part_layout(*placement);
+    for (const NodeInfo& node : placement->nodes) {
+      response.add_node_addresses(node.rpc_address);
+    }
   }
   co_return response;
 }
@@ -266,7 +292,7 @@ Task<Result<FeedState>> IngestService::recover_feed_state(const LogWriter& write
   if (tail.sequence_end == 0 && !feed.is_initial && !feed.is_retired) {
     TRAFMAT_CO_ASSIGN(tail.time, co_await get_start_time_(feed.id));
   }
-  co_return FeedState::recover(writer.get_epoch(), tail);
+  co_return FeedState::recover(writer.get_epoch(), tail, get_unix_micros());
 }
 
 Task<Result<std::shared_ptr<FeedLeader>>> IngestService::acquire_leader(FeedId feed,

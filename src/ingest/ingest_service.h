@@ -45,6 +45,11 @@ class IngestService {
   Task<RpcResult<wire::BatchDecision>> append_frame(RpcRequest<wire::AppendFrameRequest> request);
   Task<RpcResult<wire::BatchDecision>> check_batches(RpcRequest<wire::CheckBatchesRequest> request);
 
+  // Calls `method` of the feed's leader once.
+  template <typename Request, typename Response>
+  Task<RpcResult<Response>> forward_request(RpcMethod<Request, Response> method,
+                                            RpcRequest<Request> request);
+
   // Keeps the feed in leaders_ until the writer's epoch ends.
   Task<> lead_feed(std::shared_ptr<LogWriter> writer);
   Task<Result<FeedState>> recover_feed_state(const LogWriter& writer);

@@ -19,6 +19,12 @@ inline constexpr RpcMethod<wire::AppendFrameRequest, wire::BatchDecision> kAppen
 // For a request with a raw_position. Such requests have their own share of a node's memory.
 inline constexpr RpcMethod<wire::AppendFrameRequest, wire::BatchDecision> kAppendRawFrameMethod{
     "ingest.append_raw_frame", TrafficClass::kBulk, RpcAccess::kNodesAndCollectors};
+// Any node passes these on to the leader, for a collector that cannot reach it.
+inline constexpr RpcMethod<wire::OpenSessionRequest, wire::OpenSessionResponse>
+    kForwardOpenSessionMethod{"ingest.forward_open_session", TrafficClass::kControl,
+                              RpcAccess::kNodesAndCollectors};
+inline constexpr RpcMethod<wire::AppendFrameRequest, wire::BatchDecision> kForwardFrameMethod{
+    "ingest.forward_frame", TrafficClass::kBulk, RpcAccess::kNodesAndCollectors};
 inline constexpr RpcMethod<wire::CheckBatchesRequest, wire::BatchDecision> kCheckBatchesMethod{
     "ingest.check_batches", TrafficClass::kBulk};
 

@@ -83,6 +83,36 @@ TEST_F(FeedStateTest, FenceSurvivesLeaderChanges) {
   EXPECT_EQ(*offer_frame(make_request(new_session, true), 2), FrameAction::kAppend);
 }
 
+wire::CollectorStart make_start(UnixMicros earliest_time, UnixMicros latest_time) {
+  wire::CollectorStart start;
+  start.set_earliest_time(earliest_time);
+  start.set_latest_time(latest_time);
+  return start;
+}
+
+TEST_F(FeedStateTest, DelayedRequestsDoNotChangeTheOrderOfCollectors) {
+  const auto session = state.open_collector_session(2, make_start(200, 210)).value();
+  EXPECT_EQ(state.open_collector_session(1, make_start(100, 199)).error().code, ErrorCode::kFenced);
+  EXPECT_EQ(state.open_collector_session(2, make_start(200, 210))->number(), session.number());
+  EXPECT_EQ(*offer_frame(make_request(session, false), 0), FrameAction::kAppend);
+  // A collector that may be the newer one is accepted.
+  ASSERT_OK(state.open_collector_session(3, make_start(100, 200)));
+  EXPECT_EQ(offer_frame(make_request(session, true), 1).error().code, ErrorCode::kFenced);
+}
+
+TEST_F(FeedStateTest, FastClockOfAnEarlierLeaderRefusesNoNewCollector) {
+  const auto session = state.open_collector_session(1, make_start(9000, 9000)).value();
+  ASSERT_OK(offer_frame(make_request(session, false), 0));
+  replace_leader();  // At time 0.
+  EXPECT_OK(state.open_collector_session(2, make_start(1, 1)));
+}
+
+TEST_F(FeedStateTest, FrameDoesNotWaitForPredecessorsThatTheLogHasLost) {
+  wire::AppendFrameRequest request = make_request(state.open_session(), true);
+  request.set_committed_sequence(10);
+  EXPECT_EQ(offer_frame(request, 1).error().code, ErrorCode::kGap);
+}
+
 TEST_F(FeedStateTest, UnopenedSessionFencesNothing) {
   const wire::CollectorSession session = state.open_session();
   wire::CollectorSession unopened = session;

@@ -77,8 +77,40 @@ TEST_F(FeedWriterTest, NewWriterFencesTheOldOne) {
   expect_log_contents(300);
 }
 
+TEST_F(FeedWriterTest, WriterThatStartedEarlierDoesNotFenceByOpeningLater) {
+  const FeedWriterConfig earlier{.start_time = Clock::now() - std::chrono::hours(1)};
+  const auto writer = open_writer(&key).value();
+  EXPECT_EQ(open_writer(&key, earlier).error().code, ErrorCode::kFenced);
+  ASSERT_OK(submit_range(*writer, {0, 100}));
+  ASSERT_OK(flush_writer(*writer));
+
+  cluster.stop_node(find_leader());
+  EXPECT_EQ(open_writer(&key, earlier).error().code, ErrorCode::kFenced);
+  ASSERT_OK(submit_range(*writer, {100, 200}));
+  EXPECT_OK(flush_writer(*writer));
+}
+
+TEST_F(FeedWriterTest, ContinuedSessionDoesNotFenceAnIdleSuccessor) {
+  const FeedWriterConfig continuation{
+      .continued_session = open_writer(&key).value()->get_status().session, .expected_sequence = 0};
+  ASSERT_OK(open_writer(&key, continuation));
+  const auto successor = open_writer(&key).value();
+  EXPECT_EQ(open_writer(&key, continuation).error().code, ErrorCode::kFenced);
+  ASSERT_OK(submit_range(*successor, {0, 100}));
+  EXPECT_OK(flush_writer(*successor));
+}
+
+TEST_F(FeedWriterTest, SessionOfADiscardedEpochFailsPermanently) {
+  wire::CollectorSession session = open_writer(&key).value()->get_status().session;
+  session.set_epoch(session.epoch() + 1000);
+  EXPECT_EQ(open_writer(&key, {.continued_session = session}).error().code, ErrorCode::kGap);
+}
+
 TEST_F(FeedWriterTest, OnlyALeaderWithAQuorumRefusesAnUnexpectedSequence) {
   const FeedWriterConfig config{.expected_sequence = 5, .retry_timeout = std::chrono::seconds(2)};
+  EXPECT_EQ(open_writer(&key, {.expected_sequence = 5}).error().code, ErrorCode::kGap);
+  ASSERT_OK(context.runtime.run_blocking(
+      make_pipeline(0)->submit_batch(0, 0, make_batch({0, 10})).wait()));
   EXPECT_EQ(open_writer(&key, {.expected_sequence = 5}).error().code, ErrorCode::kFenced);
   const NodeId leader = find_leader();
   cluster.stop_node((leader + 1) % 3);

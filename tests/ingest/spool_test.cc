@@ -1,5 +1,6 @@
 #include <set>
 
+#include "client/spool_cursor.h"
 #include "common/file.h"
 #include "ingest/ingest_cluster.h"
 #include "ingest/raw_frame.h"
@@ -87,10 +88,89 @@ TEST_F(SpoolTest, DamagedFrameIsNeverSentAndCountsAsLost) {
 
   const auto writer = start_spooling_writer();
   has_credit = true;
-  submit_batches(*writer, {0, 1});
   ASSERT_OK(flush_writer(*writer));
-  expect_log_contents(kBatchSize);
-  EXPECT_EQ(read_totals().loss, (PacketLoss{2 * kBatchSize, 1}));
+  EXPECT_EQ(writer->get_status().acknowledged_header_count, 2 * kBatchSize);
+  EXPECT_EQ(read_totals().loss, (PacketLoss{0, 1}));
+}
+
+TEST_F(SpoolTest, DamagedLastFrameIsStatedOnceWithoutNewInput) {
+  ASSERT_OK(write_file_atomically(abandon_batches(3).at(2), ""));
+  for (int run = 0; run < 2; ++run) {
+    const auto writer = start_spooling_writer();
+    has_credit = true;
+    ASSERT_OK(flush_writer(*writer));
+    EXPECT_EQ(read_totals().loss, (PacketLoss{0, 1}));
+  }
+  EXPECT_TRUE(list_group_files().empty());
+}
+
+TEST_F(SpoolTest, DeletedFrameIsStatedAsLost) {
+  std::filesystem::remove(abandon_batches(3).at(1));
+  const auto writer = start_spooling_writer();
+  has_credit = true;
+  ASSERT_OK(flush_writer(*writer));
+  EXPECT_EQ(writer->get_status().acknowledged_header_count, 2 * kBatchSize);
+  EXPECT_EQ(read_totals().loss, (PacketLoss{0, 1}));
+}
+
+TEST_F(SpoolTest, FramesAreDeliveredWithADamagedOrUnwritableState) {
+  abandon_batches(3);
+  std::filesystem::remove(spool.get_path() / "state");
+  std::filesystem::create_directory(spool.get_path() / "state");  // Fails even for root.
+  const auto writer = start_spooling_writer();
+  has_credit = true;
+  ASSERT_OK(flush_writer(*writer));
+  expect_log_contents(3 * kBatchSize);
+}
+
+TEST_F(SpoolTest, RestoredStateDoesNotMarkNewFramesAsCommitted) {
+  const std::filesystem::path state_path = spool.get_path() / "state";
+  std::string old_state;
+  for (std::uint64_t run = 0; run < 3; ++run) {
+    const auto writer = start_spooling_writer();
+    submit_batches(*writer, {run, run + 1});
+    ASSERT_OK(flush_writer(*writer));
+    old_state = run == 0 ? read_file(state_path).value() : old_state;
+  }
+  ASSERT_OK(write_file_atomically(state_path, old_state));
+  abandon_batches(1);
+  const auto writer = start_spooling_writer();
+  has_credit = true;
+  ASSERT_OK(flush_writer(*writer));
+  EXPECT_EQ(writer->get_status().recovered_header_count, kBatchSize);
+}
+
+TEST_F(SpoolTest, FailedWriterSpoolsItsBuffer) {
+  {
+    const auto writer =
+        start_writer({.spool_directory = spool.get_path(), .spool_delay = std::chrono::hours(1)})
+            .value();
+    ASSERT_OK(context.runtime.run_blocking(writer->wait_for_session(TimePoint::max())));
+    ASSERT_OK(context.runtime.run_blocking(
+        make_pipeline(0)->submit_batch(0, 0, make_batch({0, 10})).wait()));
+    ASSERT_OK(writer->try_submit_batch(make_batch({10, 100})));
+    ASSERT_FALSE(flush_writer(*writer).ok());
+    context.runtime.run_blocking(writer->spool_buffered_batches());
+  }
+  ASSERT_OK(flush_writer(*start_spooling_writer()));
+  expect_log_contents(100);
+}
+
+TEST(SpoolCursorTest, RunOfACopiedDirectoryIsNotCoveredByALaterRun) {
+  const auto make_group = [](std::uint64_t run, std::uint64_t index) {
+    wire::GroupDescriptor group;
+    group.set_run(run);
+    group.set_index(index);
+    return group;
+  };
+  SpoolCursor written("00000000000000020000000000000005");  // As under version 1.
+  written.advance_past(make_group(30, 7));
+  const SpoolCursor cursor(written.serialize());
+  EXPECT_TRUE(cursor.covers_group(make_group(1, 9)));
+  EXPECT_TRUE(cursor.covers_group(make_group(2, 5)));
+  EXPECT_FALSE(cursor.covers_group(make_group(2, 6)));
+  EXPECT_FALSE(cursor.covers_group(make_group(20, 0)));
+  EXPECT_TRUE(cursor.covers_group(make_group(30, 7)));
 }
 
 TEST_F(SpoolTest, BufferIsChargedTheEncodedSize) {

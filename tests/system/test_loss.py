@@ -202,7 +202,7 @@ def test_spool_survives_restarts_during_an_outage(start_cluster, start_collector
     assert get_feed(cluster)["lost_packets"] == 0
 
 
-def test_spooled_frames_that_another_writer_displaced_count_as_lost(
+def test_spooled_frames_that_another_writer_displaced_are_delivered(
         start_cluster, start_collector, tmp_path):
     cluster = start_cluster(node_count=1, feed_count=2)
     options = ["--spool-dir", tmp_path / "spool"]
@@ -219,8 +219,8 @@ def test_spooled_frames_that_another_writer_displaced_count_as_lost(
     cluster.api.send_headers(0, make_valid_headers(2, 7))
     collector = start_collector(cluster, *options).wait_for_session()
     agent.send_headers(collector.port, make_valid_headers(3, 3))
-    assert wait_for_total(cluster, 5010)["lost_packets"] == 5000
-    assert collector.stop()["lost_packets"] == 5000
+    assert wait_for_total(cluster, 5010)["lost_packets"] == 0
+    assert collector.stop()["recovered_packets"] == 5000
 
 
 def test_samples_of_different_rates_are_never_added_as_equals(start_cluster, start_collector):
