@@ -6,6 +6,7 @@
 
 #include "capture/input_warnings.h"
 #include "capture/sampling/sample_history.h"
+#include "cli/diagnostics.h"
 #include "cli/table.h"
 #include "common/process.h"
 
@@ -108,7 +109,7 @@ boost::json::object convert_input_statistics(const Input& input,
 
 void print_input_warnings(const Input& input, const InputStatistics& statistics) {
   for (const std::string& warning : describe_warnings(input, statistics)) {
-    fmt::print(stderr, "warning: {}: {}\n", input.get_display_name(), warning);
+    print_diagnostic("warning: {}: {}\n", input.get_display_name(), warning);
   }
 }
 

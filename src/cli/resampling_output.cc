@@ -4,6 +4,8 @@
 
 #include <boost/json/value.hpp>
 
+#include "cli/diagnostics.h"
+
 namespace trafmat {
 
 void append_resampling_json(const ResamplingStatistics& statistics, boost::json::object& output) {
@@ -39,7 +41,7 @@ std::optional<std::string> describe_thinning(const ResamplingStatistics& statist
 
 void print_resampling_warnings(const ResamplingStatistics& statistics) {
   if (const auto thinning = describe_thinning(statistics)) {
-    fmt::print(stderr, "warning: {}\n", *thinning);
+    print_diagnostic("warning: {}\n", *thinning);
   }
 }
 

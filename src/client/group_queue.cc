@@ -102,7 +102,9 @@ GroupQueue::GroupQueue(WriterResources resources, std::shared_ptr<WriterState> s
       fields.buffered_header_count += group->descriptor.header_count();
       fields.spooled_header_count += group->descriptor.header_count();
       fields.spooled_bytes += group->get_byte_count();
-      fields.earlier_sampling_rate = std::max(group->descriptor.annotations().sampling_rate(), 1u);
+      if (const std::uint32_t rate = group->descriptor.annotations().sampling_rate(); rate > 0) {
+        fields.earlier_sampling_rate = rate;
+      }
     });
   }
 }
@@ -453,10 +455,10 @@ Task<Status> GroupQueue::spool_group(std::uint64_t key, GroupPtr group) {
     stored.set_feed_name(state_->get_config().feed_name);
   }
   spooling_key_ = key;
-  const Status status = co_await resources_.spool_thread.run(
+  Status status = co_await resources_.spool_thread.run(
       Priority::kIngest, [&] { return spool_->write_group(stored, group->attachments); });
   spooling_key_.reset();
-  TRAFMAT_CO_TRY(status);
+  TRAFMAT_CO_TRY(std::move(status));
   if (key < completed_key_end_) {
     spool_->remove_group(group->descriptor);
     co_return Status{};
