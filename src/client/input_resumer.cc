@@ -141,6 +141,9 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
     state_loss(output_.loss);
   }
   if (is_at_end) {
+    if (input_.format != InputFormat::kPcap && resumed_count_ != 0) {
+      open_loss_ = trailing_loss_;
+    }
     trailing_loss_ += output_.loss;
     return output_.headers;
   }
@@ -341,6 +344,13 @@ Result<bool> InputResumer::skip_committed_packets() {
     return refusal_ ? Result<bool>(*refusal_) : false;
   }
   const PacketLoss preceding_loss = pending_.front().loss;
+  if (start == 0 && first_timestamp_ && input_.kind == InputKind::kFile &&
+      input_.format != InputFormat::kPcap) {
+    TRAFMAT_ASSIGN(const bool has_skipped, skip_differently_decoded_file());
+    if (has_skipped) {
+      return true;
+    }
+  }
   TRAFMAT_ASSIGN(InputMatcher matcher, make_matcher());
   TRAFMAT_ASSIGN(const InputMatcher::Outcome outcome, run_matcher(std::move(matcher)));
   // The feed has the loss within a match, and as much at its ends as its cursor states.
@@ -390,6 +400,69 @@ Result<bool> InputResumer::skip_committed_packets() {
   is_resumed_by_count_ |= !outcome.is_confirmed;
   resumed_count_ += outcome.committed_count;
   return true;
+}
+
+Result<bool> InputResumer::skip_differently_decoded_file() {
+  const auto is_own_cursor = [&, time = get_first_timestamp()](const EarlierInput& earlier) {
+    const InputPosition& end = earlier.end;
+    return end.version == InputPosition::kVersion && end.profile && is_same_file(end) &&
+           time <= end.profile->get_max_time();
+  };
+  const auto newest = std::ranges::find_if(earlier_inputs_, is_own_cursor);
+  if (newest == earlier_inputs_.end()) {
+    return false;
+  }
+  TRAFMAT_ASSIGN(const std::uint64_t header_count, find_last_packet(newest->end));
+  TRAFMAT_TRY(seek_to(header_count));
+  if (header_count == 0) {
+    return false;
+  }
+  for (EarlierInput& earlier : earlier_inputs_) {
+    earlier.is_matched |= is_own_cursor(earlier);
+  }
+  own_end_ = &newest->end;
+  leading_loss_ = newest->end.leading_loss;
+  trailing_loss_ = newest->end.trailing_loss;
+  resumed_count_ += header_count;
+  return true;
+}
+
+Result<std::uint64_t> InputResumer::find_last_packet(const InputPosition& end) {
+  const PacketAnchor& anchor = end.tail_anchors.front();
+  const CaptureTime max_time = end.profile ? end.profile->get_max_time() : 0;
+  // The headers up to the last one that matches the anchor, and the longest tail digest.
+  std::uint64_t anchor_count = 0;
+  std::uint64_t tail_count = 0;
+  // A read error recurs when the headers before it have been sent.
+  while ((!pending_.empty() || fetch_batch().ok()) && !pending_.front().headers.empty() &&
+         pending_.front().timestamps.front() <= max_time) {
+    const std::span<const CaptureTime> timestamps = pending_.front().timestamps;
+    const auto next = std::ranges::find_if(
+        timestamps, [&](CaptureTime time) { return time == anchor.timestamp || time > max_time; });
+    const bool is_at_anchor =
+        next == timestamps.begin() &&
+        compute_header_digest(key_, pending_.front().headers.front()) == anchor.header_digest;
+    const BatchView skipped =
+        pending_.front().take_prefix(std::max<std::size_t>(next - timestamps.begin(), 1));
+    cursor_->advance_past(skipped.headers, skipped.timestamps);
+    if (pending_.front().headers.empty()) {
+      pending_.pop_front();
+    }
+    if (is_at_anchor) {
+      anchor_count = cursor_->get_header_count();
+      if (anchor_count == end.header_count && cursor_->compute_position().has_same_headers(end)) {
+        return 0;
+      }
+      if (cursor_->get_tail().compute_digest(key_, kTailPacketCounts.back()) ==
+          end.tail_digests.back()) {
+        tail_count = anchor_count;
+      }
+    }
+  }
+  if (stop_) {
+    return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
+  }
+  return tail_count != 0 ? tail_count : anchor_count;
 }
 
 Result<bool> InputResumer::check_unmatched_input() {

@@ -48,6 +48,10 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] CaptureTime get_first_timestamp() const { return first_timestamp_.value_or(0); }
   // The number of packets that were left out so far.
   [[nodiscard]] std::uint64_t get_resumed_count() const { return resumed_count_; }
+  // Returns the loss that the feed has from the end of this capture of samples, but that was left
+  // open this time. The next capture reports it, so pass it to that one's add_stated_loss().
+  [[nodiscard]] PacketLoss get_open_loss() const { return open_loss_; }
+  void add_stated_loss(PacketLoss loss) { trailing_loss_ += loss; }
 
  private:
   // Consecutive headers of one read.
@@ -87,6 +91,13 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] BatchView get_pending_packet(std::uint64_t index) const;
   // Skips the next packets that the feed has, and returns whether there were any.
   Result<bool> skip_committed_packets();
+  // The samples of a capture depend on the templates, rates and ports that earlier captures showed.
+  // If the feed has this file as decoded after other captures, skips it up to the cursor's last
+  // packet, and returns true. Call it before the first header.
+  Result<bool> skip_differently_decoded_file();
+  // Returns the number of headers up to the last packet of `end`, or 0 if that packet is absent or
+  // all headers equal those of `end`. Consumes headers.
+  Result<std::uint64_t> find_last_packet(const InputPosition& end);
   Result<InputMatcher> make_matcher();
   Result<InputMatcher::Outcome> run_matcher(InputMatcher matcher);
   Status check_outcome(const InputMatcher::Outcome& outcome) const;
@@ -122,6 +133,7 @@ class InputResumer final : public HeaderSource {
   PacketLoss leading_loss_;         // As in InputPosition.
   PacketLoss trailing_loss_;        // Likewise, for the position before pending_.
   bool has_trailing_loss_ = false;  // Whether the feed has any loss at that position.
+  PacketLoss open_loss_;
   std::uint64_t resumed_count_ = 0;
   bool follows_new_packet_ = false;
   bool is_resumed_by_count_ = false;

@@ -77,3 +77,25 @@ def test_analyze_states_the_sampling_of_a_selection_and_an_export(tmp_path):
     assert (report["valid_packets"], report["represented_packets"]) == (1, RATE)
     description = analyze_samples(path, "--export", "json")
     assert (description["sampling_rate"], description["lost_packets"]) == (RATE, 2)
+
+
+def make_sflow_datagram(index):
+    """The packet enters at port 1 and leaves at port 2. Every third sample is of the ingress."""
+    port = 1 if index % 3 == 2 else 2
+    sequence = index // 3 if port == 1 else index - index // 3
+    return struct.pack(">23I", 5, 1, 1, 0, index, index, 1, 1, 76, sequence, port, RATE, 0, 0, 1, 2,
+                       1, 1, 36, 11, 20, 0, 20) + make_ip_packet(index)
+
+
+def test_file_resumes_after_its_predecessor_is_deleted(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, feed_count=1)
+    first = write_capture(tmp_path / "0.pcap", map(make_sflow_datagram, range(2, 30)))
+    second = write_capture(tmp_path / "1.pcap", map(make_sflow_datagram, range(30, 60)), 1)
+    run_collect(cluster, "--input-format", "sflow", first, second)
+    assert read_counts(cluster, 20) == [20, RATE, 0, 0]
+    # Alone, the second file does not show that its first egress samples are repeats.
+    write_capture(second, map(make_sflow_datagram, range(30, 90)), 1)
+    for expected_count in (10, 0):
+        report = json.loads(run_collect(cluster, "--input-format", "sflow", second).stdout)
+        assert report["valid_packets"] == expected_count
+    assert read_counts(cluster, 30) == [30, RATE, 0, 0]
