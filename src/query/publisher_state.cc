@@ -58,9 +58,11 @@ void PublisherState::complete_poll(FeedId feed, const std::optional<PolledTail>&
     const FeedWatermark lost = get_watermark(feed);
     // A frame that commits late is in the interval after its own.
     const UnixMicros time_end = lost.time + (config_.peak_interval / kMicrosecond);
+    const UnixMicros time_begin =
+        std::max(kept.time, published_->find_feed(feed)->get_earliest_frame_time());
     new_rollbacks_.push_back({.feed = feed,
                               .valid = {kept.valid_end, std::max(kept.valid_end, lost.valid_end)},
-                              .time = {std::min(kept.time, lost.time), time_end}});
+                              .time = {std::min(time_begin, lost.time), time_end}});
     sealed_pacer_.remove_candidate_tail(feed);
     open_pacer_.remove_candidate_tail(feed);
   }
@@ -251,17 +253,20 @@ void PublisherState::announce_membership(Frontier& next) {
       const std::uint64_t join_offset = next.version == 1 ? 0 : kUndecidedOffset;
       // An added feed accepts no frame before this record takes effect. See FeedStartTimeSource.
       const bool waits_for_record = !feed.is_initial && next.version != 1;
-      entry = next.feeds.insert(entry, {.feed = feed.id,
-                                        .join_offset = join_offset,
-                                        .first_version = next.version,
-                                        .addition_time = next.time,
-                                        .min_frame_time = waits_for_record ? next.time : 0});
+      entry = next.feeds.insert(
+          entry, {.feed = feed.id,
+                  .join_offset = join_offset,
+                  .first_version = next.version,
+                  .addition_time = next.time,
+                  .min_frame_time = waits_for_record ? next.time : 0,
+                  .may_have_earlier_frames = waits_for_record && !has_announced_feeds_});
       announcement_version_ = next.version;
     }
     if (feed.is_retired && !std::exchange(entry->is_retired, true)) {
       entry->retirement_time = next.time;
     }
   }
+  has_announced_feeds_ |= !configured_feeds_.empty();
 }
 
 void PublisherState::update_silence(Frontier& next) const {

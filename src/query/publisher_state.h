@@ -104,6 +104,7 @@ class PublisherState {
   Duration commit_latency_{};  // A decaying maximum.
 
   std::vector<FeedInfo> configured_feeds_;
+  bool has_announced_feeds_ = false;  // Whether this publisher has compared any with the frontier.
   std::uint64_t announcement_version_;     // No later record announced an added feed.
   std::array<SelectorDemand, 2> demands_;  // Of this period and the previous one.
   TimePoint demand_period_end_;

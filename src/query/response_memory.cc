@@ -30,12 +30,15 @@ ResponseMemory::ResponseMemory(MemoryBudget& memory, double max_fraction)
     : memory_(memory),
       max_bytes_(
           static_cast<std::size_t>(static_cast<double>(memory.get_limit_bytes()) * max_fraction)),
-      semaphore_("memory for its response", memory.get_limit_bytes() / 8) {}
+      large_responses_("memory for its response", memory.get_limit_bytes() / 8),
+      small_responses_("memory for its response", memory.get_limit_bytes() / 16) {}
 
 Task<Result<ResponseMemory::Grant>> ResponseMemory::acquire_grant(std::size_t byte_count) {
   Grant grant;
   grant.memory_ = &memory_;
-  TRAFMAT_CO_ASSIGN(grant.permit_, co_await semaphore_.acquire_permit(byte_count, kGrantTimeout));
+  FairSemaphore& semaphore =
+      byte_count > memory_.get_limit_bytes() / 128 ? large_responses_ : small_responses_;
+  TRAFMAT_CO_ASSIGN(grant.permit_, co_await semaphore.acquire_permit(byte_count, kGrantTimeout));
   co_return grant;
 }
 

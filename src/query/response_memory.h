@@ -42,7 +42,9 @@ class ResponseMemory {
  private:
   MemoryBudget& memory_;
   std::size_t max_bytes_;
-  FairSemaphore semaphore_;
+  // One large response can overfill a semaphore, so small ones have their own.
+  FairSemaphore large_responses_;
+  FairSemaphore small_responses_;
 };
 
 // The memory of one answer while its response is built: its summary and its text.

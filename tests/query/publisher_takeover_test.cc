@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+
+#include "query/publisher_state.h"
+
+namespace trafmat {
+namespace {
+
+constexpr UnixMicros kStartTime = 1'800'000'000'000'000;
+
+// A publisher that continues from `frontier`, with feed 0 and the added feed 1.
+PublisherState take_over(const Frontier& frontier) {
+  static const PublisherConfig kConfig;
+  PublisherState state(kConfig, std::make_shared<const Frontier>(frontier),
+                       {TimePoint() + std::chrono::hours(1), kStartTime}, /*is_migrated=*/false);
+  state.set_feeds({{.id = 0}, {.id = 1, .is_initial = false}});
+  return state;
+}
+
+TEST(PublisherTakeoverTest, FeedThatOnlyLostRecordsListedMayHaveEarlierFrames) {
+  PublisherState state = take_over({.version = 5, .time = 1, .feeds = {{.feed = 0}}});
+  const FrontierPtr frontier = state.take_actions().record.value().frontier;
+  EXPECT_TRUE(frontier->find_feed(1)->may_have_frame_in({100, 200}));
+}
+
+TEST(PublisherTakeoverTest, RollbackOfAnAddedFeedBeginsAtItsAddition) {
+  const FeedFrontier added{.feed = 1, .min_frame_time = 700, .watermark = {10, 10, 900, 1}};
+  PublisherState state = take_over({.version = 5, .time = 1000, .feeds = {{.feed = 0}, added}});
+  ASSERT_FALSE(state.take_actions().record.has_value());
+  state.complete_poll(0, PolledTail());
+  state.complete_poll(1, PolledTail{.epoch = 2, .rollback_end = FeedWatermark()});
+  const FrontierPtr frontier = state.take_actions().record.value().frontier;
+  EXPECT_EQ(frontier->rollbacks.at(0).time.from, 700);
+}
+
+}  // namespace
+}  // namespace trafmat
