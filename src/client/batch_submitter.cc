@@ -35,7 +35,11 @@ Status BatchSubmitter::add_read(std::span<const PacketHeader> headers,
   return {};
 }
 
-Status BatchSubmitter::finish_input() {
+Status BatchSubmitter::finish_input(std::uint32_t min_sampling_rate) {
+  if (!resampler_.has_rate() && resampler_.get_statistics().loss.packet_count != 0) {
+    TRAFMAT_TRY(
+        choose_sampling_rate(std::span(&min_sampling_rate, min_sampling_rate != 0 ? 1 : 0)));
+  }
   following_loss_ += resampler_.take_loss();
   if (options_.advance_cursor && !following_loss_.is_empty()) {
     cursor_ = options_.advance_cursor({});  // It records that loss.
@@ -92,9 +96,10 @@ Status BatchSubmitter::submit_held_batch() {
 }
 
 Status BatchSubmitter::submit_batch(std::span<const PacketHeader> headers) {
-  const AnnotatedBatch batch{headers, cursor_, std::exchange(preceding_loss_, {}),
-                             std::exchange(following_loss_, {}),
-                             resampler_.get_statistics().sampling_rate};
+  const AnnotatedBatch batch{
+      headers, cursor_, std::exchange(preceding_loss_, {}), std::exchange(following_loss_, {}),
+      resampler_.has_rate() ? resampler_.get_statistics().sampling_rate
+                            : std::max(writer_.get_status().earlier_sampling_rate, 1U)};
   const Duration stall_timeout = options_.is_live ? kStallTimeout : Duration::max();
   for (Status status; !(status = writer_.try_submit_annotated_batch(batch));) {
     if (status.error().code != ErrorCode::kOverloaded) {

@@ -36,7 +36,9 @@ class BatchSubmitter {
                   PacketLoss preceding_loss);
 
   // Submits the held batch and the loss that follows it.
-  Status finish_input();
+  // `min_sampling_rate` is the input's, or 0 if it has none. It sets the unit of a loss that
+  // precedes all headers.
+  Status finish_input(std::uint32_t min_sampling_rate = 0);
 
   // Submits a loss that belongs to no input's headers, with `cursor` as its position.
   Status submit_loss(PacketLoss loss, std::string cursor);

@@ -28,11 +28,15 @@ bool is_recent(CaptureTime time) {
 Status InputCollector::collect_input(Input input, FeedWriterConfig config, const Token& token) {
   input_ = std::move(input);
   initial_status_ = get_status();
+  const PacketLoss stated_loss = resumer_ != nullptr ? resumer_->get_open_loss() : PacketLoss{};
   resumer_ = nullptr;
   source_.reset();
   update_input_statistics();
   TRAFMAT_TRY(input_.is_live() ? start_live_input(std::move(config), token)
                                : start_resumable_input(std::move(config), token));
+  if (resumer_ != nullptr) {
+    resumer_->add_stated_loss(stated_loss);
+  }
   Status read_status = submit_remaining_headers();
   update_input_statistics();
   if (Status status = runtime_.run_blocking(writer_->flush()); !status) {
@@ -170,7 +174,8 @@ Status InputCollector::submit_remaining_headers() {
         headers.empty() ? std::span<const std::uint32_t>() : source_->get_sampling_rates();
     Status status = submitter.add_read(headers, rates, source_->take_loss());
     if (status && headers.empty()) {
-      status = submitter.finish_input();
+      status = submitter.finish_input(
+          source_->get_statistics().samples.value_or(SampleStatistics{}).min_sampling_rate);
     }
     const std::lock_guard lock(mutex_);
     std::ranges::transform(initial_status_.status_counts, submitter.get_status_counts(),

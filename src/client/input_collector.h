@@ -47,7 +47,7 @@ class InputCollector {
       : runtime_(runtime),
         client_(client),
         stop_(stop),
-        resampler_(sampling_rate),
+        resampler_(sampling_rate, std::random_device()()),
         replays_(replays) {}
 
   // Flushes the previous writer, and starts one that continues its session. The first call fences

@@ -79,6 +79,34 @@ def test_analyze_states_the_sampling_of_a_selection_and_an_export(tmp_path):
     assert (description["sampling_rate"], description["lost_packets"]) == (RATE, 2)
 
 
+def test_gap_is_stated_once_if_the_next_file_comes_later(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, feed_count=1)
+    paths = [write_capture(tmp_path / f"{index}.pcap", make_ipfix_messages(indexes), index)
+             for index, indexes in enumerate([[0, 1, 2, 5], range(6, 100)])]
+    for file_count, valid_count in ((1, 3), (2, 97)):
+        run_collect(cluster, "--input-format", "ipfix", *paths[:file_count])
+        assert read_counts(cluster, valid_count) == [valid_count, RATE, 2, 0]
+
+
+def test_loss_before_the_first_sample_is_in_samples(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, feed_count=1)
+    # Flow samples without a record.
+    path = write_capture(tmp_path / "a.pcap", [
+        struct.pack(">17I", 5, 1, 1, 0, index, index, 1, 1, 32, index, 1, RATE, 0, 0, 1, 2, 0)
+        for index in range(5)])
+    report = json.loads(run_collect(cluster, "--input-format", "sflow", path).stdout)
+    assert report["lost_packets"] == 5
+
+
+def test_runs_thin_independently(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1, feed_count=1)
+    path = write_capture(tmp_path / "a.pcap", [b""] * 20_000)
+    # Each count has a standard deviation of 70, so 8 equal ones have a probability below 1e-15.
+    counts = {json.loads(run_collect(cluster, "--replay", "--sampling-rate", 2, path).stdout)[
+        "valid_packets"] for _ in range(8)}
+    assert len(counts) > 1
+
+
 def make_sflow_datagram(index):
     """The packet enters at port 1 and leaves at port 2. Every third sample is of the ingress."""
     port = 1 if index % 3 == 2 else 2
