@@ -46,7 +46,9 @@ std::vector<AuditKey> parse_wire_keys(const WireKeys& messages) {
 }
 
 RpcResult<wire::AuditAppendResponse> make_append_response(const Status& status) {
-  TRAFMAT_TRY(status);
+  if (!status) {
+    return status.error();
+  }
   return wire::AuditAppendResponse();
 }
 

@@ -24,12 +24,18 @@ Status check_token_size(std::size_t token_bytes) {
   return {};
 }
 
+// A node states a cluster id. It would pass a permanent error on to a client whose request is
+// valid.
+ErrorCode choose_mismatch_code(std::uint64_t cluster_id) {
+  return cluster_id != 0 ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument;
+}
+
 Status check_hello_format(const RpcHello& hello) {
   if (hello.magic != kRpcMagic) {
     return Error{ErrorCode::kInvalidArgument, "this port serves the trafmat RPC protocol"};
   }
   if (hello.version != kRpcVersion) {
-    return make_error(ErrorCode::kInvalidArgument,
+    return make_error(choose_mismatch_code(hello.cluster_id),
                       "RPC version={} is not supported: the server has version {}. Run the same "
                       "release on all nodes and collectors",
                       hello.version, kRpcVersion);
@@ -92,9 +98,12 @@ Task<Result<std::shared_ptr<Channel>>> open_channel(std::string address, Traffic
     const Error& refusal = reply->payload.error();
     const bool may_be_rotated = refusal.code == ErrorCode::kUnauthenticated &&
                                 !config->token_path.empty() && *config->was_accepted;
+    const ErrorCode code = refusal.code == ErrorCode::kInvalidArgument
+                               ? choose_mismatch_code(config->cluster_id)
+                               : refusal.code;
     co_return make_error(
-        may_be_rotated ? ErrorCode::kUnavailable : refusal.code, "{} refused the connection: {}{}",
-        address, refusal.message,
+        may_be_rotated ? ErrorCode::kUnavailable : code, "{} refused the connection: {}{}", address,
+        refusal.message,
         may_be_rotated ? "; waiting for a new token in " + config->token_path : "");
   }
   *config->was_accepted = true;

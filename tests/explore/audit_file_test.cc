@@ -95,6 +95,15 @@ TEST_F(AuditFileTest, PageKeepsTheNewestDistinctRecordsBeforeItsTime) {
   EXPECT_THAT(list_records({5}, 2), ElementsAre(make_record(4), make_record(3)));
 }
 
+TEST(AuditPageTest, KeepsTheNewestDistinctRecordsUpToItsLimit) {
+  AuditPage page(2);
+  for (const UnixMicros time : {4, 1, 4, 3, 2}) {
+    page.add_record({time}, make_record(time));
+  }
+  EXPECT_THAT(page.get_records(),
+              ElementsAre(testing::Key(AuditKey{4}), testing::Key(AuditKey{3})));
+}
+
 TEST(AuditPageTest, EndsWithTheRecordThatFillsIt) {
   AuditPage page(10);
   for (const UnixMicros time : {1, 4, 2, 4, 3}) {

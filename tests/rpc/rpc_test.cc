@@ -314,6 +314,7 @@ TEST_P(RpcTest, FullQueuesPushBackWithoutBlockingOtherTrafficClasses) {
 TEST_P(RpcTest, IngestRequestsOfAllConnectionsShareOneMemoryLimit) {
   const SharedBytes frame = SharedBytes::from_string(std::string(100'000, 'x'));
   std::vector<Future<RpcResult<Number>>> calls;
+  calls.reserve(8);
   for (std::uint32_t index = 0; index < 8; ++index) {
     calls.push_back(
         start_task(runtime_.get_next_executor(),
@@ -457,6 +458,12 @@ TEST_F(RpcWireTest, InvalidHelloIsRefusedWithItsReason) {
     EXPECT_THAT(runtime_.run_blocking(exchange_bytes(hello)).at(0).payload.error().message,
                 HasSubstr(expected_text));
   }
+}
+
+TEST_F(RpcWireTest, NodeOfAnotherReleaseGetsARetryableRefusal) {
+  const auto envelopes =
+      runtime_.run_blocking(exchange_bytes(RpcHello{.version = 1, .cluster_id = kClusterId}));
+  EXPECT_EQ(envelopes.at(0).payload.error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(RpcWireTest, InvalidFragmentsCloseOnlyTheirConnection) {
