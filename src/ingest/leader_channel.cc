@@ -1,5 +1,6 @@
 #include "ingest/leader_channel.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -13,14 +14,31 @@ namespace {
 constexpr Duration kLeaderPollDelay = std::chrono::milliseconds(200);
 constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(30);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(80);
+// A retry waits behind the bytes of the expired attempts, so the time per byte grows geometrically.
+constexpr Duration kInitialTimePerByte = std::chrono::microseconds(4);
+constexpr int kTransferTimeFactor = 4;
+constexpr Duration kMaxTransferTime = std::chrono::hours(1);
 
 }  // namespace
 
 Task<Result<RpcPayload>> LeaderChannel::send_with_retry(Call call, RetryPredicate should_retry) {
   std::uint64_t generation = 0;
-  co_return co_await retry_with_backoff(
-      kMaxRetryDelay, [&] { return send_once(call, generation); },
-      [&](const Error& error, Duration) { return should_retry(error); });
+  const Duration base_timeout = call.options.timeout;
+  Duration transfer_time =
+      kInitialTimePerByte * static_cast<Duration::rep>(call.payload.get_byte_count());
+  TimePoint attempt_time;
+  const auto send_attempt = [&] {
+    attempt_time = Clock::now();
+    return send_once(call, generation);
+  };
+  const auto prepare_retry = [&](const Error& error, Duration /*delay*/) {
+    if (Clock::now() - attempt_time >= call.options.timeout) {
+      call.options.timeout = base_timeout + transfer_time;
+      transfer_time = std::min(kMaxTransferTime, kTransferTimeFactor * transfer_time);
+    }
+    return should_retry(error);
+  };
+  co_return co_await retry_with_backoff(kMaxRetryDelay, send_attempt, prepare_retry);
 }
 
 Task<Result<RpcPayload>> LeaderChannel::send_once(const Call& call, std::uint64_t& generation) {

@@ -27,7 +27,7 @@ class LeaderChannel {
 
   // Calls an idempotent method, with backoff between attempts. options.timeout limits each
   // attempt, but one is abandoned as soon as the leadership moves, so a paused leader costs only
-  // the time to detect it.
+  // the time to detect it. After each timeout, a large call gets more time for its transfer.
   template <typename Request, typename Response>
   Task<RpcResult<Response>> call(const RpcMethod<Request, Response>& method, const Request& request,
                                  CallOptions options, RetryPredicate should_retry) {

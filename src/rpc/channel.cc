@@ -213,7 +213,9 @@ Task<Result<Channel::IncomingEnvelope>> Channel::read_prefix(EnvelopeHeader head
       incoming.targets.emplace_back(incoming.parts.emplace_back(size).data(), size);
     }
     if (incoming.admission->memory != nullptr && body_bytes > unread_.size()) {
-      incoming.timeout = std::make_unique<TransferTimeout>(stream_, *incoming.admission->memory);
+      // A collector cannot divide a frame, so its transfer may continue at 10 kB/s or more.
+      incoming.timeout = std::make_unique<TransferTimeout>(stream_, *incoming.admission->memory,
+                                                           std::chrono::microseconds(100));
     }
   } else {
     std::uint8_t* const buffer = incoming.parts.emplace_back(kDiscardBufferBytes).data();

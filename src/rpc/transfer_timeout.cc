@@ -15,18 +15,22 @@ constexpr std::size_t kMinIntervalBytes = std::size_t{16} << 10;
 struct TransferTimeout::State {
   Stream& stream;
   const FairSemaphore& memory;
+  Duration extension_per_byte;
   asio::steady_timer timer{stream.get_executor()};
   TimePoint deadline = Clock::now() + kTransferTimeout;
+  Duration extension{};
   std::size_t interval_bytes = 0;
 };
 
-TransferTimeout::TransferTimeout(Stream& stream, const FairSemaphore& memory)
-    : state_(std::make_shared<State>(stream, memory)) {
+TransferTimeout::TransferTimeout(Stream& stream, const FairSemaphore& memory,
+                                 Duration extension_per_byte)
+    : state_(std::make_shared<State>(stream, memory, extension_per_byte)) {
   schedule_check(state_);
 }
 
 void TransferTimeout::record_progress(std::size_t byte_count) {
   state_->interval_bytes += byte_count;
+  state_->extension += state_->extension_per_byte * static_cast<Duration::rep>(byte_count);
 }
 
 void TransferTimeout::schedule_check(const std::shared_ptr<State>& state) {
@@ -37,8 +41,9 @@ void TransferTimeout::schedule_check(const std::shared_ptr<State>& state) {
       return;
     }
     const bool is_stalled = std::exchange(live_state->interval_bytes, 0) < kMinIntervalBytes;
-    if (Clock::now() >= live_state->deadline ||
-        (is_stalled && live_state->memory.get_waiter_count() > 0)) {
+    const Duration overrun = Clock::now() - live_state->deadline;
+    if (overrun >= live_state->extension ||
+        ((is_stalled || overrun >= Duration{}) && live_state->memory.get_waiter_count() > 0)) {
       live_state->stream.close();
     } else {
       schedule_check(live_state);

@@ -12,7 +12,8 @@ namespace trafmat {
 // `memory`, of which the transfer holds a part. Must not outlive either.
 class TransferTimeout {
  public:
-  TransferTimeout(Stream& stream, const FairSemaphore& memory);
+  // While no request waits, each transferred byte adds `extension_per_byte` to the minute.
+  TransferTimeout(Stream& stream, const FairSemaphore& memory, Duration extension_per_byte = {});
 
   void record_progress(std::size_t byte_count);
 

@@ -1,3 +1,5 @@
+#include <absl/strings/escaping.h>
+
 #include <set>
 
 #include "client/spool_cursor.h"
@@ -154,6 +156,24 @@ TEST_F(SpoolTest, FailedWriterSpoolsItsBuffer) {
   }
   ASSERT_OK(flush_writer(*start_spooling_writer()));
   expect_log_contents(100);
+}
+
+TEST_F(SpoolTest, SpoolOfVersion1IsDeliveredOnce) {
+  // Release 0.2.0 wrote these files for three headers.
+  const std::string group = absl::HexStringToBytes(
+      "1b00000000000000f30f468c610f401608011001200328033001420210014a02081251f8587fdb7e112f4c3c04fc"
+      "873e04fc8728b52ffd2009490000000000000101000000");
+  ASSERT_OK(write_file_atomically(
+      spool.get_path() / "state",
+      absl::HexStringToBytes("0801114dfce94f250470bc217e005562ca3d4a4d2801")));
+  for (const std::uint64_t expected_count : {3, 0}) {
+    ASSERT_OK(
+        write_file_atomically(spool.get_path() / "0000000000000001-0000000000000000.group", group));
+    const auto writer = start_spooling_writer();
+    ASSERT_OK(flush_writer(*writer));
+    EXPECT_EQ(writer->get_status().acknowledged_header_count, expected_count);
+    EXPECT_TRUE(read_totals().loss.is_empty());
+  }
 }
 
 TEST(SpoolCursorTest, RunOfACopiedDirectoryIsNotCoveredByALaterRun) {

@@ -1,0 +1,8 @@
+# A collector resent a frame forever if its transfer took over 15 s
+
+- **Found by** an independent tester (a model).
+- **Symptom:** nothing was acknowledged at 4 Mbit/s.
+- **Cause:** each attempt had the same timeout, and a node closed any transfer after 60 s.
+- **Fix:** after a timeout, a call gets 4 s more per MB, and four times that after each further one. A frame's transfer may exceed 60 s at 10 kB/s or more, unless other requests wait for its memory.
+- **Test:** `LeaderChannelTest.TimeoutGrowsUntilItCoversTheTransfer`. No test covers the node's limit.
+- **Cost:** such a frame is sent two or three times.
