@@ -1,8 +1,10 @@
+#include <fcntl.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -18,7 +20,18 @@ std::map<std::string, Command>& get_commands() {
 
 namespace {
 
+// A file that took the number of a closed standard descriptor would receive its output. The access
+// modes make reading the input, and writing results, fail as on a closed descriptor.
+void occupy_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) {
+      open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY);
+    }
+  }
+}
+
 void configure_process() {
+  occupy_standard_descriptors();
   spdlog::set_default_logger(spdlog::stderr_color_mt("trafmat"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
   spdlog::cfg::load_env_levels();

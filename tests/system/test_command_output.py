@@ -136,3 +136,16 @@ def test_no_secret_goes_to_a_file_that_cannot_be_made_private(cluster):
                 [BINARY, *command, "--token-file", cluster.directory / "tokens" / f"{name}.token"],
                 stdout=output, stderr=subprocess.PIPE, text=True)
         assert result.returncode == 1 and "standard output private" in result.stderr
+
+
+def test_closed_standard_descriptors_put_no_output_into_files(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    cluster.api.send_headers(0, make_headers(0, 140_000))
+    export = ["export", "--cluster", cluster.cluster_file, "--level", 17, "--index", 0]
+    path, manifest_path = tmp_path / "links.csv", tmp_path / "manifest.json"
+
+    run_trafmat(*export, "-o", path, preexec_fn=lambda: os.close(2))
+    assert path.read_text() == run_trafmat(*export).stdout
+    result = run_trafmat(
+        *export, "--manifest", manifest_path, preexec_fn=lambda: os.close(1), check=False)
+    assert result.returncode == 1 and not manifest_path.exists()

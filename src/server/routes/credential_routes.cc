@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <boost/json/value_from.hpp>
 
 #include "common/list_text.h"
@@ -32,8 +34,10 @@ Task<HttpResult> add_credential(CredentialStore* store, HttpRequest request) {
                       parse_id_list("feeds", request.parameters["feeds"], kMaxFeedCount - 1));
   }
   // A client that chooses the token can repeat the request after a lost response.
-  const std::string token =
-      request.body.empty() ? generate_token() : std::string(as_string_view(request.body.span()));
+  const std::string token = request.body.empty()
+                                ? generate_token()
+                                : std::string(absl::StripAsciiWhitespace(
+                                      std::string(as_string_view(request.body.span()))));
   TRAFMAT_CO_TRY(co_await store->update_table(
       [&](CredentialTable& table) { return table.add_credential(principal, token); },
       TableConfirmation::kOneNode));
@@ -59,7 +63,7 @@ void add_credential_routes(HttpRouter& router, CredentialStore& credentials) {
                       .path = path,
                       .authentication = Authentication::kAlways,
                       .role = kOperatorRole,
-                      .max_body_bytes = kTokenLength,
+                      .max_body_bytes = 2 * kTokenLength,
                       .handler = std::bind_front(handler, &credentials)});
   };
   add_route("GET", "/v1/credentials", list_credentials);
