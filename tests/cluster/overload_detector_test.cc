@@ -44,6 +44,12 @@ TEST_F(OverloadDetectorTest, NodeThatStaysLateIsOverloadedWithinASecond) {
   EXPECT_EQ(placement_.find_node(2)->capacity_percent, 15U);
 }
 
+TEST_F(OverloadDetectorTest, SuddenDelayOverloadsANodeFromHalfASecond) {
+  delays_ = {{2, 0.51}, {5, 0.49}};
+  EXPECT_THAT(run_for(750ms), IsEmpty());
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+}
+
 TEST_F(OverloadDetectorTest, SlowlyGrowingDelayOverloadsANodeOnlyAtASecond) {
   delays_[2] = 0.3;
   EXPECT_THAT(run_for(10s), IsEmpty());
@@ -96,7 +102,10 @@ TEST_F(OverloadDetectorTest, NoNodeIsOverloadedWhileTheTilesOfAnotherAreRebuilt)
   EXPECT_THAT(run_for(15s), IsEmpty());
   EXPECT_THAT(run_for(1s), ElementsAre(2));
   delays_[15] = 1;
+  is_recovering_ = true;
   EXPECT_THAT(run_for(15s), ElementsAre(2));
+  is_recovering_ = false;
+  EXPECT_THAT(run_for(1s), ElementsAre(2, 15));
 }
 
 TEST_F(OverloadDetectorTest, SlowRebuildIsNotRestartedByAnOverload) {

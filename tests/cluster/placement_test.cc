@@ -47,10 +47,19 @@ void apply_random_change(Placement& placement, std::mt19937& random) {
   }
 }
 
+void expect_eligible_roles(const Placement& placement) {
+  const std::vector<NodeId> eligible = placement.get_eligible_nodes();
+  ASSERT_EQ(placement.get_tiles_by_owner().size(), eligible.size());
+  for (const FeedInfo& feed : placement.feeds) {
+    ASSERT_THAT(eligible, testing::Contains(feed.leader));
+  }
+  ASSERT_THAT(eligible, testing::Contains(placement.publisher));
+}
+
 void expect_balanced_roles(const Placement& placement) {
+  ASSERT_NO_FATAL_FAILURE(expect_eligible_roles(placement));
   const std::vector<NodeId> eligible = placement.get_eligible_nodes();
   const auto tiles_by_owner = placement.get_tiles_by_owner();
-  ASSERT_EQ(tiles_by_owner.size(), eligible.size());
   for (const NodeId donor : eligible) {
     for (const NodeId receiver : eligible) {
       ASSERT_LE(
@@ -58,10 +67,17 @@ void expect_balanced_roles(const Placement& placement) {
           (tiles_by_owner.at(receiver).count() + 1) * placement.find_node(donor)->get_capacity());
     }
   }
-  for (const FeedInfo& feed : placement.feeds) {
-    ASSERT_THAT(eligible, testing::Contains(feed.leader));
+}
+
+// Fails and restores one node, and changes the capacities of two.
+void apply_random_outage(Placement& placement, std::mt19937& random) {
+  const std::size_t node_count = placement.nodes.size();
+  NodeInfo& failed_node = placement.nodes[random() % node_count];
+  for (const bool is_up : {false, true}) {
+    failed_node.is_up = is_up;
+    placement.nodes[random() % node_count].capacity_percent = 15 + (random() % 86);
+    complete_assignment(placement);
   }
-  ASSERT_THAT(eligible, testing::Contains(placement.publisher));
 }
 
 TEST(PlacementTest, RandomChangesKeepRolesBalancedStableAndEncodable) {
@@ -87,16 +103,21 @@ TEST(PlacementTest, RandomChangesKeepRolesBalancedStableAndEncodable) {
   }
 }
 
+TEST(PlacementTest, TwentyNodesAreExactlyBalancedWhileNoNodeIsDown) {
+  std::mt19937 random(1);
+  Placement placement = create_formed_placement(std::vector<std::uint32_t>(20, 100), 64);
+  for (int step = 0; step < 100 && !HasFailure(); ++step) {
+    apply_random_outage(placement, random);
+    expect_balanced_roles(placement);
+  }
+}
+
 TEST(PlacementTest, LargeClusterStaysWithinATenthOfEachShare) {
   std::mt19937 random(1);
   Placement placement = create_formed_placement(std::vector<std::uint32_t>(60, 100), 64);
   for (int step = 0; step < 100 && !HasFailure(); ++step) {
-    NodeInfo& failed_node = placement.nodes[random() % 60];
-    for (const bool is_up : {false, true}) {
-      failed_node.is_up = is_up;
-      placement.nodes[random() % 60].capacity_percent = 15 + (random() % 86);
-      complete_assignment(placement);
-    }
+    apply_random_outage(placement, random);
+    expect_eligible_roles(placement);
     double total_capacity = 0;
     for (const NodeInfo& node : placement.nodes) {
       total_capacity += static_cast<double>(node.get_capacity());

@@ -51,7 +51,10 @@ def test_selectors_choose_the_cut_and_urls_restore_it(start_cluster, browser):
     browser.click_control("Pin")
     browser.select_option("Top", "25")
     view = browser.get_view()
-    assert view.pop("pin").split("~")[0] == "0:1,1:0" and view == {"level": "17", "top": "25"}
+    # Feed 0 is silent again some seconds after its second window.
+    assert view.pop("pin") in [
+        f"0:1,1:0~silent_feeds:{feeds}~missing_feeds:2" for feeds in ("1,2", "0,1,2")]
+    assert view == {"level": "17", "top": "25"}
     third = send_window(cluster.api, 0, 2)
     wait_until(lambda: cluster.api.query(level=17)["windows"][0]["index"] == 2)
     browser.open_console(cluster.api.addresses[2], urlsplit(browser.driver.current_url).fragment)

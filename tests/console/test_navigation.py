@@ -186,3 +186,4 @@ def test_peak_of_a_short_scan_opens_its_time_range(start_cluster, browser):
     chart.send_keys(Keys.ENTER)
     wait_for_statistic(browser, "Valid packets", 5000)
     assert browser.get_view().keys() == {"range", "from", "to", "resume"}
+    assert browser.get_view()["resume"] == "from=&to="

@@ -107,7 +107,9 @@ TEST_F(FeedWriterTest, SessionOfADiscardedEpochFailsPermanently) {
 }
 
 TEST_F(FeedWriterTest, OnlyALeaderWithAQuorumRefusesAnUnexpectedSequence) {
-  const FeedWriterConfig config{.expected_sequence = 5, .retry_timeout = std::chrono::seconds(2)};
+  std::vector<ErrorCode> retry_causes;
+  FeedWriterConfig config{.expected_sequence = 5, .retry_timeout = std::chrono::seconds(2)};
+  config.on_retry = [&](const Error& cause) { retry_causes.push_back(cause.code); };
   EXPECT_EQ(open_writer(&key, {.expected_sequence = 5}).error().code, ErrorCode::kGap);
   ASSERT_OK(context.runtime.run_blocking(
       make_pipeline(0)->submit_batch(0, 0, make_batch({0, 10})).wait()));
@@ -115,7 +117,12 @@ TEST_F(FeedWriterTest, OnlyALeaderWithAQuorumRefusesAnUnexpectedSequence) {
   const NodeId leader = find_leader();
   cluster.stop_node((leader + 1) % 3);
   cluster.stop_node((leader + 2) % 3);
-  EXPECT_NE(open_writer(&key, config).error().code, ErrorCode::kFenced);
+  // The writer retries, and then returns the cause of its last attempt.
+  const auto is_unavailable =
+      testing::AnyOf(ErrorCode::kUnavailable, ErrorCode::kTimeout, ErrorCode::kNotLeader);
+  EXPECT_THAT(open_writer(&key, config).error().code, is_unavailable);
+  EXPECT_THAT(retry_causes,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(is_unavailable)));
 }
 
 TEST_F(FeedWriterTest, WrongKeyOrFeedIsRefusedWithoutFencing) {

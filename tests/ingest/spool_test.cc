@@ -33,10 +33,13 @@ struct SpoolTest : IngestCluster {
   }
 
   // Leaves that many unacknowledged frames in the spool, and returns their files in order.
-  std::vector<std::filesystem::path> abandon_batches(std::uint64_t batch_count) {
+  // The batches before `first_index` come last.
+  std::vector<std::filesystem::path> abandon_batches(std::uint64_t batch_count,
+                                                     std::uint64_t first_index = 0) {
     has_credit = false;
     const auto writer = start_spooling_writer();
-    submit_batches(*writer, {0, batch_count});
+    submit_batches(*writer, {first_index, batch_count});
+    submit_batches(*writer, {0, first_index});
     EXPECT_TRUE(wait_until(
         [&] { return writer->get_status().spooled_header_count == batch_count * kBatchSize; }));
     EXPECT_EQ(writer->get_status().buffered_bytes, 0u);
@@ -82,7 +85,7 @@ TEST_F(SpoolTest, FramesBeyondTheLimitStayInMemory) {
 }
 
 TEST_F(SpoolTest, DamagedFrameIsNeverSentAndCountsAsLost) {
-  const std::filesystem::path damaged = abandon_batches(3).at(0);
+  const std::filesystem::path damaged = abandon_batches(3, /*first_index=*/2).at(0);
   std::string contents = read_file(damaged).value();
   contents.back() ^= 1;
   ASSERT_OK(write_file_atomically(damaged, contents));
@@ -91,6 +94,7 @@ TEST_F(SpoolTest, DamagedFrameIsNeverSentAndCountsAsLost) {
   const auto writer = start_spooling_writer();
   has_credit = true;
   ASSERT_OK(flush_writer(*writer));
+  expect_log_contents(2 * kBatchSize);
   EXPECT_EQ(writer->get_status().acknowledged_header_count, 2 * kBatchSize);
   EXPECT_EQ(read_totals().loss, (PacketLoss{0, 1}));
 }

@@ -81,6 +81,7 @@ struct PartCluster {
   std::vector<SimulatedRecord> records;  // The committed ones.
   std::uint64_t floor = 0;
   std::uint64_t read_manifest_count = 0;  // By leaders that were not replaced yet.
+  std::uint64_t removed_part_count = 0;
 };
 
 }  // namespace trafmat::simulation

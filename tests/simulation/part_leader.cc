@@ -133,6 +133,7 @@ void PartLeader::call_holder(NodeId node, AuditRequest request,
           cluster.simulator.trace_event("node {} removes {} parts: {}", node,
                                         request.removals.size(), response.ok());
           cluster.simulator.count_situation(response ? "removal" : "outdated removal");
+          cluster.removed_part_count += response ? request.removals.size() : 0;
         }
         respond(response);
       },

@@ -36,17 +36,8 @@ class PartSimulation {
     simulator_.run_for(kRecoveryPeriod);
     check_cluster();
     check_recovered();
-    // The next leader may collect what late repairs have left. The one after it reads one batch.
-    for (int count = 0; count < 2; ++count) {
-      cluster_.read_manifest_count = 0;
-      start_leader();
-      simulator_.run_for(10s);
-    }
-    check_recovered();
-    simulator_.check_condition(
-        cluster_.read_manifest_count <= cluster_.scenario.config.segment_batch_size ||
-            cluster_.scenario.message_fault_probability > 0,
-        "a new leader read {} manifests", cluster_.read_manifest_count);
+    check_leader_change(/*may_remove_parts=*/true);
+    check_leader_change(/*may_remove_parts=*/false);
   }
 
  private:
@@ -253,6 +244,20 @@ class PartSimulation {
       }
       start_node(node);
     }
+  }
+
+  // A new leader reads one batch, unless `may_remove_parts` and it removes what late repairs left.
+  void check_leader_change(bool may_remove_parts) {
+    cluster_.read_manifest_count = 0;
+    cluster_.removed_part_count = 0;
+    start_leader();
+    simulator_.run_for(10s);
+    check_recovered();
+    simulator_.check_condition(
+        cluster_.read_manifest_count <= cluster_.scenario.config.segment_batch_size ||
+            cluster_.scenario.message_fault_probability > 0 ||
+            (may_remove_parts && cluster_.removed_part_count > 0),
+        "a new leader read {} manifests", cluster_.read_manifest_count);
   }
 
   void check_recovered() {

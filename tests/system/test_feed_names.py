@@ -103,3 +103,4 @@ def test_names_are_saved_once_the_disk_accepts_them(start_cluster):
     path.rmdir()
     wait_until(path.exists)
     assert "ams" in path.read_text()
+    assert cluster.api.request("PUT", "/v1/feeds/0/name?name=ams").status == 200

@@ -80,6 +80,16 @@ def test_analyze_gives_reference_values(reference_captures):
             assert ("is truncated" in result.stderr) == path.name.startswith("truncated")
 
 
+def test_default_options_omit_only_a_duplicate_egress_sample(reference_captures):
+    for path, input_format, expected in reference_captures:
+        result = run_trafmat("analyze", "--input-format", input_format, "--format", "json", path)
+        metrics = select_metrics(json.loads(result.stdout))
+        if (path.name, input_format) == ("sflow-flow-samples.pcap", "sflow"):
+            assert metrics["total_packets"] == expected["total_packets"] - 1
+        else:
+            assert metrics == expected, path.name
+
+
 def test_collect_gives_reference_values(reference_captures, start_cluster):
     cluster = start_cluster(feed_count=len(reference_captures))
     for feed, (path, input_format, _) in enumerate(reference_captures):

@@ -220,7 +220,8 @@ def test_spooled_frames_that_another_writer_displaced_are_delivered(
     collector = start_collector(cluster, *options).wait_for_session()
     agent.send_headers(collector.port, make_valid_headers(3, 3))
     assert wait_for_total(cluster, 5010)["lost_packets"] == 0
-    assert collector.stop()["recovered_packets"] == 5000
+    report = collector.stop()
+    assert report["recovered_packets"] == 5000 and "lost_packets" not in report
 
 
 def test_samples_of_different_rates_are_never_added_as_equals(start_cluster, start_collector):

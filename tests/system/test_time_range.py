@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 import numpy as np
 import trafmat
-from harness.processes import run_trafmat
+from harness.processes import run_trafmat, wait_until
 from harness.reference import HEADER, check_answer, compute_links, make_headers, select_cut
 
 # A fast feed, a feed that never seals a window, and a feed that never sends.
@@ -87,6 +87,21 @@ def test_every_interface_selects_the_same_range(start_cluster, tmp_path):
     run_trafmat("export", *options, "-o", tmp_path / "a.csv", "--manifest", tmp_path / "a.json")
     manifest = json.loads((tmp_path / "a.json").read_text())
     assert (manifest["from"], manifest["unique_links"]) == (times[1], len(packets))
+
+
+def test_pin_selects_a_sealed_range_again(start_cluster):
+    cluster = start_cluster(feed_count=3)
+    times = send_thirds(cluster)
+    client = trafmat.Client.from_cluster_file(cluster.cluster_file)
+    selector = {"start": times[1], "end": times[2], "feeds": [0, 1]}
+    wait_until(lambda: client.query_cut(**selector)["state"] == "sealed")
+    answer = client.query_cut(**selector)
+
+    assert trafmat.pin_cut(answer) == selector
+    links = client.read_links(**trafmat.pin_cut(answer))
+    assert links.cut["windows"] == answer["windows"]
+    assert np.array_equal([links.sources, links.destinations, links.packets],
+                          compute_links(cluster.key, select_cut(answer, HEADERS)))
 
 
 def test_invalid_range_is_refused(start_cluster):
