@@ -12,7 +12,7 @@ accepts a defect that the old one rejected, beyond an intended change of the pro
 | 5355dd5 | Exact tile balance of 60 nodes became within 10%. | The tolerance is the product's rule above 20 nodes. Weaker otherwise: leaders and the publisher went unchecked. | Those checks are restored. `TwentyNodesAreExactlyBalancedWhileNoNodeIsDown` is the old test at the largest size that is exact. |
 | 5355dd5 | A busy owner withholds credit. | As strict: exact values of the new rule. | |
 | 719e821, 45ae591, b2c3d26 | The overloading delay went from 0.3 s to 0.6 s and 1 s. | It follows the product. Weaker: any limit for a sudden delay between 0.3 and 0.6 s passed. | `SuddenDelayOverloadsANodeFromHalfASecond` separates 0.49 from 0.51 s of simulated time. A steady delay under 1 s overloads no node, as docs/membership.md says. |
-| 6c2981e, 42e5945 | Manifest reads and recovery were checked only for the second new leader. | Weaker | Both leaders are checked. The first may read more only if it removes parts that late repairs left, as with seed 1403 ([accepted](part-audit.md)). Seeds 0 to 499, 1403 and 10,000 to 15,999 pass. |
+| 6c2981e, 42e5945 | Manifest reads and recovery were checked only for the second new leader. | Weaker | Both leaders are checked. The first may read more only if it removes parts that late repairs left, as with seed 1403 ([accepted](part-audit.md)). Seeds 0 to 15,999 pass. |
 | 1d03a23 | Any error but `kFenced` passed. | Weaker: a permanent error passed. `kTimeout` alone was wrong, since opening a session returns its last cause. | The writer must retry, and the result and each cause must be `kUnavailable`, `kTimeout` or `kNotLeader`. |
 | b8af8c8 | A rebuild slowed one node instead of ten. | Weaker: the case of ten was lost. | Restored as `RebuildThatSaturatesItsReceiversRelievesNoNode`. |
 | f15545f | Tests of dedicated, preferred and heavy feeds were removed. | As strict: the features were removed. | |
