@@ -1,0 +1,181 @@
+"""Files whose packets `collect` counts twice, omits or refuses."""
+
+import json
+import os
+import signal
+import struct
+import subprocess
+import time
+
+import pytest
+from harness.collection import open_collector, run_collect, wait_for_seen_packets
+from harness.processes import BINARY, SOURCE_DIRECTORY, wait_until
+from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
+from system.test_rotated_files import (
+    FILE_HEADER, make_capture, make_record, make_records, write_idle_file)
+
+FIRST_RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.1.0"
+needs_first_release = pytest.mark.skipif(
+    not FIRST_RELEASE_BINARY.exists(), reason=f"needs {FIRST_RELEASE_BINARY}")
+
+
+def make_hdr_records(begin, end):
+    return b"".join(struct.pack("<IIB", index, 1, 0) for index in range(begin, end))
+
+
+def collect_file(cluster, path, content, check=True):
+    path.write_bytes(content)
+    return run_collect(cluster, path, check=check)
+
+
+def collect_pipe(cluster, producer_command, *options):
+    with subprocess.Popen(producer_command, stdout=subprocess.PIPE) as producer:
+        run_collect(cluster, *options, "-", stdin=producer.stdout)
+
+
+def check_only_new_packets_are_sent(result, new_count):
+    """A refusal is correct too."""
+    if result.returncode == 0:
+        sent_count = json.loads(result.stdout)["valid_packets"]
+        check_promise(sent_count == new_count, f"sent_count={sent_count}, new_count={new_count}")
+
+
+def wait_for_loss_count(cluster, valid_count):
+    def get_feed_status():
+        status = cluster.api.get_status()["feeds"][0]
+        return status if status.get("valid_packets", 0) >= valid_count else None
+
+    status = wait_until(get_feed_status)
+    return status["unknown_losses"] + status["lost_packets"]
+
+
+def upgrade_from_first_release(start_cluster, monkeypatch, send_input):
+    with monkeypatch.context() as patch:
+        patch.setattr("harness.processes.BINARY", str(FIRST_RELEASE_BINARY))
+        cluster = start_cluster(node_count=1)
+        send_input(cluster)
+        cluster.stop()
+    cluster.start()
+    return cluster
+
+
+@expect_failure("a buffered live pipe records no cursor", strict=False)
+def test_saved_copy_of_a_buffered_pipe_counts_once(cluster, tmp_path):
+    now = int(time.time() * 10**6) - 1_700_000_000 * 10**6
+    path = tmp_path / "live.pcap"
+    path.write_bytes(
+        FILE_HEADER + b"".join(make_record(now + index, index) for index in range(100)))
+    collect_pipe(cluster, ["cat", path], "--spool-dir", tmp_path / "spool")
+
+    check_only_new_packets_are_sent(run_collect(cluster, path, check=False), 0)
+
+
+@expect_failure("an overlap within one timestamp looks like a rotation")
+def test_overlap_within_one_timestamp_counts_once(cluster, tmp_path):
+    burst = b"".join(make_record(10_000, source) for source in range(100, 110))
+    collect_file(cluster, tmp_path / "0.pcap", make_capture(0) + burst)
+
+    result = collect_file(
+        cluster, tmp_path / "1.pcap", FILE_HEADER + burst + make_records(110, 200), check=False)
+
+    check_only_new_packets_are_sent(result, 90)
+
+
+@expect_failure("a filtered copy without the first and last packets looks like a second tap")
+def test_filtered_copy_counts_once(cluster, tmp_path):
+    collect_file(cluster, tmp_path / "original.pcap", make_capture(0))
+    records = b"".join(make_record(100 * index, index) for index in range(10, 200, 2))
+
+    result = collect_file(cluster, tmp_path / "filtered.pcap", FILE_HEADER + records, check=False)
+
+    check_only_new_packets_are_sent(result, 50)
+
+
+@expect_slow_failure("retention deletes the cursor of a single .hdr file")
+def test_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
+    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
+    path = tmp_path / "first.hdr"
+    collect_file(cluster, path, make_hdr_records(0, 100))
+    collect_pipe(cluster, [BINARY, "generate", f"--packets={3 << 27}"], "--input-format=hdr")
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor", 0) >= 2**28)
+
+    check_only_new_packets_are_sent(run_collect(cluster, path, check=False), 0)
+
+
+@needs_first_release
+@expect_failure("release 0.1.0 recorded no cursor for a pipe")
+def test_pipe_of_release_0_1_0_counts_once(start_cluster, monkeypatch, tmp_path):
+    path = tmp_path / "0.pcap"
+    path.write_bytes(make_capture(0))
+    cluster = upgrade_from_first_release(
+        start_cluster, monkeypatch, lambda cluster: collect_pipe(cluster, ["cat", path]))
+
+    check_only_new_packets_are_sent(run_collect(cluster, path, check=False), 0)
+
+
+@needs_first_release
+@expect_failure("a cursor of format version 1 resumes by its packet count")
+def test_changed_capture_of_release_0_1_0_omits_no_packet(start_cluster, monkeypatch, tmp_path):
+    path = tmp_path / "0.pcap"
+    cluster = upgrade_from_first_release(
+        start_cluster, monkeypatch,
+        lambda cluster: collect_file(cluster, path, FILE_HEADER + make_records(0, 10_000)))
+
+    result = collect_file(
+        cluster, path, FILE_HEADER + make_records(0, 9000) + make_records(10_000, 12_000),
+        check=False)
+
+    check_only_new_packets_are_sent(result, 2000)
+
+
+@expect_failure("a file within the time range of an earlier one looks like an excerpt")
+def test_capture_after_a_clock_correction_is_accepted(cluster, tmp_path):
+    records = b"".join(make_record(index * 10**5, index) for index in range(100))
+    collect_file(cluster, tmp_path / "0.pcap", FILE_HEADER + records)
+    records = b"".join(make_record(4_000_001 + index * 10**4, 1000 + index) for index in range(50))
+
+    result = collect_file(cluster, tmp_path / "1.pcap", FILE_HEADER + records, check=False)
+
+    check_promise(result.returncode == 0, result.stderr)
+    wait_for_seen_packets(cluster, 150)
+
+
+@expect_failure("a file that exists only between two listings is not seen")
+def test_file_deleted_between_two_listings_is_a_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_seen_packets(cluster, 100)
+        follower.send_signal(signal.SIGSTOP)
+        os.waitpid(follower.pid, os.WUNTRACED)
+        write_idle_file(directory / "1.pcap", make_capture(1))
+        write_idle_file(directory / "2.pcap", make_capture(2))
+        (directory / "1.pcap").unlink()
+        follower.send_signal(signal.SIGCONT)
+
+        check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
+
+
+@expect_failure("a .hdr file has no timestamps that show a gap")
+def test_hdr_file_deleted_while_no_collector_runs_is_a_loss(cluster, directory):
+    write_idle_file(directory / "0.hdr", make_hdr_records(0, 100))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_seen_packets(cluster, 100)
+    for number in (1, 2):
+        write_idle_file(directory / f"{number}.hdr",
+                        make_hdr_records(100 * number, 100 * number + 100))
+        (directory / f"{number - 1}.hdr").unlink()
+
+    with open_collector(cluster, "--follow", directory):
+        check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
+
+
+@expect_failure("the zeros of a preallocated file count as damage", strict=False)
+def test_followed_preallocated_capture_is_no_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0) + bytes(len(make_records(100, 200))))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_loss_count(cluster, 100)
+        with open(directory / "0.pcap", "r+b") as file:
+            file.write(FILE_HEADER + make_records(0, 200))
+
+        loss_count = wait_for_loss_count(cluster, 200)
+        check_promise(loss_count == 0, f"loss_count={loss_count}")

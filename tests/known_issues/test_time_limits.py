@@ -1,0 +1,137 @@
+"""Promised times that small nodes, overload or faults exceed."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat
+from harness.reference import HEADER
+from known_issues.expected_failures import check_promise, expect_slow_failure
+
+BATCH_SIZE = 2**19
+MAX_SEAL_SECONDS = 5
+
+
+def run_program(arguments, timeout_seconds):
+    """Returns the standard output. Kills the program's descendants after a timeout."""
+    with subprocess.Popen(list(map(str, arguments)), stdout=subprocess.PIPE, text=True,
+                          start_new_session=True) as process:
+        try:
+            return process.communicate(timeout=timeout_seconds)[0]
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def repeat_in_background(action):
+    stop_event = threading.Event()
+
+    def repeat_action():
+        while not stop_event.is_set():
+            action()
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(repeat_action)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        future.result()
+
+
+def send_window_of_distinct_addresses(api):
+    generator = np.random.default_rng(0)
+    headers = np.zeros(BATCH_SIZE, HEADER)
+    for sequence in range(0, 2**27, BATCH_SIZE):
+        headers["source"], headers["destination"] = generator.integers(0, 2**32, (2, BATCH_SIZE))
+        assert api.post_batch(0, sequence, headers).status == 200
+
+
+@expect_slow_failure("the layers of a large window are spilled and read in several passes")
+def test_large_window_on_small_nodes_is_answered_within_5_seconds(start_cluster):
+    api = start_cluster("--set", "memory_limit=256MiB").api
+
+    def query_open_windows():
+        for level in (22, 23, 24):
+            api.request_once("GET", f"/v1/query?level={level}&index=open&metrics=all&top=100")
+        time.sleep(1)
+
+    with repeat_in_background(query_open_windows):
+        send_window_of_distinct_addresses(api)
+        seal_time = time.monotonic()
+        api.query(level=27, index=0, feeds=0)
+        seconds = time.monotonic() - seal_time
+
+    check_promise(seconds <= MAX_SEAL_SECONDS, f"the answer took {seconds:.1f} s")
+
+
+@expect_slow_failure("an evaluation is cancelled 60 s after its request")
+def test_evaluation_of_over_60_seconds_finishes(start_cluster):
+    cluster = start_cluster(
+        "--set", "memory_limit=192MiB", "--set", "worker_threads=1", node_count=1)
+    send_window_of_distinct_addresses(cluster.api)
+
+    def throttle_node():
+        os.kill(cluster.nodes[0]["pid"], signal.SIGSTOP)
+        time.sleep(0.06)
+        os.kill(cluster.nodes[0]["pid"], signal.SIGCONT)
+        time.sleep(0.02)
+
+    with repeat_in_background(throttle_node):
+        result = run_trafmat(
+            "query", "--cluster", cluster.cluster_file, "--level=27", "--index=0", "--metrics=all",
+            "--group=31", f"--timeout={TIMEOUT_SECONDS - 40}s", check=False)
+
+    check_promise(result.returncode == 0, result.stderr)
+
+
+@expect_slow_failure("a rebuild scans ranges twice, and handoffs time out after 3 s")
+def test_eight_nodes_on_one_core_recover_within_120_seconds(tmp_path):
+    report = run_program(
+        ["taskset", "--cpu-list", min(os.sched_getaffinity(0)),
+         SOURCE_DIRECTORY / "scripts" / "check-promises.sh", "run", tmp_path, "--nodes=8",
+         "--seed=105", "--random-faults=72"], timeout_seconds=3 * 3600)
+
+    (verdict,) = re.findall(r"^recovery +(.*)", report, re.MULTILINE)
+    check_promise(verdict == "ok", report)
+
+
+@expect_slow_failure("queries or collectors fall behind")
+@pytest.mark.parametrize("arguments", [
+    pytest.param(["crash", "--rate=360M"], id="node_loss"),
+    pytest.param(["scan-memory"], id="simultaneous_scans"),
+    pytest.param(["exchange"], id="full_rate"),
+    pytest.param(["reference", "--nodes=400", "--memory-limit=384MiB", "--feeds=64", "--rate=200M"],
+                 id="400_nodes")])
+def test_benchmark_meets_its_time_limits(tmp_path, arguments):
+    try:
+        report = json.loads(run_program(
+            [BINARY, "bench", *arguments, "--checks=0", "--format=json", "--data-dir", tmp_path],
+            timeout_seconds=1800))
+    finally:
+        shutil.rmtree(tmp_path)
+
+    violations = [row for row in report["violations"] if row["kind"] == "timing"]
+    check_promise(not violations, violations)
+
+
+@expect_slow_failure("costly analysts delay the queries of others")
+def test_costly_analysts_leave_other_queries_under_1_second(tmp_path):
+    report = json.loads(run_program(
+        [sys.executable, SOURCE_DIRECTORY / "bench" / "interference.py", "costly",
+         "--binary", BINARY, "--data-dir", tmp_path], timeout_seconds=900))
+
+    latencies = report["query_p99_ms"]  # A refusal's latency is null.
+    check_promise(all(value is not None and value < 1000 for value in latencies.values()),
+                  latencies)
