@@ -1,2 +1,9 @@
+import pytest
 from system.test_etcd_loss import site  # noqa: F401
 from system.test_rotated_files import cluster, directory  # noqa: F401
+
+
+def pytest_runtest_setup(item):
+    """--runxfail ignores run=False, and would start every benchmark."""
+    if item.config.option.runxfail and not item.get_closest_marker("xfail").kwargs.get("run", True):
+        pytest.skip("needs TRAFMAT_SLOW_TESTS=1")
