@@ -18,6 +18,8 @@ constexpr std::chrono::seconds kIdleTime(1);
 constexpr std::chrono::milliseconds kPollInterval(kStopPollMilliseconds);
 // The pause between two listings is at least this many times their duration.
 constexpr int kListingPauseRatio = 4;
+// A new file can be private until it is complete, and a lack of descriptors can be transient.
+constexpr std::chrono::seconds kOpenRetryTimeout(5);
 
 bool is_idle(const FileStatus& status) {
   const auto age = std::chrono::system_clock::now().time_since_epoch() -
@@ -80,14 +82,25 @@ Status DirectoryFollower::update_listing() {
   const std::uint64_t first_new_serial = next_serial_;
   std::map<FileId, FilePtr> files;
   bool is_complete = true;
+  Status open_status;
   for (const std::string& path : paths) {
     if (const Result<FilePtr> file = inspect_file(path); file.ok()) {
       files.emplace((*file)->status.id, *file);
     } else if (file.error().code == ErrorCode::kNotFound) {
       is_complete = false;
-    } else {
-      return file.error();
+    } else if (!is_compressed(path) ||
+               std::ranges::find(paths, remove_compression_suffix(path)) == paths.end()) {
+      // A compressor makes its output readable before it deletes the original.
+      is_complete = false;
+      open_status = file.error();
     }
+  }
+  if (const auto now = std::chrono::steady_clock::now(); open_status.ok()) {
+    open_failure_time_.reset();
+  } else if (!open_failure_time_) {
+    open_failure_time_ = now;
+  } else if (now - *open_failure_time_ >= kOpenRetryTimeout) {
+    return open_status;
   }
   // A listing can miss a file that is renamed meanwhile, and the next one has its new name.
   TRAFMAT_ASSIGN(const FileStatus later_directory, read_file_status(directory_));
@@ -110,7 +123,8 @@ Status DirectoryFollower::update_listing() {
     file->is_gone = true;
     if (const FilePtr copy = find_copy(*file, first_new_serial)) {
       copy->serial = std::min(copy->serial, file->serial);
-    } else if (file != current_ && file->is_unread() && file->status.size != 0) {
+      copy->has_read_original |= is_copy_of_read_file(*copy, file);
+    } else if (file != current_ && may_have_unread_packets(*file, files)) {
       lost_files_.push_back(file);
     }
   }
@@ -179,6 +193,27 @@ bool DirectoryFollower::has_original(const File& file) const {
          });
 }
 
+bool DirectoryFollower::may_have_unread_packets(const File& file,
+                                                const std::map<FileId, FilePtr>& listing) {
+  // An original that disappears together with its copy stands for both.
+  const auto is_original = [&](const FilePtr& other) {
+    return is_compressed(file.path) && other->path == remove_compression_suffix(file.path) &&
+           (file.first_timestamp.value_or(0) == 0 ||
+            file.first_timestamp == other->first_timestamp);
+  };
+  return file.is_unread() && file.status.size != 0 && !file.has_read_original &&
+         (file.first_timestamp || !is_idle(file.status)) &&
+         std::ranges::none_of(listing | std::views::values, is_original);
+}
+
+bool DirectoryFollower::is_copy_of_read_file(const File& copy, const FilePtr& original) const {
+  return copy.first_timestamp.value_or(0) != 0 &&
+         copy.first_timestamp == original->first_timestamp && is_compressed(copy.path) &&
+         remove_compression_suffix(copy.path) == remove_compression_suffix(original->path) &&
+         (original->has_read_original ||
+          (!is_compressed(original->path) && (original == current_ || !original->is_unread())));
+}
+
 DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
   FilePtr next;
   const auto consider_file = [&](const FilePtr& file) {
@@ -203,19 +238,24 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
 }
 
 std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
+  const CaptureTime first_timestamp = file->first_timestamp.value_or(0);
   if (file->is_gone) {
     std::erase(lost_files_, file);
-    has_returned_capture_ = true;
-    return Input{.name = file->path,
-                 .open_error = make_error(ErrorCode::kNotFound,
-                                          "the file was deleted or rewritten before it was read")};
+    max_followed_timestamp_ = std::max(max_followed_timestamp_, first_timestamp);
+    Input input{.name = file->path,
+                .format = settings_.format.value_or(InputFormat::kPcap),
+                .open_error = make_error(ErrorCode::kNotFound,
+                                         "the file was deleted or rewritten before it was read")};
+    if (first_timestamp != 0) {
+      input.lost_capture = {file->status, first_timestamp};
+    }
+    return input;
   }
   const auto listed_file = open_listed_file(file->path);
   const Result<FileStatus> status =
       listed_file.ok() ? read_file_status((*listed_file)->descriptor.get()) : listed_file.error();
   if (!status.ok() || status->id != file->status.id || !file->has_head((*listed_file)->head) ||
-      (file->first_timestamp.value_or(0) == 0 && is_idle(file->status) &&
-       !status->has_same_version(file->status))) {
+      (first_timestamp == 0 && is_idle(file->status) && !status->has_same_version(file->status))) {
     if (!status.ok() && status.error().code != ErrorCode::kNotFound) {
       listing_status_ = status.error();
     }
@@ -231,16 +271,18 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
     };
   }
   input.has_successor = true;
-  input.is_first_followed =
-      file->first_timestamp.value_or(0) != 0 && !std::exchange(has_returned_capture_, true);
+  input.max_followed_timestamp = max_followed_timestamp_;
+  max_followed_timestamp_ = std::max(max_followed_timestamp_, first_timestamp);
   input.listing_change_time = listing_change_time_;
   for (const FilePtr& other : files_ | std::views::values) {
+    file->has_read_original |= is_copy_of_read_file(*file, other);
     if (other->is_unread() && other->first_timestamp == file->first_timestamp &&
         strverscmp(other->path.c_str(), file->path.c_str()) < 0) {
       input.listing_change_time =
           std::min(input.listing_change_time, other->status.change_time - 1);
     }
   }
+  input.has_read_original = file->has_read_original;
   return input;
 }
 

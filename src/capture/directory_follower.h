@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -41,6 +42,7 @@ class DirectoryFollower {
     std::optional<FileStatus> read_status;       // Of the version that was read.
     bool is_deferred = false;                    // By defer_to_original().
     bool is_gone = false;
+    bool has_read_original = false;  // As in Input.
 
     [[nodiscard]] bool is_unread() const {
       return !read_status || !read_status->has_same_version(status);
@@ -56,6 +58,11 @@ class DirectoryFollower {
   // Returns a listed file that has the content of `file`, or null.
   [[nodiscard]] FilePtr find_copy(const File& file, std::uint64_t first_new_serial) const;
   [[nodiscard]] bool has_original(const File& file) const;
+  // `listing` is the last one that had `file`.
+  [[nodiscard]] static bool may_have_unread_packets(const File& file,
+                                                    const std::map<FileId, FilePtr>& listing);
+  // Returns whether `copy` is a compressed copy of `original`, all of which is or was an input.
+  [[nodiscard]] bool is_copy_of_read_file(const File& copy, const FilePtr& original) const;
   // Returns the first unread file, except current_, that can be read or must be waited for.
   [[nodiscard]] FilePtr find_next_file() const;
   // Returns nullopt if the path of `file` has another content.
@@ -75,7 +82,9 @@ class DirectoryFollower {
   FilePtr current_;
   std::uint64_t next_serial_ = 0;
   std::int64_t listing_change_time_ = 0;
-  bool has_returned_capture_ = false;
+  CaptureTime max_followed_timestamp_ = 0;
+  // Since then, every listing has had a file that could not be opened.
+  std::optional<std::chrono::steady_clock::time_point> open_failure_time_;
 
   std::jthread listing_thread_;
 };

@@ -195,7 +195,12 @@ Result<std::unique_ptr<HeaderSource>> Input::open_source(const StopFlag& stop,
 }
 
 Result<FileStatus> Input::read_status() const {
-  return listed_file ? read_file_status(listed_file->descriptor.get()) : read_file_status(name);
+  if (!listed_file) {
+    return lost_capture ? lost_capture->status : read_file_status(name);
+  }
+  TRAFMAT_ASSIGN(FileStatus status, read_file_status(listed_file->descriptor.get()));
+  status.change_time = std::max(status.change_time, read_link_change_time(name));
+  return status;
 }
 
 bool Input::is_regular_file() const {

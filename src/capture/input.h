@@ -38,6 +38,12 @@ struct ListedFile {
   std::string head;  // Of read_file_head().
 };
 
+// A capture that was deleted or rewritten before it was read, as it was last listed.
+struct LostCapture {
+  FileStatus status;
+  CaptureTime first_timestamp = 0;
+};
+
 // An input as a user names it.
 struct Input {
   // `name` is "-", "udp://[address]:port", a path or, if no such path exists, a network interface.
@@ -74,11 +80,14 @@ struct Input {
   std::shared_ptr<const ListedFile> listed_file;
   // If set, opening the input fails with it.
   std::optional<Error> open_error;
+  std::optional<LostCapture> lost_capture;  // Only with open_error.
   // If not 0, the input is from a directory, and every file that sorts before it and has at most
   // this FileStatus::change_time was an earlier input.
   std::int64_t listing_change_time = 0;
+  // Set in a followed directory: the greatest first timestamp of this run's earlier inputs, or 0.
+  std::optional<CaptureTime> max_followed_timestamp;
   bool has_successor = false;      // Whether another capture will be read after this one.
-  bool is_first_followed = false;  // The oldest capture of a followed directory at the start.
+  bool has_read_original = false;  // Whether it is a compressed copy of an earlier input.
 };
 
 }  // namespace trafmat

@@ -59,6 +59,16 @@ CaptureTime CaptureProfile::get_max_time() const {
   return std::ranges::max(ranges, {}, &TimeRange::end).end;
 }
 
+CaptureTime CaptureProfile::get_plausible_max_time() const {
+  CaptureTime max_time = first_timestamp;
+  for (const TimeRange& range : ranges) {
+    if (range.begin <= std::max(first_timestamp, last_timestamp) && range.begin != get_max_time()) {
+      max_time = std::max(max_time, range.end);
+    }
+  }
+  return max_time;
+}
+
 void CaptureProfile::add_range(TimeRange range) {
   std::vector<TimeRange> sorted{range};
   std::ranges::copy_if(ranges, std::back_inserter(sorted),

@@ -28,6 +28,9 @@ struct CaptureProfile {
   [[nodiscard]] const TimeRange* find_range(CaptureTime time) const;
   [[nodiscard]] CaptureTime get_min_time() const { return ranges.front().begin; }
   [[nodiscard]] CaptureTime get_max_time() const;
+  // As get_max_time(), without the later ranges that can be clock errors: those that the clock has
+  // returned from, and a last one of a single timestamp.
+  [[nodiscard]] CaptureTime get_plausible_max_time() const;
   // The time by which consecutive files of this capture can overlap.
   [[nodiscard]] CaptureTime get_reorder_margin() const { return 2 * max_backward_step; }
   // Whether all timestamps could also occur in the preceding or the following file.

@@ -18,6 +18,7 @@ struct FileAliases {
   std::uint64_t path = 0;
   std::uint64_t inode = 0;
   std::uint64_t directory = 0;
+  std::uint64_t directory_path = 0;
 };
 
 std::string get_directory(const std::string& path) {
@@ -34,7 +35,8 @@ Result<FileAliases> compute_file_aliases(const Input& input) {
   TRAFMAT_ASSIGN(const FileStatus file, input.read_status());
   TRAFMAT_ASSIGN(const FileStatus directory, read_file_status(get_directory(input.name)));
   return FileAliases{hash_path(input, input.name), hash_alias(input, file.id.format_text()),
-                     hash_alias(input, directory.id.format_text())};
+                     hash_alias(input, directory.id.format_text()),
+                     hash_path(input, get_directory(input.name))};
 }
 
 // Release 0.1.0 hashed the timestamp's bits, which depend on the file's format. These are the
@@ -79,6 +81,7 @@ Result<InputOrigin> set_input_aliases(const Input& input,
                      .inode_id = static_cast<std::uint32_t>(file.inode),
                      .directory_id = static_cast<std::uint32_t>(file.directory),
                      .is_compressed = statistics.is_compressed ? 1U : 0U,
+                     .directory_path_id = static_cast<std::uint32_t>(file.directory_path) >> 1,
                      .listing_change_time = input.listing_change_time};
 }
 

@@ -29,6 +29,12 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   input_ = std::move(input);
   initial_status_ = get_status();
   const PacketLoss stated_loss = resumer_ != nullptr ? resumer_->get_open_loss() : PacketLoss{};
+  // The first sample of a capture can be later than its first packet.
+  max_first_timestamp_ =
+      std::max(max_first_timestamp_, resumer_ != nullptr ? resumer_->get_first_timestamp() : 0);
+  if (input_.max_followed_timestamp) {
+    input_.max_followed_timestamp = std::max(*input_.max_followed_timestamp, max_first_timestamp_);
+  }
   resumer_ = nullptr;
   source_.reset();
   update_input_statistics();

@@ -84,8 +84,9 @@ class InputCollector {
   Input input_;
   CollectionStatus initial_status_;  // Before input_.
   std::unique_ptr<HeaderSource> source_;
-  InputResumer* resumer_ = nullptr;  // Equals source_, unless the input is live.
-  bool has_aliases_ = false;         // Whether the session records the input's position.
+  InputResumer* resumer_ = nullptr;      // Equals source_, unless the input is live.
+  bool has_aliases_ = false;             // Whether the session records the input's position.
+  CaptureTime max_first_timestamp_ = 0;  // Of the earlier inputs.
   TimePoint statistics_time_;
 
   mutable std::mutex mutex_;  // Guards the remaining members, but only assignments of writer_.

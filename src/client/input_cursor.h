@@ -27,7 +27,8 @@ struct InputOrigin {
   std::uint32_t path_id = 0;
   std::uint32_t inode_id = 0;
   std::uint32_t directory_id = 0;
-  std::uint32_t is_compressed = 0;
+  std::uint32_t is_compressed : 1 = 0;
+  std::uint32_t directory_path_id : 31 = 0;  // Stays if the directory is created again.
   // Input::listing_change_time.
   std::int64_t listing_change_time = 0;
   // The greatest timestamp of the captures that the feed got before this input.

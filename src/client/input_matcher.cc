@@ -38,6 +38,14 @@ InputMatcher::InputMatcher(const AnonymizationKey& key, const Positions& startin
   }
 }
 
+void InputMatcher::remove_enclosing_inputs(
+    const std::function<bool(const InputPosition&)>& is_unrelated) {
+  std::erase_if(enclosing_, [&](const EnclosingInput& input) {
+    return input.match_count == 0 && !input.has_anchors[0] && !input.has_anchors[1] &&
+           is_unrelated(*input.end);
+  });
+}
+
 void InputMatcher::advance_past(std::span<const PacketHeader> headers,
                                 std::span<const CaptureTime> timestamps) {
   while (!headers.empty() && is_searching()) {

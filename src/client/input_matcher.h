@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -53,6 +54,10 @@ class InputMatcher {
 
   // Returns whether more packets can change the outcome.
   [[nodiscard]] bool is_searching() const { return !starting_.empty() || !enclosing_.empty(); }
+
+  // Ends the comparison with the enclosing inputs for which `is_unrelated` returns true, unless one
+  // of their packets was found.
+  void remove_enclosing_inputs(const std::function<bool(const InputPosition&)>& is_unrelated);
 
   // As InputCursor::advance_past().
   void advance_past(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);

@@ -1,9 +1,14 @@
 #include "client/input_resumer.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <chrono>
 #include <cstring>
+#include <utility>
 
 #include "client/input_aliases.h"
+#include "client/input_excerpt.h"
 #include "ingest/methods.h"
 
 namespace trafmat {
@@ -20,6 +25,25 @@ constexpr std::uint64_t kMaxHeldRunSize = std::uint64_t{1} << 22;
 constexpr CaptureTime kMaxClockSkew = 24 * 3600 * kMicrosecondsPerSecond;
 // A pause between two files is a gap if it is this many times the longest one within a file.
 constexpr CaptureTime kMinGapRatio = 4;
+// Two interfaces can have some packets with the same link and timestamp.
+constexpr double kMinExcerptFraction = 0.5;
+// A cursor of version 2 lacks the longest pause, which is taken to be this many mean intervals.
+constexpr CaptureTime kVersion2PauseRatio = 32;
+
+CaptureTime estimate_max_pause(const InputPosition& end) {
+  if (end.version > 2) {
+    return end.profile->max_forward_step;
+  }
+  const CaptureTime duration = end.profile->get_max_time() - end.profile->get_min_time();
+  const CaptureTime mean_interval = duration / std::max<std::uint64_t>(end.header_count, 1);
+  return std::max(std::min(duration, kVersion2PauseRatio * mean_interval),
+                  kMicrosecondsPerSecond / kMinGapRatio);
+}
+
+bool is_in_future(CaptureTime time) {
+  return std::chrono::duration_cast<std::chrono::microseconds>(
+             std::chrono::system_clock::now().time_since_epoch()) < std::chrono::microseconds(time);
+}
 
 PacketLoss subtract_saturating(PacketLoss loss, PacketLoss other) {
   return loss - PacketLoss{std::min(loss.packet_count, other.packet_count),
@@ -48,7 +72,12 @@ InputResumer::InputResumer(Input input, SourceOpener open_source, const StopFlag
       max_held_header_count_(max_held_header_count) {}
 
 Status InputResumer::set_aliases(FeedWriterConfig& config) {
-  TRAFMAT_TRY(fetch_batch());
+  if (input_.lost_capture) {
+    first_timestamp_ = input_.lost_capture->first_timestamp;
+    pending_.emplace_back();
+  } else {
+    TRAFMAT_TRY(fetch_batch());
+  }
   if (!pending_.front().timestamps.empty()) {
     const CaptureTime time = pending_.front().timestamps.front();
     bool has_timestamps = time != 0;
@@ -59,8 +88,7 @@ Status InputResumer::set_aliases(FeedWriterConfig& config) {
     }
     first_timestamp_ = has_timestamps ? std::optional(time) : std::nullopt;
   }
-  TRAFMAT_ASSIGN(origin_,
-                 set_input_aliases(input_, first_timestamp_, source_->get_statistics(), config));
+  TRAFMAT_ASSIGN(origin_, set_input_aliases(input_, first_timestamp_, get_statistics(), config));
   return {};
 }
 
@@ -72,27 +100,39 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   const auto omitted_time = static_cast<CaptureTime>(session.omitted_inputs_time);
   CaptureTime unindexed_end_time = omitted_time;
   bool is_newest_of_directory = true;
+  bool is_newest_of_path = true;
+  bool is_listed = false;
   std::size_t capture_count = 0;
+  // The first timestamps of the newest and the oldest of the consecutive captures.
+  CaptureTime newest_start = UINT64_MAX;
+  CaptureTime oldest_start = UINT64_MAX;
+  bool has_version_2_bound = false;
   for (const std::string& serialized : session.input_cursors) {
     std::optional<InputPosition> end = InputPosition::parse_bytes(serialized);
     if (!end) {
       continue;
     }
     if (end->profile) {
-      origin_.earlier_max_time = std::max(
-          {origin_.earlier_max_time, end->origin.earlier_max_time, end->profile->get_max_time()});
+      origin_.earlier_max_time = std::max({origin_.earlier_max_time, end->origin.earlier_max_time,
+                                           end->profile->get_plausible_max_time()});
       if (++capture_count <= kMaxCursorsPerAlias) {
-        unindexed_end_time =
-            end->version > 2 ? end->origin.earlier_max_time : end->profile->first_timestamp;
+        oldest_start = end->profile->first_timestamp;
+        newest_start = capture_count == 1 ? oldest_start : newest_start;
+        has_version_2_bound = end->version == 2;
+        unindexed_end_time = has_version_2_bound ? oldest_start : end->origin.earlier_max_time;
       }
     }
     if (end->origin.listing_change_time != 0 && end->origin.directory_id == origin_.directory_id &&
         std::exchange(is_newest_of_directory, false)) {
-      is_sent_by_listing_ = !replays && omitted_time != 0 && is_listed_before(*end);
-      follows_missing_files_ =
-          input_.is_first_followed && first_timestamp_ && end->profile &&
-          *first_timestamp_ >
-              end->profile->get_max_time() + (kMinGapRatio * end->profile->max_forward_step);
+      is_listed = is_listed_before(*end) && !(input_.lost_capture && is_same_file(*end));
+    }
+    // Version 2 has no origin.
+    if ((end->version == 2 ? capture_count == 1
+                           : end->origin.listing_change_time != 0 &&
+                                 (end->origin.directory_id == origin_.directory_id ||
+                                  end->origin.directory_path_id == origin_.directory_path_id)) &&
+        std::exchange(is_newest_of_path, false)) {
+      follows_missing_files_ = follows_gap(*end);
     }
     // A file of this directory may have been renamed, and then compressed.
     const bool may_be_original = origin_.is_compressed != 0 && end->origin.is_compressed == 0 &&
@@ -106,11 +146,21 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
       trailing_loss_ = end->trailing_loss;
     }
   }
+  const bool may_lack_cursor =
+      omitted_time != 0 && (has_version_2_bound || get_first_timestamp() <= unindexed_end_time);
+  is_sent_by_listing_ = !replays && (is_listed || input_.has_read_original) &&
+                        (may_lack_cursor || input_.lost_capture);
   if (omitted_time != 0 && first_timestamp_) {
     origin_.earlier_max_time = std::max(origin_.earlier_max_time, unindexed_end_time);
     if (!replays) {
-      unindexed_end_time_ =
-          unindexed_end_time > omitted_time + kMaxClockSkew ? omitted_time : unindexed_end_time;
+      // A clock was ahead and has been corrected if a timestamp was later than its commit, and the
+      // newest capture precedes it.
+      const bool is_clock_error = unindexed_end_time > omitted_time + kMaxClockSkew ||
+                                  (unindexed_end_time > std::max(omitted_time, newest_start) &&
+                                   !is_in_future(*first_timestamp_));
+      const CaptureTime corrected_time =
+          *first_timestamp_ > newest_start ? std::min(omitted_time, oldest_start) : omitted_time;
+      unindexed_end_time_ = is_clock_error ? corrected_time : unindexed_end_time;
     }
   }
   for (EarlierInput& earlier : earlier_inputs_) {
@@ -121,6 +171,12 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
 }
 
 Result<std::span<const PacketHeader>> InputResumer::read_headers() {
+  if (input_.lost_capture) {
+    if (!is_sent_by_listing_) {
+      TRAFMAT_TRY(fetch_batch());  // Fails with open_error.
+    }
+    return std::span<const PacketHeader>();
+  }
   const BatchView rest = output_.take_prefix(UINT64_MAX);
   cursor_->advance_past(rest.headers, rest.timestamps);
   for (bool has_skipped = true; has_skipped;) {
@@ -230,6 +286,44 @@ bool InputResumer::is_listed_before(const InputPosition& end) const {
   const auto get_name = [](const std::filesystem::path& file) { return file.filename(); };
   return !first_timestamp_ && path &&
          strverscmp(get_name(input_.name).c_str(), get_name(*path).c_str()) < 0;
+}
+
+bool InputResumer::follows_gap(const InputPosition& end) const {
+  // If the file of `end` had existed, it would have been an earlier input.
+  return input_.max_followed_timestamp && end.profile &&
+         *input_.max_followed_timestamp < end.profile->first_timestamp &&
+         get_first_timestamp() >
+             end.profile->get_max_time() + (kMinGapRatio * estimate_max_pause(end));
+}
+
+void InputResumer::remove_unrelated_inputs(InputMatcher::Outcome& outcome,
+                                           std::uint64_t start) const {
+  if (outcome.compared_count > outcome.committed_count) {
+    std::erase_if(outcome.containing_inputs, [&](const InputPosition* end) {
+      return compute_shared_fraction(*end, start + outcome.committed_count) < kMinExcerptFraction;
+    });
+  }
+}
+
+double InputResumer::compute_shared_fraction(const InputPosition& end, std::uint64_t start) const {
+  if (input_.kind != InputKind::kFile || input_.format != InputFormat::kPcap) {
+    return 1;
+  }
+  ExcerptDetector detector;
+  std::uint64_t skipped_count = start - std::min(start, cursor_->get_header_count());
+  for (BatchView batch : pending_) {
+    skipped_count -= batch.take_prefix(skipped_count).headers.size();
+    detector.add_packets(batch.headers, batch.timestamps);
+  }
+  return detector.compute_shared_fraction(input_, end, key_, stop_);
+}
+
+bool InputResumer::is_at_file_end() const {
+  // The source's descriptor is a duplicate, which shares the offset.
+  const Result<FileStatus> status = input_.read_status();
+  return input_.listed_file && status.ok() &&
+         std::cmp_greater_equal(lseek(input_.listed_file->descriptor.get(), 0, SEEK_CUR),
+                                status->size);
 }
 
 std::size_t InputResumer::find_match_start(const BatchView& batch) const {
@@ -352,7 +446,8 @@ Result<bool> InputResumer::skip_committed_packets() {
     }
   }
   TRAFMAT_ASSIGN(InputMatcher matcher, make_matcher());
-  TRAFMAT_ASSIGN(const InputMatcher::Outcome outcome, run_matcher(std::move(matcher)));
+  TRAFMAT_ASSIGN(InputMatcher::Outcome outcome, run_matcher(std::move(matcher)));
+  remove_unrelated_inputs(outcome, start);
   // The feed has the loss within a match, and as much at its ends as its cursor states.
   std::optional<PacketLoss> unstated_loss;
   if (start != 0 && !has_trailing_loss_) {
@@ -530,11 +625,21 @@ Result<InputMatcher> InputResumer::make_matcher() {
 
 Result<InputMatcher::Outcome> InputResumer::run_matcher(InputMatcher matcher) {
   std::uint64_t held_count = 0;
+  bool has_compared_files = false;
   for (std::size_t index = 0; matcher.is_searching(); ++index) {
     // So many packets almost always turn out to be committed.
     for (; held_count > max_held_header_count_; --index, pending_.pop_front()) {
       cursor_->advance_past(pending_.front().headers, pending_.front().timestamps);
       held_count -= pending_.front().headers.size();
+    }
+    // The newest file of a directory may not get the packets that would end the search.
+    if (index == pending_.size() && input_.may_grow && !has_compared_files && is_at_file_end()) {
+      has_compared_files = true;
+      matcher.remove_enclosing_inputs(
+          [&](const InputPosition& end) { return compute_shared_fraction(end, 0) == 0; });
+      if (!matcher.is_searching()) {
+        break;
+      }
     }
     if (index == pending_.size()) {
       TRAFMAT_TRY(fetch_batch());

@@ -79,6 +79,15 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] bool is_same_file(const InputPosition& end) const;
   // Returns whether `end` shows that its run had sent this file, which has not changed since.
   [[nodiscard]] bool is_listed_before(const InputPosition& end) const;
+  // Returns whether files between that of `end` and this one were deleted before this run.
+  [[nodiscard]] bool follows_gap(const InputPosition& end) const;
+  // Removes the containing inputs whose files show that this one is no excerpt of them. `start` is
+  // the number of headers before the compared ones.
+  void remove_unrelated_inputs(InputMatcher::Outcome& outcome, std::uint64_t start) const;
+  // As in ExcerptDetector, for the packets of pending_ from the input's header `start` on.
+  [[nodiscard]] double compute_shared_fraction(const InputPosition& end, std::uint64_t start) const;
+  // Returns whether the source has read all bytes that a followed file has so far.
+  [[nodiscard]] bool is_at_file_end() const;
   // Returns the index in `batch` of the next packet at which an earlier input may begin.
   [[nodiscard]] std::size_t find_match_start(const BatchView& batch) const;
   // Returns how many next packets have the same timestamp, and whether another one follows them.
@@ -122,7 +131,7 @@ class InputResumer final : public HeaderSource {
   const InputPosition* own_end_ = nullptr;  // The newest one that this input begins with.
   // The feed can have packets before this time that no cursor describes.
   CaptureTime unindexed_end_time_ = 0;
-  bool is_sent_by_listing_ = false;  // Of is_listed_before(), if a cursor may be missing.
+  bool is_sent_by_listing_ = false;  // Whether its cursor may be missing, but it was sent.
   bool follows_missing_files_ = false;
   std::optional<Error> refusal_;  // Of any further new packet.
 

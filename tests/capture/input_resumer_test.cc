@@ -62,7 +62,7 @@ class InputResumerTest : public testing::Test {
                                    std::uint64_t final_drop_count = 0) {
     const StopFlag stop = false;
     InputResumer resumer(
-        {.name = "/dev/null", .kind = kind},
+        {.name = "/dev/null", .kind = kind, .max_followed_timestamp = max_followed_timestamp_},
         [&]() -> Result<std::unique_ptr<HeaderSource>> {
           return std::make_unique<PacketListSource>(packets, final_drop_count);
         },
@@ -73,7 +73,8 @@ class InputResumerTest : public testing::Test {
     std::string& cursor = *session_.input_cursors.emplace(session_.input_cursors.begin());
     for (std::size_t count = 0;;) {
       TRAFMAT_ASSIGN(const auto headers, resumer.read_headers());
-      const std::uint64_t drop_count = resumer.take_loss().packet_count;
+      const auto [drop_count, unknown_loss_count] = resumer.take_loss();
+      unknown_loss_count_ += unknown_loss_count;
       lost_count_ += drop_count;
       if (!headers.empty() || drop_count != 0) {
         cursor = resumer.advance_cursor(headers.size());
@@ -127,6 +128,8 @@ class InputResumerTest : public testing::Test {
   FeedWriterStatus session_;
   std::vector<std::uint32_t> sources_;  // Of the feed.
   std::uint64_t lost_count_ = 0;
+  std::uint64_t unknown_loss_count_ = 0;
+  std::optional<CaptureTime> max_followed_timestamp_;
 };
 
 TEST_F(InputResumerTest, PipeResumesAfterMorePacketsThanAreHeld) {
@@ -210,6 +213,26 @@ TEST_F(InputResumerTest, CaptureWhoseCursorHasExpiredIsRefused) {
   EXPECT_THAT(send_packets(make_packets(0, 100)).error().message, HasSubstr("retention"));
   EXPECT_EQ(send_packets(make_packets(100, 200)).value(), 0U);
   EXPECT_EQ(send_packets(make_packets(200, 300)).value(), 100U);
+}
+
+TEST_F(InputResumerTest, CorrectedClockDoesNotRefuseLaterCaptures) {
+  constexpr CaptureTime kCommitTime = 1'000'000;
+  EXPECT_EQ(send_packets({{1, kCommitTime + 5000}, {2, kCommitTime + 5001}}).value(), 2U);
+  EXPECT_EQ(send_packets({{3, kCommitTime + 10}, {4, kCommitTime + 11}}).value(), 2U);
+  session_.input_cursors.pop_back();
+  session_.omitted_inputs_time = kCommitTime;
+  EXPECT_EQ(send_packets({{5, kCommitTime + 20}, {6, kCommitTime + 21}}).value(), 2U);
+  EXPECT_THAT(send_packets(make_packets(0, 100)).error().message, HasSubstr("retention"));
+}
+
+TEST_F(InputResumerTest, GapAfterVersion2CursorIsALoss) {
+  max_followed_timestamp_ = 0;
+  for (const auto& [begin, expected] :
+       std::vector<std::array<std::uint32_t, 2>>{{0, 0}, {100'000, 0}, {10'000'000, 1}}) {
+    EXPECT_EQ(send_packets(make_packets(begin, begin + 100)).value(), 100U);
+    EXPECT_EQ(unknown_loss_count_, expected);
+    convert_to_version_2();
+  }
 }
 
 // Has bursts of one link, up to 40 packets per timestamp, and drops.

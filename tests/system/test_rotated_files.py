@@ -160,3 +160,114 @@ def test_directory_of_more_captures_than_are_compared_counts_once(cluster, direc
     result = run_collect(cluster, tmp_path / "overlap.pcap", check=False)
     assert "1024 later captures" in result.stderr
     wait_for_seen_packets(cluster, 3090)
+
+
+@pytest.mark.parametrize("error", [7200 * 10**6, 20 * 365 * 86400 * 10**6])
+def test_clock_error_and_link_after_more_captures_than_are_compared(
+        cluster, directory, tmp_path, error):
+    for number in range(1032):
+        records = [make_record(100 * index + (error if index == 4 else 0), index)
+                   for index in range(3 * number, 3 * number + 3)]
+        ((tmp_path if number in (2, 1020) else directory) / f"{number}.pcap").write_bytes(
+            FILE_HEADER + b"".join(records))
+    run_collect(cluster, directory)
+    (directory / "1020.pcap").symlink_to(tmp_path / "1020.pcap")
+    assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 3
+    (directory / "2.pcap").symlink_to(tmp_path / "2.pcap")
+    assert "1024 later captures" in run_collect(cluster, directory, check=False).stderr
+
+
+def test_compressed_copy_of_a_capture_that_is_no_longer_compared_is_no_loss(cluster, directory):
+    def make_content(number):
+        return FILE_HEADER + make_records(3 * number, 3 * number + 3)
+
+    for number in range(1030):
+        write_idle_file(directory / f"{number}.pcap", make_content(number))
+    # These packets are in the feed, but no cursor begins at their first timestamp.
+    write_idle_file(directory / "part.pcap", FILE_HEADER + make_records(1, 3))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 3090, 0)
+        write_idle_file(directory / "part.pcap.gz", gzip.compress(FILE_HEADER + make_records(1, 3)))
+        (directory / "part.pcap").unlink()
+        write_idle_file(directory / "1030.pcap", make_content(1030))
+        wait_for_counts(cluster, 3093, 0)
+
+
+@pytest.mark.parametrize("recreates_directory", [False, True])
+def test_gap_is_a_loss_after_an_older_capture_or_in_a_new_directory(
+        cluster, directory, recreates_directory):
+    for number in range(2):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 200, 0)
+    (directory / "1.pcap").unlink()
+    if recreates_directory:
+        directory.rename(directory.with_name("old"))
+        directory.mkdir()
+    for number in (3, 5):  # A pause between two remaining files is no gap.
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 400, 1)
+
+
+def test_deleted_files_without_new_packets_are_no_loss(cluster, directory):
+    for number in range(3):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    run_collect(cluster, directory)
+    write_idle_file(directory / "0.pcap.gz", gzip.compress(make_capture(0)))
+    write_idle_file(directory / "3.pcap", make_capture(3))
+    write_idle_file(directory / "4.pcap", make_capture(4))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        for name in ("0.pcap", "0.pcap.gz", "1.pcap", "3.pcap"):
+            (directory / name).unlink()
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 400, 1)
+
+
+def test_deleted_file_without_packets_is_no_loss(cluster, directory):
+    for number in range(3):
+        write_idle_file(directory / f"{number}.pcap", FILE_HEADER)
+    write_idle_file(directory / "3.pcap", make_capture(0))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        for number in range(3):
+            (directory / f"{number}.pcap").unlink()
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 100, 0)
+
+
+def test_unreadable_copy_beside_its_original_does_not_stop_the_follower(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    write_idle_file(directory / "0.pcap.gz", gzip.compress(make_capture(0)))
+    (directory / "0.pcap.gz").chmod(0)
+    # Root can read any file unless it drops these capabilities.
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+    command = [*prefix, BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0"]
+    with subprocess.Popen([*command, "--follow", directory], stderr=subprocess.PIPE) as follower:
+        try:
+            wait_for_counts(cluster, 100, 0)
+            (directory / "1.pcap").touch(0)
+            assert b"1.pcap: Permission denied" in follower.communicate(timeout=TIMEOUT_SECONDS)[1]
+        finally:
+            follower.kill()
+
+
+def test_file_within_the_period_of_its_neighbor_is_refused_only_as_an_excerpt(cluster, directory):
+    (directory / "0.pcap").write_bytes(make_capture(0))
+    (directory / "1.pcap").write_bytes(FILE_HEADER + b"".join(
+        make_record(100 * index, 1000 + index) for index in range(10, 50)))
+    for expected in (140, 0):
+        assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == expected
+    (directory / "2.pcap").write_bytes(FILE_HEADER + make_records(20, 30))
+    assert "as an excerpt" in run_collect(cluster, directory, check=False).stderr
+    wait_for_counts(cluster, 140, 0)
+
+
+def test_newest_file_within_the_period_of_its_neighbor_is_sent_without_a_rotation(
+        cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    write_idle_file(directory / "1.pcap", FILE_HEADER + b"".join(
+        make_record(100 * index, 1000 + index) for index in range(10, 50)))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 140, 0)

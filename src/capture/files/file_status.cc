@@ -40,7 +40,17 @@ std::string FileId::format_text() const {
 }
 
 Result<FileStatus> read_file_status(const std::string& path) {
-  return read_status_at(AT_FDCWD, path);
+  TRAFMAT_ASSIGN(FileStatus status, read_status_at(AT_FDCWD, path));
+  status.change_time = std::max(status.change_time, read_link_change_time(path));
+  return status;
+}
+
+std::int64_t read_link_change_time(const std::string& path) {
+  struct statx status{};
+  const bool is_link =
+      statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE | STATX_CTIME, &status) == 0 &&
+      S_ISLNK(status.stx_mode);
+  return is_link ? convert_time(status.stx_ctime) : 0;
 }
 
 Result<FileStatus> read_file_status(int descriptor) { return read_status_at(descriptor, ""); }

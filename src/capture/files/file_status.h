@@ -35,8 +35,12 @@ struct FileStatus {
   std::int64_t change_time = 0;
 };
 
+// If `path` is a symbolic link, change_time is at least read_link_change_time().
 Result<FileStatus> read_file_status(const std::string& path);
 Result<FileStatus> read_file_status(int descriptor);
+
+// Returns the change time of the symbolic link at `path`, or 0 if there is none.
+[[nodiscard]] std::int64_t read_link_change_time(const std::string& path);
 
 // Returns the paths of the regular files in `directory`, except hidden ones, in natural order.
 Result<std::vector<std::string>> list_regular_files(const std::string& directory);

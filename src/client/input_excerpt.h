@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "capture/input.h"
+#include "client/input_cursor.h"
+
+namespace trafmat {
+
+// Compares the first packets of a capture with the file of an earlier capture that spans its time.
+// The files of a program that buffers several interfaces overlap in time, but share no packets.
+class ExcerptDetector {
+ public:
+  // `timestamps` has one element per header.
+  void add_packets(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
+
+  // Returns the fraction of the added packets that are among the ones before `end`. Returns 1
+  // unless the directory of `input` has the file that `end` was read from.
+  [[nodiscard]] double compute_shared_fraction(const Input& input, const InputPosition& end,
+                                               const AnonymizationKey& key,
+                                               const StopFlag& stop) const;
+
+ private:
+  std::multimap<CaptureTime, PacketHeader> packets_;
+};
+
+}  // namespace trafmat
