@@ -898,6 +898,7 @@ components:
         disk_available_bytes: {$ref: "#/components/schemas/Count"}
         disk_written_bytes: {$ref: "#/components/schemas/Count"}
         disk_full: {type: boolean}
+        disk_writable: {type: boolean}
         segments: {$ref: "#/components/schemas/Count"}
         corrupt_segments: {$ref: "#/components/schemas/Count"}
         parts: {$ref: "#/components/schemas/Count"}

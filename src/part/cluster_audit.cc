@@ -1,6 +1,7 @@
 #include "part/cluster_audit.h"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <set>
 #include <utility>
@@ -175,6 +176,7 @@ ClusterAudit::ClusterAudit(const LogConfig& config, ClusterView& cluster, LogSer
 void ClusterAudit::start(const Executor& executor) {
   spawn_task(executor, request_audits_periodically());
   spawn_task(executor, release_damage_periodically());
+  spawn_task(executor, remove_retired_orphans_periodically());
 }
 
 // The holder checks the request's stamp after the wait, so a delayed request is still refused.
@@ -226,6 +228,46 @@ Task<> ClusterAudit::release_damage_periodically() {
     }
     store_.release_damage(time, degraded_feeds);
   }
+}
+
+// An auditor removes only the orphans that the committed log has passed, and a closed log never
+// passes those after its end.
+Task<> ClusterAudit::remove_retired_orphans_periodically() {
+  std::map<FeedId, std::uint64_t> final_ends;
+  while (true) {
+    co_await sleep_for(get_poll_interval(*cluster_.get_placement()));
+    const PlacementPtr placement = cluster_.get_placement();
+    const std::vector<FeedId> stored_feeds = store_.list_feeds();
+    std::vector<LogId> logs;
+    for (const FeedInfo& feed : placement->feeds) {
+      if (feed.is_retired && !final_ends.contains(feed.id) &&
+          std::ranges::binary_search(stored_feeds, feed.id)) {
+        logs.push_back(feed.id);
+      }
+    }
+    if (!logs.empty()) {
+      const auto tails = co_await logs_.get_tails(logs, Consistency::kConfirmed);
+      for (std::size_t index = 0; index < logs.size(); ++index) {
+        if (tails[index] && tails[index]->is_closed) {
+          final_ends[logs[index]] = tails[index]->valid_end;
+        }
+      }
+    }
+    for (const auto& [feed, valid_end] : final_ends) {
+      co_await remove_parts_from(feed, valid_end);
+    }
+  }
+}
+
+Task<> ClusterAudit::remove_parts_from(FeedId feed, std::uint64_t valid_offset) {
+  PartSelection selection{.frames = {{feed, {valid_offset, UINT64_MAX}}}};
+  const Result<PartPin> pin = co_await store_.pin_parts(std::move(selection));
+  std::vector<PartId> ids;
+  for (const PartInfo& part : store_.list_parts(feed, {valid_offset, UINT64_MAX})) {
+    ids.push_back(part.id);
+  }
+  store_.remove_parts(ids);
+  store_.set_committed_end(feed, valid_offset);
 }
 
 }  // namespace trafmat

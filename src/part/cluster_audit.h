@@ -27,6 +27,8 @@ class ClusterAudit {
   Task<RpcResult<wire::AuditPartsResponse>> serve_audit(AuditRequest request);
   Task<> request_audits_periodically();
   Task<> release_damage_periodically();
+  Task<> remove_retired_orphans_periodically();
+  Task<> remove_parts_from(FeedId feed, std::uint64_t valid_offset);
 
   const LogConfig config_;
   ClusterView& cluster_;

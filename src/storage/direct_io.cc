@@ -64,6 +64,13 @@ Result<SharedBytes> DirectReader::read_range(std::uint64_t offset, std::size_t l
   return buffer_.slice(offset - buffer_offset_, length);
 }
 
+Status DirectReader::verify_readable(std::uint64_t offset) {
+  for (; offset < end_offset_; offset += read_ahead_bytes_) {
+    TRAFMAT_TRY(fill_buffer(offset, std::min(offset + read_ahead_bytes_, end_offset_)));
+  }
+  return {};
+}
+
 Status DirectReader::fill_buffer(std::uint64_t begin, std::uint64_t end) {
   const std::uint64_t offset = begin - begin % kPageSize;
   ByteBuffer buffer(round_up(end, kPageSize) - offset);

@@ -26,6 +26,10 @@ class DirectReader {
   // file.
   Result<SharedBytes> read_range(std::uint64_t offset, std::size_t length);
 
+  // Reads from `offset` to `end_offset`, in steps of `read_ahead_bytes`, which must be positive.
+  // Fails only for a read error: the file may end earlier.
+  Status verify_readable(std::uint64_t offset);
+
  private:
   Status fill_buffer(std::uint64_t begin, std::uint64_t end);
 

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "storage/segment_format.h"
+#include "storage/segment_reader.h"
 
 namespace trafmat {
 namespace {
@@ -168,6 +169,9 @@ Status LocalSegment::execute_operation(const SegmentOperation& operation) {
   if (operation.kind == Kind::kRemove) {
     return run_write([&] { return remove_file(); });
   }
+  if (operation.kind == Kind::kReload) {
+    return directory_.record_write_result(id_, reload_file());
+  }
   if (index_ && index_->info.is_closed) {
     return {};
   }
@@ -200,6 +204,28 @@ Status LocalSegment::remove_file() {
     index_.reset();
   }
   return writer_.remove_file();
+}
+
+Status LocalSegment::reload_file() {
+  if (!index_ || !index_->info.is_damaged) {
+    return {};
+  }
+  Result<LoadedSegment> loaded = load_segment_file(directory_.get_path(id_), id_);
+  if (!loaded) {
+    return loaded.error().code == ErrorCode::kNotFound ? Status{} : loaded.error();
+  }
+  if (loaded->identity && *loaded->identity != directory_.get_config().identity) {
+    return make_error(ErrorCode::kConflict, "written by another cluster or with another key");
+  }
+  // The new index must have every record of the previous one.
+  const SegmentInfo& info = loaded->index.info;
+  if (index_->info.sequences.empty() ||
+      (!info.is_damaged && info.sequences.end >= index_->info.sequences.end)) {
+    writer_.set_file_size(loaded->file_bytes);
+    const std::lock_guard lock(mutex_);
+    index_ = std::move(loaded->index);
+  }
+  return {};
 }
 
 }  // namespace trafmat

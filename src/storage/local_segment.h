@@ -15,7 +15,7 @@
 namespace trafmat {
 
 struct SegmentOperation {
-  enum class Kind : std::uint8_t { kCreate, kAppend, kClose, kRemove };
+  enum class Kind : std::uint8_t { kCreate, kAppend, kClose, kRemove, kReload };
 
   Kind kind = Kind::kAppend;
   std::string header;  // For kCreate, as is expected_bytes.
@@ -55,6 +55,7 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
   Status create_file(const SegmentOperation& operation);
   Status close_file();
   Status remove_file();
+  Status reload_file();
 
   StoreDirectory& directory_;
   const SegmentId id_;

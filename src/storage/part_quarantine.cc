@@ -23,22 +23,34 @@ void PartQuarantine::add_damaged_copy(const LocatedPart& part, TimePoint time) {
 void PartQuarantine::add_unreadable_file(PartFileNumber file, std::set<std::uint32_t> records,
                                          TimePoint time) {
   UnreadableFile& state = unreadable_files_[file];
-  state.has_unknown_records |= records.empty();
   state.records.merge(records);
   state.damage_time = time;
   ++version_;
 }
 
-void PartQuarantine::identify_records(PartFileNumber file, std::span<const LocatedPart> parts) {
+void PartQuarantine::add_incomplete_file(PartFileNumber file,
+                                         std::span<const LocatedPart> known_parts, TimePoint time) {
+  add_unreadable_file(file, {}, time);
+  UnreadableFile& state = unreadable_files_[file];
+  state.has_unknown_records = true;
+  for (const LocatedPart& part : known_parts) {
+    state.known_records.insert(part.position.record);
+  }
+}
+
+void PartQuarantine::identify_records(PartFileNumber file, const PartFileContents& contents) {
   const auto state = unreadable_files_.find(file);
   if (state == unreadable_files_.end()) {
     return;
   }
-  for (const LocatedPart& part : parts) {
-    if (state->second.records.erase(part.position.record) != 0) {
+  for (const LocatedPart& part : contents.parts) {
+    const bool is_new = state->second.has_unknown_records &&
+                        state->second.known_records.insert(part.position.record).second;
+    if (state->second.records.erase(part.position.record) != 0 || is_new) {
       add_damaged_copy(part, state->second.damage_time);
     }
   }
+  state->second.has_unknown_records &= contents.is_damaged;
   if (state->second.records.empty() && !state->second.has_unknown_records) {
     unreadable_files_.erase(state);
   }
@@ -82,7 +94,7 @@ std::vector<PartId> PartQuarantine::list_parts() const {
 std::vector<PartFileNumber> PartQuarantine::list_files_with_unidentified_records() const {
   std::vector<PartFileNumber> files;
   for (const auto& [file, state] : unreadable_files_) {
-    if (!state.records.empty()) {
+    if (!state.records.empty() || state.has_unknown_records) {
       files.push_back(file);
     }
   }

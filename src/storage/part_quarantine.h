@@ -22,10 +22,13 @@ class PartQuarantine {
   // Adds a copy whose read failed at `time`. A copy keeps the time of its first failure.
   void add_damaged_copy(const LocatedPart& part, TimePoint time);
   // Records that `file` has unreadable bytes. `records` are its live records that could not be
-  // identified, or empty if even their numbers are unknown.
+  // identified.
   void add_unreadable_file(PartFileNumber file, std::set<std::uint32_t> records, TimePoint time);
-  // Turns the unidentified records of `file` that are among `parts` into damaged copies.
-  void identify_records(PartFileNumber file, std::span<const LocatedPart> parts);
+  // Records that `file` may have any records besides `known_parts`.
+  void add_incomplete_file(PartFileNumber file, std::span<const LocatedPart> known_parts,
+                           TimePoint time);
+  // Turns the unidentified records of `file` that are in `contents` into damaged copies.
+  void identify_records(PartFileNumber file, const PartFileContents& contents);
 
   void remove_copies(const PartId& id);
   // Removes the copies that end at or below `valid_floor`.
@@ -51,6 +54,7 @@ class PartQuarantine {
   struct UnreadableFile {
     std::set<std::uint32_t> records;
     bool has_unknown_records = false;
+    std::set<std::uint32_t> known_records;  // Only with has_unknown_records.
     TimePoint damage_time;
   };
 

@@ -85,6 +85,7 @@ Task<Status> PartStore::load_files() {
     next_file_ = std::max(next_file_.load(), number + 1);
     if (file.id == make_floor_file_id(number)) {
       floor_files_.push_back(file.id);
+      has_damaged_floor_file_ = has_damaged_floor_file_ || file.is_damaged;
     } else {
       index_.add_file(number, 0);
       files.push_back(std::move(file));
@@ -107,7 +108,7 @@ Task<Status> PartStore::load_files() {
       }
       if (contents->is_damaged) {
         mark_file_damaged(file, "some of its bytes are unreadable");
-        quarantine_.add_unreadable_file(file, {}, Clock::now());
+        quarantine_.add_incomplete_file(file, contents->parts, Clock::now());
       }
     }
     loader_.unload_excess();
@@ -333,10 +334,11 @@ Task<> PartStore::verify_quarantine_continuously() {
     const std::vector<PartId> ids = quarantine_.list_parts();
     lock.unlock();
     for (const PartFileNumber file : files) {
+      std::ignore = co_await segments_.reload_segment(make_part_file_id(file)).wait();
       if (const std::optional<SegmentInfo> info = segments_.find_segment(make_part_file_id(file))) {
         const Result<PartFileContents> contents = co_await load_part_file(segments_, *info);
         if (const std::lock_guard guard(mutex_); contents) {
-          quarantine_.identify_records(file, contents->parts);
+          quarantine_.identify_records(file, *contents);
         }
       }
     }
@@ -625,8 +627,20 @@ Task<bool> PartStore::remove_dead_files() {
   co_return is_saved || (co_await save_floors()).ok();
 }
 
+Task<> PartStore::reload_floor_files() {
+  for (const SegmentId file : floor_files_) {
+    std::ignore = co_await segments_.reload_segment(file).wait();
+  }
+  for (const auto& [feed, floor] : read_part_floors(segments_)) {
+    raise_floor(feed, floor);
+  }
+}
+
 // Rebuilding etcd needs the floors to tell expired parts from missing ones.
 Task<Status> PartStore::save_floors() {
+  if (has_damaged_floor_file_) {
+    co_await reload_floor_files();
+  }
   std::unique_lock lock(mutex_);
   PartFloors floors = index_.get_floors();
   lock.unlock();

@@ -66,7 +66,10 @@ Result<SegmentIndex> SegmentFileWriter::initialize_file(const std::string& log_h
   TRAFMAT_TRY(directory_.sync_file(file_->get(), index.records_end));
   // A disk that accepts writes but fails reads must not get copies that count as complete.
   DirectReader input(file_->get(), index.records_end, index.records_end);
-  TRAFMAT_TRY(read_file_header(id_, input));
+  if (const Result<DecodedFileHeader> header = read_file_header(id_, input); !header) {
+    directory_.record_read_failure(header.error());
+    return header.error();
+  }
   if (spare && ::rename(spare->path.c_str(), directory_.get_path(id_).c_str()) != 0) {
     return make_system_error(errno, "rename");
   }

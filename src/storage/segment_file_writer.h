@@ -30,12 +30,13 @@ class SegmentFileWriter {
   Status close_file(const SegmentIndex& index);
   Status remove_file();
 
+  void set_file_size(std::uint64_t file_bytes);
+
  private:
   Status open_at(std::uint64_t records_end);
   Result<SegmentIndex> initialize_file(const std::string& log_header,
                                        const std::optional<SpareFile>& spare);
   Status preallocate_space(std::uint64_t required_bytes, bool use_reserve);
-  void set_file_size(std::uint64_t file_bytes);
 
   StoreDirectory& directory_;
   SegmentId id_;

@@ -59,7 +59,7 @@ void SegmentIndex::release_entries() {
 
 RecordLocation SegmentIndex::locate_records(const SegmentReadRequest& request) const {
   if (entries.empty()) {
-    return {get_file_key(), {}, info.is_closed};
+    return {get_file_key(), {}, info.is_closed, records_end};
   }
   const auto next = std::partition_point(
       entries.begin() + 1, entries.end(),
@@ -69,7 +69,8 @@ RecordLocation SegmentIndex::locate_records(const SegmentReadRequest& request) c
   });
   return {get_file_key(),
           {std::prev(next)->file_offset, end == entries.end() ? records_end : end->file_offset},
-          info.is_closed};
+          info.is_closed,
+          records_end};
 }
 
 bool is_continuation(const RecordMetadata& previous, const RecordMetadata& next) {

@@ -25,6 +25,7 @@ struct RecordLocation {
   SegmentFileKey key;
   OffsetRange file_range;  // Starts at a record.
   bool is_closed = false;
+  std::uint64_t records_end = 0;  // Of the whole file.
 };
 
 // What is kept in memory about a segment: at most 32 bytes per 32 KiB of records.

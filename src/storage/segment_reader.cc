@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kPayloadReadAheadBytes = 64 << 10;
 constexpr std::size_t kMaxReadAheadBytes = 8 << 20;
 constexpr std::size_t kMetadataReadAheadBytes = 8 << 10;
+constexpr std::size_t kTailReadBytes = 2 << 20;
 
 // Returns whether `result` has a value. Only kCorrupt says anything about the file.
 template <typename T>
@@ -83,8 +84,26 @@ Status verify_header_and_footer(int descriptor, const RecordLocation& location) 
   if (header->salt != location.key.salt) {
     return make_error(ErrorCode::kCorrupt, "the file header belongs to another copy");
   }
+  if (!location.is_closed) {
+    // In place of a footer, loading searches the rest of the file for records.
+    return DirectReader(descriptor, file_bytes, kTailReadBytes)
+        .verify_readable(location.records_end);
+  }
   SegmentIndex index{.info = {.id = location.key.id}, .salt = header->salt};
-  return location.is_closed ? read_footer(file_bytes, input, index) : Status{};
+  return read_footer(file_bytes, input, index);
+}
+
+// Returns kCorrupt only for an unreadable or invalid inode. Any other cause, such as a missing
+// permission, is for the operator to remove.
+Result<FileDescriptor> open_for_loading(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC);
+  if (descriptor >= 0) {
+    return FileDescriptor(descriptor);
+  }
+  const int error_number = errno;
+  const Error error = make_system_error(error_number, "cannot open " + path.string());
+  const bool is_damage = error_number == EIO || error_number == EUCLEAN || error_number == EBADMSG;
+  return is_damage ? classify_read_error(error) : error;
 }
 
 // A range that the request returns in full takes one read instead of one per record, because each
@@ -174,10 +193,17 @@ class RecordScanner {
 }  // namespace
 
 Result<LoadedSegment> load_segment_file(const std::filesystem::path& path, SegmentId id) {
-  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path, O_RDONLY | O_DIRECT));
   LoadedSegment segment{.index = {.info = {.id = id}}};
   SegmentIndex& index = segment.index;
-  TRAFMAT_ASSIGN(segment.file_bytes, read_file_size(file.get()));
+  const Result<FileDescriptor> opened = open_for_loading(path);
+  const Result<std::uint64_t> file_bytes = opened ? read_file_size(opened->get()) : opened.error();
+  TRAFMAT_ASSIGN(const bool has_inode, check_intact(file_bytes));
+  if (!has_inode) {
+    index.info.is_damaged = true;
+    return segment;
+  }
+  const FileDescriptor& file = *opened;
+  segment.file_bytes = *file_bytes;
   DirectReader metadata_input(file.get(), segment.file_bytes, kMetadataReadAheadBytes);
   Result<DecodedFileHeader> header = read_file_header(id, metadata_input);
   TRAFMAT_ASSIGN(const bool has_header, check_intact(header));

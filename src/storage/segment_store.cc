@@ -139,6 +139,16 @@ class SegmentStore::State {
     return result;
   }
 
+  // Succeeds at once if `id` does not exist.
+  Future<Status> submit_if_present(SegmentId id, Kind kind) {
+    if (const auto segment = find_segment(id)) {
+      return submit_operation(id, *segment, {.kind = kind});
+    }
+    Future<Status> result;
+    result.set_value({});
+    return result;
+  }
+
   StoreDirectory directory;
   StallMonitor read_monitor;
   std::mutex mutex;
@@ -213,12 +223,11 @@ Future<Status> SegmentStore::close_segment(SegmentId id) {
 }
 
 Future<Status> SegmentStore::remove_segment(SegmentId id) {
-  if (const auto segment = state_->find_segment(id)) {
-    return state_->submit_operation(id, *segment, {.kind = Kind::kRemove});
-  }
-  Future<Status> result;
-  result.set_value({});
-  return result;
+  return state_->submit_if_present(id, Kind::kRemove);
+}
+
+Future<Status> SegmentStore::reload_segment(SegmentId id) {
+  return state_->submit_if_present(id, Kind::kReload);
 }
 
 Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
@@ -286,6 +295,20 @@ const SegmentStoreConfig& SegmentStore::get_config() const {
 bool SegmentStore::is_nearly_full() const { return state_->directory.is_nearly_full(); }
 
 Status SegmentStore::check_health() const { return state_->directory.check_health(); }
+
+Status SegmentStore::check_readable() const { return state_->directory.check_readable(); }
+
+Task<> SegmentStore::probe_disk() {
+  if (check_readable()) {
+    co_return;
+  }
+  const Future<bool> completion;
+  state_->write_threads.post(Priority::kSeal, [this, completion] {
+    state_->directory.probe_disk();
+    completion.set_value(true);
+  });
+  co_await completion.wait();
+}
 
 Duration SegmentStore::get_read_stall_duration() const {
   return state_->read_monitor.get_stall_duration();

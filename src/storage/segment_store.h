@@ -87,6 +87,10 @@ class SegmentStore {
   // Succeeds if `id` does not exist.
   Future<Status> remove_segment(SegmentId id);
 
+  // Loads a segment again if it is damaged, because the read errors of open() can pass. Queued like
+  // a write operation. find_segment() then has the result, which lacks no earlier record.
+  Future<Status> reload_segment(SegmentId id);
+
   // Returns the matching durable records in order, possibly none. Fails with kNotFound for an
   // unknown segment, kCorrupt for a checksum mismatch or a read error, and kOverloaded for a lack
   // of descriptors or memory.
@@ -109,6 +113,10 @@ class SegmentStore {
   [[nodiscard]] bool is_nearly_full() const;  // See StoreDirectory::is_nearly_full.
   // Returns the error that stopped writes, if any.
   Status check_health() const;
+  // Fails from when a new file could not be read back until probe_disk() succeeds.
+  Status check_readable() const;
+  // While check_readable() fails, writes and reads a temporary file. Otherwise does nothing.
+  Task<> probe_disk();
   // Fails while the disk is stalled.
   Status check_progress() const;
   // The age of the oldest operation, or of the oldest read, that a thread is executing, or zero.

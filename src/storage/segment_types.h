@@ -62,7 +62,8 @@ struct SegmentReadRequest {
   // The result ends with the record at which its metadata and payloads reach this size.
   std::size_t max_bytes = std::size_t{8} << 20;
   bool with_payload = true;  // If false, payloads are neither read nor verified.
-  // Also verifies the file's header and footer, which only a restart needs. Local reads only.
+  // Also verifies what only a restart needs: the file's header, and its footer or else that the
+  // bytes after its records are readable. Local reads only.
   bool verifies_file = false;
 
   // After a takeover, the first acknowledgement waits for a read by sequence. It must not queue

@@ -1,5 +1,6 @@
 #include "storage/store_directory.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -52,6 +53,39 @@ bool StoreDirectory::is_nearly_full() const {
 Status StoreDirectory::check_health() const {
   const std::lock_guard lock(mutex_);
   return health_;
+}
+
+Status StoreDirectory::check_readable() const {
+  const std::lock_guard lock(mutex_);
+  return readability_;
+}
+
+void StoreDirectory::record_read_failure(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  if (readability_) {
+    readability_ = make_error(error.code, "the disk cannot read new files: {}", error.message);
+    spdlog::error("{}", readability_.error().message);
+  }
+}
+
+void StoreDirectory::probe_disk() {
+  if (write_monitor_.run_operation([this] { return read_back_probe_file(); })) {
+    spdlog::info("the disk can read new files again");
+    const std::lock_guard lock(mutex_);
+    readability_ = {};
+  }
+}
+
+Status StoreDirectory::read_back_probe_file() const {
+  const std::filesystem::path path = config_.directory / "probe";
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path, O_RDWR | O_DIRECT | O_CREAT));
+  ::unlink(path.c_str());
+  DirectWrite output(0);
+  write_file_header({}, config_.identity, "", output);
+  TRAFMAT_TRY(output.write_to(file.get()));
+  DirectReader input(file.get(), output.get_end_offset(), output.get_end_offset());
+  TRAFMAT_TRY(read_file_header({}, input));
+  return {};
 }
 
 Status StoreDirectory::record_write_result(SegmentId id, const Status& status) {

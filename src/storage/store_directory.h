@@ -34,6 +34,12 @@ class StoreDirectory {
   // Returns the error that stopped writes, if any.
   Status check_health() const;
 
+  // See SegmentStore::check_readable and SegmentStore::probe_disk. The latter blocks.
+  Status check_readable() const;
+  void probe_disk();
+  // Call it if a new file could not be read back.
+  void record_read_failure(const Error& error);
+
   // Returns `status` with the segment's path in its message. Any error stops writes, except a lack
   // of space, descriptors or memory, and a failed read.
   Status record_write_result(SegmentId id, const Status& status);
@@ -49,6 +55,8 @@ class StoreDirectory {
   }
 
  private:
+  Status read_back_probe_file() const;
+
   const SegmentStoreConfig config_;
   const FileDescriptor descriptor_;
   StallMonitor write_monitor_;
@@ -57,6 +65,7 @@ class StoreDirectory {
   std::atomic<std::uint64_t> sync_count_ = 0;
   mutable std::mutex mutex_;
   Status health_;
+  Status readability_;
   SpareFiles spare_files_{*this};
 };
 

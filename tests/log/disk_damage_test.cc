@@ -65,6 +65,30 @@ TEST_F(DiskDamageTest, OnlyCopyCountsAgainOnceItIsReadable) {
   EXPECT_TRUE(wait_until_repaired());
 }
 
+TEST_F(DiskDamageTest, OnlyCopiesThatWereUnreadableAtTheStartCountAgain) {
+  start_cluster(1);
+  append_until(42);
+  const std::filesystem::path directory = cluster_->get_node(0).data_directory / "segments";
+  const SegmentId id = cluster_->get_log_node(0).store->list_segments().front().id;
+  cluster_->stop_node(0);
+  const auto set_first_bytes = [&](char value) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      if (parse_segment_name(entry.path().filename().string())) {
+        std::fstream(entry.path(), std::ios::in | std::ios::out) << value;
+      }
+    }
+  };
+  const auto first_byte =
+      static_cast<char>(std::ifstream(directory / format_segment_name(id)).get());
+  set_first_bytes('?');
+  cluster_->start_node(0);
+  ASSERT_TRUE(cluster_->get_log_node(0).store->list_segments().front().is_damaged);
+  set_first_bytes(first_byte);
+
+  ASSERT_TRUE(wait_until_repaired());
+  expect_records(0, 0, 42);
+}
+
 // Expected to fail: repair deletes a copy only once the other copies have every record intact.
 TEST_F(DiskDamageTest, TwoCopiesThatAreCorruptInDifferentRecordsAreRepaired) {
   options_.log.scrub_interval = 100ms;

@@ -243,6 +243,16 @@ TEST_F(PartServiceTest, OrphansAreRemovedOnlyAfterTheLogHasPassedThem) {
   expect_all_parts(5);
 }
 
+TEST_F(PartServiceTest, OrphansAfterTheEndOfARetiredFeedAreRemoved) {
+  start_cluster();
+  commit_frames(1);
+  write_parts();
+  auto& node = cluster_->get_node(0);
+  ASSERT_OK(node.run_blocking(node.view.retire_feed(0)));
+  EXPECT_TRUE(wait_until([&] { return count_all_parts() == kPartCount; }));
+  expect_all_parts(5);
+}
+
 TEST_F(PartServiceTest, RetentionCountsPartsAndRecoveryKeepsItsFloor) {
   options_.log.segment_bytes = 10 * kDataPartCount * kPartBytes;
   options_.log.feed_retention.max_bytes = 16 * kDataPartCount * kPartBytes;

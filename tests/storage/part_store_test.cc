@@ -386,6 +386,34 @@ TEST_F(PartStoreTest, PartsReturnOnceAReadErrorHasPassed) {
   }
 }
 
+TEST_F(PartStoreTest, PartsReturnOnceAReadErrorAtTheStartHasPassed) {
+  write_frames(1, {0, 60});
+  close_store();
+  {
+    const ScopedReadFault fault;
+    reopen_store();
+    EXPECT_EQ(verify_parts(0), 0U);
+  }
+  EXPECT_TRUE(wait_until([&] { return verify_parts(0) == 60; }));
+  EXPECT_TRUE(wait_until([&] { return !store_->has_damage_before(Clock::now()); }));
+  reopen_store();
+  EXPECT_EQ(verify_parts(0), 60U);
+}
+
+TEST_F(PartStoreTest, FloorReturnsOnceAReadErrorAtTheStartHasPassed) {
+  write_frames(1, {0, 60});
+  wait_until_first_file_is_closed();
+  store_->raise_floor(0, 60 * kFramePacketCount);
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(get_file_path(0)); }));
+  close_store();
+  {
+    const ScopedReadFault fault;
+    reopen_store();
+    EXPECT_EQ(store_->get_floor(0), 0U);
+  }
+  EXPECT_TRUE(wait_until([&] { return store_->get_floor(0) == 60 * kFramePacketCount; }));
+}
+
 TEST_F(PartStoreTest, UnreadableFileIsDeletedOnlyOnceNoFeedIsDegraded) {
   write_frames(1, {0, 60});
   wait_until_first_file_is_closed();

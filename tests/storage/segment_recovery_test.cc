@@ -89,6 +89,65 @@ TEST_F(SegmentRecoveryTest, ReadErrorIsCorruptionOfOnlyItsRecord) {
   expect_records(read_records(), std::span(records_).first(1));
 }
 
+TEST_F(SegmentRecoveryTest, ReloadFindsTheRecordsOnceAReadErrorHasPassed) {
+  ASSERT_OK(append_record(70'000));
+  const std::uint64_t offset = get_records_end() + (2 * kPageSize);
+  ASSERT_OK(append_record(70'000));
+  const SegmentInfo expected = get_info();
+  for (const OffsetRange range : {OffsetRange{0, UINT64_MAX}, {offset, offset + 1}}) {
+    {
+      const ScopedReadFault fault(get_path(), range);
+      reopen_store();
+      ASSERT_OK(wait_for_result(store_->reload_segment(kSegment)));
+      EXPECT_TRUE(get_info().is_damaged);
+    }
+    ASSERT_OK(wait_for_result(store_->reload_segment(kSegment)));
+    EXPECT_EQ(get_info(), expected);
+    expect_records(read_records(), records_);
+  }
+}
+
+TEST_F(SegmentRecoveryTest, VerificationReadsTheBytesAfterTheRecordsOfAnOpenSegment) {
+  ASSERT_OK(append_record(10));
+  ASSERT_OK(read_records({.verifies_file = true}));
+  const std::uint64_t file_bytes = std::filesystem::file_size(get_path());
+  const ScopedReadFault fault(get_path(), {file_bytes - 1, file_bytes});
+  expect_records(read_records(), records_);
+  const auto records = read_records({.verifies_file = true});
+  ASSERT_FALSE(records.ok());
+  EXPECT_EQ(records.error().code, ErrorCode::kCorrupt);
+}
+
+TEST_F(SegmentRecoveryTest, UnreadableInodeIsDamageButAMissingPermissionPreventsTheStart) {
+  ASSERT_OK(append_record(10));
+  store_.reset();
+  {
+    const ScopedOpenFault fault(get_path(), EACCES);
+    EXPECT_FALSE(SegmentStore::open(config_).ok());
+  }
+  {
+    const ScopedOpenFault fault(get_path(), EIO);
+    ASSERT_OK(SegmentStore::open(config_));
+    reopen_store();
+    EXPECT_EQ(get_info(), (SegmentInfo{.id = kSegment, .is_damaged = true}));
+  }
+  ASSERT_OK(wait_for_result(store_->reload_segment(kSegment)));
+  expect_records(read_records(), records_);
+  EXPECT_EQ(store_->get_status().file_bytes, std::filesystem::file_size(get_path()));
+}
+
+TEST_F(SegmentRecoveryTest, UnreadableDiskIsReportedUntilAProbeSucceeds) {
+  {
+    const ScopedReadFault fault;
+    EXPECT_FALSE(wait_for_result(store_->create_segment({.log = 1}, "")).ok());
+    runtime_.run_blocking(store_->probe_disk());
+    EXPECT_FALSE(store_->check_readable().ok());
+  }
+  runtime_.run_blocking(store_->probe_disk());
+  EXPECT_OK(store_->check_readable());
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(config_.directory)), 1);
+}
+
 TEST_F(SegmentRecoveryTest, SegmentWithACorruptHeaderIsListedAsDamagedUntilRemoved) {
   ASSERT_OK(append_record(10));
   flip_bit(40);

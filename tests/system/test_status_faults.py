@@ -7,6 +7,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from harness.processes import wait_until
 from harness.reference import make_headers
+from promises.machine import Machine, build_shim
 from system.test_etcd_loss import site  # noqa: F401
 
 
@@ -37,6 +38,24 @@ def test_full_disks_limit_safe_to_stop_and_readiness(start_cluster):
     assert cluster.api.request("GET", "/v1/ready").status == 200
     fill_disk(2)
     assert cluster.api.request_once("GET", "/v1/ready").status == 503
+
+
+def test_failed_disk_limits_safe_to_stop(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster()
+    machine = Machine(cluster.directory, tmp_path / "shim", build_shim(tmp_path))
+    cluster.kill_node(1)
+    with monkeypatch.context() as patch:
+        for name, value in machine.environment.items():
+            patch.setenv(name, str(value))
+        cluster.restart_node(1)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+    machine.control.sync_fails = 1
+    cluster.api.send_headers(0, make_headers(0, 1000))
+    status = wait_until(lambda: (status := cluster.api.get_status())["nodes"][1].get("problem")
+                        and not status["feeds"][0]["problem"] and status)
+    assert set(list_safe_nodes(status)) <= {1}
+    assert [node["disk_writable"] for node in status["nodes"]] == [True, False, True]
 
 
 def test_expiring_certificate_of_an_etcd_member_is_reported(site):  # noqa: F811

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kChunkBytes = std::size_t{2} << 20;
 constexpr Duration kAuditRequestInterval = std::chrono::seconds(2);
+constexpr Duration kDiskProbeInterval = std::chrono::seconds(2);
 // Repair usually replaces a corrupt copy before it is read again.
 constexpr Duration kMinVerificationInterval = std::chrono::seconds(5);
 constexpr Duration kMaxVerificationInterval = std::chrono::seconds(80);
@@ -24,6 +25,7 @@ void Scrubber::start(const Executor& executor) {
   spawn_task(executor, scrub_periodically());
   spawn_task(executor, verify_corrupt_copies_periodically());
   spawn_task(executor, request_audits_periodically());
+  spawn_task(executor, probe_disk_periodically());
 }
 
 Task<> Scrubber::scrub_periodically() {
@@ -50,13 +52,24 @@ Task<> Scrubber::verify_corrupt_copies_periodically() {
     co_await sleep_for(interval);
     for (const SegmentId id : ids) {
       const std::vector<CopyState> copies = replica_.get_replica().list_copies(id, 1);
-      const bool is_corrupt = !copies.empty() && copies[0].id == id && copies[0].is_corrupt;
-      if (is_corrupt && co_await scrub_copy(id, copies[0].extent.sequences)) {
+      if (copies.empty() || copies[0].id != id || !copies[0].is_corrupt) {
+        continue;
+      }
+      std::ignore = co_await replica_.get_store().reload_segment(id).wait();
+      const std::optional<SegmentInfo> info = replica_.get_store().find_segment(id);
+      if (info && !info->is_damaged && co_await scrub_copy(id, info->sequences)) {
         replica_.mark_copy_intact(id);
       }
     }
     interval =
         ids.empty() ? kMinVerificationInterval : std::min(2 * interval, kMaxVerificationInterval);
+  }
+}
+
+Task<> Scrubber::probe_disk_periodically() {
+  while (true) {
+    co_await sleep_for(kDiskProbeInterval);
+    co_await replica_.get_store().probe_disk();
   }
 }
 

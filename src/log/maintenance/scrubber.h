@@ -27,6 +27,7 @@ class Scrubber {
  private:
   Task<> scrub_periodically();
   Task<> verify_corrupt_copies_periodically();
+  Task<> probe_disk_periodically();
   // Returns whether the file's header, its footer and the records in `sequences` are intact.
   Task<bool> scrub_copy(SegmentId id, OffsetRange sequences);
   Task<> request_audits_periodically();

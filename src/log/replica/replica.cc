@@ -83,10 +83,11 @@ std::vector<CopyState> Replica::list_copies(SegmentId first, std::size_t limit) 
 }
 
 // The copy then counts as it would after a restart.
-void Replica::mark_copy_intact(SegmentId id) {
-  if (corrupt_copies_.erase(id) != 0) {
-    Copy& copy = copies_.at(id);
-    copy.state.is_corrupt = false;
+void Replica::mark_copy_intact(CopyState stored) {
+  if (corrupt_copies_.contains(stored.id) && !copies_.at(stored.id).is_writing) {
+    corrupt_copies_.erase(stored.id);
+    Copy& copy = copies_.at(stored.id);
+    copy.state = std::move(stored);
     copy.state.is_original = false;
   }
 }

@@ -55,7 +55,9 @@ class Replica {
     return {corrupt_copies_.begin(), corrupt_copies_.end()};
   }
   // Call it once every byte of a corrupt copy has been read intact, because a read error can pass.
-  void mark_copy_intact(SegmentId id);
+  // `stored` is the copy's current state on the disk, which may have more records than were
+  // readable at the start. Does nothing during a write to the copy.
+  void mark_copy_intact(CopyState stored);
 
  private:
   struct QueuedWrite {

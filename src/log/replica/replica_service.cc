@@ -43,6 +43,18 @@ Task<Result<ReplicaResponse>> receive_response(ClusterView& cluster, NodeId node
   co_return response.error();
 }
 
+CopyState make_copy_state(const SegmentInfo& info) {
+  wire::log::SegmentHeader header;
+  const bool is_header_valid = header.ParseFromString(info.header);
+  return {.id = info.id,
+          .extent = {info.sequences, info.valid, info.first_time, info.last_record.time,
+                     info.byte_count, info.part_bytes},
+          .last_record = info.last_record,
+          .is_closed = info.is_closed,
+          .is_corrupt = info.is_damaged || !is_header_valid,
+          .header = from_wire(header)};
+}
+
 }  // namespace
 
 Task<Result<ReplicaResponse>> send_replica_request(ClusterView& cluster, NodeId node,
@@ -57,15 +69,7 @@ Task<Result<ReplicaResponse>> send_replica_request(ClusterView& cluster, NodeId 
 std::vector<CopyState> list_stored_copies(const SegmentStore& store) {
   std::vector<CopyState> copies;
   for (const SegmentInfo& info : store.list_segments()) {
-    wire::log::SegmentHeader header;
-    const bool is_header_valid = header.ParseFromString(info.header);
-    copies.push_back({.id = info.id,
-                      .extent = {info.sequences, info.valid, info.first_time, info.last_record.time,
-                                 info.byte_count, info.part_bytes},
-                      .last_record = info.last_record,
-                      .is_closed = info.is_closed,
-                      .is_corrupt = info.is_damaged || !is_header_valid,
-                      .header = from_wire(header)});
+    copies.push_back(make_copy_state(info));
   }
   return copies;
 }
@@ -96,8 +100,10 @@ Task<Result<ReplicaResponse>> ReplicaService::execute_request(ReplicaRequest req
 }
 
 void ReplicaService::mark_copy_intact(SegmentId id) {
-  if (const std::optional<SegmentInfo> info = store_.find_segment(id); info && !info->is_damaged) {
-    replica_.mark_copy_intact(id);
+  if (const std::optional<SegmentInfo> info = store_.find_segment(id)) {
+    if (CopyState stored = make_copy_state(*info); !stored.is_corrupt) {
+      replica_.mark_copy_intact(std::move(stored));
+    }
   }
 }
 

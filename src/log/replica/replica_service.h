@@ -22,8 +22,9 @@ class ReplicaService final : private ReplicaDisk {
   Task<Result<ReplicaResponse>> execute_request(ReplicaRequest request);
 
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
-  // As Replica::mark_copy_intact. A copy that was damaged when it was loaded lacks records, and
-  // stays corrupt.
+  [[nodiscard]] SegmentStore& get_store() { return store_; }
+  // As Replica::mark_copy_intact. A copy that is damaged in the store lacks records, and stays
+  // corrupt.
   void mark_copy_intact(SegmentId id);
 
  private:

@@ -126,7 +126,10 @@ bool may_lack_audit_copies(const json::object& report) {
   return !is_field_false(report, "audit_copies_pending");
 }
 
-bool has_disk_space(const json::object& report) { return is_field_false(report, "disk_full"); }
+bool has_disk_space(const json::object& report) {
+  const json::value* field = report.if_contains("disk_writable");
+  return field != nullptr && *field == true;
+}
 
 json::object describe_log(const LogStatus& log) {
   json::object output{{"leader", log.leader == kNoNode ? json::value() : json::value(log.leader)},

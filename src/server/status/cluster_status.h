@@ -21,6 +21,7 @@ using NodeReports = std::map<NodeId, boost::json::object>;
 
 // These take the report of a node, which is unfavorable if the node did not answer.
 [[nodiscard]] bool may_lack_audit_copies(const boost::json::object& report);
+// The space of a disk that has failed or stalled does not count.
 [[nodiscard]] bool has_disk_space(const boost::json::object& report);
 
 [[nodiscard]] boost::json::object describe_log(const LogStatus& log);

@@ -122,6 +122,7 @@ Task<json::object> StatusService::get_node_status() {
       {"disk_available_bytes", store.available_bytes},
       {"disk_written_bytes", store.written_bytes},
       {"disk_full", store.is_full},
+      {"disk_writable", replicas.problem.empty()},
       {"segments", store.segment_count},
       {"corrupt_segments", replicas.corrupt_segment_count},
       {"parts", parts.part_count},
@@ -274,9 +275,10 @@ Task<Status> StatusService::check_disks_have_space() {
     writable_count += std::ranges::count_if(reports | std::views::values, has_disk_space);
   }
   if (writable_count < placement->get_write_quorum()) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "{} of the required {} nodes have reported free disk space",
-                         writable_count, placement->get_write_quorum());
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "{} of the required {} nodes have reported a writable disk with free space", writable_count,
+        placement->get_write_quorum());
   }
   co_return Status();
 }
