@@ -627,26 +627,31 @@ Task<bool> PartStore::remove_dead_files() {
   co_return is_saved || (co_await save_floors()).ok();
 }
 
-Task<> PartStore::reload_floor_files() {
+Task<bool> PartStore::reload_floor_files() {
   for (const SegmentId file : floor_files_) {
     std::ignore = co_await segments_.reload_segment(file).wait();
   }
+  bool has_raised_floor = false;
   for (const auto& [feed, floor] : read_part_floors(segments_)) {
+    has_raised_floor |= floor > get_floor(feed);
     raise_floor(feed, floor);
   }
+  co_return has_raised_floor;
 }
 
 // Rebuilding etcd needs the floors to tell expired parts from missing ones.
 Task<Status> PartStore::save_floors() {
-  if (has_damaged_floor_file_) {
-    co_await reload_floor_files();
-  }
   std::unique_lock lock(mutex_);
   PartFloors floors = index_.get_floors();
   lock.unlock();
   if (floors != saved_floors_ || has_damaged_floor_file_) {
     const SegmentId id = make_floor_file_id(next_file_++);
     TRAFMAT_CO_TRY(co_await segments_.create_segment(id, encode_part_floors(floors)).wait());
+    // The new file was read back, so a read error of the whole disk has passed.
+    if (has_damaged_floor_file_ && co_await reload_floor_files()) {
+      floor_files_.push_back(id);
+      co_return Status{};  // The next call writes the adopted floors.
+    }
     for (const SegmentId older : std::exchange(floor_files_, {id})) {
       segments_.remove_segment(older);
     }

@@ -146,8 +146,8 @@ class PartStore final : public PartInventory {
   Task<bool> copy_live_parts(PartFileNumber file);
   Task<bool> remove_dead_files();
   Future<Status> copy_part(const LocatedPart& part, SharedBytes bytes);
-  // Adopts the floors of the files that were unreadable at the start.
-  Task<> reload_floor_files();
+  // Adopts the floors of the files that were unreadable at the start. Returns whether any rose.
+  Task<bool> reload_floor_files();
   Task<Status> save_floors();
 
   SegmentStore& segments_;

@@ -53,8 +53,8 @@ def test_failed_disk_limits_safe_to_stop(start_cluster, tmp_path, monkeypatch):
     machine.control.sync_fails = 1
     cluster.api.send_headers(0, make_headers(0, 1000))
     status = wait_until(lambda: (status := cluster.api.get_status())["nodes"][1].get("problem")
-                        and not status["feeds"][0]["problem"] and status)
-    assert set(list_safe_nodes(status)) <= {1}
+                        and 1 in list_safe_nodes(status) and status)
+    assert list_safe_nodes(status) == [1]
     assert [node["disk_writable"] for node in status["nodes"]] == [True, False, True]
 
 
