@@ -1,0 +1,28 @@
+# What the correctness fixes cost
+
+`b1daba5` against 0.2.0 (`328751a`), both built with `make build`, on a separate 32-vCPU virtual machine (AMD EPYC) whose host has
+other tenants. Each scenario had three alternating runs of each commit, 0.2.0 first, without a warm-up. Cells are the median and
+the range. Later commits were not measured.
+
+## `reference`
+
+`build/trafmat bench reference --rate 200M --seed 7 --json report.json`
+
+| | 0.2.0 | `b1daba5` |
+|---|---|---|
+| Valid runs | 3 | 3 |
+| Violations, refused queries, ingest retries | 0 | 0 |
+| CPU time, ns per packet | 58.6 (58.4 to 75.3) | 87.0 (85.8 to 96.1) |
+| Of that, `nodes.query` | 20.4 (20.1 to 23.3) | 44.2 (43.4 to 47.0) |
+| Acknowledgement p99, ms | 131 (131 to 149) | 144 (141 to 171) |
+| `newest_merged` p99, ms | 17 (17 to 21) | 21 (19 to 28) |
+| `earlier_merged` p99, ms | 69 (68 to 93) | 98 (92 to 137) |
+| `single_feed` p99, ms | 84 (77 to 112) | 103 (91 to 162) |
+| `open_merged` p99, ms | 20 (18 to 31) | 297 (269 to 445) |
+| `feed_subset` p99, ms | 133 (111 to 198) | 191 (184 to 301) |
+| Slowest seal to answer, ms | 483 (341 to 530) | 884 (560 to 1,075) |
+| Largest staleness of `index=latest`, s | 2.5 (2.5 to 2.5) | 3.4 (3.0 to 3.5) |
+| Largest staleness of `index=open`, s | 6.6 (6.6 to 6.6) | 1.2 (1.2 to 1.2) |
+
+The median CPU time per packet rose by 49%. Disk bytes per packet (1.44 to 1.45) and a node's peak memory (3.8 GB) did not change.
+The first pair of runs was the slowest for both commits.
