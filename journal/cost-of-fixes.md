@@ -26,3 +26,41 @@ the range. Later commits were not measured.
 
 The median CPU time per packet rose by 49%. Disk bytes per packet (1.44 to 1.45) and a node's peak memory (3.8 GB) did not change.
 The first pair of runs was the slowest for both commits.
+
+## `scanner`
+
+`build/trafmat bench scanner --rate 96M --duration 48s --seed 7 --json report.json`. The duration is shorter than the default.
+
+| | 0.2.0 | `b1daba5` |
+|---|---|---|
+| Valid runs | 3 | **0** |
+| Timing violations per run | 0 | 5 (5 to 6) |
+| Correctness violations | 0 | 0 |
+| Refused queries | 0 | 31 (13 to 72) |
+| CPU time, ns per packet | 153 (152 to 177) | 256 (249 to 261) |
+| Of that, `nodes.query` | 90 (89 to 93) | 179 (177 to 183) |
+| Acknowledgement p99, ms | 249 (247 to 258) | 273 (262 to 311) |
+| `newest_merged` p99, ms | 20 (17 to 22) | 2,590 (1,373 to 5,092) |
+| `earlier_merged` p99, ms | 100 (77 to 141) | 2,519 (836 to 5,323) |
+| `single_feed` p99, ms | 169 (127 to 182) | 3,370 (1,739 to 6,050) |
+| `open_merged` p99, ms | 22 (20 to 42) | infinite (6,325 to infinite) |
+| `feed_subset` p99, ms | 472 (295 to 976) | 3,854 (3,784 to infinite) |
+| Slowest seal to answer, ms | 1,991 (1,714 to 2,319) | 5,539 (4,714 to 7,827) |
+| A node's peak memory, GB | 4.1 (4.0 to 4.1) | 5.4 (4.5 to 5.8) |
+
+A refusal counts as infinite latency. The median CPU time per packet rose by 67%.
+
+## The invalid runs are an open bug
+
+- **Symptom:** the first refusal came after 35 to 46 s: `index=open` at level 26 or 27 got 503, "newer windows were published during an
+  evaluation of 5.0 s". Of the 116 refusals, 113 were `open_merged`. The other classes were slow too. Ingest kept its rate.
+- **Likely cause**, from the figures and the code; no run isolated it: the [fix of the open prefix](bug-open-prefix-behind-earlier-answer.md).
+  `SelectorResolver::resolve_open` raises the cut to the last tails that any answer disclosed. Explicit indexes, time ranges and window lists
+  disclose tails many times per second, so open queries rarely share a cut, and the frontier's pacing no longer bounds their cost. A query that is still
+  waiting also starts another evaluation when its cut changes (`follow_frontier`), which adds load when evaluations are slow. This fits the
+  doubled `nodes.query` time, and the largest staleness of `index=open`, which fell from 7.1 s to 1.7 s.
+- **Other suspects:** the queries' higher worker weight may contribute to the late seals. `nodes.ingest` time did not change (3.9 and 4.0 ns),
+  so nothing points to the ingest requests' memory limit.
+- **No fix was tried.** Two would keep the promise. An open query could wait for the next paced frontier that covers the disclosed tails, or
+  share one evaluation per level with all queries that arrived before it started. An explicit index could disclose only the end of its
+  window, so that reads of old windows do not move the open cut. Waiting alone would exceed the 1 s limit wherever the pace is slower than that.
