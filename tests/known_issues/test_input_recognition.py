@@ -96,10 +96,11 @@ def test_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
     cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
     path = tmp_path / "first.hdr"
     collect_file(cluster, path, make_hdr_records(0, 100))
+    for number in range(1, 40):  # Every checkpoint has the cursors of the most recent files.
+        collect_file(cluster, tmp_path / f"{number}.hdr",
+                     make_hdr_records(100 * number, 100 * number + 100))
     collect_pipe(cluster, [BINARY, "generate", f"--packets={3 << 27}"], "--input-format=hdr")
     wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor", 0) >= 2**28)
-    cluster.stop()
-    cluster.start()  # The leader keeps recent cursors in memory.
 
     check_only_new_packets_are_sent(run_collect(cluster, path, check=False), 0)
 

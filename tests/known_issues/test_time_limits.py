@@ -50,7 +50,7 @@ def repeat_in_background(action):
         future.result()
 
 
-def send_window_of_distinct_addresses(api):
+def send_window_of_random_links(api):
     generator = np.random.default_rng(0)
     headers = np.zeros(BATCH_SIZE, HEADER)
     for sequence in range(0, 2**27, BATCH_SIZE):
@@ -60,18 +60,12 @@ def send_window_of_distinct_addresses(api):
 
 @expect_slow_failure("the layers of a large window are spilled and read in several passes")
 def test_large_window_on_small_nodes_is_answered_within_5_seconds(start_cluster):
-    api = start_cluster("--set", "memory_limit=256MiB").api
+    api = start_cluster("--set", "memory_limit=192MiB", node_count=1).api
+    send_window_of_random_links(api)
 
-    def query_open_windows():
-        for level in (22, 23, 24):
-            api.request_once("GET", f"/v1/query?level={level}&index=open&metrics=all&top=100")
-        time.sleep(1)
-
-    with repeat_in_background(query_open_windows):
-        send_window_of_distinct_addresses(api)
-        seal_time = time.monotonic()
-        api.query(level=27, index=0, feeds=0)
-        seconds = time.monotonic() - seal_time
+    seal_time = time.monotonic()
+    api.query(level=27, index=0, metrics="all")
+    seconds = time.monotonic() - seal_time
 
     check_promise(seconds <= MAX_SEAL_SECONDS, f"the answer took {seconds:.1f} s")
 
@@ -80,7 +74,7 @@ def test_large_window_on_small_nodes_is_answered_within_5_seconds(start_cluster)
 def test_evaluation_of_over_60_seconds_finishes(start_cluster):
     cluster = start_cluster(
         "--set", "memory_limit=192MiB", "--set", "worker_threads=1", node_count=1)
-    send_window_of_distinct_addresses(cluster.api)
+    send_window_of_random_links(cluster.api)
 
     def throttle_node():
         os.kill(cluster.nodes[0]["pid"], signal.SIGSTOP)
@@ -91,7 +85,7 @@ def test_evaluation_of_over_60_seconds_finishes(start_cluster):
     with repeat_in_background(throttle_node):
         result = run_trafmat(
             "query", "--cluster", cluster.cluster_file, "--level=27", "--index=0", "--metrics=all",
-            "--group=31", f"--timeout={TIMEOUT_SECONDS - 40}s", check=False)
+            f"--timeout={TIMEOUT_SECONDS - 40}s", check=False)
 
     check_promise(result.returncode == 0, result.stderr)
 
