@@ -33,6 +33,11 @@ def collect_pipe(cluster, producer_command, *options):
         run_collect(cluster, *options, "-", stdin=producer.stdout)
 
 
+def expire_first_window(cluster):
+    collect_pipe(cluster, [BINARY, "generate", f"--packets={3 << 27}"], "--input-format=hdr")
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor", 0) >= 2**28)
+
+
 def check_only_new_packets_are_sent(result, new_count):
     """A refusal is correct too."""
     if result.returncode == 0:
@@ -99,8 +104,7 @@ def test_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
     for number in range(1, 40):  # Every checkpoint has the cursors of the most recent files.
         collect_file(cluster, tmp_path / f"{number}.hdr",
                      make_hdr_records(100 * number, 100 * number + 100))
-    collect_pipe(cluster, [BINARY, "generate", f"--packets={3 << 27}"], "--input-format=hdr")
-    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor", 0) >= 2**28)
+    expire_first_window(cluster)
 
     check_only_new_packets_are_sent(run_collect(cluster, path, check=False), 0)
 
@@ -135,6 +139,7 @@ def test_changed_capture_of_release_0_1_0_omits_no_packet(start_cluster, monkeyp
 def test_capture_after_a_clock_correction_is_accepted(cluster, tmp_path):
     records = b"".join(make_record(index * 10**5, index) for index in range(100))
     collect_file(cluster, tmp_path / "0.pcap", FILE_HEADER + records)
+    (tmp_path / "0.pcap").unlink()
     records = b"".join(make_record(4_000_001 + index * 10**4, 1000 + index) for index in range(50))
 
     result = collect_file(cluster, tmp_path / "1.pcap", FILE_HEADER + records, check=False)
@@ -170,6 +175,34 @@ def test_hdr_file_deleted_while_no_collector_runs_is_a_loss(cluster, directory):
 
     with open_collector(cluster, "--follow", directory):
         check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
+
+
+@expect_failure("a restart looks for a gap only if the last collected capture is gone")
+def test_capture_deleted_while_its_predecessor_remains_is_a_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_seen_packets(cluster, 100)
+    for number in (1, 2):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    (directory / "1.pcap").unlink()
+
+    with open_collector(cluster, "--follow", directory):
+        check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
+
+
+@expect_slow_failure("a changed file is compared again, but retention has deleted its cursor")
+def test_renamed_capture_is_recognized_after_retention(start_cluster, directory):
+    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
+    for number in range(40):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    run_collect(cluster, directory)
+    expire_first_window(cluster)
+    (directory / "0.pcap").rename(directory / "renamed.pcap")
+
+    result = run_collect(cluster, directory, check=False)
+
+    check_promise(result.returncode == 0, result.stderr)
+    check_only_new_packets_are_sent(result, 0)
 
 
 @expect_failure("the zeros of a preallocated file count as damage", strict=False)
