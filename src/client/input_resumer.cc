@@ -7,6 +7,7 @@
 #include <cstring>
 #include <utility>
 
+#include "capture/sampling/sample_history.h"
 #include "client/input_aliases.h"
 #include "client/input_excerpt.h"
 #include "ingest/methods.h"
@@ -197,8 +198,12 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
     state_loss(output_.loss);
   }
   if (is_at_end) {
-    if (input_.format != InputFormat::kPcap && resumed_count_ != 0) {
-      open_loss_ = trailing_loss_;
+    if (input_.format != InputFormat::kPcap && input_.options.sample_history &&
+        trailing_loss_ != PacketLoss{}) {
+      // The decoder can report a stated loss again only if its gap is still open.
+      open_loss_ =
+          trailing_loss_ -
+          subtract_saturating(trailing_loss_, input_.options.sample_history->compute_open_loss());
     }
     trailing_loss_ += output_.loss;
     return output_.headers;

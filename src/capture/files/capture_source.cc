@@ -50,7 +50,11 @@ class SampleCaptureSource final : public BatchSource {
     while (batch_.headers.empty() && !is_at_end_) {
       batch_.loss += state_.decoder->take_loss();
       if (packets_.empty()) {
-        TRAFMAT_ASSIGN(packets_, reader_.read_packets());
+        const Result<std::span<const CapturedPacket>> packets = reader_.read_packets();
+        if (!packets.ok() && history_) {
+          history_->abort_capture(capture_key_, state_);
+        }
+        TRAFMAT_ASSIGN(packets_, packets);
       }
       if (!packets_.empty()) {
         decode_packets();

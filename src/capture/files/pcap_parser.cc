@@ -86,6 +86,15 @@ class PcapParser final : public CaptureParser {
     }
     const auto captured_bytes = load_field<std::uint32_t>(header, 8);
     const auto wire_bytes = load_field<std::uint32_t>(header, 12);
+    // Such a record can extend beyond the file's end, where no later header shows the corruption.
+    constexpr std::uint64_t kMaxExcessBytes = 1024;
+    if (wire_bytes != 0 && captured_bytes <= kMaxPacketBytes &&
+        captured_bytes > wire_bytes + kMaxExcessBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "corrupt pcap record: its captured length of {} bytes exceeds its original "
+                        "length of {} bytes",
+                        captured_bytes, wire_bytes);
+    }
     const bool has_impossible_field =
         captured_bytes == 0 || captured_bytes > wire_bytes || wire_bytes > kMaxPacketBytes ||
         (snapshot_bytes_ != 0 && captured_bytes > snapshot_bytes_) ||

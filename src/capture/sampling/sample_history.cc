@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kMaxCaptureCount = 8;
+constexpr std::size_t kMaxEvictedKeyCount = std::size_t{1} << 18;
 // Consecutive files overlap slightly if their timestamps come from several queues.
 constexpr CaptureTime kMaxReorderTime = kMicrosecondsPerSecond / 10;
 
@@ -19,6 +21,15 @@ SampleCaptureState SampleHistory::begin_capture(const CapturedPacket& first_pack
   if (const auto known = std::ranges::find(captures_, key, &Capture::key);
       known != captures_.end()) {
     return known->initial_state.clone();
+  }
+  if (std::ranges::find(evicted_key_hashes_, std::hash<std::string>{}(key)) !=
+      evicted_key_hashes_.end()) {
+    if (!reread_history_) {
+      reread_history_ = std::make_unique<SampleHistory>();
+    }
+    SampleCaptureState state = reread_history_->begin_capture(first_packet, std::move(empty_state));
+    state.initial_batch = {};  // The first read has reported it.
+    return state;
   }
   const CaptureTime time_limit = first_packet.timestamp + kMaxReorderTime;
   SampleCaptureState state = std::move(empty_state);
@@ -37,6 +48,10 @@ SampleCaptureState SampleHistory::begin_capture(const CapturedPacket& first_pack
   }
   state.first_time = state.last_time = first_packet.timestamp;
   if (captures_.size() == kMaxCaptureCount) {
+    if (evicted_key_hashes_.size() == kMaxEvictedKeyCount) {
+      evicted_key_hashes_.pop_front();
+    }
+    evicted_key_hashes_.push_back(std::hash<std::string>{}(captures_.front().key));
     captures_.pop_front();
   }
   captures_.push_back({std::move(key), state.clone()});
@@ -51,7 +66,27 @@ void SampleHistory::finish_capture(const std::string& key, const SampleCaptureSt
     final_state_ = state.clone();
     has_newest_ended_ = true;
     max_time_ = std::max(max_time_, state.last_time);
+  } else if (reread_history_) {
+    reread_history_->finish_capture(key, state);
   }
+}
+
+void SampleHistory::abort_capture(const std::string& key, const SampleCaptureState& state) {
+  if (!captures_.empty() && captures_.back().key == key) {
+    finish_capture(key, state);
+    has_newest_ended_ = false;
+  }
+}
+
+PacketLoss SampleHistory::compute_open_loss() const {
+  if (!final_state_.decoder) {
+    return {};
+  }
+  const std::unique_ptr<SampleDecoder> decoder = final_state_.decoder->clone();
+  HeaderBatch batch;
+  decoder->finish_input(batch);
+  batch.loss += decoder->take_loss();
+  return batch.loss;
 }
 
 void SampleHistory::finish_input(HeaderBatch& batch) {

@@ -38,6 +38,13 @@ class SampleHistory {
   // Records the state at the end of the capture with the key of get_capture_key().
   void finish_capture(const std::string& key, const SampleCaptureState& state);
 
+  // Records the state at a read error. The next capture keeps its templates, rates and held
+  // records, but not its sequence numbers.
+  void abort_capture(const std::string& key, const SampleCaptureState& state);
+
+  // Returns the loss that finish_input() would add.
+  [[nodiscard]] PacketLoss compute_open_loss() const;
+
   // Adds to `batch` what the newest capture left open. Call it if no capture follows.
   void finish_input(HeaderBatch& batch);
 
@@ -53,6 +60,10 @@ class SampleHistory {
   SampleCaptureState final_state_;  // Of the newest one, or its initial state until it ends.
   bool has_newest_ended_ = false;
   CaptureTime max_time_ = 0;  // Of all captures.
+  // Of the keys that were removed from captures_, oldest first.
+  std::deque<std::size_t> evicted_key_hashes_;
+  // Those captures are read again as a separate stream, which leaves final_state_ unchanged.
+  std::unique_ptr<SampleHistory> reread_history_;
 };
 
 }  // namespace trafmat
