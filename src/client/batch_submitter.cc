@@ -21,18 +21,23 @@ constexpr Duration kStallTimeout = std::chrono::seconds(1);
 Status BatchSubmitter::add_read(std::span<const PacketHeader> headers,
                                 std::span<const std::uint32_t> rates, PacketLoss preceding_loss) {
   resampler_.add_loss(preceding_loss);
+  // A failed writer still gets the whole read, so that it can spool it.
+  Status status;
   if (!headers.empty() && !resampler_.has_rate()) {
-    TRAFMAT_TRY(choose_sampling_rate(rates));
+    status = choose_sampling_rate(rates);
   }
   while (!headers.empty()) {
     const Resampler::Step step = resampler_.resample(headers, rates);
     const auto consumed = headers.first(step.consumed_count);
-    TRAFMAT_TRY(add_headers(step.headers,
-                            options_.advance_cursor ? options_.advance_cursor(consumed) : ""));
+    Status step_status =
+        add_headers(step.headers, options_.advance_cursor ? options_.advance_cursor(consumed) : "");
+    if (status) {
+      status = std::move(step_status);
+    }
     headers = headers.subspan(step.consumed_count);
     rates = rates.subspan(std::min(step.consumed_count, rates.size()));
   }
-  return {};
+  return status;
 }
 
 Status BatchSubmitter::finish_input(std::uint32_t min_sampling_rate) {
@@ -57,10 +62,12 @@ Status BatchSubmitter::submit_loss(PacketLoss loss, std::string cursor) {
 }
 
 Status BatchSubmitter::choose_sampling_rate(std::span<const std::uint32_t> rates) {
+  Result<bool> is_open = false;
   if (!rates.empty()) {
-    TRAFMAT_TRY(runtime_.run_blocking(writer_.wait_for_session(Clock::now() + kStallTimeout)));
+    is_open = runtime_.run_blocking(writer_.wait_for_session(Clock::now() + kStallTimeout));
   }
   resampler_.choose_rate(rates, writer_.get_status().earlier_sampling_rate);
+  TRAFMAT_TRY(std::move(is_open));
   return {};
 }
 
@@ -89,8 +96,9 @@ Status BatchSubmitter::add_headers(std::span<const PacketHeader> headers, std::s
 
 Status BatchSubmitter::submit_held_batch() {
   if (!held_headers_.empty()) {
-    TRAFMAT_TRY(submit_batch(held_headers_));
+    Status status = submit_batch(held_headers_);
     held_headers_.clear();
+    return status;
   }
   return {};
 }
@@ -105,9 +113,13 @@ Status BatchSubmitter::submit_batch(std::span<const PacketHeader> headers) {
     if (status.error().code != ErrorCode::kOverloaded) {
       return status;
     }
-    TRAFMAT_ASSIGN(const bool fits, runtime_.run_blocking(writer_.wait_for_capacity_unless_stalled(
-                                        headers.size(), stall_timeout)));
+    const Result<bool> fits = runtime_.run_blocking(
+        writer_.wait_for_capacity_unless_stalled(headers.size(), stall_timeout));
     if (!fits) {
+      static_cast<void>(writer_.try_submit_annotated_batch(batch));  // Retains it for the spool.
+      return fits.error();
+    }
+    if (!*fits) {
       const std::size_t kept_count = writer_.drop_batch(batch) ? 1 : 0;
       dropped_count_ += headers.size() - kept_count;
       headers = headers.first(kept_count);

@@ -155,7 +155,8 @@ Task<Status> GroupQueue::resolve_feed() {
             co_await retry_lookup([&] { return config.resolve_feed_name(name); });
         if (!feed) {
           co_return make_error(feed.error().code,
-                               "the spool directory {} has frames of the feed \"{}\": {}",
+                               "the spool directory {} has frames of the feed \"{}\": {}; give "
+                               "a feed that name to deliver them, or use another directory",
                                config.spool_directory.string(), name, feed.error().message);
         }
         feeds_by_name[name] = *feed;
@@ -480,7 +481,7 @@ bool GroupQueue::has_spool_backlog() const {
 
 Task<> GroupQueue::spool_remaining_groups() {
   // The successor may have captured the same packets as a fenced collector.
-  if (!spool_ || !sender_ || state_->access_fields([](const Fields& fields) {
+  if (!spool_ || state_->access_fields([](const Fields& fields) {
         return !fields.failure || fields.failure->code == ErrorCode::kFenced;
       })) {
     co_return;

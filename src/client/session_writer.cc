@@ -65,6 +65,13 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     return {};
   }
 
+  // Keeps a batch that a failed writer refused for spool_buffered_batches().
+  void retain_refused_batch(const AnnotatedBatch& batch) {
+    if (!config_.spool_directory.empty()) {
+      add_batch(batch, nullptr, /*is_dropped=*/false);
+    }
+  }
+
   bool drop_batch(AnnotatedBatch batch) {
     PacketLoss loss = batch.following_loss;
     loss.packet_count += batch.headers.size();
@@ -375,7 +382,11 @@ class WriterHandle final : public SessionWriter {
   }
   Status try_submit_annotated_batch(const AnnotatedBatch& batch) override {
     TRAFMAT_TRY(check_batch_size(0, batch.headers.size_bytes()));
-    return grouper_->try_submit_batch(batch, nullptr);
+    Status status = grouper_->try_submit_batch(batch, nullptr);
+    if (!status && status.error().code != ErrorCode::kOverloaded) {
+      grouper_->retain_refused_batch(batch);
+    }
+    return status;
   }
   bool drop_batch(const AnnotatedBatch& batch) override { return grouper_->drop_batch(batch); }
 

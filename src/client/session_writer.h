@@ -33,6 +33,7 @@ class SessionWriter : public FeedWriter {
   virtual Task<Result<bool>> wait_for_session(TimePoint deadline) = 0;
 
   // As try_submit_batch, but the headers' memory may be reused as soon as it returns.
+  // After a permanent failure, spool_buffered_batches() includes the refused batch.
   virtual Status try_submit_annotated_batch(const AnnotatedBatch& batch) = 0;
 
   // As wait_for_capacity, but returns false once nothing has been acknowledged for `stall_timeout`

@@ -11,6 +11,8 @@ namespace {
 // Every record of the feed has the cursor.
 constexpr std::size_t kMaxRunCount = 4;
 constexpr std::size_t kDigitCount = 16;
+// Spool version 1 numbers its runs from 1, and version 2 by Unix microseconds.
+constexpr std::uint64_t kMaxVersion1Run = std::uint64_t{1} << 40;
 
 }  // namespace
 
@@ -28,7 +30,13 @@ bool SpoolCursor::covers_group(const wire::GroupDescriptor& group) const {
       entry != entries_.end()) {
     return group.index() <= entry->index;
   }
-  return !entries_.empty() && group.run() < std::ranges::min(entries_, {}, &Entry::run).run;
+  if (entries_.empty()) {
+    return false;
+  }
+  // Only a full cursor evicts runs, but version 1 recorded only the last one.
+  const std::uint64_t oldest_run = std::ranges::min(entries_, {}, &Entry::run).run;
+  return group.run() < oldest_run &&
+         (entries_.size() >= kMaxRunCount || oldest_run <= kMaxVersion1Run);
 }
 
 bool SpoolCursor::precedes_group(const wire::GroupDescriptor& group) const {

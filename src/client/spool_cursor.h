@@ -16,7 +16,8 @@ class SpoolCursor {
   SpoolCursor() = default;
   explicit SpoolCursor(std::string_view serialized);
 
-  // A run that precedes all recorded ones is covered, because runs are sent in order.
+  // A run that precedes all recorded ones is covered if its entry may have been evicted, because
+  // runs are sent in order.
   [[nodiscard]] bool covers_group(const wire::GroupDescriptor& group) const;
   // Whether no group of its run is missing between this cursor and `group`.
   [[nodiscard]] bool precedes_group(const wire::GroupDescriptor& group) const;

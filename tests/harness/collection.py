@@ -7,10 +7,10 @@ from harness.processes import BINARY, run_trafmat, wait_until
 
 
 @contextlib.contextmanager
-def open_collector(cluster, *arguments, first_message=b"collecting"):
-    """Starts `collect` on feed 0, by default waits for its session, and kills it on exit."""
+def open_collector(cluster, *arguments, feed="0", first_message=b"collecting"):
+    """Starts `collect` on `feed`, by default waits for its session, and kills it on exit."""
     process = subprocess.Popen(
-        [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", "0", *arguments],
+        [BINARY, "collect", "--cluster", cluster.cluster_file, "--feed", feed, *arguments],
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
     )
     try:

@@ -11,6 +11,7 @@ from harness.processes import TIMEOUT_SECONDS, wait_until
 from known_issues.expected_failures import check_promise, expect_failure
 from known_issues.test_input_recognition import wait_for_loss_count
 from system.test_collector_faults import PCAP_HEADER, make_capture, make_valid_headers
+from system.test_spool_recovery import spool_headers
 
 HDR_PIPE = ["--input-format=hdr", "-"]
 
@@ -98,3 +99,13 @@ def test_idle_collector_outlives_the_replacement_of_all_nodes(site):
             make_valid_headers(7).tobytes(), timeout=TIMEOUT_SECONDS)
 
     check_promise(collector.returncode == 0, messages)
+
+
+@expect_failure("a spooled feed name that does not resolve fails the writer")
+def test_spool_of_a_misspelled_feed_name_does_not_block_a_collector(cluster, tmp_path):
+    spool_directory = tmp_path / "spool"
+    spool_headers(cluster, spool_directory, 100, feed="misspelled")
+
+    result = run_collect(cluster, "--spool-dir", spool_directory, *HDR_PIPE, input="", check=False)
+
+    check_promise(result.returncode == 0, result.stderr)
