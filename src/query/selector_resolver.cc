@@ -313,28 +313,32 @@ Task<Status> SelectorResolver::check_sealed(int level, Cut cut) {
   }
   std::vector<LogId> feeds(cut.size());
   std::ranges::transform(cut, feeds.begin(), &FeedRange::feed);
-  const std::vector<Result<LogTail>> tails =
-      co_await logs_.get_tails(feeds, Consistency::kDisclosed);
-
-  Status status;
-  std::vector<FeedId> behind_feeds;
-  for (std::size_t index = 0; index < feeds.size(); ++index) {
-    const FeedId feed = feeds[index];
-    if (!tails[index]) {
-      status = make_tail_error(feed, tails[index].error());
-      continue;
+  // A disclosure moves the cut of `index=open`, so polling for a window must not cause one.
+  for (const Consistency consistency : {Consistency::kConfirmed, Consistency::kDisclosed}) {
+    const std::vector<Result<LogTail>> tails = co_await logs_.get_tails(feeds, consistency);
+    Status status;
+    std::vector<FeedId> behind_feeds;
+    for (std::size_t index = 0; index < feeds.size(); ++index) {
+      const FeedId feed = feeds[index];
+      if (!tails[index]) {
+        status = make_tail_error(feed, tails[index].error());
+        continue;
+      }
+      if (consistency == Consistency::kDisclosed) {
+        committed_ends_[feed] = std::max(committed_ends_[feed], tails[index]->valid_end);
+      }
+      if (tails[index]->valid_end < cut[index].range.end) {
+        behind_feeds.push_back(feed);
+      }
     }
-    committed_ends_[feed] = std::max(committed_ends_[feed], tails[index]->valid_end);
-    if (committed_ends_[feed] < cut[index].range.end) {
-      behind_feeds.push_back(feed);
+    if (!behind_feeds.empty()) {
+      co_return make_error(ErrorCode::kNotSealed,
+                           "the requested window of level={} is not sealed in feeds={}", level,
+                           fmt::join(behind_feeds, ","));
     }
+    TRAFMAT_CO_TRY(std::move(status));
   }
-  if (!behind_feeds.empty()) {
-    co_return make_error(ErrorCode::kNotSealed,
-                         "the requested window of level={} is not sealed in feeds={}", level,
-                         fmt::join(behind_feeds, ","));
-  }
-  co_return status;
+  co_return Status{};
 }
 
 }  // namespace trafmat

@@ -328,6 +328,12 @@ TEST(QueryServiceTest, OpenPrefixIsNeverBehindAnEarlierAnswerOfAnyNode) {
     EXPECT_EQ(get_open_end("17"), valid_end);
     EXPECT_EQ(get_open_end("27"), valid_end);
   }
+  // A refusal states no prefix, so it does not move the cut.
+  cluster.append_packets(0, 1);
+  const Result<ResolvedCut> refusal = cluster.nodes.get_node(1).run_blocking(
+      cluster.get_service(1).resolve_cut({{"level", "17"}, {"index", "9"}}));
+  EXPECT_FALSE(refusal.ok());
+  EXPECT_EQ(get_open_end("27"), valid_end);
   cluster.evaluator.is_paused = false;
 }
 
