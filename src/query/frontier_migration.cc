@@ -17,15 +17,34 @@ Task<Result<TimeRange>> read_change(PublisherLogReader& publisher_log, std::uint
   co_return TimeRange{before->time, after->time};
 }
 
+// Returns the time of the first frame of `feed`, at most `addition_time`. A feed without frames
+// gives no later frame an earlier time; see FeedStartTimeSource.
+Task<Result<UnixMicros>> read_min_frame_time(LogService& logs, FeedId feed,
+                                             UnixMicros addition_time) {
+  std::vector<LogId> feeds = {feed};
+  TRAFMAT_CO_ASSIGN(
+      const LogTail tail,
+      Result<LogTail>((co_await logs.get_tails(std::move(feeds), Consistency::kConfirmed)).at(0)));
+  if (tail.sequence_end == 0) {
+    co_return addition_time;
+  }
+  TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                    co_await logs.read_by_sequence(feed, {0, 1}, 1));
+  co_return std::min(records.front().metadata.time, addition_time);
+}
+
 }  // namespace
 
-Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, FrontierPtr last,
-                                           bool accepts_lost_records) {
+Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, LogService& logs,
+                                           FrontierPtr last, bool accepts_lost_records) {
+  const auto is_accepted = [&](const Error& error) {
+    return accepts_lost_records || error.code == ErrorCode::kExpired;
+  };
   const auto find_change = [&](std::uint64_t last_version,
                                PublisherLogReader::Predicate predicate) -> Task<Result<TimeRange>> {
     const Result<TimeRange> change =
         co_await read_change(publisher_log, last_version, std::move(predicate));
-    if (!change && (accepts_lost_records || change.error().code == ErrorCode::kExpired)) {
+    if (!change && is_accepted(change.error())) {
       co_return TimeRange{};
     }
     co_return change;
@@ -43,7 +62,13 @@ Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, Fr
                       co_await find_change(entry.first_version, is_listed));
     entry.watermark = {std::max(entry.sealed_end, entry.open.valid_end), entry.open.sequence_end};
     entry.addition_time = addition.to;
-    entry.min_frame_time = std::max<UnixMicros>(addition.from - kAdditionMarginMicros, 0);
+    if (addition.from != 0) {
+      const Result<UnixMicros> time = co_await read_min_frame_time(logs, feed, addition.to);
+      if (!time && !is_accepted(time.error())) {
+        co_return time.error();
+      }
+      entry.min_frame_time = time ? *time : addition.from - kAdditionMarginMicros;
+    }
     if (entry.is_retired) {
       TRAFMAT_CO_ASSIGN(const TimeRange retirement,
                         co_await find_change(last->version, is_retired));

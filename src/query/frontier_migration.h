@@ -6,8 +6,9 @@ namespace trafmat {
 
 // Returns `last`, the newest frontier of a log in record format version 1, with the fields that
 // this format lacks. A change of feeds whose record has expired precedes all times. So does one
-// whose record is unreadable, if `accepts_lost_records`.
-Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, FrontierPtr last,
-                                           bool accepts_lost_records);
+// whose record is unreadable, if `accepts_lost_records`. An added feed whose first frame is expired
+// or unreadable likewise gets an estimate of that frame's time.
+Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, LogService& logs,
+                                           FrontierPtr last, bool accepts_lost_records);
 
 }  // namespace trafmat

@@ -181,7 +181,8 @@ Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter>
   for (int attempt = 0; !writer->get_loss().is_ready(); ++attempt) {
     Result<FrontierPtr> frontier = co_await publisher_log_.read_last_frontier(tail);
     if (frontier && is_migrated) {
-      frontier = co_await migrate_frontier(publisher_log_, *frontier, Clock::now() >= deadline);
+      frontier =
+          co_await migrate_frontier(publisher_log_, logs_, *frontier, Clock::now() >= deadline);
     }
     if (frontier) {
       co_return std::make_shared<Session>(writer, config_, *frontier, is_migrated);

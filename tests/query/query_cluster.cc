@@ -114,6 +114,10 @@ QueryService& QueryCluster::get_service(NodeId node) {
   return nodes.get_node(node).get_services<QueryNode>().queries;
 }
 
+LogService& QueryCluster::get_logs(NodeId node) {
+  return *nodes.get_node(node).get_services<QueryNode>().logs;
+}
+
 Result<std::string> QueryCluster::send_request(const std::string& target) {
   Parameters parameters;
   for (const auto pair : absl::StrSplit(target.substr(target.find('?') + 1), '&')) {

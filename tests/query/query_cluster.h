@@ -38,6 +38,7 @@ class QueryCluster {
 
   [[nodiscard]] std::shared_ptr<LogWriter> wait_for_writer(LogId log);
   [[nodiscard]] QueryService& get_service(NodeId node);
+  [[nodiscard]] LogService& get_logs(NodeId node);
 
   // `target` is the part of a URL after "/v1/". Requests go to the running nodes in rotation.
   Result<std::string> send_request(const std::string& target);

@@ -1,0 +1,38 @@
+#include "query/frontier_migration.h"
+
+#include <gtest/gtest.h>
+
+#include "query/query_cluster.h"
+#include "support/test_utilities.h"
+
+namespace trafmat {
+namespace {
+
+TEST(FrontierMigrationTest, AddedFeedBeginsAtItsAdditionOrItsEarlierFirstFrame) {
+  QueryCluster cluster({.node_count = 1});
+  const UnixMicros early_time = get_unix_micros();
+  for (const FeedId feed : {1, 2, 3}) {
+    cluster.add_feed(feed);
+  }
+  cluster.append_packets(2, 5);
+  cluster.append_packets(3, 5, early_time);
+
+  // The migration overwrites the fields that format version 1 lacks.
+  TestNode& node = cluster.nodes.get_node(0);
+  LogService& logs = cluster.get_logs(0);
+  PublisherLogReader reader(logs, node.context.memory, 0);
+  const FrontierPtr last =
+      node.run_blocking(
+              reader.read_last_frontier(cluster.wait_for_writer(kPublisherLog)->get_tail()))
+          .value();
+  const FrontierPtr migrated =
+      node.run_blocking(migrate_frontier(reader, logs, last, false)).value();
+  EXPECT_EQ(migrated->find_feed(0)->min_frame_time, 0);
+  for (const FeedId feed : {1, 2}) {
+    EXPECT_EQ(migrated->find_feed(feed)->min_frame_time, last->find_feed(feed)->addition_time);
+  }
+  EXPECT_EQ(migrated->find_feed(3)->min_frame_time, early_time);
+}
+
+}  // namespace
+}  // namespace trafmat
