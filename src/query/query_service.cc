@@ -192,6 +192,8 @@ Task<Result<SharedBytes>> QueryService::list_windows(Parameters parameters) {
   });
 }
 
+bool QueryService::has_response_waiters() const { return state_->response_memory.has_waiters(); }
+
 Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
   TRAFMAT_CO_ASSIGN(const CutSelector selector, parse_cut_selector(parameters));
   const auto resolve_selector = [this](const auto& value) { return state_->resolve_cut(value); };

@@ -40,6 +40,9 @@ class QueryService {
   Task<Result<SharedBytes>> follow_windows(Parameters parameters);
   Task<Result<SharedBytes>> list_windows(Parameters parameters);
 
+  // Whether a request waits for the memory that those bodies hold until they are destroyed.
+  [[nodiscard]] bool has_response_waiters() const;
+
   // Resolves the parameters `level`, `index`, `at`, `from`, `to` and `feeds` as answer_query does,
   // with the same errors, and ignores all others. query/answer_json.h serializes the result.
   // Refuses windows without a common sampling rate, because the callers add their packet counts.

@@ -39,6 +39,10 @@ class ResponseMemory {
   // Fails as FairSemaphore::acquire_permit does.
   Task<Result<Grant>> acquire_grant(std::size_t byte_count);
 
+  [[nodiscard]] bool has_waiters() const {
+    return large_responses_.get_waiter_count() + small_responses_.get_waiter_count() > 0;
+  }
+
  private:
   MemoryBudget& memory_;
   std::size_t max_bytes_;

@@ -20,12 +20,21 @@ struct TransferTimeout::State {
   TimePoint deadline = Clock::now() + kTransferTimeout;
   Duration extension{};
   std::size_t interval_bytes = 0;
+  std::function<bool()> has_other_waiters;
+
+  [[nodiscard]] bool has_waiters() const {
+    return memory.get_waiter_count() > 0 || (has_other_waiters && has_other_waiters());
+  }
 };
 
 TransferTimeout::TransferTimeout(Stream& stream, const FairSemaphore& memory,
                                  Duration extension_per_byte)
     : state_(std::make_shared<State>(stream, memory, extension_per_byte)) {
   schedule_check(state_);
+}
+
+void TransferTimeout::set_waiter_check(std::function<bool()> has_waiters) {
+  state_->has_other_waiters = std::move(has_waiters);
 }
 
 void TransferTimeout::record_progress(std::size_t byte_count) {
@@ -43,7 +52,7 @@ void TransferTimeout::schedule_check(const std::shared_ptr<State>& state) {
     const bool is_stalled = std::exchange(live_state->interval_bytes, 0) < kMinIntervalBytes;
     const Duration overrun = Clock::now() - live_state->deadline;
     if (overrun >= live_state->extension ||
-        ((is_stalled || overrun >= Duration{}) && live_state->memory.get_waiter_count() > 0)) {
+        ((is_stalled || overrun >= Duration{}) && live_state->has_waiters())) {
       live_state->stream.close();
     } else {
       schedule_check(live_state);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 
 #include "common/fair_semaphore.h"
@@ -14,6 +15,10 @@ class TransferTimeout {
  public:
   // While no request waits, each transferred byte adds `extension_per_byte` to the minute.
   TransferTimeout(Stream& stream, const FairSemaphore& memory, Duration extension_per_byte = {});
+
+  // `has_waiters` tells whether requests wait for other memory that the transfer holds. May be
+  // null.
+  void set_waiter_check(std::function<bool()> has_waiters);
 
   void record_progress(std::size_t byte_count);
 

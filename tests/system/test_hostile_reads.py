@@ -3,6 +3,7 @@
 import contextlib
 import re
 import socket
+import time
 
 import numpy as np
 import pytest
@@ -55,6 +56,27 @@ def check_service(api):
 def test_unread_responses(cluster, clients, connection_count, request_count):
     clients.pipeline_without_reading(LONG_RANKING, connection_count, request_count)
     check_service(cluster.api)
+
+
+def test_unread_follow_responses_yield_their_memory_to_a_history(cluster, clients):
+    headers = make_headers(0, PACKET_COUNT, invalid_share=0)
+    headers["source"] = headers["destination"] = np.arange(PACKET_COUNT) % 128
+    assert cluster.api.post_batch(0, PACKET_COUNT, headers).status == 200
+    target = "/v1/follow?level=17&cursor=17&top=100"
+    wait_until(lambda: len(cluster.api.request("GET", target).json["answers"]) > 40)
+
+    # These responses fill the memory of the query service, but not that of the HTTP server.
+    deadline = time.monotonic() + 50  # Any stalled connection is closed after 60 s.
+    for _ in range(4):
+        clients.hold_connections(1)
+        for _ in range(8):
+            with contextlib.suppress(OSError):
+                clients.sockets[-1].sendall(clients.encode_request(target))
+            time.sleep(0.04)
+    time.sleep(1)
+    history = "/v1/history?level=17&top=100&from=-400s&step=1s"
+    while cluster.api.request_once("GET", history).status != 200:
+        assert time.monotonic() < deadline
 
 
 @pytest.mark.parametrize("sent_bytes", [0, 100_000])

@@ -35,6 +35,8 @@ struct HttpResponse {
   BodyStream body_stream;  // Replaces `body` if set.
   // The connection starts no further request, and closes after answering those already started.
   bool ends_connection = false;
+  // If set, tells whether requests wait for memory that `body` holds besides the server's own.
+  std::function<bool()> has_memory_waiters;
 };
 
 using HttpResult = Result<HttpResponse>;

@@ -41,6 +41,10 @@ std::string format_header(const HttpResponse& response, HttpFraming framing) {
 
 Task<bool> HttpResponseWriter::write_response(const HttpResponse& response, HttpFraming framing) {
   std::string header = format_header(response, framing);
+  // Pipelined responses that hold the memory can be queued behind one that holds none.
+  if (response.has_memory_waiters) {
+    has_memory_waiters_ = response.has_memory_waiters;
+  }
   if (std::exchange(has_written_probe_, false)) {
     header.erase(0, kVersionPrefix.size());
   }
@@ -83,6 +87,7 @@ Task<bool> HttpResponseWriter::write_bytes(std::string prefix, ByteSpan body,
   boost::beast::buffers_suffix<std::array<asio::const_buffer, 3>> unsent(
       {asio::buffer(prefix), asio::buffer(body.data(), body.size()), asio::buffer(suffix)});
   TransferTimeout timeout(stream_, memory_);
+  timeout.set_waiter_check(has_memory_waiters_);
   while (asio::buffer_size(unsent) > 0) {
     const auto [error, size] =
         co_await stream_.async_write_some(unsent, asio::as_tuple(asio::use_awaitable));

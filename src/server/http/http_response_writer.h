@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "common/fair_semaphore.h"
@@ -36,6 +37,7 @@ class HttpResponseWriter {
 
   Stream& stream_;
   const FairSemaphore& memory_;
+  std::function<bool()> has_memory_waiters_;  // Of the last response that set it.
   bool has_written_probe_ = false;
 };
 

@@ -4,30 +4,32 @@
 namespace trafmat {
 namespace {
 
-Task<HttpResult> respond_with_json(Task<Result<SharedBytes>> answer) {
+Task<HttpResult> respond_with_json(const QueryService& queries, Task<Result<SharedBytes>> answer) {
   TRAFMAT_CO_ASSIGN(SharedBytes body, co_await std::move(answer));
-  co_return HttpResponse{.body = std::move(body)};
+  co_return HttpResponse{.body = std::move(body), .has_memory_waiters = [&queries] {
+                           return queries.has_response_waiters();
+                         }};
 }
 
 }  // namespace
 
 void add_query_routes(HttpRouter& router, QueryService& queries) {
   router.add_route({.path = "/v1/query", .handler = [&queries](const HttpRequest& request) {
-                      return respond_with_json(queries.answer_query(request.parameters));
+                      return respond_with_json(queries, queries.answer_query(request.parameters));
                     }});
   router.add_route({.path = "/v1/history",
                     .estimate_response_memory = estimate_large_response,
                     .handler = [&queries](const HttpRequest& request) {
-                      return respond_with_json(queries.answer_history(request.parameters));
+                      return respond_with_json(queries, queries.answer_history(request.parameters));
                     }});
   // A waiting follower must not hold the memory of a large response.
   router.add_route({.path = "/v1/follow", .handler = [&queries](const HttpRequest& request) {
-                      return respond_with_json(queries.follow_windows(request.parameters));
+                      return respond_with_json(queries, queries.follow_windows(request.parameters));
                     }});
   router.add_route({.path = "/v1/windows",
                     .estimate_response_memory = estimate_large_response,
                     .handler = [&queries](const HttpRequest& request) {
-                      return respond_with_json(queries.list_windows(request.parameters));
+                      return respond_with_json(queries, queries.list_windows(request.parameters));
                     }});
 }
 
