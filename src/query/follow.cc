@@ -119,8 +119,9 @@ Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& reque
   TRAFMAT_CO_ASSIGN(const std::vector<FeedId> feeds,
                     extend_cursor(request.selector, *view.frontier, cursor));
   for (const FeedId feed : feeds) {
-    cursor[feed] = std::min(start->count_sealed_windows(feed, request.selector.level),
-                            view.frontier->count_sealed_windows(feed, request.selector.level));
+    cursor[feed] =
+        std::min(view.frontier->count_intact_windows(*start, feed, request.selector.level),
+                 view.frontier->count_sealed_windows(feed, request.selector.level));
   }
   co_return cursor;
 }

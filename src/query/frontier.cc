@@ -33,6 +33,11 @@ std::uint64_t Frontier::get_intact_end(FeedId feed, std::uint64_t past_version) 
   return end;
 }
 
+std::uint64_t Frontier::count_intact_windows(const Frontier& past, FeedId feed, int level) const {
+  return std::min(past.count_sealed_windows(feed, level),
+                  get_intact_end(feed, past.version) >> level);
+}
+
 bool Frontier::is_cut_intact(const Cut& cut, std::uint64_t past_version) const {
   return std::ranges::all_of(cut, [&](const FeedRange& entry) {
     return entry.range.end <= get_intact_end(entry.feed, past_version);

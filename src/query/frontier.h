@@ -122,6 +122,9 @@ struct Frontier {
   // Returns the offset up to which `feed` still has the packets that it had in the frontier
   // `past_version`.
   [[nodiscard]] std::uint64_t get_intact_end(FeedId feed, std::uint64_t past_version) const;
+  // Returns how many of the windows that `feed` had sealed in `past` it still has.
+  [[nodiscard]] std::uint64_t count_intact_windows(const Frontier& past, FeedId feed,
+                                                   int level) const;
   // Whether every feed still has the packets that `cut` denoted in the frontier `past_version`.
   [[nodiscard]] bool is_cut_intact(const Cut& cut, std::uint64_t past_version) const;
   // Whether a stored summary of `cut` could describe packets that were rolled back.

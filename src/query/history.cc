@@ -18,9 +18,7 @@ constexpr std::uint64_t kCostPacketsPerStep = std::uint64_t{1} << 15;
 Cut list_sealed_ranges(const Selector& selector, const Frontier& first, const Frontier& last) {
   Cut ranges;
   for (const FeedFrontier& entry : last.feeds) {
-    const std::uint64_t first_count =
-        std::min(first.count_sealed_windows(entry.feed, selector.level),
-                 last.get_intact_end(entry.feed, first.version) >> selector.level);
+    const std::uint64_t first_count = last.count_intact_windows(first, entry.feed, selector.level);
     const OffsetRange range{first_count << selector.level,
                             align_to_window(entry.sealed_end, selector.level)};
     if (range.begin < range.end &&
@@ -146,7 +144,9 @@ Task<Result<HistoryReader::Points>> HistoryReader::select_points(const HistoryRe
       if (points.empty() || points.back().selection) {
         points.push_back({.step = {.from = begin_time}});
       }
-      points.back().step.to = begin_time = time;
+      // No window is published between the time of `frontier` and `time`, so that part is known.
+      begin_time = frontier ? std::min(std::max(frontier->time, begin_time + 1), time) : time;
+      points.back().step.to = begin_time;
       begin_frontier = frontier;
     }
     if (!frontier) {

@@ -104,9 +104,10 @@ Task<Result<std::vector<FeedWindows>>> collect_windows(WindowListRequest request
   std::vector<FeedRange> ranges;
   for (const FeedWindows& entry : feeds) {
     const OffsetRange requested = {
-        first ? first->count_sealed_windows(entry.feed, level) : 0,
-        std::min(request.before_index,
-                 last ? last->count_sealed_windows(entry.feed, level) : UINT64_MAX)};
+        first ? view.frontier->count_intact_windows(*first, entry.feed, level) : 0,
+        std::min(
+            request.before_index,
+            last ? view.frontier->count_intact_windows(*last, entry.feed, level) : UINT64_MAX)};
     const OffsetRange indexes = intersect_ranges(entry.indexes, requested);
     for (auto index = indexes.end - std::min(request.limit, indexes.size()); index < indexes.end;
          ++index) {

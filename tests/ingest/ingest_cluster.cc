@@ -15,11 +15,13 @@ namespace {
 using LinkCounts = std::map<LinkKey, std::uint64_t>;
 
 struct IngestNode {
-  IngestNode(TestNode& node, const AnonymizationKey& key, IngestThrottle throttle)
+  IngestNode(TestNode& node, const AnonymizationKey& key, IngestThrottle throttle,
+             const std::atomic<UnixMicros>& start_time)
       : log(node, {}, {.reserve_bytes = 0}),
         receiver(node.context, node.view, *log.parts),
         ingest(node.context, key, node.view, *log.logs, std::move(throttle),
-               [](FeedId) -> Task<Result<UnixMicros>> { co_return UnixMicros{0}; }) {}
+               [&start_time](FeedId) -> Task<Result<UnixMicros>> { co_return start_time.load(); }) {
+  }
 
   LogNode log;
   PartReceiver receiver;
@@ -87,10 +89,13 @@ IngestCluster::IngestCluster(std::uint32_t node_count)
            .key_fingerprint = compute_key_fingerprint(key),
            .create_services =
                [this](TestNode& node) {
-                 return std::make_shared<IngestNode>(node, key, [this](FeedId) {
-                   ++credit_request_count;
-                   return has_credit.load();
-                 });
+                 return std::make_shared<IngestNode>(
+                     node, key,
+                     [this](FeedId) {
+                       ++credit_request_count;
+                       return has_credit.load();
+                     },
+                     feed_start_time);
                },
            .start_services = [](TestNode& node) { node.get_services<IngestNode>().log.start(); }}) {
   const PlacementPtr placement = cluster.wait_until_converged();
@@ -125,6 +130,12 @@ Result<std::unique_ptr<SessionWriter>> IngestCluster::start_writer(FeedWriterCon
   return client->start_feed_writer(std::move(config), {}, {});
 }
 
+Result<LogTail> IngestCluster::read_tail(FeedId feed) {
+  TestNode& node = cluster.get_node(find_leader());
+  LogService& logs = *node.get_services<IngestNode>().log.logs;
+  return node.run_blocking(logs.get_tails({feed}, Consistency::kConfirmed))[0];
+}
+
 FeedTotals IngestCluster::read_totals() {
   return CheckpointTotals(read_log().value().back().metadata.checkpoint).get_at_end().value();
 }
@@ -152,8 +163,7 @@ std::size_t IngestCluster::count_split_frames() {
 Result<std::vector<LogRecord>> IngestCluster::read_log() {
   TestNode& node = cluster.get_node(find_leader());
   LogService& logs = *node.get_services<IngestNode>().log.logs;
-  TRAFMAT_ASSIGN(const LogTail tail,
-                 node.run_blocking(logs.get_tails({0}, Consistency::kConfirmed))[0]);
+  TRAFMAT_ASSIGN(const LogTail tail, read_tail(0));
   std::vector<LogRecord> records;
   for (OffsetRange rest{0, tail.sequence_end}; !rest.empty();
        rest.begin = records.back().metadata.sequences.end) {

@@ -31,6 +31,8 @@ class IngestCluster : public testing::Test {
 
   Result<std::unique_ptr<SessionWriter>> start_writer(FeedWriterConfig config);
 
+  [[nodiscard]] Result<LogTail> read_tail(FeedId feed);
+
   // Of the feed's last record.
   [[nodiscard]] FeedTotals read_totals();
 
@@ -40,6 +42,7 @@ class IngestCluster : public testing::Test {
   [[nodiscard]] std::size_t count_split_frames();
 
   const AnonymizationKey key{{1, 2, 3}};
+  std::atomic<UnixMicros> feed_start_time = 0;  // Of added feeds.
   std::atomic<bool> has_credit = true;
   std::atomic<int> credit_request_count = 0;
   TestCluster cluster;

@@ -153,6 +153,19 @@ TEST_F(RawBatchTest, InvalidRequestsLeaveTheFeedUnchanged) {
   expect_log_contents(0);
 }
 
+TEST_F(RawBatchTest, FirstFrameOfAnAddedFeedIsNotEarlierThanItsStartTime) {
+  feed_start_time = get_unix_micros() + 3'600'000'000;  // The leader's clock is an hour behind.
+  TestNode& node = cluster.get_node(0);
+  ASSERT_OK(node.run_blocking(node.view.add_feed(1)));
+  ASSERT_TRUE(wait_until([&] {
+    return await_outcome(make_pipeline(0)->submit_batch(1, 0, make_batch({0, 10})))
+        .ends_with(" 10");
+  }));
+  Result<LogTail> tail;
+  ASSERT_TRUE(wait_until([&] { return (tail = read_tail(1)).ok(); }));
+  EXPECT_GE(tail->time, feed_start_time);
+}
+
 TEST_F(RawBatchTest, MissingCreditIsReportedAsOverload) {
   has_credit = false;
   EXPECT_EQ(await_outcome(make_pipeline(0)->submit_batch(0, 0, make_batch({0, 5}))), "overloaded");

@@ -53,6 +53,21 @@ TEST_F(PublisherStateTest, EvaluationsThatNeverEndNeitherDelayFrontiersNorStopLa
   EXPECT_LE(observations.record_count, observations.round_count);
 }
 
+TEST_F(PublisherStateTest, EvaluationsThatNeverEndDoNotDelayTheOpenFrontierOfSlowFeeds) {
+  for (FeedId feed = 0; feed < 3; ++feed) {
+    simulation_.set_rate(feed, 100);
+  }
+  simulation_.run_for(1s);
+  const std::uint64_t merged_end = get_frontier().get_merged_end();
+  simulation_.conditions.evaluation_delay = 10h;
+  const auto observations = simulation_.run_for(60s);
+  EXPECT_EQ(observations.stale_count, 0u);
+  // No window seals, so only the open frontier has rounds: two per publication limit.
+  ASSERT_EQ(get_frontier().get_merged_end(), merged_end);
+  EXPECT_NEAR(observations.round_count, 2 * (60s / PublisherConfig().open_lag.publication), 2);
+  EXPECT_LE(observations.record_count, observations.round_count);
+}
+
 TEST_F(PublisherStateTest, IdleFeedsBecomeSilentAndThenNothingIsWritten) {
   EXPECT_FALSE(get_frontier().feeds[0].is_silent);
   for (FeedId feed = 0; feed < 3; ++feed) {

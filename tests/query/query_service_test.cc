@@ -247,6 +247,14 @@ TEST(QueryServiceTest, FeedsThatAreAddedLaterNeitherJoinNorExpireASealedRange) {
   EXPECT_EQ(cluster.get_answer("history?level=17&feeds=0&from=" + from + "&to=" + to)
                 .at_pointer("/points/0/error"),
             "expired");
+
+  // The step that begins at an expired frontier is split, so that its end has a sample.
+  const json::array points =
+      cluster.get_answer("history?level=17&feeds=0&step=1h&from=" + from).at("points").as_array();
+  ASSERT_EQ(points.size(), 2U);
+  EXPECT_EQ(points[0].at("error"), "expired");
+  EXPECT_EQ(points[0].at_pointer("/step/to"), points[1].at_pointer("/step/from"));
+  EXPECT_NE(points[1].at_pointer("/step/from"), points[1].at_pointer("/step/to"));
 }
 
 // Restarts the only node without its segments of `log` from before `end_epoch`.
@@ -260,6 +268,20 @@ void restart_without_segments(QueryCluster& cluster, LogId log, Epoch end_epoch)
     }
   }
   cluster.nodes.start_node(0);
+}
+
+TEST(QueryServiceTest, UnreachableRetiredFeedBlocksOnlyTheRangesOfItsFrames) {
+  QueryCluster cluster({.node_count = 1, .feed_count = 2});
+  const std::string early_time = format_current_time();
+  cluster.append_packets(1, 5);
+  cluster.retire_feed(1);
+  const std::string late_time = format_current_time();
+  restart_without_segments(cluster, 1, UINT64_MAX);
+  cluster.append_packets(0, 5);
+  const Result<std::string> body = cluster.retry_request("query?from=" + late_time);
+  ASSERT_OK(body);
+  EXPECT_EQ(format_range_feeds(json::parse(*body)), "open 0");
+  EXPECT_EQ(cluster.send_request("query?from=" + early_time).error().code, ErrorCode::kUnavailable);
 }
 
 TEST(QueryServiceTest, UndecidedFeedChangeBlocksNoOtherFeed) {
@@ -367,6 +389,38 @@ TEST(QueryServiceTest, BelowTheRetentionFloorOnlyStoredSummariesAreAnswered) {
   EXPECT_EQ(cluster.get_windows("query?level=23&index=0"), "expired");
   EXPECT_EQ(cluster.get_windows("query?level=24&index=2&top=101"), "expired");
   EXPECT_EQ(cluster.get_windows("query?level=24&index=2&metrics=all"), "expired");
+}
+
+TEST(QueryServiceTest, StoredSummaryIsAnsweredAlthoughAJoinedRequestFails) {
+  QueryCluster cluster({.node_count = 1, .feed_count = 2}, {.cache_fraction = 0});
+  constexpr std::uint64_t kStoredWindow = get_window_size(kMinStoredLevel);
+  cluster.append_packets(1, kStoredWindow);
+  cluster.append_packets(0, 2 * kStoredWindow);
+  // Without a cache, only a stored summary needs no evaluation.
+  std::string past_target;
+  ASSERT_TRUE(wait_until([&] {
+    const int call_count = cluster.evaluator.call_count;
+    past_target = "query?level=24&at=" + format_current_time();
+    return cluster.get_windows(past_target) == "0:1 1:0" &&
+           cluster.evaluator.call_count == call_count;
+  }));
+  cluster.append_packets(0, kStoredWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=24", "0:2 1:0"));
+
+  // The indexes select the same cut, but give no hint of its stored summary.
+  cluster.evaluator.is_paused = true;
+  cluster.evaluator.is_failing = true;
+  const auto start_request = [&](const std::string& target) {
+    auto body =
+        std::async(std::launch::async, [&, target] { return cluster.send_request(target); });
+    std::this_thread::sleep_for(200ms);
+    return body;
+  };
+  auto indexed_body = start_request("query?level=24&index=1,0&feeds=0,1");
+  auto past_body = start_request(past_target);
+  cluster.evaluator.is_paused = false;
+  EXPECT_OK(past_body.get());
+  indexed_body.wait();
 }
 
 TEST(QueryServiceTest, NodesCacheStoredSummariesBeforeAnyQueryForThem) {
