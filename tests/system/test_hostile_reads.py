@@ -130,8 +130,9 @@ def make_long_poll(api):
     return f"/v1/follow?level=17&wait=30s&cursor={cursor}"
 
 
-def test_disconnect_cancels_a_request_before_any_response(cluster, clients):
-    clients.pipeline_without_reading(make_long_poll(cluster.api), 1, 1)
+@pytest.mark.parametrize("request_count", [1, 16, 200])  # The server pauses its input at 16.
+def test_disconnect_cancels_a_request_before_any_response(cluster, clients, request_count):
+    clients.pipeline_without_reading(make_long_poll(cluster.api), 1, request_count)
     initial_metrics = cluster.api.request("GET", "/metrics").body
     clients.close()
 
@@ -164,3 +165,11 @@ def test_half_closed_client_still_gets_a_costly_answer(cluster, clients):
         connection.sendall(clients.encode_request(target))
         connection.shutdown(socket.SHUT_WR)
         assert connection.makefile("rb").read().startswith(b"HTTP/1.1 200 OK\r\n")
+
+
+def test_half_closed_client_gets_every_pipelined_answer(cluster, clients):
+    with clients.open_socket() as connection:
+        target = make_long_poll(cluster.api).replace("wait=30s", "wait=500ms")
+        connection.sendall(clients.encode_request(target) * 20)
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.makefile("rb").read().count(b"HTTP/1.1 200 OK\r\n") == 20

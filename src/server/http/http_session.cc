@@ -1,5 +1,6 @@
 #include "server/http/http_session.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -21,6 +22,7 @@ constexpr std::size_t kMaxPipelinedReads = 16;
 constexpr std::size_t kMaxPipelinedBytes = std::size_t{64} << 20;
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr Duration kLingerTimeout = 5s;
+constexpr Duration kDisconnectPollInterval = 50ms;
 
 std::string get_peer_address(Stream& stream) {
   boost::system::error_code ignored;
@@ -107,7 +109,7 @@ class HttpSession {
     advance_input_state(InputState::kDiscarding);
     // Closing a socket with unread input resets it, which can destroy the response in transit.
     if (co_await reader_.discard_input() && !exchanges_.empty()) {
-      advance_input_state(InputState::kEnded);
+      record_end_of_input();
       co_await stream_.get_socket().async_wait(asio::socket_base::wait_error,
                                                asio::as_tuple(asio::use_awaitable));
     }
@@ -117,10 +119,16 @@ class HttpSession {
   }
 
  private:
-  enum class InputState : std::uint8_t { kReading, kDiscarding, kEnded, kClosed };
+  enum class InputState : std::uint8_t { kReading, kDiscarding, kClosed };
 
   void advance_input_state(InputState state) {
     input_state_ = state;
+    changed_->notify_all();
+  }
+
+  // The writer then sends a probe, which tells a disconnect from a half-close.
+  void record_end_of_input() {
+    has_input_ended_ = true;
     changed_->notify_all();
   }
 
@@ -129,7 +137,7 @@ class HttpSession {
       if (exchanges_.size() >= kMaxPipelinedRequests || read_count_ >= kMaxPipelinedReads ||
           request_bytes_ >= kMaxPipelinedBytes ||
           (!exchanges_.empty() && *resources_.exchange_bytes >= resources_.max_exchange_bytes)) {
-        co_await changed_->wait();
+        co_await wait_without_reading();
         continue;
       }
       HttpRequestParser parser;
@@ -154,6 +162,24 @@ class HttpSession {
       framing.keep_alive &= framing.allows_chunks;
       keep_alive = framing.keep_alive;
       add_exchange(exchange);
+    }
+  }
+
+  // The end of the input can follow unread requests, so only POLLRDHUP shows a disconnect.
+  Task<> wait_without_reading() {
+    if (read_count_ == 0) {
+      co_await changed_->wait();
+      co_return;
+    }
+    if (co_await changed_->wait_for(kDisconnectPollInterval)) {
+      co_return;
+    }
+    pollfd descriptor{.fd = stream_.get_socket().native_handle(), .events = POLLRDHUP};
+    ::poll(&descriptor, 1, 0);
+    if ((descriptor.revents & (POLLERR | POLLHUP)) != 0) {
+      cancel_reads();
+    } else if ((descriptor.revents & POLLRDHUP) != 0) {
+      record_end_of_input();
     }
   }
 
@@ -277,7 +303,7 @@ class HttpSession {
     connection_.idle_time =
         exchange->read_context ? Clock::now() + kHttpIdleTimeout : TimePoint::max();
     while (!exchange->response) {
-      if (input_state_ == InputState::kEnded && read_count_ > 0 && !writer_.has_written_probe()) {
+      if (has_input_ended_ && read_count_ > 0 && !writer_.has_written_probe()) {
         co_await writer_.write_probe();
       } else {
         co_await changed_->wait();
@@ -316,6 +342,7 @@ class HttpSession {
   std::size_t request_bytes_ = 0;  // Of exchanges_.
   std::size_t read_count_ = 0;
   InputState input_state_ = InputState::kReading;
+  bool has_input_ended_ = false;
   bool is_writing_ = true;
   bool is_closing_ = false;  // exchanges_ gets no further entries.
 };
