@@ -5,4 +5,4 @@
 - **Cause:** the spool cursor covered every run before its oldest entry, even if it had never evicted one.
 - **Fix:** it covers such a run only if it has all four entries, or an entry of spool version 1, which recorded only the last run.
 - **Test:** `test_restored_spool_is_delivered_after_a_later_run`.
-- **Cost:** none in format. After four later runs the frames are still taken as committed, which is a known issue.
+- **Cost:** none in format. A [cursor per run](bug-cloned-spool-discarded.md) has replaced this rule.

@@ -155,6 +155,7 @@ struct CollectCommand {
     FeedWriterConfig config{
         .feed = feed, .max_buffered_headers = UINT64_MAX, .spool_directory = spool_directory};
     config.feed_name = is_feed_name(feed_text) ? feed_text : "";
+    config.replays_spool = replays;
     config.resolve_feed_name = [client = make_lookup_client()](const std::string& name) {
       return resolve_feed(client, name);
     };

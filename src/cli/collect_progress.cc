@@ -28,6 +28,8 @@ std::vector<std::string> describe_problems(const CollectionStatus& status) {
         " of the feed",
         status.writer.unrecovered_header_count));
   }
+  problems.insert(problems.end(), status.writer.spool_warnings.begin(),
+                  status.writer.spool_warnings.end());
   if (status.writer.spool_error) {
     problems.push_back("cannot spool: " + status.writer.spool_error->message);
   }

@@ -76,9 +76,9 @@ const std::string& CollectorChannel::select_lookup_address() {
              : node_addresses_[(index + 1) % node_addresses_.size()];
 }
 
-void CollectorChannel::update_node_addresses(const wire::FindFeedLeaderResponse& response) {
+void CollectorChannel::update_node_addresses() {
   node_addresses_ = configured_addresses_;
-  for (const std::string& address : response.node_addresses()) {
+  for (const std::string& address : address_cache_->get_addresses()) {
     if (std::ranges::find(configured_addresses_, address) == configured_addresses_.end()) {
       node_addresses_.push_back(address);
     }
@@ -151,7 +151,9 @@ Task<Status> CollectorChannel::query_next_node() {
   if (response.message.has_layout()) {
     TRAFMAT_CO_ASSIGN(PartLayoutPtr layout, PartLayout::parse(response.message.layout()));
     abandon_excluded_nodes(*std::exchange(layout_, std::move(layout)));
-    update_node_addresses(response.message);
+    const auto& addresses = response.message.node_addresses();
+    address_cache_->set_addresses({addresses.begin(), addresses.end()});
+    update_node_addresses();
   }
   placement_time_ = Clock::now();
   if (response.message.rpc_address() != leader_address_) {

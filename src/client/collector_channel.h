@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,17 +14,38 @@
 
 namespace trafmat {
 
+// The RPC addresses of the newest placement that any channel of a process has seen. Thread-safe.
+class NodeAddressCache {
+ public:
+  [[nodiscard]] std::vector<std::string> get_addresses() const {
+    const std::lock_guard lock(mutex_);
+    return addresses_;
+  }
+  void set_addresses(std::vector<std::string> addresses) {
+    const std::lock_guard lock(mutex_);
+    addresses_ = std::move(addresses);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<std::string> addresses_;
+};
+
 // Reaches a feed's leader from outside the cluster, by asking the nodes in turn where it is. While
 // only other nodes are reachable, one of them forwards the calls.
 class CollectorChannel final : public LeaderChannel {
  public:
   // `node_addresses` must not be empty.
-  CollectorChannel(RpcClient& client, std::vector<std::string> node_addresses, FeedId feed)
+  CollectorChannel(
+      RpcClient& client, std::vector<std::string> node_addresses, FeedId feed,
+      std::shared_ptr<NodeAddressCache> address_cache = std::make_shared<NodeAddressCache>())
       : client_(client),
         configured_addresses_(std::move(node_addresses)),
-        node_addresses_(configured_addresses_),
+        address_cache_(std::move(address_cache)),
         feed_(feed),
-        node_index_(feed) {}
+        node_index_(feed) {
+    update_node_addresses();
+  }
 
   [[nodiscard]] PartLayoutPtr get_part_layout() const override { return layout_; }
   Task<Result<RpcPayload>> send_to_node(const PartNode& node, const Call& call) override;
@@ -39,14 +62,15 @@ class CollectorChannel final : public LeaderChannel {
   // elsewhere at once, instead of filling a slow link for seconds.
   void abandon_excluded_nodes(const PartLayout& previous);
   Task<Status> query_next_node();
-  void update_node_addresses(const wire::FindFeedLeaderResponse& response);
+  void update_node_addresses();
   // Applies the results of the last probes of the leader and the relay, and starts the next ones.
   void update_relay();
   [[nodiscard]] Probe start_probe(const std::string& address);
 
   RpcClient& client_;
   std::vector<std::string> configured_addresses_;
-  std::vector<std::string> node_addresses_;  // Those, and the other nodes of the cluster.
+  std::shared_ptr<NodeAddressCache> address_cache_;
+  std::vector<std::string> node_addresses_;  // The union of both.
   FeedId feed_;
   std::size_t node_index_;  // The first of the nodes that lookups rotate among.
   std::size_t lookup_count_ = 0;

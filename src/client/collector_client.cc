@@ -31,7 +31,7 @@ class RpcCollectorClient final : public CollectorClient {
       if (node_addresses_.empty()) {
         return make_error(ErrorCode::kUnavailable, "the cluster lists no node");
       }
-      return std::make_unique<CollectorChannel>(client, node_addresses_, feed);
+      return std::make_unique<CollectorChannel>(client, node_addresses_, feed, address_cache_);
     };
     return start_session_writer({context_, spool_thread_, lookup_thread_, builder_.get()},
                                 create_channel, std::move(config));
@@ -42,13 +42,17 @@ class RpcCollectorClient final : public CollectorClient {
     const std::lock_guard lock(mutex_);
     return clients_by_token_
         .try_emplace(token, context_.runtime,
-                     RpcClientConfig{.tls = tls_, .token = token, .token_path = token_path})
+                     RpcClientConfig{.tls = tls_,
+                                     .token = token,
+                                     .token_path = token_path,
+                                     .extends_bulk_timeouts = true})
         .first->second;
   }
 
   ServiceContext& context_;
   AddressSource get_addresses_;
   std::vector<std::string> node_addresses_;  // Confined to lookup_thread_.
+  std::shared_ptr<NodeAddressCache> address_cache_ = std::make_shared<NodeAddressCache>();
   TlsContext tls_;
   std::unique_ptr<FrameBuilder> builder_;  // Null without a key.
   std::mutex mutex_;

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -47,6 +48,8 @@ struct FeedWriterConfig {
   // of earlier writers are sent first. Requires the key, and excludes input_aliases.
   std::filesystem::path spool_directory;
   std::uint64_t max_spool_bytes = UINT64_MAX;
+  // Whether to send spooled frames even if retention has deleted the proof that they are new.
+  bool replays_spool = false;
   Duration spool_delay = std::chrono::milliseconds(500);
   // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
   // number suffices after half of max_batch_delay, or a quarter if no frame is outstanding.
@@ -87,6 +90,8 @@ struct FeedWriterStatus {
   // see frame_relocation.h.
   std::uint64_t recovered_header_count = 0;
   std::uint64_t unrecovered_header_count = 0;
+  // Why frames of earlier writers stay in the spool without being sent.
+  std::set<std::string> spool_warnings;
   bool is_spool_pending = false;     // Whether the spool has writes left that can succeed.
   std::optional<Error> spool_error;  // Set while the spool is full or cannot be written.
   std::uint64_t acknowledged_frame_bytes = 0;

@@ -1,6 +1,6 @@
 #include "client/frame_sender.h"
 
-#include <optional>
+#include <algorithm>
 
 #include "ingest/methods.h"
 
@@ -8,9 +8,6 @@ namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxInFlightFrameCount = 48;
-// After a failure the oldest frame is resent alone, and then this many at once, so that none queues
-// behind many later ones.
-constexpr std::uint64_t kMaxRetriedFrameCount = 8;
 // One TCP connection between virtual machines can be slower than a feed of scan traffic.
 constexpr std::uint32_t kConnectionsPerFeed = 4;
 
@@ -30,14 +27,14 @@ Status check_decision(const wire::BatchDecision& decision, std::size_t batch_cou
 Task<Result<std::size_t>> FrameSender::send_group(EncodedGroup group,
                                                   LeaderChannel::RetryPredicate should_retry) {
   const std::size_t byte_count = RpcPayload{.attachments = group.attachments}.get_byte_count();
-  while (!can_send(group.index, byte_count)) {
+  while (group.index != sent_count_ || !is_in_window(group.index, sent_bytes_ + byte_count)) {
     co_await progressed_.wait();
   }
   ++sent_count_;
-  in_flight_bytes_ += byte_count;
+  sent_bytes_ += byte_count;
   progressed_.notify_all();
 
-  const Status status = co_await append_group(group, should_retry);
+  const Status status = co_await append_group(group, sent_bytes_, should_retry);
   while (group.index != completed_count_) {
     co_await progressed_.wait();
   }
@@ -48,54 +45,59 @@ Task<Result<std::size_t>> FrameSender::send_group(EncodedGroup group,
     prototype_.set_committed_sequence(group.sequence_end);
   }
   ++completed_count_;
-  in_flight_bytes_ -= byte_count;
+  completed_bytes_ += byte_count;
   progressed_.notify_all();
   TRAFMAT_CO_TRY(status_);
   co_return byte_count;
 }
 
-Task<Status> FrameSender::append_group(EncodedGroup& group,
+Task<Status> FrameSender::append_group(EncodedGroup& group, std::uint64_t byte_end,
                                        const LeaderChannel::RetryPredicate& should_retry) {
   TRAFMAT_CO_TRY(status_);
+  const std::size_t byte_count = RpcPayload{.attachments = group.attachments}.get_byte_count();
   OutgoingFrame frame{prototype_, std::move(group.attachments), kLeaderCallTimeout,
                       (prototype_.feed() * kConnectionsPerFeed) +
                           static_cast<std::uint32_t>(group.index % kConnectionsPerFeed)};
   wire::AppendFrameRequest& request = frame.request;
   request.set_follows_own_frame(group.index > 0);
+  request.mutable_input()->mutable_aliases()->Assign(group.input_aliases.begin(),
+                                                     group.input_aliases.end());
   request.mutable_input()->set_cursor(group.input_cursor);
   *request.mutable_annotations() = group.annotations;
   if (group.is_raw) {
     request.mutable_raw_position()->set_sequence(group.begin.sequence);
     request.mutable_raw_position()->set_valid_offset(group.begin.valid_offset);
   }
-  std::optional<std::uint64_t> awaited_index;  // Of the oldest frame when this one failed.
+  bool awaits_window = false;
   const auto should_retry_group = [&](const Error& error) {
-    if (!awaited_index && group.index != completed_count_) {
-      awaited_index = completed_count_;
-      return false;
-    }
-    return status_.ok() && (group.index != completed_count_ || should_retry(error));
+    window_bytes_ = 0;
+    awaits_window = group.index != completed_count_;
+    return !awaits_window && status_.ok() && should_retry(error);
   };
-  auto response = co_await appender_.append_frame(frame, should_retry_group);
-  if (awaited_index) {
-    while (completed_count_ == awaited_index ||
-           group.index >= completed_count_ + kMaxRetriedFrameCount) {
+  while (true) {
+    const TimePoint send_time = Clock::now();
+    const auto response = co_await appender_.append_frame(frame, should_retry_group);
+    if (response.ok()) {
+      if (Clock::now() - send_time < kFrameAdmissionTimeout) {
+        window_bytes_ =
+            std::min(max_window_bytes_, std::max(window_bytes_, byte_count) + byte_count);
+      }
+      co_return check_decision(response->message, group.batch_count);
+    }
+    if (!std::exchange(awaits_window, false)) {
+      co_return response.error();
+    }
+    while (!is_in_window(group.index, byte_end)) {
       co_await progressed_.wait();
     }
     TRAFMAT_CO_TRY(status_);
     request.set_committed_sequence(prototype_.committed_sequence());
-    response = co_await appender_.append_frame(frame, should_retry_group);
   }
-  if (!response.ok()) {
-    co_return response.error();
-  }
-  co_return check_decision(response->message, group.batch_count);
 }
 
-bool FrameSender::can_send(std::uint64_t index, std::size_t byte_count) const {
-  return index == completed_count_ ||
-         (index == sent_count_ && index < completed_count_ + kMaxInFlightFrameCount &&
-          in_flight_bytes_ + byte_count <= window_bytes_);
+bool FrameSender::is_in_window(std::uint64_t index, std::uint64_t byte_end) const {
+  return index == completed_count_ || (index < completed_count_ + kMaxInFlightFrameCount &&
+                                       byte_end - completed_bytes_ <= window_bytes_);
 }
 
 }  // namespace trafmat

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <iterator>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -26,6 +27,7 @@ constexpr std::uint64_t kMaxStartedGroupCount = 64;
 constexpr Duration kSpoolRetryInterval = std::chrono::seconds(1);
 constexpr Duration kMaxLookupRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kEncodingPollInterval = std::chrono::milliseconds(5);
+constexpr Duration kIdleLookupInterval = std::chrono::seconds(1);
 // The group that is being written, and two that wait.
 constexpr std::ptrdiff_t kMinSpoolBacklogCount = 3;
 
@@ -60,6 +62,20 @@ void build_frame(const FrameBuilder& builder, const PartLayoutPtr& layout, Heade
     ++group.batch_count;
   }
   group.attachments = encode_frame(std::move(assembler), layout);
+}
+
+// An acknowledgement shows that the placement has changed. Without any, the writer must ask, or all
+// nodes that it knows can be replaced unnoticed.
+Task<> refresh_nodes_while_idle(std::shared_ptr<WriterState> state,
+                                std::shared_ptr<FrameSender> sender) {
+  const auto is_ready = [] { return false; };
+  while ((co_await state->wait_until(is_ready, Clock::now() + kIdleLookupInterval)).ok()) {
+    if (state->access_fields([](const Fields& fields) {
+          return Clock::now() >= fields.progress_time + kIdleLookupInterval;
+        })) {
+      static_cast<void>(co_await sender->get_channel().refresh_leader());
+    }
+  }
 }
 
 }  // namespace
@@ -119,6 +135,7 @@ Task<> GroupQueue::deliver_groups(ChannelFactory create_channel) {
   }
   Status status = co_await open_session(std::move(create_channel));
   if (status) {
+    spawn_task(co_await asio::this_coro::executor, refresh_nodes_while_idle(state_, sender_));
     status = co_await start_groups();
   }
   state_->record_failure(status.error());
@@ -140,11 +157,11 @@ Task<std::invoke_result_t<Function&>> GroupQueue::retry_lookup(Function lookup) 
 
 Task<Status> GroupQueue::resolve_feed() {
   const FeedWriterConfig& config = state_->get_config();
-  std::map<std::string, FeedId> feeds_by_name;
+  std::map<std::string, Result<FeedId>> feeds_by_name;
   if (!feed_) {
     TRAFMAT_CO_ASSIGN(
         feed_, co_await retry_lookup([&] { return config.resolve_feed_name(config.feed_name); }));
-    feeds_by_name[config.feed_name] = *feed_;
+    feeds_by_name.emplace(config.feed_name, *feed_);
   }
   std::vector<Descriptor> recovered;
   for (std::uint64_t key = 0; key < recovered_count_; ++key) {
@@ -153,18 +170,25 @@ Task<Status> GroupQueue::resolve_feed() {
       if (!feeds_by_name.contains(name)) {
         const Result<FeedId> feed =
             co_await retry_lookup([&] { return config.resolve_feed_name(name); });
-        if (!feed) {
-          co_return make_error(feed.error().code,
-                               "the spool directory {} has frames of the feed \"{}\": {}; give "
-                               "a feed that name to deliver them, or use another directory",
-                               config.spool_directory.string(), name, feed.error().message);
+        if (!feed && is_retryable(feed.error().code)) {
+          co_return feed.error();
         }
-        feeds_by_name[name] = *feed;
+        feeds_by_name.emplace(name, feed);
       }
-      group.descriptor.set_feed(feeds_by_name.at(name));
+      const Result<FeedId>& feed = feeds_by_name.at(name);
+      if (!feed) {
+        group.is_retained = true;
+        state_->access_fields([&](Fields& fields) {
+          fields.spool_warnings.insert(fmt::format(
+              "the frames of the feed \"{}\" stay in {}: {}; give a feed that name to deliver them",
+              name, config.spool_directory.string(), feed.error().message));
+        });
+        continue;
+      }
+      group.descriptor.set_feed(*feed);
       group.descriptor.clear_feed_name();
     }
-    group.is_foreign = spool_->is_foreign(group.descriptor, *feed_);
+    group.is_retained = spool_->is_foreign(group.descriptor, *feed_);
     recovered.push_back(group.descriptor);
   }
   co_return spool_ ? spool_->check_groups(recovered, *feed_) : Status{};
@@ -175,8 +199,10 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   TRAFMAT_CO_TRY(co_await resolve_feed());
   TRAFMAT_CO_ASSIGN(std::unique_ptr<LeaderChannel> channel,
                     co_await retry_lookup([&] { return create_channel(*feed_); }));
-  const std::vector<std::uint64_t> aliases =
-      spool_ ? std::vector{spool_->get_id()} : config.input_aliases;
+  std::set<std::uint64_t> aliases(config.input_aliases.begin(), config.input_aliases.end());
+  for (std::uint64_t key = 0; key < recovered_count_; ++key) {
+    aliases.insert(get_run_alias(spool_->get_id(), groups_.at(key)->descriptor.run()));
+  }
   wire::OpenSessionRequest request;
   request.set_feed(*feed_);
   request.mutable_input_aliases()->Assign(aliases.begin(), aliases.end());
@@ -200,8 +226,7 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   prototype.set_feed(*feed_);
   prototype.set_committed_sequence(session.next_sequence());
   *prototype.mutable_session() = session.session();
-  prototype.mutable_input()->mutable_aliases()->Assign(aliases.begin(), aliases.end());
-  sender_ = std::make_unique<FrameSender>(resources_.context, std::move(channel),
+  sender_ = std::make_shared<FrameSender>(resources_.context, std::move(channel),
                                           std::move(prototype), session.window_bytes());
   read_ahead_bytes_ = std::max(kMinReadAheadBytes, 2 * session.window_bytes());
   position_ = {session.next_sequence(), session.next_valid_offset()};
@@ -226,25 +251,55 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   co_return Status{};
 }
 
-FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionResponse& session) {
-  if (spool_ && !session.input_cursors().empty()) {
-    spool_cursor_ = SpoolCursor(session.input_cursors(0));
+void GroupQueue::retain_unverifiable_groups(const SpoolCursor& cursor,
+                                            UnixMicros omitted_inputs_time) {
+  for (std::uint64_t key = 0; key < recovered_count_; ++key) {
+    QueuedGroup& group = *groups_.at(key);
+    // A run's number is the time of its start.
+    if (!group.is_retained && group.descriptor.form() != Descriptor::UNREADABLE &&
+        std::cmp_less_equal(group.descriptor.run(), omitted_inputs_time) &&
+        !cursor.has_run(group.descriptor.run()) && !cursor.covers_group(group.descriptor)) {
+      group.is_retained = true;
+      state_->access_fields([&](Fields& fields) {
+        fields.spool_warnings.insert(fmt::format(
+            "{}/{:016x}-*.group are not sent, because retention has deleted the records that show "
+            "whether the feed has them; --replay sends them",
+            state_->get_config().spool_directory.string(), group.descriptor.run()));
+      });
+    }
   }
-  SpoolCursor cursor = spool_cursor_;
+}
+
+FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionResponse& session) {
+  if (!spool_) {
+    return position_;
+  }
+  SpoolCursor committed;
+  for (const std::string& input_cursor : session.input_cursors()) {
+    committed.add_input_cursor(input_cursor);
+  }
+  if (!state_->get_config().replays_spool) {
+    retain_unverifiable_groups(committed, session.omitted_inputs_time());
+  }
+  SpoolCursor cursor = committed;
   FeedPosition position = position_;
-  QueuedGroup* last_lost_group = nullptr;
   for (std::uint64_t key = 0; key < recovered_count_; ++key) {
     QueuedGroup& group = *groups_.at(key);
     Descriptor& descriptor = group.descriptor;
     const std::uint64_t stored_count = descriptor.header_count();
-    group.is_committed = !group.is_foreign && spool_cursor_.covers_group(descriptor);
-    const bool is_pending = !group.is_foreign && !group.is_committed;
+    const auto has_same_run = [&](std::uint64_t other_key) {
+      return other_key < recovered_count_ &&
+             groups_.at(other_key)->descriptor.run() == descriptor.run();
+    };
+    // The cursor of this group would cover a retained predecessor.
+    group.is_retained |= key > 0 && has_same_run(key - 1) && groups_.at(key - 1)->is_retained;
+    group.is_committed = !group.is_retained && committed.covers_group(descriptor);
+    const bool is_pending = !group.is_retained && !group.is_committed;
     group.is_lost = is_pending && descriptor.form() == Descriptor::UNREADABLE;
     const bool is_sent = is_pending && !group.is_lost;
     if (is_pending) {
       group.follows_missing_group = is_sent && !cursor.precedes_group(descriptor);
       cursor.advance_past(descriptor);
-      last_lost_group = group.is_lost ? &group : nullptr;
     }
     if (is_sent && descriptor.form() == Descriptor::FRAME &&
         FeedPosition{descriptor.position().sequence(), descriptor.position().valid_offset()} !=
@@ -260,10 +315,11 @@ FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionRespon
       fields.recovered_header_count += sent_count;
       fields.unrecovered_header_count += is_pending ? stored_count - sent_count : 0;
     });
-  }
-  if (last_lost_group != nullptr) {
-    replace_with_loss_marker(*last_lost_group);
-    position = advance_position(position, last_lost_group->descriptor);
+    // Only a cursor of its own run can record that the loss was stated.
+    if (group.is_lost && (!has_same_run(key + 1) || groups_.at(key + 1)->is_retained)) {
+      replace_with_loss_marker(group);
+      position = advance_position(position, descriptor);
+    }
   }
   return position;
 }
@@ -293,7 +349,7 @@ Task<Status> GroupQueue::start_groups() {
     }));
     const GroupPtr group = groups_.at(key);
     const Descriptor& descriptor = group->descriptor;
-    if (group->is_committed || group->is_foreign) {
+    if (group->is_committed || group->is_retained) {
       if (group->is_committed) {
         spool_->remove_group(descriptor);
       }
@@ -306,9 +362,6 @@ Task<Status> GroupQueue::start_groups() {
         group->follows_missing_group) {
       ++skipped_loss_.unknown_loss_count;
     }
-    if (spool_) {
-      spool_cursor_.advance_past(descriptor);
-    }
     if (group->is_lost) {
       // Its file stays until the next group has committed the loss.
       skipped_loss_ += compute_group_loss(descriptor);
@@ -320,8 +373,13 @@ Task<Status> GroupQueue::start_groups() {
                          .batch_count = descriptor.batch_count(),
                          .is_raw = descriptor.form() == Descriptor::RAW,
                          .attachments = group->attachments,
-                         .input_cursor = spool_ ? spool_cursor_.serialize() : group->input_cursor,
+                         .input_aliases = state_->get_config().input_aliases,
+                         .input_cursor = group->input_cursor,
                          .annotations = take_annotations(descriptor)};
+    if (spool_) {
+      encoded.input_aliases = {get_run_alias(spool_->get_id(), descriptor.run())};
+      encoded.input_cursor = format_spool_cursor(descriptor);
+    }
     in_flight_bytes_ += group->get_byte_count();
     spawn_task(executor, [self = shared_from_this(), key, encoded = std::move(encoded)]() mutable {
       return self->send_group(key, std::move(encoded));

@@ -31,10 +31,10 @@ struct QueuedGroup {
   std::string input_cursor;
   TimePoint close_time;
   bool is_spooled = false;
-  // Of a recovered group that must not be sent: it is committed already, belongs to another feed or
-  // key, or counts as lost.
+  // Of a recovered group that must not be sent: it is committed already, stays in the spool, or
+  // counts as lost.
   bool is_committed = false;
-  bool is_foreign = false;
+  bool is_retained = false;
   bool is_lost = false;
   bool follows_missing_group = false;
   // Set if the feed does not end where the recovered frame begins. `descriptor` describes the
@@ -81,9 +81,11 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // Runs the blocking `lookup` until it succeeds or the writer stops retrying.
   template <typename Function>
   Task<std::invoke_result_t<Function&>> retry_lookup(Function lookup);
-  // Sets feed_, and marks the recovered groups of other feeds.
+  // Sets feed_, and retains the recovered groups of other or unknown feeds.
   Task<Status> resolve_feed();
   Task<Status> open_session(ChannelFactory create_channel);
+  // Retains the recovered groups that may have been committed in records that have expired.
+  void retain_unverifiable_groups(const SpoolCursor& cursor, UnixMicros omitted_inputs_time);
   // Decides which recovered groups are sent, and returns the feed's position after those.
   FeedPosition classify_recovered_groups(const wire::OpenSessionResponse& session);
   // Turns the lost `group` into one header that carries its loss.
@@ -103,9 +105,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   WriterResources resources_;
   std::shared_ptr<WriterState> state_;
   std::unique_ptr<Spool> spool_;
-  std::unique_ptr<FrameSender> sender_;
+  std::shared_ptr<FrameSender> sender_;
   std::optional<FeedId> feed_;                 // Unset until its name is resolved.
-  SpoolCursor spool_cursor_;                   // After the groups that were given to the sender.
   std::optional<std::uint64_t> spooling_key_;  // Of the group that is being written.
 
   // A group's key is its index, after those of the recovered groups.

@@ -81,6 +81,8 @@ CollectionStatus InputCollector::get_status() const {
     status.writer.first_sequence =
         earlier.is_open ? earlier.first_sequence : status.writer.first_sequence;
     status.writer.acknowledged_header_count += earlier.acknowledged_header_count;
+    status.writer.spool_warnings.insert(earlier.spool_warnings.begin(),
+                                        earlier.spool_warnings.end());
     status.writer.recovered_header_count += earlier.recovered_header_count;
     status.writer.unrecovered_header_count += earlier.unrecovered_header_count;
   }

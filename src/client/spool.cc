@@ -13,6 +13,7 @@
 #include <ranges>
 #include <string>
 
+#include "client/spool_cursor.h"
 #include "common/clock.h"
 #include "common/random_id.h"
 
@@ -25,6 +26,7 @@ constexpr std::string_view kGroupExtension = ".group";
 constexpr std::string_view kMarkerExtension = ".running";
 constexpr std::uint64_t kMarkerIndex = UINT64_MAX;
 constexpr std::size_t kNumberDigitCount = 16;
+constexpr std::uint64_t kMaxRunIncrement = std::uint64_t{1} << 24;
 
 // The start of a group's file. The descriptor and the attachments follow.
 struct GroupFileHeader {
@@ -124,7 +126,7 @@ Status Spool::begin_run() {
                       state_.version(), kSpoolVersion);
   }
   std::uint64_t id = state_.id();
-  std::uint64_t last_run = state_.run_count();
+  std::uint64_t last_run = std::max(state_.run_count(), kMaxVersion1Run);
   for (wire::GroupDescriptor& group : recovered_groups_) {
     last_run = std::max(last_run, group.run());
     if (group.spool_id() != 0) {
@@ -142,8 +144,10 @@ Status Spool::begin_run() {
   }
   state_.set_version(kSpoolVersion);
   state_.set_id(id != 0 ? id : generate_random_id());
-  // With the time, a directory that was restored from a copy does not repeat a run.
-  state_.set_run_count(std::max(last_run + 1, static_cast<std::uint64_t>(get_unix_micros())));
+  // Two copies of a directory must not begin the same run, even after the clock was set back.
+  const auto now = static_cast<std::uint64_t>(get_unix_micros());
+  state_.set_run_count(now > last_run ? now
+                                      : last_run + 1 + (generate_random_id() % kMaxRunIncrement));
   // Each group repeats the id and the run, so a failure loses nothing.
   static_cast<void>(write_file_atomically(path, state_.SerializeAsString()));
   return {};

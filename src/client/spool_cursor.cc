@@ -2,62 +2,50 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <charconv>
 
 namespace trafmat {
 namespace {
 
-// Every record of the feed has the cursor.
-constexpr std::size_t kMaxRunCount = 4;
 constexpr std::size_t kDigitCount = 16;
-// Spool version 1 numbers its runs from 1, and version 2 by Unix microseconds.
-constexpr std::uint64_t kMaxVersion1Run = std::uint64_t{1} << 40;
 
 }  // namespace
 
-SpoolCursor::SpoolCursor(std::string_view serialized) {
-  for (; serialized.size() >= 2 * kDigitCount; serialized.remove_prefix(2 * kDigitCount)) {
-    Entry& entry = entries_.emplace_back();
-    const char* digits = &serialized.front();
-    std::from_chars(digits, digits + kDigitCount, entry.run, 16);
-    std::from_chars(digits + kDigitCount, digits + (2 * kDigitCount), entry.index, 16);
+std::uint64_t get_run_alias(std::uint64_t spool_id, std::uint64_t run) {
+  return run <= kMaxVersion1Run ? spool_id : run;
+}
+
+std::string format_spool_cursor(const wire::GroupDescriptor& group) {
+  return fmt::format("{:016x}{:016x}", group.run(), group.index());
+}
+
+void SpoolCursor::add_input_cursor(std::string_view input_cursor) {
+  if (input_cursor.size() != 2 * kDigitCount) {
+    return;
   }
+  const char* digits = &input_cursor.front();
+  std::uint64_t run = 0;
+  std::from_chars(digits, digits + kDigitCount, run, 16);
+  std::from_chars(digits + kDigitCount, digits + (2 * kDigitCount), last_indexes_[run], 16);
 }
 
 bool SpoolCursor::covers_group(const wire::GroupDescriptor& group) const {
-  if (const auto entry = std::ranges::find(entries_, group.run(), &Entry::run);
-      entry != entries_.end()) {
-    return group.index() <= entry->index;
-  }
-  if (entries_.empty()) {
+  const auto entry = last_indexes_.lower_bound(group.run());
+  if (entry == last_indexes_.end()) {
     return false;
   }
-  // Only a full cursor evicts runs, but version 1 recorded only the last one.
-  const std::uint64_t oldest_run = std::ranges::min(entries_, {}, &Entry::run).run;
-  return group.run() < oldest_run &&
-         (entries_.size() >= kMaxRunCount || oldest_run <= kMaxVersion1Run);
+  // The runs of version 1 are sent in order, and only the last one is recorded.
+  return entry->first == group.run() ? group.index() <= entry->second
+                                     : entry->first <= kMaxVersion1Run;
 }
 
 bool SpoolCursor::precedes_group(const wire::GroupDescriptor& group) const {
-  const auto entry = std::ranges::find(entries_, group.run(), &Entry::run);
-  return group.index() == (entry != entries_.end() ? entry->index + 1 : 0);
+  const auto entry = last_indexes_.find(group.run());
+  return group.index() == (entry != last_indexes_.end() ? entry->second + 1 : 0);
 }
 
 void SpoolCursor::advance_past(const wire::GroupDescriptor& group) {
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.run == group.run(); });
-  if (entries_.size() >= kMaxRunCount) {
-    entries_.erase(entries_.begin());
-  }
-  entries_.push_back({group.run(), group.index()});
-}
-
-std::string SpoolCursor::serialize() const {
-  std::string serialized;
-  for (const Entry& entry : entries_) {
-    serialized += fmt::format("{:016x}{:016x}", entry.run, entry.index);
-  }
-  return serialized;
+  last_indexes_[group.run()] = group.index();
 }
 
 }  // namespace trafmat

@@ -266,6 +266,9 @@ void Channel::write_queued_bytes() {
     is_writing_ = false;
     return;
   }
+  if (transfer.byte_count > 0) {
+    write_time_ = Clock::now();
+  }
   update_send_window(transfer.byte_count);
   if (transfer.error) {
     stream_.get_socket().async_wait(

@@ -56,6 +56,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
     return queue_.get_body_bytes() + encoded_bytes_;
   }
 
+  // When the stream last accepted bytes.
+  [[nodiscard]] TimePoint get_write_time() const { return write_time_; }
+
   // Whether no write is in progress.
   [[nodiscard]] bool is_idle() const { return !is_writing_; }
 
@@ -89,6 +92,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::deque<SharedBytes> encoded_parts_;  // Their order is final.
   std::size_t encoded_bytes_ = 0;
   bool is_writing_ = false;
+  TimePoint write_time_;
   SendWindow window_;
   std::size_t unsampled_bytes_ = 0;
   Notifier progress_;

@@ -27,6 +27,10 @@ struct RpcClientConfig {
   std::shared_ptr<std::atomic<bool>> was_accepted = std::make_shared<std::atomic<bool>>();
   std::uint64_t cluster_id = 0;  // If not 0, servers of other clusters refuse the connection.
   Duration connect_timeout = std::chrono::seconds(3);
+  // If set, a bulk call expires only once its connection has written nothing for the call's
+  // timeout. An expired request is still transmitted, so on a slow link its retry would only wait
+  // behind it.
+  bool extends_bulk_timeouts = false;
   // A call fails with kOverloaded while its connection has more unsent bytes than this.
   std::size_t max_unsent_bytes = std::size_t{256} << 20;
   // Maps the address in a call to the address to connect to instead, such as a proxy's.

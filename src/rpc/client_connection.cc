@@ -108,7 +108,11 @@ void ClientConnection::expire_calls() {
   const TimePoint now = Clock::now();
   TimePoint next_deadline = TimePoint::max();
   for (auto entry = pending_calls_.begin(); entry != pending_calls_.end();) {
-    const auto& [call_id, pending] = *entry++;
+    auto& [call_id, pending] = *entry++;
+    if (config_->extends_bulk_timeouts && traffic_class_ == TrafficClass::kBulk && channel_) {
+      pending.deadline =
+          std::max(pending.deadline, channel_->get_write_time() + pending.call.timeout);
+    }
     if (pending.deadline > now) {
       next_deadline = std::min(next_deadline, pending.deadline);
     } else {

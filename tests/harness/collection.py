@@ -21,6 +21,11 @@ def open_collector(cluster, *arguments, feed="0", first_message=b"collecting"):
         process.wait()
 
 
+def write_input(collector, content):
+    collector.stdin.write(content)
+    collector.stdin.flush()
+
+
 def run_collect(cluster, *arguments, feed=0, **options):
     return run_trafmat("collect", "--cluster", cluster.cluster_file, "--feed", feed,
                        "--format", "json", *arguments, **options)

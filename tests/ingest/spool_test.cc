@@ -4,6 +4,7 @@
 
 #include "client/spool_cursor.h"
 #include "common/file.h"
+#include "ingest/feed_state.h"
 #include "ingest/ingest_cluster.h"
 #include "ingest/raw_frame.h"
 
@@ -146,6 +147,26 @@ TEST_F(SpoolTest, RestoredStateDoesNotMarkNewFramesAsCommitted) {
   EXPECT_EQ(writer->get_status().recovered_header_count, kBatchSize);
 }
 
+TEST_F(SpoolTest, FrameThatIsRestoredAfterManyRunsIsDeliveredOnce) {
+  const std::filesystem::path path = abandon_batches(1).at(0);
+  const std::string contents = read_file(path).value();
+  std::filesystem::remove(path);
+  for (const std::uint64_t expected_count : {kBatchSize, std::uint64_t{0}}) {
+    for (int run = 0; run <= FeedState::kMaxCheckpointInputCount; ++run) {
+      const auto writer = start_spooling_writer();
+      has_credit = true;
+      submit_batches(*writer, {1, 2});
+      ASSERT_OK(flush_writer(*writer));
+    }
+    ASSERT_OK(write_file_atomically(path, contents));
+    const auto writer = start_spooling_writer();
+    ASSERT_OK(flush_writer(*writer));
+    EXPECT_EQ(writer->get_status().acknowledged_header_count, expected_count);
+    EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(path); }));
+  }
+  EXPECT_TRUE(read_totals().loss.is_empty());
+}
+
 TEST_F(SpoolTest, FailedWriterSpoolsItsBuffer) {
   {
     const auto writer =
@@ -187,14 +208,14 @@ TEST(SpoolCursorTest, RunOfACopiedDirectoryIsNotCoveredByALaterRun) {
     group.set_index(index);
     return group;
   };
-  SpoolCursor written("00000000000000020000000000000005");  // As under version 1.
-  written.advance_past(make_group(30, 7));
-  const SpoolCursor cursor(written.serialize());
+  SpoolCursor cursor;
+  cursor.add_input_cursor("00000000000000020000000000000005");  // As under version 1.
+  cursor.add_input_cursor(format_spool_cursor(make_group(kMaxVersion1Run + 30, 7)));
   EXPECT_TRUE(cursor.covers_group(make_group(1, 9)));
   EXPECT_TRUE(cursor.covers_group(make_group(2, 5)));
   EXPECT_FALSE(cursor.covers_group(make_group(2, 6)));
-  EXPECT_FALSE(cursor.covers_group(make_group(20, 0)));
-  EXPECT_TRUE(cursor.covers_group(make_group(30, 7)));
+  EXPECT_FALSE(cursor.covers_group(make_group(kMaxVersion1Run + 20, 0)));
+  EXPECT_TRUE(cursor.covers_group(make_group(kMaxVersion1Run + 30, 7)));
 }
 
 TEST_F(SpoolTest, BufferIsChargedTheEncodedSize) {

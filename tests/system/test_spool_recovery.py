@@ -12,6 +12,7 @@ import time
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
 from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
+from known_issues.test_input_recognition import expire_first_window
 
 HDR_PIPE = ["--input-format=hdr", "-"]
 HEADER = b"\1\1\1\1\2\2\2\2\0"
@@ -25,6 +26,55 @@ def spool_headers(cluster, spool_directory, header_count, feed="0"):
         collector.stdin.flush()
         wait_until(lambda: list(spool_directory.glob("*.group")))
     cluster.restart_node(0)
+
+
+def collect_headers(cluster, spool_directory, header_count, *options):
+    """Returns the number of recovered packets, and the messages."""
+    result = run_collect(cluster, "--spool-dir", spool_directory, *options, *HDR_PIPE,
+                         input=HEADER.decode() * header_count)
+    return json.loads(result.stdout)["recovered_packets"], result.stderr
+
+
+def test_cloned_spool_is_delivered_after_four_runs_of_the_original(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    original, clone = tmp_path / "original", tmp_path / "clone"
+    collect_headers(cluster, original, 10)
+    shutil.copytree(original, clone)
+    spool_headers(cluster, clone, 100)
+    for _ in range(4):
+        collect_headers(cluster, original, 10)
+
+    assert collect_headers(cluster, clone, 0)[0] == 100
+    wait_for_seen_packets(cluster, 150)
+
+
+def test_frames_whose_cursor_may_have_expired_are_sent_only_with_replay(start_cluster, tmp_path):
+    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
+    spool_headers(cluster, tmp_path / "old", 100)
+    for _ in range(17):  # A checkpoint lists 16 inputs.
+        collect_headers(cluster, tmp_path / "new", 1)
+    expire_first_window(cluster)
+
+    recovered_count, messages = collect_headers(cluster, tmp_path / "old", 1)
+
+    assert recovered_count == 0 and "--replay sends them" in messages
+    assert collect_headers(cluster, tmp_path / "old", 0, "--replay")[0] == 100
+    spool_headers(cluster, tmp_path / "new", 50)
+    assert collect_headers(cluster, tmp_path / "new", 0)[0] == 50
+
+
+def test_spool_of_a_misspelled_feed_name_does_not_block_a_collector(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    spool_directory = tmp_path / "spool"
+    spool_headers(cluster, spool_directory, 100, feed="misspelled")
+    paths = list(spool_directory.glob("*.group"))
+
+    for _ in range(5):
+        recovered_count, messages = collect_headers(cluster, spool_directory, 1)
+        assert recovered_count == 0 and '"misspelled" stay in' in messages
+
+    assert all(path.exists() for path in paths)
+    wait_for_seen_packets(cluster, 5)
 
 
 def test_restored_spool_is_delivered_after_a_later_run(start_cluster, tmp_path):
