@@ -10,7 +10,9 @@
 #include "client/frame_encoder.h"
 #include "client/packed_headers.h"
 #include "client/session_request.h"
+#include "common/future.h"
 #include "common/retry.h"
+#include "ingest/methods.h"
 
 namespace trafmat {
 namespace {
@@ -28,6 +30,8 @@ constexpr Duration kSpoolRetryInterval = std::chrono::seconds(1);
 constexpr Duration kMaxLookupRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kEncodingPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kIdleLookupInterval = std::chrono::seconds(1);
+// Less than the time that `collect` has after a termination signal.
+constexpr Duration kCaptureEndTimeout = std::chrono::seconds(4);
 // The group that is being written, and two that wait.
 constexpr std::ptrdiff_t kMinSpoolBacklogCount = 3;
 
@@ -76,6 +80,20 @@ Task<> refresh_nodes_while_idle(std::shared_ptr<WriterState> state,
       static_cast<void>(co_await sender->get_channel().refresh_leader());
     }
   }
+}
+
+Task<Status> report_capture_end(std::shared_ptr<WriterState> state,
+                                std::shared_ptr<FrameSender> sender) {
+  wire::OpenSessionRequest request;
+  state->access_fields([&](const Fields& fields) {
+    request.set_feed(fields.feed);
+    request.set_ended_capture(fields.running_capture);
+  });
+  const auto should_retry = [&](const Error& cause) { return state->record_retry(cause); };
+  const CallOptions options{.timeout = kLeaderCallTimeout};
+  TRAFMAT_CO_TRY(
+      co_await sender->get_channel().call(kOpenSessionMethod, request, options, should_retry));
+  co_return Status{};
 }
 
 }  // namespace
@@ -130,9 +148,9 @@ Task<> GroupQueue::deliver_groups(ChannelFactory create_channel) {
     spawn_task(co_await asio::this_coro::executor, [self = shared_from_this()]() -> Task<> {
       static_cast<void>(co_await self->spool_groups());  // Ends with the writer's failure.
     });
-    spawn_task(co_await asio::this_coro::executor,
-               [self = shared_from_this()] { return self->maintain_run_marker(); });
   }
+  spawn_task(co_await asio::this_coro::executor,
+             [self = shared_from_this()] { return self->maintain_run_marker(); });
   Status status = co_await open_session(std::move(create_channel));
   if (status) {
     spawn_task(co_await asio::this_coro::executor, refresh_nodes_while_idle(state_, sender_));
@@ -389,6 +407,8 @@ Task<Status> GroupQueue::start_groups() {
 
 wire::FrameAnnotations GroupQueue::take_annotations(const Descriptor& descriptor) {
   wire::FrameAnnotations annotations = descriptor.annotations();
+  annotations.set_running_capture(
+      state_->access_fields([](const Fields& fields) { return fields.running_capture; }));
   annotations.clear_losses();
   append_loss(0, std::exchange(skipped_loss_, {}), annotations);
   annotations.mutable_losses()->MergeFrom(descriptor.annotations().losses());
@@ -572,13 +592,21 @@ Task<> GroupQueue::maintain_run_marker() {
       })) {
     co_return;
   }
-  // The writes of groups report an unwritable spool.
-  static_cast<void>(co_await resources_.spool_thread.run(
-      Priority::kIngest, [this] { return spool_->create_run_marker(); }));
+  if (spool_) {
+    // The writes of groups report an unwritable spool.
+    static_cast<void>(co_await resources_.spool_thread.run(
+        Priority::kIngest, [this] { return spool_->create_run_marker(); }));
+  }
   // After a failure the marker stays, because the rest of the stream is not read.
   if ((co_await state_->wait_until(is_durable)).ok()) {
-    static_cast<void>(co_await resources_.spool_thread.run(
-        Priority::kIngest, [this] { return spool_->remove_run_marker(); }));
+    if (spool_) {
+      static_cast<void>(co_await resources_.spool_thread.run(
+          Priority::kIngest, [this] { return spool_->remove_run_marker(); }));
+    } else if (sender_) {
+      const Executor executor = co_await asio::this_coro::executor;
+      const Future<Status> report = start_task(executor, report_capture_end(state_, sender_));
+      co_await report.wait_for(kCaptureEndTimeout);
+    }
   }
   state_->update_fields([](Fields& fields) { fields.has_run_marker = false; });
 }

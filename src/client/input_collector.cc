@@ -107,12 +107,17 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     TRAFMAT_TRY(open_writer(config, token));
   }
   TRAFMAT_TRY(resumer_->set_aliases(config));
+  // The second alias of a capture is that of its first timestamp.
+  const std::uint64_t running_capture =
+      is_stream && !config.input_aliases.empty() && is_recent(resumer_->get_first_timestamp())
+          ? config.input_aliases.at(1)
+          : 0;
   const bool keeps_session =
-      is_stream && (config.input_aliases.empty() ||
-                    (is_recent(resumer_->get_first_timestamp()) &&
-                     (!config.spool_directory.empty() || !writer_->get_status().is_open)));
+      is_stream &&
+      (config.input_aliases.empty() || (running_capture != 0 && (!config.spool_directory.empty() ||
+                                                                 !writer_->get_status().is_open)));
   if (keeps_session && !config.input_aliases.empty()) {
-    writer_->mark_running_capture();
+    writer_->mark_running_capture(running_capture);
   }
   if (!keeps_session) {
     // A writer with aliases has no spool, so another one sends that first.
@@ -124,6 +129,9 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
       TRAFMAT_TRY(start_writer(std::move(spool_config), token));
     }
     TRAFMAT_TRY(open_writer(std::move(config), token));
+    if (running_capture != 0) {
+      writer_->mark_running_capture(running_capture);
+    }
   }
   resumer_->start_resuming(writer_->get_status(), replays_ || !has_aliases_);
   return {};

@@ -405,8 +405,11 @@ class WriterHandle final : public SessionWriter {
     TRAFMAT_CO_TRY(co_await grouper_->wait_for_capacity(header_count, Duration::max()));
     co_return Status{};
   }
-  void mark_running_capture() override {
-    state_->update_fields([](Fields& fields) { fields.has_run_marker = fields.has_spool; });
+  void mark_running_capture(std::uint64_t alias) override {
+    state_->update_fields([&](Fields& fields) {
+      fields.has_run_marker = true;
+      fields.running_capture = fields.has_spool ? 0 : alias;
+    });
   }
   Task<> spool_buffered_batches() override { return grouper_->spool_buffered_batches(); }
   Task<Status> flush() override {

@@ -46,8 +46,9 @@ class SessionWriter : public FeedWriter {
   virtual bool drop_batch(const AnnotatedBatch& batch) = 0;
 
   // Declares that the input is the pipe of a running capture. If this writer then ends before
-  // flush() has made everything durable, the next one with its spool states an unknown loss.
-  virtual void mark_running_capture() = 0;
+  // flush() has made everything durable, an unknown loss is stated. `alias` identifies the
+  // capture for a writer that resumes it.
+  virtual void mark_running_capture(std::uint64_t alias) = 0;
 
   // Call it after flush() has failed. Moves the unacknowledged batches to the spool, unless the
   // session has never opened or a newer collector has taken the feed.

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdlib>
 #include <utility>
 
 #include "ingest/batch_rules.h"
 #include "ingest/feed_checkpoint.h"
 #include "ingest/methods.h"
+#include "ingest/session_store.h"
 #include "part/manifest.h"
 #include "part/receipts.h"
 
@@ -15,6 +17,9 @@ namespace {
 
 // Tile credit and space in the log are polled.
 constexpr Duration kAppendRetryInterval = std::chrono::milliseconds(5);
+constexpr Duration kSessionSaveTimeout = std::chrono::seconds(2);
+constexpr Duration kClockCheckInterval = std::chrono::milliseconds(200);
+constexpr UnixMicros kMinClockStep = 100'000;
 
 wire::BatchDecision make_decision(FeedPosition end) {
   wire::BatchDecision decision;
@@ -88,10 +93,15 @@ FeedLeader::FeedLeader(FeedState state, std::shared_ptr<LogWriter> writer, LogSe
 Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
     const wire::OpenSessionRequest& request) {
   wire::OpenSessionResponse response;
+  if (request.ended_capture() != 0) {
+    state_.end_capture(request.ended_capture());
+    co_await request_session_save();
+    TRAFMAT_CO_TRY(co_await confirm_end());
+    co_return response;
+  }
   if (!request.has_continued_session() && request.start().epoch() != get_epoch()) {
     response.set_clock_epoch(get_epoch());
-    response.set_clock_time(state_.get_takeover_time() +
-                            ((Clock::now() - takeover_time_) / std::chrono::microseconds(1)));
+    response.set_clock_time(get_clock_time());
     co_return response;
   }
   const Result<wire::CollectorSession> session = select_session(request);
@@ -106,11 +116,47 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   response.set_follows_live_input(checkpoint.is_from_live_input());
   state_changed_.notify_all();
 
+  // In this order, so that the next leader reads the store after the write.
+  if (!request.has_continued_session()) {
+    co_await request_session_save();
+  }
   TRAFMAT_CO_TRY(co_await confirm_end());
   if (!request.input_aliases().empty()) {
     TRAFMAT_CO_TRY(co_await find_input_cursors(request, std::move(checkpoint), response));
   }
   co_return response;
+}
+
+UnixMicros FeedLeader::get_clock_time() const {
+  return state_.get_takeover_time() +
+         ((Clock::now() - takeover_time_) / std::chrono::microseconds(1));
+}
+
+Task<> FeedLeader::request_session_save() {
+  const Future<Status> save = next_save_;
+  is_save_requested_ = true;
+  save_requested_.notify_all();
+  co_await save.wait_for(kSessionSaveTimeout);
+}
+
+Task<> FeedLeader::save_sessions() {
+  SessionStore store(cluster_.get_etcd(), writer_->get_log());
+  UnixMicros saved_clock_step = 0;
+  Status status;
+  while (!writer_->get_loss().is_ready()) {
+    const UnixMicros clock_step = get_unix_micros() - get_clock_time();
+    const bool is_start_outdated = state_.get_checkpoint().newest_session().number() != 0 &&
+                                   std::abs(clock_step - saved_clock_step) >= kMinClockStep;
+    if (std::exchange(is_save_requested_, false) || is_start_outdated || !status) {
+      const Future<Status> save = std::exchange(next_save_, {});
+      status = co_await store.save_session(state_.make_stored_session(clock_step));
+      saved_clock_step = clock_step;
+      save.set_value(status);
+    }
+    if (!is_save_requested_) {
+      co_await save_requested_.wait_until(Clock::now() + kClockCheckInterval);
+    }
+  }
 }
 
 Result<wire::CollectorSession> FeedLeader::select_session(const wire::OpenSessionRequest& request) {

@@ -52,7 +52,14 @@ class FeedLeader {
   // Returns when the epoch ends, after failing the frames that wait for a predecessor.
   Task<> wait_for_loss();
 
+  // Keeps the SessionStore current until the epoch ends.
+  Task<> save_sessions();
+
  private:
+  // Monotonic, and equal to the wall clock at the takeover.
+  [[nodiscard]] UnixMicros get_clock_time() const;
+  // Waits only briefly for the write, because ingest continues without etcd.
+  Task<> request_session_save();
   Result<wire::CollectorSession> select_session(const wire::OpenSessionRequest& request);
   // Returns the error for a request that state_ has refused with `refusal`.
   Task<Error> confirm_refusal(Error refusal);
@@ -79,6 +86,10 @@ class FeedLeader {
   IngestThrottle throttle_;
   Future<Status> last_commit_;
   Notifier state_changed_;
+  // Ready once the next write to the SessionStore was tried.
+  Future<Status> next_save_;
+  bool is_save_requested_ = false;
+  Notifier save_requested_;
   std::map<std::uint64_t, wire::FeedCheckpoint> input_checkpoints_;  // By sequence end.
 
   Metrics& metrics_;

@@ -63,6 +63,22 @@ void record_annotations(const wire::FrameAnnotations& annotations, OffsetRange v
   }
   *checkpoint.mutable_totals() = to_wire(totals);
   checkpoint.set_is_from_live_input(annotations.is_live());
+  checkpoint.set_running_capture(annotations.running_capture());
+}
+
+// A start after the takeover was measured by a clock that was ahead, and must refuse no collector.
+void discard_future_start_time(UnixMicros takeover_time, wire::FeedCheckpoint& checkpoint) {
+  if (checkpoint.newest_session().start_time() > takeover_time) {
+    checkpoint.mutable_newest_session()->clear_start_time();
+  }
+}
+
+// Whether `request` follows a running capture that has not ended, and does not resume it.
+bool interrupts_capture(const wire::AppendFrameRequest& request,
+                        const wire::FeedCheckpoint& checkpoint) {
+  const std::uint64_t capture = checkpoint.running_capture();
+  return capture != 0 && request.annotations().running_capture() != capture &&
+         std::ranges::count(request.input().aliases(), capture) == 0;
 }
 
 }  // namespace
@@ -81,13 +97,36 @@ Result<FeedState> FeedState::recover(Epoch epoch, const LogTail& tail, UnixMicro
   state.end_ = {tail.sequence_end, tail.valid_end};
   state.time_ = tail.time;
   state.takeover_time_ = takeover_time;
-  state.limit_start_time();
+  discard_future_start_time(takeover_time, state.checkpoint_);
   return state;
 }
 
-void FeedState::limit_start_time() {
-  if (checkpoint_.newest_session().start_time() > takeover_time_) {
-    checkpoint_.mutable_newest_session()->set_start_time(takeover_time_);
+void FeedState::restore_session(const wire::StoredSession& stored) {
+  // A rebuilt etcd does not show how a capture ended, and a crash is the exception.
+  if (stored.version() == 0 || stored.ended_sequence() == end_.sequence) {
+    checkpoint_.clear_running_capture();
+  }
+  const auto newest = get_order(checkpoint_.newest_session());
+  if (stored.session().number() != 0 && get_order(stored.session()) >= newest) {
+    checkpoint_.set_is_from_session(checkpoint_.is_from_session() &&
+                                    get_order(stored.session()) == newest);
+    *checkpoint_.mutable_newest_session() = stored.session();
+    discard_future_start_time(takeover_time_, checkpoint_);
+  }
+}
+
+wire::StoredSession FeedState::make_stored_session(UnixMicros clock_step) const {
+  wire::StoredSession stored;
+  stored.set_leader_epoch(epoch_);
+  *stored.mutable_session() = checkpoint_.newest_session();
+  stored.mutable_session()->set_start_time(stored.session().start_time() + clock_step);
+  stored.set_ended_sequence(checkpoint_.running_capture() == 0 ? end_.sequence : 0);
+  return stored;
+}
+
+void FeedState::end_capture(std::uint64_t running_capture) {
+  if (checkpoint_.running_capture() == running_capture) {
+    checkpoint_.clear_running_capture();
   }
 }
 
@@ -130,7 +169,9 @@ Status FeedState::admit_session(const wire::CollectorSession& session) {
                       session.number());
   }
   *checkpoint_.mutable_newest_session() = session;
-  limit_start_time();
+  // Another leader's clock may be ahead of this one's.
+  checkpoint_.mutable_newest_session()->set_start_time(
+      std::min(session.start_time(), takeover_time_));
   checkpoint_.set_is_from_session(false);
   return {};
 }
@@ -170,7 +211,12 @@ RecordMetadata FeedState::make_metadata(const wire::AppendFrameRequest& request,
     record_input(request.input(), end_.sequence, time_, checkpoint);
   }
   checkpoint.set_append_id(request.append_id());
-  record_annotations(request.annotations(), frame.valid, checkpoint);
+  wire::FrameAnnotations annotations;
+  if (interrupts_capture(request, checkpoint_)) {
+    annotations.add_losses()->set_unknown_loss_count(1);
+  }
+  annotations.MergeFrom(request.annotations());
+  record_annotations(annotations, frame.valid, checkpoint);
   return {.sequences = frame.sequences,
           .valid = frame.valid,
           .time = std::max(time_, now),

@@ -31,6 +31,14 @@ class FeedState {
   // Continues from the tail that the leader of `epoch` took over at `takeover_time`.
   static Result<FeedState> recover(Epoch epoch, const LogTail& tail, UnixMicros takeover_time = 0);
 
+  // Applies what an earlier leader stored after the last record. Call it directly after recover().
+  void restore_session(const wire::StoredSession& stored);
+  // `clock_step` is how far the wall clock has been set forward since the takeover.
+  [[nodiscard]] wire::StoredSession make_stored_session(UnixMicros clock_step) const;
+
+  // Records that nothing of `running_capture` is missing.
+  void end_capture(std::uint64_t running_capture);
+
   // Returns a session that fences all earlier ones.
   [[nodiscard]] wire::CollectorSession open_session();
 
@@ -61,10 +69,6 @@ class FeedState {
 
  private:
   FeedState() = default;
-
-  // Limits the newest session's start time to takeover_time_, because another leader's clock may
-  // be ahead of this one's.
-  void limit_start_time();
 
   Epoch epoch_ = 0;
   UnixMicros takeover_time_ = 0;

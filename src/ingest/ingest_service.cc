@@ -9,6 +9,7 @@
 #include "ingest/cluster_raw_pipeline.h"
 #include "ingest/feed_leader.h"
 #include "ingest/raw_frame.h"
+#include "ingest/session_store.h"
 #include "part/receipts.h"
 
 namespace trafmat {
@@ -277,6 +278,7 @@ Task<> IngestService::lead_feed(std::shared_ptr<LogWriter> writer) {
                                                    cluster_, throttle_, context_.metrics);
   leaders_[feed] = leader;
   leaders_changed_.notify_all();
+  spawn_task(executor_, [leader] { return leader->save_sessions(); });
   co_await leader->wait_for_loss();
   std::erase_if(leaders_,
                 [&](const auto& entry) { return entry.second.ok() && *entry.second == leader; });
@@ -292,7 +294,15 @@ Task<Result<FeedState>> IngestService::recover_feed_state(const LogWriter& write
   if (tail.sequence_end == 0 && !feed.is_initial && !feed.is_retired) {
     TRAFMAT_CO_ASSIGN(tail.time, co_await get_start_time_(feed.id));
   }
-  co_return FeedState::recover(writer.get_epoch(), tail, get_unix_micros());
+  SessionStore store(cluster_.get_etcd(), feed.id);
+  const Result<wire::StoredSession> stored = co_await store.load_session();
+  if (!stored) {
+    co_return Error{ErrorCode::kUnavailable, stored.error().message};
+  }
+  TRAFMAT_CO_ASSIGN(FeedState state,
+                    FeedState::recover(writer.get_epoch(), tail, get_unix_micros()));
+  state.restore_session(*stored);
+  co_return state;
 }
 
 Task<Result<std::shared_ptr<FeedLeader>>> IngestService::acquire_leader(FeedId feed,
