@@ -5,4 +5,4 @@
 - **Cause:** the leader ordered sessions by the arrival of their requests.
 - **Fix:** a collector reads the leader's clock, and states an interval for its own start by that clock. The leader refuses it if the whole interval precedes the start of the newest session's collector. Clocks of capture hosts are not used. A new leader limits the stored start to its own takeover time, so a fast clock of its predecessor refuses no later collector.
 - **Test:** `FeedWriterTest.WriterThatStartedEarlierDoesNotFenceByOpeningLater`, `FeedStateTest.FastClockOfAnEarlierLeaderRefusesNoNewCollector`.
-- **Cost:** one to three more round trips per start, and 18 bytes per checkpoint. The protocol changed. A session without a record is still unknown to the next leader.
+- **Cost:** one to three more round trips per start, and 18 bytes per checkpoint. The protocol changed.

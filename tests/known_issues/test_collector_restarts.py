@@ -1,13 +1,14 @@
 """Collectors of a pipe that crash."""
 
+import json
 import time
 
-from harness.collection import open_collector, wait_for_seen_packets, write_input
+from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import TIMEOUT_SECONDS
 from known_issues.expected_failures import check_promise, expect_failure
 from known_issues.test_input_recognition import wait_for_loss_count
 from system.test_collector_faults import make_capture
-from system.test_spool_recovery import HDR_PIPE, HEADER
+from system.test_spool_recovery import HDR_PIPE, HEADER, spool_headers
 
 
 @expect_failure("a .hdr pipe does not show whether its successor repeats the missing headers")
@@ -37,3 +38,14 @@ def test_crash_before_the_first_acknowledgement_is_a_loss(cluster):
         collector.communicate(make_capture(start_seconds + 2, 100), timeout=TIMEOUT_SECONDS)
 
     check_promise(wait_for_loss_count(cluster, 100) > 0, "no loss is stated")
+
+
+@expect_failure("equal headers of a pipe can be different packets")
+def test_pipe_that_is_repeated_after_it_was_spooled_counts_once(cluster, tmp_path):
+    options = ["--spool-dir", tmp_path / "spool", *HDR_PIPE]
+    content = HEADER.decode() * 100
+    spool_headers(cluster, tmp_path / "spool", 100)
+
+    report = json.loads(run_collect(cluster, *options, input=content).stdout)
+
+    check_promise(report["next_sequence"] == 100, report)
