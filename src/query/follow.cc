@@ -1,7 +1,10 @@
 #include "query/follow.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/json/value.hpp>
+#include <set>
 
 #include "query/answer_json.h"
 #include "query/summary_batch.h"
@@ -16,6 +19,26 @@ constexpr std::size_t kCursorBytesPerFeed = 32;
 // Shorter responses let more followers catch up at once.
 constexpr std::size_t kMaxShareDivisor = 16;
 
+// Moves `cursor` back to the first window that each new rollback has discarded, and returns the
+// feeds that it has moved. An index beyond the discarded range can only postdate the rollback.
+std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCursor& cursor) {
+  std::set<FeedId> moved_feeds;
+  for (const FeedRollback& rollback : frontier.rollbacks) {
+    const auto entry = cursor.find(rollback.feed);
+    if (entry == cursor.end() || entry->second.rollback_version >= rollback.version) {
+      continue;
+    }
+    FollowPosition& position = entry->second;
+    position.rollback_version = rollback.version;
+    const std::uint64_t intact_count = rollback.valid.begin >> level;
+    if (position.index > intact_count && position.index <= rollback.valid.end >> level) {
+      position.index = intact_count;
+      moved_feeds.insert(rollback.feed);
+    }
+  }
+  return moved_feeds;
+}
+
 // Adds the selected feeds that `cursor` lacks, and returns all selected feeds.
 Result<std::vector<FeedId>> extend_cursor(const Selector& selector, const Frontier& frontier,
                                           FollowCursor& cursor) {
@@ -23,15 +46,22 @@ Result<std::vector<FeedId>> extend_cursor(const Selector& selector, const Fronti
   for (const FeedFrontier& entry : frontier.feeds) {
     if (!selector.feeds || std::ranges::binary_search(*selector.feeds, entry.feed)) {
       feeds.push_back(entry.feed);
-      cursor.try_emplace(entry.feed, 0);
+      cursor.try_emplace(entry.feed);
     }
   }
-  for (const auto& [feed, index] : cursor) {
+  if (const auto moved_feeds = apply_rollbacks(frontier, selector.level, cursor);
+      !moved_feeds.empty()) {
+    return make_error(ErrorCode::kExpired,
+                      "a forced takeover or a recovery has discarded windows of feeds={} that "
+                      "precede cursor; their replacements follow cursor={}",
+                      fmt::join(moved_feeds, ","), format_cursor(selector.level, cursor));
+  }
+  for (const auto& [feed, position] : cursor) {
     if (const std::uint64_t count = frontier.count_sealed_windows(feed, selector.level);
-        index > count) {
+        position.index > count) {
       return make_error(ErrorCode::kInvalidArgument,
                         "cursor continues feed={} at index={}, but it has only {} windows", feed,
-                        index, count);
+                        position.index, count);
     }
   }
   return feeds;
@@ -47,7 +77,7 @@ std::vector<FeedRange> select_windows(const FollowRequest& request, const Fronti
                       : request.limit;
   const auto erase_finished_feeds = [&] {
     std::erase_if(feeds, [&](FeedId feed) {
-      return cursor.at(feed) == frontier.count_sealed_windows(feed, level);
+      return cursor.at(feed).index == frontier.count_sealed_windows(feed, level);
     });
   };
   erase_finished_feeds();
@@ -55,15 +85,15 @@ std::vector<FeedRange> select_windows(const FollowRequest& request, const Fronti
     return {};
   }
   std::uint64_t index_sum = 0;
-  for (const auto& [feed, index] : cursor) {
-    index_sum += index;
+  for (const auto& [feed, position] : cursor) {
+    index_sum += position.index;
   }
   std::ranges::rotate(feeds, feeds.begin() + static_cast<std::ptrdiff_t>(index_sum % feeds.size()));
   std::vector<FeedRange> windows;
   for (; !feeds.empty() && windows.size() < limit; erase_finished_feeds()) {
     for (const FeedId feed :
          std::span(feeds).first(std::min(feeds.size(), limit - windows.size()))) {
-      windows.push_back({feed, get_window_range(level, cursor.at(feed)++)});
+      windows.push_back({feed, get_window_range(level, cursor.at(feed).index++)});
     }
   }
   return windows;
@@ -119,7 +149,7 @@ Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& reque
   TRAFMAT_CO_ASSIGN(const std::vector<FeedId> feeds,
                     extend_cursor(request.selector, *view.frontier, cursor));
   for (const FeedId feed : feeds) {
-    cursor[feed] =
+    cursor[feed].index =
         std::min(view.frontier->count_intact_windows(*start, feed, request.selector.level),
                  view.frontier->count_sealed_windows(feed, request.selector.level));
   }
@@ -158,7 +188,7 @@ std::string serialize_followed_windows(const FollowRequest& request,
   const int level = request.selector.level;
   FollowCursor last_cursor = followed.cursor;
   for (const CutSummaryPtr& entry : followed.windows) {
-    ++last_cursor.at(entry->windows.front().feed);
+    ++last_cursor.at(entry->windows.front().feed).index;
   }
   FollowCursor cursor = followed.cursor;
   const auto make_answer = [&](std::size_t index) {
@@ -170,7 +200,7 @@ std::string serialize_followed_windows(const FollowRequest& request,
     } else {
       append_cut_json(cut, answer);
     }
-    ++cursor.at(entry.windows.front().feed);
+    ++cursor.at(entry.windows.front().feed).index;
     answer["cursor"] = format_cursor(level, cursor);
     return answer;
   };

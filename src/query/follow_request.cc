@@ -24,8 +24,13 @@ Result<FollowCursor> parse_cursor(const std::string& text, int level) {
         absl::StrSplit(item, absl::MaxSplits(':', 1));
     TRAFMAT_ASSIGN(const FeedId feed,
                    parse_integer("a feed of cursor", fields.first, 0, kMaxFeedCount - 1));
-    TRAFMAT_ASSIGN(const std::uint64_t index, parse_integer("an index of cursor", fields.second));
-    if (!cursor.emplace(feed, index).second) {
+    const std::vector<std::string> numbers = absl::StrSplit(fields.second, absl::MaxSplits(':', 1));
+    FollowPosition position;
+    TRAFMAT_ASSIGN(position.index, parse_integer("an index of cursor", numbers.at(0)));
+    if (numbers.size() > 1) {
+      TRAFMAT_ASSIGN(position.rollback_version, parse_integer("a version of cursor", numbers[1]));
+    }
+    if (!cursor.emplace(feed, position).second) {
       return make_error(ErrorCode::kInvalidArgument, "cursor names feed={} twice", feed);
     }
   }
@@ -51,8 +56,11 @@ Result<std::optional<QueryOptions>> parse_follow_options(Parameters parameters) 
 
 std::string format_cursor(int level, const FollowCursor& cursor) {
   std::string text = std::to_string(level);
-  for (const auto& [feed, index] : cursor) {
-    fmt::format_to(std::back_inserter(text), ",{}:{}", feed, index);
+  for (const auto& [feed, position] : cursor) {
+    fmt::format_to(std::back_inserter(text), ",{}:{}", feed, position.index);
+    if (position.index != 0 && position.rollback_version != 0) {
+      fmt::format_to(std::back_inserter(text), ":{}", position.rollback_version);
+    }
   }
   return text;
 }

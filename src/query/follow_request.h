@@ -9,10 +9,17 @@
 
 namespace trafmat {
 
-// The index of the next window of each feed. A feed that it omits continues at index 0.
-using FollowCursor = std::map<FeedId, std::uint64_t>;
+struct FollowPosition {
+  std::uint64_t index = 0;             // Of the next window.
+  std::uint64_t rollback_version = 0;  // Of the feed's last FeedRollback that `index` reflects.
 
-// Returns "LEVEL,FEED:INDEX,FEED:INDEX,...".
+  bool operator==(const FollowPosition&) const = default;
+};
+
+// A feed that it omits continues at index 0.
+using FollowCursor = std::map<FeedId, FollowPosition>;
+
+// Returns "LEVEL,FEED:INDEX,FEED:INDEX:ROLLBACK_VERSION,...". Omits version 0 and that of index 0.
 [[nodiscard]] std::string format_cursor(int level, const FollowCursor& cursor);
 
 struct FollowRequest {

@@ -62,9 +62,11 @@ using PeakIndexReader = std::function<Task<Result<PeakIndexPtr>>(std::uint64_t v
 
 // Step i is [times[i], times[i + 1]), and has the intervals that begin in it. The first step also
 // has the interval that contains times[0]. Reads O(steps * log intervals) records at most.
-// An interval that overlaps one of `discarded_times` counts as skipped.
+// An interval that overlaps one of `discarded_times` counts as skipped. `omits_old_clocks` omits
+// what was recorded before a clock correction that precedes times[0], whatever its time.
 Task<Result<StepPeaks>> collect_step_peaks(PeakIndexReader read_index, std::uint64_t version,
                                            std::vector<UnixMicros> times,
-                                           std::vector<TimeRange> discarded_times = {});
+                                           std::vector<TimeRange> discarded_times = {},
+                                           bool omits_old_clocks = false);
 
 }  // namespace trafmat

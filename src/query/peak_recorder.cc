@@ -47,6 +47,8 @@ Task<std::optional<PeakSpan>> PeakRecorder::evaluate_next_interval() {
   // A clock that was ahead has been corrected.
   if (const UnixMicros now = get_unix_micros(); next_time_ > now + interval_micros_) {
     next_time_ = now - (now % interval_micros_);
+    // An empty interval records the time of the correction, even if no packet follows.
+    co_return PeakSpan{.time = {next_time_, next_time_}};
   }
   const TimeRange time{next_time_, next_time_ + interval_micros_};
   const UnixMicros settled_time = get_unix_micros() - (interval_micros_ / kDelayDivisor);

@@ -110,6 +110,12 @@ Publisher::Publisher(ServiceContext& context, Executor executor, const Publisher
       });
 }
 
+void Publisher::report_cut_ahead(int level) {
+  if (session_) {
+    session_->get_current_state().report_cut_ahead(level);
+  }
+}
+
 Result<Publisher::SessionPtr> Publisher::get_session() const {
   if (!session_) {
     return make_error(ErrorCode::kNotLeader, "node={} is not the publisher",

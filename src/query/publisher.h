@@ -20,6 +20,9 @@ class Publisher {
 
   [[nodiscard]] bool is_active() const { return session_ != nullptr; }
 
+  // See PublisherState::report_cut_ahead. Does nothing unless is_active().
+  void report_cut_ahead(int level);
+
  private:
   struct Session;
   using SessionPtr = std::shared_ptr<Session>;

@@ -85,12 +85,13 @@ Task<Result<PeakIndexPtr>> PublisherLogReader::read_peak_index(std::uint64_t ver
 }
 
 Task<Result<StepPeaks>> PublisherLogReader::read_step_peaks(const Frontier& frontier,
-                                                            std::vector<UnixMicros> times) {
+                                                            std::vector<UnixMicros> times,
+                                                            bool omits_old_clocks) {
   std::vector<TimeRange> discarded_times(frontier.rollbacks.size());
   std::ranges::transform(frontier.rollbacks, discarded_times.begin(), &FeedRollback::time);
   return collect_step_peaks(std::bind_front(&PublisherLogReader::read_peak_index, this),
                             frontier.peak_index_version, std::move(times),
-                            std::move(discarded_times));
+                            std::move(discarded_times), omits_old_clocks);
 }
 
 Task<Result<CutSummaryPtr>> PublisherLogReader::read_summary(std::uint64_t version, Cut cut) {

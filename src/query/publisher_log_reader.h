@@ -41,7 +41,8 @@ class PublisherLogReader {
   Task<Result<PeakIndexPtr>> read_peak_index(std::uint64_t version);
 
   // As collect_step_peaks, for the intervals that `frontier` has. `frontier` need not outlive it.
-  Task<Result<StepPeaks>> read_step_peaks(const Frontier& frontier, std::vector<UnixMicros> times);
+  Task<Result<StepPeaks>> read_step_peaks(const Frontier& frontier, std::vector<UnixMicros> times,
+                                          bool omits_old_clocks = false);
 
   // `version` must be committed and not 0. Bypasses the cache.
   Task<Result<PublisherRecord>> read_record(std::uint64_t version, bool is_complete);

@@ -92,8 +92,9 @@ PublisherActions PublisherState::take_actions() {
   PublisherActions actions;
   if (!tracker_.is_awaiting_replies(now_.monotonic)) {
     for (FrontierPacer* pacer : {&sealed_pacer_, &open_pacer_}) {
-      if (auto round = pacer->start_candidate(*published_, tracker_.get_tails(), get_demand(),
-                                              now_.monotonic)) {
+      const SelectorDemand demand = pacer == &sealed_pacer_ ? get_sealed_demand() : get_demand();
+      if (auto round =
+              pacer->start_candidate(*published_, tracker_.get_tails(), demand, now_.monotonic)) {
         actions.rounds.push_back(std::move(*round));
       }
     }
@@ -130,6 +131,16 @@ std::optional<FrontierView> PublisherState::get_view() const {
 SelectorDemand PublisherState::get_demand() const {
   SelectorDemand demand = demands_[0];
   return demand |= demands_[1];
+}
+
+SelectorDemand PublisherState::get_sealed_demand() const {
+  SelectorDemand demand = get_demand();
+  for (const auto& [level, time] : cut_ahead_times_) {
+    if (now_.monotonic < time + config_.sealed_lag.evaluation) {
+      demand.open_levels &= ~(std::uint32_t{1} << level);
+    }
+  }
+  return demand;
 }
 
 void PublisherState::activate_due_record() {

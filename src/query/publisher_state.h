@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -48,6 +49,9 @@ class PublisherState {
   void set_feeds(std::vector<FeedInfo> feeds) { configured_feeds_ = std::move(feeds); }
   // Returns whether `demand` is new, so that it can cause actions.
   bool record_demand(SelectorDemand demand);
+  // A query needed an open cut of `level` beyond the frontier. The sealed frontier then briefly
+  // omits that level's open cut from its rounds, because it would be obsolete before publication.
+  void report_cut_ahead(int level) { cut_ahead_times_[level] = now_.monotonic; }
 
   // The outcomes of the actions. Each must be reported exactly once.
   void complete_poll(FeedId feed, const std::optional<PolledTail>& polled);
@@ -86,6 +90,7 @@ class PublisherState {
   };
 
   [[nodiscard]] SelectorDemand get_demand() const;
+  [[nodiscard]] SelectorDemand get_sealed_demand() const;
   void activate_due_record();
   void update_lag();
   [[nodiscard]] std::optional<PublisherRecord> build_record();
@@ -108,6 +113,7 @@ class PublisherState {
   std::uint64_t announcement_version_;     // No later record announced an added feed.
   std::array<SelectorDemand, 2> demands_;  // Of this period and the previous one.
   TimePoint demand_period_end_;
+  std::map<int, TimePoint> cut_ahead_times_;  // By level.
 
   TailTracker tracker_;
   FrontierPacer sealed_pacer_;

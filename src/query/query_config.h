@@ -52,6 +52,8 @@ struct QueryConfig {
   // The summary of such a cut is no answer from recheck_threshold after its selection.
   Duration recheck_interval = std::chrono::milliseconds(250);
   Duration recheck_threshold = std::chrono::seconds(5);
+  // A batch of queries for `open` waits at most this long for the evaluation of its predecessor.
+  Duration open_batch_timeout = std::chrono::milliseconds(1200);
   // The share of the memory limit that caches summaries.
   double cache_fraction = 1.0 / 128;
   // The share of the memory limit that one history may take.

@@ -83,11 +83,13 @@ class QueryService::State {
         history(context.evaluations, response_memory, resolver, time_ranges, publisher_log,
                 summaries),
         follower(context.evaluations, response_memory, logs, frontiers, resolver, summaries),
-        publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries) {}
+        publisher(context, executor, config.publisher, cluster, logs, publisher_log, summaries),
+        open_batcher(executor, config, cluster, resolver, summaries,
+                     [this](int level) { publisher.report_cut_ahead(level); }) {}
 
   Task<Result<Answer>> find_answer(Selector selector, QueryOptions options) {
-    const Result<SelectedSummary> selected =
-        co_await get_selected_summary(config, resolver, summaries, selector, std::move(options));
+    const Result<SelectedSummary> selected = co_await get_selected_summary(
+        config, resolver, summaries, open_batcher, selector, std::move(options));
     if (!selected) {
       co_return convert_expiry(selector, selected.error());
     }
@@ -129,6 +131,7 @@ class QueryService::State {
   HistoryReader history;
   WindowFollower follower;
   Publisher publisher;
+  OpenCutBatcher open_batcher;
 };
 
 QueryService::QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster,

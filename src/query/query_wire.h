@@ -17,6 +17,8 @@ inline constexpr RpcMethod<wire::WaitForPublicationRequest, wire::WaitForPublica
 inline constexpr Duration kPublicationWaitTimeout = std::chrono::seconds(1);
 inline constexpr RpcMethod<wire::CutSummaryRequest, wire::CutSummary> kSummarizeCutMethod{
     "query.summarize_cut"};
+inline constexpr RpcMethod<wire::JoinOpenBatchRequest, wire::JoinOpenBatchResponse>
+    kJoinOpenBatchMethod{"query.join_open_batch"};
 
 [[nodiscard]] wire::Frontier to_wire(const Frontier& frontier);
 [[nodiscard]] FrontierPtr from_wire(const wire::Frontier& message);

@@ -73,7 +73,6 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
   Task<> follow_frontier(Selection selection) {
     const bool is_shared =
         selection.make_summary_request(options_).requester == Requester::kAllAnalysts;
-    const TimePoint start_time = Clock::now();
     // An ad hoc cut has no newer summary to expect, and must not restart with each frontier.
     const Duration limit = is_shared ? config_.small_cut_timeout : config_.recheck_threshold;
     for (Duration delay = is_shared ? config_.recheck_interval : limit;
@@ -83,13 +82,13 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
       if (result_.is_ready()) {
         co_return;
       }
-      if (now >= start_time + limit && (!current || current->cut != selection.cut)) {
+      if (now >= start_time_ + limit && (!current || current->cut != selection.cut)) {
         result_.set_value(
             current ? make_error(ErrorCode::kUnavailable,
                                  "newer windows were published during an evaluation of {:.1f} s",
-                                 to_seconds(now - start_time))
+                                 to_seconds(now - start_time_))
                     : current.error());
-      } else if (current && current->cut != selection.cut) {
+      } else if (current && current->cut != selection.cut && !current->is_ahead_of_publisher) {
         selection = std::move(*current);
         start_attempt(selection);
       }
@@ -104,6 +103,7 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
   SummaryProvider& summaries_;
   Executor executor_;  // Has the query's work context.
   QueryOptions options_;
+  TimePoint start_time_ = Clock::now();
   std::deque<Attempt> attempts_;  // Oldest first.
   Future<Result<SelectedSummary>> result_;
 };
@@ -112,12 +112,14 @@ class LiveQuery : public std::enable_shared_from_this<LiveQuery> {
 
 Task<Result<SelectedSummary>> get_selected_summary(const QueryConfig& config,
                                                    SelectorResolver& resolver,
-                                                   SummaryProvider& summaries, Selector selector,
+                                                   SummaryProvider& summaries,
+                                                   OpenCutBatcher& batcher, Selector selector,
                                                    QueryOptions options) {
   TRAFMAT_CO_ASSIGN(Selection selection, co_await resolver.resolve_selector(selector));
   if (selector.is_live()) {
-    const auto query = std::make_shared<LiveQuery>(
-        config, resolver, summaries, co_await asio::this_coro::executor, std::move(options));
+    const auto query = std::make_shared<LiveQuery>(config, resolver, summaries,
+                                                   co_await asio::this_coro::executor, options);
+    selection = co_await batcher.join_batch(std::move(selection), std::move(options));
     co_return co_await query->run_query(std::move(selection));
   }
   TRAFMAT_CO_ASSIGN(CutSummaryPtr summary, co_await summaries.get_summary(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "query/open_cut_batcher.h"
 #include "query/selector_resolver.h"
 #include "query/summary_provider.h"
 
@@ -16,7 +17,8 @@ struct SelectedSummary {
 // it from the executor of `resolver` and `summaries`.
 Task<Result<SelectedSummary>> get_selected_summary(const QueryConfig& config,
                                                    SelectorResolver& resolver,
-                                                   SummaryProvider& summaries, Selector selector,
+                                                   SummaryProvider& summaries,
+                                                   OpenCutBatcher& batcher, Selector selector,
                                                    QueryOptions options);
 
 }  // namespace trafmat

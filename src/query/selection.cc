@@ -25,11 +25,18 @@ Result<std::vector<FeedId>> find_oldest_feeds(const Frontier& frontier, std::siz
 
 }  // namespace
 
+bool Selection::is_batched(const QueryOptions& options) const {
+  return selector.kind == Kind::kOpen && !selector.feeds && has_default_metrics(options);
+}
+
 CutSummaryRequest Selection::make_summary_request(QueryOptions options) const {
   CutSummaryRequest request{.cut = cut, .options = std::move(options)};
   if (selector.is_live() && !selector.feeds && !is_ahead_of_publisher &&
       has_default_metrics(request.options)) {
     request.requester = Requester::kAllAnalysts;
+  }
+  if (is_batched(request.options)) {
+    request.options.top_count = kStoredTopCount;
   }
   const int level = selector.level;
   if (level < kMinStoredLevel || selector.kind == Kind::kOpen || frontier->overlaps_rollback(cut)) {
@@ -53,7 +60,6 @@ ResolvedCut Selection::make_resolved_cut(std::vector<Window> windows) const {
     for (Window& window : resolved.windows) {
       const FeedPrefix& prefix = frontier->find_feed(window.feed)->open;
       window.sequences.end = prefix.sequence_end;
-      window.time_end = window.valid.empty() ? 0 : prefix.time;
       window.end_totals = prefix.sequence_end == 0 ? FeedTotals{} : prefix.totals;
     }
   }

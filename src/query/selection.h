@@ -13,9 +13,11 @@ struct Selection {
   Selector selector;
   Cut cut;
   FrontierPtr frontier;  // The one that it was resolved against.
-  // For `open`: some prefixes in `frontier` were raised to what other answers have disclosed.
+  // For `open`: some prefixes in `frontier` may be raised to what other answers have disclosed.
   bool is_ahead_of_publisher = false;
 
+  // Whether the OpenCutBatcher handles a query with `options`.
+  [[nodiscard]] bool is_batched(const QueryOptions& options) const;
   [[nodiscard]] CutSummaryRequest make_summary_request(QueryOptions options) const;
 
   // `windows` is the result of look_up_windows for `cut`.

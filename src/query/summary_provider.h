@@ -24,6 +24,10 @@ class SummaryProvider {
   // request.cut must be committed. The rankings may be longer than request.options.top_count.
   Task<Result<CutSummaryPtr>> get_summary(CutSummaryRequest request);
 
+  [[nodiscard]] bool has_cached_summary(const CutSummaryRequest& request) {
+    return find_cached_summary({request.cut, request.options}) != nullptr;
+  }
+
   // Caches the summaries that were stored between two frontiers, so that queries for them need no
   // other node. Does nothing after a long gap or in a cluster with relays.
   Task<> prefetch_stored_summaries(FrontierPtr previous, FrontierPtr current);

@@ -16,9 +16,9 @@ Task<> export_traffic_metrics(FrontierClient& frontiers, PublisherLogReader& pub
     co_return;
   }
   std::vector<UnixMicros> times = {view->time - kPeriodMicros, view->time};
-  const Future<Result<StepPeaks>> read =
-      start_task(co_await asio::this_coro::executor,
-                 publisher_log.read_step_peaks(*view->frontier, std::move(times)));
+  const Future<Result<StepPeaks>> read = start_task(
+      co_await asio::this_coro::executor,
+      publisher_log.read_step_peaks(*view->frontier, std::move(times), /*omits_old_clocks=*/true));
   if (!co_await read.wait_until(deadline) || !read.get_value()) {
     co_return;
   }

@@ -1,5 +1,6 @@
 #include "query/window_lookup.h"
 
+#include "common/future.h"
 #include "common/retry.h"
 
 namespace trafmat {
@@ -13,6 +14,15 @@ bool begins_at_boundary(OffsetRange range) {
 
 bool ends_at_boundary(OffsetRange range) {
   return !range.empty() && range.end == align_to_window(range.end, kMinLevel);
+}
+
+// The last frames of an open window may have no valid packet, so the tail's time can be too late.
+Task<Status> read_open_end_time(LogService& logs, Window& window) {
+  const OffsetRange last_packet{window.valid.end - 1, window.valid.end};
+  TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                    co_await logs.read_by_valid_offset(window.feed, last_packet, 1));
+  window.time_end = records.at(0).metadata.time;
+  co_return Status{};
 }
 
 Task<Result<std::vector<Window>>> read_windows(LogService& logs,
@@ -50,6 +60,15 @@ Task<Result<std::vector<Window>>> read_windows(LogService& logs,
       window.end_totals = last.totals;
     }
     windows.push_back(window);
+  }
+  std::vector<Task<Status>> reads;
+  for (Window& window : windows) {
+    if (window.time_begin != 0 && !ends_at_boundary(window.valid)) {
+      reads.push_back(read_open_end_time(logs, window));
+    }
+  }
+  for (const Status& status : co_await gather_results(std::move(reads))) {
+    TRAFMAT_CO_TRY(status);
   }
   co_return windows;
 }

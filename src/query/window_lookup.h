@@ -8,7 +8,7 @@
 namespace trafmat {
 
 // Reads the sequence numbers, times and totals of committed `ranges` from the feeds' logs. Those of
-// an end that is no multiple of 2^kMinLevel are left unset.
+// an end that is no multiple of 2^kMinLevel are left unset, except for an open window's time_end.
 Task<Result<std::vector<Window>>> look_up_windows(LogService& logs, std::vector<FeedRange> ranges);
 
 }  // namespace trafmat

@@ -359,6 +359,32 @@ TEST(QueryServiceTest, OpenPrefixIsNeverBehindAnEarlierAnswerOfAnyNode) {
   cluster.evaluator.is_paused = false;
 }
 
+TEST(QueryServiceTest, OpenQueriesThatWaitAtALevelShareTheNextEvaluation) {
+  QueryCluster cluster({}, {.publisher = {.sealed_lag = {1h, 1h, 1h}, .open_lag = {1h, 1h, 1h}},
+                            .small_cut_timeout = 1h,
+                            .recheck_threshold = 1h,
+                            .open_batch_timeout = 1h});
+  ASSERT_TRUE(cluster.retry_request("query?level=27&index=open").ok());
+  cluster.evaluator.is_paused = true;
+  cluster.append_packets(0, 1);
+  // The publisher's evaluation does not end, so its frontier stands still.
+  ASSERT_TRUE(wait_until([&] { return cluster.evaluator.running_count == 1; }));
+  std::vector<std::future<boost::json::value>> answers;
+  for (int index = 0; index < 6; ++index) {
+    cluster.append_packets(0, 1);
+    EXPECT_TRUE(cluster.retry_request("windows?level=17").ok());  // Discloses the tail.
+    answers.push_back(std::async(std::launch::async,
+                                 [&] { return cluster.get_answer("query?level=27&index=open"); }));
+    EXPECT_EQ(answers.back().wait_for(50ms), std::future_status::timeout);
+  }
+  EXPECT_LE(cluster.evaluator.running_count, 2);
+  cluster.evaluator.is_paused = false;
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    EXPECT_GE(answers[index].get().at("windows").at(0).at("sequence_end").to_number<std::size_t>(),
+              2 * (index + 2));
+  }
+}
+
 TEST(QueryServiceTest, BelowTheRetentionFloorOnlyStoredSummariesAreAnswered) {
   QueryCluster cluster(
       {.node_count = 1,

@@ -6,6 +6,7 @@ import signal
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.api import Api
@@ -61,6 +62,20 @@ def test_cut_off_node_resolves_no_feed_name(start_cluster):
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
     assert api.request("GET", "/v1/windows?level=17&feeds=uplink").status == 200
+
+
+def test_repeated_move_of_a_feed_name_waits_for_leases(site):  # noqa: F811
+    site.create_cluster()
+    api = connect_to_node(site, "operator", 0)
+    for feed, name in [(0, "uplink"), (0, "old-uplink")]:
+        assert api.request("PUT", f"/v1/feeds/{feed}/name?name={name}").status == 200
+    with pause_processes(site, "node-2"), ThreadPoolExecutor() as executor:
+        start_time = time.monotonic()
+        executor.submit(api.request, "PUT", "/v1/feeds/1/name?name=uplink")
+        wait_until(lambda: api.get_json("/v1/feeds")["feeds"][1].get("name") == "uplink")
+
+        assert api.request("PUT", "/v1/feeds/1/name?name=uplink").status == 200
+        assert time.monotonic() - start_time >= LEASE_SECONDS
 
 
 def test_recovery_keeps_changes_that_the_first_node_lacks(site):  # noqa: F811

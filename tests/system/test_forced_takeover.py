@@ -90,3 +90,25 @@ def test_peaks_from_before_the_addition_of_a_discarded_feed_are_kept(start_clust
     discard_feed_log(cluster, 1)
     wait_until(lambda: api.request_once("GET", "/v1/query?level=17&feeds=1").status == 404)
     assert get_peak_links(api) == 7
+
+
+def test_cursor_skips_no_window_that_replaced_a_discarded_one(start_cluster):
+    cluster = start_cluster()
+
+    def follow_windows(cursor):
+        page = wait_until(lambda: (page := cluster.api.get_json(
+            "/v1/follow", level=17, cursor=cursor, limit=1))["answers"] and page)
+        return page["answers"][0]["windows"][0]["index"], page["cursor"]
+
+    cluster.api.send_headers(0, make_headers(0, 2**17, invalid_share=0), batch_size=2**17)
+    _, cursor = follow_windows("17,0:0")
+    discard_feed_log(cluster, 0)
+    cluster.stop()
+    cluster.start()
+    cluster.api.send_headers(0, make_headers(1, 2**18, invalid_share=0), batch_size=2**18)
+
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=18").status == 200)
+    response = cluster.api.request("GET", f"/v1/follow?level=17&cursor={cursor}")
+    assert response.status == 410
+    first_index, cursor = follow_windows(response.json["message"].split("cursor=")[1])
+    assert (first_index, follow_windows(cursor)[0]) == (0, 1)

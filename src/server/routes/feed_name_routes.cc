@@ -34,11 +34,11 @@ Task<HttpResult> name_feed(ClusterView* cluster, FeedNameStore* store, HttpReque
     co_return co_await explain_unknown_feed(*cluster, feed);
   }
   // A cut-off node must stop selecting another feed by this name before the change is complete.
+  // If `feed` is the holder, an earlier attempt may have moved the name and not finished waiting.
   const Result<std::string> holder = store->get_table()->resolve_names("name", name);
   TRAFMAT_CO_TRY(co_await store->update_table(
       [&](FeedNameTable& table) { return table.set_name(feed, std::string(name)); },
-      holder && *holder != std::to_string(feed) ? TableConfirmation::kMajorityAndLeases
-                                                : TableConfirmation::kMajority));
+      holder ? TableConfirmation::kMajorityAndLeases : TableConfirmation::kMajority));
   co_return make_json_response({});
 }
 

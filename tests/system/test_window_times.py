@@ -8,11 +8,9 @@ import numpy as np
 from harness.collection import query_whole_feed
 from harness.processes import wait_until
 from harness.reference import make_headers
-from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from promises.machine import Machine, build_shim
 
 
-@expect_failure("time_end is the time of the last frame, even without a valid packet")
 def test_skipped_headers_do_not_move_time_end(cluster):
     headers = make_headers(0, 20, invalid_share=0)
     headers["status"][10:] = 1
@@ -25,10 +23,9 @@ def test_skipped_headers_do_not_move_time_end(cluster):
         return window if window["sequence_end"] == 20 else None
 
     window = wait_until(get_advanced_window)
-    check_promise(window["time_end"] == expected_time, f"{window}, expected {expected_time}")
+    assert window["time_end"] == expected_time, f"{window}, expected {expected_time}"
 
 
-@expect_slow_failure("the intervals from before a clock correction keep their later times")
 def test_gauges_show_no_old_peak_after_a_clock_correction(start_cluster, tmp_path, monkeypatch):
     scan_size, skew_seconds = 1000, 100
     # No data file is on /proc, so the shim changes only the clock.
@@ -51,4 +48,4 @@ def test_gauges_show_no_old_peak_after_a_clock_correction(start_cluster, tmp_pat
 
     time.sleep(skew_seconds + 10)
 
-    check_promise(not has_scan_in_gauge(), f"the gauge has a scan of over {skew_seconds} s ago")
+    assert not has_scan_in_gauge(), f"the gauge has a scan of over {skew_seconds} s ago"
