@@ -37,6 +37,7 @@ struct HeaderBatch {
   std::vector<std::uint32_t> sampling_rates;
   std::vector<CaptureTime> timestamps;
   PacketLoss loss;
+  std::shared_ptr<const SamplePosition> sample_position;
 };
 
 // A source whose reads fill batch_.
@@ -47,6 +48,9 @@ class BatchSource : public HeaderSource {
     return batch_.sampling_rates;
   }
   std::span<const CaptureTime> get_timestamps() override { return batch_.timestamps; }
+  [[nodiscard]] std::shared_ptr<const SamplePosition> get_sample_position() const final {
+    return batch_.sample_position;
+  }
 
  protected:
   HeaderBatch batch_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -10,6 +11,8 @@
 #include "common/result.h"
 
 namespace trafmat {
+
+struct SamplePosition;
 
 // Of an sFlow or IPFIX input. A datagram of IPFIX is a message, and a sample is a data record.
 struct SampleStatistics {
@@ -81,6 +84,12 @@ class HeaderSource {
   // Returns the capture time of each header of the last read, or an empty span if the input is not
   // a capture file or pipe. Valid until the next read.
   [[nodiscard]] virtual std::span<const CaptureTime> get_timestamps() { return {}; }
+
+  // Returns the position after the last read, or null unless the input is a capture of sFlow or
+  // IPFIX with at least one record.
+  [[nodiscard]] virtual std::shared_ptr<const SamplePosition> get_sample_position() const {
+    return nullptr;
+  }
 
   [[nodiscard]] virtual InputStatistics get_statistics() = 0;
 };

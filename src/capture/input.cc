@@ -43,6 +43,9 @@ class NamedSource final : public HeaderSource {
     return source_->get_sampling_rates();
   }
   std::span<const CaptureTime> get_timestamps() override { return source_->get_timestamps(); }
+  [[nodiscard]] std::shared_ptr<const SamplePosition> get_sample_position() const override {
+    return source_->get_sample_position();
+  }
 
   InputStatistics get_statistics() override {
     InputStatistics statistics = source_->get_statistics();

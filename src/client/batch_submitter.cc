@@ -46,8 +46,10 @@ Status BatchSubmitter::finish_input(std::uint32_t min_sampling_rate) {
         choose_sampling_rate(std::span(&min_sampling_rate, min_sampling_rate != 0 ? 1 : 0)));
   }
   following_loss_ += resampler_.take_loss();
-  if (options_.advance_cursor && !following_loss_.is_empty()) {
-    cursor_ = options_.advance_cursor({});  // It records that loss.
+  if (options_.advance_cursor &&
+      (!following_loss_.is_empty() || (min_sampling_rate != 0 && !held_headers_.empty()))) {
+    // It records that loss, and the datagrams after the last sample.
+    cursor_ = options_.advance_cursor({});
   }
   if (held_headers_.empty() && !following_loss_.is_empty()) {
     held_headers_.push_back(kLossMarker);

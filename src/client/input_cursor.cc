@@ -12,7 +12,8 @@ namespace {
 // Version 2: the version byte, a 7-byte header count, an 8-byte digest, the first and the last
 // timestamp, the tail digests and the prefix digests.
 // Version 3: the version byte, the count and the digest of version 1, one byte that tells whether
-// there are timestamps, the fields of visit_version_3_fields() and the prefix digests.
+// there are timestamps, the fields of visit_version_3_fields(), the 2-byte size of the sample
+// cursor, its bytes, and the prefix digests.
 constexpr std::size_t kVersion2CountBytes = 7;
 constexpr std::size_t kVersion2DigestBytes = 8;
 constexpr std::size_t kPrefixDigestBytes = 4;
@@ -85,6 +86,10 @@ std::optional<InputPosition> InputPosition::parse_bytes(std::string_view seriali
       position.profile.emplace();
     }
     visit_version_3_fields(position, take_field);
+    std::uint16_t sample_cursor_size = 0;
+    take_field(sample_cursor_size);
+    position.sample_cursor.resize(sample_cursor_size);
+    take_bytes(position.sample_cursor.data(), sample_cursor_size);
   }
   position.prefix_digests = serialized;
   is_complete &= position.header_count == 0 || serialized.size() >= kPrefixDigestBytes;
@@ -100,7 +105,8 @@ std::string InputPosition::serialize() const {
   serialized.append(sizeof(AesKey) - digest.size(), 0);  // That of version 2 is shorter.
   append_field(static_cast<std::uint8_t>(profile.has_value()), serialized);
   visit_version_3_fields(*this, [&](const auto& field) { append_field(field, serialized); });
-  return serialized + prefix_digests;
+  append_field(static_cast<std::uint16_t>(sample_cursor.size()), serialized);
+  return serialized + sample_cursor + prefix_digests;
 }
 
 std::uint32_t InputPosition::get_first_header_digest() const {

@@ -84,6 +84,7 @@ struct InputPosition {
   // the last packet, and a recent one that differs from the last in both.
   PacketAnchor head_anchor;
   std::array<PacketAnchor, 2> tail_anchors;
+  std::string sample_cursor;  // Of SampleResumer, for a capture of sFlow or IPFIX.
 };
 
 // The last packets before a position.

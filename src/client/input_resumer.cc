@@ -61,8 +61,12 @@ std::span<const T> take_elements(std::span<const T>& elements, std::uint64_t max
 }  // namespace
 
 InputResumer::BatchView InputResumer::BatchView::take_prefix(std::uint64_t count) {
-  return {take_elements(headers, count), take_elements(sampling_rates, count),
-          take_elements(timestamps, count), std::exchange(loss, {}), owner};
+  return {take_elements(headers, count),
+          take_elements(sampling_rates, count),
+          take_elements(timestamps, count),
+          std::exchange(loss, {}),
+          owner,
+          sample_position};
 }
 
 InputResumer::InputResumer(Input input, SourceOpener open_source, const StopFlag& stop,
@@ -88,6 +92,9 @@ Status InputResumer::set_aliases(FeedWriterConfig& config) {
       has_timestamps = run.second;
     }
     first_timestamp_ = has_timestamps ? std::optional(time) : std::nullopt;
+  } else if (const auto& position = pending_.front().sample_position;
+             position && position->first_time != 0) {
+    first_timestamp_ = position->first_time;  // After other captures, it may have had samples.
   }
   TRAFMAT_ASSIGN(origin_, set_input_aliases(input_, first_timestamp_, get_statistics(), config));
   return {};
@@ -98,6 +105,10 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
                         .first(std::min(session.cursor_key.size(), key_.bytes.size())),
                     key_.bytes.begin());
   cursor_.emplace(key_);
+  if (const auto& position = pending_.front().sample_position) {
+    sample_resumer_ = std::make_unique<SampleResumer>(
+        key_, replays ? std::vector<std::string>() : session.input_cursors, *position);
+  }
   const auto omitted_time = static_cast<CaptureTime>(session.omitted_inputs_time);
   CaptureTime unindexed_end_time = omitted_time;
   bool is_newest_of_directory = true;
@@ -143,7 +154,7 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
     }
     if (end->header_count != 0) {
       earlier_inputs_.push_back({std::move(*end)});
-    } else if (pending_.front().headers.empty()) {
+    } else if (pending_.front().headers.empty() && !sample_resumer_) {
       trailing_loss_ = end->trailing_loss;
     }
   }
@@ -178,6 +189,9 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
     }
     return std::span<const PacketHeader>();
   }
+  if (sample_resumer_ && !sample_position_) {
+    TRAFMAT_TRY(skip_committed_records(*sample_resumer_));
+  }
   const BatchView rest = output_.take_prefix(UINT64_MAX);
   cursor_->advance_past(rest.headers, rest.timestamps);
   for (bool has_skipped = true; has_skipped;) {
@@ -196,6 +210,10 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
   output_ = batch.take_prefix(std::max<std::size_t>(find_match_start(batch), 1));
   if (!is_at_end || !has_trailing_loss_) {
     state_loss(output_.loss);
+  }
+  if (sample_resumer_ && output_.sample_position && output_.sample_position != sample_position_) {
+    sample_position_ = output_.sample_position;
+    loss_ += sample_resumer_->advance_to(*sample_position_);
   }
   if (is_at_end) {
     if (input_.format != InputFormat::kPcap && input_.options.sample_history &&
@@ -246,6 +264,10 @@ std::string InputResumer::advance_cursor(std::size_t header_count) {
   position.origin = origin_;
   position.leading_loss = leading_loss_;
   position.trailing_loss = trailing_loss_;
+  if (sample_position_) {
+    position.sample_cursor =
+        sample_resumer_->serialize_cursor(position.header_count != sample_position_->header_count);
+  }
   return position.serialize();
 }
 
@@ -257,7 +279,8 @@ Status InputResumer::fetch_batch() {
     BatchView& view = pending_.back();
     const auto copy = std::make_shared<HeaderBatch>(
         HeaderBatch::copy_from(view.headers, view.sampling_rates, view.timestamps));
-    view = {copy->headers, copy->sampling_rates, copy->timestamps, view.loss, copy};
+    view = {copy->headers, copy->sampling_rates, copy->timestamps, view.loss,
+            copy,          view.sample_position};
   }
   const Result<std::span<const PacketHeader>> headers = source_->read_headers();
   if (!headers.ok()) {
@@ -265,11 +288,14 @@ Status InputResumer::fetch_batch() {
       const PacketLoss loss = source_->take_loss();
       state_loss(loss);
       trailing_loss_ += loss;
+      if (const auto position = source_->get_sample_position(); position && sample_resumer_) {
+        loss_ += sample_resumer_->advance_to(*position);
+      }
     }
     return headers.error();
   }
-  pending_.push_back(
-      {*headers, source_->get_sampling_rates(), source_->get_timestamps(), source_->take_loss()});
+  pending_.push_back({*headers, source_->get_sampling_rates(), source_->get_timestamps(),
+                      source_->take_loss(), nullptr, source_->get_sample_position()});
   return {};
 }
 
@@ -443,13 +469,6 @@ Result<bool> InputResumer::skip_committed_packets() {
     return refusal_ ? Result<bool>(*refusal_) : false;
   }
   const PacketLoss preceding_loss = pending_.front().loss;
-  if (start == 0 && first_timestamp_ && input_.kind == InputKind::kFile &&
-      input_.format != InputFormat::kPcap) {
-    TRAFMAT_ASSIGN(const bool has_skipped, skip_differently_decoded_file());
-    if (has_skipped) {
-      return true;
-    }
-  }
   TRAFMAT_ASSIGN(InputMatcher matcher, make_matcher());
   TRAFMAT_ASSIGN(InputMatcher::Outcome outcome, run_matcher(std::move(matcher)));
   remove_unrelated_inputs(outcome, start);
@@ -502,70 +521,74 @@ Result<bool> InputResumer::skip_committed_packets() {
   return true;
 }
 
-Result<bool> InputResumer::skip_differently_decoded_file() {
-  const auto is_own_cursor = [&, time = get_first_timestamp()](const EarlierInput& earlier) {
-    const InputPosition& end = earlier.end;
-    return end.version == InputPosition::kVersion && end.profile && is_same_file(end) &&
-           time <= end.profile->get_max_time();
+Status InputResumer::skip_committed_records(SampleResumer& samples) {
+  std::vector<SampleResumePoint> points = samples.make_resume_points();
+  if (points.empty() || input_.kind != InputKind::kFile || !input_.options.sample_history) {
+    return {};
+  }
+  const std::uint64_t max_record_count = points.back().record_count;
+  const auto seek_to_match = [&]() -> Result<bool> {
+    rewind_source();
+    TRAFMAT_TRY(fetch_batch());
+    while (!pending_.front().headers.empty() &&
+           pending_.front().sample_position->record_count < max_record_count) {
+      TRAFMAT_TRY(seek_to(cursor_->get_header_count() + pending_.front().headers.size()));
+    }
+    const std::optional<SampleResumer::Match> match = samples.get_match();
+    // A longer capture that differs from this one may have its further samples.
+    if (!match ||
+        (match->record_count < samples.get_max_record_count() &&
+         match->header_count < cursor_->get_header_count() + pending_.front().headers.size())) {
+      return false;
+    }
+    TRAFMAT_TRY(seek_to(match->header_count));
+    resumed_count_ += match->header_count;
+    loss_ += match->skipped_loss;
+    return true;
   };
-  const auto newest = std::ranges::find_if(earlier_inputs_, is_own_cursor);
-  if (newest == earlier_inputs_.end()) {
-    return false;
-  }
-  TRAFMAT_ASSIGN(const std::uint64_t header_count, find_last_packet(newest->end));
-  TRAFMAT_TRY(seek_to(header_count));
-  if (header_count == 0) {
-    return false;
-  }
-  for (EarlierInput& earlier : earlier_inputs_) {
-    earlier.is_matched |= is_own_cursor(earlier);
-  }
-  own_end_ = &newest->end;
-  leading_loss_ = newest->end.leading_loss;
-  trailing_loss_ = newest->end.trailing_loss;
-  resumed_count_ += header_count;
-  return true;
-}
-
-Result<std::uint64_t> InputResumer::find_last_packet(const InputPosition& end) {
-  const PacketAnchor& anchor = end.tail_anchors.front();
-  const CaptureTime max_time = end.profile ? end.profile->get_max_time() : 0;
-  // The headers up to the last one that matches the anchor, and the longest tail digest.
-  std::uint64_t anchor_count = 0;
-  std::uint64_t tail_count = 0;
-  // A read error recurs when the headers before it have been sent.
-  while ((!pending_.empty() || fetch_batch().ok()) && !pending_.front().headers.empty() &&
-         pending_.front().timestamps.front() <= max_time) {
-    const std::span<const CaptureTime> timestamps = pending_.front().timestamps;
-    const auto next = std::ranges::find_if(
-        timestamps, [&](CaptureTime time) { return time == anchor.timestamp || time > max_time; });
-    const bool is_at_anchor =
-        next == timestamps.begin() &&
-        compute_header_digest(key_, pending_.front().headers.front()) == anchor.header_digest;
-    const BatchView skipped =
-        pending_.front().take_prefix(std::max<std::size_t>(next - timestamps.begin(), 1));
-    cursor_->advance_past(skipped.headers, skipped.timestamps);
-    if (pending_.front().headers.empty()) {
-      pending_.pop_front();
-    }
-    if (is_at_anchor) {
-      anchor_count = cursor_->get_header_count();
-      if (anchor_count == end.header_count && cursor_->compute_position().has_same_headers(end)) {
-        return 0;
-      }
-      if (cursor_->get_tail().compute_digest(key_, kTailPacketCounts.back()) ==
-          end.tail_digests.back()) {
-        tail_count = anchor_count;
-      }
-    }
-  }
+  input_.options.sample_history->set_resume_points(std::move(points));
+  const Result<bool> is_matched = seek_to_match();
+  input_.options.sample_history->set_resume_points({});
   if (stop_) {
     return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
   }
-  return tail_count != 0 ? tail_count : anchor_count;
+  if (!is_matched.ok()) {
+    return is_matched.error();
+  }
+  if (!*is_matched) {
+    rewind_source();
+    return {};
+  }
+  for (EarlierInput& earlier : earlier_inputs_) {
+    if (samples.is_earlier_read(earlier.end)) {
+      earlier.is_matched = true;
+      earlier.min_start = UINT64_MAX;
+      own_end_ = own_end_ != nullptr ? own_end_ : &earlier.end;
+    }
+  }
+  leading_loss_ = own_end_ != nullptr ? own_end_->leading_loss : PacketLoss{};
+  trailing_loss_ = {};  // The source has discarded it.
+  return {};
+}
+
+void InputResumer::rewind_source() {
+  pending_.clear();
+  source_.reset();
+  cursor_.emplace(key_);
 }
 
 Result<bool> InputResumer::check_unmatched_input() {
+  if (sample_resumer_ && own_end_ != nullptr) {
+    return false;  // Its records have matched, and had no samples this time.
+  }
+  if (sample_resumer_ && first_timestamp_ && sample_resumer_->get_max_record_count() != 0) {
+    return make_error(
+        ErrorCode::kConflict,
+        "{} begins with the same record as a capture that the feed has, but has other "
+        "samples, as a filtered or merged copy does, or a pipe without the preceding "
+        "captures; {}",
+        input_.get_display_name(), kReplayAdvice);
+  }
   if (is_sent_by_listing_) {
     while (!pending_.front().headers.empty()) {
       const std::size_t count = pending_.front().headers.size();
@@ -704,9 +727,7 @@ Status InputResumer::seek_to(std::uint64_t header_count) {
                         "be read again; save it to a file, or {}",
                         input_.get_display_name(), max_held_header_count_, kReplayAdvice);
     }
-    pending_.clear();
-    source_.reset();
-    cursor_.emplace(key_);
+    rewind_source();
   }
   while (pending_.empty() || cursor_->get_header_count() < header_count) {
     if (pending_.empty()) {

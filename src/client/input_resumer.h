@@ -13,6 +13,7 @@
 #include "capture/input.h"
 #include "client/feed_writer.h"
 #include "client/input_matcher.h"
+#include "client/sample_resumer.h"
 
 namespace trafmat {
 
@@ -62,8 +63,9 @@ class InputResumer final : public HeaderSource {
     std::span<const PacketHeader> headers;
     std::span<const std::uint32_t> sampling_rates;
     std::span<const CaptureTime> timestamps;
-    PacketLoss loss;                           // Precedes the headers.
-    std::shared_ptr<const HeaderBatch> owner;  // If null, the source owns the memory.
+    PacketLoss loss;                                        // Precedes the headers.
+    std::shared_ptr<const HeaderBatch> owner;               // If null, the source owns the memory.
+    std::shared_ptr<const SamplePosition> sample_position;  // After the whole read.
   };
 
   struct EarlierInput {
@@ -100,13 +102,11 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] BatchView get_pending_packet(std::uint64_t index) const;
   // Skips the next packets that the feed has, and returns whether there were any.
   Result<bool> skip_committed_packets();
-  // The samples of a capture depend on the templates, rates and ports that earlier captures showed.
-  // If the feed has this file as decoded after other captures, skips it up to the cursor's last
-  // packet, and returns true. Call it before the first header.
-  Result<bool> skip_differently_decoded_file();
-  // Returns the number of headers up to the last packet of `end`, or 0 if that packet is absent or
-  // all headers equal those of `end`. Consumes headers.
-  Result<std::uint64_t> find_last_packet(const InputPosition& end);
+  // The samples of a capture depend on the templates, rates and ports that earlier captures showed,
+  // so a file of samples resumes by its records. Call it before the first header.
+  Status skip_committed_records(SampleResumer& samples);
+  // Makes the next fetch_batch() begin at the start of the file.
+  void rewind_source();
   Result<InputMatcher> make_matcher();
   Result<InputMatcher::Outcome> run_matcher(InputMatcher matcher);
   Status check_outcome(const InputMatcher::Outcome& outcome) const;
@@ -134,6 +134,10 @@ class InputResumer final : public HeaderSource {
   bool is_sent_by_listing_ = false;  // Whether its cursor may be missing, but it was sent.
   bool follows_missing_files_ = false;
   std::optional<Error> refusal_;  // Of any further new packet.
+
+  // Only for a capture of samples.
+  std::unique_ptr<SampleResumer> sample_resumer_;
+  std::shared_ptr<const SamplePosition> sample_position_;  // Of the last output_.
 
   std::optional<InputCursor> cursor_;  // Before output_, which precedes pending_.
   BatchView output_;

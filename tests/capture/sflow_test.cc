@@ -35,8 +35,8 @@ TEST(SflowTest, UnknownAndMalformedElementsDoNotHideTheirNeighbors) {
   const DecodedInput input = decode_datagrams({make_sflow_datagram(
       1, 1,
       {make_sflow_element(2, "counters"),
-       make_sflow_flow_sample(512, {make_sflow_element(1001, "switch"), make_record(1),
-                                    make_sflow_element(kVendorFormat, std::string(40, 0)),
+       make_sflow_flow_sample(512, {make_sflow_element(1001, "switch"), make_record(1)}),
+       make_sflow_flow_sample(512, {make_sflow_element(kVendorFormat, std::string(40, 0)),
                                     make_sflow_element(1, "short"), make_record(2)}),
        make_sflow_element(kVendorFormat, "vendor"), make_sflow_element(1, "short"), expanded_sample,
        make_sflow_flow_sample(1024, {make_sflow_header_record("token ring", 3)})})});

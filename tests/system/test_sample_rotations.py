@@ -103,3 +103,14 @@ def test_corrupt_captured_length_is_not_an_incomplete_last_record(tmp_path):
     (tmp_path / "0.pcap").write_bytes(content)
     result = run_trafmat("analyze", tmp_path / "0.pcap", check=False)
     assert result.returncode != 0 and "corrupt pcap record" in result.stderr
+
+
+def test_captured_length_that_covers_later_records_is_an_error(tmp_path):
+    content = bytearray(FILE_HEADER + make_records(0, 200))
+    struct.pack_into("<I", content, len(FILE_HEADER + make_records(0, 100)) + 8,
+                     20 + len(make_records(0, 10)))
+    (tmp_path / "0.pcap").write_bytes(content)
+
+    result = run_trafmat("analyze", tmp_path / "0.pcap", check=False)
+
+    assert result.returncode != 0 and "covers the next record" in result.stderr

@@ -46,6 +46,7 @@ Result<std::unique_ptr<HeaderSource>> cache_headers(HeaderSource& source, std::u
     HeaderBatch batch =
         HeaderBatch::copy_from(headers, source.get_sampling_rates(), source.get_timestamps());
     batch.loss = source.take_loss();
+    batch.sample_position = source.get_sample_position();
     has_more = !batch.headers.empty();
     byte_count += batch.get_byte_count();
     if (byte_count <= max_bytes) {

@@ -383,4 +383,17 @@ HeaderStatus classify_payload(EtherType type, ByteSpan bytes) {
           uncaptured_bytes};
 }
 
+std::size_t count_mtu_overhead_bytes(const CapturedPacket& packet) {
+  ByteReader reader(packet.bytes);
+  std::size_t overhead_bytes = 0;
+  for (std::optional type = read_link_header(packet.link_layer, reader);
+       type && !reader.is_overrun();) {
+    const bool is_overhead = type == kPppoeSession || type == kMpls || type == kMplsMulticast;
+    const std::size_t remaining_bytes = reader.get_remaining().size();
+    type = read_encapsulation(*type, reader, packet.get_uncaptured_bytes(), false);
+    overhead_bytes += is_overhead ? remaining_bytes - reader.get_remaining().size() : 0;
+  }
+  return overhead_bytes;
+}
+
 }  // namespace trafmat

@@ -10,4 +10,8 @@ namespace trafmat {
 [[nodiscard]] NetworkPacket find_network_packet(const CapturedPacket& packet,
                                                 bool decapsulates = false);
 
+// Returns the size of the PPPoE and MPLS headers before the outermost network header. Unlike VLAN
+// tags, they take part of the link's MTU.
+[[nodiscard]] std::size_t count_mtu_overhead_bytes(const CapturedPacket& packet);
+
 }  // namespace trafmat

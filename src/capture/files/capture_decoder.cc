@@ -83,15 +83,18 @@ std::size_t CaptureDecoder::count_headers(const CapturedPacket& packet,
   }
   const NetworkPacket outer = options_.decapsulates ? find_network_packet(packet, true) : network;
   const NetworkPacket inner = options_.decapsulates ? network : find_counted_packet(packet, true);
+  const std::size_t overhead_bytes = count_mtu_overhead_bytes(packet);
+  const auto mtu =
+      static_cast<std::uint32_t>(options_.mtu > overhead_bytes ? options_.mtu - overhead_bytes : 0);
   std::optional<std::size_t> count = 1;
   if (inner.bytes.data() > outer.bytes.data() && get_size(outer) > get_mtu() &&
       is_offloaded_tcp(inner)) {
     const auto tunnel_bytes = static_cast<std::size_t>(inner.bytes.data() - outer.bytes.data());
-    count = options_.mtu > tunnel_bytes
-                ? count_wire_packets(inner, options_.mtu - static_cast<std::uint32_t>(tunnel_bytes))
+    count = mtu > tunnel_bytes
+                ? count_wire_packets(inner, mtu - static_cast<std::uint32_t>(tunnel_bytes))
                 : std::nullopt;
   } else if (get_size(network) > get_mtu()) {
-    count = count_wire_packets(network, options_.mtu);
+    count = count_wire_packets(network, mtu);
   }
   // A skipped packet belongs to no window, however many it stands for.
   if (!count && network.status == HeaderStatus::kValid) {

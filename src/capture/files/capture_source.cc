@@ -1,5 +1,9 @@
 #include "capture/files/capture_source.h"
 
+#include <xxh_x86dispatch.h>
+
+#include <deque>
+
 #include "capture/decoding/link_decoder.h"
 #include "capture/files/capture_decoder.h"
 #include "capture/files/capture_reader.h"
@@ -43,24 +47,20 @@ class SampleCaptureSource final : public BatchSource {
       : reader_(std::move(input)),
         state_{SampleDecoder::create(format, options)},
         history_(options.sample_history),
-        is_continued_(options.is_continued) {}
+        is_continued_(options.is_continued) {
+    if (history_) {
+      resume_points_.assign(history_->get_resume_points().begin(),
+                            history_->get_resume_points().end());
+    }
+  }
 
   Result<std::span<const PacketHeader>> read_headers() override {
-    batch_.clear_headers();
-    while (batch_.headers.empty() && !is_at_end_) {
-      batch_.loss += state_.decoder->take_loss();
-      if (packets_.empty()) {
-        const Result<std::span<const CapturedPacket>> packets = reader_.read_packets();
-        if (!packets.ok() && history_) {
-          history_->abort_capture(capture_key_, state_);
-        }
-        TRAFMAT_ASSIGN(packets_, packets);
-      }
-      if (!packets_.empty()) {
-        decode_packets();
-      } else if (!decode_fragments()) {
-        TRAFMAT_TRY(finish_capture());
-      }
+    const Status status = fill_batch();
+    if (position_.record_count != 0) {
+      publish_position(!status.ok());
+    }
+    if (!status.ok()) {
+      return status.error();
     }
     return batch_.headers;
   }
@@ -73,15 +73,90 @@ class SampleCaptureSource final : public BatchSource {
   }
 
  private:
-  // Decodes a prefix of packets_, up to the first loss.
+  // Limits the size of an input cursor.
+  static constexpr std::size_t kMaxPublishedRangeCount = 64;
+
+  Status fill_batch() {
+    batch_.clear_headers();
+    while (batch_.headers.empty() && !is_at_end_) {
+      batch_.loss += state_.decoder->take_loss();
+      if (packets_.empty()) {
+        const Result<std::span<const CapturedPacket>> packets = reader_.read_packets();
+        if (!packets.ok() && history_) {
+          history_->abort_capture(capture_key_, state_);
+        }
+        TRAFMAT_ASSIGN(packets_, packets);
+      }
+      if (!packets_.empty()) {
+        decode_packets();
+        apply_resume_points();
+      } else if (!decode_fragments()) {
+        TRAFMAT_TRY(finish_capture());
+      } else {
+        position_.has_decoded_last_fragment = true;
+      }
+    }
+    return {};
+  }
+
+  void publish_position(bool has_failed) {
+    position_.header_count += batch_.headers.size();
+    SequenceRanges& ranges = state_.decoder->get_sequence_ranges();
+    auto position = std::make_shared<SamplePosition>(position_);
+    position->last_time = state_.last_time;
+    position->backlog = state_.decoder->compute_backlog();
+    position->next_loss = state_.decoder->get_loss();
+    position->newest_ranges = ranges.get_newest_ranges(kMaxPublishedRangeCount);
+    position->new_ranges = ranges.take_new_ranges(is_at_end_ || has_failed);
+    position->has_omitted_ranges = ranges.get_size() > kMaxPublishedRangeCount;
+    batch_.sample_position = std::move(position);
+  }
+
+  [[nodiscard]] bool is_at_resume_point() const {
+    return !resume_points_.empty() && resume_points_.front().record_count == position_.record_count;
+  }
+
+  void apply_resume_points() {
+    for (; is_at_resume_point(); resume_points_.pop_front()) {
+      const SampleResumePoint& point = resume_points_.front();
+      const auto confirm_position = [&] {
+        SamplePosition position = position_;
+        position.header_count += batch_.headers.size();
+        return point.confirm_position(position);
+      };
+      if (!confirm_position()) {
+        continue;
+      }
+      if (point.has_decoded_last_fragment && decode_fragments()) {
+        position_.has_decoded_last_fragment = confirm_position();
+      }
+      batch_.loss = {};
+      state_.decoder->resume_backlog(point.backlog, point.next_loss);
+    }
+  }
+
+  void add_record(const CapturedPacket& packet) {
+    position_.hash = XXH3_64bits_withSeed(packet.bytes.data(), packet.bytes.size(),
+                                          position_.hash + packet.timestamp);
+    position_.has_decoded_last_fragment = false;
+    if (position_.record_count++ == 0) {
+      position_.first_hash = position_.hash;
+      position_.first_time = packet.timestamp;
+    }
+  }
+
+  // Decodes a prefix of packets_, up to the first loss or resume point.
   void decode_packets() {
     if (history_ && capture_key_.empty()) {
       capture_key_ = SampleHistory::get_capture_key(packets_.front());
       state_ = history_->begin_capture(packets_.front(), std::move(state_));
       state_.initial_batch.loss += batch_.loss;
       batch_ = std::exchange(state_.initial_batch, {});
+      position_.inherited_loss = state_.decoder->compute_backlog().compute_final_loss();
     }
-    for (; !packets_.empty() && !state_.decoder->has_loss(); packets_ = packets_.subspan(1)) {
+    for (; !packets_.empty() && !state_.decoder->has_loss() && !is_at_resume_point();
+         packets_ = packets_.subspan(1)) {
+      add_record(packets_.front());
       const std::optional<IpPayload> payload =
           find_ip_payload(find_network_packet(packets_.front()));
       if (!payload || payload->protocol != kUdpProtocol) {
@@ -146,7 +221,9 @@ class SampleCaptureSource final : public BatchSource {
   SampleCaptureState state_;
   std::shared_ptr<SampleHistory> history_;
   std::function<bool()> is_continued_;
-  std::string capture_key_;  // Empty before the first packet.
+  std::string capture_key_;                      // Empty before the first packet.
+  SamplePosition position_;                      // Without the fields that publish_position() adds.
+  std::deque<SampleResumePoint> resume_points_;  // Not yet reached.
   bool is_at_end_ = false;
   std::span<const CapturedPacket> packets_;  // Not yet decoded.
   CaptureTime timestamp_ = 0;                // Of the newest packet.

@@ -52,6 +52,7 @@ class PcapParser final : public CaptureParser {
                           "corrupt pcap record: the captured length exceeds {}", kMaxPacketBytes);
       }
       TRAFMAT_TRY(check_record_header(bytes.first(kRecordHeaderBytes)));
+      TRAFMAT_TRY(check_excess_bytes(bytes));
       if (bytes.size() < kRecordHeaderBytes + captured_bytes) {
         break;
       }
@@ -108,20 +109,48 @@ class PcapParser final : public CaptureParser {
     return {};
   }
 
+  // The captured length of the first record of `bytes` is corrupt if it covers the header of
+  // another record, at the original length or the snapshot length.
+  Status check_excess_bytes(ByteSpan bytes) const {
+    const std::size_t captured_bytes = load_field<std::uint32_t>(bytes, 8);
+    for (const std::size_t length : {load_field<std::uint32_t>(bytes, 12), snapshot_bytes_}) {
+      if (length == 0 || captured_bytes < length + kRecordHeaderBytes ||
+          bytes.size() < length + 2 * kRecordHeaderBytes) {
+        continue;
+      }
+      const ByteSpan header = bytes.subspan(kRecordHeaderBytes + length);
+      const auto next_captured_bytes = load_field<std::uint32_t>(header, 8);
+      const auto next_wire_bytes = load_field<std::uint32_t>(header, 12);
+      if (!is_time_jump(load_field<std::uint32_t>(header, 0),
+                        load_field<std::uint32_t>(bytes, 0)) &&
+          next_captured_bytes != 0 && next_captured_bytes <= next_wire_bytes &&
+          next_wire_bytes <= kMaxPacketBytes) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "corrupt pcap record: its captured length of {} bytes covers the next record",
+            captured_bytes);
+      }
+    }
+    return {};
+  }
+
   void parse_plain_records(ByteSpan& bytes, std::vector<CapturedPacket>& packets) const {
     if (earlier_seconds_ && !is_big_endian() && link_layer_ != LinkLayer::kErf) {
-      bytes =
-          has_nanoseconds_
-              ? parse_little_endian_records<true>(link_layer_, *earlier_seconds_, bytes, packets)
-              : parse_little_endian_records<false>(link_layer_, *earlier_seconds_, bytes, packets);
+      const std::uint32_t max_captured_bytes = snapshot_bytes_ != 0 ? snapshot_bytes_ : UINT32_MAX;
+      bytes = has_nanoseconds_
+                  ? parse_little_endian_records<true>(link_layer_, max_captured_bytes,
+                                                      *earlier_seconds_, bytes, packets)
+                  : parse_little_endian_records<false>(link_layer_, max_captured_bytes,
+                                                       *earlier_seconds_, bytes, packets);
     }
   }
 
   // The fast path: parses the leading records that are complete, valid and not empty, and returns
   // the remaining bytes.
   template <bool HasNanoseconds>
-  static ByteSpan parse_little_endian_records(LinkLayer link_layer, std::uint32_t earlier_seconds,
-                                              ByteSpan bytes,
+  static ByteSpan parse_little_endian_records(LinkLayer link_layer,
+                                              std::uint32_t max_captured_bytes,
+                                              std::uint32_t earlier_seconds, ByteSpan bytes,
                                               std::vector<CapturedPacket>& packets) {
     while (bytes.size() >= kRecordHeaderBytes) {
       const auto load_word = [&](std::size_t offset) {
@@ -129,6 +158,7 @@ class PcapParser final : public CaptureParser {
       };
       const std::size_t captured_bytes = load_word(8);
       if (captured_bytes - 1 >= std::min(kMaxPacketBytes, bytes.size() - kRecordHeaderBytes) ||
+          captured_bytes > std::min(load_word(12), max_captured_bytes) ||
           is_time_jump(load_word(0), earlier_seconds)) [[unlikely]] {
         break;
       }

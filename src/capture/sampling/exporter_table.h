@@ -40,6 +40,7 @@ class ExporterTable {
   }
 
   [[nodiscard]] std::deque<State>& get_states() { return states_; }
+  [[nodiscard]] const std::deque<State>& get_states() const { return states_; }
 
  private:
   std::map<Key, std::size_t> indexes_;

@@ -1,3 +1,5 @@
+#include <xxh_x86dispatch.h>
+
 #include <algorithm>
 #include <map>
 
@@ -36,6 +38,7 @@ struct HeldRecords {
 // One observation domain of one transport session, which includes the source port (RFC 7011,
 // section 8.4).
 struct Domain {
+  std::uint64_t id = 0;  // A hash of its key.
   std::map<std::uint16_t, IpfixTemplate> templates;
   IpfixRates rates;
   IpfixSequence sequence;
@@ -101,6 +104,10 @@ class IpfixDecoder final : public SampleDecoder {
       return;
     }
     Domain& domain = domains_.get_states()[*index];
+    if (domain.id == 0) {
+      domain.id = XXH3_64bits_withSeed(sender.address.data(), sender.address.size(),
+                                       std::uint64_t{sender.port} << 32 | key.second);
+    }
     if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
       expire_held_records(domain, batch);
     }
@@ -115,6 +122,12 @@ class IpfixDecoder final : public SampleDecoder {
     open_gap_count_ -= domain.sequence.has_open_gap() ? 1 : 0;
     domain.sequence.track_message(message, epoch_, statistics_, loss_);
     open_gap_count_ += domain.sequence.has_open_gap() ? 1 : 0;
+    sequence_ranges_.begin_datagram();
+    sequence_ranges_.add_range({.id = domain.id,
+                                .begin = message.sequence,
+                                .end = domain.sequence.get_next_sequence(),
+                                .is_end_known = !message.has_undecoded_records,
+                                .weight = domain.sequence.get_sample_weight()});
   }
 
   void close_gaps(std::uint64_t end_epoch) override {
@@ -138,6 +151,22 @@ class IpfixDecoder final : public SampleDecoder {
     recent_datagrams_ = {};
   }
 
+  [[nodiscard]] SampleBacklog compute_backlog() const override {
+    SampleBacklog backlog{.held_count = statistics_.held_sample_count};
+    for (const Domain& domain : domains_.get_states()) {
+      if (domain.sequence.has_open_gap()) {
+        IpfixSequence(domain.sequence).close_gaps(UINT64_MAX, backlog.open_loss);
+      }
+      for (const auto& [scope, held] : domain.held_records) {
+        std::array<std::uint64_t, IpfixScope().size()> values{};
+        std::ranges::transform(scope, values.begin(),
+                               [](const auto& value) { return value.value_or(UINT64_MAX); });
+        backlog.digest += XXH3_64bits(values.data(), sizeof(values));
+      }
+    }
+    return backlog;
+  }
+
   [[nodiscard]] Status check_sampling_rates() const override {
     if (statistics_.unknown_rate_sample_count != 0 && !has_known_rate_) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -149,6 +178,13 @@ class IpfixDecoder final : public SampleDecoder {
   }
 
  private:
+  void discard_held_samples() override {
+    for (Domain& domain : domains_.get_states()) {
+      domain.held_records.clear();
+    }
+    statistics_.held_sample_count = 0;
+  }
+
   // Returns whether `datagram` is a copy. If another sender delivered the original, both are relays
   // of one exporter, and share its state from now on.
   bool check_duplicate(ByteSpan datagram, ByteSpan sets, std::size_t index, HeaderBatch& batch) {

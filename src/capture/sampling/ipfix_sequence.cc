@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "capture/sampling/sequence_ranges.h"
+
 namespace trafmat {
 namespace {
 
 constexpr std::uint64_t kMaxReorderDistance = 64;  // In messages.
 constexpr std::uint32_t kMaxLeadingRecordCount = 1 << 16;
-// A restart is a step back, or a step to the start of the sequence from too far before its end.
-constexpr std::uint32_t kMaxWrappingGap = 1 << 24;
 
 }  // namespace
 

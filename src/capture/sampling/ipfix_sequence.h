@@ -25,6 +25,9 @@ class IpfixSequence {
   // Sets the number of packets that a missing record stands for.
   void set_sample_weight(std::uint32_t weight) { sample_weight_ = weight; }
 
+  [[nodiscard]] std::uint32_t get_sample_weight() const { return sample_weight_; }
+  [[nodiscard]] std::uint32_t get_next_sequence() const { return next_sequence_.value_or(0); }
+
   [[nodiscard]] bool has_open_gap() const { return !gaps_.empty() || undecoded_epoch_; }
   // Closes those of the epochs before `end_epoch`.
   void close_gaps(std::uint64_t end_epoch, PacketLoss& loss);

@@ -8,6 +8,7 @@
 #include "capture/header_batch.h"
 #include "capture/ip_address.h"
 #include "capture/sampling/recent_datagrams.h"
+#include "capture/sampling/sample_position.h"
 
 namespace trafmat {
 
@@ -50,10 +51,30 @@ class SampleDecoder {
   // Closes all gaps, and forgets sequence numbers and recent datagrams. Keeps templates and rates.
   virtual void reset_sequences() = 0;
 
+  [[nodiscard]] virtual SampleBacklog compute_backlog() const = 0;
+  // Continues an earlier decoder that had read the same datagrams, and had `backlog` and `loss`.
+  // What this one cannot continue of them becomes loss; the rest of its own is discarded.
+  void resume_backlog(const SampleBacklog& backlog, PacketLoss loss) {
+    const SampleBacklog own = compute_backlog();
+    if (own.open_loss != backlog.open_loss) {
+      close_gaps();
+      loss += backlog.open_loss;
+    }
+    if (own.digest != backlog.digest) {
+      discard_held_samples();
+    }
+    loss.unknown_loss_count += statistics_.held_sample_count < backlog.held_count ? 1 : 0;
+    statistics_.unknown_rate_sample_count = 0;
+    loss_ = loss;
+  }
+
+  [[nodiscard]] SequenceRanges& get_sequence_ranges() { return sequence_ranges_; }
+
   // Fails if samples were discarded because their rate is unknown, and no sample has had a rate.
   [[nodiscard]] virtual Status check_sampling_rates() const { return {}; }
 
   [[nodiscard]] bool has_loss() const { return !loss_.is_empty(); }
+  [[nodiscard]] PacketLoss get_loss() const { return loss_; }
   // Returns the loss since the previous call, in packets on the wire.
   [[nodiscard]] PacketLoss take_loss() { return std::exchange(loss_, {}); }
 
@@ -64,6 +85,9 @@ class SampleDecoder {
   // A gap is closed after this many later datagrams.
   static constexpr std::uint32_t kMaxReorderDistance = 64;
   static constexpr std::size_t kMaxExporterCount = std::size_t{1} << 16;
+
+  // Discards what SampleBacklog::digest identifies.
+  virtual void discard_held_samples() {}
 
   void record_sampling_rate(std::uint32_t rate) {
     if (rate != statistics_.max_sampling_rate && rate != 0) {
@@ -84,6 +108,7 @@ class SampleDecoder {
   }
 
   RecentDatagrams recent_datagrams_;
+  SequenceRanges sequence_ranges_;
   SampleStatistics statistics_;
   PacketLoss loss_;
   std::size_t open_gap_count_ = 0;

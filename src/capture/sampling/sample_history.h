@@ -48,6 +48,14 @@ class SampleHistory {
   // Adds to `batch` what the newest capture left open. Call it if no capture follows.
   void finish_input(HeaderBatch& batch);
 
+  // Those of the captures that are opened from now on, in ascending order.
+  void set_resume_points(std::vector<SampleResumePoint> points) {
+    resume_points_ = std::move(points);
+  }
+  [[nodiscard]] const std::vector<SampleResumePoint>& get_resume_points() const {
+    return resume_points_;
+  }
+
   [[nodiscard]] static std::string get_capture_key(const CapturedPacket& first_packet);
 
  private:
@@ -64,6 +72,7 @@ class SampleHistory {
   std::deque<std::size_t> evicted_key_hashes_;
   // Those captures are read again as a separate stream, which leaves final_state_ unchanged.
   std::unique_ptr<SampleHistory> reread_history_;
+  std::vector<SampleResumePoint> resume_points_;
 };
 
 }  // namespace trafmat

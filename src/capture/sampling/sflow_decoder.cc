@@ -1,3 +1,5 @@
+#include <xxh_x86dispatch.h>
+
 #include <algorithm>
 #include <array>
 #include <deque>
@@ -90,15 +92,44 @@ struct FlowSampleHeader {
 // The ports at which one switch samples the packets that enter.
 class IngressPorts {
  public:
-  void record_ingress(std::uint64_t port, std::uint32_t rate) {
+  // Returns whether the packets that an ingress sample stands for were counted by egress samples
+  // that preceded the port's first ingress sample.
+  bool record_ingress(std::uint64_t port, std::uint32_t rate) {
+    const std::uint64_t weight = std::max(rate, 1U);
     if (remaining_packets_.size() < kMaxPortCount || remaining_packets_.contains(port)) {
-      remaining_packets_[port] = kMaxMissedSampleCount * std::max(rate, 1U);
+      remaining_packets_[port] = kMaxMissedSampleCount * weight;
     }
+    const auto entry = counted_packets_.find(port);
+    if (entry == counted_packets_.end()) [[likely]] {
+      return false;
+    }
+    const bool is_counted =
+        2 * entry->second >= weight && entry->second <= kMaxLeadingSampleCount * weight;
+    entry->second -= std::min(entry->second, weight);
+    if (!is_counted || entry->second == 0) {
+      counted_packets_.erase(entry);
+    }
+    return is_counted;
   }
+
+  // Returns the packets that later ingress samples can be left out for.
+  [[nodiscard]] std::uint64_t sum_counted_packets() const {
+    std::uint64_t sum = 0;
+    for (const auto& [port, packet_count] : counted_packets_) {
+      sum += packet_count;
+    }
+    return sum;
+  }
+
+  void clear_counted_packets() { counted_packets_.clear(); }
 
   // Returns whether the packets that an egress sample stands for were also sampled at `input_port`.
   bool record_egress(std::uint64_t input_port, std::uint32_t rate) {
     const auto entry = remaining_packets_.find(input_port);
+    if (entry == remaining_packets_.end() &&
+        (counted_packets_.size() < kMaxPortCount || counted_packets_.contains(input_port))) {
+      counted_packets_[input_port] += std::max(rate, 1U);
+    }
     if (entry == remaining_packets_.end() || entry->second == 0) {
       return false;
     }
@@ -111,8 +142,12 @@ class IngressPorts {
   // A port is no longer sampled once egress samples show that it should have sent this many. The
   // margin allows for multicast, which leaves through many ports.
   static constexpr std::uint64_t kMaxMissedSampleCount = 4096;
+  // A port that should have sent more before its first one was not sampled from the start.
+  static constexpr std::uint64_t kMaxLeadingSampleCount = 64;
 
   boost::unordered_flat_map<std::uint64_t, std::uint64_t> remaining_packets_;  // By port.
+  // By input port: those of its egress samples before its first ingress sample.
+  boost::unordered_flat_map<std::uint64_t, std::uint64_t> counted_packets_;
 };
 
 class SflowDecoder final : public SampleDecoder {
@@ -151,6 +186,8 @@ class SflowDecoder final : public SampleDecoder {
     Exporter untracked;
     Exporter& exporter = index ? exporters_.get_states()[*index] : untracked;
     if (!exporter.switch_index) {
+      exporter.id = XXH3_64bits_withSeed(agent_id.data(), agent_id.size(),
+                                         XXH3_64bits(sender.address.data(), sender.address.size()));
       exporter.switch_index = switches_.find_or_insert(
           {std::string(agent_id.substr(0, kAddressBytes[address_type])), sender.address},
           kMaxExporterCount);
@@ -162,6 +199,12 @@ class SflowDecoder final : public SampleDecoder {
     } else {
       stream.track_remainder(sequence);
     }
+    sequence_ranges_.begin_datagram();
+    sequence_ranges_.add_range({.id = exporter.id,
+                                .unit = SequenceRange::Unit::kDatagram,
+                                .begin = sequence,
+                                .end = sequence + 1},
+                               stream.is_late());
     const std::uint8_t* decoded_end = datagram.data() + part.decoded_bytes;
     const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
       return (format != kFlowSample && format != kExpandedFlowSample) ||
@@ -182,6 +225,19 @@ class SflowDecoder final : public SampleDecoder {
     }
   }
 
+  [[nodiscard]] SampleBacklog compute_backlog() const override {
+    SampleBacklog backlog;
+    for (const Exporter& exporter : exporters_.get_states()) {
+      if (exporter.stream.has_open_gap()) {
+        SflowStream(exporter.stream).close_gaps(UINT64_MAX, backlog.open_loss);
+      }
+    }
+    for (const IngressPorts& ports : switches_.get_states()) {
+      backlog.digest += ports.sum_counted_packets();
+    }
+    return backlog;
+  }
+
   void reset_sequences() override {
     close_gaps(UINT64_MAX);
     exporters_ = {};
@@ -191,9 +247,14 @@ class SflowDecoder final : public SampleDecoder {
  private:
   // One sub-agent.
   struct Exporter {
+    std::uint64_t id = 0;  // A hash of its key.
     SflowStream stream;
     std::optional<std::size_t> switch_index;
   };
+
+  void discard_held_samples() override {
+    std::ranges::for_each(switches_.get_states(), &IngressPorts::clear_counted_packets);
+  }
 
   SflowStream::Context get_context() { return {statistics_, loss_, epoch_}; }
 
@@ -254,6 +315,12 @@ class SflowDecoder final : public SampleDecoder {
     }
     sample.counters.weight = weight;
     exporter.stream.track_sample(sample.counters, get_context());
+    sequence_ranges_.add_range({.id = exporter.id + 1 + sample.counters.source_id,
+                                .datagram_range_id = exporter.id,
+                                .begin = sample.counters.sequence,
+                                .end = sample.counters.sequence + 1,
+                                .weight = weight},
+                               exporter.stream.is_late());
     return is_well_formed;
   }
 
@@ -269,7 +336,8 @@ class SflowDecoder final : public SampleDecoder {
       ByteReader record(data);
       if (format == kRawPacketHeaderRecord) [[likely]] {
         const auto [protocol, frame_bytes, stripped_bytes, header_bytes] = record.read_words<4>();
-        if (!record.is_overrun()) {
+        // A sample is one packet, however many records describe it.
+        if (!record.is_overrun() && batch.headers.size() == initial_count) {
           const std::optional<LinkLayer> link_layer = find_link_layer(protocol);
           const ByteSpan header = record.read_bytes(header_bytes);
           append_header(link_layer
@@ -302,7 +370,7 @@ class SflowDecoder final : public SampleDecoder {
     if (exporter.switch_index) {
       IngressPorts& ports = switches_.get_states()[*exporter.switch_index];
       if (sample.is_ingress()) {
-        ports.record_ingress(sample.input, sample.sampling_rate);
+        is_repeated = ports.record_ingress(sample.input, sample.sampling_rate);
       } else {
         is_repeated = ports.record_egress(sample.input, sample.sampling_rate);
       }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "capture/sampling/sequence_ranges.h"
+
 namespace trafmat {
 namespace {
 
@@ -13,7 +15,6 @@ constexpr std::uint32_t kMaxWrappingMilliseconds = 24 * 3600 * 1000;
 constexpr std::size_t kMaxSourceCount = std::size_t{1} << 14;
 constexpr std::size_t kMaxLostGapCount = 64;
 constexpr std::size_t kMaxSampleGapCount = 4096;
-constexpr std::uint64_t kMaxSamplesPerDatagram = 2048;
 
 }  // namespace
 
@@ -83,11 +84,13 @@ void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& 
   const auto entry = sources_.find(sample.source_id);
   if (entry == sources_.end()) [[unlikely]] {
     if (sources_.size() < kMaxSourceCount) {
-      sources_[sample.source_id] = {.sequence = sample.sequence,
-                                    .drop_count = sample.drop_count,
-                                    .absent_datagram_count = absent_datagram_count_,
-                                    .has_counted_samples = sample.weight != 0,
-                                    .has_excluded_samples = sample.weight == 0};
+      sources_[sample.source_id] = {
+          .sequence = sample.sequence,
+          .drop_counters =
+              SflowDropCounters({sample.sequence, sample.drop_count, absent_datagram_count_}),
+          .absent_datagram_count = absent_datagram_count_,
+          .has_counted_samples = sample.weight != 0,
+          .has_excluded_samples = sample.weight == 0};
     }
     return;
   }
@@ -121,13 +124,13 @@ void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& 
       }
     }
   }
-  // The counter decreases if the agent resets it.
-  const auto drop_count = static_cast<std::int32_t>(
-      sample.drop_count - std::exchange(source.drop_count, sample.drop_count));
-  if (drop_count > 0) [[unlikely]] {
-    context.statistics.dropped_sample_count += static_cast<std::uint64_t>(drop_count);
-    context.loss += is_uniform ? PacketLoss{static_cast<std::uint64_t>(drop_count) * sample.weight}
-                               : PacketLoss{.unknown_loss_count = 1};
+  const PacketLoss drops = source.drop_counters.count_new_drops(
+      {sample.sequence, sample.drop_count, absent_datagram_count_});
+  if (!drops.is_empty()) [[unlikely]] {
+    context.statistics.dropped_sample_count += drops.packet_count;
+    context.loss += is_uniform
+                        ? PacketLoss{drops.packet_count * sample.weight, drops.unknown_loss_count}
+                        : PacketLoss{.unknown_loss_count = 1};
   }
 }
 

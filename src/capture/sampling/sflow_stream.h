@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "capture/header_source.h"
+#include "capture/sampling/sflow_drop_counters.h"
 
 namespace trafmat {
 
@@ -35,6 +36,8 @@ class SflowStream {
   // Call it if the datagram with `sequence` may have had more samples than were tracked.
   void track_damage(std::uint32_t sequence, const Context& context);
 
+  // Describes the last tracked datagram.
+  [[nodiscard]] bool is_late() const { return is_late_; }
   [[nodiscard]] bool has_open_gap() const {
     return !datagram_gaps_.empty() || !sample_gaps_.empty();
   }
@@ -44,7 +47,7 @@ class SflowStream {
  private:
   struct Source {
     std::uint32_t sequence = 0;
-    std::uint32_t drop_count = 0;
+    SflowDropCounters drop_counters;
     std::uint64_t absent_datagram_count = 0;  // That of the stream at this source's last sample.
     // Its sequence has jumped although no datagram was absent, so it cannot measure a loss.
     bool is_irregular = false;

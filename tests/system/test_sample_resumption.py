@@ -3,14 +3,14 @@
 import json
 
 from harness.collection import run_collect
-from known_issues.expected_failures import check_promise, expect_failure
+from system.test_rotated_files import cluster, directory  # noqa: F401
 from system.test_sample_rotations import (
     collect_ipfix, make_periodic_messages, make_sflow_datagrams, write_rotated_file)
 from system.test_sampled_captures import read_counts, write_capture
 
 
-@expect_failure("held records get the timestamp of the datagram with their rate")
-def test_ipfix_counts_once_after_the_file_with_its_rate_is_deleted(cluster, directory):
+def test_ipfix_counts_once_after_the_file_with_its_rate_is_deleted(
+        cluster, directory):  # noqa: F811
     messages = make_periodic_messages(template_interval=1)
     write_rotated_file(directory, messages, 0)
     write_rotated_file(directory, messages, 1, count=10)
@@ -21,12 +21,11 @@ def test_ipfix_counts_once_after_the_file_with_its_rate_is_deleted(cluster, dire
 
     result = collect_ipfix(cluster, directory, check=False)
 
-    check_promise(result.returncode == 0 and json.loads(result.stdout)["valid_packets"] == 65,
-                  result)
+    assert result.returncode == 0 and json.loads(result.stdout)["valid_packets"] == 65, result
 
 
-@expect_failure("records without a template are a loss even if an earlier run sent them")
-def test_ipfix_states_no_loss_after_the_file_with_its_template_is_deleted(cluster, directory):
+def test_ipfix_states_no_loss_after_the_file_with_its_template_is_deleted(
+        cluster, directory):  # noqa: F811
     messages = make_periodic_messages(template_interval=40)
     for index in range(8):
         write_rotated_file(directory, messages, index)
@@ -35,11 +34,11 @@ def test_ipfix_states_no_loss_after_the_file_with_its_template_is_deleted(cluste
         collect_ipfix(cluster, directory)
 
     counts = read_counts(cluster, 200)
-    check_promise(counts[2:] == [0, 0], counts)
+    assert counts[2:] == [0, 0], counts
 
 
-@expect_failure("a sample capture with the same path resumes after its last collected sample")
-def test_sample_capture_that_is_replaced_by_a_merged_copy_omits_no_sample(cluster, tmp_path):
+def test_sample_capture_that_is_replaced_by_a_merged_copy_omits_no_sample(
+        cluster, tmp_path):  # noqa: F811
     datagrams = make_sflow_datagrams(range(1, 101))
     path = write_capture(tmp_path / "0.pcap", [
         datagram if index % 2 else b"" for index, datagram in enumerate(datagrams)])
@@ -48,12 +47,10 @@ def test_sample_capture_that_is_replaced_by_a_merged_copy_omits_no_sample(cluste
 
     result = run_collect(cluster, "--input-format=sflow", path, check=False)
 
-    check_promise(result.returncode != 0 or json.loads(result.stdout)["valid_packets"] == 50,
-                  result)
+    assert result.returncode != 0 or json.loads(result.stdout)["valid_packets"] == 50, result
 
 
-@expect_failure("a stated loss has no position within the file that is resumed")
-def test_stated_gap_does_not_cancel_a_gap_in_a_grown_file(cluster, directory):
+def test_stated_gap_does_not_cancel_a_gap_in_a_grown_file(cluster, directory):  # noqa: F811
     datagrams = make_sflow_datagrams(index for index in range(1, 53) if index not in (20, 45))
     write_rotated_file(directory, datagrams, 0)
     write_rotated_file(directory, datagrams, 1, count=10)
@@ -64,4 +61,4 @@ def test_stated_gap_does_not_cancel_a_gap_in_a_grown_file(cluster, directory):
     run_collect(cluster, "--input-format=sflow", directory)
 
     counts = read_counts(cluster, 50)
-    check_promise(counts[2] == 2 or counts[3] != 0, counts)
+    assert counts[2:] == [2, 0], counts

@@ -1,0 +1,77 @@
+#include "capture/sampling/sequence_ranges.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kMaxReorderDistance = 64;  // In datagrams.
+constexpr std::uint32_t kMaxLeadingDistance = 1 << 16;
+constexpr std::size_t kMaxRangeCount = std::size_t{1} << 14;
+
+}  // namespace
+
+void SequenceRanges::add_range(const SequenceRange& range, bool is_late) {
+  const auto found = entries_.find(range.id);
+  if (found == entries_.end()) [[unlikely]] {
+    if (entries_.size() < kMaxRangeCount) {
+      entries_.emplace(range.id, Entry{range, datagram_count_, datagram_count_});
+      new_ids_.push_back(range.id);
+    }
+    return;
+  }
+  Entry& entry = found->second;
+  SequenceRange& total = entry.range;
+  if (range.begin != total.end) [[unlikely]] {
+    entry.jump_datagram_index = datagram_count_;
+    if (const auto datagrams = entries_.find(range.datagram_range_id);
+        datagrams != entries_.end()) {
+      total.is_measurable &= datagrams->second.jump_datagram_index > entry.last_datagram_index;
+    }
+    if (!is_begin_final(entry) && total.begin - range.begin <= kMaxLeadingDistance) {
+      total.begin = range.begin;
+    }
+  }
+  total.is_measurable &= range.datagram_range_id == 0 || (total.weight == 0) == (range.weight == 0);
+  total.weight = range.weight != 0 ? range.weight : total.weight;
+  if (!is_late || static_cast<std::int32_t>(range.end - total.end) > 0) {
+    total.end = range.end;
+    total.is_end_known = range.is_end_known;
+  }
+  entry.last_datagram_index = datagram_count_;
+}
+
+std::vector<SequenceRange> SequenceRanges::get_newest_ranges(std::size_t max_count) const {
+  std::vector<const Entry*> entries;
+  entries.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) {
+    entries.push_back(&entry);
+  }
+  std::vector<SequenceRange> ranges(std::min(max_count, entries.size()));
+  const auto end = entries.begin() + std::ssize(ranges);
+  std::ranges::nth_element(entries, end, std::greater(), [](const Entry* entry) {
+    return std::tuple(entry->range.datagram_range_id == 0, entry->last_datagram_index,
+                      entry->range.id);
+  });
+  std::transform(entries.begin(), end, ranges.begin(),
+                 [](const Entry* entry) { return entry->range; });
+  return ranges;
+}
+
+std::vector<SequenceRange> SequenceRanges::take_new_ranges(bool is_at_end) {
+  std::vector<SequenceRange> ranges;
+  std::erase_if(new_ids_, [&](std::uint64_t id) {
+    Entry& entry = entries_.at(id);
+    entry.range.is_begin_final = is_at_end || is_begin_final(entry);
+    ranges.push_back(entry.range);
+    return entry.range.is_begin_final;
+  });
+  return ranges;
+}
+
+bool SequenceRanges::is_begin_final(const Entry& entry) const {
+  return datagram_count_ - entry.first_datagram_index > kMaxReorderDistance;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace trafmat {
+
+// A step to the start of a sequence from further before its end is a restart.
+inline constexpr std::uint32_t kMaxWrappingGap = 1 << 24;
+inline constexpr std::uint64_t kMaxSamplesPerDatagram = 2048;
+
+// The received sequence numbers of an IPFIX domain, an sFlow sub-agent or one of its data sources.
+struct SequenceRange {
+  enum class Unit : std::uint8_t { kDatagram, kSample };
+
+  std::uint64_t id = 0;
+  std::uint64_t datagram_range_id = 0;  // If not 0, the range of the datagrams that carry it.
+  Unit unit = Unit::kSample;
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+  bool is_end_known = true;  // False if the last datagram has records that were not decoded.
+  std::uint32_t weight = 0;  // The packets that a sample stands for, or 0 if none has counted.
+  // False if the numbers jump without a missing datagram, or include samples that do not count.
+  bool is_measurable = true;
+  bool is_begin_final = false;  // Whether it is too late for a datagram that precedes `begin`.
+};
+
+// Records where each sequence begins and ends, so that a gap between two runs can be found.
+class SequenceRanges {
+ public:
+  // Call it before the ranges of each datagram.
+  void begin_datagram() { ++datagram_count_; }
+  // With `is_late`, it is from a datagram that later ones have overtaken.
+  void add_range(const SequenceRange& range, bool is_late = false);
+
+  [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
+  // Returns those of the exporters, and then of the data sources, that were extended last.
+  [[nodiscard]] std::vector<SequenceRange> get_newest_ranges(std::size_t max_count) const;
+  // Returns the ranges that no earlier call returned with is_begin_final, which `is_at_end` sets.
+  std::vector<SequenceRange> take_new_ranges(bool is_at_end);
+
+ private:
+  struct Entry {
+    SequenceRange range;
+    std::uint64_t first_datagram_index = 0;
+    std::uint64_t last_datagram_index = 0;
+    std::uint64_t jump_datagram_index = 0;  // Of the last range that did not begin at the end.
+  };
+
+  [[nodiscard]] bool is_begin_final(const Entry& entry) const;
+
+  boost::unordered_flat_map<std::uint64_t, Entry> entries_;
+  std::vector<std::uint64_t> new_ids_;  // Oldest first.
+  std::uint64_t datagram_count_ = 0;
+};
+
+}  // namespace trafmat

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capture/sampling/sample_position.h"
+#include "client/input_cursor.h"
+
+namespace trafmat {
+
+// Relates a capture of sFlow or IPFIX to those that a feed has: by its records to the earlier reads
+// of itself, and by its sequence numbers to its predecessors. Performs no I/O.
+class SampleResumer {
+ public:
+  // The earlier read that has the most records of this capture.
+  struct Match {
+    std::uint64_t record_count = 0;
+    std::uint64_t header_count = 0;  // That those records have now.
+    // The backlog of a preceding capture, if that read did not continue it.
+    PacketLoss skipped_loss;
+  };
+
+  // `cursors` is newest first, and `position` is any of this capture.
+  SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,
+                const SamplePosition& position);
+
+  // Returns whether the capture of `end` began with the same record.
+  [[nodiscard]] bool is_earlier_read(const InputPosition& end) const;
+  // Returns the ends of the earlier reads, in ascending order.
+  // Confirming one updates get_match(), so this object must outlive them.
+  [[nodiscard]] std::vector<SampleResumePoint> make_resume_points();
+  [[nodiscard]] const std::optional<Match>& get_match() const { return match_; }
+  // Of those reads that had a header, or 0.
+  [[nodiscard]] std::uint64_t get_max_record_count() const { return max_record_count_; }
+
+  // Moves to the end of a read that has new headers or ends the capture. Returns the samples that
+  // it shows to be missing between the feed's captures and this one.
+  PacketLoss advance_to(const SamplePosition& position);
+
+  // Returns InputPosition::sample_cursor for the end of that read or, with `is_within_read`, for a
+  // position within it.
+  [[nodiscard]] std::string serialize_cursor(bool is_within_read) const;
+
+ private:
+  // A sample cursor is the bytes of one Records and of any number of SequenceEnd.
+  struct Records {
+    std::uint64_t count = 0;
+    std::uint64_t first_digest = 0;
+    std::uint64_t digest = 0;  // 0 within a read.
+    CaptureTime last_time = 0;
+    SampleBacklog backlog;
+    PacketLoss next_loss;
+    std::uint32_t has_inherited_backlog = 0;
+    std::uint16_t has_omitted_sequences = 0;
+    std::uint16_t has_decoded_last_fragment = 0;
+  };
+  struct SequenceEnd {
+    std::uint32_t id_digest = 0;
+    std::uint32_t end = 0;  // 0 if it is unknown.
+  };
+
+  struct Cursor {
+    Records records;
+    std::vector<SequenceEnd> sequence_ends;
+    bool has_headers = false;
+  };
+
+  static std::optional<Cursor> parse_cursor(const std::optional<InputPosition>& position);
+  [[nodiscard]] std::uint64_t compute_digest(std::uint64_t hash) const;
+  // Returns the loss between the end of the sequence in the feed and the start of `range`.
+  PacketLoss measure_gap(const SequenceRange& range);
+
+  AnonymizationKey key_;
+  std::multimap<std::uint64_t, Cursor> earlier_reads_;  // By record count, and then oldest first.
+  std::uint64_t max_record_count_ = 0;
+  std::optional<Match> match_;
+
+  // By id_digest. Null if the end is unknown, or lies beyond the start of this capture.
+  std::map<std::uint32_t, std::optional<std::uint32_t>> sequence_ends_;
+  bool has_omitted_sequences_ = false;
+  std::map<std::uint64_t, std::uint32_t> missing_datagram_counts_;  // By SequenceRange::id.
+  Cursor cursor_;
+};
+
+}  // namespace trafmat
