@@ -11,7 +11,8 @@ from harness.reference import make_headers
 from promises.machine import Machine, build_shim
 
 
-def test_skipped_headers_do_not_move_time_end(cluster):
+def test_skipped_headers_do_not_move_time_end(start_cluster):
+    cluster = start_cluster()
     headers = make_headers(0, 20, invalid_share=0)
     headers["status"][10:] = 1
     cluster.api.send_headers(0, headers, end=10)
