@@ -32,7 +32,7 @@ Checked up to 80917e4.
 | `test_names_are_saved_once_the_disk_accepts_them` | 503 instead of 200 while no disk has the name. | The refusal is the fix. Weaker: no request had to succeed. | A repeat must give 200 once the name is saved. |
 | `SpoolTest.DamagedFrameIsNeverSentAndCountsAsLost` | Intact frames are delivered. | Weaker: the log's content went unchecked. | The content is compared again. The first of three frames is still the damaged one. |
 | `test_spooled_frames_that_another_writer_displaced_are_delivered` | They were stated as lost. | Weaker: the collector's own count of losses went unchecked. | It must report none. |
-| Reference captures in `test_input.py` | They use `--sflow-direction both`. | Weaker: the default options went unchecked. | `test_default_options_omit_only_a_duplicate_egress_sample`. By default, sflow-flow-samples.pcap gives 4 packets, and its reference value is 5. |
+| Reference captures in `test_input.py` | They use `--sflow-direction both`. | Weaker: the default options went unchecked. | `test_default_options_omit_only_a_duplicate_egress_sample`. By default, sflow-flow-samples.pcap gave 4 packets then, and its reference value is 5. |
 | `test_field_inputs_give_their_values`, two `IpfixTest` cases | They state a sampling rate. | As strict: another test expects the refusal without one. | |
 | `ReadsConcatenatedPcapFiles` | Its empty packet has a timestamp. | As strict: another test expects the error for a header of zeros. | |
 | `OnlyALeaderWithAQuorumRefusesAnUnexpectedSequence` | A shorter log gives `kGap`. | Stricter: it checks both directions. | |
@@ -45,6 +45,28 @@ Checked up to 80917e4.
 | `AuditFileTest`, `PartStoreTest`, `test_openapi.py` | New interfaces and helpers | As strict | |
 
 No limit, workload or seed of tests/promises changed.
+
+## The two changes of 85b6ac0
+
+A reviewer who did not write them decoded sflow-flow-samples.pcap with a separate script.
+
+| Sample | Data source | Input port | Protocol | By default |
+|---|---|---|---|---|
+| 1 | 28 (egress) | 27 | IPv6 | Counts |
+| 2 | 25 (egress) | 49001 | IPv4 | Counts |
+| 3 | 27 (ingress) | 27 | IPv6 | Omitted since 85b6ac0, because sample 1 counts instead |
+| 4 | 28 (ingress) | 28 | IPv4 | Counts |
+| 5 | 28 (egress) | 27 | IPv6 | Omitted |
+
+- `test_default_options_omit_only_a_duplicate_egress_sample`, from 4 to 3 packets: right for `once`, and as strict.
+  Samples 1, 3 and 5 have one link but different TCP sequence numbers, so **two real packets are omitted, not copies**.
+  But two samplers drew them from the same traffic, and its estimate may use only one: port 27 has one ingress sample.
+  The former 4 depended on the order of the samples. The reference counts records, so its `total_packets` of 5 needs
+  `--sflow-direction both`. The other seven values equal the reference. Neither version checked those; the test now does.
+- The change behind it had a defect: a replaced ingress sample marked its source as having excluded samples, which made
+  every later gap an unknown loss. That is fixed; `test_gap_is_measured_after_a_leading_egress_sample` failed before.
+- `SflowTest.UnknownAndMalformedElementsDoNotHideTheirNeighbors`: right, since a flow sample is one packet. Its assertions are
+  the same, but no malformed record followed a counted header any more. `MalformedRecordAfterTheCountedHeaderIsReported` restores that.
 
 ## Open: a busy cluster does not settle
 

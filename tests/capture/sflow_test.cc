@@ -49,6 +49,16 @@ TEST(SflowTest, UnknownAndMalformedElementsDoNotHideTheirNeighbors) {
   EXPECT_EQ(statistics.max_sampling_rate, 4096U);
 }
 
+TEST(SflowTest, MalformedRecordAfterTheCountedHeaderIsReported) {
+  const DecodedInput input = decode_datagrams({make_sflow_datagram(
+      1, 1,
+      {make_sflow_flow_sample(512,
+                              {make_record(1), make_sflow_element(1, "short"), make_record(2)})})});
+
+  EXPECT_THAT(input.headers, ElementsAre(PacketHeader{1, 9, 0}));
+  EXPECT_EQ(get_sflow_statistics(input).malformed_datagram_count, 1U);
+}
+
 TEST(SflowTest, TruncatedDatagramKeepsEarlierRecords) {
   const std::string datagram =
       make_sflow_datagram(1, 1, {make_sflow_flow_sample(1, {make_record(1), make_record(2)})});

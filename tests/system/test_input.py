@@ -86,9 +86,9 @@ def test_default_options_omit_only_a_duplicate_egress_sample(reference_captures)
         metrics = select_metrics(json.loads(result.stdout))
         if (path.name, input_format) == ("sflow-flow-samples.pcap", "sflow"):
             # Port 27 has one ingress sample, between two egress samples of its packets.
-            assert metrics["total_packets"] == expected["total_packets"] - 2
-        else:
-            assert metrics == expected, path.name
+            # All three are IPv6, so the matrix is that of the reference.
+            expected = {**expected, "total_packets": expected["total_packets"] - 2}
+        assert metrics == expected, path.name
 
 
 def test_collect_gives_reference_values(reference_captures, start_cluster):

@@ -1,11 +1,12 @@
 """The packet and loss counts of samples and merged packets."""
 
 import json
+import socket
 import struct
 
 import pytest
-from harness.collection import run_collect
-from harness.processes import run_trafmat
+from harness.collection import open_collector, run_collect
+from harness.processes import TIMEOUT_SECONDS, run_trafmat
 from system.test_rotated_files import cluster  # noqa: F401
 from system.test_sampled_captures import (
     RATE, make_ip_packet, make_sflow_datagram, read_counts, write_capture)
@@ -47,6 +48,43 @@ def test_two_sflow_samplers_with_constant_drops_state_no_loss(tmp_path):
     assert not report.get("lost_packets")
 
 
+def write_drop_counts(path, samples):
+    """`samples` has the sequence number and the `drops` of each sample."""
+    return write_capture(path, [
+        make_ingress_datagram(index, *sample) for index, sample in enumerate(samples)])
+
+
+@pytest.mark.parametrize("samples, expected_count", [
+    ([(1, 0), (2, 0), (20, 7)], 7),
+    ([(1, 0), (2, 0), *((sequence, 7) for sequence in range(20, 200))], 7),
+    ([(1, 0), (2, 0), (2, 7), (3, 9)], 9),
+    ([(10 * index, index) for index in range(30)], 29),
+    ([(50, 100), (1, 0), (2, 0), (20, 120)], 120),
+    ([(1, 0), (100, 50), (2, 0), (101, 50), (3, 0), (120, 55), (4, 0), (121, 55)], 5),
+], ids=["last", "early", "repeated", "always", "after_reset", "second_sampler"])
+def test_drops_at_an_unexplained_sequence_jump_are_lost(tmp_path, samples, expected_count):
+    report = analyze_file(write_drop_counts(tmp_path / "0.pcap", samples), "--input-format=sflow")
+
+    assert (report.get("lost_packets"), report.get("unknown_losses")) == (expected_count, 0)
+
+
+def test_drops_at_a_sequence_jump_count_once_in_a_growing_file(cluster, tmp_path):  # noqa: F811
+    samples = [(1, 0), (2, 0), *((sequence, 7) for sequence in range(20, 200))]
+    for count in (5, 5, 10, 100, 150):
+        run_collect(cluster, "--input-format=sflow",
+                    write_drop_counts(tmp_path / "0.pcap", samples[:count]))
+        assert read_counts(cluster, count) == [count, RATE, 7, 0]
+
+
+def test_gap_is_measured_after_a_leading_egress_sample(tmp_path):
+    path = write_capture(tmp_path / "0.pcap", [
+        make_sflow_datagram(index) for index in range(30) if index != 20])
+
+    report = analyze_file(path, "--input-format=sflow")
+
+    assert (report["lost_packets"], report["unknown_losses"]) == (1, 0)
+
+
 def test_sample_gap_between_two_commands_is_a_loss(cluster, tmp_path):  # noqa: F811
     for second, indexes in enumerate([range(10), range(20, 30)]):
         datagrams = [make_ingress_datagram(index, index) for index in indexes]
@@ -55,6 +93,20 @@ def test_sample_gap_between_two_commands_is_a_loss(cluster, tmp_path):  # noqa: 
 
     _, _, lost_count, unknown_loss_count = read_counts(cluster, 20)
     assert (lost_count, unknown_loss_count) == (10, 0)
+
+
+def collect_from_socket(cluster, datagrams, valid_count, *options):  # noqa: F811
+    """Sends `datagrams` to a collector, and stops it once the feed has `valid_count` packets."""
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        address = probe.getsockname()
+    with open_collector(cluster, *options, f"udp://:{address[1]}") as collector:
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            for datagram in datagrams:
+                sender.sendto(datagram, address)
+        read_counts(cluster, valid_count)
+        collector.terminate()
+        collector.communicate(timeout=TIMEOUT_SECONDS)
 
 
 @pytest.mark.parametrize("encapsulation", ["8864 1100 0001 0000 0021", "8847 0001 0040 0002 0140"],

@@ -231,6 +231,7 @@ class SflowDecoder final : public SampleDecoder {
       if (exporter.stream.has_open_gap()) {
         SflowStream(exporter.stream).close_gaps(UINT64_MAX, backlog.open_loss);
       }
+      backlog.open_loss += exporter.stream.compute_provisional_loss();
     }
     for (const IngressPorts& ports : switches_.get_states()) {
       backlog.digest += ports.sum_counted_packets();
@@ -262,6 +263,9 @@ class SflowDecoder final : public SampleDecoder {
     if (stream.has_open_gap()) {
       stream.close_gaps(end_epoch, loss_);
       open_gap_count_ -= stream.has_open_gap() ? 0 : 1;
+    }
+    if (end_epoch == UINT64_MAX) {
+      stream.state_provisional_drops(get_context());
     }
   }
 
@@ -297,7 +301,10 @@ class SflowDecoder final : public SampleDecoder {
       return false;
     }
     const bool is_counted = check_direction(sample, exporter);
-    const std::uint32_t weight = is_counted ? std::max(sample.sampling_rate, 1U) : 0;
+    // The missing neighbors of an ingress sample count even if an egress sample has replaced it.
+    const bool has_weight =
+        is_counted || (sample.is_ingress() && direction_ != SflowDirection::kEgress);
+    const std::uint32_t weight = has_weight ? std::max(sample.sampling_rate, 1U) : 0;
     bool is_well_formed = true;
     if (is_counted) [[likely]] {
       record_sampling_rate(sample.sampling_rate);

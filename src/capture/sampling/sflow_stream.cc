@@ -63,6 +63,7 @@ void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms
   uptime_ms_ = uptime_ms;
   if (has_restarted) {
     received_mask_ = 1;
+    state_provisional_drops(context);
     sources_.clear();
     lost_datagrams_.clear();
     return;
@@ -124,14 +125,45 @@ void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& 
       }
     }
   }
-  const PacketLoss drops = source.drop_counters.count_new_drops(
+  source.weight = sample.weight;
+  const std::uint64_t drop_count = source.drop_counters.count_new_drops(
       {sample.sequence, sample.drop_count, absent_datagram_count_});
-  if (!drops.is_empty()) [[unlikely]] {
-    context.statistics.dropped_sample_count += drops.packet_count;
-    context.loss += is_uniform
-                        ? PacketLoss{drops.packet_count * sample.weight, drops.unknown_loss_count}
-                        : PacketLoss{.unknown_loss_count = 1};
+  may_have_provisional_drops_ |= source.drop_counters.has_provisional_counter();
+  if (drop_count != 0) [[unlikely]] {
+    state_drops(source, drop_count, context);
   }
+}
+
+PacketLoss SflowStream::compute_provisional_loss() const {
+  PacketLoss loss;
+  if (may_have_provisional_drops_) {
+    for (const auto& [id, source] : sources_) {
+      if (source.drop_counters.has_provisional_counter()) {
+        loss += source.convert_drops(SflowDropCounters(source.drop_counters).resolve_counters());
+      }
+    }
+  }
+  return loss;
+}
+
+void SflowStream::state_provisional_drops(const Context& context) {
+  if (std::exchange(may_have_provisional_drops_, false)) {
+    for (auto& [id, source] : sources_) {
+      state_drops(source, source.drop_counters.resolve_counters(), context);
+    }
+  }
+}
+
+PacketLoss SflowStream::Source::convert_drops(std::uint64_t drop_count) const {
+  return drop_count != 0 && has_counted_samples && has_excluded_samples
+             ? PacketLoss{.unknown_loss_count = 1}
+             : PacketLoss{drop_count * weight};
+}
+
+void SflowStream::state_drops(const Source& source, std::uint64_t drop_count,
+                              const Context& context) {
+  context.statistics.dropped_sample_count += drop_count;
+  context.loss += source.convert_drops(drop_count);
 }
 
 void SflowStream::track_damage(std::uint32_t sequence, const Context& context) {

@@ -44,9 +44,17 @@ class SflowStream {
   // Closes those of the epochs before `end_epoch`.
   void close_gaps(std::uint64_t end_epoch, PacketLoss& loss);
 
+  // An increase of `drops` at an unexplained jump of a sequence is provisional while it may turn
+  // out to be another sampler's count. The first function returns what the second would state.
+  [[nodiscard]] PacketLoss compute_provisional_loss() const;
+  void state_provisional_drops(const Context& context);
+
  private:
   struct Source {
+    [[nodiscard]] PacketLoss convert_drops(std::uint64_t drop_count) const;
+
     std::uint32_t sequence = 0;
+    std::uint32_t weight = 0;  // Of the last sample that could show drops.
     SflowDropCounters drop_counters;
     std::uint64_t absent_datagram_count = 0;  // That of the stream at this source's last sample.
     // Its sequence has jumped although no datagram was absent, so it cannot measure a loss.
@@ -78,6 +86,7 @@ class SflowStream {
     bool is_measurable = true;
   };
 
+  static void state_drops(const Source& source, std::uint64_t drop_count, const Context& context);
   [[nodiscard]] Gap make_gap(std::uint32_t first_sequence, std::uint32_t size,
                              std::uint64_t absent_begin, std::uint64_t epoch) const;
   void open_datagram_gap(std::uint32_t first_sequence, std::uint32_t size, std::uint64_t epoch);
@@ -98,6 +107,7 @@ class SflowStream {
   std::vector<Gap> sample_gaps_;
   std::vector<Gap> lost_datagrams_;  // The newest closed gaps.
   boost::unordered_flat_map<std::uint64_t, Source> sources_;
+  bool may_have_provisional_drops_ = false;
 };
 
 }  // namespace trafmat
