@@ -40,8 +40,9 @@ SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std:
     const bool precedes =
         !has_same_start(cursor) &&
         cursor.records.last_time <= position.first_time + CaptureProfile::kMaxContinuousStep;
-    for (const auto& [id_digest, end] : cursor.sequence_ends) {
-      sequence_ends_.emplace(id_digest, precedes && end != 0 ? std::optional(end) : std::nullopt);
+    for (const SequenceEnd& end : cursor.sequence_ends) {
+      sequence_ends_.emplace(end.id_digest,
+                             precedes && end.end != 0 ? std::optional(end) : std::nullopt);
     }
     if (cursor.records.has_omitted_sequences != 0) {
       has_omitted_sequences_ = true;
@@ -87,12 +88,24 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
   records.has_decoded_last_fragment = position.has_decoded_last_fragment ? 1 : 0;
   cursor_.sequence_ends.clear();
   for (const SequenceRange& range : position.newest_ranges) {
-    cursor_.sequence_ends.push_back(
-        {static_cast<std::uint32_t>(compute_digest(range.id)), range.is_end_known ? range.end : 0});
+    cursor_.sequence_ends.push_back({compute_id_digest(range.id),
+                                     range.is_end_known ? range.end : 0,
+                                     compute_id_digest(range.datagram_range_id),
+                                     range.is_regular ? range.last_drop_count : kUnknownDropCount});
   }
   PacketLoss loss;
   for (const SequenceRange& range : position.new_ranges) {
-    (range.is_begin_final ? loss : records.next_loss) += measure_gap(range);
+    if (range.unit == SequenceRange::Unit::kDatagram) {
+      datagram_gaps_[range.id].missing_count = count_skipped_numbers(range);
+    } else {
+      (range.is_begin_final ? loss : records.next_loss) += measure_sample_gap(range) +=
+          measure_drops(range);
+    }
+  }
+  for (const SequenceRange& range : position.new_ranges) {
+    if (range.unit == SequenceRange::Unit::kDatagram) {
+      (range.is_begin_final ? loss : records.next_loss) += measure_datagram_gap(range);
+    }
   }
   return loss;
 }
@@ -126,28 +139,70 @@ std::uint64_t SampleResumer::compute_digest(std::uint64_t hash) const {
   return load_unaligned<std::uint64_t>(derive_key(key_, get_object_bytes(hash)).data());
 }
 
-PacketLoss SampleResumer::measure_gap(const SequenceRange& range) {
-  const auto entry = sequence_ends_.find(static_cast<std::uint32_t>(compute_digest(range.id)));
-  const std::uint32_t end =
-      entry == sequence_ends_.end() ? range.begin : entry->second.value_or(range.begin);
-  std::uint32_t missing_count = range.begin - end;
-  if (missing_count > (range.begin < end ? kMaxWrappingGap : INT32_MAX)) {
-    missing_count = 0;
+std::uint32_t SampleResumer::compute_id_digest(std::uint64_t id) const {
+  return static_cast<std::uint32_t>(compute_digest(id));
+}
+
+std::optional<SampleResumer::SequenceEnd> SampleResumer::find_sequence_end(
+    const SequenceRange& range) const {
+  const auto entry = sequence_ends_.find(compute_id_digest(range.id));
+  return entry == sequence_ends_.end() ? std::nullopt : entry->second;
+}
+
+std::uint32_t SampleResumer::count_skipped_numbers(const SequenceRange& range) const {
+  const std::uint32_t end = find_sequence_end(range).value_or(SequenceEnd{.end = range.begin}).end;
+  const std::uint32_t count = range.begin - end;
+  return count > (range.begin < end ? kMaxWrappingGap : INT32_MAX) ? 0 : count;
+}
+
+PacketLoss SampleResumer::measure_sample_gap(const SequenceRange& range) {
+  const std::uint32_t missing_count = count_skipped_numbers(range);
+  std::uint64_t max_count = UINT64_MAX;
+  if (range.datagram_range_id != 0) {
+    DatagramGap& gap = datagram_gaps_[range.datagram_range_id];
+    gap.reported_sources.insert(compute_id_digest(range.id));
+    max_count = range.weight != 0 ? gap.missing_count * kMaxSamplesPerDatagram : 0;
+    gap.is_measured |= missing_count != 0 && max_count != 0;
   }
-  if (range.unit == SequenceRange::Unit::kDatagram) {
-    missing_datagram_counts_[range.id] = missing_count;
-    return {.unknown_loss_count = missing_count != 0 && has_omitted_sequences_ ? 1U : 0U};
-  }
-  const std::uint64_t max_count =
-      range.datagram_range_id == 0
-          ? UINT64_MAX
-          : missing_datagram_counts_[range.datagram_range_id] * kMaxSamplesPerDatagram;
-  if (missing_count == 0 || max_count == 0 || (range.weight == 0 && range.datagram_range_id != 0)) {
+  if (missing_count == 0 || max_count == 0) {
     return {};
   }
   return range.is_measurable && range.weight != 0 && missing_count <= max_count
              ? PacketLoss{std::uint64_t{missing_count} * range.weight}
              : PacketLoss{.unknown_loss_count = 1};
+}
+
+PacketLoss SampleResumer::measure_datagram_gap(const SequenceRange& range) {
+  const DatagramGap& gap = datagram_gaps_[range.id];
+  const std::uint32_t id_digest = compute_id_digest(range.id);
+  const auto is_unreported_source = [&](const std::optional<SequenceEnd>& end) {
+    return end && end->datagram_id_digest == id_digest &&
+           !gap.reported_sources.contains(end->id_digest);
+  };
+  const bool may_lack_samples =
+      gap.missing_count != 0 &&
+      (has_omitted_sequences_ ||
+       (!gap.is_measured &&
+        std::ranges::any_of(sequence_ends_ | std::views::values, is_unreported_source)));
+  return {.unknown_loss_count = may_lack_samples ? 1U : 0U};
+}
+
+PacketLoss SampleResumer::measure_drops(const SequenceRange& range) {
+  const std::optional<SequenceEnd> end = find_sequence_end(range);
+  if (!end || end->drop_count == kUnknownDropCount || !range.is_regular || range.weight == 0) {
+    return {};
+  }
+  const std::uint32_t increase = range.first_drop_count - end->drop_count;
+  const std::uint32_t skipped_count = count_skipped_numbers(range);
+  // An agent may number the samples that it drops.
+  const bool is_continued =
+      range.begin == end->end || skipped_count == increase ||
+      (skipped_count != 0 && datagram_gaps_[range.datagram_range_id].missing_count != 0);
+  if (increase == 0 || increase > INT32_MAX || !is_continued) {
+    return {};
+  }
+  return range.is_measurable ? PacketLoss{std::uint64_t{increase} * range.weight}
+                             : PacketLoss{.unknown_loss_count = 1};
 }
 
 }  // namespace trafmat

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,8 @@ class SampleResumer {
   [[nodiscard]] std::string serialize_cursor(bool is_within_read) const;
 
  private:
+  static constexpr std::uint32_t kUnknownDropCount = UINT32_MAX;
+
   // A sample cursor is the bytes of one Records and of any number of SequenceEnd.
   struct Records {
     std::uint64_t count = 0;
@@ -60,6 +63,16 @@ class SampleResumer {
   struct SequenceEnd {
     std::uint32_t id_digest = 0;
     std::uint32_t end = 0;  // 0 if it is unknown.
+    // Only of an sFlow data source. An irregular sequence may have several counters of drops.
+    std::uint32_t datagram_id_digest = 0;
+    std::uint32_t drop_count = kUnknownDropCount;
+  };
+
+  // The datagrams of an sFlow sub-agent that are missing before this capture.
+  struct DatagramGap {
+    std::uint32_t missing_count = 0;
+    bool is_measured = false;                  // Whether a data source has shown a loss.
+    std::set<std::uint32_t> reported_sources;  // The id_digest of those with a sample since.
   };
 
   struct Cursor {
@@ -70,8 +83,17 @@ class SampleResumer {
 
   static std::optional<Cursor> parse_cursor(const std::optional<InputPosition>& position);
   [[nodiscard]] std::uint64_t compute_digest(std::uint64_t hash) const;
+  [[nodiscard]] std::uint32_t compute_id_digest(std::uint64_t id) const;
+  // Returns the end of the sequence of `range` before this capture, or null.
+  [[nodiscard]] std::optional<SequenceEnd> find_sequence_end(const SequenceRange& range) const;
+  // Returns the sequence numbers between that end and `range`, or 0 after a restart.
+  [[nodiscard]] std::uint32_t count_skipped_numbers(const SequenceRange& range) const;
   // Returns the loss between the end of the sequence in the feed and the start of `range`.
-  PacketLoss measure_gap(const SequenceRange& range);
+  PacketLoss measure_sample_gap(const SequenceRange& range);
+  // Likewise, the loss that no data source shows. Call it after measure_sample_gap() for those.
+  PacketLoss measure_datagram_gap(const SequenceRange& range);
+  // Likewise, the increase of `drops`.
+  PacketLoss measure_drops(const SequenceRange& range);
 
   AnonymizationKey key_;
   std::multimap<std::uint64_t, Cursor> earlier_reads_;  // By record count, and then oldest first.
@@ -79,9 +101,9 @@ class SampleResumer {
   std::optional<Match> match_;
 
   // By id_digest. Null if the end is unknown, or lies beyond the start of this capture.
-  std::map<std::uint32_t, std::optional<std::uint32_t>> sequence_ends_;
+  std::map<std::uint32_t, std::optional<SequenceEnd>> sequence_ends_;
   bool has_omitted_sequences_ = false;
-  std::map<std::uint64_t, std::uint32_t> missing_datagram_counts_;  // By SequenceRange::id.
+  std::map<std::uint64_t, DatagramGap> datagram_gaps_;  // By SequenceRange::id.
   Cursor cursor_;
 };
 

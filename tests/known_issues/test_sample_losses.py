@@ -1,26 +1,13 @@
 """Losses of sFlow and IPFIX that depend on exporter state which the feed does not store."""
 
-import struct
-
 from harness.collection import run_collect
 from known_issues.expected_failures import check_promise, expect_failure
 from system.test_sample_and_segment_counts import (
     analyze_file, collect_from_socket, make_ingress_datagram, write_drop_counts)
+from system.test_sample_continuation import SUB_AGENT_OFFSET, collect_sflow_capture, replace_word
 from system.test_sample_rotations import (
     collect_ipfix, make_periodic_messages, make_sflow_datagrams, write_rotated_file)
-from system.test_sampled_captures import read_counts, write_capture
-
-SUB_AGENT_OFFSET = 12
-SOURCE_OFFSET = 40
-
-
-def replace_word(datagram, offset, value):
-    return datagram[:offset] + struct.pack(">I", value) + datagram[offset + 4:]
-
-
-def collect_sflow_capture(cluster, directory, second, datagrams):
-    run_collect(cluster, "--input-format=sflow",
-                write_capture(directory / f"{second}.pcap", datagrams, second))
+from system.test_sampled_captures import read_counts
 
 
 def check_loss(cluster, valid_count, expects_loss):
@@ -62,21 +49,11 @@ def test_gap_between_commands_is_a_loss_beyond_64_sequences(cluster, directory):
     check_loss(cluster, 66, expects_loss=True)
 
 
-@expect_failure("only a data source's next sample shows its gap")
-def test_gap_between_commands_is_a_loss_if_its_source_does_not_recur(cluster, directory):
-    collect_sflow_capture(cluster, directory, 0, make_sflow_datagrams(range(10)))
-    collect_sflow_capture(cluster, directory, 1, [
-        replace_word(datagram, SOURCE_OFFSET, 3)
-        for datagram in make_sflow_datagrams(range(20, 30))])
-
-    check_loss(cluster, 20, expects_loss=True)
-
-
-@expect_failure("a cursor stores no drop counters")
-def test_increase_of_drops_between_commands_is_a_loss(cluster, directory):
+@expect_failure("a cursor stores one drop counter per data source")
+def test_increase_of_drops_between_commands_is_a_loss_with_two_samplers(cluster, directory):
     for second in range(2):
         collect_sflow_capture(cluster, directory, second, [
-            make_ingress_datagram(index, index, drop_count=7 * second)
+            make_ingress_datagram(index, index // 2, drop_count=index % 2 * 50 + 7 * second)
             for index in range(10 * second, 10 * second + 10)])
 
     check_loss(cluster, 20, expects_loss=True)

@@ -27,16 +27,19 @@ void SequenceRanges::add_range(const SequenceRange& range, bool is_late) {
     entry.jump_datagram_index = datagram_count_;
     if (const auto datagrams = entries_.find(range.datagram_range_id);
         datagrams != entries_.end()) {
-      total.is_measurable &= datagrams->second.jump_datagram_index > entry.last_datagram_index;
+      total.is_regular &= datagrams->second.jump_datagram_index > entry.last_datagram_index;
+      total.is_measurable &= total.is_regular;
     }
     if (!is_begin_final(entry) && total.begin - range.begin <= kMaxLeadingDistance) {
       total.begin = range.begin;
+      total.first_drop_count = range.first_drop_count;
     }
   }
   total.is_measurable &= range.datagram_range_id == 0 || (total.weight == 0) == (range.weight == 0);
   total.weight = range.weight != 0 ? range.weight : total.weight;
   if (!is_late || static_cast<std::int32_t>(range.end - total.end) > 0) {
     total.end = range.end;
+    total.last_drop_count = range.last_drop_count;
     total.is_end_known = range.is_end_known;
   }
   entry.last_datagram_index = datagram_count_;

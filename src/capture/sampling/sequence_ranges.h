@@ -24,6 +24,10 @@ struct SequenceRange {
   std::uint32_t weight = 0;  // The packets that a sample stands for, or 0 if none has counted.
   // False if the numbers jump without a missing datagram, or include samples that do not count.
   bool is_measurable = true;
+  bool is_regular = true;  // False only in the first case.
+  // The `drops` of the first and the last sFlow sample.
+  std::uint32_t first_drop_count = 0;
+  std::uint32_t last_drop_count = 0;
   bool is_begin_final = false;  // Whether it is too late for a datagram that precedes `begin`.
 };
 

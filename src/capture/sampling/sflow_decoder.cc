@@ -326,7 +326,9 @@ class SflowDecoder final : public SampleDecoder {
                                 .datagram_range_id = exporter.id,
                                 .begin = sample.counters.sequence,
                                 .end = sample.counters.sequence + 1,
-                                .weight = weight},
+                                .weight = weight,
+                                .first_drop_count = sample.counters.drop_count,
+                                .last_drop_count = sample.counters.drop_count},
                                exporter.stream.is_late());
     return is_well_formed;
   }
