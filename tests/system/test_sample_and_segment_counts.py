@@ -85,6 +85,18 @@ def test_gap_is_measured_after_a_leading_egress_sample(tmp_path):
     assert (report["lost_packets"], report["unknown_losses"]) == (1, 0)
 
 
+def test_late_sflow_datagram_is_no_loss_at_any_uptime_step(tmp_path):
+    datagrams = [bytearray(make_ingress_datagram(index, index)) for index in range(30)]
+    for index, datagram in enumerate(datagrams):
+        struct.pack_into(">I", datagram, 20, 1000 * index)  # The uptime in milliseconds.
+    datagrams.insert(13, datagrams.pop(10))
+
+    report = analyze_file(write_capture(tmp_path / "0.pcap", datagrams), "--input-format=sflow")
+
+    assert report["valid_packets"] == 30
+    assert not report.get("lost_packets") and not report.get("unknown_losses")
+
+
 def test_sample_gap_between_two_commands_is_a_loss(cluster, tmp_path):  # noqa: F811
     for second, indexes in enumerate([range(10), range(20, 30)]):
         datagrams = [make_ingress_datagram(index, index) for index in indexes]

@@ -55,8 +55,7 @@ void SflowStream::track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms
                               uptime_ms - uptime_ms_ > kMaxWrappingMilliseconds);
   close_leading_gaps(
       [&](const Gap& gap) {
-        return has_restarted || sequence_ - gap.datagram_sequence >= kMaxReorderDistance ||
-               uptime_ms_ - gap.uptime_ms >= kMaxReorderMilliseconds;
+        return has_restarted || sequence_ - gap.datagram_sequence >= kMaxReorderDistance;
       },
       context.loss);
   const std::uint32_t expected = std::exchange(sequence_, sequence) + 1;
