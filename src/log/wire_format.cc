@@ -145,6 +145,7 @@ wire::log::LogHead to_wire(const LogHead& head) {
   message.set_forced_takeover_deadline(head.forced_takeover_deadline);
   message.set_awaits_lost_copies(head.awaits_lost_copies);
   message.set_disk_conflict(head.disk_conflict);
+  message.set_commit_end(head.commit_end);
   return message;
 }
 
@@ -158,7 +159,8 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .sequence_floor = message.sequence_floor(),
                .forced_takeover_deadline = message.forced_takeover_deadline(),
                .awaits_lost_copies = message.awaits_lost_copies(),
-               .disk_conflict = message.disk_conflict()};
+               .disk_conflict = message.disk_conflict(),
+               .commit_end = message.commit_end()};
   for (const wire::log::OpenSegment& entry : message.open_segments()) {
     head.open_segments.push_back({.id = from_wire(entry.id())});
     for (const wire::log::Member& member : entry.members()) {
@@ -195,6 +197,7 @@ wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
   }
   message.set_expected_bytes(header.expected_bytes);
   message.set_commit_end(header.commit_end);
+  message.set_is_only_copy(header.is_only_copy);
   if (header.takeover_end) {
     *message.mutable_takeover_end() = to_wire(*header.takeover_end);
   }
@@ -206,7 +209,7 @@ SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
       message.has_epoch_sequence_begin() ? message.epoch_sequence_begin() : UINT64_MAX,
       message.expected_bytes(),
       message.has_takeover_end() ? std::optional(from_wire(message.takeover_end())) : std::nullopt,
-      message.commit_end()};
+      message.commit_end(), message.is_only_copy()};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {

@@ -180,8 +180,8 @@ Status LocalSegment::execute_operation(const SegmentOperation& operation) {
 }
 
 Status LocalSegment::create_file(const SegmentOperation& operation) {
-  TRAFMAT_ASSIGN(SegmentIndex index,
-                 writer_.create_file(operation.header, operation.expected_bytes));
+  TRAFMAT_ASSIGN(SegmentIndex index, writer_.create_file(operation.header, operation.expected_bytes,
+                                                         operation.writes_sync_markers));
   const std::lock_guard lock(mutex_);
   index_ = std::move(index);
   return {};

@@ -18,8 +18,9 @@ struct SegmentOperation {
   enum class Kind : std::uint8_t { kCreate, kAppend, kClose, kRemove, kReload };
 
   Kind kind = Kind::kAppend;
-  std::string header;  // For kCreate, as is expected_bytes.
+  std::string header;  // For kCreate, as are the next two.
   std::uint64_t expected_bytes = 0;
+  bool writes_sync_markers = false;
   std::vector<LogRecord> records;  // For kAppend, as is use_reserve.
   bool use_reserve = false;
   std::function<void(Status)> callback;

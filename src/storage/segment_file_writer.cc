@@ -30,7 +30,9 @@ SegmentFileWriter::SegmentFileWriter(StoreDirectory& directory, SegmentId id,
 }
 
 Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_header,
-                                                    std::uint64_t expected_bytes) {
+                                                    std::uint64_t expected_bytes,
+                                                    bool writes_sync_markers) {
+  writes_sync_markers_ = writes_sync_markers;
   const std::filesystem::path path = directory_.get_path(id_);
   const std::optional<SpareFile> spare = directory_.get_spare_files().take_file(expected_bytes);
   Result<FileDescriptor> file = spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
@@ -89,7 +91,7 @@ Result<std::vector<std::uint64_t>> SegmentFileWriter::append_records(
     record_ends.push_back(output.get_end_offset());
   }
   const std::uint64_t write_end = round_up(output.get_end_offset(), kPageSize);
-  TRAFMAT_TRY(preallocate_space(write_end, use_reserve));
+  TRAFMAT_TRY(preallocate_space(write_end + (writes_sync_markers_ ? kPageSize : 0), use_reserve));
   const bool is_small = output.get_end_offset() - index.records_end <= kMaxSmallAppendBytes;
   // Bounded by `write_end`, so that a segment with few records writes few zeros.
   const std::uint64_t zero_bytes =
@@ -99,7 +101,21 @@ Result<std::vector<std::uint64_t>> SegmentFileWriter::append_records(
   TRAFMAT_ASSIGN(partial_page_, output.write_to(file_->get(), zero_bytes));
   TRAFMAT_TRY(directory_.sync_file(file_->get(), write_end + zero_bytes - write_begin));
   initialized_end_ = std::max(initialized_end_, write_end + zero_bytes);
+  if (writes_sync_markers_) {
+    TRAFMAT_TRY(write_sync_marker(index.get_file_key(), record_ends.back()));
+  }
   return record_ends;
+}
+
+// An empty leading record. It is never loaded, because it does not continue its predecessor. It
+// needs no sync: only corruption of the records makes it matter.
+Status SegmentFileWriter::write_sync_marker(SegmentFileKey key, std::uint64_t records_end) {
+  const std::uint64_t write_begin = records_end - partial_page_.size();
+  DirectWrite output(write_begin);
+  output.add_bytes(write_begin, partial_page_);
+  write_record(key, {}, /*is_leading=*/true, output);
+  TRAFMAT_TRY(output.write_to(file_->get()));
+  return {};
 }
 
 Status SegmentFileWriter::close_file(const SegmentIndex& index) {

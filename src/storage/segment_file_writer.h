@@ -20,7 +20,8 @@ class SegmentFileWriter {
   SegmentFileWriter(StoreDirectory& directory, SegmentId id, std::uint64_t file_bytes);
 
   // Returns the index of the empty segment. Leaves no file on error.
-  Result<SegmentIndex> create_file(const std::string& log_header, std::uint64_t expected_bytes);
+  Result<SegmentIndex> create_file(const std::string& log_header, std::uint64_t expected_bytes,
+                                   bool writes_sync_markers);
 
   // Writes `records` after those of `index` and returns the end offset of each.
   Result<std::vector<std::uint64_t>> append_records(const SegmentIndex& index,
@@ -36,12 +37,14 @@ class SegmentFileWriter {
   Status open_at(std::uint64_t records_end);
   Result<SegmentIndex> initialize_file(const std::string& log_header,
                                        const std::optional<SpareFile>& spare);
+  Status write_sync_marker(SegmentFileKey key, std::uint64_t records_end);
   Status preallocate_space(std::uint64_t required_bytes, bool use_reserve);
 
   StoreDirectory& directory_;
   SegmentId id_;
   std::uint64_t file_bytes_ = 0;
   std::uint64_t initialized_end_ = 0;  // The blocks below this offset have been written.
+  bool writes_sync_markers_ = false;
   std::optional<FileDescriptor> file_;
   SharedBytes partial_page_;  // The durable bytes after the last page boundary.
 };

@@ -186,7 +186,8 @@ void SegmentStore::stop() {
 }
 
 Future<Status> SegmentStore::create_segment(SegmentId id, std::string header,
-                                            std::uint64_t expected_bytes) {
+                                            std::uint64_t expected_bytes,
+                                            bool writes_sync_markers) {
   const std::lock_guard lock(state_->mutex);
   std::shared_ptr<LocalSegment>& segment = state_->segments[id];
   if (segment) {
@@ -195,9 +196,11 @@ Future<Status> SegmentStore::create_segment(SegmentId id, std::string header,
     return result;
   }
   segment = std::make_shared<LocalSegment>(state_->directory, id, std::nullopt, 0);
-  return state_->submit_operation(
-      id, *segment,
-      {.kind = Kind::kCreate, .header = std::move(header), .expected_bytes = expected_bytes});
+  return state_->submit_operation(id, *segment,
+                                  {.kind = Kind::kCreate,
+                                   .header = std::move(header),
+                                   .expected_bytes = expected_bytes,
+                                   .writes_sync_markers = writes_sync_markers});
 }
 
 void SegmentStore::append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,

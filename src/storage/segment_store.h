@@ -73,7 +73,9 @@ class SegmentStore {
 
   // May use the disk reserve. Fails with kConflict if `id` exists or its removal is unfinished.
   // `expected_bytes`, an estimate of the final size, selects a removed segment's file to overwrite.
-  Future<Status> create_segment(SegmentId id, std::string header, std::uint64_t expected_bytes = 0);
+  // With `writes_sync_markers`, loading can tell a corrupt last append from a torn one.
+  Future<Status> create_segment(SegmentId id, std::string header, std::uint64_t expected_bytes = 0,
+                                bool writes_sync_markers = false);
 
   // The first record of a segment may start anywhere. Fails with kGap unless `records` continue the
   // previous record, kConflict if the segment is closed, kNotFound, or kDiskFull if the file must

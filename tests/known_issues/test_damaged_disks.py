@@ -1,57 +1,25 @@
 """Damage that exceeds the redundancy of a log or of etcd."""
 
 import datetime
-import os
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from compatibility.test_releases import extract_fixture
 from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
+from harness.segment_files import (FEED_LOG, PUBLISHER_LOG, crash_nodes, invert_byte, list_segments,
+                                   read_feed_segments, restart_until_settled)
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 
 HEADERS = make_headers(0, 2**18, invalid_share=0)
 FIRST_COUNT = 2**17
 PAGE_SIZE = 4096
-FEED_LOG = "0000"
-PUBLISHER_LOG = "4294967295"
-
-
-def list_segments(node, log):
-    return sorted(Path(node["data_directory"], "segments").glob(f"{log}-*.segment"))
-
-
-def invert_byte(path, offset):
-    content = bytearray(path.read_bytes())
-    content[offset] ^= 0xFF
-    path.write_bytes(content)
-
-
-def crash_nodes(cluster):
-    for node in cluster.nodes:  # A takeover would close the open segment.
-        os.kill(node["pid"], signal.SIGSTOP)
-    for node in cluster.nodes:
-        cluster.kill_node(node["id"])
 
 
 def restart_cluster(cluster):
     cluster.stop()
     cluster.start()
-
-
-def check_headers_are_kept_or_feed_is_refused(cluster):
-    def get_settled_status():
-        status = cluster.api.get_status()["feeds"][0]
-        is_settled = "next_sequence" in status or "--force-takeover" in str(status["problem"])
-        return status if is_settled else None
-
-    for node in cluster.nodes:
-        cluster.restart_node(node["id"])
-    status = wait_until(get_settled_status)
-    check_promise(status.get("next_sequence", len(HEADERS)) == len(HEADERS), status)
 
 
 def check_refusal_is_not_temporary(api, target, cause):
@@ -64,30 +32,19 @@ def check_refusal_is_not_temporary(api, target, cause):
     check_promise(response.status != 503, response.body)
 
 
-@expect_failure("a rollback within an open segment looks like a crash", strict=False)
+@expect_failure("a rollback that etcd's commit end does not cover looks like a crash", strict=False)
 @pytest.mark.parametrize("node_count", [1, 3])
-def test_restored_snapshots_of_running_nodes_are_detected(start_cluster, tmp_path, node_count):
+def test_snapshots_from_just_before_a_crash_are_detected(start_cluster, node_count):
     cluster = start_cluster(node_count=node_count)
     cluster.api.send_headers(0, HEADERS, end=FIRST_COUNT)
-    snapshot = {path: path.read_bytes()
-                for node in cluster.nodes for path in list_segments(node, FEED_LOG)}
+    snapshot = read_feed_segments(cluster)
     cluster.api.send_headers(0, HEADERS, begin=FIRST_COUNT)
     crash_nodes(cluster)
     for path, content in snapshot.items():
         path.write_bytes(content)
 
-    check_headers_are_kept_or_feed_is_refused(cluster)
-
-
-@expect_failure("a corrupt last write looks like a torn one", strict=False)
-def test_corrupt_last_write_of_a_single_node_is_detected(start_cluster):
-    cluster = start_cluster(node_count=1)
-    cluster.api.send_headers(0, HEADERS)
-    crash_nodes(cluster)
-    path = list_segments(cluster.nodes[0], FEED_LOG)[-1]
-    invert_byte(path, len(path.read_bytes().rstrip(b"\0")) - 1)
-
-    check_headers_are_kept_or_feed_is_refused(cluster)
+    status = restart_until_settled(cluster)
+    check_promise(status.get("next_sequence", len(HEADERS)) == len(HEADERS), status)
 
 
 @expect_failure("a record without an intact copy gets 503 forever", strict=False)

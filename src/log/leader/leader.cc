@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
 // Probing an idle log reveals a fence, a restarted member or a failed disk.
 constexpr Duration kProbeInterval = std::chrono::seconds(2);
+// Each log stores its commit end at most once per second, and all feeds together ten times.
+constexpr Duration kMinCommitEndInterval = std::chrono::seconds(1);
+constexpr Duration kCommitEndIntervalPerFeed = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -304,9 +307,26 @@ void Leader::check_segments() {
   }
 }
 
+void Leader::store_commit_end() {
+  const std::uint64_t end = replicator_->get_last_committed().sequences.end;
+  if (end == chain_->get_head().commit_end || environment_.get_time() < next_commit_end_time_) {
+    return;
+  }
+  next_commit_end_time_ = TimePoint::max();
+  const auto schedule_next_update = [this] {
+    next_commit_end_time_ =
+        environment_.get_time() +
+        std::max(kMinCommitEndInterval,
+                 kCommitEndIntervalPerFeed * std::ssize(context_.get_placement().feeds));
+  };
+  chain_->submit_change({.edit_head = [end](LogHead& head) { head.commit_end = end; },
+                         .on_applied = schedule_next_update});
+}
+
 void Leader::run_periodic_checks() {
   replicator_->check_lagging_members();
   check_segments();
+  store_commit_end();
   if (retention_) {
     retention_->enforce_limits(replicator_->get_last_committed().valid.end, get_stored_bytes());
   }

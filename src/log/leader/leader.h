@@ -73,6 +73,7 @@ class Leader {
   void continue_startup();
   Status check_chain_loaded() const;
   void check_segments();
+  void store_commit_end();
   void run_periodic_checks();
   void stop_leading(const Error& reason);
   [[nodiscard]] std::uint64_t get_stored_bytes() const;
@@ -87,6 +88,7 @@ class Leader {
   std::unique_ptr<LeadershipProbe> probe_;
   std::unique_ptr<Repairer> repairer_;  // Null, like retention_, until the whole chain is loaded.
   std::unique_ptr<RetentionEnforcer> retention_;
+  TimePoint next_commit_end_time_;
   TimePoint next_probe_time_;
   bool is_stopped_ = false;
 };

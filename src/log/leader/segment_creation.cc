@@ -25,6 +25,7 @@ SegmentCreation::SegmentCreation(LeaderContext& context, SegmentId id, SegmentHe
       done_(std::move(done)),
       can_wait_(std::move(can_wait)),
       segment_{.id = id} {
+  header_.is_only_copy = context.get_group_size() == 1;
   start_creation();
 }
 

@@ -30,6 +30,7 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
   const auto replace_open_segments = [tail](LogHead& head) {
     head.open_segments.clear();
     head.last_closed_record = tail.last_record;
+    head.commit_end = tail.last_record.sequences.end;
     add_open_segment(head, tail.next_segment);
   };
   const auto start_segment = [this, segment = tail.next_segment, done = std::move(done)] {

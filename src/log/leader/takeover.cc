@@ -204,6 +204,16 @@ void Takeover::adopt_tail() {
   for (const OpenSegment& segment : head_.open_segments) {
     adopt_segment(segment);
   }
+  if (const std::uint64_t end = tail_.last_record.sequences.end;
+      end < head_.commit_end && !is_forced_) {
+    awaits_lost_copies_ = true;
+    return finish_step(make_error(
+        ErrorCode::kUnavailable,
+        "the copies end at sequence={}, but the log was committed up to sequence={} or later; "
+        "restore the current disks, or, if they are lost, run `trafmat recover --force-takeover "
+        "{}`",
+        end, head_.commit_end, format_log_id(context_.log)));
+  }
   replicate_segment(0);
 }
 

@@ -118,6 +118,8 @@ struct LogHead {
   bool awaits_lost_copies = false;  // The takeover of `epoch` failed for lack of copies.
   // If not empty, the evidence that a disk is ahead of this head. No further epoch is claimed.
   std::string disk_conflict;
+  // A lower bound of the committed sequence numbers' end, which reveals rolled-back disks.
+  std::uint64_t commit_end = 0;
 
   bool operator==(const LogHead&) const = default;
 };

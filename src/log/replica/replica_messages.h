@@ -62,6 +62,7 @@ struct SegmentHeader {
   std::optional<RecordMetadata> takeover_end;
   // The sequence numbers below it were committed before the segment was created.
   std::uint64_t commit_end = 0;
+  bool is_only_copy = false;  // The replica group has one member.
 };
 
 // The space of one node's segments.

@@ -113,10 +113,12 @@ DiskSpace ReplicaService::get_space() const {
 }
 
 void ReplicaService::create_segment(SegmentId id, SegmentHeader header, Callback done) {
-  spawn_with_callback(
-      executor_,
-      store_.create_segment(id, to_wire(header).SerializeAsString(), header.expected_bytes).wait(),
-      std::move(done));
+  spawn_with_callback(executor_,
+                      store_
+                          .create_segment(id, to_wire(header).SerializeAsString(),
+                                          header.expected_bytes, header.is_only_copy)
+                          .wait(),
+                      std::move(done));
 }
 
 void ReplicaService::append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
