@@ -126,6 +126,8 @@ def test_disconnect_cancels_queued_and_running_evaluations(cluster, clients):
 
 
 def make_long_poll(api):
+    # A cursor from an earlier frontier would return the remaining windows without waiting.
+    wait_until(lambda: api.query(level=17)["windows"][0]["index"] == WINDOW_COUNT - 1)
     cursor = api.get_json("/v1/follow", level=17)["cursor"]
     return f"/v1/follow?level=17&wait=30s&cursor={cursor}"
 
