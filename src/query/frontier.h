@@ -74,18 +74,12 @@ struct FeedFrontier {
   UnixMicros min_frame_time = 0;
   std::optional<UnixMicros> max_frame_time;
   FeedWatermark watermark;
-  // A record that was lost in a forced takeover may have listed the feed before min_frame_time.
-  bool may_have_earlier_frames = false;
 
-  [[nodiscard]] UnixMicros get_earliest_frame_time() const {
-    return may_have_earlier_frames ? 0 : min_frame_time;
-  }
   [[nodiscard]] bool is_active_at(UnixMicros time) const {
     return addition_time <= time && !(is_retired && retirement_time <= time);
   }
   [[nodiscard]] bool may_have_frame_in(TimeRange range) const {
-    return get_earliest_frame_time() < range.to &&
-           max_frame_time.value_or(range.from) >= range.from;
+    return min_frame_time < range.to && max_frame_time.value_or(range.from) >= range.from;
   }
   void advance_sealed_end(std::uint64_t valid_end) {
     sealed_end = std::max(sealed_end, align_to_window(valid_end, kMinLevel));

@@ -68,7 +68,7 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
                                                               const ObservedTails& tails,
                                                               SelectorDemand demand,
                                                               TimePoint now) {
-  if (candidate_ || !is_lagging()) {
+  if (candidate_ || (!is_lagging() && !is_candidate_requested_)) {
     return std::nullopt;
   }
   Frontier next = published;
@@ -76,7 +76,8 @@ std::optional<EvaluationRound> FrontierPacer::start_candidate(const Frontier& pu
   // Queries for the first window of a level have no earlier answer, so they wait for it.
   const bool has_new_level =
       blocked_levels_ != 0 || get_highest_levels(next) != get_highest_levels(published);
-  if (now < std::min(next_start_time_, lag_begin_ + limits_.evaluation) && !has_new_level) {
+  if (!std::exchange(is_candidate_requested_, false) &&
+      now < std::min(next_start_time_, lag_begin_ + limits_.evaluation) && !has_new_level) {
     return std::nullopt;
   }
   candidate_ = Candidate{.round_id = ++last_round_id_, .tails = tails};

@@ -36,6 +36,9 @@ class FrontierPacer {
   // update_lag finds one that is sealed but not published, candidates wait for nothing.
   void report_blocked_levels(std::uint32_t level_mask) { blocked_levels_ |= level_mask; }
 
+  // Makes the next candidate due at once, even without lag.
+  void request_candidate() { is_candidate_requested_ = true; }
+
   // Starts a candidate at `tails` if one is due. Returns its round, unless it needs no evaluation.
   [[nodiscard]] std::optional<EvaluationRound> start_candidate(const Frontier& published,
                                                                const ObservedTails& tails,
@@ -86,6 +89,7 @@ class FrontierPacer {
   TimePoint lag_begin_ = TimePoint::max();  // The minimum over the feeds that are behind.
   TimePoint next_start_time_ = TimePoint::min();
   std::optional<Candidate> candidate_;
+  bool is_candidate_requested_ = false;
   std::vector<CutSummaryPtr> round_summaries_;
   std::uint32_t blocked_levels_ = 0;
   std::uint64_t last_round_id_ = 0;

@@ -196,7 +196,9 @@ Task<Status> HistoryReader::summarize_points(const HistoryRequest& request, cons
 }
 
 Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History& history) {
-  std::vector<UnixMicros> times = {history.points.front().step.from};
+  // An additional first step takes the interval that began before the history.
+  const UnixMicros begin_time = history.points.front().step.from;
+  std::vector<UnixMicros> times = {begin_time - 1, begin_time};
   for (const HistoryPoint& point : history.points) {
     times.push_back(point.step.to);
   }
@@ -204,8 +206,8 @@ Task<Status> HistoryReader::add_interval_peaks(const Frontier& frontier, History
                     co_await admission_.admit_evaluation(times.size() * kCostPacketsPerStep));
   TRAFMAT_CO_ASSIGN(const StepPeaks peaks,
                     co_await publisher_log_.read_step_peaks(frontier, std::move(times)));
-  for (std::size_t index = 0; index < peaks.steps.size(); ++index) {
-    history.points[index].peaks = peaks.steps[index];
+  for (std::size_t index = 0; index < history.points.size(); ++index) {
+    history.points[index].peaks = peaks.steps[index + 1];
   }
   history.recorded_peaks = peaks.recorded;
   co_return Status{};

@@ -14,6 +14,14 @@ TimePoint get_activation_time(UnixMicros record_time, PublisherTime now) {
                                                                kMaxActivationDelay / kMicrosecond);
 }
 
+// Whether the record of `frontier` changed the cuts of `at=now` independently of a candidate.
+bool has_new_retirement_or_rollback(const Frontier& frontier) {
+  return (!frontier.rollbacks.empty() && frontier.rollbacks.back().version == frontier.version) ||
+         std::ranges::any_of(frontier.feeds, [&](const FeedFrontier& entry) {
+           return entry.is_retired && entry.retirement_time == frontier.time;
+         });
+}
+
 }  // namespace
 
 PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr published,
@@ -29,6 +37,9 @@ PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr publis
       sealed_pacer_(FrontierKind::kSealed, config),
       open_pacer_(FrontierKind::kOpen, config),
       archiver_(*published_) {
+  if (has_new_retirement_or_rollback(*published_)) {
+    sealed_pacer_.request_candidate();
+  }
   update_lag();
 }
 
@@ -58,8 +69,7 @@ void PublisherState::complete_poll(FeedId feed, const std::optional<PolledTail>&
     const FeedWatermark lost = get_watermark(feed);
     // A frame that commits late is in the interval after its own.
     const UnixMicros time_end = lost.time + (config_.peak_interval / kMicrosecond);
-    const UnixMicros time_begin =
-        std::max(kept.time, published_->find_feed(feed)->get_earliest_frame_time());
+    const UnixMicros time_begin = std::max(kept.time, published_->find_feed(feed)->min_frame_time);
     new_rollbacks_.push_back({.feed = feed,
                               .valid = {kept.valid_end, std::max(kept.valid_end, lost.valid_end)},
                               .time = {std::min(time_begin, lost.time), time_end}});
@@ -149,6 +159,9 @@ void PublisherState::activate_due_record() {
     pending_.reset();
     open_pacer_.record_published_tails(sealed_pacer_.finish_written_candidate());
     open_pacer_.finish_written_candidate();
+    if (has_new_retirement_or_rollback(*published_)) {
+      sealed_pacer_.request_candidate();
+    }
     update_lag();
   }
 }
@@ -257,6 +270,9 @@ void PublisherState::decide_membership(Frontier& next) const {
 }
 
 void PublisherState::announce_membership(Frontier& next) {
+  // A record that a forced takeover lost may have listed a feed that a new publisher finds
+  // unlisted. Such a record was later than published_, and no range is sealed beyond that.
+  const UnixMicros first_listing_time = has_announced_feeds_ ? next.time : published_->time + 1;
   for (const FeedInfo& feed : configured_feeds_) {
     auto entry = std::ranges::lower_bound(next.feeds, feed.id, {}, &FeedFrontier::feed);
     if (entry == next.feeds.end() || entry->feed != feed.id) {
@@ -264,13 +280,12 @@ void PublisherState::announce_membership(Frontier& next) {
       const std::uint64_t join_offset = next.version == 1 ? 0 : kUndecidedOffset;
       // An added feed accepts no frame before this record takes effect. See FeedStartTimeSource.
       const bool waits_for_record = !feed.is_initial && next.version != 1;
-      entry = next.feeds.insert(
-          entry, {.feed = feed.id,
-                  .join_offset = join_offset,
-                  .first_version = next.version,
-                  .addition_time = next.time,
-                  .min_frame_time = waits_for_record ? next.time : 0,
-                  .may_have_earlier_frames = waits_for_record && !has_announced_feeds_});
+      entry =
+          next.feeds.insert(entry, {.feed = feed.id,
+                                    .join_offset = join_offset,
+                                    .first_version = next.version,
+                                    .addition_time = next.time,
+                                    .min_frame_time = waits_for_record ? first_listing_time : 0});
       announcement_version_ = next.version;
     }
     if (feed.is_retired && !std::exchange(entry->is_retired, true)) {

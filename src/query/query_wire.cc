@@ -111,7 +111,6 @@ wire::Frontier to_wire(const Frontier& frontier) {
     entry.set_addition_time(feed.addition_time);
     entry.set_retirement_time(feed.retirement_time);
     entry.set_min_frame_time(feed.min_frame_time);
-    entry.set_may_have_earlier_frames(feed.may_have_earlier_frames);
     if (feed.max_frame_time) {
       entry.set_max_frame_time(*feed.max_frame_time);
     }
@@ -161,8 +160,7 @@ FrontierPtr from_wire(const wire::Frontier& message) {
          .max_frame_time =
              entry.has_max_frame_time() ? std::optional(entry.max_frame_time()) : std::nullopt,
          .watermark = {entry.watermark().valid_end(), entry.watermark().sequence_end(),
-                       entry.watermark().time(), entry.watermark().epoch()},
-         .may_have_earlier_frames = entry.may_have_earlier_frames()});
+                       entry.watermark().time(), entry.watermark().epoch()}});
   }
   for (const wire::FeedRollback& entry : message.rollbacks()) {
     frontier.rollbacks.push_back(

@@ -96,6 +96,17 @@ TEST_F(OverloadDetectorTest, FeedThatDelaysItsLeaderDoesNotOverloadTheNextOneAtO
   }
 }
 
+TEST_F(OverloadDetectorTest, OverloadThatWasNotCommittedIsRepeatedWithTheSameHoldTime) {
+  const NodeId leader = placement_.get_log_leader(0);
+  const Placement committed = placement_;
+  delays_[leader] = 1;
+  ASSERT_THAT(run_for(1s), ElementsAre(leader));
+  placement_ = committed;
+  EXPECT_THAT(run_for(250ms), ElementsAre(leader));
+  delays_.clear();
+  EXPECT_THAT(run_for(31s), IsEmpty());
+}
+
 TEST_F(OverloadDetectorTest, NoNodeIsOverloadedWhileTheTilesOfAnotherAreRebuilt) {
   placement_.find_node(9)->is_up = false;
   delays_[2] = 1;

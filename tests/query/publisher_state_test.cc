@@ -81,6 +81,21 @@ TEST_F(PublisherStateTest, IdleFeedsBecomeSilentAndThenNothingIsWritten) {
   EXPECT_EQ(observations.record_count + observations.round_count + observations.stale_count, 0u);
 }
 
+TEST_F(PublisherStateTest, RetirementStoresTheNewCutsWhileAllFeedsAreIdle) {
+  for (FeedId feed = 0; feed < 3; ++feed) {
+    simulation_.set_rate(feed, 0);
+  }
+  simulation_.run_for(6s);
+  simulation_.retire_feed(1, 1ms);
+  simulation_.run_for(3s);
+  for (int level = kMinStoredLevel; level <= kMaxLevel; ++level) {
+    const std::uint64_t version = get_frontier().now_summary_versions[level - kMinStoredLevel];
+    EXPECT_TRUE(find_cut_summary(simulation_.get_log().at(version - 1).summaries,
+                                 get_frontier().get_now_cut(level, {0, 2})));
+  }
+  EXPECT_EQ(simulation_.run_for(60s).record_count, 0U);
+}
+
 TEST_F(PublisherStateTest, OpenFrontierIsWrittenOnlyOnDemand) {
   simulation_.conditions.demand = {};
   for (FeedId feed = 0; feed < 3; ++feed) {

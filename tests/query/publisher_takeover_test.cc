@@ -22,6 +22,24 @@ TEST(PublisherTakeoverTest, FeedThatOnlyLostRecordsListedMayHaveEarlierFrames) {
   EXPECT_TRUE(frontier->find_feed(1)->may_have_frame_in({100, 200}));
 }
 
+TEST(PublisherTakeoverTest, FeedAddedDuringAFailoverHasNoFrameInASealedRange) {
+  PublisherState state = take_over({.version = 5, .time = 200, .feeds = {{.feed = 0}}});
+  const FrontierPtr frontier = state.take_actions().record.value().frontier;
+  EXPECT_FALSE(frontier->find_feed(1)->may_have_frame_in({100, 200}));
+  EXPECT_TRUE(frontier->find_feed(1)->may_have_frame_in({201, 202}));
+}
+
+TEST(PublisherTakeoverTest, SuccessorEvaluatesTheCutOfARetirementInTheLastRecord) {
+  constexpr std::uint64_t kSize = get_window_size(kMinStoredLevel);
+  const FeedFrontier retired{
+      .feed = 1, .sealed_end = kSize, .is_retired = true, .retirement_time = 200};
+  PublisherState state =
+      take_over({.version = 5, .time = 200, .feeds = {{.feed = 0, .sealed_end = kSize}, retired}});
+  const PublisherActions actions = state.take_actions();
+  ASSERT_EQ(actions.rounds.size(), 1U);
+  EXPECT_EQ(actions.rounds[0].cuts.at(0), (Cut{{0, {0, kSize}}}));
+}
+
 TEST(PublisherTakeoverTest, RollbackOfAnAddedFeedBeginsAtItsAddition) {
   const FeedFrontier added{.feed = 1, .min_frame_time = 700, .watermark = {10, 10, 900, 1}};
   PublisherState state = take_over({.version = 5, .time = 1000, .feeds = {{.feed = 0}, added}});

@@ -9,6 +9,7 @@
 #include "protocol/ingest.pb.h"
 #include "query/frontier.h"
 #include "query/query_cluster.h"
+#include "query/query_request.h"
 #include "storage/segment_format.h"
 #include "support/test_utilities.h"
 
@@ -741,6 +742,17 @@ TEST(QueryServiceTest, PeaksHaveTheFramesOfAFeedWhoseClockWasAhead) {
     const json::value peak = get_recent_peak(cluster, "valid_packets");
     return !peak.is_null() && peak.at("value").as_int64() >= 1000;
   }));
+}
+
+TEST(QueryServiceTest, HistoryOmitsTheIntervalThatBeganBeforeIt) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  cluster.append_packets(0, 10);
+  ASSERT_TRUE(wait_until([&] { return !get_recent_peak(cluster, "valid_packets").is_null(); }));
+  const json::value end = get_recent_peak(cluster, "valid_packets").at("to");
+  const TimeRange range =
+      *parse_time_range({{"from", "-1h"}, {"to", std::string(end.as_string())}}, get_unix_micros());
+  const json::value history = cluster.get_answer("history?from=" + format_time(range.to - 1));
+  EXPECT_TRUE(history.at_pointer("/points/0/step/peaks/valid_packets").is_null());
 }
 
 TEST(QueryServiceTest, GaugesCountTheIntervalsThatAreOverdue) {

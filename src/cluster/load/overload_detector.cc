@@ -79,6 +79,12 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   } else if (rebuild_end_time_ && now >= *rebuild_end_time_ && !sample.is_recovering) {
     rebuild_end_time_.reset();
   }
+  // A feed keeps its leader if the placement with the overload was not committed.
+  std::erase_if(suspected_feeds_, [&](const auto& entry) {
+    const NodeId leader = placement.get_log_leader(entry.first);
+    return entry.second.end_time <= now ||
+           (leader == entry.second.overloaded_leader && !placement.is_node_overloaded(leader));
+  });
   const NodeId straggler = find_straggler(sample, now, placement);
   if (owners.empty() || (rebuild_end_time_ && (straggler == kNoNode || now < *rebuild_end_time_))) {
     for (const auto& [delay, id] : owners) {
@@ -90,8 +96,7 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
   const double upper_quartile = owners[(owners.size() + 2) / 4].first;
   const double limit = std::max(kMinLateSeconds, kLateRatio * upper_quartile);
   const std::size_t node_count = owners.size() + overloaded_count;
-  std::erase_if(suspected_feeds_, [&](const auto& entry) { return entry.second <= now; });
-  for (const auto& [feed, end_time] : suspected_feeds_) {
+  for (const auto& [feed, suspicion] : suspected_feeds_) {
     nodes_[placement.get_log_leader(feed)].late_time.reset();
   }
   for (const auto& [delay, id] : owners) {
@@ -146,7 +151,7 @@ NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
   const bool are_others_idle =
       2 * (total_utilization - utilization) < utilization * static_cast<double>(owners.size() - 1);
   const bool leads_suspected_feed = std::ranges::any_of(suspected_feeds_, [&](const auto& entry) {
-    return now < entry.second && placement.get_log_leader(entry.first) == owners.front().second;
+    return placement.get_log_leader(entry.first) == owners.front().second;
   });
   return delay >= std::max(kMinStragglerSeconds, kStragglerRatio * owners[1].first) &&
                  are_others_idle && utilization >= LoadController::kDefaultBusyUtilization &&
@@ -158,12 +163,15 @@ NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
 void OverloadDetector::start_overload(NodeId id, const Placement& placement, TimePoint now) {
   for (const FeedInfo& feed : placement.feeds) {
     if (feed.leader == id) {
-      suspected_feeds_[feed.id] = now + kSuspicionTime;
+      suspected_feeds_[feed.id] = {id, now + kSuspicionTime};
     }
   }
   Node& node = nodes_[id];
   const bool is_repeated = node.release_time && now < *node.release_time + kMaxHoldTime;
-  node.hold_time = is_repeated ? std::min(2 * node.hold_time, kMaxHoldTime) : kMinHoldTime;
+  // An overload that would not have ended yet was not committed, so it is no repetition.
+  if (node.release_time.value_or(now) <= now) {
+    node.hold_time = is_repeated ? std::min(2 * node.hold_time, kMaxHoldTime) : kMinHoldTime;
+  }
   node.release_time = now + node.hold_time;
 }
 

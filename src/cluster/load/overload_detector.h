@@ -29,6 +29,11 @@ class OverloadDetector {
     double mean_utilization = 0;
   };
 
+  struct Suspicion {
+    NodeId overloaded_leader = kNoNode;
+    TimePoint end_time;
+  };
+
   // Returns the node that alone delays a long rebuild or planned move, or kNoNode. The
   // LoadController waits for their end, so it cannot relieve that node.
   NodeId find_straggler(const LoadSample& sample, TimePoint now, const Placement& placement);
@@ -36,7 +41,7 @@ class OverloadDetector {
 
   std::map<NodeId, Node> nodes_;
   // The feeds of recently overloaded nodes, and until when they exempt their new leaders.
-  std::map<FeedId, TimePoint> suspected_feeds_;
+  std::map<FeedId, Suspicion> suspected_feeds_;
   std::size_t unresponsive_count_ = 0;  // Of the previous placement.
   // Set from a node's failure or overload until its tiles are rebuilt, and at least until this
   // time.

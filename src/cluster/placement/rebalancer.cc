@@ -23,6 +23,9 @@ constexpr Duration kCallTimeout = 500ms;
 // next sample waits for the same poll, so a slow node does not slow the sampling.
 constexpr Duration kMaxPollWait = 250ms;
 constexpr Duration kPollTimeout = 5s;
+// A starved process delays every message, although its workers' queues can be empty. It is stalled
+// while a timer of this duration takes more than twice as long.
+constexpr Duration kStallCheckInterval = 100ms;
 constexpr int kSamplesPerBalanceInterval = 4;
 constexpr Duration kPreparationCheckInterval = 50ms;
 // Tiles then move although their receivers are unprepared.
@@ -67,7 +70,10 @@ Rebalancer::Rebalancer(const MemberContext& context, PlacementReplicator& replic
                                    [this](const auto&) { return get_prepared_tiles(); });
 }
 
-void Rebalancer::start() { spawn_task(context_.executor, run_coordinator()); }
+void Rebalancer::start() {
+  spawn_task(context_.executor, measure_stalls());
+  spawn_task(context_.executor, run_coordinator());
+}
 
 void Rebalancer::record_feed_bytes(FeedId feed, std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
@@ -117,9 +123,10 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   wire::NodeLoadResponse response;
   response.set_utilization(busy_seconds / seconds);
   response.set_is_recovering(is_recovering_);
-  response.set_queueing_seconds(std::max(
-      to_seconds(std::max(workers_.get_queueing_delay(Priority::kSeal), disk_delay_.load())),
-      starved_share * to_seconds(workers_.get_queueing_delay(Priority::kQuery))));
+  response.set_queueing_seconds(
+      std::max(to_seconds(std::max({workers_.get_queueing_delay(Priority::kSeal),
+                                    disk_delay_.load(), stall_time_})),
+               starved_share * to_seconds(workers_.get_queueing_delay(Priority::kQuery))));
   utilization_.Set(response.utilization());
   const std::lock_guard lock(mutex_);
   for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {
@@ -148,6 +155,15 @@ Task<RpcResult<wire::PreparedTilesResponse>> Rebalancer::get_prepared_tiles() {
   const std::lock_guard lock(mutex_);
   response.set_tiles(encode_tile_set(prepared_tiles_));
   co_return response;
+}
+
+Task<> Rebalancer::measure_stalls() {
+  while (true) {
+    const TimePoint start_time = Clock::now();
+    co_await sleep_for(kStallCheckInterval);
+    const Duration elapsed = Clock::now() - start_time;
+    stall_time_ = elapsed > 2 * kStallCheckInterval ? stall_time_ + elapsed : Duration::zero();
+  }
 }
 
 Task<> Rebalancer::run_coordinator() {

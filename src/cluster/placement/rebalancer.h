@@ -53,6 +53,7 @@ class Rebalancer {
   Task<RpcResult<wire::NodeLoadResponse>> measure_load();
   Task<RpcResult<wire::PreparedTilesResponse>> get_prepared_tiles();
 
+  Task<> measure_stalls();
   Task<> run_coordinator();
   // Waits for one sample interval, then completes the planned moves or follows the load. Returns
   // early if `placement` is replaced.
@@ -77,6 +78,7 @@ class Rebalancer {
   std::vector<LoadSample> samples_;      // Of the current balance interval.
   DeliveryTimes latest_delivery_times_;  // Of each pair of nodes that are up.
   TimePoint measurement_time_ = Clock::now();
+  Duration stall_time_{};  // For how long every timer of measure_stalls has been late.
   // Of the workers, at measurement_time_.
   Duration busy_time_{};
   Duration cpu_time_{};
