@@ -6,6 +6,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <cstring>
+#include <filesystem>
 #include <ranges>
 
 #include "capture/input_list.h"
@@ -77,15 +78,20 @@ bool DirectoryFollower::defer_to_original() {
 }
 
 Status DirectoryFollower::update_listing() {
+  static_cast<void>(start_watching());  // The first call has reported an error.
   TRAFMAT_ASSIGN(const FileStatus directory, read_file_status(directory_));
   TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_regular_files(directory_));
-  const std::uint64_t first_new_serial = next_serial_;
+  const std::uint64_t first_new_serial = ++next_serial_;
+  std::set<std::string> listed_names;
   std::map<FileId, FilePtr> files;
   bool is_complete = true;
   Status open_status;
   for (const std::string& path : paths) {
     if (const Result<FilePtr> file = inspect_file(path); file.ok()) {
       files.emplace((*file)->status.id, *file);
+      if ((*file)->status.size != 0) {
+        listed_names.insert(std::filesystem::path(path).filename());
+      }
     } else if (file.error().code == ErrorCode::kNotFound) {
       is_complete = false;
     } else if (!is_compressed(path) ||
@@ -95,6 +101,7 @@ Status DirectoryFollower::update_listing() {
       open_status = file.error();
     }
   }
+  add_unlisted_files(listed_names, first_new_serial - 1);
   if (const auto now = std::chrono::steady_clock::now(); open_status.ok()) {
     open_failure_time_.reset();
   } else if (!open_failure_time_) {
@@ -135,6 +142,17 @@ Status DirectoryFollower::update_listing() {
     }
   }
   return {};
+}
+
+void DirectoryFollower::add_unlisted_files(const std::set<std::string>& listed_names,
+                                           std::uint64_t serial) {
+  for (const std::string& name : watcher_.end_listing(listed_names)) {
+    File file{.path = std::filesystem::path(directory_) / name, .serial = serial, .is_gone = true};
+    for (const FilePtr& other : files_ | std::views::values) {
+      file.first_timestamp = std::max(file.first_timestamp, other->first_timestamp);
+    }
+    lost_files_.push_back(std::make_shared<File>(std::move(file)));
+  }
 }
 
 Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::string& path) {
@@ -246,7 +264,7 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
                 .format = settings_.format.value_or(InputFormat::kPcap),
                 .open_error = make_error(ErrorCode::kNotFound,
                                          "the file was deleted or rewritten before it was read")};
-    if (first_timestamp != 0) {
+    if (first_timestamp != 0 && file->status.size != 0) {  // An unlisted file has no status.
       input.lost_capture = {file->status, first_timestamp};
     }
     return input;

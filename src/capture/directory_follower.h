@@ -6,10 +6,12 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "capture/directory_watcher.h"
 #include "capture/input.h"
 
 namespace trafmat {
@@ -20,6 +22,9 @@ class DirectoryFollower {
  public:
   DirectoryFollower(std::string directory, InputSettings settings)
       : directory_(std::move(directory)), settings_(std::move(settings)) {}
+
+  // Call it first. After an error, files that exist only between two listings are not reported.
+  Status start_watching() { return watcher_.begin_listing(directory_); }
 
   // Waits for a file that is new, or has changed since it was returned, and returns nullopt after a
   // stop request. The input grows with its file, until that is idle and another one is waiting. It
@@ -53,6 +58,8 @@ class DirectoryFollower {
 
   // These require mutex_.
   Status update_listing();
+  // Adds the files that no listing had to lost_files_, after those of files_.
+  void add_unlisted_files(const std::set<std::string>& listed_names, std::uint64_t serial);
   // Returns the file at `path`, which is a new object unless it continues a listed content.
   Result<FilePtr> inspect_file(const std::string& path);
   // Returns a listed file that has the content of `file`, or null.
@@ -77,6 +84,7 @@ class DirectoryFollower {
 
   std::mutex mutex_;  // Guards the next members, and the files.
   Status listing_status_;
+  DirectoryWatcher watcher_;
   std::map<FileId, FilePtr> files_;
   std::vector<FilePtr> lost_files_;  // Gone, and not yet returned.
   FilePtr current_;

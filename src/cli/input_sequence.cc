@@ -27,6 +27,11 @@ Result<InputSequence> InputSequence::create(const std::vector<std::string>& name
       return make_error(ErrorCode::kInvalidArgument, "--follow requires one directory as INPUT");
     }
     sequence.follower_ = std::make_unique<DirectoryFollower>(names.front(), settings);
+    if (const Status status = sequence.follower_->start_watching(); !status) {
+      print_diagnostic(
+          "warning: {}; a file that exists only between two listings is not stated as a loss\n",
+          status.error().message);
+    }
     return sequence;
   }
   TRAFMAT_ASSIGN(sequence.inputs_, resolve_inputs(names, settings));

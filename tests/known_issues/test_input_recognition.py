@@ -1,8 +1,6 @@
 """Files whose packets `collect` counts twice, omits or refuses."""
 
 import json
-import os
-import signal
 import struct
 import subprocess
 import time
@@ -146,21 +144,6 @@ def test_capture_after_a_clock_correction_is_accepted(cluster, tmp_path):
 
     check_promise(result.returncode == 0, result.stderr)
     wait_for_seen_packets(cluster, 150)
-
-
-@expect_failure("a file that exists only between two listings is not seen")
-def test_file_deleted_between_two_listings_is_a_loss(cluster, directory):
-    write_idle_file(directory / "0.pcap", make_capture(0))
-    with open_collector(cluster, "--follow", directory) as follower:
-        wait_for_seen_packets(cluster, 100)
-        follower.send_signal(signal.SIGSTOP)
-        os.waitpid(follower.pid, os.WUNTRACED)
-        write_idle_file(directory / "1.pcap", make_capture(1))
-        write_idle_file(directory / "2.pcap", make_capture(2))
-        (directory / "1.pcap").unlink()
-        follower.send_signal(signal.SIGCONT)
-
-        check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
 
 
 @expect_failure("a .hdr file has no timestamps that show a gap")

@@ -1,9 +1,11 @@
 """Files that are rotated, renamed, compressed, rewritten and deleted around a collector."""
 
+import contextlib
 import gzip
 import json
 import os
 import random
+import signal
 import struct
 import subprocess
 
@@ -271,3 +273,51 @@ def test_newest_file_within_the_period_of_its_neighbor_is_sent_without_a_rotatio
         make_record(100 * index, 1000 + index) for index in range(10, 50)))
     with open_collector(cluster, "--follow", directory):
         wait_for_counts(cluster, 140, 0)
+
+
+@contextlib.contextmanager
+def pause_process(process):
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
+def compress_file(path):
+    copy = path.with_name(path.name + ".gz")
+    write_idle_file(copy, gzip.compress(path.read_bytes()))
+    path.unlink()
+    return copy
+
+
+def test_file_deleted_between_two_listings_is_a_loss(cluster, directory, tmp_path):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 100, 0)
+        with pause_process(follower):
+            write_idle_file(directory / "1.pcap", make_capture(1))
+            for number in (2, 3, 4):
+                (directory / f"{number}.pcap").write_bytes(make_capture(number))
+            (directory / "1.pcap").unlink()
+            (directory / "2.pcap").rename(tmp_path / "archived.pcap")
+            compress_file(directory / "3.pcap").unlink()
+        wait_until(lambda: cluster.api.get_status()["feeds"][0]["unknown_losses"] >= 3)
+        write_idle_file(directory / "5.pcap", make_capture(5))
+        wait_for_counts(cluster, 300, 3)
+
+
+def test_renaming_and_compression_between_two_listings_are_no_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 100, 0)
+        with pause_process(follower):
+            compress_file((directory / "0.pcap").rename(directory / "old.pcap")).unlink()
+            for name, content in [("lock", b""), (".hidden", b"text")]:
+                (directory / name).write_bytes(content)
+                (directory / name).unlink()
+            (directory / "new.pcap").write_bytes(make_capture(1))
+            compress_file(directory / "new.pcap").rename(directory / "1.pcap.gz")
+            write_idle_file(directory / "2.pcap", make_capture(2))
+        wait_for_counts(cluster, 300, 0)
