@@ -14,11 +14,12 @@ namespace {
 class RpcCollectorClient final : public CollectorClient {
  public:
   RpcCollectorClient(ServiceContext& context, AddressSource get_addresses, TlsContext tls,
-                     std::unique_ptr<FrameBuilder> builder)
+                     std::unique_ptr<FrameBuilder> builder, const AnonymizationKey& key)
       : context_(context),
         get_addresses_(std::move(get_addresses)),
         tls_(std::move(tls)),
-        builder_(std::move(builder)) {}
+        builder_(std::move(builder)),
+        key_(key) {}
 
   Result<std::unique_ptr<SessionWriter>> start_feed_writer(FeedWriterConfig config,
                                                            const std::string& token,
@@ -33,7 +34,7 @@ class RpcCollectorClient final : public CollectorClient {
       }
       return std::make_unique<CollectorChannel>(client, node_addresses_, feed, address_cache_);
     };
-    return start_session_writer({context_, spool_thread_, lookup_thread_, builder_.get()},
+    return start_session_writer({context_, spool_thread_, lookup_thread_, builder_.get(), key_},
                                 create_channel, std::move(config));
   }
 
@@ -55,6 +56,7 @@ class RpcCollectorClient final : public CollectorClient {
   std::shared_ptr<NodeAddressCache> address_cache_ = std::make_shared<NodeAddressCache>();
   TlsContext tls_;
   std::unique_ptr<FrameBuilder> builder_;  // Null without a key.
+  AnonymizationKey key_;
   std::mutex mutex_;
   std::map<std::string, RpcClient> clients_by_token_;
   WorkerPool spool_thread_{1, "spool"};
@@ -87,12 +89,13 @@ Result<std::unique_ptr<CollectorClient>> CollectorClient::create(ServiceContext&
   }
   TRAFMAT_ASSIGN(TlsContext tls, create_tls_context(cluster.get_tls_files()));
   std::unique_ptr<FrameBuilder> builder;
+  AnonymizationKey key{};
   if (!cluster.key_file.empty()) {
-    TRAFMAT_ASSIGN(const AnonymizationKey key, load_key_file(cluster.key_file));
+    TRAFMAT_ASSIGN(key, load_key_file(cluster.key_file));
     builder = std::make_unique<FrameBuilder>(key);
   }
   return std::make_unique<RpcCollectorClient>(context, std::move(fetch_addresses), std::move(tls),
-                                              std::move(builder));
+                                              std::move(builder), key);
 }
 
 }  // namespace trafmat

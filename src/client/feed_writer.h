@@ -32,6 +32,7 @@ struct FeedWriterConfig {
   // Identify an input that can be read again, so that a later writer with any of the same aliases
   // can resume it. Empty for a stream.
   std::vector<std::uint64_t> input_aliases;
+  std::int64_t input_file_time = 0;  // See InputProgress::file_time.
   // Further aliases whose cursors to get. They are not recorded.
   std::vector<std::uint64_t> lookup_aliases;
   // If set, the session fails, and fences no one, unless the feed ends here.
@@ -66,7 +67,7 @@ struct FeedWriterConfig {
 };
 
 struct FeedWriterStatus {
-  bool is_open = false;  // Whether the session has opened, which sets the next seven fields.
+  bool is_open = false;  // Whether the session has opened, which sets the next eight fields.
   FeedId feed = 0;
   wire::CollectorSession session;
   // Where the feed ended at that time.
@@ -74,8 +75,9 @@ struct FeedWriterStatus {
   std::uint64_t first_valid_offset = 0;
   // The last committed cursors of earlier inputs that share an alias, newest first.
   std::vector<std::string> input_cursors;
-  // See OpenSessionResponse::omitted_inputs_time.
+  // See OpenSessionResponse.
   std::int64_t omitted_inputs_time = 0;
+  std::int64_t expired_file_time = 0;
   // Cursors reach the log, so a content digest in one must be keyed with this secret.
   std::string cursor_key;
   // Of the newest packets in the spool or else in the feed, before this writer's.

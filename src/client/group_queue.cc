@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "client/deferred_cursor.h"
 #include "client/frame_encoder.h"
 #include "client/packed_headers.h"
 #include "client/session_request.h"
@@ -244,6 +245,7 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   prototype.set_feed(*feed_);
   prototype.set_committed_sequence(session.next_sequence());
   *prototype.mutable_session() = session.session();
+  prototype.mutable_input()->set_file_time(config.input_file_time);
   sender_ = std::make_shared<FrameSender>(resources_.context, std::move(channel),
                                           std::move(prototype), session.window_bytes());
   read_ahead_bytes_ = std::max(kMinReadAheadBytes, 2 * session.window_bytes());
@@ -259,6 +261,7 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
     fields.first_valid_offset = session.next_valid_offset();
     fields.input_cursors.assign(session.input_cursors().begin(), session.input_cursors().end());
     fields.omitted_inputs_time = session.omitted_inputs_time();
+    fields.expired_file_time = session.expired_file_time();
     fields.cursor_key = session.cursor_key();
     if (fields.recovered_header_count == 0) {
       fields.earlier_sampling_rate = std::max(session.sampling_rate(), 1u);
@@ -412,6 +415,12 @@ wire::FrameAnnotations GroupQueue::take_annotations(const Descriptor& descriptor
   annotations.clear_losses();
   append_loss(0, std::exchange(skipped_loss_, {}), annotations);
   annotations.mutable_losses()->MergeFrom(descriptor.annotations().losses());
+  if (annotations.has_stream_input()) {
+    resolve_deferred_cursor(resources_.key, state_->access_fields([](const Fields& fields) {
+      return fields.cursor_key;
+    }),
+                            *annotations.mutable_stream_input());
+  }
   return annotations;
 }
 

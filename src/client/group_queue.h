@@ -22,6 +22,7 @@ struct WriterResources {
   WorkerPool& spool_thread;
   WorkerPool& lookup_thread;    // For the blocking lookups before a session.
   const FrameBuilder* builder;  // If null, the leader builds the frames.
+  AnonymizationKey key;         // That of `builder`.
 };
 
 // A group from its encoding until its acknowledgement.

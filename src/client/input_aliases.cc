@@ -62,6 +62,12 @@ Result<InputOrigin> set_input_aliases(const Input& input,
   if (input.kind == InputKind::kFile) {
     TRAFMAT_ASSIGN(file, compute_file_aliases(input));
     config.input_aliases = {file.path, file.inode, file.directory};
+    if (!first_timestamp) {
+      TRAFMAT_ASSIGN(const FileStatus status, input.read_status());
+      // A modification time can be set to the future.
+      config.input_file_time =
+          std::max<std::int64_t>(std::min(status.modification_time, status.change_time), 1);
+    }
   }
   if (first_timestamp) {
     // A file whose first timestamp is 0 can have been recorded as one without timestamps.

@@ -118,6 +118,10 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
                                                                  !writer_->get_status().is_open)));
   if (keeps_session && !config.input_aliases.empty()) {
     writer_->mark_running_capture(running_capture);
+    writer_->set_stream_aliases(std::move(config.input_aliases));
+    has_aliases_ = true;
+    resumer_->start_buffering();
+    return {};
   }
   if (!keeps_session) {
     // A writer with aliases has no spool, so another one sends that first.
@@ -125,6 +129,7 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
       FeedWriterConfig spool_config = config;
       spool_config.input_aliases.clear();
       spool_config.lookup_aliases.clear();
+      spool_config.input_file_time = 0;
       spool_config.includes_replaced_inputs = false;
       TRAFMAT_TRY(start_writer(std::move(spool_config), token));
     }

@@ -3,6 +3,7 @@
 #include <xxh_x86dispatch.h>
 
 #include <algorithm>
+#include <bit>
 #include <type_traits>
 
 namespace trafmat {
@@ -19,6 +20,19 @@ constexpr std::size_t kVersion2DigestBytes = 8;
 constexpr std::size_t kPrefixDigestBytes = 4;
 constexpr std::uint64_t kPrefixRatio = 16;
 constexpr std::uint64_t kMaxPrefixCount = std::uint64_t{1} << 20;
+
+// Returns how many prefixes of `header_count` headers have a digest.
+constexpr std::size_t count_prefixes(std::uint64_t header_count) {
+  constexpr std::size_t kRatioBits = std::countr_zero(kPrefixRatio);
+  return (std::bit_width(std::min(header_count, kMaxPrefixCount)) + kRatioBits - 1) / kRatioBits;
+}
+
+// The first indexes in CursorHashes. Index 0 is that of all headers.
+constexpr std::size_t kPrefixIndex = 1;
+constexpr std::size_t kTailIndex = kPrefixIndex + count_prefixes(kMaxPrefixCount);
+constexpr std::size_t kHeadAnchorIndex = kTailIndex + kTailPacketCounts.size();
+constexpr std::size_t kTailAnchorIndex = kHeadAnchorIndex + 1;
+static_assert(kTailAnchorIndex + 2 == CursorHashes().size());
 
 template <typename T>
 void append_field(const T& field, std::string& output, std::size_t size = sizeof(T)) {
@@ -39,10 +53,18 @@ void visit_version_3_fields(auto& position, const auto& visit) {
   }
 }
 
-AesKey encrypt_hash(const AnonymizationKey& key, XXH128_hash_t hash) {
+CursorHash convert_hash(XXH128_hash_t hash) {
   XXH128_canonical_t canonical;
   XXH128_canonicalFromHash(&canonical, hash);
-  return derive_key(key, as_string_view(canonical.digest));
+  return std::to_array(canonical.digest);
+}
+
+CursorHash hash_header(const PacketHeader& header) {
+  return convert_hash(XXH3_128bits(&header, sizeof(header)));
+}
+
+std::uint32_t shorten_digest(const CursorHash& digest) {
+  return load_unaligned<std::uint32_t>(digest.data());
 }
 
 // Shifts the last of `values` into `tail`.
@@ -54,9 +76,18 @@ void shift_in(std::span<const T> values, std::array<T, Size>& tail) {
 
 }  // namespace
 
+AnonymizationKey parse_cursor_key(std::string_view bytes) {
+  AnonymizationKey key{};
+  std::ranges::copy(as_byte_span(bytes.substr(0, key.bytes.size())), key.bytes.begin());
+  return key;
+}
+
+CursorHash encrypt_hash(const AnonymizationKey& key, const CursorHash& hash) {
+  return derive_key(key, as_string_view(hash));
+}
+
 std::uint32_t compute_header_digest(const AnonymizationKey& key, const PacketHeader& header) {
-  return load_unaligned<std::uint32_t>(
-      encrypt_hash(key, XXH3_128bits(&header, sizeof(header))).data());
+  return shorten_digest(encrypt_hash(key, hash_header(header)));
 }
 
 std::optional<InputPosition> InputPosition::parse_bytes(std::string_view serialized) {
@@ -109,6 +140,23 @@ std::string InputPosition::serialize() const {
   return serialized + sample_cursor + prefix_digests;
 }
 
+void InputPosition::set_digests(const CursorHashes& digests) {
+  digest = as_string_view(digests.front());
+  prefix_digests.clear();
+  for (std::size_t index = 0; index < count_prefixes(header_count); ++index) {
+    append_field(digests[kPrefixIndex + index], prefix_digests, kPrefixDigestBytes);
+  }
+  if (!profile) {
+    return;
+  }
+  std::ranges::transform(std::span(digests).subspan(kTailIndex, tail_digests.size()),
+                         tail_digests.begin(), shorten_digest);
+  head_anchor.header_digest = shorten_digest(digests[kHeadAnchorIndex]);
+  for (std::size_t index = 0; index < tail_anchors.size(); ++index) {
+    tail_anchors[index].header_digest = shorten_digest(digests[kTailAnchorIndex + index]);
+  }
+}
+
 std::uint32_t InputPosition::get_first_header_digest() const {
   return load_unaligned<std::uint32_t>(as_byte_span(prefix_digests).data());
 }
@@ -140,12 +188,15 @@ std::uint8_t PacketTail::count_distinct_headers() const {
 
 std::uint32_t PacketTail::compute_digest(const AnonymizationKey& key,
                                          std::size_t packet_count) const {
+  return shorten_digest(encrypt_hash(key, compute_hash(packet_count)));
+}
+
+CursorHash PacketTail::compute_hash(std::size_t packet_count) const {
   const auto headers = std::span(headers_).last(packet_count);
   const auto timestamps = std::span(timestamps_).last(packet_count);
-  const XXH128_hash_t hash =
+  return convert_hash(
       XXH3_128bits_withSeed(headers.data(), headers.size_bytes(),
-                            XXH3_64bits(timestamps.data(), timestamps.size_bytes()));
-  return load_unaligned<std::uint32_t>(encrypt_hash(key, hash).data());
+                            XXH3_64bits(timestamps.data(), timestamps.size_bytes())));
 }
 
 InputCursor::InputCursor(const AnonymizationKey& key) : key_(key), hash_state_(XXH3_createState()) {
@@ -170,7 +221,8 @@ void InputCursor::advance_past(std::span<const PacketHeader> headers,
     position_.header_count += part.size();
     headers = headers.subspan(part.size());
     if (position_.header_count == next_prefix_count_) {
-      append_field(compute_digest(), position_.prefix_digests, kPrefixDigestBytes);
+      hashes_[kPrefixIndex + count_prefixes(next_prefix_count_) - 1] =
+          convert_hash(XXH3_128bits_digest(hash_state_.get()));
       next_prefix_count_ =
           next_prefix_count_ < kMaxPrefixCount ? next_prefix_count_ * kPrefixRatio : UINT64_MAX;
     }
@@ -179,15 +231,33 @@ void InputCursor::advance_past(std::span<const PacketHeader> headers,
 
 InputPosition InputCursor::compute_position() const {
   InputPosition position = position_;
-  append_field(compute_digest(), position.digest);
   position.distinct_tail_count = tail_.count_distinct_headers();
   if (position.profile) {
-    std::ranges::transform(kTailPacketCounts, position.tail_digests.begin(),
-                           [&](std::size_t count) { return tail_.compute_digest(key_, count); });
-    position.tail_anchors = {make_anchor(last_packet_),
-                             recent_packet_ ? make_anchor(*recent_packet_) : PacketAnchor{}};
+    position.tail_anchors.front() = {.timestamp = last_packet_.timestamp, .is_set = 1};
   }
+  if (recent_packet_) {
+    position.tail_anchors.back() = {.timestamp = recent_packet_->timestamp, .is_set = 1};
+  }
+  const CursorHashes hashes = compute_hashes();
+  for (std::size_t index = 0; index < hashes.size(); ++index) {
+    if (std::exchange(encrypted_hashes_[index], hashes[index]) != hashes[index]) {
+      digests_[index] = encrypt_hash(key_, hashes[index]);
+    }
+  }
+  position.set_digests(digests_);
   return position;
+}
+
+CursorHashes InputCursor::compute_hashes() const {
+  CursorHashes hashes = hashes_;
+  hashes.front() = convert_hash(XXH3_128bits_digest(hash_state_.get()));
+  if (position_.profile) {
+    std::ranges::transform(kTailPacketCounts, &hashes[kTailIndex],
+                           [&](std::size_t count) { return tail_.compute_hash(count); });
+    hashes[kTailAnchorIndex] = hash_header(last_packet_.header);
+    hashes[kTailAnchorIndex + 1] = hash_header(recent_packet_.value_or(Packet{}).header);
+  }
+  return hashes;
 }
 
 void InputCursor::update_anchors(std::span<const PacketHeader> headers,
@@ -198,7 +268,8 @@ void InputCursor::update_anchors(std::span<const PacketHeader> headers,
   for (std::size_t index = 0; position_.head_anchor.is_set == 0 && index < headers.size();
        ++index) {
     if (get_packet(index).differs_from(first_packet_)) {
-      position_.head_anchor = make_anchor(get_packet(index));
+      position_.head_anchor = {.timestamp = timestamps[index], .is_set = 1};
+      hashes_[kHeadAnchorIndex] = hash_header(headers[index]);
     }
   }
   const Packet previous = std::exchange(last_packet_, get_packet(headers.size() - 1));
@@ -213,14 +284,6 @@ void InputCursor::update_anchors(std::span<const PacketHeader> headers,
   } else if (recent_packet_ && !recent_packet_->differs_from(last_packet_)) {
     recent_packet_.reset();
   }
-}
-
-PacketAnchor InputCursor::make_anchor(const Packet& packet) const {
-  return {packet.timestamp, compute_header_digest(key_, packet.header), 1};
-}
-
-AesKey InputCursor::compute_digest() const {
-  return encrypt_hash(key_, XXH3_128bits_digest(hash_state_.get()));
 }
 
 void InputCursor::HashStateDeleter::operator()(XXH3_state_s* state) const { XXH3_freeState(state); }

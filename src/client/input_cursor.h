@@ -20,6 +20,15 @@ namespace trafmat {
 // The numbers of last packets that a position has a digest of.
 inline constexpr std::array<std::size_t, 2> kTailPacketCounts = {2, 32};
 
+// A 128-bit hash of packets, or the digest that encrypt_hash() makes of it.
+using CursorHash = std::array<std::uint8_t, 16>;
+// One for each digest of an InputPosition.
+using CursorHashes = std::array<CursorHash, 12>;
+
+// Of FeedWriterStatus::cursor_key.
+[[nodiscard]] AnonymizationKey parse_cursor_key(std::string_view bytes);
+[[nodiscard]] CursorHash encrypt_hash(const AnonymizationKey& key, const CursorHash& hash);
+
 // Where an input was read from. Input cursors store its bytes.
 struct InputOrigin {
   // Hashes of the file's path less a compression suffix, of its inode, and of its directory's
@@ -55,6 +64,9 @@ struct InputPosition {
 
   // Returns at most kMaxInputCursorBytes, in kVersion.
   [[nodiscard]] std::string serialize() const;
+
+  // Requires header_count.
+  void set_digests(const CursorHashes& digests);
 
   // Of compute_header_digest(). Requires a header.
   [[nodiscard]] std::uint32_t get_first_header_digest() const;
@@ -95,6 +107,7 @@ class PacketTail {
 
   [[nodiscard]] std::uint64_t get_packet_count() const { return packet_count_; }
   [[nodiscard]] std::uint8_t count_distinct_headers() const;
+  [[nodiscard]] CursorHash compute_hash(std::size_t packet_count) const;
   [[nodiscard]] std::uint32_t compute_digest(const AnonymizationKey& key,
                                              std::size_t packet_count) const;
 
@@ -121,6 +134,8 @@ class InputCursor {
   [[nodiscard]] const PacketTail& get_tail() const { return tail_; }
   // Without an origin and losses.
   [[nodiscard]] InputPosition compute_position() const;
+  // Those of the digests of compute_position().
+  [[nodiscard]] CursorHashes compute_hashes() const;
 
  private:
   struct HashStateDeleter {
@@ -138,12 +153,14 @@ class InputCursor {
 
   void update_anchors(std::span<const PacketHeader> headers,
                       std::span<const CaptureTime> timestamps);
-  [[nodiscard]] PacketAnchor make_anchor(const Packet& packet) const;
-  [[nodiscard]] AesKey compute_digest() const;
 
   AnonymizationKey key_;
   std::unique_ptr<XXH3_state_s, HashStateDeleter> hash_state_;
-  InputPosition position_;  // Without the digests that compute_position() adds.
+  InputPosition position_;  // Without what compute_position() adds.
+  CursorHashes hashes_{};   // Without what compute_hashes() adds.
+  // Of the last compute_position(). Most stay the same.
+  mutable CursorHashes encrypted_hashes_{};
+  mutable CursorHashes digests_{};
   PacketTail tail_;
   Packet first_packet_;
   Packet last_packet_;

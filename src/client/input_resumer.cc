@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "capture/sampling/sample_history.h"
+#include "client/deferred_cursor.h"
 #include "client/input_aliases.h"
 #include "client/input_excerpt.h"
 #include "ingest/methods.h"
@@ -97,13 +98,12 @@ Status InputResumer::set_aliases(FeedWriterConfig& config) {
     first_timestamp_ = position->first_time;  // After other captures, it may have had samples.
   }
   TRAFMAT_ASSIGN(origin_, set_input_aliases(input_, first_timestamp_, get_statistics(), config));
+  file_time_ = config.input_file_time;
   return {};
 }
 
 void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays) {
-  std::ranges::copy(as_byte_span(session.cursor_key)
-                        .first(std::min(session.cursor_key.size(), key_.bytes.size())),
-                    key_.bytes.begin());
+  key_ = parse_cursor_key(session.cursor_key);
   cursor_.emplace(key_);
   if (const auto& position = pending_.front().sample_position) {
     sample_resumer_ = std::make_unique<SampleResumer>(
@@ -119,6 +119,7 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   CaptureTime newest_start = UINT64_MAX;
   CaptureTime oldest_start = UINT64_MAX;
   bool has_version_2_bound = false;
+  may_have_expired_ = !replays && file_time_ != 0 && file_time_ <= session.expired_file_time;
   for (const std::string& serialized : session.input_cursors) {
     std::optional<InputPosition> end = InputPosition::parse_bytes(serialized);
     if (!end) {
@@ -137,7 +138,9 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
     if (end->origin.listing_change_time != 0 && end->origin.directory_id == origin_.directory_id &&
         std::exchange(is_newest_of_directory, false)) {
       is_listed = is_listed_before(*end) && !(input_.lost_capture && is_same_file(*end));
+      may_have_expired_ = may_have_expired_ && !is_listed_after(*end);
     }
+    may_have_expired_ = may_have_expired_ && !is_same_file(*end);
     // Version 2 has no origin.
     if ((end->version == 2 ? capture_count == 1
                            : end->origin.listing_change_time != 0 &&
@@ -180,6 +183,12 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
       start_times_.emplace(earlier.end.profile->first_timestamp, &earlier);
     }
   }
+}
+
+void InputResumer::start_buffering() {
+  start_resuming({}, true);
+  defers_cursors_ = true;
+  origin_.earlier_max_time = get_first_timestamp();  // It is the current time.
 }
 
 Result<std::span<const PacketHeader>> InputResumer::read_headers() {
@@ -264,11 +273,12 @@ std::string InputResumer::advance_cursor(std::size_t header_count) {
   position.origin = origin_;
   position.leading_loss = leading_loss_;
   position.trailing_loss = trailing_loss_;
-  if (sample_position_) {
+  if (sample_position_ && !defers_cursors_) {
     position.sample_cursor =
         sample_resumer_->serialize_cursor(position.header_count != sample_position_->header_count);
   }
-  return position.serialize();
+  return defers_cursors_ ? serialize_deferred_cursor(position, cursor_->compute_hashes())
+                         : position.serialize();
 }
 
 Status InputResumer::fetch_batch() {
@@ -313,10 +323,26 @@ bool InputResumer::is_listed_before(const InputPosition& end) const {
   if (first_timestamp_ && end.profile) {
     return *first_timestamp_ < end.profile->first_timestamp;
   }
+  return !first_timestamp_ && compare_names(end) < 0;
+}
+
+bool InputResumer::is_listed_after(const InputPosition& end) const {
+  const Result<FileStatus> status = input_.read_status();
+  if (!status.ok()) {
+    return false;
+  }
+  const std::chrono::nanoseconds birth_time =
+      std::chrono::seconds(status->id.birth_seconds) +
+      std::chrono::nanoseconds(status->id.birth_nanoseconds);
+  const bool may_be_renamed = status->change_time > end.origin.listing_change_time &&
+                              birth_time.count() <= end.origin.listing_change_time;
+  return !may_be_renamed && compare_names(end) > 0;
+}
+
+int InputResumer::compare_names(const InputPosition& end) const {
   const std::optional<std::string> path = find_origin_file(input_, end.origin, true);
   const auto get_name = [](const std::filesystem::path& file) { return file.filename(); };
-  return !first_timestamp_ && path &&
-         strverscmp(get_name(input_.name).c_str(), get_name(*path).c_str()) < 0;
+  return path ? strverscmp(get_name(input_.name).c_str(), get_name(*path).c_str()) : 0;
 }
 
 bool InputResumer::follows_gap(const InputPosition& end) const {
@@ -603,6 +629,12 @@ Result<bool> InputResumer::check_unmatched_input() {
                       "{} is older than captures that the feed can no longer compare it with, "
                       "because of retention or {} later captures; {}",
                       input_.get_display_name(), kMaxCursorsPerAlias, kReplayAdvice);
+  }
+  if (may_have_expired_) {
+    return make_error(ErrorCode::kConflict,
+                      "{} was last modified no later than a file that the feed can no longer "
+                      "compare it with, because of retention; {}",
+                      input_.get_display_name(), kReplayAdvice);
   }
   loss_.unknown_loss_count += follows_missing_files_ ? 1 : 0;
   return false;

@@ -34,6 +34,9 @@ class InputResumer final : public HeaderSource {
 
   // With `replays`, every packet is new.
   void start_resuming(const FeedWriterStatus& session, bool replays = false);
+  // Replaces start_resuming() for a running capture that cannot wait for a session. Every packet is
+  // new, and the cursors are those of serialize_deferred_cursor().
+  void start_buffering();
 
   Result<std::span<const PacketHeader>> read_headers() override;
   PacketLoss take_loss() override { return std::exchange(loss_, {}); }
@@ -81,6 +84,10 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] bool is_same_file(const InputPosition& end) const;
   // Returns whether `end` shows that its run had sent this file, which has not changed since.
   [[nodiscard]] bool is_listed_before(const InputPosition& end) const;
+  // Returns whether `end` shows that its run has not sent this file without timestamps.
+  [[nodiscard]] bool is_listed_after(const InputPosition& end) const;
+  // Compares this file's name with that of the file of `end`. Returns 0 if the latter is gone.
+  [[nodiscard]] int compare_names(const InputPosition& end) const;
   // Returns whether files between that of `end` and this one were deleted before this run.
   [[nodiscard]] bool follows_gap(const InputPosition& end) const;
   // Removes the containing inputs whose files show that this one is no excerpt of them. `start` is
@@ -124,6 +131,7 @@ class InputResumer final : public HeaderSource {
   std::unique_ptr<HeaderSource> source_;
   std::optional<CaptureTime> first_timestamp_;
   InputOrigin origin_;
+  std::int64_t file_time_ = 0;  // As in FeedWriterConfig.
 
   AnonymizationKey key_;
   std::vector<EarlierInput> earlier_inputs_;               // Newest first.
@@ -132,6 +140,7 @@ class InputResumer final : public HeaderSource {
   // The feed can have packets before this time that no cursor describes.
   CaptureTime unindexed_end_time_ = 0;
   bool is_sent_by_listing_ = false;  // Whether its cursor may be missing, but it was sent.
+  bool may_have_expired_ = false;    // Whether it has no timestamps, and may have lost its cursor.
   bool follows_missing_files_ = false;
   std::optional<Error> refusal_;  // Of any further new packet.
 
@@ -149,6 +158,7 @@ class InputResumer final : public HeaderSource {
   PacketLoss open_loss_;
   std::uint64_t resumed_count_ = 0;
   bool follows_new_packet_ = false;
+  bool defers_cursors_ = false;
   bool is_resumed_by_count_ = false;
 };
 

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "client/deferred_cursor.h"
 #include "client/frame_encoder.h"
 #include "client/group_queue.h"
 #include "client/packed_headers.h"
@@ -63,6 +64,10 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     }
     add_batch(batch, owner, /*is_dropped=*/false);
     return {};
+  }
+
+  void set_stream_aliases(std::vector<std::uint64_t> aliases) {
+    stream_aliases_ = std::move(aliases);
   }
 
   // Keeps a batch that a failed writer refused for spool_buffered_batches().
@@ -315,6 +320,12 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     descriptor.set_valid_count(group.get_valid_count());
     descriptor.set_batch_count(group.batch_count);
     *descriptor.mutable_annotations() = std::move(group.annotations);
+    if (!stream_aliases_.empty()) {
+      wire::InputProgress& input = *descriptor.mutable_annotations()->mutable_stream_input();
+      input.mutable_aliases()->Assign(stream_aliases_.begin(), stream_aliases_.end());
+      input.set_cursor(std::exchange(queued.input_cursor, {}));
+      encrypt_deferred_cursor(resources_.key, input);
+    }
     co_await encode_group(group, queued);
     for (const SharedBytes& attachment : queued.attachments) {
       descriptor.add_attachment_sizes(attachment.size());
@@ -357,6 +368,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
   std::shared_ptr<WriterState> state_;
   const FeedWriterConfig& config_;
   std::shared_ptr<GroupQueue> queue_;  // Confined to executor_.
+  std::vector<std::uint64_t> stream_aliases_;
 
   mutable std::mutex mutex_;  // Guards the next five members.
   OpenGroup open_group_;
@@ -410,6 +422,9 @@ class WriterHandle final : public SessionWriter {
       fields.has_run_marker = true;
       fields.running_capture = fields.has_spool ? 0 : alias;
     });
+  }
+  void set_stream_aliases(std::vector<std::uint64_t> aliases) override {
+    grouper_->set_stream_aliases(std::move(aliases));
   }
   Task<> spool_buffered_batches() override { return grouper_->spool_buffered_batches(); }
   Task<Status> flush() override {

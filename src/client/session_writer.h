@@ -50,6 +50,10 @@ class SessionWriter : public FeedWriter {
   // capture for a writer that resumes it.
   virtual void mark_running_capture(std::uint64_t alias) = 0;
 
+  // For a writer without input_aliases, before its first batch. The batches then have the cursors
+  // of serialize_deferred_cursor(), which are recorded under `aliases`.
+  virtual void set_stream_aliases(std::vector<std::uint64_t> aliases) = 0;
+
   // Call it after flush() has failed. Moves the unacknowledged batches to the spool, unless the
   // session has never opened or a newer collector has taken the feed.
   virtual Task<> spool_buffered_batches() = 0;

@@ -377,6 +377,7 @@ Task<Status> FeedLeader::find_input_cursors(const wire::OpenSessionRequest& requ
       if (sequence_end != 0 && response.omitted_inputs_time() == 0) {
         response.set_omitted_inputs_time(time);
       }
+      response.set_expired_file_time(checkpoint.older_file_time());
       input_checkpoints_.erase(input_checkpoints_.begin(),
                                input_checkpoints_.upper_bound(sequence_end));
       response.mutable_input_cursors()->Assign(search.get_cursors().begin(),

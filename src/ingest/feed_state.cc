@@ -14,18 +14,33 @@ std::pair<Epoch, std::uint64_t> get_order(const wire::CollectorSession& session)
   return {session.epoch(), session.number()};
 }
 
+std::vector<const wire::InputProgress*> list_inputs(const wire::AppendFrameRequest& request) {
+  return {&request.annotations().stream_input(), &request.input()};
+}
+
 // `sequence_end` and `time` are those of the record that `checkpoint` was copied from.
-void record_input(const wire::InputProgress& input, std::uint64_t sequence_end, UnixMicros time,
-                  wire::FeedCheckpoint& checkpoint) {
+void record_inputs(const wire::AppendFrameRequest& request, std::uint64_t sequence_end,
+                   UnixMicros time, wire::FeedCheckpoint& checkpoint) {
   auto& inputs = *checkpoint.mutable_inputs();
-  if (!inputs.empty() && std::ranges::equal(inputs.rbegin()->aliases(), input.aliases())) {
-    inputs.RemoveLast();
-  } else if (inputs.size() == FeedState::kMaxCheckpointInputCount) {
+  std::vector<const wire::InputProgress*> added = list_inputs(request);
+  std::erase_if(added, [](const wire::InputProgress* input) { return input->aliases().empty(); });
+  checkpoint.set_is_from_input(!added.empty());
+  for (auto input = added.rbegin(); input != added.rend(); ++input) {
+    if (!inputs.empty() && std::ranges::equal(inputs.rbegin()->aliases(), (*input)->aliases())) {
+      inputs.RemoveLast();
+    }
+  }
+  if (inputs.size() + std::ssize(added) > FeedState::kMaxCheckpointInputCount) {
+    for (const wire::InputProgress& input : inputs) {
+      checkpoint.set_older_file_time(std::max(checkpoint.older_file_time(), input.file_time()));
+    }
     inputs.Clear();
     checkpoint.set_older_inputs_sequence_end(sequence_end);
     checkpoint.set_older_inputs_time(time);
   }
-  *inputs.Add() = input;
+  for (const wire::InputProgress* input : added) {
+    *inputs.Add() = *input;
+  }
 }
 
 Status check_losses(const wire::FrameAnnotations& annotations, OffsetRange valid) {
@@ -178,8 +193,10 @@ Status FeedState::admit_session(const wire::CollectorSession& session) {
 
 Result<FrameAction> FeedState::classify_frame(const wire::AppendFrameRequest& request,
                                               const FrameView& frame) {
-  if (request.input().aliases_size() > kMaxInputAliasCount ||
-      request.input().cursor().size() > kMaxInputCursorBytes) {
+  if (std::ranges::any_of(list_inputs(request), [](const wire::InputProgress* input) {
+        return input->aliases_size() > kMaxInputAliasCount ||
+               input->cursor().size() > kMaxInputCursorBytes;
+      })) {
     return make_error(ErrorCode::kInvalidArgument, "input exceeds {} aliases or {} cursor bytes",
                       kMaxInputAliasCount, kMaxInputCursorBytes);
   }
@@ -206,10 +223,7 @@ RecordMetadata FeedState::make_metadata(const wire::AppendFrameRequest& request,
   std::ranges::transform(checkpoint_.status_counts(), frame.status_counts,
                          checkpoint.mutable_status_counts()->begin(), std::plus{});
   checkpoint.set_is_from_session(request.session().number() != 0);
-  checkpoint.set_is_from_input(!request.input().aliases().empty());
-  if (checkpoint.is_from_input()) {
-    record_input(request.input(), end_.sequence, time_, checkpoint);
-  }
+  record_inputs(request, end_.sequence, time_, checkpoint);
   checkpoint.set_append_id(request.append_id());
   wire::FrameAnnotations annotations;
   if (interrupts_capture(request, checkpoint_)) {

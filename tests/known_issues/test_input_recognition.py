@@ -1,39 +1,19 @@
 """Files whose packets `collect` counts twice, omits or refuses."""
 
 import json
-import struct
-import subprocess
-import time
 
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
-from harness.processes import BINARY, SOURCE_DIRECTORY, wait_until
+from harness.processes import SOURCE_DIRECTORY, wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
+from system.test_repeated_inputs import (
+    collect_file, collect_pipe, expire_first_window, make_hdr_records)
 from system.test_rotated_files import (
     FILE_HEADER, make_capture, make_record, make_records, write_idle_file)
 
 FIRST_RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.1.0"
 needs_first_release = pytest.mark.skipif(
     not FIRST_RELEASE_BINARY.exists(), reason=f"needs {FIRST_RELEASE_BINARY}")
-
-
-def make_hdr_records(begin, end):
-    return b"".join(struct.pack("<IIB", index, 1, 0) for index in range(begin, end))
-
-
-def collect_file(cluster, path, content, check=True):
-    path.write_bytes(content)
-    return run_collect(cluster, path, check=check)
-
-
-def collect_pipe(cluster, producer_command, *options):
-    with subprocess.Popen(producer_command, stdout=subprocess.PIPE) as producer:
-        run_collect(cluster, *options, "-", stdin=producer.stdout)
-
-
-def expire_first_window(cluster):
-    collect_pipe(cluster, [BINARY, "generate", f"--packets={3 << 27}"], "--input-format=hdr")
-    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor", 0) >= 2**28)
 
 
 def check_only_new_packets_are_sent(result, new_count):
@@ -62,17 +42,6 @@ def upgrade_from_first_release(start_cluster, monkeypatch, send_input):
     return cluster
 
 
-@expect_failure("a buffered live pipe records no cursor", strict=False)
-def test_saved_copy_of_a_buffered_pipe_counts_once(cluster, tmp_path):
-    now = int(time.time() * 10**6) - 1_700_000_000 * 10**6
-    path = tmp_path / "live.pcap"
-    path.write_bytes(
-        FILE_HEADER + b"".join(make_record(now + index, index) for index in range(100)))
-    collect_pipe(cluster, ["cat", path], "--spool-dir", tmp_path / "spool")
-
-    check_only_new_packets_are_sent(run_collect(cluster, path, check=False), 0)
-
-
 @expect_failure("an overlap within one timestamp looks like a rotation")
 def test_overlap_within_one_timestamp_counts_once(cluster, tmp_path):
     burst = b"".join(make_record(10_000, source) for source in range(100, 110))
@@ -92,19 +61,6 @@ def test_filtered_copy_counts_once(cluster, tmp_path):
     result = collect_file(cluster, tmp_path / "filtered.pcap", FILE_HEADER + records, check=False)
 
     check_only_new_packets_are_sent(result, 50)
-
-
-@expect_slow_failure("retention deletes the cursor of a single .hdr file")
-def test_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
-    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
-    path = tmp_path / "first.hdr"
-    collect_file(cluster, path, make_hdr_records(0, 100))
-    for number in range(1, 40):  # Every checkpoint has the cursors of the most recent files.
-        collect_file(cluster, tmp_path / f"{number}.hdr",
-                     make_hdr_records(100 * number, 100 * number + 100))
-    expire_first_window(cluster)
-
-    check_only_new_packets_are_sent(run_collect(cluster, path, check=False), 0)
 
 
 @needs_first_release
