@@ -1,13 +1,14 @@
 """Files whose packets `collect` counts twice, omits or refuses."""
 
 import json
+import subprocess
 
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
 from harness.processes import SOURCE_DIRECTORY, wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.test_repeated_inputs import (
-    collect_file, collect_pipe, expire_first_window, make_hdr_records)
+    collect_file, collect_pipe, expire_first_window, make_hdr_records, make_recent_records)
 from system.test_rotated_files import (
     FILE_HEADER, make_capture, make_record, make_records, write_idle_file)
 
@@ -40,6 +41,30 @@ def upgrade_from_first_release(start_cluster, monkeypatch, send_input):
         cluster.stop()
     cluster.start()
     return cluster
+
+
+@expect_failure("a buffered pipe is not compared", strict=False)
+def test_buffered_pipe_of_collected_packets_counts_once(cluster, tmp_path):
+    path = tmp_path / "live.pcap"
+    collect_file(cluster, path, FILE_HEADER + b"".join(make_recent_records(100)))
+
+    with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as producer:
+        result = run_collect(
+            cluster, "--spool-dir", tmp_path / "spool", "-", stdin=producer.stdout, check=False)
+
+    check_only_new_packets_are_sent(result, 0)
+
+
+@expect_slow_failure("without its cursor, a grown .hdr file looks like a rewritten one")
+def test_grown_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
+    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
+    for number in range(20):
+        collect_file(cluster, tmp_path / f"{number}.hdr", make_hdr_records(number, number + 100))
+    expire_first_window(cluster)
+
+    result = collect_file(cluster, tmp_path / "0.hdr", make_hdr_records(0, 150), check=False)
+
+    check_only_new_packets_are_sent(result, 50)
 
 
 @expect_failure("an overlap within one timestamp looks like a rotation")
