@@ -1,6 +1,7 @@
 #include "ingest/feed_state.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "ingest/feed_checkpoint.h"
@@ -25,8 +26,8 @@ void record_inputs(const wire::AppendFrameRequest& request, std::uint64_t sequen
   std::vector<const wire::InputProgress*> added = list_inputs(request);
   std::erase_if(added, [](const wire::InputProgress* input) { return input->aliases().empty(); });
   checkpoint.set_is_from_input(!added.empty());
-  for (auto input = added.rbegin(); input != added.rend(); ++input) {
-    if (!inputs.empty() && std::ranges::equal(inputs.rbegin()->aliases(), (*input)->aliases())) {
+  for (const wire::InputProgress* input : std::views::reverse(added)) {
+    if (!inputs.empty() && std::ranges::equal(inputs.rbegin()->aliases(), input->aliases())) {
       inputs.RemoveLast();
     }
   }

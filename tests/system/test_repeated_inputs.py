@@ -73,9 +73,13 @@ def test_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
     run_collect(cluster, *paths[:20])
     expire_first_window(cluster)
 
-    result = run_collect(cluster, paths[0], check=False)
+    def get_refusal():
+        """The file is recognized until its segment is deleted."""
+        result = run_collect(cluster, paths[0], check=False)
+        assert result.returncode != 0 or json.loads(result.stdout)["valid_packets"] == 0
+        return result.stderr if result.returncode != 0 else None
 
-    assert result.returncode == 1 and "because of retention" in result.stderr
+    assert "because of retention" in wait_until(get_refusal)
     assert count_sent_packets(cluster, paths[19], paths[20]) == 100
     assert count_sent_packets(cluster, "--replay", paths[0]) == 100
     assert count_sent_packets(cluster, paths[0]) == 0
