@@ -51,9 +51,8 @@ struct InputStatistics {
   // What most packets carry, if the input's options do not decode it.
   CarriedPayload undecoded_payload = CarriedPayload::kNone;
   // Set by a collector. Whether the packets were sent although the feed has other input of the same
-  // period, and whether some were left out only because release 0.1.0 had sent that many.
+  // period.
   bool shares_period = false;
-  bool is_resumed_by_count = false;
   std::optional<SampleStatistics> samples;
   StatusCounts status_counts{};  // Of all headers so far. Only Input's sources set it.
   // The fraction of a regular file that has been read.

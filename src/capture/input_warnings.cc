@@ -98,11 +98,6 @@ std::vector<std::string> describe_warnings(const Input& input, const InputStatis
         "the feed has another capture of the same period; no packets were found to be the same, so "
         "all were counted");
   }
-  if (statistics.is_resumed_by_count) {
-    list.sentences.emplace_back(
-        "resumed after as many packets as release 0.1.0 sent from a capture with the same first "
-        "packet, although some differ or are now decoded differently");
-  }
   if (statistics.samples) {
     add_sample_warnings(input, *statistics.samples, list);
   }

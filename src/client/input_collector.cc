@@ -97,7 +97,11 @@ Status InputCollector::start_live_input(FeedWriterConfig config, const Token& to
 
 Status InputCollector::start_resumable_input(FeedWriterConfig config, const Token& token) {
   auto resumer = std::make_unique<InputResumer>(
-      input_, [this] { return input_.open_source(stop_, ChecksumOrder::kBeforeHeaders); }, stop_);
+      input_,
+      [this](const Input& input) {
+        return input.open_source(stop_, ChecksumOrder::kBeforeHeaders);
+      },
+      stop_);
   resumer_ = resumer.get();
   source_ = std::move(resumer);
   // A stream cannot be checked without waiting for its data. If it then has timestamps, it needs a

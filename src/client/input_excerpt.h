@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "capture/input.h"
@@ -15,11 +16,15 @@ class ExcerptDetector {
   // `timestamps` has one element per header.
   void add_packets(std::span<const PacketHeader> headers, std::span<const CaptureTime> timestamps);
 
-  // Returns the fraction of the added packets that are among the ones before `end`. Returns 1
-  // unless the directory of `input` has the file that `end` was read from.
-  [[nodiscard]] double compute_shared_fraction(const Input& input, const InputPosition& end,
-                                               const AnonymizationKey& key,
-                                               const StopFlag& stop) const;
+  // Whether the added packets vary too much for another link to have all of them by chance.
+  [[nodiscard]] bool has_diverse_packets() const;
+
+  // Returns the fraction of the added packets that are among the ones before `end`. Returns
+  // nullopt unless the directory of `input` has the file that `end` was read from.
+  [[nodiscard]] std::optional<double> compute_shared_fraction(const Input& input,
+                                                              const InputPosition& end,
+                                                              const AnonymizationKey& key,
+                                                              const StopFlag& stop) const;
 
  private:
   std::multimap<CaptureTime, PacketHeader> packets_;

@@ -151,7 +151,8 @@ bool InputMatcher::compare_starting_input(StartingInput& input, const InputPosit
     const bool is_same = position.has_same_headers(end) &&
                          (!needs_timestamps || position.tail_digests == end.tail_digests);
     if (is_same || is_counted) {
-      outcome_.is_confirmed = is_same;
+      outcome_.is_confirmed =
+          is_same || (outcome_.is_confirmed && outcome_.committed_count == position.header_count);
       add_match({&end, position.header_count, true});
       std::erase_if(enclosing_, [&](const EnclosingInput& other) { return other.end == &end; });
       return true;
@@ -214,6 +215,9 @@ void InputMatcher::decide_enclosing_input(const EnclosingInput& input) {
   if (input.match_count == 0) {
     outcome_.is_interleaved |=
         input.has_anchors[0] && input.has_anchors[1] && earliest_time < input.first_range_end;
+    if (earliest_time < input.first_range_end) {
+      outcome_.overlapping_inputs.push_back(&end);
+    }
   } else if (earliest_time < input.first_range_end ||
              !end.profile->find_range(end.profile->last_timestamp)
                   ->contains(input.first_range_end)) {

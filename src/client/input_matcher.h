@@ -33,6 +33,8 @@ class InputMatcher {
     const InputPosition* longer_input = nullptr;
     // The earlier inputs in whose time ranges the input ended, where no digest can be compared.
     Positions containing_inputs;
+    // The unmatched earlier inputs in whose time ranges the input began, and did not follow.
+    Positions overlapping_inputs;
     // An earlier input has the same first packet and timestamp, and other packets after it.
     bool has_diverged = false;
     // The input has packets of an earlier one, but not as one sequence with a unique end.

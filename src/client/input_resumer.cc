@@ -248,7 +248,6 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
 
 InputStatistics InputResumer::get_statistics() {
   InputStatistics statistics = source_ ? source_->get_statistics() : InputStatistics{};
-  statistics.is_resumed_by_count = is_resumed_by_count_;
   if (cursor_ && cursor_->get_profile() && resumed_count_ == 0) {
     const CaptureProfile& profile = *cursor_->get_profile();
     for (const auto& [first_time, earlier] : start_times_) {
@@ -283,7 +282,7 @@ std::string InputResumer::advance_cursor(std::size_t header_count) {
 
 Status InputResumer::fetch_batch() {
   if (!source_) {
-    TRAFMAT_ASSIGN(source_, open_source_());
+    TRAFMAT_ASSIGN(source_, open_source_(input_));
   }
   if (!pending_.empty() && !pending_.back().owner) {
     BatchView& view = pending_.back();
@@ -372,7 +371,23 @@ double InputResumer::compute_shared_fraction(const InputPosition& end, std::uint
     skipped_count -= batch.take_prefix(skipped_count).headers.size();
     detector.add_packets(batch.headers, batch.timestamps);
   }
-  return detector.compute_shared_fraction(input_, end, key_, stop_);
+  return detector.compute_shared_fraction(input_, end, key_, stop_).value_or(1);
+}
+
+bool InputResumer::is_filtered_copy(const InputPosition& end) const {
+  if (input_.kind != InputKind::kFile || input_.format != InputFormat::kPcap) {
+    return false;
+  }
+  ExcerptDetector detector;
+  for (const BatchView& batch : pending_) {
+    for (std::size_t index = 0; index < batch.timestamps.size(); ++index) {
+      if (end.profile->find_range(batch.timestamps[index]) != nullptr) {
+        detector.add_packets(batch.headers.subspan(index, 1), batch.timestamps.subspan(index, 1));
+      }
+    }
+  }
+  return detector.has_diverse_packets() &&
+         detector.compute_shared_fraction(input_, end, key_, stop_) == 1;
 }
 
 bool InputResumer::is_at_file_end() const {
@@ -538,11 +553,13 @@ Result<bool> InputResumer::skip_committed_packets() {
     TRAFMAT_TRY(refusal_ ? *refusal_ : seek_to(start));
     return false;
   }
+  if (!outcome.is_confirmed) {
+    TRAFMAT_TRY(verify_first_release_match(outcome));
+  }
   state_loss(unstated_loss.value_or(PacketLoss{}));
   trailing_loss_ = trailing_loss;
   has_trailing_loss_ = has_trailing_loss;
   TRAFMAT_TRY(seek_to(start + outcome.committed_count));
-  is_resumed_by_count_ |= !outcome.is_confirmed;
   resumed_count_ += outcome.committed_count;
   return true;
 }
@@ -717,6 +734,40 @@ Result<InputMatcher::Outcome> InputResumer::run_matcher(InputMatcher matcher) {
   return matcher.finish_search();
 }
 
+Status InputResumer::verify_first_release_match(const InputMatcher::Outcome& outcome) {
+  InputCursor cursor(key_);
+  if (input_.kind == InputKind::kFile) {
+    // The sources of a followed file share its offset.
+    pending_.clear();
+    source_.reset();
+    cursor_.emplace(key_);
+    Input input = input_;
+    input.options.decodes_as_first_release = true;
+    TRAFMAT_ASSIGN(const auto source, open_source_(input));
+    while (cursor.get_header_count() < outcome.committed_count) {
+      TRAFMAT_ASSIGN(auto headers, source->read_headers());
+      if (headers.empty()) {
+        break;
+      }
+      cursor.advance_past(
+          take_elements(headers, outcome.committed_count - cursor.get_header_count()), {});
+    }
+  }
+  if (std::ranges::any_of(outcome.matches, [&](const InputMatcher::Match& match) {
+        return cursor.compute_position().has_same_headers(*match.end);
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "{} begins like a capture of which release 0.1.0 sent {} packets, but they "
+                    "differ{}; {}",
+                    input_.get_display_name(), outcome.committed_count,
+                    input_.kind == InputKind::kFile
+                        ? ""
+                        : " or are now decoded differently, which only a file can show",
+                    kReplayAdvice);
+}
+
 Status InputResumer::check_outcome(const InputMatcher::Outcome& outcome) const {
   const std::string name = input_.get_display_name();
   const bool has_unmatched_packets = outcome.compared_count > outcome.committed_count;
@@ -736,6 +787,14 @@ Status InputResumer::check_outcome(const InputMatcher::Outcome& outcome) const {
     return make_error(ErrorCode::kConflict,
                       "{} has packets of an input that the feed has, but where they end cannot be "
                       "determined, as in a filtered or merged copy; {}",
+                      name, kReplayAdvice);
+  }
+  if (outcome.committed_count == 0 && outcome.containing_inputs.empty() && own_end_ == nullptr &&
+      std::ranges::any_of(outcome.overlapping_inputs,
+                          [&](const InputPosition* end) { return is_filtered_copy(*end); })) {
+    return make_error(ErrorCode::kConflict,
+                      "{} begins with packets that the feed has from another file of its "
+                      "directory, as a filtered copy does; {}",
                       name, kReplayAdvice);
   }
   // An input that the feed has a part of was accepted beside the older ones that enclose it.

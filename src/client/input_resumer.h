@@ -24,7 +24,7 @@ class InputResumer final : public HeaderSource {
  public:
   // Opens the input at its start: once for a stream, and again for a file whose packets turn out to
   // be new after more than `max_held_header_count` of them were compared.
-  using SourceOpener = std::function<Result<std::unique_ptr<HeaderSource>>()>;
+  using SourceOpener = std::function<Result<std::unique_ptr<HeaderSource>>(const Input&)>;
 
   InputResumer(Input input, SourceOpener open_source, const StopFlag& stop,
                std::size_t max_held_header_count = std::size_t{1} << 22);
@@ -116,6 +116,10 @@ class InputResumer final : public HeaderSource {
   void rewind_source();
   Result<InputMatcher> make_matcher();
   Result<InputMatcher::Outcome> run_matcher(InputMatcher matcher);
+  // Reads the file again to compare a match that only the count of release 0.1.0 gave.
+  Status verify_first_release_match(const InputMatcher::Outcome& outcome);
+  // Returns whether the file of `end` has the pending packets of its time ranges.
+  [[nodiscard]] bool is_filtered_copy(const InputPosition& end) const;
   Status check_outcome(const InputMatcher::Outcome& outcome) const;
   // Handles an input of which no cursor has a packet. Returns whether it skipped the input.
   Result<bool> check_unmatched_input();
@@ -159,7 +163,6 @@ class InputResumer final : public HeaderSource {
   std::uint64_t resumed_count_ = 0;
   bool follows_new_packet_ = false;
   bool defers_cursors_ = false;
-  bool is_resumed_by_count_ = false;
 };
 
 }  // namespace trafmat

@@ -63,8 +63,10 @@ class InputResumerTest : public testing::Test {
     const StopFlag stop = false;
     InputResumer resumer(
         {.name = "/dev/null", .kind = kind, .max_followed_timestamp = max_followed_timestamp_},
-        [&]() -> Result<std::unique_ptr<HeaderSource>> {
-          return std::make_unique<PacketListSource>(packets, final_drop_count);
+        [&](const Input& input) -> Result<std::unique_ptr<HeaderSource>> {
+          return std::make_unique<PacketListSource>(
+              input.options.decodes_as_first_release ? first_release_packets_ : packets,
+              final_drop_count);
         },
         stop, 50);
     FeedWriterConfig config;
@@ -126,7 +128,8 @@ class InputResumerTest : public testing::Test {
   }
 
   FeedWriterStatus session_;
-  std::vector<std::uint32_t> sources_;  // Of the feed.
+  std::vector<Packet> first_release_packets_;  // The input as release 0.1.0 decodes it.
+  std::vector<std::uint32_t> sources_;         // Of the feed.
   std::uint64_t lost_count_ = 0;
   std::uint64_t unknown_loss_count_ = 0;
   std::optional<CaptureTime> max_followed_timestamp_;
@@ -173,6 +176,9 @@ TEST_F(InputResumerTest, ResumesVersion1CursorEvenIfSomePacketsAreNowDecodedDiff
   session_ = {};
   earlier[5].source = 0;
   add_version_1_cursor(earlier);
+  first_release_packets_ = make_packets(0, 400);
+  EXPECT_THAT(send_packets(make_packets(0, 400)).error().message, HasSubstr("but they differ"));
+  first_release_packets_ = earlier;
   EXPECT_EQ(send_packets(make_packets(0, 400)).value(), 100U);
 }
 

@@ -3,18 +3,14 @@
 import json
 import subprocess
 
-import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
-from harness.processes import SOURCE_DIRECTORY, wait_until
+from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.test_repeated_inputs import (
-    collect_file, collect_pipe, expire_first_window, make_hdr_records, make_recent_records)
+    collect_file, collect_pipe, expire_first_window, make_hdr_records, make_recent_records,
+    needs_first_release, upgrade_from_first_release)
 from system.test_rotated_files import (
     FILE_HEADER, make_capture, make_record, make_records, write_idle_file)
-
-FIRST_RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.1.0"
-needs_first_release = pytest.mark.skipif(
-    not FIRST_RELEASE_BINARY.exists(), reason=f"needs {FIRST_RELEASE_BINARY}")
 
 
 def check_only_new_packets_are_sent(result, new_count):
@@ -31,16 +27,6 @@ def wait_for_loss_count(cluster, valid_count):
 
     status = wait_until(get_feed_status)
     return status["unknown_losses"] + status["lost_packets"]
-
-
-def upgrade_from_first_release(start_cluster, monkeypatch, send_input):
-    with monkeypatch.context() as patch:
-        patch.setattr("harness.processes.BINARY", str(FIRST_RELEASE_BINARY))
-        cluster = start_cluster(node_count=1)
-        send_input(cluster)
-        cluster.stop()
-    cluster.start()
-    return cluster
 
 
 @expect_failure("a buffered pipe is not compared", strict=False)
@@ -81,6 +67,7 @@ def test_overlap_within_one_timestamp_counts_once(cluster, tmp_path):
 @expect_failure("a filtered copy without the first and last packets looks like a second tap")
 def test_filtered_copy_counts_once(cluster, tmp_path):
     collect_file(cluster, tmp_path / "original.pcap", make_capture(0))
+    (tmp_path / "original.pcap").unlink()
     records = b"".join(make_record(100 * index, index) for index in range(10, 200, 2))
 
     result = collect_file(cluster, tmp_path / "filtered.pcap", FILE_HEADER + records, check=False)
@@ -97,21 +84,6 @@ def test_pipe_of_release_0_1_0_counts_once(start_cluster, monkeypatch, tmp_path)
         start_cluster, monkeypatch, lambda cluster: collect_pipe(cluster, ["cat", path]))
 
     check_only_new_packets_are_sent(run_collect(cluster, path, check=False), 0)
-
-
-@needs_first_release
-@expect_failure("a cursor of format version 1 resumes by its packet count")
-def test_changed_capture_of_release_0_1_0_omits_no_packet(start_cluster, monkeypatch, tmp_path):
-    path = tmp_path / "0.pcap"
-    cluster = upgrade_from_first_release(
-        start_cluster, monkeypatch,
-        lambda cluster: collect_file(cluster, path, FILE_HEADER + make_records(0, 10_000)))
-
-    result = collect_file(
-        cluster, path, FILE_HEADER + make_records(0, 9000) + make_records(10_000, 12_000),
-        check=False)
-
-    check_only_new_packets_are_sent(result, 2000)
 
 
 @expect_failure("a file within the time range of an earlier one looks like an excerpt")

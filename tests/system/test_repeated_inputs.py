@@ -8,8 +8,12 @@ import time
 
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
-from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
+from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from system.test_rotated_files import FILE_HEADER, make_record
+
+FIRST_RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.1.0"
+needs_first_release = pytest.mark.skipif(
+    not FIRST_RELEASE_BINARY.exists(), reason=f"needs {FIRST_RELEASE_BINARY}")
 
 
 def make_hdr_records(begin, end):
@@ -83,3 +87,57 @@ def test_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
     assert count_sent_packets(cluster, paths[19], paths[20]) == 100
     assert count_sent_packets(cluster, "--replay", paths[0]) == 100
     assert count_sent_packets(cluster, paths[0]) == 0
+
+
+def upgrade_from_first_release(start_cluster, monkeypatch, send_input):
+    with monkeypatch.context() as patch:
+        patch.setattr("harness.processes.BINARY", str(FIRST_RELEASE_BINARY))
+        cluster = start_cluster(node_count=1)
+        send_input(cluster)
+        cluster.stop()
+    cluster.start()
+    return cluster
+
+
+@needs_first_release
+def test_capture_of_release_0_1_0_resumes_only_if_unchanged(start_cluster, monkeypatch, tmp_path):
+    # VLAN, PBB, MACsec, VN-Tag, MPLS, a pseudowire, PPPoE and TRILL.
+    prefixes = [bytes(12) + bytes.fromhex(text) for text in [
+        "0800", "810000010800", "88e7" + "00" * 16 + "0800", "88e5" + "00" * 6 + "0800",
+        "8926000000000800", "884700000100", "88470000010046" + "00" * 11 + "0800",
+        "8864" + "00" * 6 + "0021", "22f3"]]
+
+    def make_ethernet_capture(indexes):
+        content = FILE_HEADER[:-4] + struct.pack("<I", 1)
+        for index in indexes:
+            record = make_record(100 * index, index)
+            frame = prefixes[index % len(prefixes)] + record[16:]
+            content += record[:8] + struct.pack("<II", len(frame), len(frame)) + frame
+        return content
+
+    path = tmp_path / "0.pcap"
+    cluster = upgrade_from_first_release(
+        start_cluster, monkeypatch,
+        lambda cluster: collect_file(cluster, path, make_ethernet_capture(range(1000))))
+
+    changed = make_ethernet_capture([*range(900), *range(1000, 1200)])
+    assert "but they differ" in collect_file(cluster, path, changed, check=False).stderr
+    path.write_bytes(make_ethernet_capture(range(1200)))
+    assert json.loads(run_collect(cluster, path).stdout)["resumed_packets"] == 1000
+    wait_for_seen_packets(cluster, 1200)
+
+
+def test_filtered_copy_beside_its_original_is_refused(start_cluster, tmp_path):
+    def make_content(indexes, first_source=0):
+        return FILE_HEADER + b"".join(
+            make_record(100 * index, first_source + index) for index in indexes)
+
+    cluster = start_cluster(node_count=1)
+    collect_file(cluster, tmp_path / "original.pcap", make_content(range(100)))
+
+    result = collect_file(
+        cluster, tmp_path / "filtered.pcap", make_content(range(10, 200, 2)), check=False)
+
+    assert result.returncode == 1 and "as a filtered copy" in result.stderr
+    collect_file(cluster, tmp_path / "second-tap.pcap", make_content(range(10, 200, 2), 1000))
+    wait_for_seen_packets(cluster, 195)

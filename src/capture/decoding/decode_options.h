@@ -41,6 +41,8 @@ struct DecodeOptions {
   // If it returns true at the end of such a capture, later datagrams will be read, in this run or
   // in the next one, so the capture's open gaps are no loss yet.
   std::function<bool()> is_continued;
+  // Whether a capture gives the headers that release 0.1.0 found, to verify a cursor of it.
+  bool decodes_as_first_release = false;
 };
 
 }  // namespace trafmat

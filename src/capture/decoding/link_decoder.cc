@@ -361,7 +361,34 @@ HeaderStatus classify_payload(EtherType type, ByteSpan bytes) {
   }
 }
 
+EtherType read_first_release_link_header(LinkLayer link_layer, ByteReader& reader) {
+  if (link_layer == LinkLayer::kCiscoHdlc) {
+    return static_cast<EtherType>(reader.read_u32());
+  }
+  return link_layer == LinkLayer::kPpp ? read_ppp(reader) : read_link_header(link_layer, reader);
+}
+
 }  // namespace
+
+NetworkPacket find_first_release_packet(const CapturedPacket& packet) {
+  ByteReader reader(packet.bytes);
+  EtherType type = read_first_release_link_header(packet.link_layer, reader);
+  // An overrun yields kOtherProtocol.
+  while (type == kVlan || type == kServiceVlan || type == kLegacyServiceVlan1 ||
+         type == kLegacyServiceVlan2 || type == kPppoeSession) {
+    type = read_encapsulation(type, reader, 0, false).value_or(kOtherProtocol);
+  }
+  if (type == kMpls || type == kMplsMulticast) {
+    read_mpls_stack(reader, 0, false);
+    type = peek_ip_version(reader, kOpaquePayload);
+  } else if (type == kTrill || type == kBridgedEthernet || type == kMacsec ||
+             type == kBackboneBridge || type == kServiceHeader) {
+    type = kOpaquePayload;
+  }
+  const ByteSpan bytes = reader.get_remaining();
+  return {reader.is_overrun() ? HeaderStatus::kTruncated : classify_payload(type, bytes), bytes,
+          packet.get_uncaptured_bytes()};
+}
 
 // Flattened so that the ByteReader stays in registers.
 [[gnu::flatten]] NetworkPacket find_network_packet(const CapturedPacket& packet,

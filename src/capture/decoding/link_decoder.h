@@ -14,4 +14,7 @@ namespace trafmat {
 // tags, they take part of the link's MTU.
 [[nodiscard]] std::size_t count_mtu_overhead_bytes(const CapturedPacket& packet);
 
+// As find_network_packet() was in release 0.1.0, whose input cursors have digests of its results.
+[[nodiscard]] NetworkPacket find_first_release_packet(const CapturedPacket& packet);
+
 }  // namespace trafmat

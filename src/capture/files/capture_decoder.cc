@@ -50,7 +50,9 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     }
     const std::size_t index = packet_count + added_count;
     const CapturedPacket& packet = packets[packet_count++];
-    const NetworkPacket network = find_counted_packet(packet, options_.decapsulates);
+    const NetworkPacket network = options_.decodes_as_first_release
+                                      ? find_first_release_packet(packet)
+                                      : find_counted_packet(packet, options_.decapsulates);
     const std::size_t count = count_headers(packet, network);
     if (count > 1) {
       added_count += count - 1;
