@@ -77,3 +77,11 @@ which is near saturation there, so the detector takes its roles again after each
 
 The simulation's delay is a model, and no real cluster was tried. No fix was attempted, since it would retune both rules.
 `LoadControllerRandomTest.PlacementOfABusyClusterSettles` is expected to fail.
+
+## Repeated inputs and files between two listings
+
+- `ResumesVersion1CursorEvenIfSomePacketsAreNowDecodedDifferently`: stricter. It keeps its assertion, and also requires the refusal of a changed input.
+- The tests of a buffered pipe's copy, a changed capture of 0.1.0 and a file deleted between two listings moved to `tests/system`. They are stricter: they assert exact counts, for more triggers.
+- `test_hdr_file_counts_once_after_retention` moved too, and is as strict. Its 20 files instead of 40 still exceed a checkpoint's 16 cursors, and every attempt must send no packet.
+- `test_filtered_copy_counts_once` now deletes the original, which is the case that is still open. `test_filtered_copy_beside_its_original_is_refused` has the earlier case.
+- `expire_first_window` had been given a smaller workload and a lower `retention_floor`, with which `test_frames_whose_cursor_may_have_expired_are_sent_only_with_replay` failed. It is restored.

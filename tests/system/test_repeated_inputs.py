@@ -31,11 +31,8 @@ def collect_pipe(cluster, producer_command, *options):
 
 
 def expire_first_window(cluster):
-    """Packets of one link fill the window fast, and varied ones fill the log's segments."""
-    varied_command = [BINARY, "generate", "--profile=scan", f"--packets={1 << 23}"]
-    for command in (varied_command, ["head", f"--bytes={9 << 28}", "/dev/zero"], varied_command):
-        collect_pipe(cluster, command, "--input-format=hdr")
-    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor", 0) >= 2**27)
+    collect_pipe(cluster, [BINARY, "generate", f"--packets={3 << 27}"], "--input-format=hdr")
+    wait_until(lambda: cluster.api.get_status()["feeds"][0].get("retention_floor", 0) >= 2**28)
 
 
 def count_sent_packets(cluster, *arguments):

@@ -321,3 +321,14 @@ def test_renaming_and_compression_between_two_listings_are_no_loss(cluster, dire
             compress_file(directory / "new.pcap").rename(directory / "1.pcap.gz")
             write_idle_file(directory / "2.pcap", make_capture(2))
         wait_for_counts(cluster, 300, 0)
+
+
+def test_temporary_file_that_is_renamed_between_two_listings_is_no_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 100, 0)
+        with pause_process(follower):
+            for number, name in enumerate(["upload.tmp", "upload.tmp", ".upload"], 1):
+                (directory / name).write_bytes(make_capture(number))
+                (directory / name).rename(directory / f"{number}.pcap")
+        wait_for_counts(cluster, 400, 0)
