@@ -31,6 +31,9 @@ void add_sample_warnings(const Input& input, const SampleStatistics& samples, Wa
   list.add_count(samples.headerless_sample_count, "{} {} had no packet header and were not counted",
                  is_sflow ? "sFlow flow samples" : "IPFIX records");
   list.add_count(samples.dropped_sample_count, "sFlow agents report that they dropped {} samples");
+  list.add_count(samples.ambiguous_sample_count,
+                 "{} sFlow samples were not counted, because their agent samples the same traffic "
+                 "at ingress and egress; --sflow-direction selects the samples that count");
   list.add_count(samples.unknown_template_set_count,
                  "{} IPFIX data sets arrived before their template and were not counted");
   list.add_count(samples.ignored_packet_count, "{} packets were not {} from a permitted sender",

@@ -63,13 +63,15 @@ void InputOptions::add_options(CLI::App& command) {
       .add_option("--mtu", settings.options.mtu,
                   "The MTU of a captured link; a larger TCP packet counts as its segments")
       ->check(CLI::Range(576, 1 << 16));
-  add_choice_option<SflowDirection>(command, "--sflow-direction", settings.options.sflow_direction,
-                                    {{"both", SflowDirection::kBoth},
-                                     {"egress", SflowDirection::kEgress},
-                                     {"ingress", SflowDirection::kIngress},
-                                     {"once", SflowDirection::kOnce}},
-                                    "The samples to count (default: once); once counts egress only "
-                                    "if the ingress is not sampled");
+  add_choice_option<SflowDirection>(
+      command, "--sflow-direction", settings.options.sflow_direction,
+      {{"both", SflowDirection::kBoth},
+       {"egress", SflowDirection::kEgress},
+       {"ingress", SflowDirection::kIngress},
+       {"once", SflowDirection::kOnce}},
+      "The samples to count (default: traffic that is sampled in both "
+      "directions counts once); once counts egress only "
+      "if the ingress is not sampled");
   command
       .add_option("--ipfix-sampling-rate", settings.options.ipfix_sampling_rate,
                   "The sampling rate of IPFIX records whose exporter has stated none")

@@ -27,8 +27,6 @@ REFERENCE_METRICS = [
     "total_packets", "valid_packets", "unique_links", "unique_sources", "unique_destinations",
     "max_link_packets", *MAXIMUM_RANKINGS,
 ]
-# The reference values count every raw header record of sFlow.
-REFERENCE_OPTIONS = ["--sflow-direction", "both", "--input-format"]
 
 
 def select_metrics(values):
@@ -72,7 +70,7 @@ def check_feed(cluster, headers):
 
 def test_analyze_gives_reference_values(reference_captures):
     for path, input_format, expected in reference_captures:
-        arguments = ["analyze", *REFERENCE_OPTIONS, input_format, "--format", "json"]
+        arguments = ["analyze", "--input-format", input_format, "--format", "json"]
         with path.open("rb") as stream:
             results = [run_trafmat(*arguments, path), run_trafmat(*arguments, "-", stdin=stream)]
         for result in results:
@@ -80,21 +78,10 @@ def test_analyze_gives_reference_values(reference_captures):
             assert ("is truncated" in result.stderr) == path.name.startswith("truncated")
 
 
-def test_default_options_omit_only_a_duplicate_egress_sample(reference_captures):
-    for path, input_format, expected in reference_captures:
-        result = run_trafmat("analyze", "--input-format", input_format, "--format", "json", path)
-        metrics = select_metrics(json.loads(result.stdout))
-        if (path.name, input_format) == ("sflow-flow-samples.pcap", "sflow"):
-            # Port 27 has one ingress sample, between two egress samples of its packets.
-            # All three are IPv6, so the matrix is that of the reference.
-            expected = {**expected, "total_packets": expected["total_packets"] - 2}
-        assert metrics == expected, path.name
-
-
 def test_collect_gives_reference_values(reference_captures, start_cluster):
     cluster = start_cluster(feed_count=len(reference_captures))
     for feed, (path, input_format, _) in enumerate(reference_captures):
-        run_collect(cluster, *REFERENCE_OPTIONS, input_format, path, feed=feed)
+        run_collect(cluster, "--input-format", input_format, path, feed=feed)
     for feed, (path, _, expected) in enumerate(reference_captures):
         answer = query_whole_feed(cluster, expected.pop("total_packets"), feed)
         for name, ranking in MAXIMUM_RANKINGS.items():
@@ -188,7 +175,7 @@ def test_capture_is_recognized_under_any_name(reference_captures, start_cluster,
         copy = tmp_path / f"{path.name}.{input_format}.copy"
         copy.write_bytes((gzip.decompress if path.suffix == ".gz" else gzip.compress)(content))
         for name, expected_count in [(path, expected["total_packets"]), (copy, 0)]:
-            report = json.loads(run_collect(cluster, *REFERENCE_OPTIONS, input_format, name).stdout)
+            report = json.loads(run_collect(cluster, "--input-format", input_format, name).stdout)
             assert report["total_packets"] == expected_count, name
 
 

@@ -32,6 +32,36 @@ def test_sflow_of_both_directions_counts_once_from_its_start(tmp_path):
     check_valid_count(analyze_file(path, "--input-format=sflow"), 10)
 
 
+def make_directed_datagram(index, port, source):
+    """Port 1 samples the ingress, and port 2 the egress, after a decrement of the TTL."""
+    packet = bytearray(make_ip_packet(source))
+    packet[8] = 65 - port
+    return struct.pack(">23I", 5, 1, 1, 0, index, index, 1, 1, 76, index, port, RATE, 0, 0, 1, 2,
+                       1, 1, 36, 11, 20, 0, 20) + packet
+
+
+@pytest.mark.parametrize("samples, expected_count", [
+    ([(2, 1), (1, 2), (2, 3)], 3),
+    ([(1, 1), (2, 1)], 1),
+    ([(2, 1), (1, 1)], 1),
+    ([(2, 1), (2, 2), (1, 1), (1, 2)], 2),
+    ([(port, source) for source in range(20) for port in (1, 2)], 20),
+    ([(port, source) for source in range(20) for port in (2, 1)], 20),
+    ([(1 + index % 2, index) for index in range(40)], 20),
+], ids=["distinct", "ingress_first", "egress_first", "grouped", "pairs", "reversed_pairs",
+        "independent"])
+def test_sflow_default_direction_warns_of_each_omitted_sample(tmp_path, samples, expected_count):
+    path = write_capture(tmp_path / "0.pcap", [
+        make_directed_datagram(index, *sample) for index, sample in enumerate(samples)])
+
+    result = run_trafmat("analyze", "--format=json", "--input-format=sflow", path)
+
+    check_valid_count(json.loads(result.stdout), expected_count)
+    omitted_count = len(samples) - expected_count
+    assert (f"{omitted_count} sFlow samples were not counted" in result.stderr) == (
+        omitted_count != 0)
+
+
 def test_sflow_sample_with_two_header_records_counts_once(tmp_path):
     path = write_capture(tmp_path / "0.pcap", [make_ingress_datagram(1, 1, record_count=2)])
 

@@ -17,7 +17,9 @@ enum class InputFormat : std::uint8_t {
 
 // Which flow samples count, by where their data source sampled the packet.
 enum class SflowDirection : std::uint8_t {
-  kUnspecified,  // As kOnce, and the statistics count the samples left out as ambiguous.
+  // As kOnce, but until a port's second ingress sample only the same packet is left out. The
+  // statistics count the samples left out as ambiguous.
+  kUnspecified,
   // All but the egress samples of packets that entered where the same agent samples the ingress.
   kOnce,
   kIngress,

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "capture/decoding/link_decoder.h"
 #include "capture/decoding/packet_decoder.h"
 #include "capture/files/byte_reader.h"
 #include "capture/sampling/exporter_table.h"
@@ -89,11 +90,76 @@ struct FlowSampleHeader {
   std::uint64_t output = 0;
 };
 
+// Hashes the fields of a packet that forwarding leaves unchanged: those of its IP header but the
+// traffic class, hop limit and checksum, and the first 8 bytes after it.
+std::uint64_t hash_invariant_fields(const CapturedPacket& packet) {
+  const NetworkPacket network = find_network_packet(packet);
+  const bool is_ipv4 = network.status == HeaderStatus::kValid;
+  if (!is_ipv4 && network.status != HeaderStatus::kIpv6) {
+    return XXH3_64bits(packet.bytes.data(), packet.bytes.size());
+  }
+  std::array<std::uint8_t, 48> fields{};
+  const std::size_t size = std::min<std::size_t>(network.bytes.size(), is_ipv4 ? 28 : 48);
+  std::ranges::copy(network.bytes.first(size), fields.begin());
+  for (const std::size_t index : is_ipv4 ? std::array<std::size_t, 4>{1, 8, 10, 11}
+                                         : std::array<std::size_t, 4>{0, 1, 7, 7}) {
+    fields[index] = 0;
+  }
+  return XXH3_64bits(fields.data(), fields.size());
+}
+
+// Identifies the packet of a flow sample. `reader` is at the sample's records.
+std::uint64_t hash_sampled_packet(ByteReader reader) {
+  std::optional<std::uint64_t> header_hash;
+  std::uint64_t fields_hash = 0;
+  visit_elements(reader, [&](std::uint32_t format, ByteSpan data) {
+    if (format == kRawPacketHeaderRecord && !header_hash) {
+      ByteReader record(data);
+      const auto [protocol, frame_bytes, stripped_bytes, header_bytes] = record.read_words<4>();
+      const ByteSpan header = record.read_bytes(header_bytes);
+      const std::optional<LinkLayer> link_layer = find_link_layer(protocol);
+      header_hash =
+          link_layer ? hash_invariant_fields({*link_layer, header,
+                                              frame_bytes - std::min(stripped_bytes, frame_bytes)})
+                     : XXH3_64bits(header.data(), header.size());
+    } else if (format == kIpv4Record || format == kIpv6Record) {
+      fields_hash = XXH3_64bits(data.data(), data.size());
+    }
+    return true;
+  });
+  return header_hash.value_or(fields_hash);
+}
+
 // The ports at which one switch samples the packets that enter.
 class IngressPorts {
  public:
+  // Whether the ingress samples of `port` have begun to replace the egress samples of its packets.
+  [[nodiscard]] bool is_sampled(std::uint64_t port) const {
+    return remaining_packets_.contains(port);
+  }
+
+  // For a sample whose input port is not is_sampled(). Returns whether it counts in any case: one
+  // ingress sample is too few to stand for the other packets of its port.
+  bool record_leading_sample(std::uint64_t port, bool is_ingress, std::uint64_t packet_hash) {
+    const std::uint64_t key = packet_hash + port;
+    if (is_ingress) {
+      return std::ranges::find(egress_keys_, key) == egress_keys_.end() &&
+             first_ingress_keys_.size() < kMaxPortCount &&
+             first_ingress_keys_.emplace(port, key).second;
+    }
+    if (const auto first = first_ingress_keys_.find(port);
+        first != first_ingress_keys_.end() && first->second == key) {
+      return false;
+    }
+    if (egress_keys_.size() == kMaxEgressKeyCount) {
+      egress_keys_.pop_front();
+    }
+    egress_keys_.push_back(key);
+    return true;
+  }
+
   // Returns whether the packets that an ingress sample stands for were counted by egress samples
-  // that preceded the port's first ingress sample.
+  // from before the port was is_sampled().
   bool record_ingress(std::uint64_t port, std::uint32_t rate) {
     const std::uint64_t weight = std::max(rate, 1U);
     if (remaining_packets_.size() < kMaxPortCount || remaining_packets_.contains(port)) {
@@ -144,10 +210,14 @@ class IngressPorts {
   static constexpr std::uint64_t kMaxMissedSampleCount = 4096;
   // A port that should have sent more before its first one was not sampled from the start.
   static constexpr std::uint64_t kMaxLeadingSampleCount = 64;
+  static constexpr std::size_t kMaxEgressKeyCount = 256;
 
   boost::unordered_flat_map<std::uint64_t, std::uint64_t> remaining_packets_;  // By port.
-  // By input port: those of its egress samples before its first ingress sample.
+  // By input port: those of its egress samples before it was is_sampled().
   boost::unordered_flat_map<std::uint64_t, std::uint64_t> counted_packets_;
+  // A key of record_leading_sample() identifies a packet and its input port.
+  boost::unordered_flat_map<std::uint64_t, std::uint64_t> first_ingress_keys_;  // By port.
+  std::deque<std::uint64_t> egress_keys_;                                       // The newest ones.
 };
 
 class SflowDecoder final : public SampleDecoder {
@@ -300,7 +370,7 @@ class SflowDecoder final : public SampleDecoder {
     if (reader.is_overrun()) {
       return false;
     }
-    const bool is_counted = check_direction(sample, exporter);
+    const bool is_counted = check_direction(sample, reader, exporter);
     // The missing neighbors of an ingress sample count even if an egress sample has replaced it.
     const bool has_weight =
         is_counted || (sample.is_ingress() && direction_ != SflowDirection::kEgress);
@@ -370,18 +440,27 @@ class SflowDecoder final : public SampleDecoder {
     return is_well_formed;
   }
 
-  // Returns whether the sample counts.
-  bool check_direction(const FlowSampleHeader& sample, const Exporter& exporter) {
+  // Returns whether the sample counts. `reader` is at its records.
+  bool check_direction(const FlowSampleHeader& sample, const ByteReader& reader,
+                       const Exporter& exporter) {
     if (sample.is_ingress() == sample.is_egress()) {
       return true;  // The sample does not show its direction.
     }
     bool is_repeated = false;
     if (exporter.switch_index) {
       IngressPorts& ports = switches_.get_states()[*exporter.switch_index];
+      // At rate 1, every packet of the port has an ingress sample.
+      const bool is_checked = direction_ == SflowDirection::kUnspecified &&
+                              (sample.sampling_rate > 1 || sample.is_egress()) &&
+                              !ports.is_sampled(sample.input);
+      const bool is_distinct =
+          is_checked && ports.record_leading_sample(sample.input, sample.is_ingress(),
+                                                    hash_sampled_packet(reader));
       if (sample.is_ingress()) {
-        is_repeated = ports.record_ingress(sample.input, sample.sampling_rate);
+        is_repeated = !is_distinct && ports.record_ingress(sample.input, sample.sampling_rate);
       } else {
-        is_repeated = ports.record_egress(sample.input, sample.sampling_rate);
+        is_repeated =
+            (is_checked && !is_distinct) || ports.record_egress(sample.input, sample.sampling_rate);
       }
     }
     switch (direction_) {
