@@ -23,12 +23,21 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
   TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> next,
                     co_await logs.read_by_sequence(feed, {sequence, sequence + 1}, 1));
   boundary.next_time = next.front().metadata.time;
+  boundary.next_has_valid_packet = !next.front().metadata.valid.empty();
   if (*boundary.next_time < time) {
     co_return make_error(ErrorCode::kUnavailable,
                          "a replaced leader of feed={} answered the search for time={}", feed,
                          format_time(time));
   }
   co_return boundary;
+}
+
+Task<Result<UnixMicros>> read_packet_time(LogService& logs, FeedId feed,
+                                          std::uint64_t valid_offset) {
+  const OffsetRange packet{valid_offset, valid_offset + 1};
+  TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                    co_await logs.read_by_valid_offset(feed, packet, 1));
+  co_return records.at(0).metadata.time;
 }
 
 FeedPrefix make_feed_prefix(const LogTail& tail) {

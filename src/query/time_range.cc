@@ -42,7 +42,15 @@ Task<Result<RangeWindow>> read_window(LogService& logs, FeedId feed, LogTail tai
   }
   TRAFMAT_CO_ASSIGN(const FrameBoundary end,
                     co_await find_frame_boundary(logs, feed, tail, range.to));
-  co_return RangeWindow{make_window(feed, *begin, end), end.next_time || tail.is_closed};
+  Window window = make_window(feed, *begin, end);
+  // The first and last frames may have only skipped headers.
+  if (!window.valid.empty() && !begin->next_has_valid_packet) {
+    TRAFMAT_CO_ASSIGN(window.time_begin, co_await read_packet_time(logs, feed, window.valid.begin));
+  }
+  if (!window.valid.empty() && end.previous.valid.empty()) {
+    TRAFMAT_CO_ASSIGN(window.time_end, co_await read_packet_time(logs, feed, window.valid.end - 1));
+  }
+  co_return RangeWindow{window, end.next_time || tail.is_closed};
 }
 
 // Returns the feeds that `all` can include in `range`. No other feed ever has a frame in it, unless

@@ -2,6 +2,7 @@
 
 #include "common/future.h"
 #include "common/retry.h"
+#include "query/frame_boundary.h"
 
 namespace trafmat {
 namespace {
@@ -18,10 +19,8 @@ bool ends_at_boundary(OffsetRange range) {
 
 // The last frames of an open window may have no valid packet, so the tail's time can be too late.
 Task<Status> read_open_end_time(LogService& logs, Window& window) {
-  const OffsetRange last_packet{window.valid.end - 1, window.valid.end};
-  TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
-                    co_await logs.read_by_valid_offset(window.feed, last_packet, 1));
-  window.time_end = records.at(0).metadata.time;
+  TRAFMAT_CO_ASSIGN(window.time_end,
+                    co_await read_packet_time(logs, window.feed, window.valid.end - 1));
   co_return Status{};
 }
 

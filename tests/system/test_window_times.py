@@ -27,6 +27,18 @@ def test_skipped_headers_do_not_move_time_end(start_cluster):
     assert window["time_end"] == expected_time, f"{window}, expected {expected_time}"
 
 
+def test_skipped_headers_do_not_move_the_times_of_a_time_range(start_cluster):
+    api = start_cluster().api
+    headers = make_headers(0, 40, invalid_share=0)
+    headers["status"][:10] = headers["status"][20:] = 1
+    for begin in range(0, 40, 10):
+        api.send_headers(0, headers, begin=begin, end=begin + 10)
+    (window,) = api.query(**{"feeds": 0, "from": "-5m"})["windows"]
+    (expected,) = api.query(feeds=0, level=27, index="open")["windows"]
+    assert (window["sequence_begin"], window["sequence_end"]) == (0, 40)
+    assert window["time_begin"] == window["time_end"] == expected["time_end"]
+
+
 def test_gauges_show_no_old_peak_after_a_clock_correction(start_cluster, tmp_path, monkeypatch):
     scan_size, skew_seconds = 1000, 100
     # No data file is on /proc, so the shim changes only the clock.
