@@ -37,6 +37,11 @@ Status check_running(ChildProcess& process, const Path& log_path) {
                     log ? log->substr(log->rfind('\n') + 1) : log.error().message);
 }
 
+// Such a cluster accepts no batches, but answers queries, and only its operator can free space.
+bool reports_full_disks(const HttpClientResponse& response) {
+  return response.body.starts_with(R"({"error":"disk_full")");
+}
+
 // Returns the resources of one of `node_count` nodes that share the machine.
 NodeConfig compute_resource_share(std::uint32_t node_count) {
   const auto cpu_count = static_cast<std::uint32_t>(get_cpu_count());
@@ -352,7 +357,8 @@ Status LocalCluster::retry_request(const ClusterFileNode& node, const std::strin
   const TimePoint deadline = Clock::now() + kStartupTimeout;
   while (true) {
     const Result<HttpClientResponse> response = runtime.run_blocking(send_request());
-    if (response && response->status < 500) {
+    if (response &&
+        (response->status < 500 || (method == "GET" && reports_full_disks(*response)))) {
       return response->status == 200 || !requires_success
                  ? Status()
                  : make_error(ErrorCode::kInvalidArgument, "{} {}: {}", method, target,

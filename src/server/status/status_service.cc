@@ -266,17 +266,23 @@ Task<Status> StatusService::check_disks_have_space() {
   constexpr std::ptrdiff_t kNodesPerRound = 8;
   const PlacementPtr placement = sources_.cluster.get_placement();
   const std::vector<NodeId> nodes = placement->get_eligible_nodes();
+  const auto is_full = [](const json::object& report) {
+    const json::value* field = report.if_contains("disk_full");
+    return field != nullptr && *field == true;
+  };
   std::size_t writable_count = 0;
+  bool has_full_disk = false;
   for (auto begin = nodes.begin();
        begin != nodes.end() && writable_count < placement->get_write_quorum();) {
     const auto end = begin + std::min(kNodesPerRound, nodes.end() - begin);
     const NodeReports reports =
         co_await collect_node_reports(placement, {std::exchange(begin, end), end});
     writable_count += std::ranges::count_if(reports | std::views::values, has_disk_space);
+    has_full_disk |= std::ranges::any_of(reports | std::views::values, is_full);
   }
   if (writable_count < placement->get_write_quorum()) {
     co_return make_error(
-        ErrorCode::kUnavailable,
+        has_full_disk ? ErrorCode::kDiskFull : ErrorCode::kUnavailable,
         "{} of the required {} nodes have reported a writable disk with free space", writable_count,
         placement->get_write_quorum());
   }
