@@ -29,6 +29,13 @@ void export_placement_metrics(Metrics& metrics, NodeId node_id, const Placement&
             std::ranges::count(placement.feeds, node_id, &FeedInfo::leader));
 }
 
+Error make_removal_error(NodeId node_id) {
+  return make_error(
+      ErrorCode::kConflict,
+      "node_id={} was removed from the cluster; to add it again, erase its data_directory",
+      node_id);
+}
+
 }  // namespace
 
 struct ClusterView::State {
@@ -110,10 +117,7 @@ struct ClusterView::State {
     TRAFMAT_CO_TRY(co_await verify_history(*unguarded_etcd, config.node_id, config.saved_history));
     const NodeInfo* listed = placement->find_node(config.node_id);
     if (listed == nullptr && config.was_member) {
-      co_return make_error(ErrorCode::kConflict,
-                           "node_id={} was removed from the cluster; to add it again, erase its "
-                           "data_directory",
-                           config.node_id);
+      co_return make_removal_error(config.node_id);
     }
     TRAFMAT_CO_ASSIGN(const std::uint64_t generation_id,
                       co_await read_generation_id(*unguarded_etcd));
@@ -185,7 +189,8 @@ void ClusterView::start() {
   State::Member& member = state_->get_member();
   member.monitor.start();
   member.replicator.start(std::bind_front(&PeerMonitor::record_etcd_poll, &member.monitor));
-  member.membership.start();
+  member.membership.start(
+      [this] { state_->callbacks.on_superseded(make_removal_error(get_node_id())); });
   member.rebalancer.start();
   subscribe(state_->executor, [this](const PlacementPtr& placement) {
     export_placement_metrics(state_->services.metrics, get_node_id(), *placement);

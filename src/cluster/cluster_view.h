@@ -32,7 +32,7 @@ class ClusterView {
   struct Callbacks {
     // Saves get_placement() and get_etcd_history() on the node's disk.
     std::function<Task<Status>()> save_membership = []() -> Task<Status> { co_return Status{}; };
-    // etcd was restored or rebuilt, so this process can never use it again.
+    // etcd was restored or rebuilt, or this node was removed, so this process can never rejoin.
     std::function<void(const Error&)> on_superseded = [](const Error&) {};
   };
 

@@ -26,19 +26,37 @@ constexpr Duration kMaintenanceInterval = 1s;
 constexpr std::size_t kUpSampleSize = 4;
 constexpr std::size_t kMajoritySampleSize = 8;
 
+void apply_join(Placement& placement, const NodeInfo& node, bool was_member) {
+  if (!was_member || placement.find_node(node.id) != nullptr) {
+    apply_node_join(placement, node);
+  }
+}
+
 }  // namespace
 
 Membership::Membership(const MemberContext& context, PlacementReplicator& replicator,
                        PeerMonitor& monitor)
-    : context_(context), replicator_(replicator), monitor_(monitor) {
+    : context_(context),
+      replicator_(replicator),
+      monitor_(monitor),
+      was_member_(context.placements.get_placement()->find_node(context.config.node_id) !=
+                  nullptr) {
   context_.server.register_handler(kClusterJoinMethod, context_.executor, [this](auto request) {
     return handle_join(std::move(request.message));
   });
 }
 
-void Membership::start() {
+void Membership::start(std::function<void()> on_removed) {
   spawn_task(context_.executor, commit_join_batches());
   spawn_task(context_.executor, run_lifecycle());
+  context_.placements.subscribe(
+      context_.executor, [this, on_removed = std::move(on_removed)](const PlacementPtr& placement) {
+        if (placement->find_node(context_.config.node_id) != nullptr) {
+          was_member_ = true;
+        } else if (was_member_) {
+          on_removed();
+        }
+      });
 }
 
 Task<> Membership::run_lifecycle() {
@@ -82,6 +100,7 @@ Task<Status> Membership::try_join() {
           HeartbeatOutcome::kAnswered) {
     wire::ClusterJoinRequest request;
     *request.mutable_node() = encode_node_info(self);
+    request.set_was_member(was_member_);
     TRAFMAT_CO_ASSIGN(const auto response, co_await context_.peers.call(writer, kClusterJoinMethod,
                                                                         request, kJoinTimeout));
     co_return replicator_.accept_placement(response.message.placement());
@@ -94,8 +113,8 @@ Task<Status> Membership::try_join() {
   }
   // After a conflict, the next attempt goes through the node that won it.
   co_return co_await replicator_.commit_change(
-      [&self](Placement& next) {
-        apply_node_join(next, self);
+      [&](Placement& next) {
+        apply_join(next, self, was_member_);
         return Status{};
       },
       /*max_attempt_count=*/1);
@@ -194,7 +213,7 @@ std::vector<NodeId> Membership::sample_peers(std::vector<NodeId> nodes, std::siz
 Task<RpcResult<wire::ClusterJoinResponse>> Membership::handle_join(
     wire::ClusterJoinRequest request) {
   TRAFMAT_CO_ASSIGN(const NodeInfo node, decode_node_info(request.node()));
-  join_batch_[node.id] = node;
+  join_batch_[node.id] = {node, request.was_member()};
   join_requested_.notify_all();
   TRAFMAT_CO_TRY(co_await join_batch_result_.wait());
   wire::ClusterJoinResponse response;
@@ -207,11 +226,11 @@ Task<> Membership::commit_join_batches() {
     while (join_batch_.empty()) {
       co_await join_requested_.wait();
     }
-    const std::map<NodeId, NodeInfo> batch = std::exchange(join_batch_, {});
+    const std::map<NodeId, Join> batch = std::exchange(join_batch_, {});
     const Future<Status> result = std::exchange(join_batch_result_, {});
     result.set_value(co_await replicator_.commit_change([&batch](Placement& placement) {
-      for (const auto& [id, node] : batch) {
-        apply_node_join(placement, node);
+      for (const auto& [id, join] : batch) {
+        apply_join(placement, join.node, join.was_member);
       }
       return Status{};
     }));

@@ -2,6 +2,7 @@
 
 #include <absl/random/random.h>
 
+#include <functional>
 #include <vector>
 
 #include "cluster/liveness/peer_monitor.h"
@@ -17,9 +18,15 @@ class Membership {
  public:
   Membership(const MemberContext& context, PlacementReplicator& replicator, PeerMonitor& monitor);
 
-  void start();
+  // Calls `on_removed` for each placement that no longer lists this node.
+  void start(std::function<void()> on_removed);
 
  private:
+  struct Join {
+    NodeInfo node;
+    bool was_member = false;
+  };
+
   Task<> run_lifecycle();
   [[nodiscard]] Duration get_join_interval() const;
   Task<Status> try_join();
@@ -36,8 +43,9 @@ class Membership {
   const MemberContext& context_;
   PlacementReplicator& replicator_;
   PeerMonitor& monitor_;
+  bool was_member_;  // A placement has listed this node, so no join of this process adds it.
   absl::InsecureBitGen random_;
-  std::map<NodeId, NodeInfo> join_batch_;
+  std::map<NodeId, Join> join_batch_;
   Future<Status> join_batch_result_;
   Notifier join_requested_;
 };

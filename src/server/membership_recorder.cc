@@ -52,7 +52,8 @@ MembershipRecorder::MembershipRecorder(ClusterView& cluster, LogService& logs,
       store_(store),
       disk_thread_(disk_thread),
       path_(std::move(path)),
-      is_repair_pending_(may_lack_copies(cluster, store, previous)) {}
+      is_repair_pending_(may_lack_copies(cluster, store, previous)),
+      was_member_(previous && previous->has_node(cluster.get_node_id())) {}
 
 void MembershipRecorder::start(const Executor& executor) {
   spawn_task(executor, record_changes());
@@ -66,6 +67,12 @@ Task<Status> MembershipRecorder::save_membership() {
 Status MembershipRecorder::write_if_changed() {
   const PlacementPtr placement = cluster_.get_placement();
   SavedMembership current = list_nodes(*placement);
+  // The next start recognizes a removed node by a file that still lists it.
+  if (current.has_node(cluster_.get_node_id())) {
+    was_member_ = true;
+  } else if (was_member_) {
+    return {};
+  }
   current.cluster_id = cluster_.get_cluster_id();
   current.placement_version = placement->version;
   current.is_repair_pending = is_repair_pending_;

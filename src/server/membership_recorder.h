@@ -37,7 +37,8 @@ class MembershipRecorder {
   WorkerPool& disk_thread_;
   std::filesystem::path path_;
   std::atomic<bool> is_repair_pending_;
-  // These two are confined to disk_thread_.
+  // These three are confined to disk_thread_.
+  bool was_member_;
   SavedMembership saved_;
   bool has_warned_ = false;
 };

@@ -260,6 +260,30 @@ TEST(ClusterViewTest, RemovedNodeDoesNotReturnWithItsDisk) {
   EXPECT_THAT(error.message, HasSubstr("node_id=1 was removed"));
 }
 
+TEST(ClusterViewTest, NodeThatIsRemovedDuringItsStartDoesNotJoin) {
+  TestCluster cluster({.node_count = 4});
+  TestNode& operator_node = cluster.get_node(0);
+  ASSERT_OK(operator_node.run_blocking(operator_node.view.set_node_draining(3, true)));
+  cluster.stop_node(3);
+  cluster.wait_until_converged();
+  const TemporaryDirectory directory;
+  std::atomic<bool> is_superseded = false;
+  TestNode node(
+      1 << 20, {},
+      {.node_id = 3, .etcd_endpoints = {cluster.get_etcd_endpoint()}, .key_fingerprint = 1},
+      directory.get_path());
+  ASSERT_OK(node.run_blocking(node.view.initialize()));
+  node.view.set_callbacks({.on_superseded = [&](const Error&) { is_superseded = true; }});
+  ASSERT_OK(operator_node.run_blocking(operator_node.view.remove_node(3)));
+
+  node.server.start();
+  node.view.start();
+
+  EXPECT_TRUE(wait_until([&] { return is_superseded || node.view.get_status().is_joined; }));
+  ASSERT_OK(operator_node.run_blocking(operator_node.view.refresh_placement()));
+  EXPECT_EQ(operator_node.view.get_placement()->find_node(3), nullptr);
+}
+
 TEST(ClusterViewTest, NodeWithDataDoesNotCreateACluster) {
   const TestEtcd etcd;
   EXPECT_THAT(

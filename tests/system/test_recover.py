@@ -154,6 +154,27 @@ def test_removed_node_is_not_started_until_its_data_is_erased(start_cluster, tra
     assert [node["id"] for node in cluster.nodes] == [0, 1, 2, 3]
 
 
+def test_node_that_was_removed_while_paused_does_not_return(start_cluster):
+    cluster = start_cluster(node_count=4)
+    assert cluster.api.request("PUT", "/v1/nodes/3/drain").status == 200
+    wait_until(lambda: list_node_states(cluster)[3] == "drained")
+    removed = cluster.nodes[3]
+    membership_path = Path(removed["data_directory"], "membership")
+    wait_until(lambda: REMOVED_MEMBERSHIP in membership_path.read_bytes())
+    cluster.api = Api([node["http_address"] for node in cluster.nodes[:3]])
+    os.kill(removed["pid"], signal.SIGSTOP)
+    wait_until(lambda: cluster.api.request("DELETE", "/v1/nodes/3").status == 200)
+
+    os.kill(removed["pid"], signal.SIGCONT)
+
+    wait_until(lambda: not Path(f"/proc/{removed['pid']}").exists()
+               or REMOVED_MEMBERSHIP not in membership_path.read_bytes())
+    assert REMOVED_MEMBERSHIP in membership_path.read_bytes()
+    result = run_trafmat("node", "--config", removed["config_path"], check=False)
+    assert result.returncode == 1 and "node_id=3 was removed" in result.stderr
+    assert len(list_node_states(cluster)) == 3
+
+
 def test_etcd_is_rebuilt_after_the_removal_of_node_0(start_cluster, traffic):
     cluster = start_cluster(node_count=4)
     cluster.api.send_headers(0, traffic[0], end=SENT_COUNT)
@@ -222,6 +243,16 @@ def test_two_lost_disks_need_a_forced_takeover(cluster, traffic):
     run_trafmat(*command, "--accept-data-loss")
 
     check_feeds_resume(cluster, traffic)
+
+
+def test_cluster_is_reopened_on_full_disks(cluster, traffic):
+    cluster.stop()
+
+    cluster.start("--set", "disk_quota=1KiB")
+
+    check_answer(cluster.api.query(level=19, index=0), cluster.key, traffic)
+    response = cluster.api.request_once("GET", "/v1/ready")
+    assert (response.status, response.json["error"]) == (503, "disk_full")
 
 
 def test_directory_without_a_cluster_is_refused_and_unchanged(tmp_path):
