@@ -206,6 +206,13 @@ Task<Result<ResolvedCut>> QueryService::resolve_cut(Parameters parameters) {
   co_return cut;
 }
 
+Task<Status> QueryService::settle_current_time() {
+  TRAFMAT_CO_ASSIGN(const FrontierView view,
+                    co_await run_on(state_->executor, state_->resolver.confirm_view({})));
+  TRAFMAT_CO_TRY(co_await run_on(state_->executor, state_->resolver.settle_time(view.time)));
+  co_return Status{};
+}
+
 Task<Status> QueryService::wait_for_feed_change(FeedId feed) {
   TRAFMAT_CO_TRY(
       co_await run_on(state_->executor, state_->resolver.wait_for_feed_change(feed, true)));

@@ -48,6 +48,9 @@ class QueryService {
   // Refuses windows without a common sampling rate, because the callers add their packet counts.
   Task<Result<ResolvedCut>> resolve_cut(Parameters parameters);
 
+  // Waits for a frontier whose time is not before the call.
+  Task<Status> settle_current_time();
+
   // Waits until `feeds=all` reflects that `feed` was added or retired, as far as this node knows.
   // The log of a retired feed is then closed.
   Task<Status> wait_for_feed_change(FeedId feed);

@@ -71,11 +71,12 @@ def test_repeated_move_of_a_feed_name_waits_for_leases(site):  # noqa: F811
         assert api.request("PUT", f"/v1/feeds/{feed}/name?name={name}").status == 200
     with pause_processes(site, "node-2"), ThreadPoolExecutor() as executor:
         start_time = time.monotonic()
-        executor.submit(api.request, "PUT", "/v1/feeds/1/name?name=uplink")
+        first_move = executor.submit(api.request, "PUT", "/v1/feeds/1/name?name=uplink")
         wait_until(lambda: api.get_json("/v1/feeds")["feeds"][1].get("name") == "uplink")
 
         assert api.request("PUT", "/v1/feeds/1/name?name=uplink").status == 200
         assert time.monotonic() - start_time >= LEASE_SECONDS
+        assert first_move.result().status == 200
 
 
 def test_recovery_keeps_changes_that_the_first_node_lacks(site):  # noqa: F811

@@ -1,5 +1,7 @@
 import io
 import json
+import os
+import signal
 import tarfile
 from datetime import UTC, datetime
 
@@ -58,6 +60,23 @@ def test_range_holds_exactly_the_packets_of_its_time(start_cluster):
     assert cluster.api.query(**middle, feeds="0,1") == sealed
     assert cluster.api.query(**middle) == before_changes
     assert list_sequences(cluster.api.query(**{"from": times[2]}))[1] == (600, 900)
+
+
+def test_feed_added_during_a_failover_does_not_delay_an_earlier_range(start_cluster):
+    cluster = start_cluster(feed_count=1)
+    begin_time = format_current_time()
+    cluster.api.send_headers(0, HEADERS[1], end=300)
+    publisher = cluster.api.get_status()["publisher"]["leader"]
+    del cluster.api.addresses[publisher]
+    os.kill(cluster.nodes[publisher]["pid"], signal.SIGSTOP)
+    end_time = format_current_time()
+    try:
+        assert cluster.api.request("PUT", "/v1/feeds/1").status == 200
+    finally:
+        cluster.kill_node(publisher)
+    cluster.api.send_headers(0, HEADERS[1], begin=300)
+    answer = cluster.api.query(**{"from": begin_time, "to": end_time})
+    assert (answer["state"], list_sequences(answer)) == ("sealed", [(0, 300)])
 
 
 def test_every_interface_selects_the_same_range(start_cluster, tmp_path):

@@ -25,6 +25,12 @@ Task<Status> change_feeds(Task<Status> change, QueryService* queries, FeedId fee
   co_return co_await queries->wait_for_feed_change(feed);
 }
 
+Task<Status> add_feed(ClusterView* cluster, QueryService* queries, FeedId feed) {
+  // A new publisher that finds the feed unlisted bounds its frames by the last record's time.
+  TRAFMAT_CO_TRY(co_await queries->settle_current_time());
+  co_return co_await change_feeds(cluster->add_feed(feed), queries, feed);
+}
+
 Task<Status> remove_drained_node(ClusterView* cluster, LogService* logs, StatusService* status,
                                  NodeId node) {
   if (may_store_segments(co_await logs->get_log_statuses(), node)) {
@@ -65,7 +71,7 @@ void add_membership_routes(HttpRouter& router, ClusterView& cluster, LogService&
                       .handler = std::bind_front(run_operation, std::move(operation), id_count)});
   };
   add_operation("PUT", "/v1/feeds/*", kMaxFeedCount,
-                [&](FeedId feed) { return change_feeds(cluster.add_feed(feed), &queries, feed); });
+                [&](FeedId feed) { return add_feed(&cluster, &queries, feed); });
   add_operation("DELETE", "/v1/feeds/*", kMaxFeedCount, [&](FeedId feed) {
     return change_feeds(cluster.retire_feed(feed), &queries, feed);
   });
