@@ -5,38 +5,84 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
-#include <fstream>
 
 #include "common/file.h"
 
 namespace trafmat {
 namespace {
 
-bool has_unterminated_line(int descriptor) {
-  const off_t size = ::lseek(descriptor, 0, SEEK_END);
-  char last_character = 0;
-  return size != 0 &&
-         (::pread(descriptor, &last_character, 1, size - 1) != 1 || last_character != '\n');
-}
+using LineVisitor = std::function<Status(const std::string& line, std::uint64_t offset)>;
 
-// Calls `visit` with each line from `offset`, and the offset of that line.
-Status visit_lines(const std::filesystem::path& path, std::uint64_t offset,
-                   const std::function<Status(const std::string&, std::uint64_t)>& visit) {
-  std::ifstream file(path);
-  file.seekg(static_cast<std::streamoff>(offset));
-  for (std::string line; std::getline(file, line); offset += line.size() + 1) {
-    TRAFMAT_TRY(visit(line, offset));
+// The unit in which a file system reports a bad sector.
+constexpr std::uint64_t kReadUnitBytes = 4096;
+
+// Calls `visit` with each line of `range`, which begins at a line. Returns the ranges of the lines
+// that it skipped because of a bad sector.
+Result<std::vector<OffsetRange>> visit_lines(const std::filesystem::path& path, int descriptor,
+                                             OffsetRange range, const LineVisitor& visit) {
+  std::vector<OffsetRange> skipped_ranges;
+  std::string line;
+  std::uint64_t line_offset = range.begin;
+  bool has_read_error = false;
+  const auto finish_line = [&](std::uint64_t end) {
+    if (std::exchange(has_read_error, false)) {
+      skipped_ranges.push_back({line_offset, end});
+    }
+    line_offset = end + 1;
+    // The bytes after a bad sector are visited too, because they can be a whole line.
+    const std::string text = std::exchange(line, {});
+    return visit(text, end - text.size());
+  };
+  std::array<char, kReadUnitBytes> buffer{};
+  std::uint64_t offset = range.begin;
+  while (offset < range.end) {
+    const std::uint64_t end = std::min(round_up(offset + 1, kReadUnitBytes), range.end);
+    const ssize_t count =
+        ::pread(descriptor, buffer.data(), end - offset, static_cast<off_t>(offset));
+    if (count < 0 && errno != EIO && errno != EBADMSG && errno != EUCLEAN) {
+      return make_system_error(errno, "read " + path.string());
+    }
+    if (count == 0) {
+      break;
+    }
+    if (count < 0) {
+      has_read_error = true;
+      line.clear();
+      offset = end;
+      continue;
+    }
+    for (const char character : std::span(buffer).first(count)) {
+      if (character == '\n') {
+        TRAFMAT_TRY(finish_line(offset));
+      } else {
+        line += character;
+      }
+      ++offset;
+    }
   }
-  return file.eof() ? Status() : make_system_error(errno, "read " + path.string());
+  if (line_offset < offset) {
+    TRAFMAT_TRY(finish_line(offset));
+  }
+  return skipped_ranges;
 }
 
 }  // namespace
 
 Status AuditFile::append_record(const std::string& record) {
-  TRAFMAT_ASSIGN(const FileDescriptor file,
-                 open_file(path_, O_RDWR | O_CREAT | O_APPEND | O_DSYNC));
-  const std::string line = (has_unterminated_line(file.get()) ? "\n" : "") + record + "\n";
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path_, O_RDWR | O_CREAT | O_DSYNC));
+  off_t offset = ::lseek(file.get(), 0, SEEK_END);
+  char last_character = offset == 0 ? '\n' : '\0';
+  // A write to a part of an unreadable block fails, or is unreadable too.
+  if (offset > 0 && ::pread(file.get(), &last_character, 1, offset - 1) != 1) {
+    offset = ::lseek(file.get(), static_cast<off_t>(round_up(offset, kReadUnitBytes)), SEEK_SET);
+  }
+  if (offset < 0) {
+    return make_system_error(errno, "seek " + path_.string());
+  }
+  const std::string line = (last_character == '\n' ? "" : "\n") + record + "\n";
   TRAFMAT_TRY(write_all(file.get(), as_byte_span(line)));
   return sync_directory(path_.parent_path());
 }
@@ -44,12 +90,28 @@ Status AuditFile::append_record(const std::string& record) {
 Status AuditFile::restore_records(std::span<const std::string> records) {
   TRAFMAT_TRY(update_index());
   std::string lines;
+  std::vector<AuditKey> keys;
   for (const std::string& record : records) {
     if (const auto info = verify_audit_record(record); info && !index_.contains(info->key)) {
       lines += (lines.empty() ? "" : "\n") + record;
+      keys.push_back(info->key);
     }
   }
-  return lines.empty() ? Status() : append_record(lines);
+  if (keys.empty()) {
+    return {};
+  }
+  const std::uint64_t previous_bytes = indexed_bytes_;
+  TRAFMAT_TRY(append_record(lines));
+  TRAFMAT_ASSIGN(const std::vector<AuditKey> missing_keys, find_missing_keys(keys));
+  if (missing_keys.empty()) {
+    return {};
+  }
+  // Otherwise each attempt would add the same records to a disk that fails all reads.
+  if (missing_keys == keys && ::truncate(path_.c_str(), static_cast<off_t>(previous_bytes)) == 0) {
+    clear_index();
+  }
+  return make_error(ErrorCode::kIoError, "cannot read back the records restored to {}",
+                    path_.string());
 }
 
 Result<AuditDigests> AuditFile::get_digests() {
@@ -79,13 +141,11 @@ Result<std::vector<AuditKey>> AuditFile::find_missing_keys(std::vector<AuditKey>
 Result<std::vector<std::string>> AuditFile::read_records(std::vector<AuditKey>& keys,
                                                          std::size_t max_bytes) {
   TRAFMAT_TRY(update_index());
-  std::ifstream file(path_);
-  if (!file) {
-    return make_system_error(errno, "open " + path_.string());
-  }
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path_, O_RDONLY));
   std::vector<std::string> records;
   for (std::size_t byte_count = 0; !keys.empty() && byte_count < max_bytes; keys.pop_back()) {
-    if (std::optional<std::string> record = read_record(file, keys.back())) {
+    TRAFMAT_ASSIGN(std::optional<std::string> record, read_record(file.get(), keys.back()));
+    if (record) {
       byte_count += records.emplace_back(std::move(*record)).size();
     }
   }
@@ -94,14 +154,22 @@ Result<std::vector<std::string>> AuditFile::read_records(std::vector<AuditKey>& 
 
 Result<AuditPage> AuditFile::read_page(AuditKey before, std::size_t limit) {
   TRAFMAT_TRY(update_index());
-  std::ifstream file(path_);
-  if (!file && !index_.empty()) {
-    return make_system_error(errno, "open " + path_.string());
-  }
   AuditPage page(limit);
+  if (indexed_bytes_ == 0) {
+    return page;
+  }
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path_, O_RDONLY));
+  // A read error can pass.
+  for (const OffsetRange range : std::exchange(unreadable_ranges_, {})) {
+    if (const Result<bool> result = index_lines(file.get(), range); !result) {
+      clear_index();
+      return result.error();
+    }
+  }
   while (!page.is_full() && index_.lower_bound(before) != index_.begin()) {
     before = std::prev(index_.lower_bound(before))->first;
-    if (std::optional<std::string> record = read_record(file, before)) {
+    TRAFMAT_ASSIGN(std::optional<std::string> record, read_record(file.get(), before));
+    if (record) {
       page.add_record(before, std::move(*record));
     }
   }
@@ -111,6 +179,7 @@ Result<AuditPage> AuditFile::read_page(AuditKey before, std::size_t limit) {
 void AuditFile::clear_index() {
   index_.clear();
   digests_.clear();
+  unreadable_ranges_.clear();
   indexed_bytes_ = 0;
 }
 
@@ -139,6 +208,16 @@ Result<bool> AuditFile::index_new_lines() {
       file_bytes < indexed_bytes_) {
     clear_index();
   }
+  if (file_bytes == indexed_bytes_) {
+    return false;
+  }
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(path_, O_RDONLY));
+  TRAFMAT_ASSIGN(const bool has_old_format, index_lines(file.get(), {indexed_bytes_, file_bytes}));
+  indexed_bytes_ = file_bytes;
+  return has_old_format;
+}
+
+Result<bool> AuditFile::index_lines(int descriptor, OffsetRange range) {
   bool has_old_format = false;
   const auto index_line = [&](const std::string& line, std::uint64_t offset) {
     std::optional<AuditRecordInfo> info = verify_audit_record(line);
@@ -146,24 +225,36 @@ Result<bool> AuditFile::index_new_lines() {
       has_old_format = true;
       info = verify_audit_record(*upgraded);
     }
-    if (info && index_.try_emplace(info->key, Entry{info->origin, offset}).second) {
+    const Entry entry{info ? info->origin : 0, static_cast<std::uint32_t>(line.size()), offset};
+    if (info && index_.try_emplace(info->key, entry).second) {
       digests_[info->origin] ^= info->key.checksum;
     }
     return Status();
   };
-  if (file_bytes > indexed_bytes_) {
-    TRAFMAT_TRY(visit_lines(path_, indexed_bytes_, index_line));
-    indexed_bytes_ = file_bytes;
+  TRAFMAT_ASSIGN(const auto skipped_ranges, visit_lines(path_, descriptor, range, index_line));
+  if (!skipped_ranges.empty()) {
+    spdlog::warn("cannot read the audit records at offset={} of {}", skipped_ranges.front().begin,
+                 path_.string());
   }
+  std::ranges::copy(skipped_ranges, std::back_inserter(unreadable_ranges_));
   return has_old_format;
 }
 
 Status AuditFile::convert_file() {
   const std::filesystem::path new_path = path_.string() + ".new";
+  TRAFMAT_ASSIGN(const FileDescriptor source, open_file(path_, O_RDONLY));
   TRAFMAT_ASSIGN(const FileDescriptor file, open_file(new_path, O_WRONLY | O_CREAT | O_TRUNC));
-  Status status = visit_lines(path_, 0, [&](const std::string& line, std::uint64_t /*offset*/) {
-    return write_all(file.get(), as_byte_span(upgrade_line(line).value_or(line) + "\n"));
-  });
+  const Result<std::vector<OffsetRange>> skipped_ranges = visit_lines(
+      path_, source.get(), {0, indexed_bytes_},
+      [&](const std::string& line, std::uint64_t /*offset*/) {
+        return write_all(file.get(), as_byte_span(upgrade_line(line).value_or(line) + "\n"));
+      });
+  Status status = skipped_ranges ? Status() : skipped_ranges.error();
+  // The error may pass, and the lines may have no other copy.
+  if (status && !skipped_ranges->empty()) {
+    status = make_error(ErrorCode::kIoError, "cannot read {} at offset={}", path_.string(),
+                        skipped_ranges->front().begin);
+  }
   if (status && (::fsync(file.get()) != 0 || ::rename(new_path.c_str(), path_.c_str()) != 0)) {
     status = make_system_error(errno, "replace " + path_.string());
   }
@@ -183,14 +274,20 @@ std::optional<std::string> AuditFile::upgrade_line(const std::string& line) cons
   return encode_audit_record(*fields);
 }
 
-std::optional<std::string> AuditFile::read_record(std::istream& file, AuditKey key) {
+Result<std::optional<std::string>> AuditFile::read_record(int descriptor, AuditKey key) {
   const auto entry = index_.find(key);
   if (entry == index_.end()) {
     return std::nullopt;
   }
   std::string line;
-  file.clear();
-  std::getline(file.seekg(static_cast<std::streamoff>(entry->second.offset)), line);
+  const OffsetRange range{entry->second.offset, entry->second.offset + entry->second.byte_count};
+  TRAFMAT_ASSIGN(
+      const auto skipped_ranges,
+      visit_lines(path_, descriptor, range, [&](const std::string& text, std::uint64_t /*offset*/) {
+        line = text;
+        return Status();
+      }));
+  std::ranges::copy(skipped_ranges, std::back_inserter(unreadable_ranges_));
   line = upgrade_line(line).value_or(line);
   if (const auto info = verify_audit_record(line); info && info->key == key) {
     return line;

@@ -61,6 +61,7 @@ RpcResult<wire::AuditListResponse> list_local_records(const wire::AuditListReque
   for (const auto& [key, record] : page.get_records()) {
     response.add_records(record);
   }
+  response.set_has_unreadable_lines(file.has_unreadable_lines());
   return response;
 }
 
@@ -255,6 +256,7 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
   AuditPage page(cursor.remaining_count);
   // Asking one node at a time bounds the memory.
   const PlacementPtr placement = cluster_.get_placement();
+  std::vector<NodeId> damaged_nodes;
   for (const NodeInfo& node : placement->nodes) {
     RpcResult<wire::AuditListResponse> response;
     if (node.is_up && !cursor.unreachable_nodes.contains(node.id)) {
@@ -264,11 +266,18 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
       cursor.unreachable_nodes.insert(node.id);
       continue;
     }
+    if (response->message.has_unreadable_lines()) {
+      damaged_nodes.push_back(node.id);
+    }
     for (std::string& record : *response->message.mutable_records()) {
       if (const auto info = verify_audit_record(record)) {
         page.add_record(info->key, std::move(record));
       }
     }
+  }
+  // Every copy of a record may be unreadable.
+  if (damaged_nodes.size() + cursor.unreachable_nodes.size() >= placement->get_replica_count()) {
+    cursor.incomplete_nodes.insert(damaged_nodes.begin(), damaged_nodes.end());
   }
   if (page.is_full()) {
     cursor.remaining_count -= page.get_records().size();

@@ -24,6 +24,7 @@ struct AuditCursor {
   AuditKey before;
   std::size_t remaining_count = 0;  // 0 at the end of the listing.
   std::set<NodeId> unreachable_nodes;
+  std::set<NodeId> incomplete_nodes;  // They could not read records that may have no other copy.
 };
 
 // Identifies the processes that `placement` lets hold audit records.

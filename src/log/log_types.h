@@ -82,7 +82,11 @@ struct LogStatus {
   std::vector<NodeId> members;         // The replica group of the open segment.
   std::vector<NodeId> storing_nodes;   // Nodes with a copy. A drained node is in no such list.
   std::vector<NodeId> critical_nodes;  // Stopping one would block commits, takeover or reads.
+  bool waits_for_disk_space = false;   // The pending records cannot commit. Only on the leader.
 };
+
+// The problem of a disk that works, and whose reserve takeovers and the publisher can use.
+inline constexpr const char* kFullDiskProblem = "the disk is full";
 
 // The state of this node's copies.
 struct ReplicaStatus {

@@ -155,7 +155,7 @@ class ReplicatedLogService final : public LogService {
       health = health ? store_.check_progress() : health;
       health = health ? store_.check_readable() : health;
       return ReplicaStatus{.problem = !health            ? health.error().message
-                                      : store_.is_full() ? "the disk is full"
+                                      : store_.is_full() ? kFullDiskProblem
                                                          : "",
                            .corrupt_segment_count = replica.list_corrupt_copies().size(),
                            .scrubbed_bytes = scrubber_.get_scrubbed_bytes(),

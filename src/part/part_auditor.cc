@@ -103,8 +103,9 @@ void PartAuditor::add_status(LogStatus& status) const {
       storing_nodes.insert(node.id);
     }
     // Readers may find the missing parts on a node that this leader cannot reach or has yet to
-    // list.
-    if (is_unknown || !unavailable_segments.empty()) {
+    // list. Records that wait for disk space must not block the restarts that provide it.
+    if ((status.waits_for_disk_space ? ledger_.has_unverified_range() : is_unknown) ||
+        !unavailable_segments.empty()) {
       critical_nodes.insert(node.id);
     }
   }

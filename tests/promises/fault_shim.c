@@ -22,6 +22,14 @@
 #include <time.h>
 #include <unistd.h>
 
+enum { kPageSize = 4096, kMaxBadPageCount = 16 };
+
+// Reads of it fail until it is overwritten.
+struct BadPage {
+  _Atomic int64_t inode;  // 0 is unused.
+  _Atomic int64_t offset;
+};
+
 struct Control {
   _Atomic int64_t clock_offset_seconds;
   _Atomic int64_t sync_delay_us;
@@ -29,6 +37,8 @@ struct Control {
   _Atomic int64_t bytes_per_second;  // 0 is unlimited.
   _Atomic int64_t written_bytes;
   _Atomic int64_t failed_sync_count;
+  _Atomic int64_t failed_read_count;
+  struct BadPage bad_pages[kMaxBadPageCount];
 };
 
 // An undo file has this header, then the overwritten bytes or, if offset is -1, the created path.
@@ -154,6 +164,29 @@ static void limit_bandwidth(size_t size) {
   }
 }
 
+static struct BadPage* find_bad_page(int descriptor, off_t offset, size_t size) {
+  struct stat status = {0};
+  for (struct BadPage* page = control->bad_pages; page < control->bad_pages + kMaxBadPageCount;
+       ++page) {
+    if (page->inode != 0 && page->offset < offset + (off_t)size &&
+        offset < page->offset + kPageSize && is_tracked(descriptor, &status) &&
+        status.st_ino == (ino_t)page->inode) {
+      return page;
+    }
+  }
+  return NULL;
+}
+
+ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
+  const ssize_t result = syscall(SYS_pread64, descriptor, data, size, offset);
+  if (result > 0 && find_bad_page(descriptor, offset, result)) {
+    ++control->failed_read_count;
+    errno = EIO;
+    return -1;
+  }
+  return result;
+}
+
 ssize_t pwritev(int descriptor, const struct iovec* parts, int part_count, off_t offset) {
   struct stat status;
   if (!is_tracked(descriptor, &status)) {
@@ -165,13 +198,16 @@ ssize_t pwritev(int descriptor, const struct iovec* parts, int part_count, off_t
   }
   limit_bandwidth(size);
   char* old_bytes = calloc(size, 1);
-  require_success(pread(descriptor, old_bytes, size, offset) >= 0, "pread");
+  require_success(syscall(SYS_pread64, descriptor, old_bytes, size, offset) >= 0, "pread");
   const int64_t undo_number =
       write_undo_file((struct UndoHeader){status.st_ino, offset}, old_bytes, size);
   free(old_bytes);
   const ssize_t result = pwritev2(descriptor, parts, part_count, offset, 0);
   const int error = errno;
   add_operation(status.st_ino, undo_number);
+  for (struct BadPage* page; result > 0 && (page = find_bad_page(descriptor, offset, result));) {
+    page->inode = 0;
+  }
   errno = error;
   return result;
 }

@@ -11,15 +11,22 @@ from pathlib import Path
 PART_FILE_PREFIX = "4294967294-"
 DISK_SIZE = 16 << 30
 SECTOR_SIZE = 512
+PAGE_SIZE = 4096
+MAX_BAD_PAGE_COUNT = 16
 # Keeps writes unsynchronized for long enough that power losses hit some.
 NORMAL_SYNC_DELAY_US = 3000
 UNDO_HEADER = struct.Struct("=qq")
 
 
+class BadPage(ctypes.Structure):
+    _fields_ = [("inode", ctypes.c_int64), ("offset", ctypes.c_int64)]
+
+
 class Control(ctypes.Structure):
     _fields_ = [(name, ctypes.c_int64) for name in [
         "clock_offset_seconds", "sync_delay_us", "sync_fails", "bytes_per_second",
-        "written_bytes", "failed_sync_count"]]
+        "written_bytes", "failed_sync_count", "failed_read_count"]] + [
+        ("bad_pages", BadPage * MAX_BAD_PAGE_COUNT)]
 
 
 def build_shim(directory):
@@ -116,6 +123,12 @@ class Machine:
                     os.pwrite(file.fileno(), bytes([flipped]), offset)
                     bit_count += 1
         return bit_count
+
+    def set_bad_pages(self, locations):
+        """Makes reads fail in exactly the pages of these (path, offset) pairs."""
+        pages = [BadPage(path.stat().st_ino, offset - offset % PAGE_SIZE)
+                 for path, offset in locations]
+        self.control.bad_pages = (BadPage * MAX_BAD_PAGE_COUNT)(*pages)
 
     def resize_disk(self, size):
         subprocess.run(["mount", "--options-mode", "ignore", "-o", f"remount,size={size}",

@@ -4,8 +4,12 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from harness.processes import is_sanitizer_build, wait_until
 from system.test_reveal import REAL_ADDRESS, REVEAL_BODY, connect_as_auditor, connect_to_first_node
+from system.test_status_faults import restart_with_shim
+
+RECORD_COUNT = 30  # Their lines fill more than a page.
 
 
 def list_audit_files(cluster):
@@ -24,6 +28,46 @@ def test_damaged_record_is_not_listed_and_is_restored(start_cluster):
     assert [entry["credential"] for entry in operator.get_json("/v1/audit")["records"]] == ["ana"]
     wait_until(lambda: record in path.read_text())
     assert "anc" not in list_audit_files(cluster)[0].read_text()
+
+
+@pytest.mark.parametrize("offset", [0, -1], ids=["first_page", "last_page"])
+def test_unreadable_records_are_restored(start_cluster, tmp_path, monkeypatch, offset):
+    cluster = start_cluster()
+    machine = restart_with_shim(cluster, 1, tmp_path, monkeypatch)
+    operator, revealer, _ = connect_to_first_node(cluster)
+    wait_until(lambda: operator.get_status()["healthy"])
+    for _ in range(RECORD_COUNT):
+        assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+    paths = list_audit_files(cluster)
+    lines = paths[1].read_text().splitlines()
+
+    machine.set_bad_pages([(paths[1], offset % paths[1].stat().st_size)])
+    assert operator.get_json("/v1/audit")["unreachable_nodes"] == []
+    wait_until(lambda: paths[1].read_text().count(lines[offset]) == 2)
+
+    wait_until(lambda: operator.get_status()["healthy"])
+    for node in (0, 2):
+        paths[node].unlink()
+    assert len(operator.get_json("/v1/audit")["records"]) == RECORD_COUNT
+
+
+def test_unreadable_records_without_a_copy_are_reported_and_kept(
+        start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(node_count=1)
+    machine = restart_with_shim(cluster, 0, tmp_path, monkeypatch)
+    operator, revealer, _ = connect_to_first_node(cluster)
+    for _ in range(RECORD_COUNT):
+        assert revealer.request("POST", "/v1/reveal", REVEAL_BODY).status == 200
+    [path] = list_audit_files(cluster)
+    machine.set_bad_pages([(path, 0)])
+    with path.open("a") as file:  # A record of format 1 starts a conversion of the file.
+        file.write('{"version":1,"time":"2020-01-01T00:00:00.000000Z","node":0,"sequence":0}\n')
+
+    listing = operator.get_json("/v1/audit")
+    assert 1 < len(listing["records"]) < RECORD_COUNT and listing["unreachable_nodes"] == [0]
+    machine.set_bad_pages([])
+    listing = operator.get_json("/v1/audit")
+    assert len(listing["records"]) == RECORD_COUNT + 1 and listing["unreachable_nodes"] == []
 
 
 def test_drain_waits_for_the_copies_that_a_disk_refused(start_cluster):

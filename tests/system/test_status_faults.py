@@ -1,8 +1,11 @@
 """`safe_to_stop`, /v1/ready and the warnings cover etcd, full disks and etcd's certificates."""
 
 import datetime
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from harness.processes import wait_until
@@ -13,6 +16,17 @@ from system.test_etcd_loss import site  # noqa: F401
 
 def list_safe_nodes(status):
     return [node["id"] for node in status["nodes"] if node["safe_to_stop"]]
+
+
+def restart_with_shim(cluster, node, directory, monkeypatch):
+    """Returns the Machine that controls the node's disk."""
+    machine = Machine(cluster.directory, directory / "shim", build_shim(directory))
+    cluster.kill_node(node)
+    with monkeypatch.context() as patch:
+        for name, value in machine.environment.items():
+            patch.setenv(name, str(value))
+        cluster.restart_node(node)
+    return machine
 
 
 def test_no_node_is_safe_to_stop_without_etcd(site):  # noqa: F811
@@ -40,14 +54,39 @@ def test_full_disks_limit_safe_to_stop_and_readiness(start_cluster):
     assert cluster.api.request_once("GET", "/v1/ready").status == 503
 
 
+@pytest.mark.parametrize("node_count", [3, 6])
+def test_full_disks_allow_a_rolling_restart(start_cluster, node_count):
+    cluster = start_cluster(node_count=node_count)
+    paths = [Path(node["config_path"]) for node in cluster.nodes]
+    configs = [path.read_text() for path in paths]
+    for node, config in enumerate(configs):
+        cluster.kill_node(node)
+        paths[node].write_text("disk_quota = '8MiB'\n" + config)
+        cluster.restart_node(node)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    headers = make_headers(0, 2**19, invalid_share=0)
+    headers["source"] = numpy.arange(len(headers))  # Six nodes store such a batch as parts.
+    sequence = 0
+    while (response := cluster.api.request_once(
+            "POST", f"/v1/feeds/0/batches?first_sequence={sequence}", headers.tobytes())
+           ).status == 200 or b"full" not in response.body:
+        sequence += len(headers) * (response.status == 200)
+
+    with ThreadPoolExecutor() as executor:
+        batch = executor.submit(cluster.api.post_batch, 0, sequence, headers)
+        for node, config in enumerate(configs):
+            wait_until(lambda: node in list_safe_nodes(cluster.api.get_status()))
+            cluster.kill_node(node)
+            assert cluster.api.query(level=17, index="open")["windows"]
+            paths[node].write_text(config)
+            cluster.restart_node(node)
+        assert batch.result().status == 200
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+
 def test_failed_disk_limits_safe_to_stop(start_cluster, tmp_path, monkeypatch):
     cluster = start_cluster()
-    machine = Machine(cluster.directory, tmp_path / "shim", build_shim(tmp_path))
-    cluster.kill_node(1)
-    with monkeypatch.context() as patch:
-        for name, value in machine.environment.items():
-            patch.setenv(name, str(value))
-        cluster.restart_node(1)
+    machine = restart_with_shim(cluster, 1, tmp_path, monkeypatch)
     wait_until(lambda: cluster.api.get_status()["healthy"])
 
     machine.control.sync_fails = 1

@@ -84,24 +84,35 @@ LogStatus Leader::get_status() const {
                    .stored_bytes = get_stored_bytes()};
   if (const Status quorum = check_quorum(); !quorum.ok()) {
     status.problem = quorum.error().message;
+    status.waits_for_disk_space = quorum.error().code == ErrorCode::kDiskFull;
   }
   for (const SegmentProgress& segment : replicator_->get_segments()) {
-    std::vector<NodeId> healthy;
+    std::vector<NodeId> working;  // Healthy, or full: a takeover can use the disk reserve.
+    std::size_t healthy_count = 0;
     status.members.clear();
     for (const MemberProgress& progress : segment.members) {
       const NodeId node = progress.member.node;
       status.members.push_back(node);
       status.storing_nodes.push_back(node);
       // A restarted member may have an empty disk, although no request to it has failed yet.
-      if (progress.is_healthy() &&
-          context_.get_placement().is_process_up(node, progress.member.incarnation)) {
-        healthy.push_back(node);
+      if (!context_.get_placement().is_process_up(node, progress.member.incarnation)) {
+        continue;
+      }
+      healthy_count += progress.is_healthy() ? 1 : 0;
+      if (!progress.is_dropped &&
+          (!progress.error || progress.error->code == ErrorCode::kDiskFull)) {
+        working.push_back(node);
       }
     }
     ++status.segment_count;
-    status.degraded_segment_count += healthy.size() < context_.get_group_size() ? 1 : 0;
-    if (healthy.size() <= get_quorum_size(segment.members.size())) {
-      std::ranges::copy(healthy, std::back_inserter(status.critical_nodes));
+    status.degraded_segment_count += healthy_count < context_.get_group_size() ? 1 : 0;
+    // A takeover needs a member of each quorum. Full disks leave a segment with only two members,
+    // and another node can then replace either.
+    const std::size_t quorum_size = get_quorum_size(segment.members.size());
+    const bool has_spare_node = context_.get_placement().get_eligible_nodes().size() > quorum_size;
+    if (working.size() <=
+        (has_spare_node ? segment.members.size() - quorum_size + 1 : quorum_size)) {
+      std::ranges::copy(working, std::back_inserter(status.critical_nodes));
     }
   }
   status.segment_count += chain_->get_closed_segments().size();

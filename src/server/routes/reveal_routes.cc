@@ -115,6 +115,7 @@ struct AuditListing {
     const AuditPage page = co_await audit->read_page(cursor);
     text += co_await workers->run(Priority::kQuery, [&] { return format_records(page); });
     if (cursor.remaining_count == 0) {
+      cursor.unreachable_nodes.merge(cursor.incomplete_nodes);
       text +=
           fmt::format("],\"unreachable_nodes\":[{}]}}\n", fmt::join(cursor.unreachable_nodes, ","));
     }

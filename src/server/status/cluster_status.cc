@@ -28,6 +28,11 @@ bool is_field_false(const json::object& report, std::string_view key) {
   return field != nullptr && *field == false;
 }
 
+bool has_working_disk(const json::object& report) {
+  const json::value* problem = report.if_contains("problem");
+  return has_disk_space(report) || (problem != nullptr && *problem == kFullDiskProblem);
+}
+
 // The other holders of a stopped node's audit records restore their copies.
 bool may_hold_needed_audit_records(const NodeInfo& node, const NodeReports& reports) {
   return std::ranges::any_of(reports, [&](const auto& entry) {
@@ -35,19 +40,26 @@ bool may_hold_needed_audit_records(const NodeInfo& node, const NodeReports& repo
   });
 }
 
-// After the stop, roles move through etcd, and new segments need a quorum of writable disks.
+// After the stop, roles move through etcd, and their takeovers need a quorum of disks that are at
+// worst full, because they use the reserve. Ingest needs a quorum with space, unless it has none
+// now.
 bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
                      const std::vector<LogStatus>& logs, const NodeReports& reports,
                      bool is_etcd_usable) {
   if (may_list_node(logs, &LogStatus::critical_nodes, node.id)) {
     return false;
   }
-  const std::size_t writable_count = std::ranges::count_if(reports, [&](const auto& entry) {
-    return entry.first != node.id && placement.find_node(entry.first)->is_eligible() &&
-           has_disk_space(entry.second);
-  });
-  return !node.is_up || (is_etcd_usable && !may_hold_needed_audit_records(node, reports) &&
-                         writable_count >= placement.get_write_quorum());
+  const auto has_quorum = [&](NodeId excluded_node, auto predicate) {
+    const std::size_t count = std::ranges::count_if(reports, [&](const auto& entry) {
+      return entry.first != excluded_node && placement.find_node(entry.first)->is_eligible() &&
+             predicate(entry.second);
+    });
+    return count >= placement.get_write_quorum();
+  };
+  return !node.is_up ||
+         (is_etcd_usable && !may_hold_needed_audit_records(node, reports) &&
+          has_quorum(node.id, has_working_disk) &&
+          (has_quorum(node.id, has_disk_space) || !has_quorum(kNoNode, has_disk_space)));
 }
 
 std::string_view get_node_state(const NodeInfo& node, const Placement& placement,
