@@ -586,7 +586,8 @@ components:
     ErrorCode:
       type: string
       enum: [invalid_argument, unauthenticated, permission_denied, not_found, not_sealed, gap, overlap, conflict,
-             expired, too_large, overloaded, internal, unavailable, timeout, not_leader, disk_full, corrupt, io_error]
+             expired, too_large, overloaded, internal, data_loss, unavailable, timeout, not_leader,
+             disk_full, corrupt, io_error]
     Error:
       type: object
       required: [error, message]

@@ -5,4 +5,4 @@
 - **Cause:** the last frontier was only in a closed segment whose copies were lost.
 - **Fix:** the frontier is its record's checkpoint, which the log's metadata keeps. A search for a past time falls back to the leader's index of times. After 30 s without the last peak index, a new one starts with a link to it.
 - **Test:** `PublisherContinuesWithoutACopyOfItsLastRecord` in `tests/query/query_service_test.cc`.
-- **Cost:** publisher records have format version 2, and the publisher's head in etcd holds one frontier. Times and peaks that only lost records had stay at 503. A last record of format version 1 must still be readable.
+- **Cost:** publisher records have format version 2, and the publisher's head in etcd holds one frontier. Times and peaks that only lost records had get [`data_loss`](bug-k17-record-corrupt-on-all-copies.md).

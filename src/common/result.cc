@@ -33,6 +33,7 @@ constexpr auto kErrorTraits = std::to_array<ErrorTraits>({
     {ErrorCode::kDiskFull, "disk_full", 503},
     {ErrorCode::kCorrupt, "corrupt", 503},
     {ErrorCode::kIoError, "io_error", 503},
+    {ErrorCode::kDataLoss, "data_loss", 500},
     {ErrorCode::kInternal, "internal", 500},
 });
 

@@ -35,6 +35,7 @@ enum class ErrorCode : std::uint8_t {
   kCorrupt = 17,          // 503: stored data failed validation.
   kIoError = 18,          // 503
   kInternal = 19,         // 500
+  kDataLoss = 20,         // 500: every copy of the data is damaged or missing.
 };
 
 // Returns the snake_case name used in HTTP error bodies, such as "not_sealed".

@@ -45,7 +45,29 @@ Task<Result<std::vector<LogRecord>>> LogReader::read_records(LogId log, SegmentR
     }
   }
   TRAFMAT_CO_ASSIGN(const auto segments, co_await fetch_segments(log, query));
-  co_return co_await read_segment(segments.front(), query);
+  Result<std::vector<LogRecord>> records = co_await read_segment(segments.front(), query);
+  if (records.ok() || records.error().code != ErrorCode::kDataLoss) {
+    co_return records;
+  }
+  co_return co_await confirm_loss(segments.front(), query);
+}
+
+// The copies also seem lost if repair or retention has just removed them, or if a replaced leader
+// listed them.
+Task<Result<std::vector<LogRecord>>> LogReader::confirm_loss(StoredSegment segment,
+                                                             SegmentReadRequest query) {
+  const LogId log = segment.id.log;
+  Result<std::vector<LogRecord>> records = co_await read_segment(segment, query);
+  if (records.ok() || records.error().code != ErrorCode::kDataLoss) {
+    co_return records;
+  }
+  TRAFMAT_CO_ASSIGN(const auto segments,
+                    co_await fetch_segments(log, query, Consistency::kConfirmed));
+  if (segments.front().id != segment.id || segments.front().nodes != segment.nodes) {
+    co_return Error{ErrorCode::kUnavailable, records.error().message};
+  }
+  co_return make_error(ErrorCode::kDataLoss, "{}; restore one of its files from a backup",
+                       records.error().message);
 }
 
 Task<Result<std::vector<RangeLocation>>> LogReader::locate_range(LogId log, OffsetRange valid) {
@@ -81,10 +103,16 @@ std::vector<StoredSegment> LogReader::find_known_segments(LogId log,
 }
 
 Task<Result<std::vector<StoredSegment>>> LogReader::fetch_segments(LogId log,
-                                                                   SegmentReadRequest query) {
+                                                                   SegmentReadRequest query,
+                                                                   Consistency consistency) {
   std::vector queries{make_leader_query(log)};
   *queries.front().mutable_segments() = to_wire(query);
+  if (consistency == Consistency::kConfirmed) {
+    queries.emplace_back(make_leader_query(log))
+        .set_tail_consistency(static_cast<std::uint32_t>(consistency));
+  }
   auto answers = co_await query_leaders(cluster_, std::move(queries));
+  TRAFMAT_CO_TRY(answers.back());
   TRAFMAT_CO_ASSIGN(const wire::log::LeaderAnswer answer, std::move(answers.front()));
   std::vector<StoredSegment> segments;
   for (const wire::log::StoredSegment& message : answer.segments()) {

@@ -25,7 +25,10 @@ class LogReader {
   // Both return consecutive segments, starting with the one that has the first selected record.
   [[nodiscard]] std::vector<StoredSegment> find_known_segments(LogId log,
                                                                const SegmentReadRequest& query);
-  Task<Result<std::vector<StoredSegment>>> fetch_segments(LogId log, SegmentReadRequest query);
+  Task<Result<std::vector<StoredSegment>>> fetch_segments(
+      LogId log, SegmentReadRequest query, Consistency consistency = Consistency::kCommitted);
+  Task<Result<std::vector<LogRecord>>> confirm_loss(StoredSegment segment,
+                                                    SegmentReadRequest query);
 
   void cache_segment(const StoredSegment& segment);
   Task<Result<std::vector<LogRecord>>> read_segment(StoredSegment segment,

@@ -22,9 +22,9 @@ inline constexpr std::size_t kDefaultReadBytes = std::size_t{8} << 20;
 // the placement assigns to it, stores copies for other leaders, and can read any log.
 //
 // Readers see committed records only. Every read can fail with kNotFound (no such log), kExpired
-// (below the retention floor) or kUnavailable (no reachable leader or copy, or the position is
-// beyond the tail that the leader knows). Only a kConfirmed tail proves that a position is not
-// committed. Thread-safe.
+// (below the retention floor), kDataLoss (every copy is damaged) or kUnavailable (no reachable
+// leader or copy, or the position is beyond the tail that the leader knows). Only a kConfirmed tail
+// proves that a position is not committed. Thread-safe.
 class LogService {
  public:
   using WriterListener = std::function<void(std::shared_ptr<LogWriter>)>;

@@ -332,7 +332,7 @@ wire::log::ReplicaRequest to_wire(const ReplicaRequest& request, Attachments& at
 Result<ReplicaRequest> from_wire(const wire::log::ReplicaRequest& message,
                                  const Attachments& attachments) {
   if (message.operation() < static_cast<std::uint32_t>(ReplicaOperation::kCreate) ||
-      message.operation() > static_cast<std::uint32_t>(ReplicaOperation::kMarkFloor)) {
+      message.operation() > static_cast<std::uint32_t>(ReplicaOperation::kReplace)) {
     return make_error(ErrorCode::kInvalidArgument, "unknown replica operation={}",
                       message.operation());
   }

@@ -43,6 +43,7 @@ struct PartFetcher::Read {
   std::optional<Error> expiry;
   std::optional<TimePoint> retry_time;  // When the first attempt failed.
   std::string failures;
+  bool has_temporary_failure = false;  // A node may have an intact part that was not read.
   Notifier changed;
   bool has_requested_reconstruction = false;
   bool can_reconstruct = false;
@@ -90,6 +91,7 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
         read->count_members(Member::State::kMissing) > kParityPartCount && !read->retry_time) {
       read->retry_time = Clock::now();
       read->failures.clear();
+      read->has_temporary_failure = false;
       for (Member& member : read->members) {
         member.state =
             member.state == Member::State::kMissing ? Member::State::kIdle : member.state;
@@ -97,9 +99,10 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
     }
     if (read->count_members(Member::State::kPending) + read->count_members(Member::State::kIdle) ==
         0) {
-      co_return make_error(ErrorCode::kUnavailable, "part {} is neither readable nor computable{}",
-                           format_part_id(read->manifest->get_part_id(read->target->index)),
-                           read->failures);
+      co_return make_error(
+          read->has_temporary_failure ? ErrorCode::kUnavailable : ErrorCode::kDataLoss,
+          "part {} is neither readable nor computable{}",
+          format_part_id(read->manifest->get_part_id(read->target->index)), read->failures);
     }
     const std::uint64_t version = read->changed.get_version();
     start_members(executor, read);
@@ -174,9 +177,11 @@ Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
   if (!is_present && !read->expiry) {
     const PartId id = read->manifest->get_part_id(member.index);
     // Old answers suffice while reconstruction is the alternative.
-    const std::vector<NodeId> holders = co_await locator_.find_holders(
-        id, read->retry_time.value_or(TimePoint::min()),
-        read->retry_time ? kLastLocationTimeout : kFirstLocationTimeout);
+    const std::optional<TimePoint> retry_time = read->retry_time;
+    const std::vector<NodeId> holders =
+        co_await locator_.find_holders(id, retry_time.value_or(TimePoint::min()),
+                                       retry_time ? kLastLocationTimeout : kFirstLocationTimeout);
+    read->has_temporary_failure |= !retry_time || !locator_.has_all_answers(id, *retry_time);
     for (const NodeId node : holders) {
       is_present = is_present || co_await read_from_node(*read, member, node);
     }
@@ -210,6 +215,9 @@ Task<bool> PartFetcher::read_from_node(Read& read, Member& member, NodeId node) 
   } else if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout) {
     cluster_.report_unresponsive(node);
   }
+  read.has_temporary_failure |= error.code != ErrorCode::kCorrupt &&
+                                error.code != ErrorCode::kNotFound &&
+                                cluster_.get_placement()->find_node(node) != nullptr;
   read.failures += fmt::format("; node {}: {}", node, error.message);
   co_return false;
 }

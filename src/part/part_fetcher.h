@@ -17,7 +17,8 @@ class PartFetcher {
  public:
   PartFetcher(ServiceContext& context, ClusterView& cluster);
 
-  // Verifies the manifest's checksum. Fails with kExpired or kUnavailable.
+  // Verifies the manifest's checksum. Fails with kExpired, with kDataLoss if every node has
+  // answered and too few parts are intact, or with kUnavailable.
   Task<Result<SharedBytes>> fetch_part(std::shared_ptr<const Manifest> manifest,
                                        std::uint32_t index);
 

@@ -1,5 +1,7 @@
 #include "part/part_locator.h"
 
+#include <algorithm>
+
 #include "part/part_wire.h"
 #include "protocol/conversions.h"
 
@@ -9,7 +11,17 @@ namespace {
 // An outdated round only causes a reconstruction, or a retry that starts a new round.
 constexpr Duration kRoundLifetime = std::chrono::seconds(15);
 
+FeedRange get_located_window(PartId id) {
+  return {id.feed, get_window_range(kMaxLevel, id.valid_begin >> kMaxLevel)};
+}
+
 }  // namespace
+
+bool PartLocator::has_all_answers(PartId id, TimePoint min_time) const {
+  const auto round = rounds_.find(get_located_window(id));
+  return round != rounds_.end() && round->second->start_time >= min_time &&
+         round->second->unanswered_count == 0;
+}
 
 Task<std::vector<NodeId>> PartLocator::find_holders(PartId id, TimePoint min_time,
                                                     Duration max_delay) {
@@ -17,11 +29,15 @@ Task<std::vector<NodeId>> PartLocator::find_holders(PartId id, TimePoint min_tim
   const TimePoint now = Clock::now();
   std::erase_if(rounds_,
                 [&](const auto& entry) { return now - entry.second->start_time > kRoundLifetime; });
-  const FeedRange window{id.feed, get_window_range(kMaxLevel, id.valid_begin >> kMaxLevel)};
+  const FeedRange window = get_located_window(id);
   std::shared_ptr<Round> round = rounds_[window];
   if (!round || round->start_time < min_time) {
     round = rounds_[window] = std::make_shared<Round>();
-    const std::vector<NodeId> nodes = cluster_.get_placement()->get_up_nodes();
+    const PlacementPtr placement = cluster_.get_placement();
+    const std::vector<NodeId> nodes = placement->get_up_nodes();
+    // A node that never joined has no parts.
+    round->unanswered_count = std::ranges::count_if(
+        placement->nodes, [](const NodeInfo& node) { return node.is_up || node.incarnation != 0; });
     round->start_time = now;
     round->pending_count = nodes.size();
     for (const NodeId node : nodes) {
@@ -42,6 +58,7 @@ Task<> PartLocator::ask_node(std::shared_ptr<Round> round, NodeId node, FeedRang
   *request.mutable_valid() = to_wire(window.range);
   const auto response = co_await cluster_.call(node, kLocatePartsMethod, request);
   if (response) {
+    --round->unanswered_count;
     for (const wire::PartId& part : response->message.parts()) {
       round->holders[from_wire(part)].push_back(node);
     }

@@ -23,10 +23,15 @@ class PartLocator {
   // they were asked. That was not before `min_time`.
   Task<std::vector<NodeId>> find_holders(PartId id, TimePoint min_time, Duration max_delay);
 
+  // Whether every node of the cluster has answered a round for `id` that began at `min_time` or
+  // later.
+  [[nodiscard]] bool has_all_answers(PartId id, TimePoint min_time) const;
+
  private:
   struct Round {
     TimePoint start_time;
     std::size_t pending_count = 0;
+    std::size_t unanswered_count = 0;  // Includes the nodes that are down or fail.
     std::map<PartId, std::vector<NodeId>> holders;
     Notifier changed;
   };

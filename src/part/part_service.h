@@ -26,7 +26,7 @@ class PartService {
   // Returns one part of a committed manifest, verified against its checksum. The sources are the
   // cache, this node's disk, the node that the manifest names, a node to which repair has relocated
   // the part, and the rest of its group. It does not wait long for a node that is down or paused.
-  // Fails with kExpired below the retention floor, and otherwise with kUnavailable.
+  // Fails with kExpired below the retention floor, and otherwise as PartFetcher::fetch_part.
   Task<Result<SharedBytes>> read_part(std::shared_ptr<const Manifest> manifest,
                                       std::uint32_t index);
 

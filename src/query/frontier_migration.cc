@@ -1,5 +1,11 @@
 #include "query/frontier_migration.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "query/frame_boundary.h"
+
 namespace trafmat {
 namespace {
 
@@ -31,6 +37,28 @@ Task<Result<UnixMicros>> read_min_frame_time(LogService& logs, FeedId feed,
   TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
                     co_await logs.read_by_sequence(feed, {0, 1}, 1));
   co_return std::min(records.front().metadata.time, addition_time);
+}
+
+// Returns a readable frontier before `lost_version` whose successor is lost, or that of version 0.
+Task<Result<FrontierPtr>> find_readable_frontier(PublisherLogReader& publisher_log,
+                                                 std::uint64_t lost_version) {
+  FrontierPtr readable = std::make_shared<const Frontier>();
+  std::uint64_t low_version = 0;  // Readable or expired.
+  // The distance doubles until a probe is not lost, and then the search bisects.
+  for (std::uint64_t distance = 1; lost_version - low_version > 1; distance *= 2) {
+    distance = std::min(distance, (lost_version - low_version) / 2);
+    const std::uint64_t version = lost_version - distance;
+    const Result<FrontierPtr> frontier = co_await publisher_log.read_frontier(version);
+    if (frontier || frontier.error().code == ErrorCode::kExpired) {
+      low_version = version;
+      readable = frontier ? *frontier : readable;
+    } else if (frontier.error().code == ErrorCode::kDataLoss) {
+      lost_version = version;
+    } else {
+      co_return frontier.error();
+    }
+  }
+  co_return readable;
 }
 
 }  // namespace
@@ -75,6 +103,38 @@ Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, Lo
       entry.retirement_time = retirement.to;
     }
   }
+  co_return std::make_shared<const Frontier>(std::move(frontier));
+}
+
+Task<Result<FrontierPtr>> rebuild_lost_frontier(PublisherLogReader& publisher_log, LogService& logs,
+                                                LogTail tail, std::vector<FeedInfo> feeds) {
+  TRAFMAT_CO_ASSIGN(const FrontierPtr readable,
+                    co_await find_readable_frontier(publisher_log, tail.sequence_end));
+  TRAFMAT_CO_ASSIGN(const FrontierPtr migrated,
+                    co_await migrate_frontier(publisher_log, logs, readable, true));
+  Frontier frontier = *migrated;
+  frontier.version = tail.sequence_end;
+  frontier.time = tail.time;
+  std::vector<LogId> feed_ids(feeds.size());
+  std::ranges::transform(feeds, feed_ids.begin(), &FeedInfo::id);
+  const auto feed_tails = co_await logs.get_tails(feed_ids, Consistency::kConfirmed);
+  for (std::size_t index = 0; index < feed_ids.size(); ++index) {
+    const FeedId feed = feed_ids[index];
+    auto entry = std::ranges::lower_bound(frontier.feeds, feed, {}, &FeedFrontier::feed);
+    if (entry == frontier.feeds.end() || entry->feed != feed) {
+      entry = frontier.feeds.insert(entry,
+                                    {.feed = feed,
+                                     .join_offset = readable->version == 0 ? 0 : kUndecidedOffset,
+                                     .first_version = readable->version + 1,
+                                     .addition_time = readable->time});
+    }
+    // The lost records may have published any prefix, and no answer may move backward.
+    TRAFMAT_CO_ASSIGN(const LogTail feed_tail, Result<LogTail>(feed_tails[index]));
+    entry->advance_sealed_end(feed_tail.valid_end);
+    entry->open = make_feed_prefix(feed_tail);
+  }
+  spdlog::warn("the publisher's records after version={} are lost; continuing without them",
+               readable->version);
   co_return std::make_shared<const Frontier>(std::move(frontier));
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <vector>
+
+#include "cluster/placement/placement.h"
 #include "query/publisher_log_reader.h"
 
 namespace trafmat {
@@ -10,5 +13,10 @@ namespace trafmat {
 // or unreadable likewise gets an estimate of that frame's time.
 Task<Result<FrontierPtr>> migrate_frontier(PublisherLogReader& publisher_log, LogService& logs,
                                            FrontierPtr last, bool accepts_lost_records);
+
+// Replaces the last frontier, of format version 1, if its record is lost. The result has the feeds
+// and indexes of the last readable record, and the present ends of `feeds`.
+Task<Result<FrontierPtr>> rebuild_lost_frontier(PublisherLogReader& publisher_log, LogService& logs,
+                                                LogTail tail, std::vector<FeedInfo> feeds);
 
 }  // namespace trafmat

@@ -18,6 +18,8 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kCommitWaitTimeout = std::chrono::seconds(1);
 // The publisher continues without an old record that has been unreadable for this long.
 constexpr Duration kLostRecordTimeout = std::chrono::seconds(30);
+// The same for its last record, from when every copy is known to be damaged. A read error can pass.
+constexpr Duration kDataLossTimeout = std::chrono::seconds(10);
 constexpr UnixMicros kUnindexedMicros = 60'000'000;
 
 // Archiving and peaks yield to rebuilds and to the next frontier, which queries are waiting for.
@@ -184,11 +186,18 @@ Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter>
   const LogTail tail = writer->get_tail();
   const bool is_migrated = tail.checkpoint.empty() && tail.sequence_end != 0;
   const TimePoint deadline = Clock::now() + kLostRecordTimeout;
+  TimePoint loss_deadline = TimePoint::max();
   for (int attempt = 0; !writer->get_loss().is_ready(); ++attempt) {
     Result<FrontierPtr> frontier = co_await publisher_log_.read_last_frontier(tail);
     if (frontier && is_migrated) {
       frontier =
           co_await migrate_frontier(publisher_log_, logs_, *frontier, Clock::now() >= deadline);
+    } else if (!frontier && frontier.error().code == ErrorCode::kDataLoss) {
+      loss_deadline = std::min(loss_deadline, Clock::now() + kDataLossTimeout);
+      if (Clock::now() >= loss_deadline) {
+        frontier = co_await rebuild_lost_frontier(publisher_log_, logs_, tail,
+                                                  cluster_.get_placement()->feeds);
+      }
     }
     if (frontier) {
       co_return std::make_shared<Session>(writer, config_, *frontier, is_migrated);
@@ -301,7 +310,8 @@ Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
   // The index starts anew once retention has deleted it.
   PublisherRecord last = stored ? std::move(*stored) : PublisherRecord();
   UnixMicros start_time = published->version == 0 ? get_unix_micros() : published->time;
-  if (!stored && is_retryable(stored.error().code)) {
+  if (!stored &&
+      (is_retryable(stored.error().code) || stored.error().code == ErrorCode::kDataLoss)) {
     spdlog::warn("cannot read the last peaks, continuing without them: {}", stored.error().message);
     start_time = std::min(start_time, get_unix_micros());
     last.peak_index = {make_index_link(published->peak_index_version, {0, start_time})};

@@ -30,6 +30,7 @@ PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr publis
       now_(now),
       published_(std::move(published)),
       needs_record_(is_migrated || published_->version == 0),
+      first_view_version_(needs_record_ ? published_->version + 1 : 0),
       first_view_time_(get_activation_time(published_->time, now)),
       announcement_version_(published_->version),
       demand_period_end_(now.monotonic + config.demand_timeout),
@@ -127,7 +128,7 @@ TimePoint PublisherState::get_wakeup_time() const {
 }
 
 std::optional<FrontierView> PublisherState::get_view() const {
-  if (published_->version == 0 || now_.monotonic < first_view_time_ ||
+  if (published_->version < first_view_version_ || now_.monotonic < first_view_time_ ||
       (pending_ && pending_->activation_time <= now_.monotonic)) {
     return std::nullopt;
   }

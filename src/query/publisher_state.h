@@ -103,8 +103,9 @@ class PublisherState {
   PublisherConfig config_;
   PublisherTime now_;  // Neither clock decreases.
   FrontierPtr published_;
-  bool needs_record_;          // Even if nothing has changed.
-  TimePoint first_view_time_;  // When the last record of the previous epoch takes effect.
+  bool needs_record_;                 // Even if nothing has changed.
+  std::uint64_t first_view_version_;  // A frontier that no record has is not served.
+  TimePoint first_view_time_;         // When the last record of the previous epoch takes effect.
   std::optional<PendingRecord> pending_;
   Duration commit_latency_{};  // A decaying maximum.
 

@@ -64,9 +64,10 @@ WorkContextPtr create_waiter_context(Requester requester) {
   return context;
 }
 
-// kExpired is final, so it is withheld while a stored summary may only be unreachable.
+// kExpired is final, so it is withheld while a stored summary may be unreachable or restorable.
 bool hides_expiry(const Error& read_error, const Error& evaluation_error) {
-  return is_retryable(read_error.code) && evaluation_error.code == ErrorCode::kExpired;
+  return (is_retryable(read_error.code) || read_error.code == ErrorCode::kDataLoss) &&
+         evaluation_error.code == ErrorCode::kExpired;
 }
 
 Task<> cancel_after_timeout(WorkContextPtr context, Duration timeout) {

@@ -76,7 +76,7 @@ struct Channel::IncomingEnvelope {
     }
     envelope.permit = std::move(admission->permit);
     if (header.error_code != 0) {
-      envelope.payload = Error{std::min(ErrorCode{header.error_code}, ErrorCode::kInternal),
+      envelope.payload = Error{parse_error_name(get_error_name(ErrorCode{header.error_code})),
                                std::string(as_string_view(parts[0].span()))};
       return envelope;
     }

@@ -38,6 +38,7 @@ LocalSegment::LocalSegment(StoreDirectory& directory, SegmentId id,
     : directory_(directory),
       id_(id),
       writer_(directory, id, file_bytes),
+      replacement_writer_(directory, id, 0, /*is_replacement=*/true),
       index_(std::move(index)) {}
 
 std::optional<SegmentInfo> LocalSegment::get_info() const {
@@ -169,6 +170,9 @@ Status LocalSegment::execute_operation(const SegmentOperation& operation) {
   if (operation.kind == Kind::kRemove) {
     return run_write([&] { return remove_file(); });
   }
+  if (operation.kind == Kind::kReplace) {
+    return write_replacement(operation);
+  }
   if (operation.kind == Kind::kReload) {
     return directory_.record_write_result(id_, reload_file());
   }
@@ -195,7 +199,56 @@ Status LocalSegment::close_file() {
   return {};
 }
 
+Status LocalSegment::write_replacement(const SegmentOperation& operation) {
+  const std::vector<LogRecord>& records = operation.records;
+  const bool is_first = records.front().metadata.sequences.begin == operation.sequences.begin;
+  if (!index_) {
+    return make_unknown_segment_error(id_);
+  }
+  if (is_first) {
+    discard_replacement();
+  } else if (!replacement_index_) {
+    return make_error(ErrorCode::kGap, "{} has no replacement", format_segment_name(id_));
+  }
+  Status status =
+      check_continuity(is_first ? nullptr : &replacement_index_->info.last_record, records);
+  const auto write_file = [&]() -> Status {
+    if (is_first) {
+      TRAFMAT_ASSIGN(replacement_index_,
+                     replacement_writer_.create_file(operation.header, 0, false));
+    }
+    TRAFMAT_ASSIGN(const std::vector<std::uint64_t> record_ends,
+                   replacement_writer_.append_records(*replacement_index_, records, false));
+    for (std::size_t index = 0; index < records.size(); ++index) {
+      replacement_index_->add_record(records[index].metadata, record_ends[index]);
+    }
+    if (replacement_index_->info.sequences.end != operation.sequences.end) {
+      return {};
+    }
+    TRAFMAT_TRY(replacement_writer_.close_file(*replacement_index_));
+    TRAFMAT_TRY(writer_.replace_file(replacement_writer_));
+    replacement_index_->info.is_closed = true;
+    {
+      const std::lock_guard lock(mutex_);
+      index_ = std::exchange(replacement_index_, std::nullopt);
+    }
+    return directory_.sync_names();
+  };
+  status = status ? run_write(write_file) : status;
+  if (!status) {
+    discard_replacement();
+  }
+  return status;
+}
+
+void LocalSegment::discard_replacement() {
+  if (std::exchange(replacement_index_, std::nullopt)) {
+    replacement_writer_.discard_file();
+  }
+}
+
 Status LocalSegment::remove_file() {
+  discard_replacement();
   if (!index_) {
     return {};
   }

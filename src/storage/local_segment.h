@@ -15,7 +15,7 @@
 namespace trafmat {
 
 struct SegmentOperation {
-  enum class Kind : std::uint8_t { kCreate, kAppend, kClose, kRemove, kReload };
+  enum class Kind : std::uint8_t { kCreate, kAppend, kClose, kRemove, kReload, kReplace };
 
   Kind kind = Kind::kAppend;
   std::string header;  // For kCreate, as are the next two.
@@ -23,6 +23,7 @@ struct SegmentOperation {
   bool writes_sync_markers = false;
   std::vector<LogRecord> records;  // For kAppend, as is use_reserve.
   bool use_reserve = false;
+  OffsetRange sequences;  // For kReplace, which also has `header` and `records`.
   std::function<void(Status)> callback;
 };
 
@@ -57,10 +58,14 @@ class LocalSegment : public std::enable_shared_from_this<LocalSegment> {
   Status close_file();
   Status remove_file();
   Status reload_file();
+  Status write_replacement(const SegmentOperation& operation);
+  void discard_replacement();
 
   StoreDirectory& directory_;
   const SegmentId id_;
-  SegmentFileWriter writer_;  // Used only by the thread that executes operations.
+  SegmentFileWriter writer_;              // Used only by the thread that executes operations.
+  SegmentFileWriter replacement_writer_;  // Likewise, as is its index.
+  std::optional<SegmentIndex> replacement_index_;
 
   mutable std::mutex mutex_;
   // Changed only by the thread that executes operations, which reads it without the mutex. That

@@ -24,8 +24,8 @@ constexpr std::uint64_t kMaxZeroBytes = 128 << 10;
 }  // namespace
 
 SegmentFileWriter::SegmentFileWriter(StoreDirectory& directory, SegmentId id,
-                                     std::uint64_t file_bytes)
-    : directory_(directory), id_(id) {
+                                     std::uint64_t file_bytes, bool is_replacement)
+    : directory_(directory), id_(id), is_replacement_(is_replacement) {
   set_file_size(file_bytes);
 }
 
@@ -33,7 +33,7 @@ Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_heade
                                                     std::uint64_t expected_bytes,
                                                     bool writes_sync_markers) {
   writes_sync_markers_ = writes_sync_markers;
-  const std::filesystem::path path = directory_.get_path(id_);
+  const std::filesystem::path path = get_path();
   const std::optional<SpareFile> spare = directory_.get_spare_files().take_file(expected_bytes);
   Result<FileDescriptor> file = spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
                                       : open_file(path, O_RDWR | O_DIRECT | O_CREAT | O_EXCL);
@@ -72,7 +72,7 @@ Result<SegmentIndex> SegmentFileWriter::initialize_file(const std::string& log_h
     directory_.record_read_failure(header.error());
     return header.error();
   }
-  if (spare && ::rename(spare->path.c_str(), directory_.get_path(id_).c_str()) != 0) {
+  if (spare && ::rename(spare->path.c_str(), get_path().c_str()) != 0) {
     return make_system_error(errno, "rename");
   }
   TRAFMAT_TRY(directory_.sync_names());
@@ -136,15 +136,35 @@ Status SegmentFileWriter::close_file(const SegmentIndex& index) {
 
 Status SegmentFileWriter::remove_file() {
   file_.reset();
-  return directory_.get_spare_files().release_file(directory_.get_path(id_),
-                                                   std::exchange(file_bytes_, 0));
+  return directory_.get_spare_files().release_file(get_path(), std::exchange(file_bytes_, 0));
+}
+
+Status SegmentFileWriter::replace_file(SegmentFileWriter& replacement) {
+  if (::rename(replacement.get_path().c_str(), get_path().c_str()) != 0) {
+    return make_system_error(errno, "rename");
+  }
+  file_.reset();
+  set_file_size(0);
+  file_bytes_ = std::exchange(replacement.file_bytes_, 0);
+  return {};
+}
+
+void SegmentFileWriter::discard_file() {
+  file_.reset();
+  ::unlink(get_path().c_str());
+  set_file_size(0);
+}
+
+std::filesystem::path SegmentFileWriter::get_path() const {
+  std::filesystem::path path = directory_.get_path(id_);
+  return is_replacement_ ? path.replace_extension(kReplacementExtension) : path;
 }
 
 Status SegmentFileWriter::open_at(std::uint64_t records_end) {
   if (file_) {
     return {};
   }
-  TRAFMAT_ASSIGN(FileDescriptor file, open_file(directory_.get_path(id_), O_RDWR | O_DIRECT));
+  TRAFMAT_ASSIGN(FileDescriptor file, open_file(get_path(), O_RDWR | O_DIRECT));
   const std::size_t length = records_end % kPageSize;
   TRAFMAT_ASSIGN(partial_page_,
                  DirectReader(file.get(), records_end, 0).read_range(records_end - length, length));

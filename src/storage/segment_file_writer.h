@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/file.h"
@@ -13,11 +14,15 @@
 
 namespace trafmat {
 
+// Of a file that is to replace the segment file of the same stem.
+inline constexpr std::string_view kReplacementExtension = ".replacement";
+
 // Blocking, durable writes to one segment file. Not thread-safe.
 class SegmentFileWriter {
  public:
   // `file_bytes` is the size of the existing file, or 0.
-  SegmentFileWriter(StoreDirectory& directory, SegmentId id, std::uint64_t file_bytes);
+  SegmentFileWriter(StoreDirectory& directory, SegmentId id, std::uint64_t file_bytes,
+                    bool is_replacement = false);
 
   // Returns the index of the empty segment. Leaves no file on error.
   Result<SegmentIndex> create_file(const std::string& log_header, std::uint64_t expected_bytes,
@@ -31,9 +36,14 @@ class SegmentFileWriter {
   Status close_file(const SegmentIndex& index);
   Status remove_file();
 
+  // These two do not sync the directory. The file of `replacement` must be closed.
+  Status replace_file(SegmentFileWriter& replacement);
+  void discard_file();
+
   void set_file_size(std::uint64_t file_bytes);
 
  private:
+  [[nodiscard]] std::filesystem::path get_path() const;
   Status open_at(std::uint64_t records_end);
   Result<SegmentIndex> initialize_file(const std::string& log_header,
                                        const std::optional<SpareFile>& spare);
@@ -42,6 +52,7 @@ class SegmentFileWriter {
 
   StoreDirectory& directory_;
   SegmentId id_;
+  bool is_replacement_;
   std::uint64_t file_bytes_ = 0;
   std::uint64_t initialized_end_ = 0;  // The blocks below this offset have been written.
   bool writes_sync_markers_ = false;

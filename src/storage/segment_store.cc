@@ -39,6 +39,7 @@ Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
   return descriptor;
 }
 
+// Also deletes the files of unfinished replacements.
 Result<std::vector<SegmentId>> list_segment_files(const std::filesystem::path& directory) {
   std::vector<SegmentId> ids;
   std::error_code error;
@@ -46,6 +47,8 @@ Result<std::vector<SegmentId>> list_segment_files(const std::filesystem::path& d
        entry.increment(error)) {
     if (const auto id = parse_segment_name(entry->path().filename().string())) {
       ids.push_back(*id);
+    } else if (entry->path().extension() == kReplacementExtension) {
+      ::unlink(entry->path().c_str());
     }
   }
   if (error) {
@@ -219,6 +222,21 @@ void SegmentStore::append_records(SegmentId id, std::vector<LogRecord> records, 
 Future<Status> SegmentStore::close_segment(SegmentId id) {
   if (const auto segment = state_->find_segment(id)) {
     return state_->submit_operation(id, *segment, {.kind = Kind::kClose});
+  }
+  Future<Status> result;
+  result.set_value(make_unknown_segment_error(id));
+  return result;
+}
+
+Future<Status> SegmentStore::replace_segment(SegmentId id, std::string header,
+                                             OffsetRange sequences,
+                                             std::vector<LogRecord> records) {
+  if (const auto segment = state_->find_segment(id)) {
+    return state_->submit_operation(id, *segment,
+                                    {.kind = Kind::kReplace,
+                                     .header = std::move(header),
+                                     .records = std::move(records),
+                                     .sequences = sequences});
   }
   Future<Status> result;
   result.set_value(make_unknown_segment_error(id));

@@ -49,7 +49,7 @@ struct SegmentStoreStatus {
 // One node's segment files (docs/segment-format.md). Thread-safe; only open(), stop() and the
 // destructor block.
 //
-// The four write operations are queued when called and run in call order per segment, so an append
+// The five write operations are queued when called and run in call order per segment, so an append
 // need not wait for create_segment or an earlier append. The caller bounds the queued bytes. Each
 // succeeds only once its effect is durable. kDiskFull, kOverloaded (no descriptor or memory) and
 // kCorrupt (a failed read) leave the segment as it was. After any other write or sync error, all
@@ -85,6 +85,12 @@ class SegmentStore {
 
   // Writes the index footer and frees preallocated space. Idempotent. May use the disk reserve.
   Future<Status> close_segment(SegmentId id);
+
+  // Adds `records`, which are not empty, to a temporary file. It starts anew at `sequences.begin`,
+  // and at `sequences.end` it is closed and atomically replaces the segment, even a damaged one. An
+  // error discards it. Fails with kGap unless `records` continue it.
+  Future<Status> replace_segment(SegmentId id, std::string header, OffsetRange sequences,
+                                 std::vector<LogRecord> records);
 
   // Succeeds if `id` does not exist.
   Future<Status> remove_segment(SegmentId id);

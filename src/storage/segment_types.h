@@ -42,7 +42,7 @@ struct SegmentInfo {
   bool is_closed = false;
   // Loading found a corrupt file header or a corrupt record that was once durable. The records
   // before it are readable, and in a part file also the intact ones after it. Of the write
-  // operations, only remove_segment succeeds.
+  // operations, only remove_segment and replace_segment succeed.
   bool is_damaged = false;
 
   bool operator==(const SegmentInfo&) const = default;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <atomic>
 #include <cerrno>
 #include <fstream>
@@ -89,7 +87,6 @@ TEST_F(DiskDamageTest, OnlyCopiesThatWereUnreadableAtTheStartCountAgain) {
   expect_records(0, 0, 42);
 }
 
-// Expected to fail: repair deletes a copy only once the other copies have every record intact.
 TEST_F(DiskDamageTest, TwoCopiesThatAreCorruptInDifferentRecordsAreRepaired) {
   options_.log.scrub_interval = 100ms;
   start_cluster(2);
@@ -101,9 +98,13 @@ TEST_F(DiskDamageTest, TwoCopiesThatAreCorruptInDifferentRecordsAreRepaired) {
   cluster_->start_node(1);
 
   expect_records(0, 0, 40);
-  const bool is_repaired =
-      wait_until([&] { return stores_all_records(0, 40) && stores_all_records(1, 40); }, 6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
+  EXPECT_TRUE(wait_until([&] { return stores_all_records(0, 40) && stores_all_records(1, 40); }));
+  EXPECT_TRUE(wait_until_repaired());
+  for (const NodeId node : {0, 1}) {
+    cluster_->stop_node(node);
+    cluster_->start_node(node);
+    EXPECT_TRUE(stores_all_records(node, 40));
+  }
 }
 
 TEST_F(DiskDamageTest, TailIsConfirmedAlthoughAFailedSyncLeavesNoWriteQuorum) {

@@ -26,6 +26,9 @@ class ManualDisk : public ReplicaDisk {
     append_sizes.push_back(records.size());
     pending.push_back(done);
   }
+  void replace_segment(SegmentId, OffsetRange, std::vector<LogRecord>, Callback done) override {
+    pending.push_back(done);
+  }
   void close_segment(SegmentId, Callback done) override { pending.push_back(done); }
   void remove_segment(SegmentId, Callback done) override { pending.push_back(done); }
   void read_records(SegmentId, SegmentReadRequest, ReadCallback done) override {

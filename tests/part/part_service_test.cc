@@ -142,6 +142,31 @@ TEST_F(PartServiceTest, PartsOfTwoStoppedNodesAreComputedAndThoseOfThreeAreUnava
   EXPECT_EQ(read_part(4, frames_[0], 0).error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(PartServiceTest, GroupIsLostOnceEveryNodeHasAnsweredWithoutEnoughParts) {
+  options_.log.repair_delay = 1h;
+  start_cluster();
+  commit_frames(1);
+  for (const NodeId node : {0, 1, 3}) {
+    for (const SegmentInfo& file : cluster_->get_log_node(node).store->list_part_files()) {
+      std::filesystem::remove(cluster_->get_node(node).data_directory / "segments" /
+                              format_segment_name(file.id));
+    }
+  }
+  // A restart empties the cache.
+  for (const NodeId node : {0, 1, 3}) {
+    stop_node(node);
+  }
+  for (const NodeId node : {0, 1, 3}) {
+    cluster_->start_node(node);
+  }
+  EXPECT_TRUE(
+      wait_until([&] { return read_part(4, frames_[0], 0).error().code == ErrorCode::kDataLoss; }));
+
+  // Repair may have moved a part to it.
+  stop_node(5);
+  EXPECT_EQ(read_part(4, frames_[0], 0).error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(PartServiceTest, GroupsSurviveTheLossOfNodesInTurnAndShrinkWhenTheyReturn) {
   start_cluster();
   commit_frames(5);

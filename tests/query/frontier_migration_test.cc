@@ -34,5 +34,28 @@ TEST(FrontierMigrationTest, AddedFeedBeginsAtItsAdditionOrItsEarlierFirstFrame) 
   EXPECT_EQ(migrated->find_feed(3)->min_frame_time, early_time);
 }
 
+TEST(FrontierMigrationTest, RebuiltFrontierKeepsTheFeedsOfItsPredecessorAndHasTheirTails) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.add_feed(1);
+  cluster.append_packets(1, get_window_size(kMinLevel) + 5);
+  TestNode& node = cluster.nodes.get_node(0);
+  LogService& logs = cluster.get_logs(0);
+  PublisherLogReader reader(logs, node.context.memory, 0);
+  LogTail tail = cluster.wait_for_writer(kPublisherLog)->get_tail();
+  const FrontierPtr readable = node.run_blocking(reader.read_last_frontier(tail)).value();
+  ++tail.sequence_end;
+
+  const FrontierPtr rebuilt =
+      node.run_blocking(rebuild_lost_frontier(reader, logs, tail, node.view.get_placement()->feeds))
+          .value();
+
+  EXPECT_EQ(rebuilt->version, tail.sequence_end);
+  const FeedFrontier& entry = *rebuilt->find_feed(1);
+  EXPECT_EQ(entry.first_version, readable->find_feed(1)->first_version);
+  EXPECT_EQ(entry.join_offset, readable->find_feed(1)->join_offset);
+  EXPECT_EQ(entry.sealed_end, get_window_size(kMinLevel));
+  EXPECT_EQ(entry.open.valid_end, get_window_size(kMinLevel) + 5);
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -97,6 +97,29 @@ void SimulatedDisk::append_records(SegmentId id, std::vector<LogRecord> records,
   });
 }
 
+void SimulatedDisk::replace_segment(SegmentId id, OffsetRange sequences,
+                                    std::vector<LogRecord> records, Callback done) {
+  std::vector<LogRecord>& written = replacements_[id];
+  if (records.front().metadata.sequences.begin == sequences.begin) {
+    written.clear();
+  }
+  for (LogRecord& record : records) {
+    const std::uint64_t end =
+        written.empty() ? sequences.begin : written.back().metadata.sequences.end;
+    simulator_.check_condition(record.metadata.sequences.begin == end,
+                               "sequence={} does not continue its replacement file",
+                               record.metadata.sequences.begin);
+    written.push_back(std::move(record));
+  }
+  const auto rename_file = [this, id, sequences, records = written] {
+    if (records.back().metadata.sequences.end == sequences.end && files_.contains(id)) {
+      simulator_.count_situation("copy replaced in place");
+      files_[id] = {.records = records, .synced_count = records.size(), .is_closed = true};
+    }
+  };
+  change_atomically(rename_file, std::move(done));
+}
+
 void SimulatedDisk::close_segment(SegmentId id, Callback done) {
   change_atomically([this, id] { files_.at(id).is_closed = true; }, std::move(done));
 }

@@ -39,6 +39,8 @@ class SimulatedDisk final : public ReplicaDisk {
   void create_segment(SegmentId id, SegmentHeader header, Callback done) override;
   void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                       Callback done) override;
+  void replace_segment(SegmentId id, OffsetRange sequences, std::vector<LogRecord> records,
+                       Callback done) override;
   void close_segment(SegmentId id, Callback done) override;
   void remove_segment(SegmentId id, Callback done) override;
   void read_records(SegmentId id, SegmentReadRequest query, ReadCallback done) override;
@@ -68,6 +70,7 @@ class SimulatedDisk final : public ReplicaDisk {
   const Scenario& scenario_;
   std::function<void(std::function<void()>)> deliver_;
   SimulatedFiles files_;
+  std::map<SegmentId, std::vector<LogRecord>> replacements_;
   std::map<std::uint64_t, std::function<void()>> unsynced_changes_;
   std::uint64_t change_count_ = 0;
   std::uint64_t crash_count_ = 0;

@@ -29,6 +29,7 @@ struct CopyReader::Read {
   std::vector<NodeId> pending_nodes;  // In the order of their requests.
   std::optional<std::vector<LogRecord>> records;
   std::string failures;
+  std::size_t damaged_count = 0;  // Of the nodes that have the record corrupt, or lack it.
   Notifier changed;
 };
 
@@ -63,8 +64,10 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
   if (read->records) {
     co_return std::move(*read->records);
   }
-  co_return make_error(ErrorCode::kUnavailable, "no copy of segment {} is readable{}",
-                       format_segment_id(segment.id), read->failures);
+  const bool is_lost = !segment.nodes.empty() && read->damaged_count == segment.nodes.size();
+  co_return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
+                       "no copy of segment {} is readable{}", format_segment_id(segment.id),
+                       read->failures);
 }
 
 void CopyReader::sort_copies(std::vector<NodeId>& nodes) {
@@ -87,6 +90,8 @@ Task<> CopyReader::read_copy(std::shared_ptr<Read> read, NodeId node) {
   const auto position = std::ranges::find(read->pending_nodes, node);
   if (!response.ok()) {
     read->failures += fmt::format("; node {}: {}", node, response.error().message);
+    const ErrorCode code = response.error().code;
+    read->damaged_count += code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound ? 1 : 0;
   } else if (!read->records) {
     read->records = std::move(response->records);
     for (const NodeId overtaken : std::span(read->pending_nodes.begin(), position)) {

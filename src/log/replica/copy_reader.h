@@ -18,7 +18,8 @@ class CopyReader {
  public:
   explicit CopyReader(ClusterView& cluster) : cluster_(cluster) {}
 
-  // Ignores query.sequence_limit. Returns kUnavailable if every copy fails.
+  // Ignores query.sequence_limit. Returns kDataLoss if every node answers that its copy is corrupt
+  // or lacks the first record, and kUnavailable if they fail otherwise.
   Task<Result<std::vector<LogRecord>>> read_records(StoredSegment segment,
                                                     SegmentReadRequest query);
 

@@ -179,7 +179,8 @@ void Replica::mark_corrupt_after_disk_failure(std::vector<CopyState>& copies) co
 }
 
 Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
-  if (is_append_request(request) && request.records.empty()) {
+  const bool is_replacement = request.operation == ReplicaOperation::kReplace;
+  if ((is_append_request(request) || is_replacement) && request.records.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "an append must have records");
   }
   if (request.operation == ReplicaOperation::kAppend) {
@@ -189,7 +190,7 @@ Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
     return *failure_;
   }
   const bool adds_copy = request.operation == ReplicaOperation::kCreate ||
-                         request.operation == ReplicaOperation::kRestore;
+                         request.operation == ReplicaOperation::kRestore || is_replacement;
   if (adds_copy && !may_use_reserve(request) && disk_.is_full()) {
     return Error{ErrorCode::kDiskFull, "the disk is full"};
   }
@@ -294,6 +295,8 @@ void Replica::start_writes(Copy& copy) {
           begin_disk_write(copy, [&copy](const Status& status) { copy.has_file = status.ok(); }));
     } else if (is_append_request(request)) {
       start_append(copy);
+    } else if (request.operation == ReplicaOperation::kReplace) {
+      start_replacement(copy);
     } else if (request.operation == ReplicaOperation::kClose) {
       start_close(copy);
     } else if (request.operation == ReplicaOperation::kRemove) {
@@ -356,6 +359,36 @@ void Replica::finish_append(Copy& copy, std::size_t write_count, const Status& s
     }
     complete_first_write(copy, result);
   }
+}
+
+void Replica::start_replacement(Copy& copy) {
+  const ReplicaRequest& request = copy.queue.front().request;
+  copy.is_fenced = true;
+  copy.stamp = std::max(copy.stamp, request.stamp);
+  const std::uint64_t begin = request.records.front().metadata.sequences.begin;
+  SegmentExtent extent =
+      begin == request.sequences.begin ? SegmentExtent{} : copy.replacement_extent;
+  if (begin != (extent.empty() ? request.sequences.begin : extent.sequences.end)) {
+    return complete_first_write(
+        copy,
+        make_error(ErrorCode::kGap, "sequence {} does not continue the new copy of segment {}",
+                   begin, format_segment_id(copy.state.id)));
+  }
+  for (const LogRecord& record : request.records) {
+    extent.add_record(record);
+  }
+  const bool is_last = extent.sequences.end == request.sequences.end;
+  const auto finish_write = [this, &copy, extent, is_last](const Status& status) {
+    copy.replacement_extent = status.ok() && !is_last ? extent : SegmentExtent{};
+    if (status.ok() && is_last) {
+      copy.state = {.id = copy.state.id, .extent = extent, .is_closed = true};
+      copy.number = ++last_copy_number_;
+      corrupt_copies_.erase(copy.state.id);
+    }
+    complete_first_write(copy, status);
+  };
+  disk_.replace_segment(copy.state.id, request.sequences, request.records,
+                        begin_disk_write(copy, finish_write));
 }
 
 void Replica::start_close(Copy& copy) {

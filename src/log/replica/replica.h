@@ -29,6 +29,9 @@ class ReplicaDisk {
   virtual void create_segment(SegmentId id, SegmentHeader header, Callback done) = 0;
   virtual void append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                               Callback done) = 0;
+  // See SegmentStore::replace_segment. The new file has a default header.
+  virtual void replace_segment(SegmentId id, OffsetRange sequences, std::vector<LogRecord> records,
+                               Callback done) = 0;
   virtual void close_segment(SegmentId id, Callback done) = 0;
   virtual void remove_segment(SegmentId id, Callback done) = 0;
   // Returns durable records only, kNotFound, kCorrupt or kOverloaded.
@@ -72,7 +75,8 @@ class Replica {
     bool is_fenced = true;
     bool is_writing = false;
     std::vector<QueuedWrite> queue;
-    std::uint64_t number = 0;  // Differs from that of any earlier copy of the segment.
+    SegmentExtent replacement_extent;  // Of the records that kReplace has written.
+    std::uint64_t number = 0;          // Differs from that of any earlier copy of the segment.
 
     [[nodiscard]] bool is_being_removed() const {
       return is_writing && queue.front().request.operation == ReplicaOperation::kRemove;
@@ -93,6 +97,7 @@ class Replica {
 
   void start_writes(Copy& copy);
   void start_append(Copy& copy);
+  void start_replacement(Copy& copy);
   void start_close(Copy& copy);
   void start_removal(Copy& copy);
   void finish_append(Copy& copy, std::size_t write_count, const Status& status);

@@ -39,6 +39,9 @@ enum class ReplicaOperation : std::uint8_t {
   kRead = 10,
   // Makes the floor marker `segment` durable, and then removes the log's older markers.
   kMarkFloor = 11,
+  // Adds `records` to a second file for a closed segment. That file atomically replaces the copy
+  // once it has all of `sequences`, and starts anew with their first record.
+  kReplace = 12,
 };
 
 // Orders the maintenance requests of successive leaders, so that a delayed kRemove cannot delete
@@ -82,8 +85,8 @@ struct ReplicaRequest {
   Incarnation incarnation = 0;     // kAppend, kProbe, kRemove: the process that must execute it.
   SegmentId newest_segment;        // kCreate, kFenceOpen: LogHead::newest_segment.
   OffsetRange sequences;           // Of the segment. kAppend, kRestore: begin; kClose: end.
-  RequestStamp stamp;              // kFence, kFenceOpen, kRestore, kRemove.
-  std::vector<LogRecord> records;  // kAppend, kRestore: consecutive.
+  RequestStamp stamp;              // kFence, kFenceOpen, kRestore, kReplace, kRemove.
+  std::vector<LogRecord> records;  // kAppend, kRestore, kReplace: consecutive.
   // kCreate, kRead, kRestore: neither bulk traffic nor a full disk may block the request.
   bool is_urgent = false;
   SegmentReadRequest query;    // kRead.

@@ -23,6 +23,7 @@ const ReplicaMethod& select_method(const ReplicaRequest& request) {
       return kReplicationMethod;
     case ReplicaOperation::kRead:
     case ReplicaOperation::kRestore:
+    case ReplicaOperation::kReplace:
     case ReplicaOperation::kList:
       return request.is_urgent ? kReplicationMethod : kBulkMethod;
     default:
@@ -127,6 +128,15 @@ void ReplicaService::append_records(SegmentId id, std::vector<LogRecord> records
                         [executor = executor_, done = std::move(done)](const Status& status) {
                           asio::post(executor, [done, status] { done(status); });
                         });
+}
+
+void ReplicaService::replace_segment(SegmentId id, OffsetRange sequences,
+                                     std::vector<LogRecord> records, Callback done) {
+  std::string header = to_wire(SegmentHeader{}).SerializeAsString();
+  spawn_with_callback(
+      executor_,
+      store_.replace_segment(id, std::move(header), sequences, std::move(records)).wait(),
+      std::move(done));
 }
 
 void ReplicaService::close_segment(SegmentId id, Callback done) {

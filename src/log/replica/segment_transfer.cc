@@ -28,7 +28,10 @@ SegmentTransfer::SegmentTransfer(LeaderContext& context, StoredSegment segment, 
       target_{.node = target},
       urgency_(urgency),
       done_(std::move(done)),
-      next_sequence_(segment_.extent.sequences.begin) {
+      next_sequence_(segment_.extent.sequences.begin),
+      // Only the end of a closed segment is final.
+      may_read_target_(urgency == TransferUrgency::kBackground &&
+                       contains_node(segment_.nodes, target)) {
   std::erase(segment_.nodes, target);
   sort_by_proximity(segment_.nodes, context.self.node, context.get_placement());
   call_target({.operation = ReplicaOperation::kFence},
@@ -57,6 +60,9 @@ void SegmentTransfer::continue_transfer() {
   }
   is_verifying_sources_ = false;
   next_sequence_ = segment_.extent.sequences.begin;
+  if (is_replacing_) {
+    return read_records(0);
+  }
   call_target({.operation = ReplicaOperation::kRemove},
               [this](const ReplicaResponse&) { continue_transfer(); });
 }
@@ -69,6 +75,11 @@ void SegmentTransfer::read_records(std::size_t attempt_count, bool has_timeout) 
     if (has_timeout && max_byte_count >= kMinSlowReadBytes &&
         timeout_round_count_ < kMaxTimeoutRoundCount) {
       ++timeout_round_count_;
+      return read_records(0);
+    }
+    if (is_verifying_sources_ && std::exchange(may_read_target_, false)) {
+      segment_.nodes.insert(segment_.nodes.begin(), target_.node);
+      is_replacing_ = true;
       return read_records(0);
     }
     return finish_transfer(make_error(ErrorCode::kCorrupt,
@@ -112,7 +123,7 @@ void SegmentTransfer::write_records(std::vector<LogRecord> records) {
     return pace_transfer({});
   }
   transferred_bytes_ += extent.byte_count;
-  call_target({.operation = ReplicaOperation::kRestore,
+  call_target({.operation = is_replacing_ ? ReplicaOperation::kReplace : ReplicaOperation::kRestore,
                .records = std::move(records),
                .is_urgent = urgency_ == TransferUrgency::kTakeover},
               pace_transfer);

@@ -15,7 +15,7 @@ enum class TransferUrgency : std::uint8_t {
 
 // Makes one node's copy of a segment complete and durable, reading the missing records from the
 // other nodes of `segment`. A corrupt copy is deleted only after every record has been read intact
-// from other copies.
+// from other copies. If only it has some record, a background transfer replaces it atomically.
 class SegmentTransfer {
  public:
   // `done` gets kCorrupt if some record is readable on no source. It may destroy this object.
@@ -44,6 +44,8 @@ class SegmentTransfer {
   std::uint64_t transferred_bytes_ = 0;
   int timeout_round_count_ = 0;  // Rounds of reads in which no source answered in time.
   bool is_verifying_sources_ = false;
+  bool may_read_target_;
+  bool is_replacing_ = false;  // The target is also a source.
 };
 
 }  // namespace trafmat

@@ -1,0 +1,92 @@
+"""Data without an intact copy gets a final response, until a file is restored."""
+
+import datetime
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from compatibility.test_releases import extract_fixture
+from harness.api import Api
+from harness.processes import run_trafmat, wait_until
+from harness.reference import make_headers
+from harness.segment_files import FEED_LOG, PUBLISHER_LOG, invert_byte, list_segments
+
+HEADERS = make_headers(0, 2**18, invalid_share=0)
+FIRST_COUNT = 2**17
+PAGE_SIZE = 4096
+FIRST_WINDOW = "/v1/query?level=17&index=0"
+
+
+def restart_cluster(cluster):
+    cluster.stop()
+    cluster.start()
+
+
+def check_data_loss(api, target, cause):
+    def get_final_response():
+        response = api.request_once("GET", target)
+        return response if response.status not in (429, 503) else None
+
+    response = wait_until(get_final_response)
+    assert response.status == 500, response.body
+    assert json.loads(response.body)["error"] == "data_loss" and cause in response.body
+
+
+def test_record_that_is_corrupt_on_all_copies_gets_a_final_response(start_cluster):
+    cluster = start_cluster()
+    cluster.api.send_headers(0, HEADERS)
+    expected = cluster.api.query(level=17, index=0)
+    restart_cluster(cluster)  # Closes the segment.
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    paths = [path for node in cluster.nodes for path in list_segments(node, FEED_LOG)
+             if path.stat().st_size > 16 * PAGE_SIZE]  # They have a record.
+    for path in paths:
+        invert_byte(path, 3 * PAGE_SIZE)
+    cluster.start()
+
+    check_data_loss(cluster.api, FIRST_WINDOW, b"checksum")
+    cluster.kill_node(2)  # Its copy may have been restored.
+    assert Api(cluster.api.addresses[:2]).request_once("GET", FIRST_WINDOW).status == 503
+    invert_byte(paths[-1], 3 * PAGE_SIZE)
+    cluster.restart_node(2)
+    assert cluster.api.query(level=17, index=0) == expected
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+
+def test_past_time_of_lost_publisher_records_gets_a_final_response(start_cluster):
+    cluster = start_cluster(node_count=1)
+    cluster.api.send_headers(0, HEADERS, end=FIRST_COUNT)
+    wait_until(lambda: cluster.api.request("GET", "/v1/query?level=17").status == 200)
+    past_time = datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    cluster.api.query(level=17, at=past_time)
+    cluster.api.send_headers(0, HEADERS, begin=FIRST_COUNT)
+    wait_until(lambda: cluster.api.query(level=17)["windows"][0]["index"] == 1)
+    lost_paths = list_segments(cluster.nodes[0], PUBLISHER_LOG)
+    restart_cluster(cluster)  # Closes the segment.
+    cluster.api.query(level=17)
+    cluster.stop()
+    for path in lost_paths:
+        path.unlink()
+    cluster.start()
+    cluster.api.query(level=17)
+
+    check_data_loss(cluster.api, f"/v1/query?level=17&at={past_time}", b"no copy")
+
+
+def test_publisher_starts_without_its_last_record_of_release_0_2_0(start_cluster, tmp_path):
+    extract_fixture("0.2.0", tmp_path)
+    for path in tmp_path.glob(f"cluster/node-*/segments/{PUBLISHER_LOG}-*.segment"):
+        path.unlink()
+    log_directory = tmp_path / "cluster" / "logs"
+    with ThreadPoolExecutor() as executor:
+        startup = executor.submit(start_cluster, node_count=5, feed_count=2)
+        wait_until(lambda: any("--force-takeover publisher" in path.read_text()
+                               for path in log_directory.glob("node-*.log")))
+        run_trafmat("recover", "--config", tmp_path / "cluster" / "config" / "node-0.toml",
+                    "--force-takeover", "publisher", "--accept-data-loss")
+        api = startup.result().api
+
+    windows = api.query(level=17)["windows"]
+    assert {window["feed"]: window["index"] + 1 for window in windows} == {
+        feed["feed"]: feed["valid_packets"] >> 17 for feed in api.get_status()["feeds"]
+        if not feed["retired"]}
