@@ -50,19 +50,4 @@ The first pair of runs was the slowest for both commits.
 
 A refusal counts as infinite latency. The median CPU time per packet rose by 67%.
 
-## The invalid runs are an open bug
-
-- **Symptom:** the first refusal came after 35 to 46 s: `index=open` at level 26 or 27 got 503, "newer windows were published during an
-  evaluation of 5.0 s". Of the 116 refusals, 113 were `open_merged`. The other classes were slow too. Ingest kept its rate.
-- **Likely cause**, from the figures and the code; no run isolated it: the [fix of the open prefix](bug-open-prefix-behind-earlier-answer.md).
-  `SelectorResolver::resolve_open` raises the cut to the last tails that any answer disclosed. Time ranges, window lists and explicit indexes
-  beyond the frontier disclose tails. `check_sealed` does so even when it answers `not_sealed`, as it does to the polling seal probes.
-  So open queries rarely share a cut, and the frontier's pacing no longer bounds their cost. A query that is still
-  waiting also starts another evaluation when its cut changes (`follow_frontier`), which adds load when evaluations are slow. This fits the
-  doubled `nodes.query` time, and the largest staleness of `index=open`, which fell from 7.1 s to 1.7 s.
-  The refusals at 5 s are those of unshared cuts; the publisher's cuts have 8 s.
-- **Other suspects:** the queries' higher worker weight may contribute to the late seals. `nodes.ingest` time did not change (3.9 and 4.0 ns),
-  so nothing points to the ingest requests' memory limit.
-- **No fix was tried.** Candidates that would keep the promise: disclose nothing for a `not_sealed` answer, and only the window's end
-  for a sealed one; let the open queries that wait at one level share the next evaluation; start no second evaluation of an open cut while
-  the first runs.
+The invalid runs were [a bug](bug-open-cuts-overload-scanner.md), which is fixed.
