@@ -70,7 +70,7 @@ struct InitCommand {
     }
     fmt::print(
         "Wrote {}:\n"
-        "  etcd-N/     copy to etcd member N and run there: set -a; . ./etcd.env; etcd\n"
+        "  etcd-N/     copy to etcd member N and run there: set -a; . ./etcd.env; trafmat etcd\n"
         "  node-N/     copy to node N and run there: trafmat node --config node.toml\n"
         "  collector/  copy to each collector, with its file from tokens/\n"
         "  client/     give to each analyst, with their file from tokens/\n"

@@ -1,7 +1,6 @@
-"""Damage that exceeds the redundancy of a log or of etcd."""
+"""Damage that exceeds the redundancy of a log."""
 
 import pytest
-from harness.processes import wait_until
 from harness.reference import make_headers
 from harness.segment_files import crash_nodes, read_feed_segments, restart_until_settled
 from known_issues.expected_failures import check_promise, expect_failure
@@ -23,21 +22,3 @@ def test_snapshots_from_just_before_a_crash_are_detected(start_cluster, node_cou
 
     status = restart_until_settled(cluster)
     check_promise(status.get("next_sequence", len(HEADERS)) == len(HEADERS), status)
-
-
-@expect_failure("etcd bootstraps an empty member whenever no peer answers", strict=False)
-def test_emptied_etcd_member_does_not_vote(site):
-    site.create_cluster(etcd_count=3)
-    site.stop_processes("etcd-1")
-    site.run_as("operator", "admin", "retire-feed", 1)
-    site.stop_processes("etcd-0", "etcd-2")
-    site.erase_data("etcd-0")
-    site.start_processes("etcd-0")
-    member = site.running["etcd-0"]
-    wait_until(lambda: (site.data / "etcd-0/member/wal").exists() or member.poll() is not None)
-
-    site.start_processes("etcd-1")
-
-    exited = wait_until(
-        lambda: [name for name, process in site.running.items() if process.poll() is not None])
-    check_promise(exited == ["etcd-0"], f"{exited} exited instead of the emptied member")

@@ -240,6 +240,7 @@ def test_node_that_was_added_after_a_backup_is_refused_after_the_restore(site, t
 
 
 def test_etcd_member_that_missed_a_recovery_cannot_return_with_its_data(site):
+    site.etcd_command = ["etcd"]  # `trafmat etcd` would require a new cluster token.
     site.create_cluster(etcd_count=3)
     site.stop_processes()
     site.erase_data("etcd-0", "etcd-1")
@@ -263,6 +264,7 @@ def test_etcd_member_that_missed_a_recovery_cannot_return_with_its_data(site):
 
 
 def test_quorum_of_an_emptied_and_a_lagging_etcd_member_is_not_believed(site):
+    site.etcd_command = ["etcd"]  # `trafmat etcd` would refuse the emptied member.
     site.create_cluster(etcd_count=3)
     site.stop_processes("etcd-1")
     site.run_as("operator", "admin", "retire-feed", 1)

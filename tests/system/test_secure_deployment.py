@@ -23,6 +23,7 @@ class Deployment:
         self.directory = directory
         self.site = directory / "site"
         self.processes = []
+        self.etcd_command = [BINARY, "etcd"]
 
     def write_files(self, node_count, *options):
         run_trafmat(
@@ -33,7 +34,7 @@ class Deployment:
     def start_etcd(self, index):
         with open(self.directory / f"etcd-{index}.log", "ab") as log:
             self.processes.append(subprocess.Popen(
-                ["sh", "-c", "set -a; . ./etcd.env; exec etcd"],
+                ["sh", "-c", 'set -a; . ./etcd.env; exec "$@"', "sh", *self.etcd_command],
                 cwd=self.site / f"etcd-{index}", stderr=log))
 
     def start_node(self, node_id):
