@@ -57,6 +57,8 @@ def parse_arguments():
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                      type=lambda text: text.split("=", 1), help="a setting for every node")
     run.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
+    run.add_argument("--extended-faults", action="store_true",
+                     help="let --random-faults also draw the extended faults")
     faults = run.add_mutually_exclusive_group()
     faults.add_argument("--random-faults", type=int, metavar="COUNT")
     faults.add_argument("--rounds", nargs="+", type=parse_round, metavar="FAULT[+FAULT]",
@@ -105,7 +107,7 @@ def record_local_cluster(arguments):
     tempfile.tempdir = str(RUNTIME_DIRECTORY)
     rounds = arguments.rounds
     if arguments.random_faults is not None:
-        rounds = draw_rounds(arguments.seed, arguments.random_faults)
+        rounds = draw_rounds(arguments.seed, arguments.random_faults, arguments.extended_faults)
     workload = create_workload(arguments, history)
     with contextlib.suppress(RecoveryTimeout):
         run_rounds(cluster, workload, rounds, arguments.seed)

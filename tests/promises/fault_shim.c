@@ -38,6 +38,7 @@ struct Control {
   _Atomic int64_t written_bytes;
   _Atomic int64_t failed_sync_count;
   _Atomic int64_t failed_read_count;
+  _Atomic int64_t bad_page_count;
   struct BadPage bad_pages[kMaxBadPageCount];
 };
 
@@ -166,8 +167,8 @@ static void limit_bandwidth(size_t size) {
 
 static struct BadPage* find_bad_page(int descriptor, off_t offset, size_t size) {
   struct stat status = {0};
-  for (struct BadPage* page = control->bad_pages; page < control->bad_pages + kMaxBadPageCount;
-       ++page) {
+  for (struct BadPage* page = control->bad_pages;
+       page < control->bad_pages + control->bad_page_count; ++page) {
     if (page->inode != 0 && page->offset < offset + (off_t)size &&
         offset < page->offset + kPageSize && is_tracked(descriptor, &status) &&
         status.st_ino == (ino_t)page->inode) {
@@ -185,6 +186,16 @@ ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
     return -1;
   }
   return result;
+}
+
+ssize_t read(int descriptor, void* data, size_t size) {
+  if (control->bad_page_count > 0 &&
+      find_bad_page(descriptor, lseek(descriptor, 0, SEEK_CUR), size)) {
+    ++control->failed_read_count;
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_read, descriptor, data, size);
 }
 
 ssize_t pwritev(int descriptor, const struct iovec* parts, int part_count, off_t offset) {

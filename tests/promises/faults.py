@@ -32,6 +32,10 @@ LONG_PAUSE_SECONDS = 65
 RESERVE_FREE_BYTES = 40 << 20
 # At the default rate, a feed fills its preallocated segment in this time.
 PREALLOCATION_SECONDS = 20
+# All members of a healthy group have every record, and every audit record has its copies.
+IDLE_SECONDS = 4
+# A node has reported its damaged copies and parts to their leaders.
+AUDIT_POLL_SECONDS = 5
 
 
 @dataclass(frozen=True)
@@ -44,17 +48,20 @@ class Fault:
     destroys_data: bool
     # An operator's procedure that assumes no other fault.
     is_exclusive: bool
+    # Drawn only on request, so that earlier seeds keep their rounds.
+    is_extended: bool
 
 
 FAULTS = {}
 
 
 def register_fault(name, keeps_service=True, keeps_queries=False, destroys_data=False,
-                   is_exclusive=False, **arguments):
+                   is_exclusive=False, is_extended=False, **arguments):
     def register(generator):
         inject = functools.partial(contextlib.contextmanager(generator), **arguments)
         FAULTS[name] = Fault(
-            inject, keeps_service, keeps_service or keeps_queries, destroys_data, is_exclusive)
+            inject, keeps_service, keeps_service or keeps_queries, destroys_data, is_exclusive,
+            is_extended)
         return generator
     return register
 
@@ -156,6 +163,25 @@ def replace_node(context):
         context.repeat_admin_command("remove-node", node)
     yield {"node": node, "skipped": not is_removable}
     context.cluster.nodes[node].start_process()
+
+
+@register_fault("remove_paused_node", is_exclusive=True, is_extended=True)
+def remove_paused_node(context):
+    """Removes a drained node that then resumes, while another node loses its disk."""
+    cluster, workload = context.cluster, context.workload
+    node, second_node = context.random.sample(context.get_all_nodes(), 2)
+    if len(cluster.nodes) <= REPLICA_COUNT + 1:
+        yield {"node": node, "skipped": True}
+        return
+    context.repeat_admin_command("drain-node", node)
+    workload.wait_until(
+        f"the drain of node={node}", lambda: node in workload.list_nodes(state="drained"))
+    with cluster.nodes[node].allow_exit():
+        with cluster.nodes[node].pause_process():
+            context.repeat_admin_command("remove-node", node)
+        cluster.replace_disk(second_node)
+        yield {"node": node, "second_node": second_node}
+        cluster.replace_disk(node)
 
 
 @register_fault("kill_safe_node", is_exclusive=True)
@@ -309,7 +335,7 @@ def erase_etcd(context):
     details = {"disks": context.random.sample(nodes, len(nodes) - context.random.randint(0, 1))}
     yield details
     details["unsynced_operations"] = cluster.cut_power(nodes, context.random)
-    paths = [cluster.directory / "site" / f"node-{node}" / "node.toml" for node in details["disks"]]
+    paths = [cluster.get_config_path(node) for node in details["disks"]]
 
     def recover_etcd():
         result = run_trafmat("recover", "--config", *paths, check=False)
@@ -318,6 +344,67 @@ def erase_etcd(context):
 
     context.workload.wait_until("the success of `trafmat recover`", recover_etcd)
     cluster.start_servers()
+
+
+@register_fault("etcd_emptied", keeps_service=False, is_exclusive=True, is_extended=True,
+                restores_backup=False)
+@register_fault("etcd_restored", keeps_service=False, is_exclusive=True, is_extended=True,
+                restores_backup=True)
+def revert_etcd(context, restores_backup):
+    """Leaves running and restarting nodes with an empty or old etcd, before `etcd_data_loss`."""
+    cluster = context.cluster
+    if restores_backup:
+        cluster.save_etcd_backup()
+        with FAULTS["kill_leader"].inject(context):
+            time.sleep(2)
+        context.workload.wait_for_recovery()
+    with contextlib.ExitStack() as stack:
+        for server in cluster.nodes:
+            stack.enter_context(server.allow_exit())
+        cluster.erase_etcd()
+        if restores_backup:
+            cluster.restore_etcd_backup()
+        for member in cluster.etcd_members:
+            member.start_process()
+        time.sleep(context.random.uniform(0, 8))
+        with FAULTS["restart"].inject(context):
+            time.sleep(8)
+        for node in context.get_all_nodes():
+            cluster.kill_node(node)
+    with FAULTS["etcd_data_loss"].inject(context) as details:
+        yield details
+
+
+@register_fault("forced_takeover", keeps_service=False, is_exclusive=True, is_extended=True)
+def force_takeover(context):
+    """Erases two members of an idle feed's group. The third is complete, so nothing may be lost."""
+    cluster, workload = context.cluster, context.workload
+    status = workload.wait_until("a healthy cluster", lambda: workload.is_healthy()
+                                 and workload.status)
+    # The publisher is never idle.
+    pairs = [pair for feed in status["feeds"]
+             for pair in itertools.combinations(feed["replicas"], 2)
+             if not set(pair) <= set(status["publisher"]["replicas"])]
+    details = {"nodes": context.random.choice(pairs or [()]), "forced_feeds": []}
+    with cluster.network.partition_hosts([CLIENT_HOST], cluster.node_hosts):
+        time.sleep(IDLE_SECONDS)
+        for node in details["nodes"]:
+            cluster.kill_node(node)
+        for node in details["nodes"]:
+            cluster.replace_disk(node)
+    yield details
+
+    def force_waiting_feeds():
+        status = workload.fetch_status() or {"feeds": [], "healthy": False}
+        feeds = [feed["feed"] for feed in status["feeds"]
+                 if "force-takeover" in str(feed["problem"])]
+        if feeds:
+            details["forced_feeds"] += feeds
+            run_trafmat("recover", "--config", cluster.get_config_path(0), "--force-takeover",
+                        *feeds, "--accept-data-loss", check=False)
+        return status["healthy"]
+
+    workload.wait_until("the end of the forced takeovers", force_waiting_feeds)
 
 
 @register_fault("empty_disk", destroys_data=True, snapshots=[None])
@@ -346,9 +433,7 @@ def erase_disks_in_turn(context):
     nodes = context.random.sample(context.get_all_nodes(), REPLICA_COUNT)
     for node in nodes:
         context.workload.wait_for_recovery()
-        context.cluster.kill_node(node)
-        context.cluster.machines[node].erase_disk()
-        context.cluster.nodes[node].start_process()
+        context.cluster.replace_disk(node)
     yield {"node": nodes[-1], "nodes": nodes}
 
 
@@ -356,12 +441,7 @@ def erase_disks_in_turn(context):
 def erase_parts_of_two_nodes(context):
     """A group of parts tolerates two lost disks at once. The logs, which tolerate one, stay."""
     nodes = context.random.sample(context.get_all_nodes(), 2)
-    for node in nodes:
-        context.cluster.kill_node(node)
-    file_count = sum(context.cluster.machines[node].erase_parts() for node in nodes)
-    for node in nodes:
-        context.cluster.nodes[node].start_process()
-    yield {"nodes": nodes, "erased_files": file_count}
+    yield {"nodes": nodes, "erased_files": context.cluster.erase_parts(nodes)}
 
 
 @register_fault("bit_flips", destroys_data=True)
@@ -373,6 +453,61 @@ def flip_bits(context):
     # The restart starts a scrub, which finds the corruption that no query has read.
     context.cluster.kill_node(node)
     context.cluster.nodes[node].start_process()
+
+
+@register_fault("read_errors", destroys_data=True, is_extended=True)
+def fail_reads(context):
+    """Makes pages unreadable, also during a restart, until the fault ends."""
+    node = context.select_node()
+    server, machine = context.cluster.nodes[node], context.cluster.machines[node]
+    with server.pause_process():
+        machine.set_bad_pages(machine.draw_locations(context.random))
+    time.sleep(context.random.choice([0, 2]))
+    context.cluster.kill_node(node)
+    server.start_process()
+    details = {"node": node}
+    yield details
+    details["failed_reads"] = machine.control.failed_read_count
+    machine.set_bad_pages([])
+
+
+@register_fault("live_corruption", is_exclusive=True, is_extended=True, method="corrupt_pages")
+@register_fault("live_truncation", is_exclusive=True, is_extended=True, method="truncate_files")
+@register_fault("live_deletion", is_exclusive=True, is_extended=True, method="delete_files")
+@register_fault("live_bad_sectors", is_exclusive=True, is_extended=True, method="set_bad_pages")
+def damage_running_node(context, method):
+    """Once scrubbing and repair have ended, restarts the node and erases two other disks' parts.
+
+    That is the most that a group of parts tolerates, so it shows any part that was not repaired.
+    """
+    cluster, workload = context.cluster, context.workload
+    node, *others = context.random.sample(context.get_all_nodes(), 3)
+    machine, path = cluster.machines[node], cluster.get_config_path(node)
+    config = path.read_text()
+
+    def restart_with_config(text):
+        cluster.kill_node(node)
+        path.write_text(text)
+        cluster.nodes[node].start_process()
+
+    def get_counter(name):
+        return workload.wait_until(f"{name} of node={node}", lambda: workload.fetch_status()
+                                   and workload.status["nodes"][node].get(name))
+
+    restart_with_config("scrub_interval = '1s'\n" + config)
+    workload.wait_for_recovery()
+    with cluster.nodes[node].pause_process():
+        getattr(machine, method)(machine.draw_locations(context.random))
+    yield {"node": node, "erased_nodes": others}
+    # The pass that is running may have passed the damage.
+    scrub_end = get_counter("scrubbed_bytes") + 2 * get_counter("disk_used_bytes")
+    workload.wait_until(
+        "two passes of scrubbing", lambda: get_counter("scrubbed_bytes") > scrub_end)
+    time.sleep(AUDIT_POLL_SECONDS)
+    workload.wait_for_recovery()
+    restart_with_config(config)
+    workload.wait_for_recovery()
+    cluster.erase_parts(others)
 
 
 @register_fault("failed_fsync")

@@ -15,6 +15,7 @@ from promises.traffic import FEED_COUNT
 # Private to the check's mount namespace. `ip netns` keeps its files here too.
 RUNTIME_DIRECTORY = Path("/run")
 DATA_DIRECTORY = RUNTIME_DIRECTORY / "data"
+ETCD_BACKUP_DIRECTORY = RUNTIME_DIRECTORY / "etcd-backup"
 RPC_PORT = 7501
 # Small segments and fast repair make rolls, scrubbing and repair coincide with the faults.
 SETTINGS = {
@@ -34,14 +35,25 @@ class Server:
         self.history = history
         self.process = None
         self.pause_count = 0
+        self.may_exit = False
 
     def check_process(self):
         """Records a crash if the process has exited by itself."""
         if self.process and self.process.poll() is not None:
-            self.history.record_event(
-                "crash", begin=self.start_time, host=self.host, exit_code=self.process.returncode,
-                log=self.log_path.read_text(errors="replace")[-600:])
+            if not self.may_exit or self.process.returncode < 0:
+                self.history.record_event(
+                    "crash", begin=self.start_time, host=self.host,
+                    exit_code=self.process.returncode,
+                    log=self.log_path.read_text(errors="replace")[-600:])
             self.process = None
+
+    @contextlib.contextmanager
+    def allow_exit(self):
+        """Meanwhile, only an end by a signal is a crash."""
+        self.may_exit = True
+        yield
+        self.check_process()
+        self.may_exit = False
 
     def start_process(self):
         self.check_process()
@@ -123,6 +135,36 @@ class LocalCluster:
         for member in self.etcd_members:
             member.kill_process()
             shutil.rmtree(DATA_DIRECTORY / member.host)
+
+    def save_etcd_backup(self):
+        shutil.rmtree(ETCD_BACKUP_DIRECTORY, ignore_errors=True)
+        with contextlib.ExitStack() as stack:
+            for member in self.etcd_members:
+                stack.enter_context(member.pause_process())
+            for host in self.etcd_hosts:
+                shutil.copytree(DATA_DIRECTORY / host, ETCD_BACKUP_DIRECTORY / host)
+
+    def restore_etcd_backup(self):
+        for host in self.etcd_hosts:
+            shutil.move(ETCD_BACKUP_DIRECTORY / host, DATA_DIRECTORY / host)
+
+    def get_config_path(self, node):
+        return self.directory / "site" / self.node_hosts[node] / "node.toml"
+
+    def replace_disk(self, node):
+        """Restarts the node with an empty disk."""
+        self.kill_node(node)
+        self.machines[node].erase_disk()
+        self.nodes[node].start_process()
+
+    def erase_parts(self, nodes):
+        """Restarts the nodes together without their part files. Returns the number of files."""
+        for node in nodes:
+            self.kill_node(node)
+        file_count = sum(self.machines[node].erase_parts() for node in nodes)
+        for node in nodes:
+            self.nodes[node].start_process()
+        return file_count
 
     def kill_node(self, node):
         """Returns the undo records of the node's unsynchronized writes, which stay on its disk."""

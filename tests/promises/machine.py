@@ -25,7 +25,7 @@ class BadPage(ctypes.Structure):
 class Control(ctypes.Structure):
     _fields_ = [(name, ctypes.c_int64) for name in [
         "clock_offset_seconds", "sync_delay_us", "sync_fails", "bytes_per_second",
-        "written_bytes", "failed_sync_count", "failed_read_count"]] + [
+        "written_bytes", "failed_sync_count", "failed_read_count", "bad_page_count"]] + [
         ("bad_pages", BadPage * MAX_BAD_PAGE_COUNT)]
 
 
@@ -124,11 +124,39 @@ class Machine:
                     bit_count += 1
         return bit_count
 
+    def draw_locations(self, random):
+        """Returns (path, offset) pairs in new and random segments, part files and audit records."""
+        paths = sorted(self.disk.rglob("*.segment"), key=lambda path: path.stat().st_mtime)
+        part_paths = [path for path in paths if path.name.startswith(PART_FILE_PREFIX)]
+        locations = []
+        for path in (paths[-3:] + random.sample(paths, min(6, len(paths))) + part_paths[-1:]
+                     + random.sample(part_paths, min(2, len(part_paths)))
+                     + list(self.disk.rglob("audit.jsonl"))):
+            if offsets := range(len(path.read_bytes().rstrip(b"\0"))):
+                locations.append((path, random.choice(
+                    random.choice([offsets, offsets, offsets[:100], offsets[-2000:]]))))
+        return locations
+
+    def corrupt_pages(self, locations):
+        for path, offset in locations:
+            with open(path, "r+b") as file:
+                begin = file.seek(offset - offset % PAGE_SIZE)
+                file.write(bytes(min(PAGE_SIZE, path.stat().st_size - begin)))
+
+    def truncate_files(self, locations):
+        for path, offset in locations:
+            os.truncate(path, min(offset, path.stat().st_size))
+
+    def delete_files(self, locations):
+        for path, _ in locations:
+            path.unlink(missing_ok=True)
+
     def set_bad_pages(self, locations):
         """Makes reads fail in exactly the pages of these (path, offset) pairs."""
         pages = [BadPage(path.stat().st_ino, offset - offset % PAGE_SIZE)
                  for path, offset in locations]
         self.control.bad_pages = (BadPage * MAX_BAD_PAGE_COUNT)(*pages)
+        self.control.bad_page_count = len(pages)
 
     def resize_disk(self, size):
         subprocess.run(["mount", "--options-mode", "ignore", "-o", f"remount,size={size}",

@@ -7,12 +7,14 @@ from random import Random
 from promises.faults import FAULTS, FaultContext
 
 
-def draw_rounds(seed, fault_count):
+def draw_rounds(seed, fault_count, includes_extended=False):
     """Returns lists of one to three overlapping faults. Every fault is drawn equally often."""
     random = Random(seed)
+    candidates = sorted(
+        name for name in FAULTS if includes_extended or not FAULTS[name].is_extended)
     names = []
     while len(names) < fault_count:
-        names += random.sample(sorted(FAULTS), len(FAULTS))
+        names += random.sample(candidates, len(candidates))
     rounds = []
     size = 0
     for name in names[:fault_count]:

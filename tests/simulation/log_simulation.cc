@@ -11,6 +11,8 @@ constexpr Duration kCheckInterval = 500ms;
 // A pause or a delayed message can outlast the faults by 15 s, and a lost request by 10 s more.
 constexpr Duration kIngestTimeout = 40s;
 constexpr Duration kRepairTimeout = 180s;
+constexpr Duration kPlacementTimeout = 5s;
+constexpr Duration kHeadPollInterval = 50ms;  // Of `trafmat recover --force-takeover`.
 
 using Problem = std::optional<std::string>;
 
@@ -43,10 +45,15 @@ class LogSimulation {
   }
 
   // The disks must keep a log whose metadata is lost from starting again, whoever leads it.
-  SimulationResult run_metadata_loss() {
+  SimulationResult run_metadata_loss(bool keeps_nodes_running) {
     faults_.stop_faults();
     wait_for_acknowledgement();
-    for (NodeId node = 0; node < scenario_.node_count; ++node) {
+    // A running leader may still commit to its open segments, which only the History then knows.
+    collector_.set_enabled(keeps_nodes_running);
+    if (keeps_nodes_running) {
+      cluster_.on_first_commit = nullptr;
+    }
+    for (NodeId node = 0; !keeps_nodes_running && node < scenario_.node_count; ++node) {
       cluster_.crash_node(node);
     }
     cluster_.etcd.erase_metadata();
@@ -66,7 +73,140 @@ class LogSimulation {
     return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
   }
 
+  SimulationResult run_incident(Incident incident) {
+    start_reader(cluster_);
+    simulator_.run_for(kFaultPeriod);
+    faults_.stop_faults();
+    second_collector_.set_enabled(false);
+    wait_for_recovery();
+    switch (incident) {
+      case Incident::kDisjointCorruption:
+        corrupt_closed_segments();
+        run_faults([] {});
+        break;
+      case Incident::kReadErrors:
+        run_faults([this] {
+          if (simulator_.draw_boolean(0.3)) {
+            cluster_.get_disk(cluster_.draw_node()).fail_reads_for(simulator_.draw_duration(5s));
+          }
+        });
+        break;
+      case Incident::kForcedTakeover:
+        force_takeover();
+        break;
+      case Incident::kDrainedNodeRemoval:
+        remove_drained_node();
+        break;
+    }
+    wait_for_recovery();
+    storage_.check_reconstruction();
+    return {simulator_.get_violation(), simulator_.get_coverage(), simulator_.get_schedule_hash()};
+  }
+
  private:
+  void wait_for_recovery() {
+    wait_for_acknowledgement();
+    wait_until_solved(kRepairTimeout, [this] { return find_repair_problem(); });
+  }
+
+  // The random faults destroy no further data.
+  void run_faults(const std::function<void()>& inject_fault) {
+    storage_.expect_damage_on_all_disks();
+    cluster_.network.resume_faults(scenario_.message_fault_probability);
+    later_faults_.emplace(cluster_, storage_);
+    collector_.set_enabled(true);
+    for (Duration elapsed{}; elapsed < kFaultPeriod; elapsed += kCheckInterval) {
+      inject_fault();
+      run_interval();
+    }
+    later_faults_->stop_faults();
+  }
+
+  // Lets delayed messages arrive, and repair finish what they cause.
+  void wait_until_idle() {
+    simulator_.run_for(kIngestTimeout);
+    wait_until_solved(kRepairTimeout, [this] { return find_repair_problem(); });
+  }
+
+  // A file without a footer ends at its first corrupt record after a restart, so it is left intact.
+  void corrupt_closed_segments() {
+    wait_until_idle();
+    for (const auto& [sequence, segment] : cluster_.etcd.get_closed_segments()) {
+      std::size_t record_count = SIZE_MAX;
+      for (const NodeId node : segment.nodes) {
+        const SimulatedFile* file = cluster_.get_disk(node).find_file(segment.id);
+        record_count =
+            std::min(record_count, file != nullptr && file->is_closed ? file->synced_count : 0);
+      }
+      for (std::size_t index = 0; index < record_count; ++index) {
+        const NodeId intact_node =
+            segment.nodes[simulator_.draw_integer(0, segment.nodes.size() - 1)];
+        for (const NodeId node : segment.nodes) {
+          if (node != intact_node && simulator_.draw_boolean(0.5)) {
+            cluster_.get_disk(node).corrupt_record(segment.id, index);
+          }
+        }
+      }
+    }
+  }
+
+  void force_takeover() {
+    wait_until_idle();
+    const std::vector<OpenSegment>& segments = cluster_.etcd.get_head().open_segments;
+    if (segments.empty()) {
+      return;
+    }
+    std::vector<NodeId> nodes = segments.front().get_nodes();
+    std::erase(nodes, NodeId{nodes[simulator_.draw_integer(0, nodes.size() - 1)]});
+    storage_.expect_damage_on_all_disks();
+    for (const NodeId node : nodes) {
+      erase_disk(node);
+      cluster_.start_node(node);
+    }
+    cluster_.publish_placement(cluster_.draw_node());
+    for (Duration elapsed{}; elapsed < kFaultPeriod; elapsed += kHeadPollInterval) {
+      simulator_.run_for(kHeadPollInterval);
+      cluster_.etcd.force_takeover();
+    }
+  }
+
+  void remove_drained_node() {
+    wait_until_idle();
+    if (scenario_.node_count <= cluster_.get_placement()->get_replica_count()) {
+      return;
+    }
+    const NodeId node = cluster_.draw_node();
+    storage_.expect_intact_disks();
+    cluster_.network.resume_faults(scenario_.message_fault_probability);
+    collector_.set_enabled(true);
+    cluster_.set_draining_node(node);
+    cluster_.publish_placement((node + 1) % scenario_.node_count);
+    simulator_.schedule_event(kFaultPeriod, [this] {
+      cluster_.network.stop_faults();
+      collector_.set_enabled(false);
+    });
+    // The status comes from a leader that knows of the drain.
+    simulator_.run_for(kPlacementTimeout);
+    wait_until_solved(kRepairTimeout, [this, node]() -> Problem {
+      const Leader* leader = cluster_.find_process(cluster_.get_assigned_leader())->find_leader();
+      if (leader == nullptr || contains_node(leader->get_status().storing_nodes, node)) {
+        return fmt::format("node {} is not drained", node);
+      }
+      return std::nullopt;
+    });
+    simulator_.count_situation("drained node removed");
+    erase_disk(node);
+    storage_.check_closed_segments();
+    storage_.check_reconstruction();
+    cluster_.publish_placement();
+    simulator_.run_for(kFaultPeriod);
+  }
+
+  void erase_disk(NodeId node) {
+    cluster_.crash_node(node);
+    cluster_.get_disk(node).replace_files({});
+  }
+
   void run_interval() {
     simulator_.run_for(kCheckInterval);
     storage_.check_closed_segments();
@@ -154,14 +294,19 @@ class LogSimulation {
   SimulatedCluster cluster_{simulator_, scenario_};
   StorageChecker storage_{cluster_};
   FaultInjector faults_{cluster_, storage_};
+  std::optional<FaultInjector> later_faults_;
   SimulatedCollector collector_{cluster_, 0, scenario_.batch_interval};
   SimulatedCollector second_collector_{cluster_, 1, 4 * scenario_.batch_interval};
 };
 
 }  // namespace
 
-SimulationResult run_metadata_loss_simulation(std::uint64_t seed) {
-  return LogSimulation(seed, Defect::kNone, false).run_metadata_loss();
+SimulationResult run_metadata_loss_simulation(std::uint64_t seed, bool keeps_nodes_running) {
+  return LogSimulation(seed, Defect::kNone, false).run_metadata_loss(keeps_nodes_running);
+}
+
+SimulationResult run_incident_simulation(std::uint64_t seed, Incident incident, bool is_tracing) {
+  return LogSimulation(seed, Defect::kNone, is_tracing).run_incident(incident);
 }
 
 SimulationResult run_log_simulation(std::uint64_t seed, Defect defect, bool is_tracing) {

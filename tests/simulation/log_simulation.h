@@ -21,6 +21,18 @@ struct SimulationResult {
                                                   bool is_tracing = false);
 
 // Erases etcd's metadata of a log that has committed records.
-SimulationResult run_metadata_loss_simulation(std::uint64_t seed);
+SimulationResult run_metadata_loss_simulation(std::uint64_t seed, bool keeps_nodes_running = false);
+
+enum class Incident : std::uint8_t {
+  kDisjointCorruption,  // Each record of the closed segments stays intact on one copy.
+  kReadErrors,          // Any disks fail all reads for a while.
+  kForcedTakeover,      // All but one member of an idle open segment lose their disks.
+  kDrainedNodeRemoval,  // As soon as the leader reports that the node stores nothing.
+};
+
+// Applies `incident` to a log that has recovered from random faults. No committed record may be
+// lost, ingest must resume, and repair must restore all copies.
+SimulationResult run_incident_simulation(std::uint64_t seed, Incident incident,
+                                         bool is_tracing = false);
 
 }  // namespace trafmat::simulation

@@ -28,6 +28,42 @@ void expect_detection(Defect defect, std::string_view symptom) {
   ADD_FAILURE() << "no seed reports: " << symptom;
 }
 
+void expect_recovery(Incident incident, std::string_view situation) {
+  std::signal(SIGABRT, print_current_seed);
+  bool has_reached_situation = false;
+  for (const std::uint64_t seed : list_seeds(60)) {
+    current_seed = seed;
+    const SimulationResult result =
+        run_incident_simulation(seed, incident, std::getenv("TRAFMAT_TRACE") != nullptr);
+    EXPECT_TRUE(result.violation.empty()) << "seed=" << seed << " " << result.violation;
+    has_reached_situation |= result.coverage.contains(situation);
+  }
+  EXPECT_TRUE(has_reached_situation) << situation;
+}
+
+TEST(LogSimulationTest, CopiesThatAreCorruptInDifferentRecordsAreRepaired) {
+  expect_recovery(Incident::kDisjointCorruption, "copy replaced in place");
+}
+
+TEST(LogSimulationTest, ReadErrorsOnAllDisksLoseNothing) {
+  expect_recovery(Incident::kReadErrors, "read error");
+}
+
+TEST(LogSimulationTest, ForcedTakeoverFromACompleteCopyLosesNothing) {
+  expect_recovery(Incident::kForcedTakeover, "forced takeover");
+}
+
+TEST(LogSimulationTest, DrainedNodeCanBeRemoved) {
+  expect_recovery(Incident::kDrainedNodeRemoval, "drained node removed");
+}
+
+TEST(LogSimulationTest, LogWhoseMetadataIsLostUnderRunningNodesNeverStartsAgain) {
+  for (const std::uint64_t seed : list_seeds(60)) {
+    EXPECT_EQ(run_metadata_loss_simulation(seed, /*keeps_nodes_running=*/true).violation, "")
+        << "seed=" << seed;
+  }
+}
+
 TEST(LogSimulationTest, GuaranteesHoldUnderRandomFaultsAndTheLogRecovers) {
   const bool is_tracing = std::getenv("TRAFMAT_TRACE") != nullptr;
   std::signal(SIGABRT, print_current_seed);

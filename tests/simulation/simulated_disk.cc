@@ -130,7 +130,12 @@ void SimulatedDisk::remove_segment(SegmentId id, Callback done) {
 
 void SimulatedDisk::read_records(SegmentId id, SegmentReadRequest query, ReadCallback done) {
   schedule_completion([this, id, query, done = std::move(done)] {
-    deliver_([done, records = read_file(find_file(id), query)] { done(records); });
+    Result<std::vector<LogRecord>> records = read_file(find_file(id), query);
+    if (unreadable_until_ && !have_read_errors_passed()) {
+      simulator_.count_situation("read error");
+      records = Error{ErrorCode::kCorrupt, "read error"};
+    }
+    deliver_([done, records = std::move(records)] { done(records); });
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -54,10 +55,17 @@ class SimulatedDisk final : public ReplicaDisk {
   void stall_for(Duration duration) { stalled_until_ = simulator_.get_time() + duration; }
   // Every fsync fails until the process ends.
   void fail_syncs() { is_failing_ = true; }
+  void fail_reads_for(Duration duration) { unreadable_until_ = simulator_.get_time() + duration; }
   void corrupt_random_record();
+  void corrupt_record(SegmentId id, std::size_t index) {
+    files_.at(id).corrupt_indexes.insert(index);
+  }
   void replace_files(SimulatedFiles files) { files_ = std::move(files); }
 
   [[nodiscard]] bool is_failing() const { return is_failing_; }
+  [[nodiscard]] bool have_read_errors_passed() const {
+    return unreadable_until_ && simulator_.get_time() >= *unreadable_until_;
+  }
   [[nodiscard]] const SimulatedFiles& get_files() const { return files_; }
   [[nodiscard]] const SimulatedFile* find_file(SegmentId id) const;
 
@@ -76,6 +84,7 @@ class SimulatedDisk final : public ReplicaDisk {
   std::uint64_t crash_count_ = 0;
   TimePoint full_until_;
   TimePoint stalled_until_;
+  std::optional<TimePoint> unreadable_until_;
   bool is_failing_ = false;
 };
 

@@ -34,6 +34,16 @@ class SimulatedEtcd {
     ++revision_;
   }
 
+  // As `trafmat recover --force-takeover`.
+  void force_takeover() {
+    if (head_.awaits_lost_copies && head_.forced_takeover_deadline == 0) {
+      simulator_.count_situation("forced takeover");
+      head_.forced_takeover_deadline = INT64_MAX;
+      ++head_.version;
+      ++revision_;
+    }
+  }
+
   [[nodiscard]] const LogHead& get_head() const { return head_; }
   // By first sequence number.
   [[nodiscard]] const std::map<std::uint64_t, StoredSegment>& get_closed_segments() const {

@@ -54,6 +54,7 @@ class SimulatedNetwork {
 
   // Messages that are already delayed still arrive late.
   void stop_faults();
+  void resume_faults(double probability) { fault_probability_ = probability; }
 
  private:
   // The loss of a message may reset its connection, which calls `reset`.

@@ -160,6 +160,14 @@ void SimulatedProcess::scrub_copies() {
                               [](const auto&) {});
     }
   }
+  const SimulatedDisk& disk = cluster_.get_disk(self_.node);
+  for (const SegmentId id : replica_.list_corrupt_copies()) {
+    const SimulatedFile* file = disk.find_file(id);
+    if (disk.have_read_errors_passed() && file != nullptr && !file->is_damaged &&
+        file->corrupt_indexes.empty()) {
+      replica_.mark_copy_intact(file->describe_copy(id));
+    }
+  }
   schedule_callback(kScrubInterval, [this] { scrub_copies(); });
 }
 

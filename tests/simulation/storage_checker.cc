@@ -18,7 +18,7 @@ StorageChecker::StorageChecker(SimulatedCluster& cluster)
 }
 
 bool StorageChecker::try_admit_damage(NodeId node) {
-  if (cluster_.scenario.node_count == 1 ||
+  if (is_beyond_fault_model_ || cluster_.scenario.node_count == 1 ||
       (damaged_node_ != kNoNode && damaged_node_ != node && !is_damage_repaired())) {
     return false;
   }
@@ -182,9 +182,30 @@ bool StorageChecker::has_copy(NodeId node, SegmentId id, OffsetRange sequences) 
 
 bool StorageChecker::has_quorum(const std::vector<NodeId>& nodes, SegmentId id,
                                 OffsetRange sequences) const {
+  if (is_beyond_fault_model_) {
+    return has_every_record(nodes, id, sequences);
+  }
   const std::size_t copy_count = std::ranges::count_if(
       nodes, [&](NodeId node) { return node == damaged_node_ || has_copy(node, id, sequences); });
   return copy_count >= std::min<std::size_t>(2, cluster_.scenario.node_count);
+}
+
+bool StorageChecker::has_every_record(const std::vector<NodeId>& nodes, SegmentId id,
+                                      OffsetRange sequences) const {
+  std::map<std::uint64_t, std::uint64_t> ends;  // Of the intact records, by their beginning.
+  for (const NodeId node : nodes) {
+    const SimulatedFile* file = cluster_.get_disk(node).find_file(id);
+    for (std::size_t index = 0; file != nullptr && index < file->synced_count; ++index) {
+      if (!file->corrupt_indexes.contains(index)) {
+        const OffsetRange range = file->records[index].metadata.sequences;
+        ends[range.begin] = range.end;
+      }
+    }
+  }
+  while (!sequences.empty() && ends.contains(sequences.begin)) {
+    sequences.begin = ends[sequences.begin];
+  }
+  return sequences.empty();
 }
 
 bool StorageChecker::is_damage_repaired() const {

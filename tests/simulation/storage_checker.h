@@ -18,6 +18,11 @@ class StorageChecker {
   // Returns whether the disk of `node` may lose data now, and if so expects that it does.
   [[nodiscard]] bool try_admit_damage(NodeId node);
 
+  // The last damaged disk has been repaired, and no longer counts as a copy.
+  void expect_intact_disks() { damaged_node_ = kNoNode; }
+  // From now on no damage is admitted, and one intact copy of each record counts as a quorum.
+  void expect_damage_on_all_disks() { is_beyond_fault_model_ = true; }
+
   // Every closed segment is durable on a quorum.
   void check_closed_segments();
   // Rebuilding etcd from the disks at this instant would keep every committed record, and restore
@@ -37,12 +42,15 @@ class StorageChecker {
   // The damaged disk counts as a copy.
   [[nodiscard]] bool has_quorum(const std::vector<NodeId>& nodes, SegmentId id,
                                 OffsetRange sequences) const;
+  [[nodiscard]] bool has_every_record(const std::vector<NodeId>& nodes, SegmentId id,
+                                      OffsetRange sequences) const;
   [[nodiscard]] bool is_damage_repaired() const;
   // The sequence numbers of the longest copy.
   [[nodiscard]] OffsetRange get_stored_range(const OpenSegment& segment) const;
 
   SimulatedCluster& cluster_;
   bool is_enabled_;
+  bool is_beyond_fault_model_ = false;
   NodeId damaged_node_ = kNoNode;
   SegmentId newest_damaged_segment_;
 };

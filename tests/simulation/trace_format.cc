@@ -7,9 +7,9 @@
 namespace trafmat::simulation {
 namespace {
 
-constexpr std::array kOperationNames = {"create",     "append",  "probe",     "fence",
-                                        "fence_open", "restore", "close",     "remove",
-                                        "list",       "read",    "mark_floor"};
+constexpr std::array kOperationNames = {"create",     "append",  "probe",      "fence",
+                                        "fence_open", "restore", "close",      "remove",
+                                        "list",       "read",    "mark_floor", "replace"};
 
 std::string format_range(OffsetRange range) {
   return fmt::format(" [{}, {})", range.begin, range.end);
