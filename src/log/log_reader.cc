@@ -112,7 +112,9 @@ Task<Result<std::vector<StoredSegment>>> LogReader::fetch_segments(LogId log,
         .set_tail_consistency(static_cast<std::uint32_t>(consistency));
   }
   auto answers = co_await query_leaders(cluster_, std::move(queries));
-  TRAFMAT_CO_TRY(answers.back());
+  if (!answers.back().ok()) {
+    co_return answers.back().error();
+  }
   TRAFMAT_CO_ASSIGN(const wire::log::LeaderAnswer answer, std::move(answers.front()));
   std::vector<StoredSegment> segments;
   for (const wire::log::StoredSegment& message : answer.segments()) {
