@@ -6,5 +6,4 @@
 - Fix: A header of zeros is an error. So is an impossible length or fraction together with a jump of over a day;
   either alone occurs in intact files.
 - Test: `StreamSourceTest.ImpossiblePcapRecordIsAnError`
-- Cost: One comparison per record, not measured. `--follow` counts all packets of a preallocated file once it is
-  filled, but also states an unknown loss for the error.
+- Cost: One comparison per record, not measured. For `--follow`, see bug-preallocated-files.md.

@@ -6,5 +6,5 @@
 - **Fix:** such a run keeps a marker in its spool until everything is acknowledged or spooled. The next run states a remaining marker as one unknown loss. Treating the pipe as live would also state a loss after a clean end.
 - **Test:** `test_only_a_crash_on_the_pipe_of_a_running_capture_is_a_loss`.
 - **Cost:** two directory synchronizations per run.
-- **Without a spool:** each record names its running capture, and the leader adds one unknown loss to a next record of another input. The collector reports a complete end, which the leader [stores in etcd](bug-idle-session-forgotten.md). A closing record would add a header to the feed. Test: `test_crash_on_a_pipe_without_a_spool_is_a_loss`. An end that cannot be reported within 4 s counts as a crash, and a crash directly before a rebuild of etcd as an end.
+- **Without a spool:** each record names its running capture, and the leader adds one unknown loss to a next record of another input. The collector reports a complete end, which the leader [stores in etcd](bug-idle-session-forgotten.md). A closing record would add a header to the feed. Test: `test_crash_on_a_pipe_without_a_spool_is_a_loss`. An end that cannot be [reported](bug-pipe-end-false-loss.md) counts as a crash, and a crash directly before a rebuild of etcd as an end.
 - **Open:** a collector without a spool that commits no frame leaves no durable trace. A `.hdr` pipe that its writer resumes at `next_sequence`, as the promise check does, loses nothing, and its bytes do not differ from those of a pipe that skips headers. Both have a test in `tests/known_issues/test_collector_restarts.py`.

@@ -21,11 +21,14 @@ constexpr std::chrono::milliseconds kPollInterval(kStopPollMilliseconds);
 constexpr int kListingPauseRatio = 4;
 // A new file can be private until it is complete, and a lack of descriptors can be transient.
 constexpr std::chrono::seconds kOpenRetryTimeout(5);
+// How long an unreadable compressed file may go without a write before it counts as damaged.
+constexpr std::chrono::seconds kUploadTimeout(20);
+constexpr std::chrono::seconds kOpenUploadTimeout(3600);  // While its writer has it open.
 
-bool is_idle(const FileStatus& status) {
+bool is_idle(const FileStatus& status, std::chrono::seconds min_idle_time = kIdleTime) {
   const auto age = std::chrono::system_clock::now().time_since_epoch() -
                    std::chrono::nanoseconds(status.modification_time);
-  return std::chrono::abs(age) >= kIdleTime;
+  return std::chrono::abs(age) >= min_idle_time;
 }
 
 bool is_compressed(const std::string& path) { return find_compression_by_suffix(path) != nullptr; }
@@ -55,7 +58,8 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
     TRAFMAT_TRY(listing_status_);
     // A compressed file cannot be verified while it grows.
     if (const FilePtr file = find_next_file();
-        file && (file->is_gone || !is_compressed(file->path) || is_idle(file->status))) {
+        file && (file->is_gone || !is_compressed(file->path) ||
+                 (file->is_unread() && is_idle(file->status)))) {
       if (std::optional<Input> input = open_input(file)) {
         return input;
       }
@@ -67,14 +71,18 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
   return std::optional<Input>();
 }
 
-bool DirectoryFollower::defer_to_original() {
+bool DirectoryFollower::defer_input(const Error& error) {
   const std::lock_guard lock(mutex_);
   // A rewritten file leaves the listing while it is current_, so that it is not reported again.
   if (!current_ || !update_listing().ok() || !is_compressed(current_->path)) {
     return false;
   }
-  current_->is_deferred = has_original(*current_);
-  return current_->is_deferred || (current_->is_unread() && !current_->is_gone);
+  current_->is_deferred_to_original = has_original(*current_);
+  current_->is_incomplete = !current_->is_deferred_to_original && !current_->is_gone &&
+                            error.code == ErrorCode::kInvalidArgument &&
+                            may_be_continued(*current_);
+  return current_->is_deferred_to_original || current_->is_incomplete ||
+         (current_->is_unread() && !current_->is_gone);
 }
 
 Status DirectoryFollower::update_listing() {
@@ -136,8 +144,9 @@ Status DirectoryFollower::update_listing() {
     }
   }
   for (const FilePtr& file : files_ | std::views::values) {
-    if (file->is_deferred && !has_original(*file)) {
-      file->is_deferred = false;
+    if ((file->is_deferred_to_original && !has_original(*file)) ||
+        (file->is_incomplete && !may_be_continued(*file))) {
+      file->is_deferred_to_original = file->is_incomplete = false;
       file->read_status.reset();
     }
   }
@@ -168,12 +177,13 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::st
     TRAFMAT_ASSIGN(status, input.read_status());
     const std::string& head = input.listed_file->head;
     file = find_file(status.id);
-    if (!file || status.size < file->status.size || !file->has_head(head)) {
+    if (!file || (status.size < file->status.size && !file->was_padded) || !file->has_head(head)) {
       file = std::make_shared<File>(File{.serial = next_serial_++});
     }
+    file->was_padded |= has_padding(input.listed_file->descriptor.get(), status.size);
     file->head_size = head.size();
     file->head_hash = std::hash<std::string_view>()(head);
-    if (file->first_timestamp.value_or(0) == 0) {
+    if (file->first_timestamp.value_or(0) == 0 && !(file->was_padded && head.empty())) {
       file->first_timestamp = read_first_timestamp(input);
     }
   }
@@ -211,6 +221,22 @@ bool DirectoryFollower::has_original(const File& file) const {
          });
 }
 
+bool DirectoryFollower::may_be_continued(const File& file) const {
+  if (has_writer(file)) {
+    return !is_idle(file.status, kOpenUploadTimeout);
+  }
+  // The writer can be on another host, or open the file again, unless it has begun the next one.
+  return !is_idle(file.status, kUploadTimeout) &&
+         std::ranges::none_of(files_ | std::views::values, [&](const FilePtr& other) {
+           return other->serial > file.serial && other->first_timestamp &&
+                  other->first_timestamp >= file.first_timestamp;
+         });
+}
+
+bool DirectoryFollower::has_writer(const File& file) const {
+  return watcher_.has_writer(std::filesystem::path(file.path).filename());
+}
+
 bool DirectoryFollower::may_have_unread_packets(const File& file,
                                                 const std::map<FileId, FilePtr>& listing) {
   // An original that disappears together with its copy stands for both.
@@ -219,7 +245,7 @@ bool DirectoryFollower::may_have_unread_packets(const File& file,
            (file.first_timestamp.value_or(0) == 0 ||
             file.first_timestamp == other->first_timestamp);
   };
-  return file.is_unread() && file.status.size != 0 && !file.has_read_original &&
+  return (file.is_unread() || file.is_incomplete) && !file.is_blank() && !file.has_read_original &&
          (file.first_timestamp || !is_idle(file.status)) &&
          std::ranges::none_of(listing | std::views::values, is_original);
 }
@@ -242,7 +268,8 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
   };
   std::ranges::for_each(lost_files_, consider_file);
   for (const FilePtr& file : files_ | std::views::values) {
-    if (file == current_ || !file->is_unread() || file->status.size == 0) {
+    const bool is_awaited = file->is_incomplete && !is_idle(file->status, kUploadTimeout);
+    if (file == current_ || (!file->is_unread() && !is_awaited) || file->is_blank()) {
       continue;
     }
     // The order of a file is unknown until its first packet is written. Later files wait for a
@@ -250,6 +277,13 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
     if (is_idle(file->status) ||
         (is_compressed(file->path) ? !has_original(*file) : file->first_timestamp.has_value())) {
       consider_file(file);
+    }
+  }
+  // Zeros that a later file follows are damage, or else their writer has not begun.
+  for (const FilePtr& file : files_ | std::views::values) {
+    if (next && file != current_ && file->is_unread() && file->is_blank() &&
+        file->status.size != 0 && file->serial < next->serial) {
+      next = file;
     }
   }
   return next;
@@ -280,6 +314,7 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
     return std::nullopt;
   }
   current_ = file;
+  file->is_incomplete = false;
   file->read_status = file->status = *status;
   Input input = resolve_input(file->path);
   input.listed_file = *listed_file;
@@ -292,6 +327,8 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
   input.max_followed_timestamp = max_followed_timestamp_;
   max_followed_timestamp_ = std::max(max_followed_timestamp_, first_timestamp);
   input.listing_change_time = listing_change_time_;
+  const auto ids = std::views::keys(files_);
+  input.listed_ids = std::make_shared<std::vector<FileId>>(ids.begin(), ids.end());
   for (const FilePtr& other : files_ | std::views::values) {
     file->has_read_original |= is_copy_of_read_file(*file, other);
     if (other->is_unread() && other->first_timestamp == file->first_timestamp &&

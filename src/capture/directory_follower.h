@@ -21,7 +21,9 @@ namespace trafmat {
 class DirectoryFollower {
  public:
   DirectoryFollower(std::string directory, InputSettings settings)
-      : directory_(std::move(directory)), settings_(std::move(settings)) {}
+      : directory_(std::move(directory)), settings_(std::move(settings)) {
+    settings_.options.allows_padding = true;
+  }
 
   // Call it first. After an error, files that exist only between two listings are not reported.
   Status start_watching() { return watcher_.begin_listing(directory_); }
@@ -31,9 +33,10 @@ class DirectoryFollower {
   // must be read before the next call. If its content is gone, it has an open_error.
   Result<std::optional<Input>> wait_for_input(const StopFlag& stop);
 
-  // Call it if the last input has failed. Returns whether that is a compressed copy whose original
-  // exists, or which has changed since. The copy is then returned again once it is complete.
-  [[nodiscard]] bool defer_to_original();
+  // Call it if the last input has failed with `error`. Returns whether that is a compressed file
+  // whose original exists, or which may be incomplete. It is returned again once it has changed, or
+  // neither holds.
+  [[nodiscard]] bool defer_input(const Error& error);
 
  private:
   // One content of a file, from its creation or truncation to its deletion or truncation.
@@ -45,12 +48,19 @@ class DirectoryFollower {
     std::optional<CaptureTime> first_timestamp;  // Of read_first_timestamp().
     std::uint64_t serial = 0;                    // Orders files with equal first timestamps.
     std::optional<FileStatus> read_status;       // Of the version that was read.
-    bool is_deferred = false;                    // By defer_to_original().
+    // Why defer_input() has deferred it.
+    bool is_deferred_to_original = false;
+    bool is_incomplete = false;
     bool is_gone = false;
+    bool was_padded = false;         // Its writer may truncate it to the written size.
     bool has_read_original = false;  // As in Input.
 
     [[nodiscard]] bool is_unread() const {
       return !read_status || !read_status->has_same_version(status);
+    }
+    // Whether it is empty, or preallocated and not yet written.
+    [[nodiscard]] bool is_blank() const {
+      return status.size == 0 || (was_padded && head_size == 0);
     }
     [[nodiscard]] bool has_head(std::string_view head) const;
   };
@@ -65,6 +75,9 @@ class DirectoryFollower {
   // Returns a listed file that has the content of `file`, or null.
   [[nodiscard]] FilePtr find_copy(const File& file, std::uint64_t first_new_serial) const;
   [[nodiscard]] bool has_original(const File& file) const;
+  // Returns whether the writer of the compressed `file` may only have paused.
+  [[nodiscard]] bool may_be_continued(const File& file) const;
+  [[nodiscard]] bool has_writer(const File& file) const;
   // `listing` is the last one that had `file`.
   [[nodiscard]] static bool may_have_unread_packets(const File& file,
                                                     const std::map<FileId, FilePtr>& listing);

@@ -1,62 +1,95 @@
 #include "capture/directory_watcher.h"
 
+#include <poll.h>
 #include <sys/inotify.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
+#include <chrono>
 #include <ranges>
 
 namespace trafmat {
+namespace {
 
-Status DirectoryWatcher::EventQueue::watch_directory(const std::string& directory,
-                                                     std::uint32_t mask) {
-  if (descriptor.get() < 0) {
-    descriptor = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+// With the default max_queued_events of 16,384, this suffices for 3 million writes per second.
+constexpr std::chrono::milliseconds kReadInterval(5);
+
+}  // namespace
+
+Status DirectoryWatcher::watch_directory(const std::string& directory) {
+  constexpr std::uint32_t kMask =
+      IN_CREATE | IN_MOVE | IN_DELETE | IN_MODIFY | IN_CLOSE_WRITE | IN_EXCL_UNLINK;
+  const std::lock_guard lock(mutex_);
+  if (descriptor_.get() < 0) {
+    descriptor_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   }
-  const int new_watch =
-      descriptor.get() < 0 ? -1 : inotify_add_watch(descriptor.get(), directory.c_str(), mask);
-  if (new_watch < 0) {
+  const int watch =
+      descriptor_.get() < 0 ? -1 : inotify_add_watch(descriptor_.get(), directory.c_str(), kMask);
+  if (watch < 0) {
     return make_system_error(errno, "inotify on " + directory);
   }
-  if (watch >= 0 && watch != new_watch) {
-    inotify_rm_watch(descriptor.get(), watch);
+  if (watch_ >= 0 && watch_ != watch) {  // The directory was replaced.
+    inotify_rm_watch(descriptor_.get(), watch_);
+    files_.clear();
   }
-  watch = new_watch;
+  watch_ = watch;
+  directory_ = directory;
+  read_events();
   return {};
 }
 
-std::vector<DirectoryWatcher::Event> DirectoryWatcher::EventQueue::read_events() const {
-  std::vector<Event> events;
+void DirectoryWatcher::read_events() {
+  const auto read_change_time = [this] {
+    const Result<FileStatus> status = read_file_status(directory_);
+    return status.ok() ? status->change_time : 0;
+  };
+  const std::int64_t earlier_change_time =
+      std::exchange(directory_change_time_, read_change_time());
   alignas(inotify_event) std::array<char, 16384> buffer{};
   // A read that leaves room for the largest event has emptied the queue.
   for (ssize_t size = std::ssize(buffer); size > std::ssize(buffer) / 2;) {
-    size = read(descriptor.get(), buffer.data(), buffer.size());
+    size = read(descriptor_.get(), buffer.data(), buffer.size());
     for (std::size_t offset = 0; std::cmp_less(offset, size);) {
       const auto& event = *reinterpret_cast<const inotify_event*>(&buffer[offset]);
-      if ((event.wd == watch && event.len != 0 && (event.mask & IN_ISDIR) == 0) ||
-          event.mask == IN_Q_OVERFLOW) {
-        events.push_back({event.mask, event.cookie, event.len != 0 ? event.name : ""});
-      }
       offset += sizeof(event) + event.len;
+      if (event.mask == IN_Q_OVERFLOW) {
+        // If no name has changed, only events of writes were discarded.
+        const bool has_same_names = read_change_time() == earlier_change_time;
+        events_.push_back({.mask = IN_Q_OVERFLOW | (has_same_names ? IN_MODIFY : 0U)});
+      } else if (event.wd == watch_ && event.len != 0 && (event.mask & IN_ISDIR) == 0 &&
+                 (event.mask != IN_MODIFY || written_names_.insert(event.name).second)) {
+        events_.push_back({event.mask, event.cookie, event.name});
+      }
+      if (event.mask != IN_MODIFY) {
+        written_names_.clear();
+      }
     }
   }
-  return events;
+}
+
+void DirectoryWatcher::run_read_loop(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    pollfd request{.fd = descriptor_.get(), .events = POLLIN};
+    if (poll(&request, 1, kStopPollMilliseconds) > 0) {
+      const std::lock_guard lock(mutex_);
+      read_events();
+    }
+    std::this_thread::sleep_for(kReadInterval);
+  }
 }
 
 Status DirectoryWatcher::begin_listing(const std::string& directory) {
   apply_events({});
-  const int previous_watch = name_events_.watch;
-  TRAFMAT_TRY(write_events_.watch_directory(directory, IN_MODIFY | IN_EXCL_UNLINK));
-  TRAFMAT_TRY(name_events_.watch_directory(directory, IN_CREATE | IN_MOVE | IN_DELETE));
-  if (name_events_.watch != previous_watch) {
-    files_.clear();  // The directory was replaced.
+  TRAFMAT_TRY(watch_directory(directory));
+  if (!read_thread_.joinable()) {
+    read_thread_ = std::jthread([this](const std::stop_token& stop) { run_read_loop(stop); });
   }
   return {};
 }
 
 std::vector<std::string> DirectoryWatcher::end_listing(const std::set<std::string>& listed_names) {
-  if (name_events_.watch < 0) {
+  if (watch_ < 0) {
     return {};
   }
   for (const std::string& name : listed_names) {
@@ -66,26 +99,40 @@ std::vector<std::string> DirectoryWatcher::end_listing(const std::set<std::strin
   return std::exchange(lost_names_, {});
 }
 
+bool DirectoryWatcher::has_writer(const std::string& name) const {
+  const auto file = files_.find(name);
+  return file != files_.end() && file->second.has_writer;
+}
+
 void DirectoryWatcher::apply_events(const std::set<std::string>& listed_names) {
-  const std::vector<Event> events = name_events_.read_events();
-  const std::set<std::string> earlier_written_names = std::exchange(written_names_, {});
-  for (Event& event : write_events_.read_events()) {
-    written_names_.insert(std::move(event.name));
+  if (watch_ < 0) {
+    return;
   }
-  const auto is_written = [&](const std::string& name) {
-    // The event of an overflow has no name.
-    return written_names_.contains(name) || earlier_written_names.contains(name) ||
-           written_names_.contains("");
-  };
-  for (auto& [name, file] : files_) {
-    file.is_written = file.is_written || is_written(name);
-  }
+  std::unique_lock lock(mutex_);
+  read_events();
+  const std::vector<Event> events = std::exchange(events_, {});
+  written_names_.clear();
+  lock.unlock();
   const MovedFiles earlier_moved_files = moved_files_;
   for (const auto& [mask, cookie, name] : events) {
+    if (mask == (IN_Q_OVERFLOW | IN_MODIFY)) {
+      for (File& file : files_ | std::views::values) {
+        file.is_written = true;
+        file.has_writer = false;
+      }
+      continue;
+    }
     if (mask == IN_Q_OVERFLOW) {
       files_.clear();
       moved_files_.clear();
       lost_names_.emplace_back("*");
+      continue;
+    }
+    if (mask == IN_MODIFY || mask == IN_CLOSE_WRITE) {
+      if (const auto file = files_.find(name); file != files_.end()) {
+        file->second.is_written |= mask == IN_MODIFY;
+        file->second.has_writer = mask == IN_MODIFY;
+      }
       continue;
     }
     const auto previous = files_.extract(name);
@@ -97,7 +144,6 @@ void DirectoryWatcher::apply_events(const std::set<std::string>& listed_names) {
     if (mask == IN_CREATE || mask == IN_MOVED_TO) {
       const auto moved = moved_files_.extract(cookie);
       File file = moved ? moved.mapped().second : File{.is_written = mask == IN_MOVED_TO};
-      file.is_written |= is_written(name);
       file.was_visible |= !name.starts_with('.');
       file.is_listed |= listed_names.contains(name);
       files_[name] = file;

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <map>
+#include <mutex>
 #include <set>
 #include <string>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -22,6 +24,9 @@ class DirectoryWatcher {
   // files that were written and not hidden, and of which no listing had the original or a copy.
   std::vector<std::string> end_listing(const std::set<std::string>& listed_names);
 
+  // Returns whether the file `name` was written and not closed since, as of the last listing.
+  [[nodiscard]] bool has_writer(const std::string& name) const;
+
  private:
   struct Event {
     std::uint32_t mask = 0;
@@ -29,33 +34,39 @@ class DirectoryWatcher {
     std::string name;
   };
 
-  struct EventQueue {
-    Status watch_directory(const std::string& directory, std::uint32_t mask);
-    [[nodiscard]] std::vector<Event> read_events() const;
-
-    FileDescriptor descriptor;
-    int watch = -1;
-  };
-
   struct File {
     bool is_written = false;
     bool was_visible = false;
     bool is_listed = false;
+    bool has_writer = false;
   };
   using MovedFiles = std::map<std::uint32_t, std::pair<std::string, File>>;  // By cookie.
 
+  Status watch_directory(const std::string& directory);
+  // Moves the kernel's events to events_. Requires mutex_.
+  void read_events();
+  // Each write has an event, so the kernel's queue can overflow within one listing interval.
+  void run_read_loop(const std::stop_token& stop);
   // A file that gets one of `listed_names` counts as listed.
   void apply_events(const std::set<std::string>& listed_names);
   void record_removal(const std::string& name, const File& file);
 
-  // Writes can overflow their queue, which must not discard the changes of names.
-  EventQueue name_events_;
-  EventQueue write_events_;
+  // Only one, because fs.inotify.max_user_instances is 128 by default and a host can have 64 feeds.
+  FileDescriptor descriptor_;
+
+  std::mutex mutex_;  // Guards the next members.
+  int watch_ = -1;
+  std::string directory_;
+  std::int64_t directory_change_time_ = 0;  // Before the last read_events().
+  std::vector<Event> events_;
+  std::set<std::string> written_names_;  // Of the IN_MODIFY events at the end of events_.
+
   std::map<std::string, File> files_;
   // Of the last apply_events(), which can have read one event of a pair.
   MovedFiles moved_files_;
-  std::set<std::string> written_names_;
   std::vector<std::string> lost_names_;
+
+  std::jthread read_thread_;
 };
 
 }  // namespace trafmat

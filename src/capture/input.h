@@ -84,6 +84,8 @@ struct Input {
   // If not 0, the input is from a directory, and every file that sorts before it and has at most
   // this FileStatus::change_time was an earlier input.
   std::int64_t listing_change_time = 0;
+  // Set with listing_change_time: the files of that listing.
+  std::shared_ptr<const std::vector<FileId>> listed_ids;
   // Set in a followed directory: the greatest first timestamp of this run's earlier inputs, or 0.
   std::optional<CaptureTime> max_followed_timestamp;
   bool has_successor = false;      // Whether another capture will be read after this one.

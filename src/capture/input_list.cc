@@ -36,12 +36,15 @@ Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
     }
     TRAFMAT_ASSIGN(std::vector<Input> files, resolve_inputs(paths, settings));
     std::int64_t change_time = 0;
+    const auto ids = std::make_shared<std::vector<FileId>>();
     for (const Input& file : files) {
       TRAFMAT_ASSIGN(const FileStatus status, file.read_status());
       change_time = std::max(change_time, status.change_time);
+      ids->push_back(status.id);
     }
     for (Input& file : sort_by_first_timestamp(std::move(files))) {
       file.listing_change_time = change_time;
+      file.listed_ids = ids;
       inputs.push_back(std::move(file));
     }
   }

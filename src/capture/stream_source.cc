@@ -1,28 +1,61 @@
 #include "capture/stream_source.h"
 
+#include <algorithm>
+#include <array>
+
 #include "capture/files/capture_source.h"
 #include "capture/files/hdr_plausibility.h"
 
 namespace trafmat {
 namespace {
 
+// A record of zeros is a valid packet, so padding cannot be told from packets.
+constexpr std::size_t kMinPaddingRecordCount = 64;
+
 class HdrSource final : public HeaderSource {
  public:
-  explicit HdrSource(InputBuffer input) : input_(std::move(input)) {}
+  explicit HdrSource(InputBuffer input)
+      : input_(std::move(input)), is_file_(input_.get_statistics().progress.has_value()) {}
 
   Result<std::span<const PacketHeader>> read_headers() override {
-    TRAFMAT_TRY(input_.read_at_least(sizeof(PacketHeader)));
-    const ByteSpan bytes = input_.get_bytes();
-    const std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
-                            bytes.size() / sizeof(PacketHeader));
-    input_.consume_bytes(headers.size_bytes());
-    return headers;
+    static constexpr std::array<PacketHeader, 4096> kZeroHeaders{};
+    while (true) {
+      TRAFMAT_TRY(input_.read_at_least(sizeof(PacketHeader)));
+      const ByteSpan bytes = input_.get_bytes();
+      std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
+                        bytes.size() / sizeof(PacketHeader));
+      if (headers.empty() && zero_count_ >= kMinPaddingRecordCount) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the file ends with at least {} records of zeros, as a preallocated file "
+                          "does; truncate it, or pipe it to count them as packets from 0.0.0.0 to "
+                          "0.0.0.0",
+                          kMinPaddingRecordCount);
+      }
+      std::size_t count = headers.size();
+      while (is_file_ && count != 0 && headers[count - 1] == PacketHeader{}) {
+        --count;
+      }
+      if (count == 0 && !headers.empty()) {
+        zero_count_ += headers.size();
+        input_.consume_bytes(headers.size_bytes());
+        continue;
+      }
+      if (zero_count_ != 0) {
+        headers = std::span(kZeroHeaders).first(std::min(zero_count_, kZeroHeaders.size()));
+        zero_count_ -= headers.size();
+        return headers;
+      }
+      input_.consume_bytes(count * sizeof(PacketHeader));
+      return headers.first(count);
+    }
   }
 
   InputStatistics get_statistics() override { return input_.get_statistics(); }
 
  private:
   InputBuffer input_;
+  bool is_file_;
+  std::size_t zero_count_ = 0;  // Consumed records of zeros that were not yet returned.
 };
 
 // Returns null for uncompressed data.

@@ -55,6 +55,7 @@ Status InputSequence::collect_inputs(
     Status status = collector.collect_input(input, std::move(config), token);
     reports_.push_back(collector.get_status().current);
     reports_.back().input.listed_file.reset();  // Closes the file.
+    reports_.back().input.listed_ids.reset();
     return status;
   };
   for (const Input& input : inputs_) {
@@ -84,7 +85,7 @@ Status InputSequence::collect_inputs(
     if (!is_caused_by_file(status.error()) || !status.error().message.starts_with(input->name)) {
       return status;
     }
-    if (follower_->defer_to_original()) {
+    if (follower_->defer_input(status.error())) {
       continue;
     }
     print_diagnostic(

@@ -67,7 +67,7 @@ struct FeedWriterConfig {
 };
 
 struct FeedWriterStatus {
-  bool is_open = false;  // Whether the session has opened, which sets the next eight fields.
+  bool is_open = false;  // Whether the session has opened, which sets the next ten fields.
   FeedId feed = 0;
   wire::CollectorSession session;
   // Where the feed ended at that time.
@@ -78,6 +78,7 @@ struct FeedWriterStatus {
   // See OpenSessionResponse.
   std::int64_t omitted_inputs_time = 0;
   std::int64_t expired_file_time = 0;
+  std::uint64_t unended_capture = 0;  // OpenSessionResponse::running_capture.
   // Cursors reach the log, so a content digest in one must be keyed with this secret.
   std::string cursor_key;
   // Of the newest packets in the spool or else in the feed, before this writer's.
@@ -92,7 +93,7 @@ struct FeedWriterStatus {
   // see frame_relocation.h.
   std::uint64_t recovered_header_count = 0;
   std::uint64_t unrecovered_header_count = 0;
-  // Why frames of earlier writers stay in the spool without being sent.
+  // Why frames of earlier writers stay in the spool without being sent, or a run marker stays.
   std::set<std::string> spool_warnings;
   bool is_spool_pending = false;     // Whether the spool has writes left that can succeed.
   std::optional<Error> spool_error;  // Set while the spool is full or cannot be written.

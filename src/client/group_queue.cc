@@ -31,8 +31,8 @@ constexpr Duration kSpoolRetryInterval = std::chrono::seconds(1);
 constexpr Duration kMaxLookupRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kEncodingPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kIdleLookupInterval = std::chrono::seconds(1);
-// Less than the time that `collect` has after a termination signal.
-constexpr Duration kCaptureEndTimeout = std::chrono::seconds(4);
+// A running capture's pipe is not read meanwhile.
+constexpr Duration kStreamLookupTimeout = std::chrono::seconds(1);
 // The group that is being written, and two that wait.
 constexpr std::ptrdiff_t kMinSpoolBacklogCount = 3;
 
@@ -86,7 +86,8 @@ Task<> refresh_nodes_while_idle(std::shared_ptr<WriterState> state,
 Task<Status> report_capture_end(std::shared_ptr<WriterState> state,
                                 std::shared_ptr<FrameSender> sender) {
   wire::OpenSessionRequest request;
-  state->access_fields([&](const Fields& fields) {
+  state->access_fields([&](Fields& fields) {
+    fields.progress_time = Clock::now();  // retry_timeout begins now.
     request.set_feed(fields.feed);
     request.set_ended_capture(fields.running_capture);
   });
@@ -95,6 +96,17 @@ Task<Status> report_capture_end(std::shared_ptr<WriterState> state,
   TRAFMAT_CO_TRY(
       co_await sender->get_channel().call(kOpenSessionMethod, request, options, should_retry));
   co_return Status{};
+}
+
+Task<Result<bool>> has_input_cursor(std::shared_ptr<FrameSender> sender,
+                                    wire::OpenSessionRequest request) {
+  const auto should_retry = [deadline = Clock::now() + kStreamLookupTimeout](const Error&) {
+    return Clock::now() < deadline;
+  };
+  const CallOptions options{.timeout = kLeaderCallTimeout};
+  TRAFMAT_CO_ASSIGN(const auto response, co_await sender->get_channel().call(
+                                             kOpenSessionMethod, request, options, should_retry));
+  co_return !response.message.input_cursors().empty();
 }
 
 }  // namespace
@@ -130,6 +142,8 @@ GroupQueue::GroupQueue(WriterResources resources, std::shared_ptr<WriterState> s
   std::vector<Descriptor> recovered = spool_->take_recovered_groups();
   recovered_count_ = recovered.size();
   for (Descriptor& descriptor : recovered) {
+    const auto& aliases = descriptor.annotations().stream_input().aliases();
+    recovered_stream_aliases_.insert(aliases.begin(), aliases.end());
     const auto group = std::make_shared<QueuedGroup>(
         QueuedGroup{.descriptor = std::move(descriptor), .is_spooled = true});
     groups_.emplace(groups_.size(), group);
@@ -262,6 +276,7 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
     fields.input_cursors.assign(session.input_cursors().begin(), session.input_cursors().end());
     fields.omitted_inputs_time = session.omitted_inputs_time();
     fields.expired_file_time = session.expired_file_time();
+    fields.unended_capture = session.running_capture();
     fields.cursor_key = session.cursor_key();
     if (fields.recovered_header_count == 0) {
       fields.earlier_sampling_rate = std::max(session.sampling_rate(), 1u);
@@ -590,6 +605,21 @@ Task<> GroupQueue::spool_remaining_groups() {
   }
 }
 
+Task<bool> GroupQueue::has_stream_input(std::uint64_t alias) {
+  if (recovered_stream_aliases_.contains(alias) || !sender_) {
+    co_return recovered_stream_aliases_.contains(alias);
+  }
+  wire::OpenSessionRequest request;
+  request.set_feed(*feed_);
+  request.add_input_aliases(alias);
+  *request.mutable_continued_session() =
+      state_->access_fields([](const Fields& fields) { return fields.session; });
+  const Executor executor = co_await asio::this_coro::executor;
+  const Future<Result<bool>> lookup = start_task(executor, has_input_cursor(sender_, request));
+  co_await lookup.wait_for(kStreamLookupTimeout);
+  co_return lookup.is_ready() && lookup.get_value().ok() && *lookup.get_value();
+}
+
 Task<> GroupQueue::maintain_run_marker() {
   const auto is_durable = [this] {
     return state_->access_fields([](const Fields& fields) {
@@ -612,9 +642,14 @@ Task<> GroupQueue::maintain_run_marker() {
       static_cast<void>(co_await resources_.spool_thread.run(
           Priority::kIngest, [this] { return spool_->remove_run_marker(); }));
     } else if (sender_) {
-      const Executor executor = co_await asio::this_coro::executor;
-      const Future<Status> report = start_task(executor, report_capture_end(state_, sender_));
-      co_await report.wait_for(kCaptureEndTimeout);
+      if (const Status status = co_await report_capture_end(state_, sender_); !status) {
+        state_->access_fields([&](Fields& fields) {
+          fields.spool_warnings.insert(fmt::format(
+              "all packets are acknowledged, but the end of the capture is not, so the feed may "
+              "state a loss: {}",
+              status.error().message));
+        });
+      }
     }
   }
   state_->update_fields([](Fields& fields) { fields.has_run_marker = false; });

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "client/frame_relocation.h"
@@ -63,6 +64,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
 
   // See SessionWriter::spool_buffered_batches().
   Task<> spool_remaining_groups();
+  // See SessionWriter::has_stream_input().
+  Task<bool> has_stream_input(std::uint64_t alias);
   // Whether several groups wait for a write to the spool to finish.
   [[nodiscard]] bool has_spool_backlog() const;
 
@@ -113,6 +116,7 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   // A group's key is its index, after those of the recovered groups.
   std::map<std::uint64_t, GroupPtr> groups_;
   std::uint64_t recovered_count_ = 0;
+  std::set<std::uint64_t> recovered_stream_aliases_;
   std::uint64_t completed_key_end_ = 0;
   // Of the groups that are sent, which excludes skipped ones.
   std::uint64_t loaded_count_ = 0;

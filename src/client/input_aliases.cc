@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <random>
+#include <span>
 
 #include "capture/files/file_status.h"
 
@@ -88,7 +89,20 @@ Result<InputOrigin> set_input_aliases(const Input& input,
                      .directory_id = static_cast<std::uint32_t>(file.directory),
                      .is_compressed = statistics.is_compressed ? 1U : 0U,
                      .directory_path_id = static_cast<std::uint32_t>(file.directory_path) >> 1,
-                     .listing_change_time = input.listing_change_time};
+                     .listing_change_time = input.listing_change_time,
+                     .listing_digest = compute_listing_digest(input, input.listing_change_time)};
+}
+
+std::uint64_t compute_listing_digest(const Input& input, std::int64_t change_time) {
+  std::uint64_t digest = 0;
+  for (const FileId& id :
+       input.listed_ids ? std::span(*input.listed_ids) : std::span<const FileId>()) {
+    if (const std::int64_t birth_time = id.get_birth_time(); birth_time <= change_time) {
+      digest +=
+          XXH3_64bits_withSeed(&id.inode, sizeof(id.inode), static_cast<XXH64_hash_t>(birth_time));
+    }
+  }
+  return digest;
 }
 
 std::optional<std::string> find_origin_file(const Input& input, const InputOrigin& origin,

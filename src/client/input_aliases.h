@@ -31,4 +31,8 @@ Result<InputOrigin> set_input_aliases(const Input& input,
 void set_failure_aliases(const Input& input, const InputStatistics& statistics, const Error& error,
                          FeedWriterConfig& config);
 
+// Returns a digest of those of input.listed_ids that were created up to `change_time`. Renaming a
+// file does not change it, but adding such a file or removing one does.
+[[nodiscard]] std::uint64_t compute_listing_digest(const Input& input, std::int64_t change_time);
+
 }  // namespace trafmat

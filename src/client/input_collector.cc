@@ -45,6 +45,13 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   }
   Status read_status = submit_remaining_headers();
   update_input_statistics();
+  // A complete copy of a crashed collector's pipe shows that nothing of that is missing.
+  if (const FeedWriterStatus status = writer_->get_status();
+      read_status && !stop_ && resumer_ != nullptr && resumer_->has_resumed_own_input() &&
+      status.unended_capture == capture_alias_ && capture_alias_ != 0 &&
+      status.acknowledged_header_count + status.buffered_header_count == 0) {
+    writer_->mark_running_capture(capture_alias_);
+  }
   if (Status status = runtime_.run_blocking(writer_->flush()); !status) {
     runtime_.run_blocking(writer_->spool_buffered_batches());
     return status;
@@ -112,14 +119,17 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   }
   TRAFMAT_TRY(resumer_->set_aliases(config));
   // The second alias of a capture is that of its first timestamp.
+  capture_alias_ = config.input_aliases.size() > 1 ? config.input_aliases[1] : 0;
   const std::uint64_t running_capture =
-      is_stream && !config.input_aliases.empty() && is_recent(resumer_->get_first_timestamp())
-          ? config.input_aliases.at(1)
-          : 0;
+      is_stream && is_recent(resumer_->get_first_timestamp()) ? capture_alias_ : 0;
+  // A capture that the feed or the spool has begun is being repeated, so it can wait.
+  const auto may_buffer = [&] {
+    return config.spool_directory.empty()
+               ? !writer_->get_status().is_open
+               : replays_ || !runtime_.run_blocking(writer_->has_stream_input(running_capture));
+  };
   const bool keeps_session =
-      is_stream &&
-      (config.input_aliases.empty() || (running_capture != 0 && (!config.spool_directory.empty() ||
-                                                                 !writer_->get_status().is_open)));
+      is_stream && (config.input_aliases.empty() || (running_capture != 0 && may_buffer()));
   if (keeps_session && !config.input_aliases.empty()) {
     writer_->mark_running_capture(running_capture);
     writer_->set_stream_aliases(std::move(config.input_aliases));

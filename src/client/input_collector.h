@@ -87,6 +87,7 @@ class InputCollector {
   InputResumer* resumer_ = nullptr;      // Equals source_, unless the input is live.
   bool has_aliases_ = false;             // Whether the session records the input's position.
   CaptureTime max_first_timestamp_ = 0;  // Of the earlier inputs.
+  std::uint64_t capture_alias_ = 0;      // Identifies input_ as a running capture.
   TimePoint statistics_time_;
 
   mutable std::mutex mutex_;  // Guards the remaining members, but only assignments of writer_.

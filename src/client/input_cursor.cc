@@ -13,8 +13,8 @@ namespace {
 // Version 2: the version byte, a 7-byte header count, an 8-byte digest, the first and the last
 // timestamp, the tail digests and the prefix digests.
 // Version 3: the version byte, the count and the digest of version 1, one byte that tells whether
-// there are timestamps, the fields of visit_version_3_fields(), the 2-byte size of the sample
-// cursor, its bytes, and the prefix digests.
+// there are timestamps, the fields of visit_version_3_fields(), the 1-byte number of decoding
+// steps, those steps, the 2-byte size of the sample cursor, its bytes, and the prefix digests.
 constexpr std::size_t kVersion2CountBytes = 7;
 constexpr std::size_t kVersion2DigestBytes = 8;
 constexpr std::size_t kPrefixDigestBytes = 4;
@@ -117,6 +117,10 @@ std::optional<InputPosition> InputPosition::parse_bytes(std::string_view seriali
       position.profile.emplace();
     }
     visit_version_3_fields(position, take_field);
+    std::uint8_t step_count = 0;
+    take_field(step_count);
+    position.decoding_steps.resize(step_count);
+    std::ranges::for_each(position.decoding_steps, take_field);
     std::uint16_t sample_cursor_size = 0;
     take_field(sample_cursor_size);
     position.sample_cursor.resize(sample_cursor_size);
@@ -136,6 +140,10 @@ std::string InputPosition::serialize() const {
   serialized.append(sizeof(AesKey) - digest.size(), 0);  // That of version 2 is shorter.
   append_field(static_cast<std::uint8_t>(profile.has_value()), serialized);
   visit_version_3_fields(*this, [&](const auto& field) { append_field(field, serialized); });
+  append_field(static_cast<std::uint8_t>(decoding_steps.size()), serialized);
+  for (const DecodingStep& step : decoding_steps) {
+    append_field(step, serialized);
+  }
   append_field(static_cast<std::uint16_t>(sample_cursor.size()), serialized);
   return serialized + sample_cursor + prefix_digests;
 }

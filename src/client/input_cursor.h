@@ -7,8 +7,10 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "anonymize/key.h"
+#include "capture/decoding/decode_options.h"
 #include "client/capture_profile.h"
 #include "common/packet_header.h"
 #include "common/packet_loss.h"
@@ -40,6 +42,8 @@ struct InputOrigin {
   std::uint32_t directory_path_id : 31 = 0;  // Stays if the directory is created again.
   // Input::listing_change_time.
   std::int64_t listing_change_time = 0;
+  // Of compute_listing_digest(), for listing_change_time.
+  std::uint64_t listing_digest = 0;
   // The greatest timestamp of the captures that the feed got before this input.
   CaptureTime earlier_max_time = 0;
 };
@@ -96,6 +100,8 @@ struct InputPosition {
   // the last packet, and a recent one that differs from the last in both.
   PacketAnchor head_anchor;
   std::array<PacketAnchor, 2> tail_anchors;
+  // How the packets of a capture were decoded. Empty for other inputs and in earlier versions.
+  std::vector<DecodingStep> decoding_steps;
   std::string sample_cursor;  // Of SampleResumer, for a capture of sFlow or IPFIX.
 };
 

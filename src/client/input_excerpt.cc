@@ -43,32 +43,51 @@ std::optional<double> ExcerptDetector::compute_shared_fraction(const Input& inpu
   if (!path || packets_.empty()) {
     return std::nullopt;
   }
-  const auto source = Input{.name = *path, .options = input.options}.open_source(
-      stop, ChecksumOrder::kAfterHeaders);
-  if (!source.ok()) {
-    return std::nullopt;
-  }
   std::multimap<CaptureTime, PacketHeader> absent_packets = packets_;
   InputCursor cursor(key);
-  while (cursor.get_header_count() < end.header_count) {
-    const Result<std::span<const PacketHeader>> headers = (*source)->read_headers();
-    if (!headers.ok() || headers->empty() || (*source)->get_timestamps().empty()) {
-      return std::nullopt;
+  // Passes up to `count` headers to `visit`, and returns whether the file could be read.
+  const auto visit_packets = [&](const std::vector<DecodingStep>& steps, std::uint64_t count,
+                                 const auto& visit) {
+    Input file{.name = *path, .options = input.options};
+    file.options.earlier_steps = steps;
+    const auto source = file.open_source(stop, ChecksumOrder::kAfterHeaders);
+    while (source.ok() && count != 0) {
+      const Result<std::span<const PacketHeader>> headers = (*source)->read_headers();
+      if (!headers.ok() || headers->empty() || (*source)->get_timestamps().empty()) {
+        return headers.ok() && headers->empty();
+      }
+      const std::size_t size = std::min<std::uint64_t>(headers->size(), count);
+      visit(headers->first(size), (*source)->get_timestamps().first(size));
+      count -= size;
     }
-    const std::size_t count =
-        std::min<std::uint64_t>(headers->size(), end.header_count - cursor.get_header_count());
-    const std::span<const CaptureTime> timestamps = (*source)->get_timestamps().first(count);
-    cursor.advance_past(headers->first(count), timestamps);
-    for (std::size_t index = 0; index < count; ++index) {
+    return source.ok();
+  };
+  const auto remove_packets = [&](std::span<const PacketHeader> headers,
+                                  std::span<const CaptureTime> timestamps) {
+    for (std::size_t index = 0; index < headers.size(); ++index) {
       const CaptureTime time = timestamps[index];
       const auto last = absent_packets.upper_bound(time + kMaxRoundingError);
       const auto match =
           std::find_if(absent_packets.lower_bound(time - std::min(time, kMaxRoundingError)), last,
-                       [&](const auto& packet) { return packet.second == (*headers)[index]; });
+                       [&](const auto& packet) { return packet.second == headers[index]; });
       if (match != last) {
         absent_packets.erase(match);
       }
     }
+  };
+  // The digest needs the decoding of `end`, and the comparison needs that of `input`.
+  const bool has_other_decoding =
+      !end.decoding_steps.empty() && end.decoding_steps != input.options.list_steps();
+  const auto advance_cursor = [&](std::span<const PacketHeader> headers,
+                                  std::span<const CaptureTime> timestamps) {
+    cursor.advance_past(headers, timestamps);
+    if (!has_other_decoding) {
+      remove_packets(headers, timestamps);
+    }
+  };
+  if (!visit_packets(end.decoding_steps, end.header_count, advance_cursor) ||
+      (has_other_decoding && !visit_packets({}, UINT64_MAX, remove_packets))) {
+    return std::nullopt;
   }
   const InputPosition position = cursor.compute_position();
   if (!position.has_same_headers(end) || position.tail_digests != end.tail_digests) {

@@ -194,6 +194,8 @@ bool InputMatcher::compare_enclosing_input(EnclosingInput& input) {
   }
   for (std::size_t index = 0; index < input.has_anchors.size(); ++index) {
     input.has_anchors[index] = input.has_anchors[index] || is_at_anchor(end.tail_anchors[index]);
+    const PacketAnchor& anchor = end.tail_anchors[index];
+    input.has_anchor_times[index] |= anchor.is_set == 0 || anchor.timestamp == time;
   }
   if (!is_at_tail(end)) {
     return false;
@@ -217,6 +219,9 @@ void InputMatcher::decide_enclosing_input(const EnclosingInput& input) {
         input.has_anchors[0] && input.has_anchors[1] && earliest_time < input.first_range_end;
     if (earliest_time < input.first_range_end) {
       outcome_.overlapping_inputs.push_back(&end);
+      if (input.has_anchor_times[0] && input.has_anchor_times[1]) {
+        outcome_.simultaneous_inputs.push_back(&end);
+      }
     }
   } else if (earliest_time < input.first_range_end ||
              !end.profile->find_range(end.profile->last_timestamp)

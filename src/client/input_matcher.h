@@ -35,6 +35,8 @@ class InputMatcher {
     Positions containing_inputs;
     // The unmatched earlier inputs in whose time ranges the input began, and did not follow.
     Positions overlapping_inputs;
+    // The unmatched earlier inputs whose last timestamps the input has too.
+    Positions simultaneous_inputs;
     // An earlier input has the same first packet and timestamp, and other packets after it.
     bool has_diverged = false;
     // The input has packets of an earlier one, but not as one sequence with a unique end.
@@ -79,6 +81,7 @@ class InputMatcher {
     CaptureProfile::TimeRange range{};  // The one that contains the newest packet.
     CaptureTime first_range_end = 0;
     std::array<bool, 2> has_anchors{};
+    std::array<bool, 2> has_anchor_times{};
     std::uint64_t match_count = 0;
     std::uint64_t matched_packet_count = 0;  // At the last match.
   };

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <chrono>
 #include <cstring>
+#include <set>
 #include <utility>
 
+#include "capture/decoding/merged_packet.h"
 #include "capture/sampling/sample_history.h"
 #include "client/deferred_cursor.h"
 #include "client/input_aliases.h"
@@ -31,6 +33,8 @@ constexpr CaptureTime kMinGapRatio = 4;
 constexpr double kMinExcerptFraction = 0.5;
 // A cursor of version 2 lacks the longest pause, which is taken to be this many mean intervals.
 constexpr CaptureTime kVersion2PauseRatio = 32;
+// Limits the size of a cursor.
+constexpr std::size_t kMaxDecodingStepCount = 64;
 
 CaptureTime estimate_max_pause(const InputPosition& end) {
   if (end.version > 2) {
@@ -50,6 +54,28 @@ bool is_in_future(CaptureTime time) {
 PacketLoss subtract_saturating(PacketLoss loss, PacketLoss other) {
   return loss - PacketLoss{std::min(loss.packet_count, other.packet_count),
                            std::min(loss.unknown_loss_count, other.unknown_loss_count)};
+}
+
+// Returns the DecodeOptions::earlier_steps with which `end` may have been decoded.
+std::vector<std::vector<DecodingStep>> list_possible_decodings(const InputPosition& end,
+                                                               const DecodeOptions& options) {
+  if (end.version == InputPosition::kVersion) {
+    std::vector<DecodingStep> steps = end.decoding_steps;
+    for (DecodingStep& step : steps) {
+      step.header_end = std::min(step.header_end, end.header_count);
+    }
+    return {steps};
+  }
+  // Release 0.2.0 recorded no options.
+  std::vector<std::vector<DecodingStep>> decodings;
+  for (const std::uint32_t mtu : std::set{options.mtu, 0U, std::uint32_t{kEthernetMtu}}) {
+    for (const std::uint32_t decapsulates : {0U, 1U}) {
+      const DecodingStep step{end.header_count, mtu, decapsulates};
+      const bool is_current = step.has_same_options(options.list_steps().back());
+      decodings.insert(is_current ? decodings.begin() : decodings.end(), {step});
+    }
+  }
+  return decodings;
 }
 
 template <typename T>
@@ -181,6 +207,8 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   for (EarlierInput& earlier : earlier_inputs_) {
     if (earlier.end.profile) {
       start_times_.emplace(earlier.end.profile->first_timestamp, &earlier);
+      earlier.has_other_decoding = !earlier.end.decoding_steps.empty() &&
+                                   earlier.end.decoding_steps != input_.options.list_steps();
     }
   }
 }
@@ -197,6 +225,9 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
       TRAFMAT_TRY(fetch_batch());  // Fails with open_error.
     }
     return std::span<const PacketHeader>();
+  }
+  if (!std::exchange(has_selected_decoding_, true)) {
+    TRAFMAT_TRY(adopt_earlier_decoding());
   }
   if (sample_resumer_ && !sample_position_) {
     TRAFMAT_TRY(skip_committed_records(*sample_resumer_));
@@ -270,6 +301,9 @@ std::string InputResumer::advance_cursor(std::size_t header_count) {
     position.profile.reset();
   }
   position.origin = origin_;
+  if (input_.format == InputFormat::kPcap) {
+    position.decoding_steps = input_.options.list_steps();
+  }
   position.leading_loss = leading_loss_;
   position.trailing_loss = trailing_loss_;
   if (sample_position_ && !defers_cursors_) {
@@ -316,13 +350,22 @@ bool InputResumer::is_same_file(const InputPosition& end) const {
 
 bool InputResumer::is_listed_before(const InputPosition& end) const {
   const Result<FileStatus> status = input_.read_status();
-  if (!status.ok() || status->change_time > end.origin.listing_change_time) {
+  if (!status.ok()) {
     return false;
   }
+  const std::int64_t listing_time = end.origin.listing_change_time;
+  const bool is_unchanged = status->change_time <= listing_time;
   if (first_timestamp_ && end.profile) {
-    return *first_timestamp_ < end.profile->first_timestamp;
+    // A new name or mode also updates the change time. The digest excludes a file that was moved
+    // in.
+    const auto has_same_content = [&] {
+      return status->id.get_birth_time() != 0 && status->id.get_birth_time() <= listing_time &&
+             status->modification_time <= listing_time && input_.listed_ids &&
+             compute_listing_digest(input_, listing_time) == end.origin.listing_digest;
+    };
+    return *first_timestamp_ < end.profile->first_timestamp && (is_unchanged || has_same_content());
   }
-  return !first_timestamp_ && compare_names(end) < 0;
+  return is_unchanged && !first_timestamp_ && compare_names(end) < 0;
 }
 
 bool InputResumer::is_listed_after(const InputPosition& end) const {
@@ -330,11 +373,8 @@ bool InputResumer::is_listed_after(const InputPosition& end) const {
   if (!status.ok()) {
     return false;
   }
-  const std::chrono::nanoseconds birth_time =
-      std::chrono::seconds(status->id.birth_seconds) +
-      std::chrono::nanoseconds(status->id.birth_nanoseconds);
   const bool may_be_renamed = status->change_time > end.origin.listing_change_time &&
-                              birth_time.count() <= end.origin.listing_change_time;
+                              status->id.get_birth_time() <= end.origin.listing_change_time;
   return !may_be_renamed && compare_names(end) > 0;
 }
 
@@ -417,7 +457,8 @@ std::size_t InputResumer::find_match_start(const BatchView& batch) const {
     for (; next != start_times_.end() && next->first == time; ++next) {
       if (next->second->min_start <= cursor_->get_header_count() + index) {
         digest = digest ? digest : compute_header_digest(key_, batch.headers[index]);
-        if (digest == next->second->end.get_first_header_digest()) {
+        if (digest == next->second->end.get_first_header_digest() ||
+            (next->second->has_other_decoding && !next->second->end.profile->is_instantaneous())) {
           return index;
         }
       }
@@ -675,10 +716,13 @@ Result<InputMatcher> InputResumer::make_matcher() {
       continue;
     }
     bool may_enclose = true;
+    const bool may_start_unrecognized =
+        earlier.has_other_decoding && profile->first_timestamp == time &&
+        !profile->is_instantaneous() && earlier.min_start <= cursor_->get_header_count();
     if (profile->first_timestamp == time) {
       TRAFMAT_ASSIGN(may_enclose, select_starting_input(earlier, starting));
     }
-    if (may_enclose && !follows_new_packet_ && !earlier.is_matched &&
+    if (((may_enclose && !follows_new_packet_) || may_start_unrecognized) && !earlier.is_matched &&
         profile->find_range(time) != nullptr) {
       enclosing.push_back(&earlier.end);
     }
@@ -734,27 +778,73 @@ Result<InputMatcher::Outcome> InputResumer::run_matcher(InputMatcher matcher) {
   return matcher.finish_search();
 }
 
-Status InputResumer::verify_first_release_match(const InputMatcher::Outcome& outcome) {
+Result<InputPosition> InputResumer::read_position(DecodeOptions options,
+                                                  std::uint64_t header_count) {
+  rewind_source();  // The sources of a followed file share its offset.
+  Input input = input_;
+  input.options = std::move(options);
+  input.may_grow = nullptr;
+  TRAFMAT_ASSIGN(const auto source, open_source_(input));
   InputCursor cursor(key_);
-  if (input_.kind == InputKind::kFile) {
-    // The sources of a followed file share its offset.
-    pending_.clear();
-    source_.reset();
-    cursor_.emplace(key_);
-    Input input = input_;
-    input.options.decodes_as_first_release = true;
-    TRAFMAT_ASSIGN(const auto source, open_source_(input));
-    while (cursor.get_header_count() < outcome.committed_count) {
-      TRAFMAT_ASSIGN(auto headers, source->read_headers());
-      if (headers.empty()) {
-        break;
+  while (cursor.get_header_count() < header_count) {
+    TRAFMAT_ASSIGN(auto headers, source->read_headers());
+    if (headers.empty()) {
+      break;
+    }
+    cursor.advance_past(take_elements(headers, header_count - cursor.get_header_count()), {});
+  }
+  return cursor.compute_position();
+}
+
+Status InputResumer::adopt_earlier_decoding() {
+  if (input_.kind != InputKind::kFile || input_.format != InputFormat::kPcap || !first_timestamp_) {
+    return {};
+  }
+  const std::uint32_t first_digest = compute_header_digest(key_, pending_.front().headers.front());
+  for (const EarlierInput& earlier : earlier_inputs_) {
+    const InputPosition& end = earlier.end;
+    if (!end.profile || end.profile->first_timestamp != *first_timestamp_) {
+      continue;
+    }
+    if (end.version == InputPosition::kVersion && !earlier.has_other_decoding) {
+      if (first_digest == end.get_first_header_digest()) {
+        return {};
       }
-      cursor.advance_past(
-          take_elements(headers, outcome.committed_count - cursor.get_header_count()), {});
+      continue;
+    }
+    for (const std::vector<DecodingStep>& steps : list_possible_decodings(end, input_.options)) {
+      DecodeOptions options = input_.options;
+      options.earlier_steps = steps;
+      // The next read reports an error of the file.
+      const Result<InputPosition> position = read_position(options, end.header_count);
+      if (!position.ok() || !position->has_same_headers(end)) {
+        continue;
+      }
+      if (steps.back().has_same_options(options.list_steps().back())) {
+        options.earlier_steps.pop_back();
+      }
+      if (options.earlier_steps.size() >= kMaxDecodingStepCount) {
+        return make_error(ErrorCode::kConflict,
+                          "{} has been collected with {} changes of --decapsulate or --mtu, which "
+                          "is the limit; keep the last options",
+                          input_.get_display_name(), kMaxDecodingStepCount - 1);
+      }
+      input_.options = std::move(options);
+      return {};
     }
   }
+  return {};
+}
+
+Status InputResumer::verify_first_release_match(const InputMatcher::Outcome& outcome) {
+  InputPosition position = InputCursor(key_).compute_position();
+  if (input_.kind == InputKind::kFile) {
+    DecodeOptions options = input_.options;
+    options.decodes_as_first_release = true;
+    TRAFMAT_ASSIGN(position, read_position(std::move(options), outcome.committed_count));
+  }
   if (std::ranges::any_of(outcome.matches, [&](const InputMatcher::Match& match) {
-        return cursor.compute_position().has_same_headers(*match.end);
+        return position.has_same_headers(*match.end);
       })) {
     return {};
   }
@@ -771,6 +861,16 @@ Status InputResumer::verify_first_release_match(const InputMatcher::Outcome& out
 Status InputResumer::check_outcome(const InputMatcher::Outcome& outcome) const {
   const std::string name = input_.get_display_name();
   const bool has_unmatched_packets = outcome.compared_count > outcome.committed_count;
+  if (outcome.committed_count == 0 &&
+      std::ranges::any_of(earlier_inputs_, [&](const EarlierInput& earlier) {
+        return earlier.has_other_decoding &&
+               std::ranges::count(outcome.simultaneous_inputs, &earlier.end) != 0;
+      })) {
+    return make_error(ErrorCode::kConflict,
+                      "{} has the timestamps of a capture that the feed has with other values of "
+                      "--decapsulate or --mtu; pass the same values, or {}",
+                      name, kReplayAdvice);
+  }
   if (outcome.longer_input != nullptr && has_unmatched_packets &&
       (outcome.longer_input->profile || is_same_file(*outcome.longer_input))) {
     return make_error(ErrorCode::kConflict,

@@ -52,6 +52,8 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] CaptureTime get_first_timestamp() const { return first_timestamp_.value_or(0); }
   // The number of packets that were left out so far.
   [[nodiscard]] std::uint64_t get_resumed_count() const { return resumed_count_; }
+  // Whether the input began with all packets of an earlier one.
+  [[nodiscard]] bool has_resumed_own_input() const { return own_end_ != nullptr; }
   // Returns the loss that the feed has from the end of this capture of samples, but that was left
   // open this time. The next capture reports it, so pass it to that one's add_stated_loss().
   [[nodiscard]] PacketLoss get_open_loss() const { return open_loss_; }
@@ -76,6 +78,7 @@ class InputResumer final : public HeaderSource {
     std::uint64_t min_start = 0;    // It does not begin before this header.
     bool has_first_header = false;  // Whether the header at min_start is its first one.
     bool is_matched = false;
+    bool has_other_decoding = false;  // So only its timestamps can be compared.
   };
 
   // Appends one read to pending_, which has no headers at the end of the input.
@@ -116,6 +119,12 @@ class InputResumer final : public HeaderSource {
   void rewind_source();
   Result<InputMatcher> make_matcher();
   Result<InputMatcher::Outcome> run_matcher(InputMatcher matcher);
+  // Reads the file again with `options`, after rewind_source(). Returns the position after up to
+  // `header_count` headers.
+  Result<InputPosition> read_position(DecodeOptions options, std::uint64_t header_count);
+  // Makes the source decode the packets that the feed has from this file as the earlier runs did.
+  // Call it before the first header.
+  Status adopt_earlier_decoding();
   // Reads the file again to compare a match that only the count of release 0.1.0 gave.
   Status verify_first_release_match(const InputMatcher::Outcome& outcome);
   // Returns whether the file of `end` has the pending packets of its time ranges.
@@ -163,6 +172,7 @@ class InputResumer final : public HeaderSource {
   std::uint64_t resumed_count_ = 0;
   bool follows_new_packet_ = false;
   bool defers_cursors_ = false;
+  bool has_selected_decoding_ = false;
 };
 
 }  // namespace trafmat

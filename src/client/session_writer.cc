@@ -70,6 +70,10 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     stream_aliases_ = std::move(aliases);
   }
 
+  Task<bool> has_stream_input(std::uint64_t alias) {
+    return run_on(executor_, queue_->has_stream_input(alias));
+  }
+
   // Keeps a batch that a failed writer refused for spool_buffered_batches().
   void retain_refused_batch(const AnnotatedBatch& batch) {
     if (!config_.spool_directory.empty()) {
@@ -422,6 +426,9 @@ class WriterHandle final : public SessionWriter {
       fields.has_run_marker = true;
       fields.running_capture = fields.has_spool ? 0 : alias;
     });
+  }
+  Task<bool> has_stream_input(std::uint64_t alias) override {
+    return grouper_->has_stream_input(alias);
   }
   void set_stream_aliases(std::vector<std::uint64_t> aliases) override {
     grouper_->set_stream_aliases(std::move(aliases));

@@ -50,6 +50,10 @@ class SessionWriter : public FeedWriter {
   // capture for a writer that resumes it.
   virtual void mark_running_capture(std::uint64_t alias) = 0;
 
+  // Returns whether the spool or the feed has an input with `alias`. Returns false if the feed's
+  // leader does not answer within 1 s.
+  virtual Task<bool> has_stream_input(std::uint64_t alias) = 0;
+
   // For a writer without input_aliases, before its first batch. The batches then have the cursors
   // of serialize_deferred_cursor(), which are recorded under `aliases`.
   virtual void set_stream_aliases(std::vector<std::uint64_t> aliases) = 0;

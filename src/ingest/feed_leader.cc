@@ -114,6 +114,7 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   wire::FeedCheckpoint checkpoint = state_.get_checkpoint();
   response.set_sampling_rate(checkpoint.totals().sampling_rate());
   response.set_follows_live_input(checkpoint.is_from_live_input());
+  response.set_running_capture(checkpoint.running_capture());
   state_changed_.notify_all();
 
   // In this order, so that the next leader reads the store after the write.

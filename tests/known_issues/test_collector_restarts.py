@@ -49,19 +49,3 @@ def test_pipe_that_is_repeated_after_it_was_spooled_counts_once(cluster, tmp_pat
     report = json.loads(run_collect(cluster, *options, input=content).stdout)
 
     check_promise(report["next_sequence"] == 100, report)
-
-
-@expect_failure("a collector without a spool reports its pipe's end for only 4 s")
-def test_pipe_that_ends_during_an_outage_is_no_loss(cluster):
-    start_seconds = int(time.time()) + 3600  # Recent timestamps identify a running capture.
-    with open_collector(cluster, "-") as collector:
-        write_input(collector, make_capture(start_seconds, 100))
-        assert any(line.startswith(b"100 packets acknowledged") for line in collector.stderr)
-        cluster.kill_node(0)
-        collector.communicate(timeout=TIMEOUT_SECONDS)
-    cluster.restart_node(0)
-
-    with open_collector(cluster, "-") as collector:
-        collector.communicate(make_capture(start_seconds + 2, 100), timeout=TIMEOUT_SECONDS)
-
-    check_promise(wait_for_loss_count(cluster, 200) == 0, "a loss is stated")

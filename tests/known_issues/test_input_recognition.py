@@ -1,10 +1,9 @@
 """Files whose packets `collect` counts twice, omits or refuses."""
 
 import json
-import subprocess
 
-from harness.collection import open_collector, run_collect, wait_for_seen_packets
-from harness.processes import wait_until
+from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.test_repeated_inputs import (
     collect_file, collect_pipe, expire_first_window, make_hdr_records, make_recent_records,
@@ -29,16 +28,19 @@ def wait_for_loss_count(cluster, valid_count):
     return status["unknown_losses"] + status["lost_packets"]
 
 
-@expect_failure("a buffered pipe is not compared", strict=False)
-def test_buffered_pipe_of_collected_packets_counts_once(cluster, tmp_path):
-    path = tmp_path / "live.pcap"
-    collect_file(cluster, path, FILE_HEADER + b"".join(make_recent_records(100)))
+@expect_failure("a pipe that is buffered during an outage is not compared", strict=False)
+def test_pipe_of_collected_packets_counts_once_during_an_outage(cluster, tmp_path):
+    content = FILE_HEADER + b"".join(make_recent_records(100))
+    collect_file(cluster, tmp_path / "live.pcap", content)
+    cluster.kill_node(0)
 
-    with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as producer:
-        result = run_collect(
-            cluster, "--spool-dir", tmp_path / "spool", "-", stdin=producer.stdout, check=False)
+    with open_collector(cluster, "--format=json", "-", first_message=b"retrying") as collector:
+        write_input(collector, content)
+        assert any(b"100 pending" in line for line in collector.stderr)
+        cluster.restart_node(0)
+        report = json.loads(collector.communicate(timeout=TIMEOUT_SECONDS)[0])
 
-    check_only_new_packets_are_sent(result, 0)
+    check_promise(report["valid_packets"] == 0, report)
 
 
 @expect_slow_failure("without its cursor, a grown .hdr file looks like a rewritten one")
@@ -126,7 +128,7 @@ def test_capture_deleted_while_its_predecessor_remains_is_a_loss(cluster, direct
         check_promise(wait_for_loss_count(cluster, 200) > 0, "no loss is stated")
 
 
-@expect_slow_failure("a changed file is compared again, but retention has deleted its cursor")
+@expect_slow_failure("after a deletion, the listing's digest no longer identifies a renamed file")
 def test_renamed_capture_is_recognized_after_retention(start_cluster, directory):
     cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
     for number in range(40):
@@ -134,20 +136,9 @@ def test_renamed_capture_is_recognized_after_retention(start_cluster, directory)
     run_collect(cluster, directory)
     expire_first_window(cluster)
     (directory / "0.pcap").rename(directory / "renamed.pcap")
+    (directory / "1.pcap").unlink()
 
     result = run_collect(cluster, directory, check=False)
 
     check_promise(result.returncode == 0, result.stderr)
     check_only_new_packets_are_sent(result, 0)
-
-
-@expect_failure("the zeros of a preallocated file count as damage", strict=False)
-def test_followed_preallocated_capture_is_no_loss(cluster, directory):
-    write_idle_file(directory / "0.pcap", make_capture(0) + bytes(len(make_records(100, 200))))
-    with open_collector(cluster, "--follow", directory):
-        wait_for_loss_count(cluster, 100)
-        with open(directory / "0.pcap", "r+b") as file:
-            file.write(FILE_HEADER + make_records(0, 200))
-
-        loss_count = wait_for_loss_count(cluster, 200)
-        check_promise(loss_count == 0, f"loss_count={loss_count}")

@@ -86,9 +86,9 @@ def test_hdr_file_counts_once_after_retention(start_cluster, tmp_path):
     assert count_sent_packets(cluster, paths[0]) == 0
 
 
-def upgrade_from_first_release(start_cluster, monkeypatch, send_input):
+def upgrade_from_first_release(start_cluster, monkeypatch, send_input, binary=FIRST_RELEASE_BINARY):
     with monkeypatch.context() as patch:
-        patch.setattr("harness.processes.BINARY", str(FIRST_RELEASE_BINARY))
+        patch.setattr("harness.processes.BINARY", str(binary))
         cluster = start_cluster(node_count=1)
         send_input(cluster)
         cluster.stop()
@@ -138,3 +138,31 @@ def test_filtered_copy_beside_its_original_is_refused(start_cluster, tmp_path):
     assert result.returncode == 1 and "as a filtered copy" in result.stderr
     collect_file(cluster, tmp_path / "second-tap.pcap", make_content(range(10, 200, 2), 1000))
     wait_for_seen_packets(cluster, 195)
+
+
+def test_buffered_pipe_of_collected_packets_counts_once(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    path, records = tmp_path / "live.pcap", make_recent_records(150)
+    collect_file(cluster, path, FILE_HEADER + b"".join(records[:100]))
+    path.write_bytes(FILE_HEADER + b"".join(records))
+
+    collect_pipe(cluster, ["cat", path], "--spool-dir", tmp_path / "spool")
+
+    assert count_sent_packets(cluster, path) == 0
+    wait_for_seen_packets(cluster, 150)
+
+
+def test_capture_that_is_piped_again_after_it_was_spooled_counts_once(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    path, options = tmp_path / "live.pcap", ["--spool-dir", tmp_path / "spool"]
+    path.write_bytes(FILE_HEADER + b"".join(make_recent_records(100)))
+    cluster.kill_node(0)
+    with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as producer:
+        result = run_collect(
+            cluster, *options, "--timeout=2s", "-", stdin=producer.stdout, check=False)
+    assert "100 are in the spool" in result.stderr
+    cluster.restart_node(0)
+
+    collect_pipe(cluster, ["cat", path], *options)
+
+    wait_for_seen_packets(cluster, 100)

@@ -8,10 +8,13 @@ import random
 import signal
 import struct
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
-from harness.collection import open_collector, run_collect, wait_for_seen_packets
-from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
+from harness.collection import (
+    open_collector, query_whole_feed, run_collect, wait_for_seen_packets)
+from harness.processes import BINARY, TIMEOUT_SECONDS, run_trafmat, wait_until
 
 FILE_HEADER = struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
 
@@ -332,3 +335,137 @@ def test_temporary_file_that_is_renamed_between_two_listings_is_no_loss(cluster,
                 (directory / name).write_bytes(make_capture(number))
                 (directory / name).rename(directory / f"{number}.pcap")
         wait_for_counts(cluster, 400, 0)
+
+
+def test_follower_uses_one_inotify_instance(cluster, directory):
+    """A user has 128 by default, and 64 followers must leave some for other programs."""
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 100, 0)
+        with pause_process(follower):
+            targets = [os.readlink(path) for path in Path(f"/proc/{follower.pid}/fd").iterdir()]
+    assert targets.count("anon_inode:inotify") == 1
+
+
+def test_writes_that_overflow_the_inotify_queue_are_no_loss(cluster, directory):
+    event_count = int(Path("/proc/sys/fs/inotify/max_queued_events").read_text())
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with (open(directory / "0.pcap", "ab", buffering=0) as capture,
+          open(directory / ".log", "wb", buffering=0) as log,
+          open_collector(cluster, "--follow", directory) as follower):
+        wait_for_counts(cluster, 100, 0)
+        with pause_process(follower):
+            for index in range(100, 100 + event_count):
+                capture.write(make_records(index, index + 1))
+                log.write(b".")
+        wait_for_counts(cluster, 100 + event_count, 0)
+        write_idle_file(directory / "1.pcap", make_capture(event_count))
+        wait_for_counts(cluster, 200 + event_count, 0)
+
+
+@pytest.mark.parametrize("reopens_file", [False, True])
+def test_paused_upload_of_a_compressed_capture_is_no_loss(cluster, directory, reopens_file):
+    content = gzip.compress(FILE_HEADER + make_records(100, 10_000))
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with (open_collector(cluster, "--follow", directory),
+          open(directory / "1.pcap.gz", "wb", buffering=0) as file):
+        file.write(content[:len(content) // 2])
+        if reopens_file:
+            file.close()
+        else:
+            write_idle_file(directory / "2.pcap", make_capture(100))
+        time.sleep(3)
+        with open(directory / "1.pcap.gz", "ab") as appended_file:
+            appended_file.write(content[len(content) // 2:])
+        if reopens_file:
+            write_idle_file(directory / "2.pcap", make_capture(100))
+        wait_for_counts(cluster, 10_100, 0)
+
+
+@pytest.mark.parametrize("ending", ["successor", "deletion", "timeout"])
+def test_abandoned_upload_of_a_compressed_capture_is_one_loss(cluster, directory, ending):
+    path = directory / "1.pcap.gz"
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory):
+        path.write_bytes(gzip.compress(make_capture(1))[:-100])
+        time.sleep(2)
+        if ending == "deletion":
+            path.unlink()
+        elif ending == "timeout":
+            os.utime(path, (1, 1))
+        else:
+            write_idle_file(directory / "2.pcap", make_capture(2))
+        wait_until(lambda: cluster.api.get_status()["feeds"][0].get("unknown_losses"))
+        write_idle_file(directory / "3.pcap", make_capture(3))
+        wait_for_counts(cluster, 300 if ending == "successor" else 200, 1)
+
+
+def make_hdr_file(number):
+    return b"".join(struct.pack("<IIB", index, 1, 0)
+                    for index in range(100 * number, 100 * number + 100))
+
+
+@pytest.mark.parametrize("suffix, is_truncated", [("pcap", False), ("pcap", True), ("hdr", True)])
+def test_followed_preallocated_files_are_no_loss(cluster, directory, suffix, is_truncated):
+    """Both files are allocated in advance, and the writer pauses within a record."""
+    make_content = make_capture if suffix == "pcap" else make_hdr_file
+    write_idle_file(directory / f"0.{suffix}", make_content(0))
+    paths = [directory / f"{number}.{suffix}" for number in (1, 2)]
+    for path in paths:
+        write_idle_file(path, bytes(1 << 20))
+    with open_collector(cluster, "--follow", directory):
+        for number, path in enumerate(paths, 1):
+            content = make_content(number)
+            with open(path, "r+b", buffering=0) as file:
+                file.write(content[:-5])
+                wait_until(lambda: cluster.api.get_status()["feeds"][0].get("valid_packets", 0)
+                           >= 100 * number + 98)
+                time.sleep(1.5)
+                file.write(content[-5:])
+                if is_truncated:
+                    file.truncate()
+        write_idle_file(directory / f"3.{suffix}", make_content(3))
+        wait_for_counts(cluster, 400, 0)
+    assert query_whole_feed(cluster, 400)["unique_destinations"] == 1
+
+
+@pytest.mark.parametrize("content, valid_count", [
+    (make_capture(0) + bytes(1 << 20) + make_records(100, 101), 200), (bytes(1 << 20), 100)],
+    ids=["within", "whole"])
+def test_zeros_that_packets_follow_are_a_loss(cluster, directory, content, valid_count):
+    write_idle_file(directory / "0.pcap", content)
+    write_idle_file(directory / "1.pcap", make_capture(2))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, valid_count, 1)
+
+
+def test_only_the_padding_of_a_hdr_file_is_refused(cluster, tmp_path):
+    path = tmp_path / "0.hdr"
+    content = make_hdr_file(0) + bytes(9 * 100_000) + make_hdr_file(1)
+    path.write_bytes(content + bytes(9 * 100_000))
+
+    for result in (run_trafmat("analyze", path, check=False),
+                   run_collect(cluster, path, check=False)):
+        assert result.returncode == 1 and "as a preallocated file" in result.stderr
+    wait_for_seen_packets(cluster, 100_200)
+
+    path.write_bytes(content + bytes(9 * 63))
+    assert json.loads(run_collect(cluster, path).stdout)["valid_packets"] == 63
+
+
+def test_renamed_capture_that_is_no_longer_compared_is_left_out(cluster, directory, tmp_path):
+    for number in range(1030):
+        (directory / f"{number}.pcap").write_bytes(
+            FILE_HEADER + make_records(3 * number, 3 * number + 3))
+    # These packets are in the feed, but no cursor begins at their first timestamp.
+    (directory / "part.pcap").write_bytes(FILE_HEADER + make_records(1, 3))
+    (tmp_path / "other.pcap").write_bytes(FILE_HEADER + make_record(150, 9999))
+    write_idle_file(directory / "1030.pcap", FILE_HEADER + make_records(3090, 3093))
+    run_collect(cluster, directory)
+    (directory / "part.pcap").rename(directory / "renamed.pcap")
+    write_idle_file(directory / "1031.pcap", FILE_HEADER + make_records(3093, 3096))
+
+    assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 3
+
+    (tmp_path / "other.pcap").rename(directory / "renamed.pcap")
+    assert "1024 later captures" in run_collect(cluster, directory, check=False).stderr

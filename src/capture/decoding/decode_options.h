@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <vector>
 
 namespace trafmat {
 
@@ -27,11 +28,33 @@ enum class SflowDirection : std::uint8_t {
   kBoth,
 };
 
+// The options that decode a capture's records until they have given `header_end` headers. Input
+// cursors store its bytes.
+struct DecodingStep {
+  [[nodiscard]] bool has_same_options(const DecodingStep& other) const {
+    return mtu == other.mtu && decapsulates == other.decapsulates;
+  }
+  bool operator==(const DecodingStep&) const = default;
+
+  std::uint64_t header_end = UINT64_MAX;
+  std::uint32_t mtu = 0;
+  std::uint32_t decapsulates = 0;
+};
+
 struct DecodeOptions {
+  // Returns earlier_steps, followed by the step of all later records.
+  [[nodiscard]] std::vector<DecodingStep> list_steps() const {
+    std::vector<DecodingStep> steps = earlier_steps;
+    steps.push_back({.mtu = mtu, .decapsulates = decapsulates ? 1U : 0U});
+    return steps;
+  }
+
   // Whether a tunnel's innermost packet counts, instead of the outermost.
   bool decapsulates = false;
   // If not 0, a larger TCP packet counts as the segments that offload merged into it.
   std::uint32_t mtu = 0;
+  // They replace those two options for the first records, which a feed has from earlier runs.
+  std::vector<DecodingStep> earlier_steps;
   SflowDirection sflow_direction = SflowDirection::kUnspecified;
   // If not 0, the rate of the IPFIX records for which the exporter has stated none.
   std::uint32_t ipfix_sampling_rate = 0;
@@ -43,6 +66,8 @@ struct DecodeOptions {
   // If it returns true at the end of such a capture, later datagrams will be read, in this run or
   // in the next one, so the capture's open gaps are no loss yet.
   std::function<bool()> is_continued;
+  // Whether a capture may end with zeros in place of further records, as a preallocated file does.
+  bool allows_padding = false;
   // Whether a capture gives the headers that release 0.1.0 found, to verify a cursor of it.
   bool decodes_as_first_release = false;
 };

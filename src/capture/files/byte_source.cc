@@ -7,10 +7,16 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "capture/files/file_status.h"
+
 namespace trafmat {
 namespace {
 
 constexpr std::size_t kComparedBytes = 4096;
+// More than a full-size packet of zeros.
+constexpr std::size_t kMinPaddingBytes = 2048;
+// More than any packet that libpcap captures.
+constexpr std::size_t kPaddingSearchBytes = std::size_t{320} << 10;
 
 Result<std::string> read_range(int descriptor, off_t offset, std::size_t size) {
   std::string bytes(size, '\0');
@@ -20,6 +26,10 @@ Result<std::string> read_range(int descriptor, off_t offset, std::size_t size) {
   }
   bytes.resize(static_cast<std::size_t>(count));
   return bytes;
+}
+
+std::size_t count_bytes_before_padding(std::string_view bytes) {
+  return bytes.find_last_not_of('\0') + 1;
 }
 
 // Returns -1 unless `descriptor` is a regular file.
@@ -42,7 +52,9 @@ class DescriptorSource final : public ByteSource {
   Result<std::size_t> read_bytes(std::span<std::uint8_t> output) override {
     while (true) {
       TRAFMAT_ASSIGN(const bool is_readable, wait_until_readable(descriptor_.get(), stop_));
-      const ssize_t count = is_readable ? read(descriptor_.get(), output.data(), output.size()) : 0;
+      const std::size_t size =
+          may_grow_ ? std::min(output.size(), count_written_bytes()) : output.size();
+      const ssize_t count = is_readable ? read(descriptor_.get(), output.data(), size) : 0;
       if (count >= 0 && is_readable && offset_ >= 0) {
         TRAFMAT_TRY(verify_content(as_string_view(output.first(static_cast<std::size_t>(count)))));
       }
@@ -76,6 +88,21 @@ class DescriptorSource final : public ByteSource {
   }
 
  private:
+  // Returns how many bytes from offset_ on are final. The zeros at the end of a preallocated file
+  // are not, including those that complete a record.
+  std::size_t count_written_bytes() {
+    const Result<FileStatus> status = read_file_status(descriptor_.get());
+    if (!status.ok() || offset_ < 0) {
+      return SIZE_MAX;
+    }
+    if (status->size != padded_size_ && !has_padding(descriptor_.get(), status->size)) {
+      return status->size - std::min<std::uint64_t>(status->size, offset_);
+    }
+    padded_size_ = status->size;
+    const Result<std::string> bytes = read_range(descriptor_.get(), offset_, kPaddingSearchBytes);
+    return bytes.ok() ? count_bytes_before_padding(*bytes) : SIZE_MAX;
+  }
+
   // A program that reuses a file truncates it, and may have written past offset_ again. If the
   // earlier bytes are intact after a read, the `new_bytes` of that read continue them.
   Status verify_content(std::string_view new_bytes) {
@@ -99,7 +126,8 @@ class DescriptorSource final : public ByteSource {
   FileDescriptor descriptor_;
   const StopFlag& stop_;
   std::function<bool()> may_grow_;
-  off_t offset_;  // Of find_file_offset().
+  off_t offset_;                   // Of find_file_offset().
+  std::uint64_t padded_size_ = 0;  // The last size at which the file had padding.
   std::string head_;
   std::string tail_;  // The bytes before offset_.
 };
@@ -121,7 +149,18 @@ Result<bool> wait_until_readable(int descriptor, const StopFlag& stop) {
 }
 
 Result<std::string> read_file_head(int descriptor) {
-  return read_range(descriptor, 0, kComparedBytes);
+  TRAFMAT_ASSIGN(std::string head, read_range(descriptor, 0, kComparedBytes));
+  head.resize(count_bytes_before_padding(head));
+  return head;
+}
+
+bool has_padding(int descriptor, std::uint64_t file_size) {
+  if (file_size < kMinPaddingBytes) {
+    return false;
+  }
+  const Result<std::string> tail =
+      read_range(descriptor, static_cast<off_t>(file_size - kMinPaddingBytes), kMinPaddingBytes);
+  return tail.ok() && count_bytes_before_padding(*tail) == 0;
 }
 
 std::unique_ptr<ByteSource> make_descriptor_source(FileDescriptor descriptor, const StopFlag& stop,

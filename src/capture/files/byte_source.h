@@ -32,12 +32,16 @@ class ByteSource {
   [[nodiscard]] virtual InputStatistics get_statistics() const { return {}; }
 };
 
-// Returns the first 4 KiB of a regular file, which identify its content while it grows.
+// Returns the first 4 KiB of a regular file without their trailing zeros. They identify its content
+// while it is written.
 Result<std::string> read_file_head(int descriptor);
 
-// Reads a file or a pipe. At the end of a file, it waits for more while `may_grow` is set and
-// returns true. A read fails with kNotFound if the file no longer begins with `head` or has the
-// bytes of earlier reads. `stop` must outlive the source.
+// Returns whether a regular file ends with as many zeros as only a preallocated one usually has.
+[[nodiscard]] bool has_padding(int descriptor, std::uint64_t file_size);
+
+// Reads a file or a pipe. At the end of a file, and before its padding, it waits for more while
+// `may_grow` is set and returns true. A read fails with kNotFound if the file no longer begins with
+// `head` or has the bytes of earlier reads. `stop` must outlive the source.
 [[nodiscard]] std::unique_ptr<ByteSource> make_descriptor_source(
     FileDescriptor descriptor, const StopFlag& stop, std::function<bool()> may_grow = {},
     std::string head = {});

@@ -32,6 +32,14 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
                                            HeaderBatch& batch) {
   constexpr std::size_t kMaxAddedHeaderCount = std::size_t{1} << 18;
   constexpr std::size_t kTaggedEthernetBytes = 18;
+  while (steps_[step_index_].header_end <= header_count_) {
+    ++step_index_;
+  }
+  const DecodingStep& step = steps_[step_index_];
+  options_.mtu = step.mtu;
+  options_.decapsulates = step.decapsulates != 0;
+  const std::uint64_t remaining_count = step.header_end - header_count_;
+  packets = packets.first(std::min<std::uint64_t>(packets.size(), remaining_count));
   const std::size_t max_plain_bytes = options_.decapsulates ? 0 : kTaggedEthernetBytes + get_mtu();
   const auto resize_batch = [&](std::size_t size) {
     batch.headers.resize(size);
@@ -41,7 +49,10 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
   const std::uint64_t initial_merged_count = merged_packet_count_;
   std::size_t packet_count = 0;
   std::size_t added_count = 0;  // The headers beyond one per packet.
-  while (merged_packet_count_ == initial_merged_count && added_count <= kMaxAddedHeaderCount) {
+  // Added headers bring the end of the step closer, so the next call computes it again.
+  while (merged_packet_count_ == initial_merged_count &&
+         added_count <=
+             std::min<std::uint64_t>(kMaxAddedHeaderCount, remaining_count - packets.size())) {
     packet_count += decode_plain_packets(packets.subspan(packet_count), max_plain_bytes,
                                          batch.headers.data() + packet_count + added_count,
                                          batch.timestamps.data() + packet_count + added_count);
@@ -62,6 +73,7 @@ std::size_t CaptureDecoder::decode_packets(std::span<const CapturedPacket> packe
     std::fill_n(&batch.timestamps[index], count, packet.timestamp);
   }
   resize_batch(packet_count + added_count);
+  header_count_ += packet_count + added_count;
   probe_.inspect_packets(packets.first(packet_count));
   return packet_count;
 }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "capture/decoding/captured_packet.h"
 #include "capture/decoding/decode_options.h"
@@ -15,7 +16,8 @@ namespace trafmat {
 // Turns captured packets into headers, one for each packet on the wire. Performs no I/O.
 class CaptureDecoder {
  public:
-  explicit CaptureDecoder(const DecodeOptions& options) : options_(options) {}
+  explicit CaptureDecoder(const DecodeOptions& options)
+      : options_(options), steps_(options.list_steps()) {}
 
   // Replaces the headers and timestamps of `batch` by those of a prefix of `packets`, and returns
   // its size, which is 0 only if `packets` is empty. A merged packet that cannot be split counts
@@ -33,7 +35,10 @@ class CaptureDecoder {
   // records that it is unknown.
   std::size_t count_headers(const CapturedPacket& packet, const NetworkPacket& network);
 
-  DecodeOptions options_;
+  DecodeOptions options_;  // With those of the current step.
+  std::vector<DecodingStep> steps_;
+  std::size_t step_index_ = 0;
+  std::uint64_t header_count_ = 0;
   PayloadProbe probe_;
   std::uint64_t merged_packet_count_ = 0;
   PacketLoss loss_;

@@ -31,6 +31,12 @@ Status CaptureReader::parse_packets() {
       break;  // The next call reports any error.
     }
     if (!status.ok()) {
+      if (allows_padding_) {
+        TRAFMAT_ASSIGN(const bool is_at_end, skip_padding());
+        if (is_at_end) {
+          break;
+        }
+      }
       return make_error(status.error().code, "{} (after {} packets)", status.error().message,
                         packet_count_);
     }
@@ -38,6 +44,17 @@ Status CaptureReader::parse_packets() {
   }
   packet_count_ += packets_.size();
   return {};
+}
+
+Result<bool> CaptureReader::skip_padding() {
+  for (bool has_more = true; has_more;) {
+    if (as_string_view(input_.get_bytes()).find_first_not_of('\0') != std::string_view::npos) {
+      return false;
+    }
+    input_.consume_bytes(input_.get_bytes().size());
+    TRAFMAT_ASSIGN(has_more, input_.read_more());
+  }
+  return true;
 }
 
 void CaptureReader::take_leading_losses() {

@@ -13,7 +13,9 @@ namespace trafmat {
 // Reads the packets of an uncompressed pcap, pcapng or ERF stream.
 class CaptureReader {
  public:
-  explicit CaptureReader(InputBuffer input) : input_(std::move(input)) {}
+  // See DecodeOptions::allows_padding.
+  CaptureReader(InputBuffer input, bool allows_padding)
+      : input_(std::move(input)), allows_padding_(allows_padding) {}
 
   // As HeaderSource::read_headers(). A read ends before each recorded loss.
   Result<std::span<const CapturedPacket>> read_packets();
@@ -28,8 +30,11 @@ class CaptureReader {
   // Replaces packets_ and losses_.
   Status parse_packets();
   void take_leading_losses();
+  // Consumes zeros, and returns whether the input has ended with them.
+  Result<bool> skip_padding();
 
   InputBuffer input_;
+  bool allows_padding_;
   std::unique_ptr<CaptureParser> parser_;
   std::vector<CapturedPacket> packets_;
   std::size_t next_index_ = 0;                      // In packets_.

@@ -13,6 +13,10 @@ namespace trafmat {
 // new file, so it includes the birth time, where one is recorded.
 struct FileId {
   [[nodiscard]] std::string format_text() const;
+  // Nanoseconds since 1970, or 0 if none is recorded.
+  [[nodiscard]] std::int64_t get_birth_time() const {
+    return (birth_seconds * 1'000'000'000) + birth_nanoseconds;
+  }
   auto operator<=>(const FileId&) const = default;
 
   std::uint32_t device_major = 0;
