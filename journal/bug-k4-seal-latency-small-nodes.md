@@ -10,3 +10,12 @@ Known from an earlier run; an independent tester (a model) wrote the script. Sti
   average was 42). Without other load on the cluster, `metrics=all` of such a window took 3.3 s. One node of 192 MiB needs 17 to 27 s.
 - **Failed attempt.** A fixed 16 rounds per pass left that one node over 30 s, and did not bound the index of the messages.
 - **Cost.** A shard writes its totals to disk once. `EvaluationRound` has a new field.
+
+## Page faults
+
+On one node of 192 MiB, the query took 9.6 s, with 14 s of system time and 6 s of user time. A busy small node is always within 96 MiB
+of its limit, so it returned every freed page at once. It now does so only above 80% of the limit, and otherwise once per poll.
+Spilled totals also share extents of 32 KiB, so that one pass serves all rounds. Together, these changes gave 3.8 s, with 2.8 s of system time, and
+a peak of 168 instead of 159 MiB. Keeping free extents of up to 8 MiB gave 2.9 s, but had [higher peaks](allocator.md) before.
+
+Backpressure cannot shorten this time, which is that of one evaluation after ingest has ended. The script still took 6.9 s while system tests shared its processors.

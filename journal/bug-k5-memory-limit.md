@@ -28,3 +28,32 @@ The remaining calls of `force_reserve` in the tile, evaluation and exploration c
 These bounds are separate, so their sum is not proven to fit the smallest `memory_limit`.
 
 **Cost.** A large batch can wait 1 s on a small node, and one feed's large backlog can hold back the leader's other feeds.
+
+## On a loaded machine
+
+The script still reached 198 to 211 MiB of 192. A temporary build wrote jemalloc's heap profile and the reservations by caller at each new peak.
+
+| Resident at a peak | Fix | Test |
+|---|---|---|
+| 48 MiB of frames that scans had read, without a reservation | A scan gets their size from the segment index, reserves it, and holds one large frame at a time | `TileServiceTest.ScanReservesOneLargeFrameBeforeItReads` |
+| A split of 35 MiB and a round of 25 MiB, both forced | `reserve_for_job`: large jobs wait, and only one exceeds the budget | `ConcurrencyTest.OnlyOneLargeJobExceedsTheMemoryBudget` |
+| 48 MiB of built frames, charged only during their append | They are charged until they are freed | `RawFrameTest.LargeFrameIsChargedUntilItIsFreed` |
+| 27 to 30 MiB of received RPC bodies | A node's large request is reserved first. The read of a large record is hedged after 5 s instead of 150 ms. | `RpcTest.LargeRequestOfANodeIsChargedUntilItsResponse`; none for the hedge |
+| From the code: frames kept for queued scans | At most 4% of the budget | `ScanReaderTest.AdjacentScansReadTheirCommonFrameOnce` |
+
+With two copies of the script on the same four processors, a first version that only made jobs wait peaked at 182, 186, 194 and 199 MiB. The allocator's
+monitor took the reservation of a waiting job for allocated memory, and lowered its own charge by as much. With that corrected and the other
+fixes, the peaks were 167, 172, 175 and 178 MiB.
+
+**Cost.** Those runs took 27 to 31 s instead of 23 to 26 s. Without free memory, a large job waits 2 s, or as long as another one runs.
+The sum of all bounds is still not proven to fit.
+
+## Review of those waits
+
+| Defect | Fix | Test |
+|---|---|---|
+| While a query's own layers filled the budget, each of its scans waited 2 s. `OpenWindowsOfManyFeedsStayWithinTheBudget` took 44 s. | For 10 s after a timeout, jobs do not wait for the memory that stayed in use. The test takes 6 s. | `ConcurrencyTest.LargeJobsDoNotWaitAgainForMemoryThatStayedInUse` |
+| A job that was blocked by a disk or a peer could block all large jobs without a limit | No job waits longer than 10 s | `ConcurrencyTest.BlockedLargeJobsDelayOthersOnlyForTheMaximumWaitTime` |
+| Partly received requests filled the budget, and each further one stopped their connection for 0.5 s. `InterleavedFragmentsOfManyPrincipalsArriveIntact` took 13 s. | After a timeout, no request waits until one fits. The test takes 0.2 s. | None asserts this |
+
+Skipping every wait after one timeout let the script reach 209 MiB. With these fixes, two runs peaked at 176 and 179 MiB.

@@ -2,6 +2,11 @@
 
 - **Found by** the promise check at `54f5b81`: `--random-faults 40 --seed 12 --scans --set memory_limit=256MiB`, on 8 shared cores. One run; every other promise held.
 - **Symptom:** `bounded_memory` was violated once, on one node, with `peak_bytes=297009152`.
-- **Cause:** not examined.
-- **Fix:** none yet.
+- **Causes.** A run with heap profiles peaked at 242 MiB, so the violation itself was not reproduced. At that peak, 83 MiB were decoded parts:
+  a scan for a few tiles decodes whole parts, for its whole range at once. Another 48 MiB were decoded responses. The code also showed
+  that timed-out requests stayed queued for a stalled peer, up to 256 MiB per connection.
+- **Fixes.** Parts are decoded in series within the scan capacity. Large decodes [wait for memory](bug-k5-memory-limit.md#on-a-loaded-machine).
+  A timed-out request leaves the queue, and a connection is not read while its unsent responses exceed an eighth of the budget.
+- **Unit tests:** `PartScannerTest.FewTilesOfLargePartsAreDecodedInBoundedSeries`, `RpcTest.TimedOutRequestsLeaveTheQueueOfAStalledPeer`.
+- **Still listed,** because the check has not been repeated with these fixes.
 - **Test:** `test_small_nodes_stay_within_their_memory_limit_under_faults`, expected to fail.

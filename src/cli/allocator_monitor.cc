@@ -76,7 +76,8 @@ std::int64_t read_freed_bytes() {
 std::size_t compute_charge(const MemoryBudget& budget, std::size_t current_charge,
                            std::int64_t resident_bytes, std::int64_t target_bytes) {
   const auto limit_bytes = static_cast<std::int64_t>(budget.get_limit_bytes());
-  const auto used_bytes = static_cast<std::int64_t>(budget.get_used_bytes() - current_charge);
+  const auto used_bytes = static_cast<std::int64_t>(budget.get_used_bytes() - current_charge -
+                                                    budget.get_waiting_bytes());
   return std::clamp<std::int64_t>(
       (limit_bytes - used_bytes) - (std::max(target_bytes, kMinTargetBytes) - resident_bytes), 0,
       limit_bytes / 2);
@@ -171,6 +172,10 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
     usual_decay_ms = set_purged_extent_size(kSmallNodePurgedExtentBytes) ? kSmallNodeDecayMs : 0;
   }
   set_decay_time(usual_decay_ms);
+  // A busy small node is always above `purge_bytes`. Below the target it returns small extents once
+  // per poll, because a purge at each free would take most of its processor time.
+  const std::int64_t immediate_purge_bytes =
+      usual_decay_ms == kSmallNodeDecayMs ? target_bytes : purge_bytes;
   std::chrono::milliseconds interval = kMaxPollInterval;
   bool is_near_limit = false;
   SurplusPurger surplus_purger;
@@ -178,7 +183,7 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
   for (std::vector<MemoryReservation> charges;;) {
     std::int64_t resident_bytes = read_resident_bytes();
     if (resident_bytes > std::min(target_bytes, purge_bytes) || is_near_limit || !charges.empty()) {
-      is_near_limit = resident_bytes > purge_bytes;
+      is_near_limit = resident_bytes > immediate_purge_bytes;
       set_decay_time(is_near_limit ? 0 : usual_decay_ms);
       resident_bytes = read_resident_bytes();
       const std::int64_t allocated_bytes = resident_bytes - read_freed_bytes();

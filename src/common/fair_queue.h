@@ -75,13 +75,19 @@ class FairQueue {
     }
     virtual_time_ = std::max(virtual_time_, chosen->virtual_time);
     const auto lane = chosen->find_next_lane(now);
-    std::optional<Item> item = std::move(lane->items.front());
-    lane->items.pop_front();
-    if (lane->items.empty()) {
-      chosen->lanes.erase(lane);
+    return take_item(chosen->lanes, lane, lane->items.begin());
+  }
+
+  // Removes the first item of the lane that satisfies `predicate`.
+  template <typename Predicate>
+  std::optional<Item> remove_item(Priority priority, PrincipalId principal, Predicate predicate) {
+    std::vector<Lane>& lanes = classes_[get_class_index(priority)].lanes;
+    const auto lane = std::ranges::find(lanes, principal, &Lane::principal);
+    if (lane == lanes.end()) {
+      return std::nullopt;
     }
-    --item_count_;
-    return item;
+    const auto position = std::ranges::find_if(lane->items, predicate);
+    return position == lane->items.end() ? std::nullopt : take_item(lanes, lane, position);
   }
 
   // Records that an item has used `cost` of the resource.
@@ -107,6 +113,17 @@ class FairQueue {
           lanes, {}, [&](const Lane& lane) { return history.get_usage(lane.principal, now); });
     }
   };
+
+  std::optional<Item> take_item(std::vector<Lane>& lanes, std::vector<Lane>::iterator lane,
+                                std::list<Item>::iterator position) {
+    std::optional<Item> item = std::move(*position);
+    lane->items.erase(position);
+    if (lane->items.empty()) {
+      lanes.erase(lane);
+    }
+    --item_count_;
+    return item;
+  }
 
   std::list<Item>& activate_lane(Priority priority, PrincipalId principal) {
     // What a class used while no other one waited is neither a debt nor a credit.

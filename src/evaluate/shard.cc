@@ -280,10 +280,8 @@ Task<Result<std::vector<TotalsMessages>>> Shard::collect_totals(const ExchangeRo
 
 Task<Status> Shard::spill_totals(const ExchangeRound& round) {
   spilled_totals_.reset();
-  // Each piece yields about one message per reducer.
   const auto max_reducer_count =
-      static_cast<std::ptrdiff_t>(context_.memory.get_limit_bytes() / kMemoryLimitDivisor /
-                                  SpilledTotals::kBytesPerMessage / pieces_.size());
+      static_cast<std::ptrdiff_t>(SpilledTotals::get_max_reducer_count(context_.memory));
   const std::vector<std::uint32_t>& all_boundaries = combined_round_->partition_boundaries;
   const auto begin = std::ranges::lower_bound(all_boundaries, round.partition_boundaries.front());
   const auto end = begin + std::min(all_boundaries.end() - begin, max_reducer_count + 1);
@@ -297,8 +295,10 @@ Task<Status> Shard::spill_totals(const ExchangeRound& round) {
   }
   spilled_totals_ = std::make_unique<SpilledTotals>(*context_.spills, context_.memory,
                                                     series.partition_boundaries);
-  co_return co_await encode_totals(
-      series, std::bind_front(&SpilledTotals::add_messages, spilled_totals_.get()));
+  TRAFMAT_CO_TRY(co_await encode_totals(
+      series, std::bind_front(&SpilledTotals::add_messages, spilled_totals_.get())));
+  co_await context_.workers.run(context_.priority, [this] { spilled_totals_->flush_messages(); });
+  co_return Status{};
 }
 
 Task<Status> Shard::encode_totals(const ExchangeRound& round, MessageSink add_messages) {

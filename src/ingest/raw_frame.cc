@@ -11,8 +11,6 @@ namespace {
 // The scratch memory of FrameBuilder when every link is distinct.
 constexpr std::size_t kScratchBytesPerInputByte = 6;
 constexpr std::size_t kMaxScratchBytes = std::size_t{52} << 20;
-constexpr std::size_t kLargeScratchDivisor = 8;
-constexpr Duration kScratchTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -39,18 +37,20 @@ Task<Result<std::vector<SharedBytes>>> build_raw_frame(ServiceContext& context,
   const std::size_t byte_count = header_count * sizeof(PacketHeader);
   const std::size_t scratch_bytes =
       std::min(kScratchBytesPerInputByte * byte_count, kMaxScratchBytes);
-  // Spills and running evaluations soon make room for a build that is large for this node.
-  Result<MemoryReservation> scratch = Error();
-  if (scratch_bytes > context.memory.get_limit_bytes() / kLargeScratchDivisor) {
-    scratch = co_await context.memory.reserve(scratch_bytes, kScratchTimeout);
-  }
-  co_return co_await run_ingest_job(context.workers, byte_count, [&] {
-    // The workers bound the total. Waiting longer could starve every build once the queued batches
-    // fill the budget.
-    const MemoryReservation reservation =
-        scratch.ok() ? std::move(*scratch) : context.memory.force_reserve(scratch_bytes);
+  MemoryReservation scratch = co_await context.memory.reserve_for_job(scratch_bytes);
+  const auto build_frame = [&] {
     return builder.build_frame(position, spans, layout->get_splitter(), layout->min_split_bytes);
-  });
+  };
+  std::vector<SharedBytes> outputs =
+      co_await run_ingest_job(context.workers, byte_count, build_frame);
+  // A frame waits for its predecessor, and outlives its request while a replica lags.
+  for (SharedBytes& output : outputs) {
+    if (context.memory.is_large(output.size())) {
+      scratch.shrink_to(scratch.size() - std::min(scratch.size(), output.size()));
+      output = charge_bytes(context.memory, output);
+    }
+  }
+  co_return outputs;
 }
 
 }  // namespace trafmat

@@ -137,7 +137,17 @@ void LogReader::cache_segment(const StoredSegment& segment) {
 
 Task<Result<std::vector<LogRecord>>> LogReader::read_segment(StoredSegment segment,
                                                              SegmentReadRequest query) {
-  TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records, co_await copies_.read_records(segment, query));
+  constexpr std::size_t kLargeRecordDivisor = 10;
+  SegmentReadRequest first_query = query;
+  first_query.range.end = query.range.begin + 1;
+  const std::size_t record_bytes =
+      query.with_payload ? store_.estimate_record_bytes(segment.id, first_query) : 0;
+  const bool is_large = record_bytes > memory_.get_limit_bytes() / kLargeRecordDivisor;
+  // Scans, which read by valid offset, have reserved their records.
+  const MemoryReservation reservation = co_await memory_.reserve_for_job(
+      is_large && query.key != RecordKey::kValidOffset ? record_bytes : 0);
+  TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records,
+                    co_await copies_.read_records(segment, query, is_large));
   if (query.with_payload) {
     for (const LogRecord& record : records) {
       cache_.insert_record(segment.id.log, record, RecordCache::Source::kRead);

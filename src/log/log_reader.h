@@ -7,6 +7,7 @@
 #include "log/leader/record_cache.h"
 #include "log/log_types.h"
 #include "log/replica/copy_reader.h"
+#include "storage/segment_store.h"
 
 namespace trafmat {
 
@@ -14,7 +15,9 @@ namespace trafmat {
 // reads one of the copies. LogService states the contracts. Confined to one executor.
 class LogReader {
  public:
-  LogReader(ClusterView& cluster, RecordCache& cache) : cluster_(cluster), cache_(cache) {}
+  LogReader(ClusterView& cluster, RecordCache& cache, const SegmentStore& store,
+            MemoryBudget& memory)
+      : cluster_(cluster), cache_(cache), store_(store), memory_(memory) {}
 
   // Returns records of one segment. Ignores query.sequence_limit.
   Task<Result<std::vector<LogRecord>>> read_records(LogId log, SegmentReadRequest query);
@@ -36,6 +39,8 @@ class LogReader {
 
   ClusterView& cluster_;
   RecordCache& cache_;
+  const SegmentStore& store_;
+  MemoryBudget& memory_;
   CopyReader copies_{cluster_};
   std::map<LogId, std::vector<StoredSegment>> locations_;  // In id order, with gaps.
 };

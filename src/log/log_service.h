@@ -53,6 +53,9 @@ class LogService {
   // Partitions `valid` into consecutive ranges. Their inner ends are record ends.
   virtual Task<Result<std::vector<RangeLocation>>> locate_range(LogId log, OffsetRange valid) = 0;
 
+  // Returns about the size of the records on this node's disk that intersect `valid`.
+  [[nodiscard]] virtual std::size_t estimate_record_bytes(LogId log, OffsetRange valid) const = 0;
+
   // Return, in order, the records that intersect a non-empty range: at least the first one, and
   // no more once the payloads reach `max_bytes`. The result may end early for other reasons too,
   // so continue from its last record. Sources are the cache, the local disk, then other nodes.

@@ -43,7 +43,7 @@ class ReplicatedLogService final : public LogService {
         cache_(context.memory, config.max_cache_bytes),
         replica_(executor_, cluster, store),
         scrubber_(config, cluster, replica_),
-        reader_(cluster, cache_),
+        reader_(cluster, cache_, store_, context.memory),
         host_(executor_, config, cluster),
         server_(executor_, cluster.get_rpc_server(), host_, reader_) {
     register_leader_relay(cluster);
@@ -105,6 +105,10 @@ class ReplicatedLogService final : public LogService {
 
   Task<Result<std::vector<RangeLocation>>> locate_range(LogId log, OffsetRange valid) override {
     return run_on(executor_, reader_.locate_range(log, valid));
+  }
+
+  [[nodiscard]] std::size_t estimate_record_bytes(LogId log, OffsetRange valid) const override {
+    return store_.estimate_record_bytes(log, valid);
   }
 
   Task<Result<std::vector<LogRecord>>> read_by_valid_offset(LogId log, OffsetRange valid,

@@ -75,6 +75,9 @@ struct Channel::IncomingEnvelope {
       return envelope;
     }
     envelope.permit = std::move(admission->permit);
+    if (admission->memory == nullptr) {
+      envelope.reservation = std::move(admission->reservation);
+    }
     if (header.error_code != 0) {
       envelope.payload = Error{parse_error_name(get_error_name(ErrorCode{header.error_code})),
                                std::string(as_string_view(parts[0].span()))};

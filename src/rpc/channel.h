@@ -31,7 +31,7 @@ Status check_payload_size(const RpcPayload& payload);
 struct RequestAdmission {
   const FairSemaphore* memory = nullptr;  // Of `permit`; null if the request is not limited.
   FairSemaphore::Permit permit;           // Passes to the envelope.
-  MemoryReservation reservation;          // Until the body has arrived.
+  MemoryReservation reservation;          // Passes to the envelope if `memory` is null.
 };
 
 using RequestAdmitter =
@@ -48,6 +48,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Queues `envelope`, which must pass check_payload_size. Queued envelopes share system calls. A
   // write failure closes the channel, so receive_envelope reports it.
   void send_envelope(Envelope envelope, SendLane lane = {});
+
+  // Discards the request of `call_id` and returns true, unless its transmission has begun.
+  bool remove_request(std::uint64_t call_id, SendLane lane) {
+    return queue_.remove_request(call_id, lane);
+  }
 
   // The channel is not read while `admitter` waits.
   void set_request_admitter(RequestAdmitter admitter) { admitter_ = std::move(admitter); }

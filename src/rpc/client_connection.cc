@@ -116,7 +116,10 @@ void ClientConnection::expire_calls() {
     if (pending.deadline > now) {
       next_deadline = std::min(next_deadline, pending.deadline);
     } else {
-      send_update(call_id, /*has_expired=*/true);
+      // The caller's reservation ends now, so its retries would fill the queue of a stalled peer.
+      if (channel_ && !channel_->remove_request(call_id, pending.lane)) {
+        send_update(call_id, /*has_expired=*/true);
+      }
       complete_call(call_id, make_error(ErrorCode::kTimeout, "{} to {}: no response in {:.3f} s",
                                         pending.call.method_name, address_,
                                         to_seconds(pending.call.timeout)));

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/fair_semaphore.h"
+#include "common/memory_budget.h"
 #include "common/work_context.h"
 #include "rpc/method.h"
 
@@ -30,6 +31,7 @@ struct Envelope {
   // Of a received request. If it was refused, its body was discarded and `payload` is the reason.
   bool is_refused = false;
   FairSemaphore::Permit permit;
+  MemoryReservation reservation;  // Of a large request without a permit.
 };
 
 }  // namespace trafmat

@@ -23,6 +23,16 @@ void EnvelopeQueue::push_envelope(Envelope envelope, SendLane lane) {
   queue_.push_back(lane.priority, lane.principal, std::move(entry));
 }
 
+bool EnvelopeQueue::remove_request(std::uint64_t call_id, SendLane lane) {
+  const std::optional<Entry> removed =
+      queue_.remove_item(lane.priority, lane.principal, [&](const Entry& entry) {
+        return entry.header.call_id == call_id &&
+               (entry.header.flags & (kIsFragmented | kIsUpdate)) == 0;
+      });
+  body_bytes_ -= removed ? removed->body_bytes : 0;
+  return removed.has_value();
+}
+
 std::size_t EnvelopeQueue::take_bytes(std::size_t max_body_bytes, std::deque<SharedBytes>& output) {
   const TimePoint now = Clock::now();
   std::size_t total_bytes = 0;

@@ -17,6 +17,9 @@ class EnvelopeQueue {
   // `envelope` must pass check_payload_size.
   void push_envelope(Envelope envelope, SendLane lane);
 
+  // Removes the request of `call_id` and returns true, unless some of it has been taken.
+  bool remove_request(std::uint64_t call_id, SendLane lane);
+
   // Appends the next envelopes, or fragments of at most `max_body_bytes`, to `output` until it has
   // added that many bytes. Returns the number of bytes added.
   std::size_t take_bytes(std::size_t max_body_bytes, std::deque<SharedBytes>& output);

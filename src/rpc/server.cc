@@ -17,11 +17,17 @@ namespace {
 
 constexpr std::chrono::seconds kHandshakeTimeout{10};
 constexpr std::chrono::seconds kAdmissionTimeout{2};
+// A node's large request, which its sender bounds, waits this long for memory and is then read
+// anyway. A longer wait would make a leader replace this replica. After a timeout, no request waits
+// until one fits, because the requests behind it may be the ones that free memory.
+constexpr std::chrono::milliseconds kNodeRequestTimeout{500};
 // The requests of each ingest method share this fraction of the budget. One share for all would
 // deadlock, because the handler of a raw frame calls the other methods on other nodes.
 constexpr std::size_t kMethodShareDivisor = 4;
 constexpr std::size_t kBytesPerRunningRequest = std::size_t{4} << 10;
 constexpr std::size_t kMaxUnsentCollectorBytes = std::size_t{64} << 10;
+// Responses have no reservation, so those for one connection get this fraction of the budget.
+constexpr std::size_t kUnsentResponseDivisor = 8;
 
 // Of the connections in their handshake, and of those of collectors.
 std::size_t choose_max_connection_count(const MemoryBudget& budget) {
@@ -41,10 +47,14 @@ struct ServerConnection {
   std::size_t running_request_bytes = 0;
   std::unordered_map<std::uint64_t, WorkContextPtr> read_contexts;  // By call id, while running.
 
-  [[nodiscard]] bool exceeds_limits(const RpcServerConfig& config) const {
+  [[nodiscard]] bool exceeds_limits(const RpcServerConfig& config,
+                                    const MemoryBudget& budget) const {
+    const std::size_t max_unsent_bytes = caller->is_node
+                                             ? budget.get_limit_bytes() / kUnsentResponseDivisor
+                                             : kMaxUnsentCollectorBytes;
     return running_request_count >= config.max_connection_requests ||
            running_request_bytes + channel->get_unsent_bytes() > config.max_connection_bytes ||
-           (!caller->is_node && channel->get_unsent_bytes() > kMaxUnsentCollectorBytes);
+           channel->get_unsent_bytes() > max_unsent_bytes;
   }
 };
 
@@ -58,9 +68,10 @@ RpcServer::Responder begin_request(const std::shared_ptr<ServerConnection>& conn
     connection->read_contexts[request.call_id] = context;
   }
   return [connection, call_id = request.call_id, byte_count,
-          permit = std::make_shared<FairSemaphore::Permit>(std::move(request.permit))](
+          charges = std::make_shared<std::pair<FairSemaphore::Permit, MemoryReservation>>(
+              std::move(request.permit), std::move(request.reservation))](
              Result<RpcPayload> response) {
-    *permit = {};
+    *charges = {};
     asio::dispatch(connection->executor,
                    [connection, call_id, byte_count, response = std::move(response)]() mutable {
                      --connection->running_request_count;
@@ -108,10 +119,17 @@ struct RpcServer::State {
   }
 
   Task<Result<RequestAdmission>> admit_request(const Caller* caller, std::uint32_t method_id,
-                                               std::size_t byte_count) const {
+                                               std::size_t byte_count) {
     TRAFMAT_CO_ASSIGN(const Method* method, find_method(method_id, *caller));
     RequestAdmission admission{method->request_memory.get()};
     if (admission.memory == nullptr) {
+      if (context.memory.is_large(byte_count)) {
+        Result<MemoryReservation> reservation = co_await context.memory.reserve(
+            byte_count, is_memory_exhausted ? Duration::zero() : kNodeRequestTimeout);
+        is_memory_exhausted = !reservation.ok();
+        admission.reservation =
+            reservation.ok() ? std::move(*reservation) : context.memory.force_reserve(byte_count);
+      }
       co_return admission;
     }
     if (byte_count > kMaxIngestRequestBytes) {
@@ -256,7 +274,7 @@ struct RpcServer::State {
                  entry != connection->read_contexts.end() && request->work) {
         entry->second->merge_attributes(*request->work);
       }
-      while (connection->exceeds_limits(config)) {
+      while (connection->exceeds_limits(config, context.memory)) {
         co_await channel->get_progress_notifier().wait();
       }
       request = co_await channel->receive_envelope();
@@ -281,6 +299,7 @@ struct RpcServer::State {
   std::map<std::uint64_t, Stream*> handshakes;  // In progress, oldest first.
   std::uint64_t next_handshake_id = 0;
   std::atomic<std::size_t> collector_connection_count = 0;
+  std::atomic<bool> is_memory_exhausted = false;      // See kNodeRequestTimeout.
   std::unordered_map<std::uint32_t, Method> methods;  // Constant after start().
 };
 

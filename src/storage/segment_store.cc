@@ -275,6 +275,32 @@ Task<Result<std::vector<LogRecord>>> SegmentStore::read_records(SegmentId id,
   co_return std::move(result.get_value());
 }
 
+std::size_t SegmentStore::estimate_record_bytes(LogId log, OffsetRange valid) const {
+  const std::lock_guard lock(state_->mutex);
+  std::size_t byte_count = 0;
+  // Newest first, because most reads are recent.
+  for (auto entry = std::reverse_iterator(state_->segments.lower_bound({.log = log + 1}));
+       entry != state_->segments.rend() && entry->first.log == log && valid.begin < valid.end;
+       ++entry) {
+    const std::optional<SegmentInfo> info = entry->second->get_info();
+    if (!info || info->valid.empty() || info->valid.begin >= valid.end) {
+      continue;
+    }
+    const std::optional<RecordLocation> location = entry->second->locate_records(
+        {.key = SegmentReadRequest::Key::kValidOffset, .range = valid});
+    byte_count += location && info->valid.end > valid.begin ? location->file_range.size() : 0;
+    valid.end = info->valid.begin;
+  }
+  return byte_count;
+}
+
+std::size_t SegmentStore::estimate_record_bytes(SegmentId id,
+                                                const SegmentReadRequest& request) const {
+  const auto segment = state_->find_segment(id);
+  const auto location = segment ? segment->locate_records(request) : std::nullopt;
+  return location ? location->file_range.size() : 0;
+}
+
 void SegmentStore::release_index(SegmentId id) {
   if (const auto segment = state_->find_segment(id)) {
     segment->release_index();

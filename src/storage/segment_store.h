@@ -104,6 +104,12 @@ class SegmentStore {
   // of descriptors or memory.
   Task<Result<std::vector<LogRecord>>> read_records(SegmentId id, SegmentReadRequest request);
 
+  // Returns about the size of the local records of `log` that intersect `valid`. Performs no I/O.
+  [[nodiscard]] std::size_t estimate_record_bytes(LogId log, OffsetRange valid) const;
+  // The same for the records of `id` that match `request`, whatever its limits.
+  [[nodiscard]] std::size_t estimate_record_bytes(SegmentId id,
+                                                  const SegmentReadRequest& request) const;
+
   // Frees the record index of a closed segment, which is then read from its first record until
   // restore_index() has read the footer again. open() releases the indexes of closed part files.
   void release_index(SegmentId id);

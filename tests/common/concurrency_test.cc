@@ -170,5 +170,68 @@ TEST_F(ConcurrencyTest, ReservationReclaimsCacheAndRefusesBeyondLimit) {
             ErrorCode::kOverloaded);
 }
 
+TEST_F(ConcurrencyTest, OnlyOneLargeJobExceedsTheMemoryBudget) {
+  MemoryBudget& memory = context_.memory;
+  const auto start_job = [&](std::size_t byte_count, Duration timeout) {
+    return start_task(context_.runtime.get_next_executor(),
+                      memory.reserve_for_job(byte_count, timeout, 1h));
+  };
+  const auto wait_for_job = [](const Future<MemoryReservation>& job) {
+    TRAFMAT_CHECK(wait_until([&] { return job.is_ready(); }));
+    return std::move(job.get_value());
+  };
+  MemoryReservation layers = memory.force_reserve(600);
+  MemoryReservation running = wait_for_job(start_job(300, 1h));
+
+  // Despite its timeout, this job waits for the running one, and no other work takes its memory.
+  const auto second = start_job(500, 0s);
+  ASSERT_TRUE(wait_until([&] { return memory.get_waiting_bytes() == 500; }));
+  const auto third = start_job(700, 1h);
+  EXPECT_FALSE(memory.try_reserve(50));
+  EXPECT_EQ(wait_for_job(start_job(10, 1h)).size(), 10U);
+  EXPECT_FALSE(second.is_ready());
+
+  running = {};
+  running = wait_for_job(second);
+  EXPECT_EQ(memory.get_used_bytes(), 1100U);
+  const MemoryReservation buffers = memory.force_reserve(200);
+  running = {};
+  ASSERT_TRUE(wait_until([&] { return memory.get_waiting_bytes() == 700; }));
+  layers = {};
+  EXPECT_EQ(wait_for_job(third).size(), 700U);
+}
+
+TEST_F(ConcurrencyTest, LargeJobsDoNotWaitAgainForMemoryThatStayedInUse) {
+  MemoryBudget& memory = context_.memory;
+  const auto start_job = [&](Duration timeout) {
+    return start_task(context_.runtime.get_next_executor(),
+                      memory.reserve_for_job(500, timeout, 1h));
+  };
+  const auto finish_job = [](const Future<MemoryReservation>& job) {
+    return wait_until([&] { return job.is_ready(); }) &&
+           std::exchange(job.get_value(), {}).size() == 500;
+  };
+  const MemoryReservation layers = memory.force_reserve(1000);
+  ASSERT_TRUE(finish_job(start_job(0s)));
+  ASSERT_TRUE(finish_job(start_job(1h)));
+
+  MemoryReservation buffers = memory.force_reserve(200);
+  const auto waiting_job = start_job(1h);
+  EXPECT_TRUE(wait_until([&] { return memory.get_waiting_bytes() == 500; }));
+  buffers = {};
+  EXPECT_TRUE(finish_job(waiting_job));
+}
+
+TEST_F(ConcurrencyTest, BlockedLargeJobsDelayOthersOnlyForTheMaximumWaitTime) {
+  std::vector<Future<MemoryReservation>> jobs;
+  // The first job fits, the second exceeds the limit, and the third finds both running.
+  for (int index = 0; index < 3; ++index) {
+    jobs.push_back(start_task(context_.runtime.get_next_executor(),
+                              context_.memory.reserve_for_job(800, 1h, 50ms)));
+    ASSERT_TRUE(wait_until([&] { return jobs.back().is_ready(); }));
+  }
+  EXPECT_EQ(context_.memory.get_used_bytes(), 2400U);
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -251,8 +251,13 @@ TEST(SpilledExchangeTest, ManyRoundsReadSpilledLayersOnlyAFewTimes) {
   };
   const TemporaryDirectory directory;
   check_evaluation(directory.get_path(), {.top_count = 1000});
-  EXPECT_LE(check_evaluation(directory.get_path(), {.count_unique_addresses = true}), 8);
-  // This budget indexes only a few rounds at a time.
+  const std::size_t pass_count =
+      check_evaluation(directory.get_path(), {.count_unique_addresses = true});
+  EXPECT_LE(pass_count, 8U);
+  // This budget buffers only a few rounds at a time.
+  EXPECT_GT(check_evaluation(directory.get_path(), {.count_unique_addresses = true}, 4 << 20),
+            pass_count);
+  // This one buffers none.
   check_evaluation(directory.get_path(), {.count_unique_addresses = true}, 80'000);
   // Without a directory every write fails, and each round reads the layers.
   EXPECT_GT(check_evaluation({}, {.count_unique_addresses = true}), 20);

@@ -58,7 +58,7 @@ def send_window_of_random_links(api):
         assert api.post_batch(0, sequence, headers).status == 200
 
 
-@expect_slow_failure("the layers of a large window are spilled and read in several passes")
+@expect_slow_failure("a small node evaluates a large window with two threads")
 def test_large_window_on_small_nodes_is_answered_within_5_seconds(start_cluster):
     api = start_cluster("--set", "memory_limit=192MiB", node_count=1).api
     send_window_of_random_links(api)
@@ -90,7 +90,7 @@ def test_evaluation_of_over_60_seconds_finishes(start_cluster):
     check_promise(result.returncode == 0, result.stderr)
 
 
-@expect_slow_failure("a rebuild scans ranges twice, and handoffs time out after 3 s")
+@expect_slow_failure("a rebuild on an eighth of a core takes over 120 s")
 def test_eight_nodes_on_one_core_recover_within_120_seconds(tmp_path):
     report = run_program(
         ["taskset", "--cpu-list", min(os.sched_getaffinity(0)),

@@ -297,6 +297,7 @@ TEST_P(RpcTest, FullQueuesPushBackWithoutBlockingOtherTrafficClasses) {
   std::vector<Task<RpcResult<Number>>> calls(300);
   std::ranges::generate(calls, [&] { return start_call(kBlockMethod, 0, {attachment}); });
   ASSERT_TRUE(wait_until([&] {
+    calls.push_back(start_call(kBlockMethod, 0, {attachment}));
     auto call = client_->call(address_, kEchoMethod, {}, {10ms, {attachment}});
     return runtime_.run_blocking(std::move(call)).error().code == ErrorCode::kOverloaded &&
            server_->request_count >= 3;
@@ -307,8 +308,39 @@ TEST_P(RpcTest, FullQueuesPushBackWithoutBlockingOtherTrafficClasses) {
   server_->release.set_value(true);
   const auto responses = runtime_.run_blocking(gather_results(std::move(calls)));
   EXPECT_EQ(std::ranges::count_if(responses, &RpcResult<Number>::ok), server_->request_count);
-  // The requests of the timed-out calls may still fill the queue.
-  EXPECT_TRUE(wait_until([&] { return execute_call(kEchoMethod).ok(); }));
+  EXPECT_OK(execute_call(kEchoMethod));
+}
+
+TEST_P(RpcTest, TimedOutRequestsLeaveTheQueueOfAStalledPeer) {
+  server_config_.max_connection_requests = 1;
+  restart_server();
+  auto blocked = start_call(kBlockMethod);
+  ASSERT_TRUE(wait_until([&] { return server_->request_count == 1; }));
+  const SharedBytes bytes = SharedBytes::from_string(std::string(1 << 20, 'x'));
+  auto partly_sent = start_call(kBlockMethod, 0, Attachments(64, bytes));
+
+  const auto owner = std::make_shared<SharedBytes>(bytes);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    auto call =
+        client_->call(address_, kBlockMethod, {}, {10ms, {SharedBytes(owner, bytes.span())}});
+    EXPECT_EQ(runtime_.run_blocking(std::move(call)).error().code, ErrorCode::kTimeout);
+  }
+  EXPECT_EQ(owner.use_count(), 1);
+
+  server_->release.set_value(true);
+  EXPECT_OK(runtime_.run_blocking(std::move(partly_sent)));
+  EXPECT_OK(execute_call(kBlockMethod));
+  EXPECT_EQ(server_->request_count, 3U);
+}
+
+TEST_P(RpcTest, LargeRequestOfANodeIsChargedUntilItsResponse) {
+  constexpr std::size_t kByteCount = 500'000;
+  auto call = start_call(kBlockMethod, 0, {SharedBytes::from_string(std::string(kByteCount, 'x'))});
+  ASSERT_TRUE(wait_until([&] { return server_->request_count == 1; }));
+  EXPECT_GE(server_->context.memory.get_used_bytes(), kByteCount);
+  server_->release.set_value(true);
+  EXPECT_OK(runtime_.run_blocking(std::move(call)));
+  EXPECT_EQ(server_->context.memory.get_used_bytes(), 0U);
 }
 
 TEST_P(RpcTest, IngestRequestsOfAllConnectionsShareOneMemoryLimit) {

@@ -46,6 +46,16 @@ class FakeLogService final : public LogService {
     co_return std::vector<RangeLocation>{{valid, nodes}};
   }
 
+  std::size_t estimate_record_bytes(LogId log, OffsetRange valid) const override {
+    const std::lock_guard lock(logs_.mutex);
+    std::size_t byte_count = 0;
+    for (const LogRecord& record : logs_.records[log]) {
+      byte_count +=
+          intersect_ranges(record.metadata.valid, valid).empty() ? 0 : record.payload.size();
+    }
+    return byte_count;
+  }
+
   // Returns at most three records, so that callers must continue.
   Task<Result<std::vector<LogRecord>>> read_by_valid_offset(LogId log, OffsetRange valid,
                                                             std::size_t) override {

@@ -34,5 +34,17 @@ TEST(ScanDemandTest, ScanIsCompleteOnceEachOfItsTilesWasServed) {
   EXPECT_FALSE(demand.record_served_tiles(scan, 0b0100));
 }
 
+TEST(ScanDemandTest, RebuildLastsWhileItsRequestIsQueued) {
+  ScanDemand demand;
+  const TimePoint end_time = TimePoint() + 10 * ScanDemand::kRebuildTimeout;
+  demand.begin_request(0b0110);
+  demand.begin_request(0b0110);
+  demand.end_request(0b0110, {});
+  EXPECT_EQ(demand.choose_scan_tiles(0b0001, end_time), TileSet(0b0111));
+  demand.end_request(0b0110, end_time);
+  EXPECT_EQ(demand.choose_scan_tiles({}, end_time), TileSet(0b0110));
+  EXPECT_TRUE(demand.choose_scan_tiles({}, end_time + ScanDemand::kRebuildTimeout).none());
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -39,6 +39,12 @@ TEST(ScanReaderTest, AdjacentScansReadTheirCommonFrameOnce) {
   ASSERT_OK(fingerprint);
   EXPECT_EQ(*fingerprint, cluster.compute_expected(ranges));
   EXPECT_EQ(cluster.get_read_record_count(), kFrameCount);
+
+  // Queued scans do not hold a frame that exceeds their limit.
+  ScanReader limited(cluster.get_log(0), kDefaultReadBytes, ScanReader::kMaxManifestBytes, 1000);
+  EXPECT_OK(cluster.get_context(0).runtime.run_blocking(
+      limited.run_scan(ranges[2], read_fingerprint(limited, ranges))));
+  EXPECT_EQ(cluster.get_read_record_count(), (2 * kFrameCount) + 2);
 }
 
 TEST(ScanReaderTest, InputOfManySmallSplitFramesIsBounded) {

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "tile/reading/part_scanner.h"
 #include "tile/tile_expectations.h"
 
 namespace trafmat {
@@ -165,6 +166,22 @@ TEST(SplitFramesMemoryTest, OwnersDropOpenWindowsAndReadThemFromTheirParts) {
     return cluster.sum_counters("tile_received_links_total") > 0.8 * kFeedCount * kSplitWindow;
   }));
   expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}, {kFeedCount - 1, {0, kSplitWindow}}});
+}
+
+TEST(PartScannerTest, FewTilesOfLargePartsAreDecodedInBoundedSeries) {
+  std::vector<PartReader::ManifestPtr> manifests;
+  for (std::uint64_t index = 0; index < 8; ++index) {
+    Manifest manifest;
+    manifest.valid = get_window_range(kSplitLevel, index);
+    manifest.parts.emplace_back().tiles = get_all_tiles() >> kTileCount / 2;
+    manifests.push_back(std::make_shared<const Manifest>(std::move(manifest)));
+  }
+  const auto series =
+      PartScanner::list_series(manifests, {0, {0, 8 * kSplitWindow}, 0b1}, kSplitWindow);
+  ASSERT_EQ(series.size(), 4U);
+  for (std::uint64_t index = 0; index < series.size(); ++index) {
+    EXPECT_EQ(series[index].key.range, get_window_range(kSplitLevel + 1, index));
+  }
 }
 
 }  // namespace

@@ -50,6 +50,7 @@ TestClusterOptions TileCluster::make_cluster_options(const Options& options) {
         .max_direct_node_count = options.relays_deliveries ? 0 : kMaxDirectNodeCount,
         .relayed_bytes_per_node = UINT32_MAX,
         .delivery_wait_timeout = std::chrono::minutes(1),
+        .urgent_handoff_timeout = options.urgent_handoff_timeout,
         .scanner_silence_timeout = options.scanner_silence_timeout};
     return std::make_shared<Services>(node, logs_, config);
   };

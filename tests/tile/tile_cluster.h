@@ -26,6 +26,7 @@ class TileCluster {
     bool caches_deliveries = true;
     bool relays_deliveries = false;
     Duration scanner_silence_timeout = TileConfig().scanner_silence_timeout;
+    Duration urgent_handoff_timeout = TileConfig().urgent_handoff_timeout;
   };
 
   explicit TileCluster(const Options& options);

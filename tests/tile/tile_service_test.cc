@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <latch>
 #include <random>
+#include <thread>
 
 #include "support/test_utilities.h"
 #include "tile/layer_fingerprint.h"
@@ -175,6 +177,55 @@ TEST(TileServiceTest, PlannedMoveCopiesAMergedLayerWithMorePacketsThanABatch) {
   cluster.set_log_readable(false);
   cluster.start_node(3);
   expect_exact_on_owners(cluster, cut);
+}
+
+TEST(TileServiceTest, PlannedMoveWaitsForABusyDonorInsteadOfRepeatingItsRequest) {
+  constexpr Duration kUrgentTimeout = std::chrono::milliseconds(20);
+  TileCluster cluster({.node_count = 4, .urgent_handoff_timeout = kUrgentTimeout});
+  cluster.commit_packets(0, kSplitWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  const NodeId donor = (cluster.get_placement().get_log_leader(0) + 1) % 4;
+  const auto get_request_count = [&] {
+    return cluster.get_context(donor)
+        .metrics
+        .get_counter("rpc_requests_total", "RPC requests received.", {{"method", "tile.hand_off"}})
+        .Value();
+  };
+  WorkerPool& workers = cluster.get_context(donor).workers;
+  const auto release = std::make_shared<std::latch>(1);
+  for (std::size_t index = 0; index < workers.get_thread_count(); ++index) {
+    workers.post(Priority::kIngest, [release] { release->wait(); });
+  }
+  cluster.drain_node(donor, [&] {
+    EXPECT_TRUE(wait_until([&] { return get_request_count() >= 3; }));
+    std::this_thread::sleep_for(50 * kUrgentTimeout);
+    EXPECT_EQ(get_request_count(), 3);
+    release->count_down();
+  });
+  wait_for_owners(cluster, kSplitWindow);
+  expect_exact_on_owners(cluster, {{0, {0, kSplitWindow}}});
+  EXPECT_EQ(cluster.sum_counters(kScannedPackets), 0);
+}
+
+TEST(TileServiceTest, ScanReservesOneLargeFrameBeforeItReads) {
+  TileCluster cluster({.node_count = 1,
+                       .profiles = {TrafficProfile::kScan},
+                       .memory_limit_bytes = std::size_t{64} << 20});
+  constexpr std::uint64_t kFrameSize = 2 * kSplitWindow + kSmallestWindow;
+  cluster.commit_packets(0, 2 * kFrameSize, kFrameSize);
+  wait_for_owners(cluster, 4 * kSplitWindow);
+  const std::size_t frame_bytes = cluster.get_log(0).estimate_record_bytes(0, {0, 1});
+  MemoryBudget& memory = cluster.get_context(0).memory;
+  MemoryReservation running_job = cluster.get_context(0).runtime.run_blocking(
+      memory.reserve_for_job(memory.get_limit_bytes() / 16));
+  MemoryReservation other_work = memory.force_reserve(memory.get_limit_bytes());
+
+  const Cut cut = {{0, {kFrameSize - kSmallestWindow, kFrameSize + kSmallestWindow}}};
+  const std::jthread query([&] { expect_exact_on_owners(cluster, cut); });
+  EXPECT_TRUE(wait_until([&] { return memory.get_waiting_bytes() > frame_bytes; }));
+  EXPECT_LT(memory.get_waiting_bytes(), 2 * frame_bytes);
+  other_work = {};
+  running_job = {};
 }
 
 TEST(TileServiceTest, WindowsCommittedDuringAPlannedMoveAreNotCopied) {

@@ -34,7 +34,8 @@ struct CopyReader::Read {
 };
 
 Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segment,
-                                                              SegmentReadRequest query) {
+                                                              SegmentReadRequest query,
+                                                              bool is_large) {
   const Executor executor = co_await asio::this_coro::executor;
   query.sequence_limit = segment.extent.sequences.end;
   const auto read = std::make_shared<Read>();
@@ -48,7 +49,7 @@ Task<Result<std::vector<LogRecord>>> CopyReader::read_records(StoredSegment segm
   while (!read->records && (next_node != segment.nodes.end() || !read->pending_nodes.empty())) {
     const std::uint64_t version = read->changed.get_version();
     const Duration hedge_delay =
-        is_hedged || hedged_count_ < kMaxHedgedCount ? kHedgeDelay : kMaxHedgeDelay;
+        !is_large && (is_hedged || hedged_count_ < kMaxHedgedCount) ? kHedgeDelay : kMaxHedgeDelay;
     if (next_node != segment.nodes.end() &&
         (read->pending_nodes.empty() || Clock::now() >= request_time + hedge_delay)) {
       if (!read->pending_nodes.empty() && !std::exchange(is_hedged, true)) {

@@ -19,9 +19,10 @@ class CopyReader {
   explicit CopyReader(ClusterView& cluster) : cluster_(cluster) {}
 
   // Ignores query.sequence_limit. Returns kDataLoss if every node answers that its copy is corrupt
-  // or lacks the first record, and kUnavailable if they fail otherwise.
-  Task<Result<std::vector<LogRecord>>> read_records(StoredSegment segment,
-                                                    SegmentReadRequest query);
+  // or lacks the first record, and kUnavailable if they fail otherwise. A read that `is_large` for
+  // this node's memory asks a second copy only if the first seems to have stalled.
+  Task<Result<std::vector<LogRecord>>> read_records(StoredSegment segment, SegmentReadRequest query,
+                                                    bool is_large = false);
 
  private:
   struct Read;

@@ -27,12 +27,6 @@ Duration get_coalescing_delay(const Placement& placement) {
       kMaxCoalescingDelay);
 }
 
-SharedBytes charge_bytes(MemoryBudget& budget, const SharedBytes& bytes) {
-  return {std::make_shared<std::pair<MemoryReservation, SharedBytes>>(
-              budget.force_reserve(bytes.size()), bytes),
-          bytes.span()};
-}
-
 }  // namespace
 
 Delivery make_announcement(NodeId node, FeedId feed, OffsetRange range) {

@@ -17,9 +17,6 @@ namespace {
 
 constexpr Duration kBacklogCheckInterval = std::chrono::milliseconds(10);
 
-// A job holds two decoded copies of its frames: about this many times their size.
-constexpr std::size_t kJobMemoryFactor = 6;
-
 }  // namespace
 
 // The state of one feed during one epoch.
@@ -215,14 +212,17 @@ Task<Distributor::Deliveries> Distributor::split_fragment(
   for (const Future<Result<LayerPtr>>& sum : earlier_sums) {
     TRAFMAT_CO_ASSIGN(layers.emplace_back(), co_await sum.wait());
   }
-  const std::size_t job_bytes = last_run.byte_count * kJobMemoryFactor;
+  const std::size_t job_bytes = last_run.byte_count * kFrameSumMemoryFactor;
   const auto run_job = [&]() -> Deliveries {
-    const MemoryReservation reservation = context_.memory.force_reserve(job_bytes);
     TRAFMAT_ASSIGN(layers.emplace_back(), sum_frames(last_run.frames, last_run.range));
     const LayerPtr sum = sum_layers(std::exchange(layers, {}));
     return routing->split_for_receivers(key, sum);
   };
-  co_return co_await job_bytes_.run_task(job_bytes, context_.workers.run(Priority::kSeal, run_job));
+  const auto reserve_and_run_job = [&]() -> Task<Deliveries> {
+    const MemoryReservation reservation = co_await context_.memory.reserve_for_job(job_bytes);
+    co_return co_await context_.workers.run(Priority::kSeal, run_job);
+  };
+  co_return co_await job_bytes_.run_task(job_bytes, reserve_and_run_job());
 }
 
 Distributor::Deliveries Distributor::notify_holders(const SharedBytes& record) const {

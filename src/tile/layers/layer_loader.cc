@@ -95,7 +95,8 @@ Task<Result<std::vector<LayerPtr>>> LayerLoader::load_layers(std::vector<LayerKe
                                                              Future<bool> cancellation) {
   Load load = plan_load(keys, priority);
   const KeyPredicate is_needed = [&](const LayerKey&) { return !cancellation.is_ready(); };
-  if (co_await handoffs_.copy_layers(std::move(load.missing_windows), is_needed)) {
+  if (co_await handoffs_.copy_layers(std::move(load.missing_windows), is_needed,
+                                     /*is_urgent=*/true)) {
     load = plan_load(keys, priority);
   }
   load.is_needed = is_needed;

@@ -17,8 +17,8 @@
 namespace trafmat {
 namespace {
 
-// After this long the log supplies the layers, so an overloaded donor cannot prevent its relief.
-constexpr Duration kHandoffTimeout = std::chrono::seconds(3);
+// Long, because a busy cluster would take far longer to scan the log instead.
+constexpr Duration kHandoffTimeout = std::chrono::seconds(30);
 constexpr std::uint64_t kMaxBatchPacketCount = std::uint64_t{1} << 23;
 constexpr std::size_t kMaxBatchRangeCount = 64;
 constexpr std::size_t kMaxConcurrentBatches = 2;
@@ -41,7 +41,8 @@ HandoffClient::HandoffClient(ServiceContext& context, const TileConfig& config,
           "tile_copied_links_total",
           "Links that this node copied from the previous owners of its tiles.")) {}
 
-Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, KeyPredicate is_needed) {
+Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, KeyPredicate is_needed,
+                                      bool is_urgent) {
   // A donor keeps only the largest layers of its cascade, so it cannot supply a part of one.
   std::vector<Batch> batches = plan_batches(keys, get_window_size(kMaxLevel));
   const bool has_donors = !batches.empty();
@@ -68,11 +69,13 @@ Task<bool> HandoffClient::copy_layers(std::vector<LayerKey> keys, KeyPredicate i
   std::vector<Task<Status>> runners;
   std::generate_n(std::back_inserter(runners), std::min(kMaxConcurrentBatches, batches.size()),
                   std::cref(copy_batches));
+  urgent_copy_count_ += is_urgent ? 1 : 0;
   for (const Status& status : co_await gather_results(std::move(runners))) {
     if (!status.ok()) {
       spdlog::debug("cannot copy the layers of moved tiles: {}", status.error().message);
     }
   }
+  urgent_copy_count_ -= is_urgent ? 1 : 0;
   co_return has_donors;
 }
 
@@ -175,8 +178,17 @@ Task<Result<HandoffClient::DonorLayers>> HandoffClient::fetch_layers(NodeId dono
   // Twice the mean, so that a window whose packets fit a batch is not refused for uneven tiles.
   request.set_max_link_count(2 * max_batch_packet_count_ * tiles.count() / batch.tiles.count());
   const CallOptions options{.timeout = kHandoffTimeout, .connection_index = kScanConnectionIndex};
-  TRAFMAT_CO_ASSIGN(auto response,
-                    co_await cluster_.call(donor, kTileHandoffMethod, request, options));
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto call =
+      start_task(executor, cluster_.call(donor, kTileHandoffMethod, request, options));
+  while (!co_await call.wait_for(config_.urgent_handoff_timeout)) {
+    // An overloaded donor must not prevent its own relief.
+    if (urgent_copy_count_ > 0 || cluster_.get_placement()->is_node_overloaded(donor)) {
+      co_return make_error(ErrorCode::kTimeout, "node={} sent no layers in {:.3f} s", donor,
+                           to_seconds(config_.urgent_handoff_timeout));
+    }
+  }
+  TRAFMAT_CO_ASSIGN(auto response, std::move(call.get_value()));
   TRAFMAT_CO_ASSIGN(const std::vector<LayerPtr> parts,
                     co_await decode_in_parallel(context_.workers, kHandoffPriority,
                                                 std::move(response.attachments)));

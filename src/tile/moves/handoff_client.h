@@ -20,8 +20,10 @@ class HandoffClient {
 
   // Stores those parts of `keys`, which consist of split windows, that their donors hold. Stops at
   // the first failure. Returns whether any part has donors.
-  // Skips a range unless `is_needed` still holds when its turn comes.
-  Task<bool> copy_layers(std::vector<LayerKey> keys, KeyPredicate is_needed);
+  // Skips a range unless `is_needed` still holds when its turn comes. While a caller `is_urgent`,
+  // a slow donor counts as a failure.
+  Task<bool> copy_layers(std::vector<LayerKey> keys, KeyPredicate is_needed,
+                         bool is_urgent = false);
 
  private:
   // The subject of one request to each donor of `tiles`.
@@ -55,6 +57,7 @@ class HandoffClient {
   const std::uint64_t max_batch_packet_count_;
 
   SingleFlight<Batch, Result<Cut>> running_batches_;
+  std::size_t urgent_copy_count_ = 0;
 
   prometheus::Counter& copied_links_;
 };

@@ -10,6 +10,9 @@
 
 namespace trafmat {
 
+// A sum holds two decoded copies of its frames: about this many times their size.
+inline constexpr std::size_t kFrameSumMemoryFactor = 6;
+
 // Returns the matrix of `tiles` in `range`. Returns kCorrupt unless the encoded `frames` are
 // consecutive and cover it.
 Result<LayerPtr> sum_frames(std::span<const SharedBytes> frames, OffsetRange range,

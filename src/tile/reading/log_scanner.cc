@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 #include <utility>
 
 #include "block/layer_codec.h"
@@ -18,6 +19,8 @@ namespace {
 
 // With one link per packet, a scan holds the frames, their layers and the sum.
 constexpr std::size_t kMaxScanBytesPerPacket = 32;
+// A scan holds one frame, or as many as fit this fraction of the budget.
+constexpr std::size_t kFrameMemoryDivisor = 8;
 
 // The frames take a quarter of kMaxScanBytesPerPacket, and only the selected tiles are decoded.
 std::uint64_t get_scan_weight(const LayerKey& key) {
@@ -46,7 +49,9 @@ LogScanner::LogScanner(ServiceContext& context, const TileConfig& config, RpcSer
                        LogService& log, PartReader& parts, LayerStore& cache,
                        LayerStore& rebuild_cache)
     : context_(context),
-      reader_(log),
+      log_(log),
+      reader_(log, kDefaultReadBytes, ScanReader::kMaxManifestBytes,
+              get_memory_share(context.memory, config.scan_cache_fraction)),
       parts_(parts),
       cache_(cache),
       rebuild_cache_(rebuild_cache),
@@ -83,10 +88,13 @@ Task<RpcResult<wire::TileScanResponse>> LogScanner::handle_scan(
     TRAFMAT_CO_ASSIGN(layers,
                       co_await part_scanner_.scan_parts({key.feed, range, tiles}, priority));
   } else {
-    if (!is_small_scan(range) && (request.message.is_background() || !key.tiles.all())) {
-      demand_.record_rebuild(key.tiles, Clock::now());
-    }
-    TRAFMAT_CO_ASSIGN(layers.emplace_back(), co_await get_layer(key, tiles, priority));
+    const bool is_rebuild =
+        !is_small_scan(range) && (request.message.is_background() || !key.tiles.all());
+    const TileSet rebuild_tiles = is_rebuild ? key.tiles : TileSet();
+    demand_.begin_request(rebuild_tiles);
+    Result<LayerPtr> layer = co_await get_layer(key, tiles, priority);
+    demand_.end_request(rebuild_tiles, Clock::now());
+    TRAFMAT_CO_ASSIGN(layers.emplace_back(), std::move(layer));
   }
   const auto encode_slices = [&](const std::vector<LayerPtr>& slices) {
     return encode_layer(*filter_layer(sum_layers(slices), tiles));
@@ -141,13 +149,35 @@ Task<Result<KeyedLayer>> LogScanner::build_layer(LayerKey key, Priority priority
   co_return KeyedLayer{key, cache.insert_layer(key, std::move(sum))};
 }
 
+OffsetRange LogScanner::limit_to_memory(FeedId feed, OffsetRange range) const {
+  const auto estimate_bytes = [&](std::uint64_t end) {
+    return log_.estimate_record_bytes(feed, {range.begin, end});
+  };
+  const std::size_t max_bytes = std::max(context_.memory.get_limit_bytes() / kFrameMemoryDivisor,
+                                         estimate_bytes(range.begin + 1));
+  if (estimate_bytes(range.end) > max_bytes) {
+    range.end = *std::ranges::partition_point(
+        std::views::iota(range.begin, range.end), [&](std::uint64_t offset) {
+          return offset == range.begin || estimate_bytes(offset + 1) <= max_bytes;
+        });
+  }
+  return range;
+}
+
 Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,
                                       std::vector<LayerPtr>& layers) {
   spdlog::debug("scanning [{}, {}) of feed={} for tile_count={} at priority={}", key.range.begin,
                 key.range.end, key.feed, key.tiles.count(), static_cast<int>(priority));
-  for (OffsetRange range = key.range; !range.empty();) {
+  for (OffsetRange remainder = key.range; !remainder.empty();) {
+    const OffsetRange range = limit_to_memory(key.feed, remainder);
+    // A frame is read whole, however little of it the range has.
+    const std::size_t frame_bytes = log_.estimate_record_bytes(key.feed, range);
+    MemoryReservation reservation = co_await context_.memory.reserve_for_job(
+        frame_bytes +
+        std::min(frame_bytes * kFrameSumMemoryFactor,
+                 2 * kBytesPerLink * estimate_packet_count({key.feed, range, key.tiles})));
     TRAFMAT_CO_ASSIGN(
-        const ScanInput input,
+        ScanInput input,
         co_await (is_small_scan(key.range) ? reader_.read_input(key.feed, range)
                                            : reader_.read_input_exclusively(key.feed, range)));
     const auto sum_run = [&](std::size_t index) -> Result<LayerPtr> {
@@ -159,10 +189,12 @@ Task<Status> LogScanner::decode_range(LayerKey key, Priority priority,
         std::vector<LayerPtr> sums,
         co_await map_in_parallel<LayerPtr>(context_.workers, priority, input.runs.size(), sum_run));
     std::ranges::move(sums, std::back_inserter(layers));
+    input.runs.clear();
+    reservation = {};
     TRAFMAT_CO_ASSIGN(sums, co_await parts_.decode_frames(input.manifests, key, priority));
     std::ranges::move(sums, std::back_inserter(layers));
     scanned_packets_.Increment(static_cast<double>(input.valid_end - range.begin));
-    range.begin = input.valid_end;
+    remainder.begin = input.valid_end;
   }
   co_return Status{};
 }

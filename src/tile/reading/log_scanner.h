@@ -35,10 +35,13 @@ class LogScanner {
   Task<Result<KeyedLayer>> queue_scan(const LayerKey& key, Priority priority);
   Task<Result<KeyedLayer>> build_layer(LayerKey key, Priority priority);
 
+  // Returns the non-empty prefix of `range` whose frames are read at once.
+  [[nodiscard]] OffsetRange limit_to_memory(FeedId feed, OffsetRange range) const;
   // Appends layers whose sum is the matrix of `key` to `layers`.
   Task<Status> decode_range(LayerKey key, Priority priority, std::vector<LayerPtr>& layers);
 
   ServiceContext& context_;
+  LogService& log_;
   ScanReader reader_;
   PartReader& parts_;
   LayerStore& cache_;          // Small scans.

@@ -49,6 +49,19 @@ std::size_t estimate_sum_bytes(std::size_t part_bytes, OffsetRange frame, Offset
          (kDecodedSizeFactor * part_bytes * intersect_ranges(frame, range).size() / frame.size());
 }
 
+std::size_t estimate_sum_bytes(std::span<const PartReader::ManifestPtr> manifests,
+                               const LayerKey& key) {
+  std::size_t byte_count = 0;
+  for (const PartReader::ManifestPtr& manifest : manifests) {
+    for (const ManifestEntry& part : manifest->parts) {
+      if ((part.tiles & key.tiles).any()) {
+        byte_count += estimate_sum_bytes(part.byte_count, manifest->valid, key.range);
+      }
+    }
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 PartReader::PartReader(ServiceContext& context, const TileConfig& config, Executor executor,
@@ -69,6 +82,8 @@ bool PartReader::is_split(FeedId feed, OffsetRange range) const {
 
 Task<Result<std::vector<LayerPtr>>> PartReader::decode_frames(
     std::span<const ManifestPtr> manifests, LayerKey key, Priority priority) {
+  const MemoryReservation reservation =
+      co_await context_.memory.reserve_for_job(estimate_sum_bytes(manifests, key));
   TRAFMAT_CO_ASSIGN(const std::vector<SharedBytes> parts,
                     co_await read_parts(manifests, key.tiles));
   decoded_bytes_.Increment(static_cast<double>(count_bytes(parts)));
@@ -106,13 +121,7 @@ Task<Result<KeyedLayer>> PartReader::sum_own_tiles(LayerKey key, Priority priori
     for (const ManifestPtr& manifest : manifests) {
       restrict_to_own_tiles(*manifest, key.tiles);
     }
-    for (const ManifestPtr& manifest : manifests) {
-      for (const ManifestEntry& part : manifest->parts) {
-        if ((part.tiles & key.tiles).any()) {
-          byte_count += estimate_sum_bytes(part.byte_count, manifest->valid, key.range);
-        }
-      }
-    }
+    byte_count = estimate_sum_bytes(manifests, key);
   }
   if (byte_count == 0) {
     co_return KeyedLayer();
@@ -129,7 +138,7 @@ Task<Result<KeyedLayer>> PartReader::read_and_sum_parts(Task<Result<std::vector<
                                                         const LayerKey& key, std::size_t byte_count,
                                                         Priority priority) {
   TRAFMAT_CO_TRY(check_not_cancelled());
-  const MemoryReservation reservation = context_.memory.force_reserve(byte_count);
+  const MemoryReservation reservation = co_await context_.memory.reserve_for_job(byte_count);
   TRAFMAT_CO_ASSIGN(const std::vector<SharedBytes> parts, co_await std::move(read));
   if (key.tiles.none()) {
     co_return KeyedLayer();

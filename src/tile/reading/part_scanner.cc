@@ -26,6 +26,7 @@ PartScanner::PartScanner(ServiceContext& context, LogService& log, PartReader& p
       cache_(cache),
       running_bytes_(context.memory.get_limit_bytes() / kMemoryShareDivisor),
       running_packets_(packet_capacity),
+      max_series_packet_count_(packet_capacity),
       scanned_packets_(scanned_packets) {}
 
 Task<Result<std::vector<LayerPtr>>> PartScanner::scan_parts(LayerKey key, Priority priority) {
@@ -39,7 +40,8 @@ Task<Result<std::vector<LayerPtr>>> PartScanner::scan_parts(LayerKey key, Priori
 }
 
 std::vector<PartScanner::Series> PartScanner::list_series(
-    const std::vector<PartReader::ManifestPtr>& manifests, const LayerKey& key) {
+    const std::vector<PartReader::ManifestPtr>& manifests, const LayerKey& key,
+    std::uint64_t max_packet_count) {
   std::vector<Series> all_series;
   for (const PartReader::ManifestPtr& manifest : manifests) {
     const OffsetRange range = intersect_ranges(manifest->valid, key.range);
@@ -48,7 +50,10 @@ std::vector<PartScanner::Series> PartScanner::list_series(
         continue;
       }
       auto series = std::ranges::find_if(all_series, [&](const Series& candidate) {
-        return candidate.key.range.end == range.begin && candidate.key.tiles == part.tiles;
+        return candidate.key.range.end == range.begin && candidate.key.tiles == part.tiles &&
+               estimate_packet_count(
+                   {key.feed, {candidate.key.range.begin, range.end}, part.tiles}) <=
+                   max_packet_count;
       });
       if (series == all_series.end()) {
         series = all_series.insert(series, Series{.key = {key.feed, range, part.tiles}});
@@ -75,7 +80,7 @@ Task<Status> PartScanner::scan_gap(LayerKey gap, Priority priority, std::vector<
                       co_await running_reads_.run_task({gap.feed, gap.range},
                                                        reader_.read_input(gap.feed, gap.range)));
     std::vector<Task<Result<LayerPtr>>> reads;
-    for (Series& series : list_series(input.manifests, gap)) {
+    for (Series& series : list_series(input.manifests, gap, max_series_packet_count_)) {
       reads.push_back(read_tiles(std::move(series), gap.tiles, priority));
     }
     // These frames are few, and nearly always small.

@@ -23,16 +23,17 @@ class PartScanner {
   // Returns layers whose sum is the matrix of `key`.
   Task<Result<std::vector<LayerPtr>>> scan_parts(LayerKey key, Priority priority);
 
- private:
   struct Series {
     LayerKey key;
     std::vector<PartReader::ManifestPtr> manifests;
   };
 
-  // Returns the series of `manifests` that have one of key.tiles, within key.range.
-  [[nodiscard]] static std::vector<Series> list_series(
-      const std::vector<PartReader::ManifestPtr>& manifests, const LayerKey& key);
+  // A part can have far more tiles than `key`, and all of them are decoded. A series of several
+  // frames therefore has at most `max_packet_count` packets.
+  static std::vector<Series> list_series(const std::vector<PartReader::ManifestPtr>& manifests,
+                                         const LayerKey& key, std::uint64_t max_packet_count);
 
+ private:
   // Both add to `layers`.
   Task<Status> scan_gaps(std::vector<LayerKey> gaps, Priority priority,
                          std::vector<LayerPtr>& layers);
@@ -46,6 +47,7 @@ class PartScanner {
   LayerStore& cache_;
   WeightedSemaphore running_bytes_;  // Limits the scans that hold manifests and partial results.
   WeightedSemaphore running_packets_;
+  std::uint64_t max_series_packet_count_;
   prometheus::Counter& scanned_packets_;
   SingleFlight<FeedRange, Result<ScanInput>> running_reads_;
   SingleFlight<LayerKey, Result<LayerPtr>> running_series_;

@@ -14,6 +14,8 @@ namespace {
 
 // One node scans a whole window of this level. Two nodes read each frame that spans a boundary.
 constexpr int kStripeLevel = 25;
+// The size of a decoded layer, relative to its encoding.
+constexpr std::size_t kDecodedSizeFactor = 3;
 
 // Any node can gather parts, so the scans of a feed spread over all owners, as their tiles do.
 std::vector<NodeId> choose_part_scanners(const Placement& placement, const LayerKey& key) {
@@ -109,6 +111,8 @@ Task<Result<LayerPtr>> ScanClient::request_scan(NodeId node, const LayerKey& key
                             .connection_index = kScanConnectionIndex};
   TRAFMAT_CO_ASSIGN(auto response, co_await cluster_.call_while_responsive(node, kTileScanMethod,
                                                                            request, options));
+  const MemoryReservation reservation = co_await memory_.reserve_for_job(
+      kDecodedSizeFactor * RpcPayload{.attachments = response.attachments}.get_byte_count());
   TRAFMAT_CO_ASSIGN(
       const std::vector<LayerPtr> parts,
       co_await decode_in_parallel(workers_, priority, std::move(response.attachments)));

@@ -14,9 +14,11 @@ namespace trafmat {
 // to one executor.
 class ScanClient {
  public:
-  ScanClient(WorkerPool& workers, const TileConfig& config, ClusterView& cluster, LogService& log,
-             const PartReader& parts, const TileMoves& moves, LayerStore& store)
+  ScanClient(WorkerPool& workers, MemoryBudget& memory, const TileConfig& config,
+             ClusterView& cluster, LogService& log, const PartReader& parts, const TileMoves& moves,
+             LayerStore& store)
       : workers_(workers),
+        memory_(memory),
         config_(config),
         cluster_(cluster),
         log_(log),
@@ -37,6 +39,7 @@ class ScanClient {
                                       Priority priority);
 
   WorkerPool& workers_;
+  MemoryBudget& memory_;
   const TileConfig& config_;
   ClusterView& cluster_;
   LogService& log_;

@@ -15,7 +15,15 @@ void ScanDemand::record_rebuild(const TileSet& shared_tiles, TimePoint now) {
   rebuild_expiry_times_[shared_tiles] = now + kRebuildTimeout;
 }
 
+void ScanDemand::end_request(const TileSet& shared_tiles, TimePoint now) {
+  pending_requests_.erase(pending_requests_.find(shared_tiles));
+  record_rebuild(shared_tiles, now);
+}
+
 TileSet ScanDemand::choose_scan_tiles(TileSet tiles, TimePoint now) const {
+  for (const TileSet& rebuild_tiles : pending_requests_) {
+    tiles |= rebuild_tiles;
+  }
   for (const auto& [rebuild_tiles, expiry_time] : rebuild_expiry_times_) {
     if (now < expiry_time) {
       tiles |= rebuild_tiles;

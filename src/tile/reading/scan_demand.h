@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "common/clock.h"
 #include "tile/layers/layer_key.h"
@@ -17,6 +18,9 @@ class ScanDemand {
   static constexpr Duration kRebuildTimeout = std::chrono::seconds(5);
 
   void record_rebuild(const TileSet& shared_tiles, TimePoint now);
+  // The rebuild also counts as running between these two, however long its request is queued.
+  void begin_request(const TileSet& shared_tiles) { pending_requests_.insert(shared_tiles); }
+  void end_request(const TileSet& shared_tiles, TimePoint now);
 
   // Returns `tiles` and those of all running rebuilds, because after overlapping failures each
   // owner names a different set. More than half of the tiles are rounded up to all, which costs
@@ -33,6 +37,7 @@ class ScanDemand {
   };
 
   std::unordered_map<TileSet, TimePoint> rebuild_expiry_times_;
+  std::unordered_multiset<TileSet> pending_requests_;
   std::deque<ServedScan> served_scans_;  // Newest first.
 };
 

@@ -85,6 +85,15 @@ std::vector<LogRecord> ScanReader::take_boundary_records(const FeedRange& range)
 }
 
 void ScanReader::share_record(FeedId feed, const LogRecord& record) {
+  std::size_t byte_count = record.payload.size();
+  for (const Scan& scan : scans_) {
+    for (const LogRecord& shared : scan.boundary_records) {
+      byte_count += shared.payload.size();
+    }
+  }
+  if (byte_count > max_boundary_bytes_) {
+    return;
+  }
   for (Scan& scan : scans_) {
     if (scan.range.feed == feed && !scan.has_started && scan.boundary_records.size() < 2 &&
         !intersect_ranges(scan.range.range, record.metadata.valid).empty()) {

@@ -27,9 +27,14 @@ class ScanReader {
   static constexpr std::size_t kMaxManifestBytes = std::size_t{8} << 20;
 
   // Each read of the log returns about `read_bytes`, which any frame of it keeps in memory.
+  // Queued scans together hold at most `max_boundary_bytes` of frames.
   explicit ScanReader(LogService& log, std::size_t read_bytes = kDefaultReadBytes,
-                      std::size_t max_manifest_bytes = kMaxManifestBytes)
-      : log_(log), read_bytes_(read_bytes), max_manifest_bytes_(max_manifest_bytes) {}
+                      std::size_t max_manifest_bytes = kMaxManifestBytes,
+                      std::size_t max_boundary_bytes = SIZE_MAX)
+      : log_(log),
+        read_bytes_(read_bytes),
+        max_manifest_bytes_(max_manifest_bytes),
+        max_boundary_bytes_(max_boundary_bytes) {}
 
   // Registers `range` while `scan`, which reads it, is queued or running.
   template <typename T>
@@ -58,6 +63,7 @@ class ScanReader {
   LogService& log_;
   std::size_t read_bytes_;
   std::size_t max_manifest_bytes_;
+  std::size_t max_boundary_bytes_;
   std::list<Scan> scans_;
   std::list<FeedRange> running_reads_;
   Notifier read_finished_;
