@@ -35,13 +35,18 @@ Task<bool> CutShards::prepare_retry(const ShardPlan& failed_plan, TimePoint dead
   if ((!is_new && retry_policy_ == RetryPolicy::kOnNewPlacement) || Clock::now() >= deadline) {
     co_return false;
   }
+  // Without a new placement, the failure may be that of a previous owner.
+  prepare_restart(placement, /*may_use_previous_owners=*/is_new);
+  co_return true;
+}
+
+void CutShards::prepare_restart(const PlacementPtr& placement, bool may_use_previous_owners) {
   if (placement->version >= plan_->placement_version) {
-    // Without a new placement, the failure may be that of a previous owner.
-    const PlacementPtr previous = is_new ? layers_.find_previous_owners(cut_) : nullptr;
+    const PlacementPtr previous =
+        may_use_previous_owners ? layers_.find_previous_owners(cut_) : nullptr;
     update_plan(placement, previous ? *previous : *placement);
   }
   ++retry_count_;
-  co_return true;
 }
 
 void CutShards::update_plan(const PlacementPtr& placement, const Placement& owners) {

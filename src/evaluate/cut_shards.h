@@ -41,16 +41,24 @@ class CutShards {
   Status check_packet_count(std::uint64_t packet_count) const;
 
   // Awaits `attempt(plan, deadline)`, a Task of a Result, and after kUnavailable repeats it with
-  // the newest placement. Calls can overlap.
+  // the newest placement. An attempt that misses `deadline` may be blocked or only costly, so it is
+  // repeated with twice the timeout until the work is cancelled. Calls can overlap.
   template <typename Attempt>
   std::invoke_result_t<Attempt, const ShardPlan&, TimePoint> run_attempts(Attempt attempt) {
-    const TimePoint deadline = Clock::now() + config_.timeout;
-    for (int attempt_count = 1;; ++attempt_count) {
+    Duration timeout = config_.timeout;
+    TimePoint retry_deadline = Clock::now() + timeout;
+    for (int failure_count = 0;;) {
       TRAFMAT_CO_TRY(check_not_cancelled());
       const std::shared_ptr<const ShardPlan> plan = plan_;
+      const TimePoint deadline = Clock::now() + timeout;
       auto result = co_await attempt(*plan, deadline);
-      if (result || result.error().code != ErrorCode::kUnavailable ||
-          attempt_count == kMaxAttemptCount || !co_await prepare_retry(*plan, deadline)) {
+      if (!result && result.error().code == ErrorCode::kTimeout && Clock::now() >= deadline) {
+        timeout *= 2;
+        retry_deadline = Clock::now() + timeout;
+        prepare_restart(cluster_.get_placement(), /*may_use_previous_owners=*/true);
+      } else if (result || result.error().code != ErrorCode::kUnavailable ||
+                 ++failure_count == kMaxAttemptCount ||
+                 !co_await prepare_retry(*plan, retry_deadline)) {
         co_return result;
       }
     }
@@ -61,6 +69,7 @@ class CutShards {
 
   // Returns whether to retry.
   Task<bool> prepare_retry(const ShardPlan& failed_plan, TimePoint deadline);
+  void prepare_restart(const PlacementPtr& placement, bool may_use_previous_owners);
   // `owners` is `placement`, or an earlier one whose owners hold the cut.
   void update_plan(const PlacementPtr& placement, const Placement& owners);
 

@@ -40,12 +40,12 @@ class ClusterEvaluator final : public Evaluator {
     const JobContext job_context{context_.workers, context_.memory, priority,
                                  layers_.get_evaluation_spills()};
     CutShards shards(cluster_, layers_, cut, job_context, config_);
-    Result<Evaluation> result =
-        co_await shards.run_attempts([&](const ShardPlan& plan, TimePoint deadline) {
-          return plan.assignment.nodes == std::vector{cluster_.get_node_id()}
-                     ? evaluate_locally(cut, options, job_context)
-                     : evaluate_remotely({0, cut, options, plan, deadline}, job_context);
-        });
+    Result<Evaluation> result = co_await shards.run_attempts([&](const ShardPlan& plan,
+                                                                 TimePoint deadline) {
+      return plan.assignment.nodes == std::vector{cluster_.get_node_id()}
+                 ? evaluate_locally(cut, options, job_context)
+                 : evaluate_remotely({0, cut, options, plan, deadline - Clock::now()}, job_context);
+    });
     retry_counter_.Increment(shards.get_retry_count());
     TRAFMAT_CO_ASSIGN(Evaluation evaluation, std::move(result));
     TRAFMAT_CO_TRY(shards.check_packet_count(evaluation.unfiltered_packet_count));
@@ -121,7 +121,7 @@ class ClusterEvaluator final : public Evaluator {
   prometheus::Counter& full_exchange_counter_ = context_.metrics.get_counter(
       "evaluation_full_exchanges_total", "Evaluations that sent every address to reducers.");
   prometheus::Counter& retry_counter_ = context_.metrics.get_counter(
-      "evaluation_retries_total", "Evaluations restarted on a new placement.");
+      "evaluation_retries_total", "Evaluations restarted after a failure or a timeout.");
 };
 
 }  // namespace

@@ -32,7 +32,8 @@ struct EvaluatorConfig {
   std::size_t min_shard_link_count = std::size_t{1} << 14;
   // How long a failed attempt waits for the cluster to mark a node down and reassign its tiles.
   Duration placement_timeout = std::chrono::seconds(1);
-  // Limits one evaluation, including its retries.
+  // Limits the scan and each round of a distributed evaluation, and the time for its retries after
+  // failures. After a timeout, an evaluation that is still awaited restarts with twice the value.
   Duration timeout = std::chrono::seconds(60);
 };
 

@@ -39,8 +39,9 @@ Task<Result<std::vector<ShardReport>>> RemoteShardGroup::scan_shards() {
     }
     calls.push_back(std::move(call));
   }
-  TRAFMAT_CO_ASSIGN(ScanResults results, co_await run_scan_calls(cluster_, std::move(calls),
-                                                                 context_, attempt_.deadline));
+  TRAFMAT_CO_ASSIGN(ScanResults results,
+                    co_await run_scan_calls(cluster_, std::move(calls), context_,
+                                            Clock::now() + attempt_.timeout));
   shard_nodes_ = std::move(results.nodes);
   co_return std::move(results.reports);
 }
@@ -85,10 +86,10 @@ Task<Result<std::vector<Rankers>>> RemoteShardGroup::exchange_totals(const Excha
     }
     return request;
   };
-  TRAFMAT_CO_ASSIGN(
-      const auto responses,
-      co_await CallGroup::call_nodes(cluster_, reducers, kReduceTotalsMethod, make_request,
-                                     {.deadline = attempt_.deadline, .relays = next_hops}));
+  TRAFMAT_CO_ASSIGN(const auto responses,
+                    co_await CallGroup::call_nodes(
+                        cluster_, reducers, kReduceTotalsMethod, make_request,
+                        {.deadline = Clock::now() + attempt_.timeout, .relays = next_hops}));
   co_return co_await context_.workers.run(context_.priority, [&]() -> Result<std::vector<Rankers>> {
     std::vector<Rankers> results;
     for (const auto& response : responses) {
@@ -117,8 +118,8 @@ NodeId RemoteShardGroup::choose_relay(std::span<const NodeId> group, NodeId peer
 }
 
 std::uint32_t RemoteShardGroup::get_timeout_ms() const {
-  return std::max(attempt_.deadline - Clock::now(), Duration::zero()) /
-         std::chrono::milliseconds(1);
+  return std::chrono::ceil<std::chrono::milliseconds>(std::max(attempt_.timeout, Duration::zero()))
+      .count();
 }
 
 }  // namespace trafmat

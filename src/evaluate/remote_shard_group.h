@@ -16,7 +16,7 @@ struct EvaluationAttempt {
   Cut cut;
   QueryOptions options;
   const ShardPlan& plan;
-  TimePoint deadline;
+  Duration timeout;  // Of the scan, and of each round.
 };
 
 // The shards of a cut on the ShardServers of several nodes.

@@ -17,15 +17,19 @@ class AnswerCache {
  public:
   using Key = std::pair<Cut, std::string>;  // The string identifies the question.
 
-  AnswerCache(MemoryBudget& memory, std::size_t capacity_bytes)
-      : answers_(memory, capacity_bytes) {}
+  // A computation that has run for `long_task_time` continues for up to kLongTaskTimeout without
+  // a request. Otherwise one that outlasts a request's deadline would fail on every retry.
+  AnswerCache(MemoryBudget& memory, std::size_t capacity_bytes,
+              Duration long_task_time = std::chrono::seconds(20))
+      : answers_(memory, capacity_bytes), long_task_time_(long_task_time) {}
 
   // Runs `task`, whose bytes must not be empty, unless the answer is cached or being computed.
   Task<Result<SharedBytes>> get_answer(Key key, Task<Result<SharedBytes>> task) {
     if (SharedBytes cached = answers_.find_value(key); !cached.empty()) {
       co_return cached;
     }
-    Result<SharedBytes> answer = co_await running_tasks_.run_task(key, std::move(task));
+    Result<SharedBytes> answer =
+        co_await running_tasks_.run_task(key, run_and_extend(std::move(task)));
     if (answer) {
       answers_.insert_value(key, *answer, answer->size() + key.first.size() * sizeof(FeedRange));
     }
@@ -33,7 +37,22 @@ class AnswerCache {
   }
 
  private:
+  static constexpr Duration kLongTaskTimeout = std::chrono::minutes(10);
+
+  Task<Result<SharedBytes>> run_and_extend(Task<Result<SharedBytes>> task) const {
+    const Executor executor = co_await asio::this_coro::executor;
+    const WorkContextPtr context = get_work_context();
+    const auto answer = start_task(bind_work_context(executor, context), std::move(task));
+    if (!co_await answer.wait_for(long_task_time_)) {
+      WorkAttributes attributes = context->get_attributes();
+      attributes.deadline = Clock::now() + kLongTaskTimeout;
+      static_cast<void>(context->add_waiter(WorkContext::create(attributes)));
+    }
+    co_return co_await answer.wait();
+  }
+
   LruCache<Key, SharedBytes> answers_;
+  Duration long_task_time_;
   SingleFlight<Key, Result<SharedBytes>> running_tasks_;
 };
 

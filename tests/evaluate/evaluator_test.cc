@@ -15,8 +15,9 @@ namespace trafmat {
 namespace {
 
 constexpr NodeId kFaultyNode = 2;
+constexpr Duration kShardDelay = std::chrono::milliseconds(500);  // Of Fault::kDelay.
 
-enum class Fault : std::uint8_t { kNone, kStall, kExpired, kMissingLayer };
+enum class Fault : std::uint8_t { kNone, kStall, kDelay, kExpired, kMissingLayer };
 
 // The matrix that every node serves, and a record of the requests. The last layer belongs to the
 // last offset of the cut, and the others to the first.
@@ -66,6 +67,9 @@ class FakeLayerSource final : public LayerSource {
     ++matrix_.request_count;
     while (has_fault(Fault::kStall)) {
       co_await sleep_for(std::chrono::milliseconds(5));
+    }
+    if (has_fault(Fault::kDelay)) {
+      co_await sleep_for(kShardDelay);
     }
     if (has_fault(Fault::kExpired)) {
       co_return make_error(ErrorCode::kExpired, "below the retention floor");
@@ -223,6 +227,43 @@ TEST_F(EvaluatorTest, MissingPacketsAreAnErrorInsteadOfAPartialSummary) {
   generate_matrix(reference::Shape::kHeavyTailed, 50'000);
   matrix_.fault = Fault::kMissingLayer;
   EXPECT_EQ(wait_for_result(start_evaluation(0)).error().code, ErrorCode::kInternal);
+}
+
+class ShortTimeoutEvaluatorTest : public EvaluatorTest {
+ protected:
+  ShortTimeoutEvaluatorTest() : EvaluatorTest(make_short_timeout_config()) {
+    generate_matrix(reference::Shape::kHeavyTailed, 50'000);
+  }
+
+  static EvaluatorConfig make_short_timeout_config() {
+    EvaluatorConfig config = make_config();
+    config.timeout = kShardDelay / 3;
+    return config;
+  }
+};
+
+TEST_F(ShortTimeoutEvaluatorTest, EvaluationThatAlwaysExceedsTheTimeoutFinishes) {
+  matrix_.fault = Fault::kDelay;
+  const Result<Summary> summary = wait_for_result(start_evaluation(0));
+  ASSERT_OK(summary);
+  EXPECT_EQ(*summary, compute_expected());
+  expect_layers_are_released();
+}
+
+TEST_F(ShortTimeoutEvaluatorTest, StalledEvaluationRestartsUntilItIsCancelled) {
+  matrix_.fault = Fault::kStall;
+  const WorkContextPtr context = WorkContext::create({.priority = Priority::kQuery});
+  TestNode& node = cluster_.get_node(0);
+  const auto result =
+      start_task(bind_work_context(node.context.runtime.get_next_executor(), context),
+                 node.get_services<Services>().evaluator->evaluate(
+                     {{0, {0, matrix_.count_packets()}}}, {}, Priority::kQuery));
+  EXPECT_TRUE(wait_until([&] { return matrix_.request_count > 3 || result.is_ready(); }));
+  EXPECT_FALSE(result.is_ready());
+  context->cancel();
+  EXPECT_EQ(wait_for_result(result).error().code, ErrorCode::kTimeout);
+  matrix_.fault = Fault::kNone;
+  expect_layers_are_released();
 }
 
 // The groups are {0, 3, 6}, {1, 4, 7} and {2, 5}.

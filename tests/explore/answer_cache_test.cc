@@ -41,5 +41,27 @@ TEST_F(AnswerCacheTest, ErrorsAreNotCached) {
   EXPECT_OK(runtime_.run_blocking(request_answer(0, SharedBytes::from_string("a"))));
 }
 
+// Cancels the only request once its computation has run for a while, and returns the outcome.
+Result<SharedBytes> cancel_running_request(Duration long_task_time) {
+  Runtime runtime(1);
+  MemoryBudget memory(SIZE_MAX);
+  AnswerCache cache(memory, 1 << 20, long_task_time);
+  const WorkContextPtr request = WorkContext::create({.priority = Priority::kQuery});
+  const auto compute_answer = [&]() -> Task<Result<SharedBytes>> {
+    for (int step = 0; step < 3; ++step) {
+      co_await sleep_for(std::chrono::milliseconds(10));
+    }
+    request->cancel();
+    TRAFMAT_CO_TRY(check_not_cancelled());
+    co_return SharedBytes::from_string("a");
+  };
+  return runtime.run_blocking(run_in_context(request, cache.get_answer({}, compute_answer())));
+}
+
+TEST_F(AnswerCacheTest, OnlyALongComputationOutlastsItsRequest) {
+  EXPECT_OK(cancel_running_request(std::chrono::milliseconds(1)));
+  EXPECT_FALSE(cancel_running_request(std::chrono::hours(1)).ok());
+}
+
 }  // namespace
 }  // namespace trafmat

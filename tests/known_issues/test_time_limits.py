@@ -8,13 +8,11 @@ import shutil
 import signal
 import subprocess
 import sys
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_trafmat
+from harness.processes import BINARY, SOURCE_DIRECTORY
 from harness.reference import HEADER
 from known_issues.expected_failures import check_promise, expect_slow_failure
 
@@ -31,23 +29,6 @@ def run_program(arguments, timeout_seconds):
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
-
-
-@contextlib.contextmanager
-def repeat_in_background(action):
-    stop_event = threading.Event()
-
-    def repeat_action():
-        while not stop_event.is_set():
-            action()
-
-    with ThreadPoolExecutor() as executor:
-        future = executor.submit(repeat_action)
-        try:
-            yield
-        finally:
-            stop_event.set()
-        future.result()
 
 
 def send_window_of_random_links(api):
@@ -68,26 +49,6 @@ def test_large_window_on_small_nodes_is_answered_within_5_seconds(start_cluster)
     seconds = time.monotonic() - seal_time
 
     check_promise(seconds <= MAX_SEAL_SECONDS, f"the answer took {seconds:.1f} s")
-
-
-@expect_slow_failure("an evaluation is cancelled 60 s after its request")
-def test_evaluation_of_over_60_seconds_finishes(start_cluster):
-    cluster = start_cluster(
-        "--set", "memory_limit=192MiB", "--set", "worker_threads=1", node_count=1)
-    send_window_of_random_links(cluster.api)
-
-    def throttle_node():
-        os.kill(cluster.nodes[0]["pid"], signal.SIGSTOP)
-        time.sleep(0.06)
-        os.kill(cluster.nodes[0]["pid"], signal.SIGCONT)
-        time.sleep(0.02)
-
-    with repeat_in_background(throttle_node):
-        result = run_trafmat(
-            "query", "--cluster", cluster.cluster_file, "--level=27", "--index=0", "--metrics=all",
-            f"--timeout={TIMEOUT_SECONDS - 40}s", check=False)
-
-    check_promise(result.returncode == 0, result.stderr)
 
 
 @expect_slow_failure("a rebuild on an eighth of a core takes over 120 s")
