@@ -51,6 +51,8 @@ struct FeedWriterConfig {
   std::uint64_t max_spool_bytes = UINT64_MAX;
   // Whether to send spooled frames even if retention has deleted the proof that they are new.
   bool replays_spool = false;
+  // If not 0, the next writer sends a copy of this capture, so its run marker is no loss yet.
+  std::uint64_t resumed_capture = 0;
   Duration spool_delay = std::chrono::milliseconds(500);
   // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
   // number suffices after half of max_batch_delay, or a quarter if no frame is outstanding.

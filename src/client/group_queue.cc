@@ -9,6 +9,7 @@
 
 #include "client/deferred_cursor.h"
 #include "client/frame_encoder.h"
+#include "client/input_aliases.h"
 #include "client/packed_headers.h"
 #include "client/session_request.h"
 #include "common/future.h"
@@ -52,6 +53,20 @@ PacketLoss compute_group_loss(const Descriptor& descriptor) {
     loss += get_loss(event);
   }
   return loss;
+}
+
+InputPosition resolve_position(const AnonymizationKey& key, std::string_view cursor_key,
+                               wire::InputProgress stream_input) {
+  resolve_deferred_cursor(key, cursor_key, stream_input);
+  return InputPosition::parse_bytes(stream_input.cursor()).value_or(InputPosition{});
+}
+
+// Makes the group a loss of unknown size. A frame cannot be cut at a packet.
+void discard_content(Descriptor& descriptor) {
+  descriptor.set_form(Descriptor::UNREADABLE);
+  descriptor.clear_header_count();
+  descriptor.clear_valid_count();
+  descriptor.clear_annotations();
 }
 
 // Replaces the attachments of `group` with the frame of `headers`.
@@ -98,15 +113,19 @@ Task<Status> report_capture_end(std::shared_ptr<WriterState> state,
   co_return Status{};
 }
 
-Task<Result<bool>> has_input_cursor(std::shared_ptr<FrameSender> sender,
-                                    wire::OpenSessionRequest request) {
-  const auto should_retry = [deadline = Clock::now() + kStreamLookupTimeout](const Error&) {
-    return Clock::now() < deadline;
-  };
+// Returns the position of the feed's newest input with `alias`, if it has one.
+Task<Result<std::optional<InputPosition>>> find_input_end(
+    std::shared_ptr<FrameSender> sender, FeedId feed, wire::CollectorSession session,
+    std::uint64_t alias, LeaderChannel::RetryPredicate should_retry) {
+  wire::OpenSessionRequest request;
+  request.set_feed(feed);
+  request.add_input_aliases(alias);
+  *request.mutable_continued_session() = std::move(session);
   const CallOptions options{.timeout = kLeaderCallTimeout};
   TRAFMAT_CO_ASSIGN(const auto response, co_await sender->get_channel().call(
                                              kOpenSessionMethod, request, options, should_retry));
-  co_return !response.message.input_cursors().empty();
+  const auto& cursors = response.message.input_cursors();
+  co_return cursors.empty() ? std::nullopt : InputPosition::parse_bytes(cursors[0]);
 }
 
 }  // namespace
@@ -265,6 +284,7 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   read_ahead_bytes_ = std::max(kMinReadAheadBytes, 2 * session.window_bytes());
   position_ = {session.next_sequence(), session.next_valid_offset()};
   follows_live_input_ = session.follows_live_input();
+  TRAFMAT_CO_TRY(co_await compare_recovered_captures(session));
   const FeedPosition origin = classify_recovered_groups(session);
   state_->update_fields([&](Fields& fields) {
     fields.is_open = true;
@@ -306,6 +326,55 @@ void GroupQueue::retain_unverifiable_groups(const SpoolCursor& cursor,
   }
 }
 
+Task<Status> GroupQueue::compare_recovered_captures(const wire::OpenSessionResponse& session) {
+  const FeedWriterConfig& config = state_->get_config();
+  SpoolCursor committed;
+  for (const std::string& input_cursor : session.input_cursors()) {
+    committed.add_input_cursor(input_cursor);
+  }
+  std::map<std::uint64_t, std::optional<InputPosition>> copy_ends;  // By capture.
+  for (std::uint64_t key = 0; key < recovered_count_ && !config.replays_spool; ++key) {
+    QueuedGroup& group = *groups_.at(key);
+    const wire::InputProgress& input = group.descriptor.annotations().stream_input();
+    const bool is_marker = input.aliases_size() <= kCaptureAliasIndex;
+    const std::uint64_t capture = is_marker ? group.descriptor.annotations().running_capture()
+                                            : input.aliases(kCaptureAliasIndex);
+    if (capture == 0 || group.is_retained || committed.covers_group(group.descriptor)) {
+      continue;
+    }
+    if (!copy_ends.contains(capture)) {
+      TRAFMAT_CO_ASSIGN(copy_ends[capture],
+                        co_await find_input_end(
+                            sender_, *feed_, session.session(), capture,
+                            [this](const Error& cause) { return state_->record_retry(cause); }));
+    }
+    const std::optional<InputPosition>& copy_end = copy_ends.at(capture);
+    const bool is_file = copy_end && copy_end->origin.inode_id != 0;
+    if (is_marker) {
+      // A copy that lacks a spooled group is incomplete.
+      const QueuedGroup* previous = key > 0 ? groups_.at(key - 1).get() : nullptr;
+      group.is_in_copy = is_file && (previous == nullptr || previous->is_in_copy ||
+                                     previous->descriptor.run() != group.descriptor.run() ||
+                                     committed.covers_group(previous->descriptor));
+      group.is_retained = !is_file && capture == config.resumed_capture;
+      continue;
+    }
+    // The position of a stream can be that of this run's own committed groups.
+    if (!copy_end || (!is_file && committed.has_run(group.descriptor.run()))) {
+      continue;
+    }
+    const InputPosition end = resolve_position(resources_.key, session.cursor_key(), input);
+    group.is_in_copy = end.may_precede(*copy_end) || (end.has_same_headers(*copy_end) &&
+                                                      end.trailing_loss == copy_end->trailing_loss);
+    // Samples can be thinned, so only other captures have one header per packet of a group.
+    if (!end.decoding_steps.empty() && copy_end->may_precede(end) &&
+        copy_end->header_count + group.descriptor.header_count() > end.header_count) {
+      group.is_partly_in_copy = true;
+    }
+  }
+  co_return Status{};
+}
+
 FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionResponse& session) {
   if (!spool_) {
     return position_;
@@ -329,7 +398,13 @@ FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionRespon
     };
     // The cursor of this group would cover a retained predecessor.
     group.is_retained |= key > 0 && has_same_run(key - 1) && groups_.at(key - 1)->is_retained;
-    group.is_committed = !group.is_retained && committed.covers_group(descriptor);
+    group.is_committed =
+        !group.is_retained && (group.is_in_copy || committed.covers_group(descriptor));
+    if (group.is_committed && group.is_in_copy) {
+      cursor.advance_past(descriptor);
+    } else if (!group.is_retained && group.is_partly_in_copy) {
+      discard_content(descriptor);
+    }
     const bool is_pending = !group.is_retained && !group.is_committed;
     group.is_lost = is_pending && descriptor.form() == Descriptor::UNREADABLE;
     const bool is_sent = is_pending && !group.is_lost;
@@ -392,6 +467,9 @@ Task<Status> GroupQueue::start_groups() {
       groups_.erase(key);
       continue;
     }
+    if (key == recovered_count_) {
+      TRAFMAT_CO_TRY(co_await check_stream_is_new(descriptor));
+    }
     // No collector counted the packets between two runs.
     const bool is_live = descriptor.annotations().is_live();
     if ((std::exchange(follows_live_input_, is_live) && is_live && descriptor.index() == 0) ||
@@ -425,8 +503,9 @@ Task<Status> GroupQueue::start_groups() {
 
 wire::FrameAnnotations GroupQueue::take_annotations(const Descriptor& descriptor) {
   wire::FrameAnnotations annotations = descriptor.annotations();
-  annotations.set_running_capture(
-      state_->access_fields([](const Fields& fields) { return fields.running_capture; }));
+  annotations.set_running_capture(spool_ ? 0 : state_->access_fields([](const Fields& fields) {
+    return fields.running_capture;
+  }));
   annotations.clear_losses();
   append_loss(0, std::exchange(skipped_loss_, {}), annotations);
   annotations.mutable_losses()->MergeFrom(descriptor.annotations().losses());
@@ -606,18 +685,48 @@ Task<> GroupQueue::spool_remaining_groups() {
 }
 
 Task<bool> GroupQueue::has_stream_input(std::uint64_t alias) {
-  if (recovered_stream_aliases_.contains(alias) || !sender_) {
+  if (recovered_stream_aliases_.contains(alias) ||
+      !state_->access_fields([](const Fields& fields) { return fields.is_open; })) {
     co_return recovered_stream_aliases_.contains(alias);
   }
-  wire::OpenSessionRequest request;
-  request.set_feed(*feed_);
-  request.add_input_aliases(alias);
-  *request.mutable_continued_session() =
+  const wire::CollectorSession session =
       state_->access_fields([](const Fields& fields) { return fields.session; });
+  const auto should_retry = [deadline = Clock::now() + kStreamLookupTimeout](const Error&) {
+    return Clock::now() < deadline;
+  };
   const Executor executor = co_await asio::this_coro::executor;
-  const Future<Result<bool>> lookup = start_task(executor, has_input_cursor(sender_, request));
+  const auto lookup =
+      start_task(executor, find_input_end(sender_, *feed_, session, alias, should_retry));
   co_await lookup.wait_for(kStreamLookupTimeout);
-  co_return lookup.is_ready() && lookup.get_value().ok() && *lookup.get_value();
+  const bool is_answered = lookup.is_ready() && lookup.get_value().ok();
+  is_stream_new_ = is_answered && !lookup.get_value()->has_value();
+  co_return is_answered && !is_stream_new_;
+}
+
+Task<Status> GroupQueue::check_stream_is_new(const Descriptor& descriptor) {
+  const auto& aliases = descriptor.annotations().stream_input().aliases();
+  if (aliases.size() <= kCaptureAliasIndex || state_->get_config().replays_spool ||
+      std::exchange(is_stream_new_, true)) {
+    co_return Status{};
+  }
+  const wire::CollectorSession session =
+      state_->access_fields([](const Fields& fields) { return fields.session; });
+  TRAFMAT_CO_ASSIGN(
+      const std::optional<InputPosition> end,
+      co_await find_input_end(sender_, *feed_, session, aliases[kCaptureAliasIndex],
+                              [this](const Error& cause) { return state_->record_retry(cause); }));
+  const InputPosition own_end = resolve_position(
+      resources_.key, state_->access_fields([](const Fields& fields) { return fields.cursor_key; }),
+      descriptor.annotations().stream_input());
+  if (end && end->header_count != 0 && own_end.header_count != 0 &&
+      end->get_first_header_digest() == own_end.get_first_header_digest()) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "the pipe was buffered during an outage, and begins with the same packet and timestamp "
+        "as a capture that the feed has; collect it again, or if these are other "
+        "packets, send them with --replay");
+  }
+  co_return Status{};
 }
 
 Task<> GroupQueue::maintain_run_marker() {
@@ -633,8 +742,10 @@ Task<> GroupQueue::maintain_run_marker() {
   }
   if (spool_) {
     // The writes of groups report an unwritable spool.
-    static_cast<void>(co_await resources_.spool_thread.run(
-        Priority::kIngest, [this] { return spool_->create_run_marker(); }));
+    static_cast<void>(co_await resources_.spool_thread.run(Priority::kIngest, [this] {
+      return spool_->create_run_marker(
+          state_->access_fields([](const Fields& fields) { return fields.running_capture; }));
+    }));
   }
   // After a failure the marker stays, because the rest of the stream is not read.
   if ((co_await state_->wait_until(is_durable)).ok()) {

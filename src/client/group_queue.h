@@ -39,6 +39,9 @@ struct QueuedGroup {
   bool is_retained = false;
   bool is_lost = false;
   bool follows_missing_group = false;
+  // Whether the feed has all or some of its packets from a copy of its capture.
+  bool is_in_copy = false;
+  bool is_partly_in_copy = false;
   // Set if the feed does not end where the recovered frame begins. `descriptor` describes the
   // result.
   std::optional<std::vector<RelocatedSlice>> relocation;
@@ -90,6 +93,11 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   Task<Status> open_session(ChannelFactory create_channel);
   // Retains the recovered groups that may have been committed in records that have expired.
   void retain_unverifiable_groups(const SpoolCursor& cursor, UnixMicros omitted_inputs_time);
+  // Finds the recovered groups and run markers of the captures that the feed has from a copy.
+  Task<Status> compare_recovered_captures(const wire::OpenSessionResponse& session);
+  // Call it for this writer's first group. Fails if the feed has an input with the first packet
+  // of its running capture.
+  Task<Status> check_stream_is_new(const wire::GroupDescriptor& descriptor);
   // Decides which recovered groups are sent, and returns the feed's position after those.
   FeedPosition classify_recovered_groups(const wire::OpenSessionResponse& session);
   // Turns the lost `group` into one header that carries its loss.
@@ -117,6 +125,7 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   std::map<std::uint64_t, GroupPtr> groups_;
   std::uint64_t recovered_count_ = 0;
   std::set<std::uint64_t> recovered_stream_aliases_;
+  bool is_stream_new_ = false;  // Whether check_stream_is_new() needs no lookup.
   std::uint64_t completed_key_end_ = 0;
   // Of the groups that are sent, which excludes skipped ones.
   std::uint64_t loaded_count_ = 0;

@@ -10,6 +10,9 @@
 
 namespace trafmat {
 
+// The index of the alias that a capture has for its first timestamp.
+inline constexpr int kCaptureAliasIndex = 1;
+
 // Sets the aliases of `config`, by which the feed's leader finds the positions of earlier inputs,
 // and returns the input's origin. A shared alias makes two inputs candidates for having the same
 // packets; their cursors decide.

@@ -5,6 +5,7 @@
 
 #include "client/batch_submitter.h"
 #include "client/input_aliases.h"
+#include "client/spool.h"
 
 namespace trafmat {
 namespace {
@@ -38,6 +39,8 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   resumer_ = nullptr;
   source_.reset();
   update_input_statistics();
+  capture_alias_ = 0;
+  const std::filesystem::path spool_directory = config.spool_directory;
   TRAFMAT_TRY(input_.is_live() ? start_live_input(std::move(config), token)
                                : start_resumable_input(std::move(config), token));
   if (resumer_ != nullptr) {
@@ -46,15 +49,19 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   Status read_status = submit_remaining_headers();
   update_input_statistics();
   // A complete copy of a crashed collector's pipe shows that nothing of that is missing.
+  const bool is_complete = read_status && !stop_ && capture_alias_ != 0;
   if (const FeedWriterStatus status = writer_->get_status();
-      read_status && !stop_ && resumer_ != nullptr && resumer_->has_resumed_own_input() &&
-      status.unended_capture == capture_alias_ && capture_alias_ != 0 &&
+      is_complete && resumer_->has_resumed_own_input() &&
+      status.unended_capture == capture_alias_ &&
       status.acknowledged_header_count + status.buffered_header_count == 0) {
     writer_->mark_running_capture(capture_alias_);
   }
   if (Status status = runtime_.run_blocking(writer_->flush()); !status) {
     runtime_.run_blocking(writer_->spool_buffered_batches());
     return status;
+  }
+  if (is_complete && !spool_directory.empty()) {
+    remove_run_markers(spool_directory, capture_alias_);
   }
   return read_status;
 }
@@ -118,8 +125,8 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     TRAFMAT_TRY(open_writer(config, token));
   }
   TRAFMAT_TRY(resumer_->set_aliases(config));
-  // The second alias of a capture is that of its first timestamp.
-  capture_alias_ = config.input_aliases.size() > 1 ? config.input_aliases[1] : 0;
+  capture_alias_ =
+      resumer_->get_first_timestamp() != 0 ? config.input_aliases.at(kCaptureAliasIndex) : 0;
   const std::uint64_t running_capture =
       is_stream && is_recent(resumer_->get_first_timestamp()) ? capture_alias_ : 0;
   // A capture that the feed or the spool has begun is being repeated, so it can wait.
@@ -144,6 +151,7 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
       spool_config.input_aliases.clear();
       spool_config.lookup_aliases.clear();
       spool_config.input_file_time = 0;
+      spool_config.resumed_capture = capture_alias_;
       spool_config.includes_replaced_inputs = false;
       TRAFMAT_TRY(start_writer(std::move(spool_config), token));
     }

@@ -424,7 +424,7 @@ class WriterHandle final : public SessionWriter {
   void mark_running_capture(std::uint64_t alias) override {
     state_->update_fields([&](Fields& fields) {
       fields.has_run_marker = true;
-      fields.running_capture = fields.has_spool ? 0 : alias;
+      fields.running_capture = alias;
     });
   }
   Task<bool> has_stream_input(std::uint64_t alias) override {

@@ -79,7 +79,29 @@ Result<std::optional<wire::GroupDescriptor>> read_descriptor(const std::filesyst
   return descriptor;
 }
 
+// Returns 0 unless `path` is a run marker that names its capture.
+std::uint64_t read_marker_capture(const std::filesystem::path& path) {
+  std::uint64_t capture = 0;
+  if (path.extension() == kMarkerExtension) {
+    if (const Result<std::string> text = read_file(path); text.ok()) {
+      std::from_chars(text->data(), text->data() + text->size(), capture, 16);
+    }
+  }
+  return capture;
+}
+
 }  // namespace
+
+void remove_run_markers(const std::filesystem::path& directory, std::uint64_t capture) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (read_marker_capture(entry->path()) == capture) {
+      unlink(entry->path().c_str());
+      static_cast<void>(sync_directory(directory));
+    }
+  }
+}
 
 std::uint64_t sum_attachment_sizes(const wire::GroupDescriptor& descriptor) {
   return std::reduce(descriptor.attachment_sizes().begin(), descriptor.attachment_sizes().end());
@@ -188,6 +210,7 @@ Status Spool::list_groups() {
       continue;
     }
     named->set_form(wire::GroupDescriptor::UNREADABLE);
+    named->mutable_annotations()->set_running_capture(read_marker_capture(entry->path()));
     TRAFMAT_ASSIGN(const auto stored, read_descriptor(entry->path()));
     groups.push_back(stored.value_or(*named));
   }
@@ -243,9 +266,12 @@ void Spool::remove_group(const wire::GroupDescriptor& descriptor) const {
   unlink(get_path(descriptor).c_str());
 }
 
-Status Spool::create_run_marker() {
+Status Spool::create_run_marker(std::uint64_t capture) {
   TRAFMAT_TRY(lock_directory());
-  TRAFMAT_TRY(open_file(get_marker_path(), O_WRONLY | O_CREAT));
+  TRAFMAT_ASSIGN(const FileDescriptor file, open_file(get_marker_path(), O_WRONLY | O_CREAT));
+  // Without this content, as on a full disk, a copy of the capture does not remove the marker.
+  const std::string text = fmt::format("{:016x}", capture);
+  [[maybe_unused]] const ssize_t size = write(file.get(), text.data(), text.size());
   return sync_directory(directory_);
 }
 

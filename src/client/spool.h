@@ -17,6 +17,9 @@ namespace trafmat {
 
 [[nodiscard]] std::uint64_t sum_attachment_sizes(const wire::GroupDescriptor& descriptor);
 
+// Call it once the feed has all packets of `capture`, which must not be 0.
+void remove_run_markers(const std::filesystem::path& directory, std::uint64_t capture);
+
 // A directory with one file for each group that a collector could not deliver in time. All
 // operations block. Thread-safe.
 class Spool {
@@ -54,8 +57,8 @@ class Spool {
   void remove_group(const wire::GroupDescriptor& descriptor) const;
 
   // Unless it is removed, the next run finds the marker as a last, UNREADABLE group of this run,
-  // and so states a loss of unknown size.
-  Status create_run_marker();
+  // and so states a loss of unknown size. Its FrameAnnotations::running_capture is `capture`.
+  Status create_run_marker(std::uint64_t capture);
   Status remove_run_marker() const;
 
  private:

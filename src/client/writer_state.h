@@ -20,9 +20,8 @@ class WriterState {
     bool has_spool = false;
     bool is_input_ended = false;  // Set by flush().
     bool has_run_marker = false;  // Also while it is being created. See Spool::create_run_marker().
-    std::uint64_t running_capture =
-        0;  // The run marker of a writer without a spool, in its frames.
-            // Of the last acknowledgement, or of the first submission to an empty buffer.
+    std::uint64_t running_capture = 0;  // Without a spool, the frames carry it as the run marker.
+    // Of the last acknowledgement, or of the first submission to an empty buffer.
     TimePoint progress_time = Clock::now();
   };
 

@@ -4,7 +4,7 @@ import json
 import time
 
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from known_issues.expected_failures import check_promise, expect_failure
 from known_issues.test_input_recognition import wait_for_loss_count
 from system.test_collector_faults import make_capture
@@ -49,3 +49,20 @@ def test_pipe_that_is_repeated_after_it_was_spooled_counts_once(cluster, tmp_pat
     report = json.loads(run_collect(cluster, *options, input=content).stdout)
 
     check_promise(report["next_sequence"] == 100, report)
+
+
+@expect_failure("a copy without new packets adds no record that the spool's run marker could see")
+def test_saved_copy_without_the_spool_directory_is_no_loss(cluster, tmp_path):
+    start_seconds = int(time.time()) + 3600
+    options, path = ["--spool-dir", tmp_path / "spool"], tmp_path / "saved.pcap"
+    path.write_bytes(make_capture(start_seconds, 100))
+    with open_collector(cluster, *options, "-") as collector:
+        write_input(collector, path.read_bytes())
+        wait_for_seen_packets(cluster, 100)
+        wait_until(lambda: list((tmp_path / "spool").glob("*.running")))
+    run_collect(cluster, path)
+
+    with open_collector(cluster, *options, "-") as collector:
+        collector.communicate(make_capture(start_seconds + 2, 100), timeout=TIMEOUT_SECONDS)
+
+    check_promise(wait_for_loss_count(cluster, 200) == 0, "a loss is stated")

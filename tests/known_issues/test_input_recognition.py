@@ -2,12 +2,12 @@
 
 import json
 
-from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
-from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.collection import open_collector, run_collect, wait_for_seen_packets
+from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure, expect_slow_failure
 from system.test_repeated_inputs import (
-    collect_file, collect_pipe, expire_first_window, make_hdr_records, make_recent_records,
-    needs_first_release, upgrade_from_first_release)
+    collect_file, collect_pipe, expire_first_window, make_hdr_records, needs_first_release,
+    upgrade_from_first_release)
 from system.test_rotated_files import (
     FILE_HEADER, make_capture, make_record, make_records, write_idle_file)
 
@@ -26,21 +26,6 @@ def wait_for_loss_count(cluster, valid_count):
 
     status = wait_until(get_feed_status)
     return status["unknown_losses"] + status["lost_packets"]
-
-
-@expect_failure("a pipe that is buffered during an outage is not compared", strict=False)
-def test_pipe_of_collected_packets_counts_once_during_an_outage(cluster, tmp_path):
-    content = FILE_HEADER + b"".join(make_recent_records(100))
-    collect_file(cluster, tmp_path / "live.pcap", content)
-    cluster.kill_node(0)
-
-    with open_collector(cluster, "--format=json", "-", first_message=b"retrying") as collector:
-        write_input(collector, content)
-        assert any(b"100 pending" in line for line in collector.stderr)
-        cluster.restart_node(0)
-        report = json.loads(collector.communicate(timeout=TIMEOUT_SECONDS)[0])
-
-    check_promise(report["valid_packets"] == 0, report)
 
 
 @expect_slow_failure("without its cursor, a grown .hdr file looks like a rewritten one")

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from harness.collection import open_collector, run_collect, wait_for_seen_packets
+from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from system.test_rotated_files import FILE_HEADER, make_record
 
@@ -166,3 +166,49 @@ def test_capture_that_is_piped_again_after_it_was_spooled_counts_once(start_clus
     collect_pipe(cluster, ["cat", path], *options)
 
     wait_for_seen_packets(cluster, 100)
+
+
+@pytest.mark.parametrize("has_spool", [False, True])
+def test_pipe_of_collected_packets_is_refused_after_an_outage(start_cluster, tmp_path, has_spool):
+    cluster = start_cluster(node_count=1)
+    options = ["--spool-dir", tmp_path / "spool"] if has_spool else []
+    content = FILE_HEADER + b"".join(make_recent_records(100))
+    collect_file(cluster, tmp_path / "live.pcap", content)
+    cluster.kill_node(0)
+
+    with open_collector(cluster, *options, "-", first_message=b"retrying") as collector:
+        write_input(collector, content)
+        assert any(b"100 pending" in line for line in collector.stderr)
+        cluster.restart_node(0)
+        _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
+
+    assert collector.returncode == 1 and b"buffered during an outage" in messages
+    run_collect(cluster, *options, "--input-format=hdr", "-", input="")
+    assert wait_for_seen_packets(cluster, 100)["unknown_losses"] == 0
+
+
+@pytest.mark.parametrize("copy_count, shares_spool, valid_count, loss_count", [
+    (200, True, 200, 0), (250, True, 250, 0), (200, False, 200, 0), (250, False, 250, 0),
+    (150, False, 150, 2), (150, True, 200, 1)])
+def test_saved_copy_of_a_crashed_pipe_with_a_spool_counts_once(
+        start_cluster, tmp_path, copy_count, shares_spool, valid_count, loss_count):
+    """The feed has 100 packets of the pipe, and the spool has 100 more."""
+    cluster = start_cluster(node_count=1)
+    options, records = ["--spool-dir", tmp_path / "spool"], make_recent_records(250)
+    with open_collector(cluster, *options, "-") as collector:
+        write_input(collector, FILE_HEADER + b"".join(records[:100]))
+        wait_for_seen_packets(cluster, 100)
+        cluster.kill_node(0)
+        write_input(collector, b"".join(records[100:200]))
+        wait_until(lambda: list((tmp_path / "spool").glob("*1.group")))
+    cluster.restart_node(0)
+    path = tmp_path / "saved.pcap"
+    path.write_bytes(FILE_HEADER + b"".join(records[:copy_count]))
+
+    run_collect(cluster, *options * shares_spool, path, check=copy_count >= 200)
+
+    for _ in range(2):
+        run_collect(cluster, *options, "--input-format=hdr", "-", input="")
+    status = wait_for_seen_packets(cluster, valid_count + min(loss_count, 1))
+    assert (status["valid_packets"], status["unknown_losses"]) == (valid_count, loss_count)
+    assert [entry.name for entry in (tmp_path / "spool").iterdir()] == ["state"]
