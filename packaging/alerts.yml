@@ -34,9 +34,13 @@ groups:
           summary: "Tile owners slow down feed {{ $labels.feed }}"
       - alert: TrafmatPacketsLost
         # The series moves with the feed's leader, so increase() would miss a loss in a failover.
+        # The second comparison spans an outage, during which there is no series.
         expr: >-
           max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses)
           > min by (feed, feed_name) (min_over_time(trafmat_feed_lost_packets[10m]) + min_over_time(trafmat_feed_unknown_losses[10m]))
+          or max by (feed, feed_name) (trafmat_feed_lost_packets + trafmat_feed_unknown_losses)
+          > on (feed) group_left
+          max by (feed) (last_over_time(trafmat_feed_lost_packets[3d] offset 10m) + last_over_time(trafmat_feed_unknown_losses[3d] offset 10m))
         labels: { severity: critical }
         annotations:
           summary: "Feed {{ $labels.feed }} lost packets in the last 10 minutes"

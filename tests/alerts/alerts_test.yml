@@ -70,6 +70,22 @@ tests:
           - exp_labels: { feed: "0", severity: critical }
             exp_annotations: { summary: Feed 0 lost packets in the last 10 minutes }
       - { eval_time: 20m, alertname: TrafmatPacketsLost, exp_alerts: [] }
+  - name: A loss during a long outage raises an alert, also under a new feed name
+    interval: 1m
+    input_series:
+      - { series: 'trafmat_feed_lost_packets{feed="0",instance="a"}', values: 7x4 stale }
+      - { series: 'trafmat_feed_unknown_losses{feed="0",instance="a"}', values: 0x4 stale }
+      - { series: 'trafmat_feed_lost_packets{feed="0",feed_name="ams",instance="b"}', values: _x60 9x20 }
+      - { series: 'trafmat_feed_unknown_losses{feed="0",feed_name="ams",instance="b"}', values: _x60 0x20 }
+      - { series: 'trafmat_feed_lost_packets{feed="1",instance="a"}', values: 7x4 stale _x54 7x20 }
+      - { series: 'trafmat_feed_unknown_losses{feed="1",instance="a"}', values: 0x4 stale _x54 0x20 }
+    alert_rule_test:
+      - eval_time: 61m
+        alertname: TrafmatPacketsLost
+        exp_alerts:
+          - exp_labels: { feed: "0", feed_name: ams, severity: critical }
+            exp_annotations: { summary: Feed 0 lost packets in the last 10 minutes }
+      - { eval_time: 72m, alertname: TrafmatPacketsLost, exp_alerts: [] }
   - name: One minute far above the median raises an alert, and the start of usual traffic does not
     interval: 1m
     input_series:

@@ -3,7 +3,7 @@
 import os
 import signal
 import time
-from datetime import datetime
+from datetime import datetime, timedelta
 from ipaddress import IPv4Address
 from urllib.parse import urlsplit
 
@@ -12,9 +12,11 @@ from console.test_navigation import REAL_ADDRESS, make_scan, publish_window
 from harness.processes import wait_until
 from harness.reference import compute_metrics, make_headers
 from selenium.webdriver.common.keys import Keys
+from system.test_time_range import format_current_time
 
 SEARCH = "Address or prefix"
 UNIQUE_LINKS = 'dl[aria-label="Unique links"]'
+VALID_PACKETS = 'dl[aria-label="Valid packets"]'
 CUT_MARKS = "[aria-label=Cut] .badge"
 
 
@@ -93,6 +95,35 @@ def test_each_feed_is_compared_with_its_own_past(start_cluster, browser):
         browser.open_console(cluster.api.addresses[0], f"level=17&{selector}&compare=-100ms")
         browser.wait_for_text("%", UNIQUE_LINKS)
         assert browser.read_attributes(f"{UNIQUE_LINKS} dd") == ["3,000 +200%"]
+
+
+def test_baseline_of_a_time_range_has_the_same_feeds(start_cluster, browser):
+    cluster = start_cluster(node_count=1, feed_count=2)
+    api = cluster.api
+    api.send_headers(0, make_headers(0, 1000, invalid_share=0))
+    api.send_headers(1, make_headers(1, 3000, invalid_share=0))
+    assert api.request("DELETE", "/v1/feeds/1").status == 200
+    begin_time = format_current_time()
+    time.sleep(0.1)
+    assert api.post_batch(0, 1000, make_headers(2, 2000, invalid_share=0)).status == 200
+    end_time = datetime.fromisoformat(begin_time) + timedelta(minutes=10)
+    browser.open_console(api.addresses[0],
+                         f"from={begin_time}&to={end_time:%FT%T.%fZ}&compare=-10m")
+    browser.wait_for_text("%", VALID_PACKETS)
+    assert browser.read_attributes(f"{VALID_PACKETS} dd") == ["2,000 +100%"]
+
+
+def test_step_with_only_skipped_intervals_has_a_point(start_cluster, browser):
+    cluster = start_cluster(node_count=1)
+    publish_window(cluster.api, 0, 0)
+    browser.open_console(cluster.api.addresses[0], "level=17")
+    browser.change_answers("v1/history", "answer.points = []")
+    browser.driver.execute_script("location.hash = 'from=-6m'")
+    browser.wait_for_text("No peaks in this time range")
+    browser.change_answers("v1/history", """answer.points = [{ step: {
+        from: answer.from, to: answer.to, peak_cuts: 0, skipped_peak_cuts: 1, peaks: {} } }]""")
+    browser.driver.execute_script("location.hash = 'from=-7m'")
+    browser.wait_for_text("Each point is the highest")
 
 
 def test_baseline_states_its_loss_or_why_it_is_absent(start_cluster, browser):

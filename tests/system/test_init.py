@@ -74,6 +74,15 @@ def test_etcd_member_moves_with_unchanged_settings_and_without_a_removed_node(si
     assert not (site / "node-0").exists()
 
 
+def test_node_is_added_after_a_renewal_without_a_removed_node(site):
+    shutil.rmtree(site / "node-0")
+    run_trafmat("certificates", "renew", "--output-dir", site)
+
+    run_init(site, "a,b,c,d")
+
+    assert read_config(site, 3)["etcd_endpoints"] == read_config(site, 1)["etcd_endpoints"]
+
+
 def test_failed_first_run_can_be_corrected(tmp_path):
     site = tmp_path / "site"
     assert run_init(site, "a", "--set", "memory_limit=1MiB", check=False).returncode == 1

@@ -32,7 +32,7 @@ function shiftCut(
   const shiftedEndMs = shiftTime(endMs);
   if (cut.from) {
     const from = encodeTime(shiftedEndMs - (endMs - Date.parse(cut.from)));
-    return { from, to: encodeTime(shiftedEndMs) };
+    return { ...selector, from, to: encodeTime(shiftedEndMs) };
   }
   const shifted = { ...selector, index: "", at: encodeTime(shiftedEndMs) };
   if (!isIndexed || cut.windows.length === 1) return shifted;

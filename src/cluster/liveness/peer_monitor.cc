@@ -8,6 +8,11 @@
 namespace trafmat {
 namespace {
 
+// A path that drops full-sized packets carries no data, so a heartbeat must fill a jumbo frame
+// unless one that did was answered within kPaddingInterval.
+constexpr std::size_t kPaddingBytes = 9216;
+constexpr Duration kPaddingInterval = std::chrono::seconds(1);
+
 void log_verdict(const DetectorVerdict& verdict) {
   for (const NodeId node : verdict.failed_nodes) {
     spdlog::warn("marked node={} down: it does not answer heartbeats", node);
@@ -119,10 +124,16 @@ Task<HeartbeatOutcome> PeerMonitor::exchange_heartbeat(NodeId node, Duration tim
   request.set_sender(context_.config.node_id);
   request.set_receiver(node);
   request.set_placement_version(context_.placements.get_placement()->version);
+  if (Clock::now() >= next_padding_times_[node]) {
+    request.mutable_padding()->resize(kPaddingBytes);
+  }
   const auto response = co_await context_.peers.call(node, kPeerHeartbeatMethod, request, timeout);
   if (!response.ok()) {
     co_return response.error().code == ErrorCode::kTimeout ? HeartbeatOutcome::kTimedOut
                                                            : HeartbeatOutcome::kConnectionFailed;
+  }
+  if (!request.padding().empty()) {
+    next_padding_times_[node] = Clock::now() + kPaddingInterval;
   }
   if (const Status status = replicator_.accept_placement(response->message.placement());
       !status.ok()) {
@@ -155,6 +166,7 @@ Task<RpcResult<wire::PeerHeartbeatResponse>> PeerMonitor::handle_heartbeat(
     execute_actions();
   }
   wire::PeerHeartbeatResponse response;
+  response.set_padding(request.padding());
   response.set_reaches_etcd(replicator_.is_etcd_reachable());
   const PlacementPtr placement = context_.placements.get_placement();
   if (placement->version > request.placement_version()) {

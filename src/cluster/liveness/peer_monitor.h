@@ -46,6 +46,7 @@ class PeerMonitor {
   bool is_started_ = false;
   bool is_committing_ = false;
   std::vector<NodeId> disconnected_nodes_;
+  std::map<NodeId, TimePoint> next_padding_times_;
 };
 
 }  // namespace trafmat

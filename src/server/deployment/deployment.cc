@@ -116,9 +116,9 @@ class DeploymentWriter {
     for (const ClusterFileEtcdMember& member : cluster_.etcd) {
       TRAFMAT_ASSIGN(etcd_addresses_.emplace_back(), parse_host_port(member.client_address));
     }
-    // The directory of a removed node may have been deleted.
+    // The directory of a removed node may have been deleted, and recreated by a renewal.
     const auto first = std::ranges::find_if(cluster_.nodes, [this](const ClusterFileNode& node) {
-      return std::filesystem::exists(get_node_directory(node.id));
+      return std::filesystem::exists(get_config_path(node.id));
     });
     TRAFMAT_ASSIGN(const NodeConfig config, read_unresolved_node_config(get_config_path(
                                                 first == cluster_.nodes.end() ? 0 : first->id)));
@@ -162,7 +162,7 @@ class DeploymentWriter {
   // An added node whose directory was deleted may get another host.
   Status check_existing_hosts(NodeId initial_node_count) {
     while (cluster_.nodes.size() > initial_node_count &&
-           !std::filesystem::exists(get_node_directory(cluster_.nodes.back().id))) {
+           !std::filesystem::exists(get_config_path(cluster_.nodes.back().id))) {
       cluster_.nodes.pop_back();
     }
     for (const ClusterFileNode& node : cluster_.nodes) {
@@ -256,7 +256,7 @@ class DeploymentWriter {
   Status move_etcd_member(std::size_t moved_index) {
     std::vector<NodeConfig> configs;
     for (const ClusterFileNode& node : cluster_.nodes) {
-      if (std::filesystem::exists(get_node_directory(node.id))) {
+      if (std::filesystem::exists(get_config_path(node.id))) {
         TRAFMAT_ASSIGN(configs.emplace_back(),
                        read_unresolved_node_config(get_config_path(node.id)));
       }

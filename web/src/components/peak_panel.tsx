@@ -28,7 +28,9 @@ function findCaveat({ peaks, skipped_peak_cuts: skippedCount }: PeakStep): strin
 
 function PeakChart({ points, range }: PeakHistory & { range: ChartRange }) {
   const view = useView();
-  const steps = points.map(({ step }) => step).filter((step) => step.peak_cuts > 0);
+  const steps = points
+    .map(({ step }) => step)
+    .filter((step) => step.peak_cuts + step.skipped_peak_cuts > 0);
   if (steps.length === 0) return <p className="placeholder">No peaks in this time range</p>;
   const openPeak = (index: number, seriesIndex: number) => {
     const [step, metric] = [steps[index], LINK_METRICS[seriesIndex]];
