@@ -6,4 +6,6 @@
 - Fix: The cursor stores where up to 64 sequences end, and the next capture compares its first numbers.
 - Test: `test_sample_gap_between_two_commands_is_a_loss`, an expected failure before the fix.
 - Second fix: Each sequence also has its `drops` and its sub-agent. Missing datagrams are an unknown loss if no data source shows a gap and one does not recur, as within one command. `test_increase_of_drops_between_commands_is_a_loss` and `test_gap_between_commands_is_a_loss_if_its_source_does_not_recur` failed before it.
-- Cost: 16 bytes per sequence. A gap of only further exporters is not seen; nor is an increase of `drops` in an irregular sequence, which may be a second sampler's. Samples that a socket delivered in between look missing. Speed was not measured.
+- Third fix: An independent tester (a model) found that an increase of `drops` was not stated if the sample's sequence also skipped. A data source now stores the number of its samplers and the sum of their `drops`, which the next capture compares unless the agent has restarted. Up to 256 exporters are stored. `test_increase_of_drops_at_a_sequence_skip_is_stated_in_full`, `test_increase_of_drops_between_commands_is_a_loss_with_two_samplers` and `test_gap_between_commands_is_a_loss_beyond_64_sequences` failed before it.
+- Open: Each log record repeats up to 16 cursors, so a cursor cannot hold the 65,536 exporters that a decoder can. A sum of their numbers would have a constant size, but shows a gap only if both captures have the same exporters. Sums of `drops` over different numbers of samplers cannot be compared either.
+- Cost: 24 bytes per sequence. Speed was not measured.

@@ -46,12 +46,16 @@ Status BatchSubmitter::finish_input(std::uint32_t min_sampling_rate) {
         choose_sampling_rate(std::span(&min_sampling_rate, min_sampling_rate != 0 ? 1 : 0)));
   }
   following_loss_ += resampler_.take_loss();
+  const bool needs_record =
+      !following_loss_.is_empty() ||
+      (options_.is_cursor_outdated &&
+       ((min_sampling_rate != 0 && has_discarded_cursor_) || options_.is_cursor_outdated()));
   if (options_.advance_cursor &&
-      (!following_loss_.is_empty() || (min_sampling_rate != 0 && !held_headers_.empty()))) {
+      (needs_record || (min_sampling_rate != 0 && !held_headers_.empty()))) {
     // It records that loss, and the datagrams after the last sample.
     cursor_ = options_.advance_cursor({});
   }
-  if (held_headers_.empty() && !following_loss_.is_empty()) {
+  if (held_headers_.empty() && needs_record) {
     held_headers_.push_back(kLossMarker);
   }
   return submit_held_batch();
@@ -74,6 +78,7 @@ Status BatchSubmitter::choose_sampling_rate(std::span<const std::uint32_t> rates
 }
 
 Status BatchSubmitter::add_headers(std::span<const PacketHeader> headers, std::string cursor) {
+  has_discarded_cursor_ = headers.empty() && held_headers_.empty();
   if (headers.empty()) {
     if (!held_headers_.empty()) {  // Its cursor passes the thinned headers, and hence their loss.
       following_loss_ += resampler_.take_loss();

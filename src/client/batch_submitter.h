@@ -25,6 +25,8 @@ class BatchSubmitter {
     bool is_live = false;
     bool is_regular_file = false;   // Its reads do not wait, so a batch may wait for the next one.
     CursorFunction advance_cursor;  // Empty if the input cannot be resumed.
+    // If it returns true at the end of the input, the cursor is recorded even without a header.
+    std::function<bool()> is_cursor_outdated;
   };
 
   // The references must outlive this object.
@@ -65,6 +67,7 @@ class BatchSubmitter {
   std::string cursor_;
   PacketLoss preceding_loss_;
   PacketLoss following_loss_;
+  bool has_discarded_cursor_ = false;  // Whether the newest one followed only thinned headers.
 
   StatusCounts status_counts_{};
   std::uint64_t dropped_count_ = 0;

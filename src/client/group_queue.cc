@@ -705,8 +705,8 @@ Task<bool> GroupQueue::has_stream_input(std::uint64_t alias) {
 
 Task<Status> GroupQueue::check_stream_is_new(const Descriptor& descriptor) {
   const auto& aliases = descriptor.annotations().stream_input().aliases();
-  if (aliases.size() <= kCaptureAliasIndex || state_->get_config().replays_spool ||
-      std::exchange(is_stream_new_, true)) {
+  if (aliases.size() <= kCaptureAliasIndex || aliases[kCaptureAliasIndex] == 0 ||
+      state_->get_config().replays_spool || std::exchange(is_stream_new_, true)) {
     co_return Status{};
   }
   const wire::CollectorSession session =

@@ -105,6 +105,12 @@ std::uint64_t compute_listing_digest(const Input& input, std::int64_t change_tim
   return digest;
 }
 
+std::vector<std::uint64_t> make_socket_aliases(const Input& input) {
+  std::random_device entropy;
+  // No file is a copy of a socket, so it has 0 at kCaptureAliasIndex.
+  return {hash_alias(input, "capture"), 0, std::uniform_int_distribution<std::uint64_t>()(entropy)};
+}
+
 std::optional<std::string> find_origin_file(const Input& input, const InputOrigin& origin,
                                             bool matches_path) {
   const Result<std::vector<std::string>> paths = list_regular_files(get_directory(input.name));

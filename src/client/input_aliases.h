@@ -24,6 +24,9 @@ Result<InputOrigin> set_input_aliases(const Input& input,
                                       std::optional<CaptureTime> first_timestamp,
                                       const InputStatistics& statistics, FeedWriterConfig& config);
 
+// Returns the aliases under which the captures of its format find the cursor of a UDP socket.
+[[nodiscard]] std::vector<std::uint64_t> make_socket_aliases(const Input& input);
+
 // Returns the path of a file in the directory of `input` that has the inode of `origin` or, with
 // `matches_path`, its path.
 [[nodiscard]] std::optional<std::string> find_origin_file(const Input& input,

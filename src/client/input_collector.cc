@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "client/batch_submitter.h"
+#include "client/deferred_cursor.h"
 #include "client/input_aliases.h"
 #include "client/spool.h"
 
@@ -106,7 +107,24 @@ CollectionStatus InputCollector::get_status() const {
 // Opening a writer fences the feed's collector, so an unusable input must fail before that.
 Status InputCollector::start_live_input(FeedWriterConfig config, const Token& token) {
   TRAFMAT_ASSIGN(source_, input_.open_source(stop_, ChecksumOrder::kBeforeHeaders));
-  return open_writer(std::move(config), token);
+  TRAFMAT_TRY(open_writer(std::move(config), token));
+  if (input_.kind == InputKind::kUdpSocket) {
+    writer_->set_stream_aliases(make_socket_aliases(input_));
+  }
+  return {};
+}
+
+void InputCollector::advance_socket_resumer() {
+  const std::shared_ptr<const SamplePosition> position = source_->get_sample_position();
+  if (position && !socket_resumer_) {
+    if (const FeedWriterStatus session = writer_->get_status(); !session.cursor_key.empty()) {
+      socket_resumer_ = std::make_unique<SampleResumer>(parse_cursor_key(session.cursor_key),
+                                                        std::vector<std::string>(), *position);
+    }
+  }
+  if (position && socket_resumer_) {
+    socket_resumer_->advance_to(*position);
+  }
 }
 
 Status InputCollector::start_resumable_input(FeedWriterConfig config, const Token& token) {
@@ -204,6 +222,17 @@ Status InputCollector::submit_remaining_headers() {
   if (has_aliases_) {
     options.advance_cursor = [this](std::span<const PacketHeader> headers) {
       return resumer_->advance_cursor(headers.size());
+    };
+    options.is_cursor_outdated = [this] { return resumer_->is_cursor_outdated(); };
+  } else if (input_.kind == InputKind::kUdpSocket) {
+    options.advance_cursor = [this](std::span<const PacketHeader>) {
+      advance_socket_resumer();
+      return serialize_deferred_cursor(
+          {.sample_cursor = socket_resumer_ ? socket_resumer_->serialize_cursor(false) : ""}, {});
+    };
+    options.is_cursor_outdated = [this] {
+      advance_socket_resumer();
+      return socket_resumer_ && socket_resumer_->is_cursor_outdated();
     };
   }
   BatchSubmitter submitter(runtime_, *writer_, resampler_, std::move(options));

@@ -72,6 +72,9 @@ class InputCollector {
 
   Status open_writer(FeedWriterConfig config, const Token& token);
   Status submit_remaining_headers();
+  // Moves socket_resumer_ to the last read. It stays null until the session provides the cursor
+  // key.
+  void advance_socket_resumer();
   void update_input_statistics();
 
   Runtime& runtime_;
@@ -84,7 +87,8 @@ class InputCollector {
   Input input_;
   CollectionStatus initial_status_;  // Before input_.
   std::unique_ptr<HeaderSource> source_;
-  InputResumer* resumer_ = nullptr;      // Equals source_, unless the input is live.
+  InputResumer* resumer_ = nullptr;  // Equals source_, unless the input is live.
+  std::unique_ptr<SampleResumer> socket_resumer_;
   bool has_aliases_ = false;             // Whether the session records the input's position.
   CaptureTime max_first_timestamp_ = 0;  // Of the earlier inputs.
   std::uint64_t capture_alias_ = 0;      // Identifies input_ as a running capture.

@@ -107,8 +107,13 @@ Status InputResumer::set_aliases(FeedWriterConfig& config) {
   if (input_.lost_capture) {
     first_timestamp_ = input_.lost_capture->first_timestamp;
     pending_.emplace_back();
-  } else {
-    TRAFMAT_TRY(fetch_batch());
+  } else if (Status status = fetch_batch(); !status) {
+    if (!needs_stored_templates() ||
+        get_statistics().samples.value_or(SampleStatistics{}).unknown_rate_sample_count == 0) {
+      return status;
+    }
+    // The second read fails likewise, unless the feed has the rate.
+    pending_.push_back({.sample_position = source_->get_sample_position()});
   }
   if (!pending_.front().timestamps.empty()) {
     const CaptureTime time = pending_.front().timestamps.front();
@@ -134,6 +139,10 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   if (const auto& position = pending_.front().sample_position) {
     sample_resumer_ = std::make_unique<SampleResumer>(
         key_, replays ? std::vector<std::string>() : session.input_cursors, *position);
+    rereads_start_ = needs_stored_templates();
+    if (input_.options.sample_history) {
+      input_.options.sample_history->set_index(sample_resumer_->get_index());
+    }
   }
   const auto omitted_time = static_cast<CaptureTime>(session.omitted_inputs_time);
   CaptureTime unindexed_end_time = omitted_time;
@@ -161,7 +170,9 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
         unindexed_end_time = has_version_2_bound ? oldest_start : end->origin.earlier_max_time;
       }
     }
-    if (end->origin.listing_change_time != 0 && end->origin.directory_id == origin_.directory_id &&
+    // The cursor of a capture without samples has no profile to order files by.
+    if ((end->profile || end->sample_cursor.empty()) && end->origin.listing_change_time != 0 &&
+        end->origin.directory_id == origin_.directory_id &&
         std::exchange(is_newest_of_directory, false)) {
       is_listed = is_listed_before(*end) && !(input_.lost_capture && is_same_file(*end));
       may_have_expired_ = may_have_expired_ && !is_listed_after(*end);
@@ -228,6 +239,9 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
   }
   if (!std::exchange(has_selected_decoding_, true)) {
     TRAFMAT_TRY(adopt_earlier_decoding());
+  }
+  if (std::exchange(rereads_start_, false)) {
+    rewind_source();
   }
   if (sample_resumer_ && !sample_position_) {
     TRAFMAT_TRY(skip_committed_records(*sample_resumer_));
@@ -653,6 +667,11 @@ Status InputResumer::skip_committed_records(SampleResumer& samples) {
   leading_loss_ = own_end_ != nullptr ? own_end_->leading_loss : PacketLoss{};
   trailing_loss_ = {};  // The source has discarded it.
   return {};
+}
+
+bool InputResumer::needs_stored_templates() const {
+  return input_.format == InputFormat::kIpfix && input_.kind == InputKind::kFile &&
+         input_.options.sample_history && !input_.options.sample_history->get_index();
 }
 
 void InputResumer::rewind_source() {

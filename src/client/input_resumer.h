@@ -48,6 +48,11 @@ class InputResumer final : public HeaderSource {
   // Returns the input cursor after the next `header_count` headers of the last read.
   std::string advance_cursor(std::size_t header_count);
 
+  // As in SampleResumer, at the end of the input.
+  [[nodiscard]] bool is_cursor_outdated() const {
+    return sample_position_ && !defers_cursors_ && sample_resumer_->is_cursor_outdated();
+  }
+
   // 0 if the input has no timestamps.
   [[nodiscard]] CaptureTime get_first_timestamp() const { return first_timestamp_.value_or(0); }
   // The number of packets that were left out so far.
@@ -115,6 +120,8 @@ class InputResumer final : public HeaderSource {
   // The samples of a capture depend on the templates, rates and ports that earlier captures showed,
   // so a file of samples resumes by its records. Call it before the first header.
   Status skip_committed_records(SampleResumer& samples);
+  // Returns whether the first read of this file lacked the templates and rates that the feed has.
+  [[nodiscard]] bool needs_stored_templates() const;
   // Makes the next fetch_batch() begin at the start of the file.
   void rewind_source();
   Result<InputMatcher> make_matcher();
@@ -160,6 +167,7 @@ class InputResumer final : public HeaderSource {
   // Only for a capture of samples.
   std::unique_ptr<SampleResumer> sample_resumer_;
   std::shared_ptr<const SamplePosition> sample_position_;  // Of the last output_.
+  bool rereads_start_ = false;  // The result of needs_stored_templates() before the session.
 
   std::optional<InputCursor> cursor_;  // Before output_, which precedes pending_.
   BatchView output_;

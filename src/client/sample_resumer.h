@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -28,6 +29,9 @@ class SampleResumer {
   SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,
                 const SamplePosition& position);
 
+  // Of the cursors that were given to the constructor.
+  [[nodiscard]] std::shared_ptr<const SampleIndex> get_index() const;
+
   // Returns whether the capture of `end` began with the same record.
   [[nodiscard]] bool is_earlier_read(const InputPosition& end) const;
   // Returns the ends of the earlier reads, in ascending order.
@@ -42,47 +46,67 @@ class SampleResumer {
   PacketLoss advance_to(const SamplePosition& position);
 
   // Returns InputPosition::sample_cursor for the end of that read or, with `is_within_read`, for a
-  // position within it.
-  [[nodiscard]] std::string serialize_cursor(bool is_within_read) const;
+  // position within it. The caller must record it.
+  [[nodiscard]] std::string serialize_cursor(bool is_within_read);
+
+  // Returns whether the next input would misread what follows the last recorded cursor: options
+  // records and counters take sequence numbers, and it may need the templates.
+  [[nodiscard]] bool is_cursor_outdated() const;
 
  private:
-  static constexpr std::uint32_t kUnknownDropCount = UINT32_MAX;
+  class CursorIndex;
 
-  // A sample cursor is the bytes of one Records and of any number of SequenceEnd.
+  // A sample cursor is the bytes of one Records, of its number of SequenceEnd, and of any number of
+  // StateHeader, each followed by its state.
   struct Records {
     std::uint64_t count = 0;
     std::uint64_t first_digest = 0;
     std::uint64_t digest = 0;  // 0 within a read.
+    CaptureTime first_time = 0;
     CaptureTime last_time = 0;
     SampleBacklog backlog;
     PacketLoss next_loss;
-    std::uint32_t has_inherited_backlog = 0;
-    std::uint16_t has_omitted_sequences = 0;
-    std::uint16_t has_decoded_last_fragment = 0;
+    std::uint32_t sequence_count = 0;
+    std::uint8_t has_inherited_backlog = 0;
+    std::uint8_t has_omitted_sequences = 0;
+    std::uint8_t has_decoded_last_fragment = 0;
+    std::uint8_t is_live = 0;  // If so, it omits the data sources.
   };
   struct SequenceEnd {
     std::uint32_t id_digest = 0;
+    std::uint32_t begin = 0;
     std::uint32_t end = 0;  // 0 if it is unknown.
-    // Only of an sFlow data source. An irregular sequence may have several counters of drops.
+    // Only of an sFlow data source.
     std::uint32_t datagram_id_digest = 0;
-    std::uint32_t drop_count = kUnknownDropCount;
+    std::uint32_t sampler_count = 0;
+    std::uint32_t drop_count = 0;  // Of all samplers.
+  };
+  struct StateHeader {
+    std::uint32_t id_digest = 0;
+    std::uint32_t byte_count = 0;
   };
 
   // The datagrams of an sFlow sub-agent that are missing before this capture.
   struct DatagramGap {
     std::uint32_t missing_count = 0;
+    std::optional<bool> has_restarted;         // Null if its sequence was not compared.
     bool is_measured = false;                  // Whether a data source has shown a loss.
     std::set<std::uint32_t> reported_sources;  // The id_digest of those with a sample since.
   };
 
   struct Cursor {
+    // Returns whether it ends before the capture that begins at `time`.
+    [[nodiscard]] bool precedes_capture(CaptureTime time) const;
+    // Returns null if it does not have the sequence.
+    [[nodiscard]] const SequenceEnd* find_end(std::uint32_t id_digest) const;
+
     Records records;
     std::vector<SequenceEnd> sequence_ends;
+    std::map<std::uint32_t, std::string> exporter_states;  // By id_digest.
     bool has_headers = false;
   };
 
   static std::optional<Cursor> parse_cursor(const std::optional<InputPosition>& position);
-  [[nodiscard]] std::uint64_t compute_digest(std::uint64_t hash) const;
   [[nodiscard]] std::uint32_t compute_id_digest(std::uint64_t id) const;
   // Returns the end of the sequence of `range` before this capture, or null.
   [[nodiscard]] std::optional<SequenceEnd> find_sequence_end(const SequenceRange& range) const;
@@ -96,6 +120,8 @@ class SampleResumer {
   PacketLoss measure_drops(const SequenceRange& range);
 
   AnonymizationKey key_;
+  std::shared_ptr<CursorIndex> index_;
+  mutable std::map<std::uint64_t, std::uint32_t> id_digests_;  // Results of compute_id_digest().
   std::multimap<std::uint64_t, Cursor> earlier_reads_;  // By record count, and then oldest first.
   std::uint64_t max_record_count_ = 0;
   std::optional<Match> match_;
@@ -103,6 +129,10 @@ class SampleResumer {
   // By id_digest. Null if the end is unknown, or lies beyond the start of this capture.
   std::map<std::uint32_t, std::optional<SequenceEnd>> sequence_ends_;
   bool has_omitted_sequences_ = false;
+  std::set<std::uint32_t> live_exporters_;  // The id_digest of those whose end is a socket's.
+  // By id_digest. Null if a later input has the sequence.
+  std::map<std::uint32_t, std::optional<std::uint32_t>> recorded_ends_;
+  bool has_headers_ = false;
   std::map<std::uint64_t, DatagramGap> datagram_gaps_;  // By SequenceRange::id.
   Cursor cursor_;
 };

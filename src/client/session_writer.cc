@@ -88,6 +88,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
       append_loss(open_group_.get_valid_count(), loss += batch.preceding_loss,
                   open_group_.annotations);
       open_group_.has_dropped_batch = true;
+      open_group_.input_cursor = batch.input_cursor;
       return false;
     }
     batch.headers = batch.headers.first(1);

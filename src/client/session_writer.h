@@ -13,7 +13,8 @@ namespace trafmat {
 class LeaderChannel;
 struct WriterResources;
 
-// Every record of the log has a header, so this one carries a loss that no packet follows.
+// Every record of the log has a header, so this one carries a loss or a cursor that no packet
+// follows.
 inline constexpr PacketHeader kLossMarker{.status =
                                               static_cast<std::uint8_t>(HeaderStatus::kOther)};
 

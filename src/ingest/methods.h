@@ -37,7 +37,7 @@ inline constexpr Duration kLeaderCallTimeout = std::chrono::seconds(15);
 
 // Limits of a wire::InputProgress.
 inline constexpr int kMaxInputAliasCount = 4;
-inline constexpr std::size_t kMaxInputCursorBytes = 2048;
+inline constexpr std::size_t kMaxInputCursorBytes = 10240;
 // All captures share an alias, as do the files of one directory.
 inline constexpr std::size_t kMaxCursorsPerAlias = 1024;
 

@@ -13,8 +13,10 @@ def make_ip_packet(source, protocol=6, payload=b""):
     return struct.pack(">BxH5xBxxII", 0x45, 20 + len(payload), protocol, source, 9) + payload
 
 
-def write_capture(path, datagrams, first_second=0):
-    packets = [make_ip_packet(1, 17, struct.pack(">4H", 1, 2, 8 + len(datagram), 0) + datagram)
+def write_capture(path, datagrams, first_second=0, sender=(1, 1)):
+    """`sender` is the address and the port of the exporter."""
+    packets = [make_ip_packet(sender[0], 17,
+                              struct.pack(">4H", sender[1], 2, 8 + len(datagram), 0) + datagram)
                for datagram in datagrams]
     path.write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101) + b"".join(
         struct.pack("<4I", 1_700_000_000 + first_second, index, len(packet), len(packet)) + packet

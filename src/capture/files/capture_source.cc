@@ -108,7 +108,8 @@ class SampleCaptureSource final : public BatchSource {
     position->next_loss = state_.decoder->get_loss();
     position->newest_ranges = ranges.get_newest_ranges(kMaxPublishedRangeCount);
     position->new_ranges = ranges.take_new_ranges(is_at_end_ || has_failed);
-    position->has_omitted_ranges = ranges.get_size() > kMaxPublishedRangeCount;
+    position->has_omitted_ranges = ranges.get_size() > position->newest_ranges.size();
+    position->exporter_states = state_.decoder->serialize_exporters();
     batch_.sample_position = std::move(position);
   }
 
@@ -132,6 +133,10 @@ class SampleCaptureSource final : public BatchSource {
       }
       batch_.loss = {};
       state_.decoder->resume_backlog(point.backlog, point.next_loss);
+      if (point.is_backlog_delivered) {
+        std::ignore = state_.decoder->take_loss();
+      }
+      state_.decoder->get_sequence_ranges().discard_new_ranges();
     }
   }
 
@@ -150,6 +155,7 @@ class SampleCaptureSource final : public BatchSource {
     if (history_ && capture_key_.empty()) {
       capture_key_ = SampleHistory::get_capture_key(packets_.front());
       state_ = history_->begin_capture(packets_.front(), std::move(state_));
+      state_.decoder->set_index(history_->get_index(), packets_.front().timestamp);
       state_.initial_batch.loss += batch_.loss;
       batch_ = std::exchange(state_.initial_batch, {});
       position_.inherited_loss = state_.decoder->compute_backlog().compute_final_loss();
@@ -202,6 +208,10 @@ class SampleCaptureSource final : public BatchSource {
     is_at_end_ = true;
     const bool is_continued = is_continued_ && is_continued_();
     if (!is_continued) {
+      if (history_ && history_->find_continuation(state_, UINT64_MAX) ==
+                          SampleIndex::Continuation::kWithBacklog) {
+        state_.decoder->resume_backlog({}, state_.decoder->get_loss());
+      }
       state_.decoder->finish_input(batch_);
       batch_.timestamps.resize(batch_.headers.size(), timestamp_);
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "capture/decoding/packet_decoder.h"
 #include "capture/sampling/exporter_table.h"
@@ -44,7 +45,33 @@ struct Domain {
   IpfixSequence sequence;
   std::map<IpfixScope, HeldRecords> held_records;
   std::uint32_t hold_start_time = 0;  // The export time when held_records was last empty.
+  bool has_looked_up_state = false;   // In the SampleIndex.
 };
+
+// Returns the sample weight, the sizes and contents of a template set and an options template set,
+// and the rates.
+std::string serialize_domain(const Domain& domain) {
+  std::string output;
+  append_big_endian(domain.sequence.get_sample_weight(), output);
+  for (const bool is_options : {false, true}) {
+    std::string set;
+    for (const auto& [id, layout] : domain.templates) {
+      if (layout.is_options == is_options) {
+        append_big_endian(id, set);
+        append_big_endian(static_cast<std::uint16_t>(layout.fields.size()), set);
+        set.append(is_options ? 2 : 0, 0);  // The number of scope fields is not used.
+        for (const IpfixTemplate::Field& field : layout.fields) {
+          append_big_endian(field.element, set);
+          append_big_endian(field.length, set);
+        }
+      }
+    }
+    append_big_endian(static_cast<std::uint32_t>(set.size()), output);
+    output += set;
+  }
+  domain.rates.append_to(output);
+  return output;
+}
 
 // Calls `visit(set_id, set)` for each set, up to a malformed one. Returns whether there is none.
 template <typename Visitor>
@@ -108,6 +135,9 @@ class IpfixDecoder final : public SampleDecoder {
       domain.id = XXH3_64bits_withSeed(sender.address.data(), sender.address.size(),
                                        std::uint64_t{sender.port} << 32 | key.second);
     }
+    if (index_ && !std::exchange(domain.has_looked_up_state, true)) {
+      restore_domain(index_->find_exporter_state(domain.id, message.sequence, first_time_), domain);
+    }
     if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
       expire_held_records(domain, batch);
     }
@@ -167,6 +197,25 @@ class IpfixDecoder final : public SampleDecoder {
     return backlog;
   }
 
+  [[nodiscard]] std::map<std::uint64_t, std::string> serialize_exporters() const override {
+    std::map<std::uint64_t, std::string> states;
+    std::size_t byte_count = 0;
+    for (const Domain& domain : domains_.get_states() | std::views::reverse |
+                                    std::views::take(SequenceRanges::kMaxNewestExporterCount)) {
+      // Each template and rate takes more than one byte.
+      if (domain.templates.empty() ||
+          byte_count + domain.templates.size() + domain.rates.get_size() > kMaxExporterStateBytes) {
+        continue;
+      }
+      std::string state = serialize_domain(domain);
+      if (byte_count + kExporterStateHeaderBytes + state.size() <= kMaxExporterStateBytes) {
+        byte_count += kExporterStateHeaderBytes + state.size();
+        states.emplace(domain.id, std::move(state));
+      }
+    }
+    return states;
+  }
+
   [[nodiscard]] Status check_sampling_rates() const override {
     if (statistics_.unknown_rate_sample_count != 0 && !has_known_rate_) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -183,6 +232,29 @@ class IpfixDecoder final : public SampleDecoder {
       domain.held_records.clear();
     }
     statistics_.held_sample_count = 0;
+  }
+
+  void invalidate_exporter_states() override {
+    for (Domain& domain : domains_.get_states()) {
+      domain.has_looked_up_state = false;
+    }
+  }
+
+  // `state` is empty, or a result of serialize_domain() that is newer than `domain`.
+  void restore_domain(const std::string& state, Domain& domain) {
+    if (state.empty()) {
+      return;
+    }
+    ByteReader reader(as_byte_span(state));
+    domain.sequence.set_sample_weight(reader.read_u32());
+    for (const bool is_options : {false, true}) {
+      ByteReader set(reader.read_bytes(reader.read_u32()));
+      read_templates(set, is_options, domain);
+    }
+    IpfixRates rates = IpfixRates::read_from(reader);
+    rates.merge_from(domain.rates);
+    state_count_ += rates.get_size() - domain.rates.get_size();
+    domain.rates = std::move(rates);
   }
 
   // Returns whether `datagram` is a copy. If another sender delivered the original, both are relays

@@ -16,6 +16,10 @@ class IpfixRates {
   // Adds the rates and selection sequences that only `other` has.
   void merge_from(const IpfixRates& other);
 
+  // Neither includes a packet's address. read_from() accepts arbitrary bytes.
+  void append_to(std::string& output) const;
+  static IpfixRates read_from(ByteReader& reader);
+
   // Returns the rate of the options records that share the most elements with `scope`, and differ
   // in none. Returns 0 if there are none, or if they disagree.
   [[nodiscard]] std::uint32_t find_rate(const IpfixScope& scope);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "capture/decoding/captured_packet.h"
@@ -11,6 +12,13 @@
 // Templates and data records of IPFIX (RFC 7011), with the elements of packet sampling (RFC 5477)
 // and of link-layer sections (RFC 7133).
 namespace trafmat {
+
+// Appends `value` as ByteReader reads it.
+template <typename T>
+void append_big_endian(T value, std::string& output) {
+  boost::endian::native_to_big_inplace(value);
+  output.append(reinterpret_cast<const char*>(&value), sizeof(value));
+}
 
 struct IpfixTemplate {
   // Consumes the part of a template record after its id and `field_count`.

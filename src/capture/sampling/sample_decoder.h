@@ -51,6 +51,29 @@ class SampleDecoder {
   // Closes all gaps, and forgets sequence numbers and recent datagrams. Keeps templates and rates.
   virtual void reset_sequences() = 0;
 
+  // For the datagrams that follow an input which this decoder has not read. With
+  // `discards_backlog`, that input has delivered the backlog.
+  void skip_input(bool discards_backlog) {
+    if (discards_backlog) {
+      resume_backlog({}, {});
+    }
+    reset_sequences();
+    sequence_ranges_ = {};
+    invalidate_exporter_states();
+  }
+
+  // Returns the templates and rates of the newest exporters, by SequenceRange::id. With
+  // kExporterStateHeaderBytes for each, they take at most kMaxExporterStateBytes.
+  [[nodiscard]] virtual std::map<std::uint64_t, std::string> serialize_exporters() const {
+    return {};
+  }
+  // Makes each new exporter begin with its state in `index`, which may be null. `first_time` is
+  // that of the current capture.
+  void set_index(std::shared_ptr<const SampleIndex> index, CaptureTime first_time) {
+    index_ = std::move(index);
+    first_time_ = first_time;
+  }
+
   [[nodiscard]] virtual SampleBacklog compute_backlog() const = 0;
   // Continues an earlier decoder that had read the same datagrams, and had `backlog` and `loss`.
   // What this one cannot continue of them becomes loss; the rest of its own is discarded.
@@ -88,6 +111,8 @@ class SampleDecoder {
 
   // Discards what SampleBacklog::digest identifies.
   virtual void discard_held_samples() {}
+  // Makes the next datagram of each exporter look up its state in index_.
+  virtual void invalidate_exporter_states() {}
 
   void record_sampling_rate(std::uint32_t rate) {
     if (rate != statistics_.max_sampling_rate && rate != 0) {
@@ -113,6 +138,8 @@ class SampleDecoder {
   PacketLoss loss_;
   std::size_t open_gap_count_ = 0;
   std::uint64_t epoch_ = 0;
+  std::shared_ptr<const SampleIndex> index_;
+  CaptureTime first_time_ = 0;
 };
 
 [[nodiscard]] std::unique_ptr<SampleDecoder> make_sflow_decoder(const DecodeOptions& options);

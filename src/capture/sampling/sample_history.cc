@@ -38,7 +38,12 @@ SampleCaptureState SampleHistory::begin_capture(const CapturedPacket& first_pack
     state.initial_batch = {};
     // An earlier capture may have the datagrams between the newest one and this one.
     const bool has_capture_between = state.last_time < max_time_ && max_time_ <= time_limit;
-    if (!has_newest_ended_ || state.last_time > time_limit || has_capture_between) {
+    if (const SampleIndex::Continuation continuation =
+            find_continuation(state, first_packet.timestamp);
+        continuation != SampleIndex::Continuation::kNone) {
+      state.decoder->skip_input(continuation == SampleIndex::Continuation::kWithBacklog);
+      state.reassembler = {};
+    } else if (!has_newest_ended_ || state.last_time > time_limit || has_capture_between) {
       state.decoder->reset_sequences();
       state.reassembler = {};
     }
@@ -64,6 +69,8 @@ SampleCaptureState SampleHistory::begin_capture(const CapturedPacket& first_pack
 void SampleHistory::finish_capture(const std::string& key, const SampleCaptureState& state) {
   if (!captures_.empty() && captures_.back().key == key) {
     final_state_ = state.clone();
+    // The last read of this capture reports them.
+    final_state_.decoder->get_sequence_ranges().discard_new_ranges();
     has_newest_ended_ = true;
     max_time_ = std::max(max_time_, state.last_time);
   } else if (reread_history_) {
@@ -95,6 +102,14 @@ void SampleHistory::finish_input(HeaderBatch& batch) {
     batch.loss += final_state_.decoder->take_loss();
     batch.timestamps.resize(batch.headers.size(), final_state_.last_time);
   }
+}
+
+SampleIndex::Continuation SampleHistory::find_continuation(const SampleCaptureState& state,
+                                                           CaptureTime next_time) const {
+  return index_ ? index_->find_continuation(
+                      state.decoder->get_sequence_ranges().list_exporter_ranges(), state.last_time,
+                      next_time)
+                : SampleIndex::Continuation::kNone;
 }
 
 std::string SampleHistory::get_capture_key(const CapturedPacket& first_packet) {

@@ -56,6 +56,14 @@ class SampleHistory {
     return resume_points_;
   }
 
+  // Applies to the captures that are opened from now on.
+  void set_index(std::shared_ptr<const SampleIndex> index) { index_ = std::move(index); }
+  [[nodiscard]] const std::shared_ptr<const SampleIndex>& get_index() const { return index_; }
+
+  // Returns whether an input in the index has continued `state` before `next_time`.
+  [[nodiscard]] SampleIndex::Continuation find_continuation(const SampleCaptureState& state,
+                                                            CaptureTime next_time) const;
+
   [[nodiscard]] static std::string get_capture_key(const CapturedPacket& first_packet);
 
  private:
@@ -73,6 +81,7 @@ class SampleHistory {
   // Those captures are read again as a separate stream, which leaves final_state_ unchanged.
   std::unique_ptr<SampleHistory> reread_history_;
   std::vector<SampleResumePoint> resume_points_;
+  std::shared_ptr<const SampleIndex> index_;  // May be null.
 };
 
 }  // namespace trafmat

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "capture/decoding/captured_packet.h"
@@ -9,6 +11,10 @@
 #include "common/packet_loss.h"
 
 namespace trafmat {
+
+// Limits on the sample cursor of a capture.
+inline constexpr std::size_t kMaxExporterStateBytes = 2560;
+inline constexpr std::size_t kExporterStateHeaderBytes = 8;
 
 // What a SampleDecoder has read but not returned yet. Input cursors store its bytes.
 struct SampleBacklog {
@@ -42,6 +48,29 @@ struct SamplePosition {
   std::vector<SequenceRange> newest_ranges;
   std::vector<SequenceRange> new_ranges;
   bool has_omitted_ranges = false;
+  // The result of SampleDecoder::serialize_exporters().
+  std::map<std::uint64_t, std::string> exporter_states;
+  bool is_live = false;  // Of a socket. It has only its times and the ranges of its exporters.
+};
+
+// What a feed has of the inputs that earlier commands sent. An exporter is a SequenceRange::id.
+class SampleIndex {
+ public:
+  enum class Continuation : std::uint8_t { kNone, kWithoutBacklog, kWithBacklog };
+
+  virtual ~SampleIndex() = default;
+
+  // Returns whether an input has continued one of `exporters` after `last_time`, and has ended
+  // before the capture that begins at `next_time`.
+  [[nodiscard]] virtual Continuation find_continuation(const std::vector<SequenceRange>& exporters,
+                                                       CaptureTime last_time,
+                                                       CaptureTime next_time) const = 0;
+
+  // Returns the exporter's state at the end of the input that its message with `sequence`
+  // continues, in the capture that begins at `first_time`. Empty if there is none.
+  [[nodiscard]] virtual std::string find_exporter_state(std::uint64_t exporter,
+                                                        std::uint32_t sequence,
+                                                        CaptureTime first_time) const = 0;
 };
 
 // A position up to which an earlier read has delivered everything but `backlog`, if it had the same
@@ -51,6 +80,7 @@ struct SampleResumePoint {
   SampleBacklog backlog;
   PacketLoss next_loss;
   bool has_decoded_last_fragment = false;
+  bool is_backlog_delivered = false;  // By a later capture. It then gives no loss.
   // Is given the counts and hashes after `record_count` records, and returns whether to resume.
   std::function<bool(const SamplePosition&)> confirm_position;
 };

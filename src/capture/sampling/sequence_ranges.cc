@@ -28,30 +28,43 @@ void SequenceRanges::add_range(const SequenceRange& range, bool is_late) {
     if (const auto datagrams = entries_.find(range.datagram_range_id);
         datagrams != entries_.end()) {
       total.is_regular &= datagrams->second.jump_datagram_index > entry.last_datagram_index;
-      total.is_measurable &= total.is_regular;
     }
     if (!is_begin_final(entry) && total.begin - range.begin <= kMaxLeadingDistance) {
       total.begin = range.begin;
-      total.first_drop_count = range.first_drop_count;
     }
   }
-  total.is_measurable &= range.datagram_range_id == 0 || (total.weight == 0) == (range.weight == 0);
+  total.is_uniform &= range.datagram_range_id == 0 || (total.weight == 0) == (range.weight == 0);
   total.weight = range.weight != 0 ? range.weight : total.weight;
   if (!is_late || static_cast<std::int32_t>(range.end - total.end) > 0) {
     total.end = range.end;
-    total.last_drop_count = range.last_drop_count;
     total.is_end_known = range.is_end_known;
   }
+  total.drops = range.drops;
   entry.last_datagram_index = datagram_count_;
+}
+
+std::vector<SequenceRange> SequenceRanges::list_exporter_ranges() const {
+  std::vector<SequenceRange> ranges;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.range.datagram_range_id == 0) {
+      ranges.push_back(entry.range);
+    }
+  }
+  return ranges;
 }
 
 std::vector<SequenceRange> SequenceRanges::get_newest_ranges(std::size_t max_count) const {
   std::vector<const Entry*> entries;
   entries.reserve(entries_.size());
+  std::size_t exporter_count = 0;
   for (const auto& [id, entry] : entries_) {
-    entries.push_back(&entry);
+    exporter_count += entry.range.datagram_range_id == 0 ? 1 : 0;
+    if (max_count != 0 || entry.range.datagram_range_id == 0) {
+      entries.push_back(&entry);
+    }
   }
-  std::vector<SequenceRange> ranges(std::min(max_count, entries.size()));
+  std::vector<SequenceRange> ranges(std::max(std::min(exporter_count, kMaxNewestExporterCount),
+                                             std::min(max_count, entries.size())));
   const auto end = entries.begin() + std::ssize(ranges);
   std::ranges::nth_element(entries, end, std::greater(), [](const Entry* entry) {
     return std::tuple(entry->range.datagram_range_id == 0, entry->last_datagram_index,

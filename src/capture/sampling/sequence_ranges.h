@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "capture/sampling/sflow_drop_counters.h"
+
 namespace trafmat {
 
 // A step to the start of a sequence from further before its end is a restart.
@@ -22,28 +24,34 @@ struct SequenceRange {
   std::uint32_t end = 0;
   bool is_end_known = true;  // False if the last datagram has records that were not decoded.
   std::uint32_t weight = 0;  // The packets that a sample stands for, or 0 if none has counted.
-  // False if the numbers jump without a missing datagram, or include samples that do not count.
-  bool is_measurable = true;
-  bool is_regular = true;  // False only in the first case.
-  // The `drops` of the first and the last sFlow sample.
-  std::uint32_t first_drop_count = 0;
-  std::uint32_t last_drop_count = 0;
-  bool is_begin_final = false;  // Whether it is too late for a datagram that precedes `begin`.
+  bool is_uniform = true;    // False if only some of its samples count.
+  bool is_regular = true;    // False if the numbers jump without a missing datagram.
+  // The datagrams of its sub-agent that were absent before its first sample.
+  std::uint64_t leading_absent_count = 0;
+  SflowDropCounters::Totals drops;  // Of an sFlow data source.
+  bool is_begin_final = false;      // Whether it is too late for a datagram that precedes `begin`.
 };
 
 // Records where each sequence begins and ends, so that a gap between two runs can be found.
 class SequenceRanges {
  public:
+  // Limits the result of get_newest_ranges(), and so the size of an input cursor.
+  static constexpr std::size_t kMaxNewestExporterCount = 256;
+
   // Call it before the ranges of each datagram.
   void begin_datagram() { ++datagram_count_; }
   // With `is_late`, it is from a datagram that later ones have overtaken.
   void add_range(const SequenceRange& range, bool is_late = false);
 
   [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
-  // Returns those of the exporters, and then of the data sources, that were extended last.
+  [[nodiscard]] std::vector<SequenceRange> list_exporter_ranges() const;
+  // Returns those of the exporters that were extended last, and likewise of data sources until the
+  // result has `max_count` elements.
   [[nodiscard]] std::vector<SequenceRange> get_newest_ranges(std::size_t max_count) const;
   // Returns the ranges that no earlier call returned with is_begin_final, which `is_at_end` sets.
   std::vector<SequenceRange> take_new_ranges(bool is_at_end);
+  // Excludes all present ranges from the results of take_new_ranges().
+  void discard_new_ranges() { new_ids_.clear(); }
 
  private:
   struct Entry {

@@ -391,14 +391,15 @@ class SflowDecoder final : public SampleDecoder {
       ++statistics_.other_direction_sample_count;
     }
     sample.counters.weight = weight;
-    exporter.stream.track_sample(sample.counters, get_context());
+    const SflowDropCounters::Totals drops =
+        exporter.stream.track_sample(sample.counters, get_context());
     sequence_ranges_.add_range({.id = exporter.id + 1 + sample.counters.source_id,
                                 .datagram_range_id = exporter.id,
                                 .begin = sample.counters.sequence,
                                 .end = sample.counters.sequence + 1,
                                 .weight = weight,
-                                .first_drop_count = sample.counters.drop_count,
-                                .last_drop_count = sample.counters.drop_count},
+                                .leading_absent_count = exporter.stream.get_absent_datagram_count(),
+                                .drops = drops},
                                exporter.stream.is_late());
     return is_well_formed;
   }

@@ -19,8 +19,16 @@ class SflowDropCounters {
     std::uint64_t absent_datagram_count = 0;  // Of the sub-agent so far.
   };
 
+  // The sums of the samplers' first and last counts.
+  struct Totals {
+    std::uint32_t sampler_count = 0;
+    std::uint32_t first_drop_count = 0;
+    std::uint32_t last_drop_count = 0;
+  };
+
   SflowDropCounters() = default;
-  explicit SflowDropCounters(const Sample& first_sample) : counters_{{.last = first_sample}} {}
+  explicit SflowDropCounters(const Sample& first_sample)
+      : counters_{{.last = first_sample, .first_drop_count = first_sample.drop_count}} {}
 
   // Returns the dropped samples that `sample` shows, or that it confirms.
   std::uint64_t count_new_drops(const Sample& sample) {
@@ -44,6 +52,16 @@ class SflowDropCounters {
     return !counters_.empty() && counters_.back().is_provisional;
   }
 
+  // Returns them as they would be after resolve_counters().
+  [[nodiscard]] Totals compute_totals() const {
+    if (has_provisional_counter()) [[unlikely]] {
+      SflowDropCounters resolved = *this;
+      resolved.resolve_counters();
+      return resolved.sum_counters();
+    }
+    return sum_counters();
+  }
+
   // Decides the provisional counters that began at least `min_age` samples ago. Returns the
   // increases between them and the counters that they continue.
   std::uint64_t resolve_counters(std::uint64_t min_age = 0) {
@@ -63,6 +81,7 @@ class SflowDropCounters {
           increase <= INT32_MAX) {
         drop_count += increase;
       }
+      counter.first_drop_count = predecessor->first_drop_count;
     }
     std::erase_if(counters_, [](const Counter& counter) { return counter.is_replaced; });
     return drop_count;
@@ -104,6 +123,16 @@ class SflowDropCounters {
                               (skipped_count <= INT32_MAX &&
                                sample.absent_datagram_count != counter.last.absent_datagram_count);
     return is_explained ? Match::kHigherCount : Match::kNone;
+  }
+
+  [[nodiscard]] Totals sum_counters() const {
+    Totals totals;
+    for (const Counter& counter : counters_) {
+      ++totals.sampler_count;
+      totals.first_drop_count += counter.first_drop_count;
+      totals.last_drop_count += counter.last.drop_count;
+    }
+    return totals;
   }
 
   // Returns the result of resolve_counters() if the limit of counters requires that call.

@@ -80,7 +80,8 @@ void SflowStream::track_remainder(std::uint32_t sequence) {
   fill_gap(datagram_gaps_, 0, sequence);
 }
 
-void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& context) {
+SflowDropCounters::Totals SflowStream::track_sample(const FlowSampleCounters& sample,
+                                                    const Context& context) {
   const auto entry = sources_.find(sample.source_id);
   if (entry == sources_.end()) [[unlikely]] {
     if (sources_.size() < kMaxSourceCount) {
@@ -91,15 +92,16 @@ void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& 
           .absent_datagram_count = absent_datagram_count_,
           .has_counted_samples = sample.weight != 0,
           .has_excluded_samples = sample.weight == 0};
+      return {1, sample.drop_count, sample.drop_count};
     }
-    return;
+    return {};
   }
   Source& source = entry->second;
   (sample.weight != 0 ? source.has_counted_samples : source.has_excluded_samples) = true;
   const bool is_uniform = source.has_counted_samples != source.has_excluded_samples;
   if (is_late_ && static_cast<std::int32_t>(sample.sequence - source.sequence) <= 0) [[unlikely]] {
     fill_gap(sample_gaps_, sample.source_id, sample.sequence);
-    return;
+    return source.drop_counters.compute_totals();
   }
   const std::uint32_t expected = std::exchange(source.sequence, sample.sequence) + 1;
   const std::uint64_t absent_begin = source.absent_datagram_count;
@@ -131,6 +133,7 @@ void SflowStream::track_sample(const FlowSampleCounters& sample, const Context& 
   if (drop_count != 0) [[unlikely]] {
     state_drops(source, drop_count, context);
   }
+  return source.drop_counters.compute_totals();
 }
 
 PacketLoss SflowStream::compute_provisional_loss() const {

@@ -32,12 +32,14 @@ class SflowStream {
   // that was tracked as damaged.
   void track_datagram(std::uint32_t sequence, std::uint32_t uptime_ms, const Context& context);
   void track_remainder(std::uint32_t sequence);
-  void track_sample(const FlowSampleCounters& sample, const Context& context);
+  // Returns the totals of the sample's data source, or no sampler if it is not tracked.
+  SflowDropCounters::Totals track_sample(const FlowSampleCounters& sample, const Context& context);
   // Call it if the datagram with `sequence` may have had more samples than were tracked.
   void track_damage(std::uint32_t sequence, const Context& context);
 
   // Describes the last tracked datagram.
   [[nodiscard]] bool is_late() const { return is_late_; }
+  [[nodiscard]] std::uint64_t get_absent_datagram_count() const { return absent_datagram_count_; }
   [[nodiscard]] bool has_open_gap() const {
     return !datagram_gaps_.empty() || !sample_gaps_.empty();
   }

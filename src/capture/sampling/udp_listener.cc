@@ -75,6 +75,7 @@ class UdpListener final : public BatchSource {
       batch_.headers.pop_back();
       batch_.sampling_rates.pop_back();
     }
+    publish_position();
     return batch_.headers;
   }
 
@@ -85,6 +86,14 @@ class UdpListener final : public BatchSource {
   }
 
  private:
+  void publish_position() {
+    batch_.sample_position = std::make_shared<SamplePosition>(
+        SamplePosition{.first_time = first_time_,
+                       .last_time = last_receive_time_,
+                       .newest_ranges = decoder_->get_sequence_ranges().get_newest_ranges(0),
+                       .is_live = true});
+  }
+
   Status receive_datagrams(int max_count) {
     is_drained_ = false;
     for (int index = 0; index < max_count; ++index) {
@@ -95,6 +104,9 @@ class UdpListener final : public BatchSource {
       if (size < 0) {
         is_drained_ = true;
         return errno == EAGAIN ? Status{} : make_system_error(errno, "recvfrom");
+      }
+      if (index == 0) {
+        last_receive_time_ = get_unix_micros();
       }
       const IpAddress sender = source.get_ip_address();
       if (senders_.empty() || std::ranges::any_of(senders_, [&](const IpNetwork& network) {
@@ -168,6 +180,8 @@ class UdpListener final : public BatchSource {
   bool has_warned_ = false;
   std::optional<std::pair<PacketHeader, std::uint32_t>> retained_sample_;  // With its rate.
   std::uint64_t refused_count_ = 0;
+  CaptureTime first_time_ = get_unix_micros();
+  CaptureTime last_receive_time_ = 0;
   // The socket's drops and the decoder's missing datagrams when the two were last compared.
   std::uint64_t measured_drop_count_ = 0;
   std::uint64_t measured_missing_count_ = 0;
