@@ -19,3 +19,7 @@ refuse only the first.
 Telling them apart needs a further durable write elsewhere before each acknowledgement: waiting for all three copies, which stops
 ingest during any fault, or writing to etcd, which stops it without etcd.
 Both would violate other promises.
+
+The argument shows that some interval remains, not that it must be as long as it is. Its length follows from the limit of
+about 11 etcd writes per second, and a node that gets SIGTERM does not store its commit end first. If etcd is restored too,
+every byte of the cluster equals an earlier state, from which a power loss must be recoverable.

@@ -18,9 +18,10 @@ struct LogTail {
   Epoch epoch = 0;
   std::uint64_t sequence_end = 0;
   std::uint64_t valid_end = 0;
-  UnixMicros time = 0;               // Of the last record.
-  std::string checkpoint;            // Of the last record.
-  std::uint64_t valid_floor = 0;     // The retention floor: a multiple of 2^kMaxLevel.
+  UnixMicros time = 0;     // Of the last record.
+  std::string checkpoint;  // Of the last record.
+  // The retention floor: a multiple of 2^kMaxLevel, unless a recovery has lost earlier records.
+  std::uint64_t valid_floor = 0;
   std::uint64_t sequence_floor = 0;  // The first sequence number that is still stored.
   // The feed is retired and every accepted record has committed. If the tail is confirmed, no
   // record will ever follow it.

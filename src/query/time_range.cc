@@ -23,7 +23,7 @@ struct RangeWindow {
 };
 
 Task<Error> explain_expiry(LogService& logs, FeedId feed, std::uint64_t valid_floor) {
-  std::vector<BoundaryKey> keys = {{feed, valid_floor}};
+  std::vector<BoundaryKey> keys = {{feed, round_up(valid_floor, get_window_size(kMinLevel))}};
   const Result<Boundary> floor = (co_await logs.find_boundaries(std::move(keys))).at(0);
   co_return make_error(
       ErrorCode::kExpired, "retention has deleted packets of feed={} in this time range{}", feed,

@@ -34,7 +34,9 @@ Task<Result<std::vector<FeedWindows>>> list_feeds(const Selector& selector,
     if (!tail) {
       co_return make_tail_error(ids[index], tail.error());
     }
-    feeds[index].indexes = {tail->valid_floor >> selector.level, tail->valid_end >> selector.level};
+    const std::uint64_t index_end = tail->valid_end >> selector.level;
+    const std::uint64_t begin = round_up(tail->valid_floor, get_window_size(selector.level));
+    feeds[index].indexes = {std::min(begin >> selector.level, index_end), index_end};
   }
   co_return feeds;
 }

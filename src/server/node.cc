@@ -15,6 +15,7 @@
 #include "explore/audit_log.h"
 #include "explore/explore_service.h"
 #include "ingest/ingest_service.h"
+#include "log/recovery/recovery.h"
 #include "log/replicated_log_service.h"
 #include "part/part_service.h"
 #include "query/query_service.h"
@@ -249,6 +250,11 @@ class Node::Services {
     store_config.write_thread_count = std::min(store_config.write_thread_count, 2 * worker_count);
     store_config.read_thread_count = std::min(store_config.read_thread_count, worker_count);
     TRAFMAT_ASSIGN(store_, SegmentStore::open(std::move(store_config)));
+    if (cluster_->get_etcd_history().recovery_count >
+        (saved_membership_ ? saved_membership_->history.recovery_count : 0)) {
+      TRAFMAT_TRY(retry_until_etcd_answers(
+          [this] { return remove_outdated_floors(cluster_->get_etcd(), *store_); }));
+    }
     TRAFMAT_ASSIGN(part_store_,
                    context_.runtime.run_blocking(PartStore::open(
                        *store_, context_.runtime.get_next_executor(),

@@ -323,8 +323,10 @@ Task<> TileOwner::rebuild_required_windows() {
       // The delay grows with each failure, so a lasting failure is reported only a few times.
       spdlog::log(delay < kMaxRebuildDelay ? spdlog::level::info : spdlog::level::debug,
                   "tile rebuild is incomplete: {}", status.error().message);
-      // Without memory or spill space, another pass would only drop the layers again.
-      needs_rebuild_ = needs_rebuild_ || status.error().code != ErrorCode::kDiskFull;
+      // Without memory or spill space, another pass would only drop the layers again. A pass
+      // reads newest first, so only older windows remain after an expired one.
+      const ErrorCode code = status.error().code;
+      needs_rebuild_ |= code != ErrorCode::kDiskFull && code != ErrorCode::kExpired;
     }
     repartitioner_.request_pass();
     delay = status.ok() ? kMinRebuildDelay : std::min(2 * delay, kMaxRebuildDelay);

@@ -171,8 +171,27 @@ TEST(ChainReconstructionTest, FloorFollowsOldestContiguousSegment) {
       reconstruct_from({make_copy(1, 0, {0, 50}), make_copy(1, 4, {200, 1 << 30}, true)});
 
   EXPECT_EQ(log.metadata.head.sequence_floor, 200u);
-  EXPECT_EQ(log.metadata.head.valid_floor, get_window_size(kMaxLevel));
+  EXPECT_EQ(log.metadata.head.valid_floor, 200u);
   EXPECT_THAT(log.omitted, ElementsAre(OffsetRange{0, 50}));
+}
+
+TEST(ChainReconstructionTest, ValidFloorIsTheMarkedOneButNotPastTheEnd) {
+  constexpr std::uint64_t kWindow = get_window_size(kMaxLevel);
+  const auto find_floor = [](OffsetRange stored, std::uint64_t marked_valid_floor) {
+    CopyState copy = make_copy(1, 4, stored, true);
+    copy.last_record.valid = copy.last_record.sequences;
+    const CopyState marker{.id = make_floor_marker(0, stored.begin),
+                           .header = {.valid_floor = marked_valid_floor}};
+    return reconstruct_from({copy, marker}).metadata.head.valid_floor;
+  };
+
+  EXPECT_EQ(find_floor({200, 4 * kWindow}, 2 * kWindow), 2 * kWindow);
+  EXPECT_EQ(find_floor({200, 4 * kWindow}, 200), 200u);
+  EXPECT_EQ(find_floor({200, 900}, 2 * kWindow), 900u);
+  // Markers of release 0.2.0.
+  EXPECT_EQ(find_floor({200, 4 * kWindow}, 0), kWindow);
+  EXPECT_EQ(find_floor({200, 900}, 0), 200u);
+  EXPECT_EQ(find_floor({kWindow, kWindow + 900}, 0), kWindow + 1);
 }
 
 TEST(ChainReconstructionTest, RollBeforeTheFirstCommitSetsNoFloor) {
@@ -196,6 +215,8 @@ TEST(ChainReconstructionTest, MissingCommittedTailIsReported) {
   EXPECT_THAT(reconstruct_from({make_copy(1, 0, {0, 97}), successor}).omitted,
               ElementsAre(OffsetRange{97, 140}));
   EXPECT_THAT(reconstruct_from({successor}).omitted, ElementsAre(OffsetRange{0, 140}));
+  EXPECT_THAT(reconstruct_from({{.id = make_floor_marker(0, 40)}}).omitted,
+              ElementsAre(OffsetRange{0, 40}));
 }
 
 TEST(ChainReconstructionTest, MissingFirstSegmentIsReported) {

@@ -1,3 +1,4 @@
+import datetime
 import os
 import shutil
 import signal
@@ -7,8 +8,10 @@ import pytest
 from harness.api import Api
 from harness.processes import run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
+from harness.segment_files import FEED_LOG, list_segments
 
 SENT_COUNT = 700_021
+GAP_END = 300_009
 # From a MembershipFile: nodes 0 to 3, draining node 3, no pending repair, and the next tag.
 REMOVED_MEMBERSHIP = bytes.fromhex("1a0400010203 220103 32")
 
@@ -243,6 +246,51 @@ def test_two_lost_disks_need_a_forced_takeover(cluster, traffic):
     run_trafmat(*command, "--accept-data-loss")
 
     check_feeds_resume(cluster, traffic)
+
+
+# Five nodes split their frames into parts.
+@pytest.mark.parametrize("node_count, recovery_count", [(3, 2), (5, 1)])
+def test_windows_after_an_accepted_gap_are_answered(start_cluster, node_count, recovery_count):
+    cluster = start_cluster(node_count=node_count)
+    headers = make_headers(0, 3 * 2**20, invalid_share=0)
+    cluster.api.send_headers(0, headers, end=GAP_END)
+    cluster.stop()
+    lost_paths = [path for node in cluster.nodes for path in list_segments(node, FEED_LOG)]
+    cluster.start()  # Closes the segments.
+    cluster.api.send_headers(0, headers, begin=GAP_END, end=SENT_COUNT)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    delete_etcd(cluster)
+    for path in lost_paths:
+        path.unlink(missing_ok=True)
+    result = run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    assert "separated by a gap" in result.stderr
+    cluster.start()
+    cluster.api.send_headers(0, headers, begin=SENT_COUNT, end=2**20)
+    if recovery_count == 2:
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+        delete_etcd(cluster)
+        run_trafmat("recover", "--data-dir", cluster.directory)
+        cluster.start()
+    start_time = datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+    cluster.api.send_headers(0, headers, begin=2**20)
+
+    for level in (17, 20):
+        (listing,) = cluster.api.get_json("/v1/windows", level=level, limit=100)["feeds"]
+        first_index = listing["index_begin"]
+        assert first_index == GAP_END // 2**level + 1
+        assert len(listing["windows"]) == len(headers) // 2**level - first_index
+        for index in (first_index, "latest"):
+            check_answer(cluster.api.query(level=level, index=index), cluster.key, [headers])
+        target = f"/v1/query?level={level}&index={first_index - 1}"
+        assert cluster.api.request("GET", target).status == 410
+    check_answer(cluster.api.query(**{"from": start_time}), cluster.key, [headers])
+    response = cluster.api.request("GET", "/v1/query?from=-1h")
+    assert response.status == 410 and "from must be after" in response.json["message"]
+    (listing,) = cluster.api.get_json("/v1/windows", level=27)["feeds"]
+    assert listing["index_begin"] == listing["index_end"] == 0
+    wait_until(lambda: (status := cluster.api.get_status())["healthy"]
+               and not any(node["rebuilding_tiles"] for node in status["nodes"]))
 
 
 def test_cluster_is_reopened_on_full_disks(cluster, traffic):

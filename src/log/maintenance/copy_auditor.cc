@@ -210,7 +210,8 @@ bool CopyAuditor::remove_unlisted_copies(const Listing& listing) {
   }
   // Every audit restores the floor marker, which a replaced disk lacks.
   if (!expired.empty() || (sequence_floor != 0 && !listing.end)) {
-    expire_copies(context_, environment_, member.node, sequence_floor, std::move(expired));
+    expire_copies(context_, environment_, member.node, get_floor(chain_.get_head()),
+                  std::move(expired));
   }
   return has_deferred_copy;
 }

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "log/maintenance/retention.h"
+
 namespace trafmat {
 
 namespace {
@@ -193,10 +195,15 @@ void Repairer::record_copies(SegmentId id, std::optional<Member> added) {
     segment.nodes = std::move(permanent);
   }
   std::erase_if(unlisted, [&](NodeId node) { return contains_node(segment.nodes, node); });
-  const auto finish_repair = [this, id, added, unlisted] {
+  const auto finish_repair = [this, id, added, unlisted, begin = segment.extent.sequences.begin] {
     // An audit after a restart of the node ignored the copy if it was not listed yet.
     if (added) {
       auditor_.set_copy_complete(id, *added, true);
+      // The floor marker moves with the oldest segment.
+      if (const RetentionFloor floor = get_floor(chain_.get_head());
+          begin != 0 && begin == floor.sequence) {
+        expire_copies(context_, environment_, added->node, floor, {});
+      }
     }
     refresh_health();
     for (const NodeId node : unlisted) {

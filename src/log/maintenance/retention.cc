@@ -68,8 +68,8 @@ RetentionFloor compute_publisher_floor(const RetentionInput& input) {
 }
 
 void expire_copies(LeaderContext& context, ScopedEnvironment& environment, NodeId node,
-                   std::uint64_t sequence_floor, std::vector<SegmentId> segments) {
-  const auto handle_response = [&context, &environment, node, sequence_floor,
+                   RetentionFloor floor, std::vector<SegmentId> segments) {
+  const auto handle_response = [&context, &environment, node, floor,
                                 segments =
                                     std::move(segments)](const Result<ReplicaResponse>& response) {
     // A disk without space even for the marker must still be able to free some.
@@ -80,15 +80,15 @@ void expire_copies(LeaderContext& context, ScopedEnvironment& environment, NodeI
     } else if (response.error().code != ErrorCode::kIoError &&
                context.get_placement().is_node_up(node)) {
       // In the other cases, the node is audited when it restarts or rejoins.
-      environment.schedule_callback(
-          kRetryDelay, [&context, &environment, node, sequence_floor, segments] {
-            expire_copies(context, environment, node, sequence_floor, segments);
-          });
+      environment.schedule_callback(kRetryDelay, [&context, &environment, node, floor, segments] {
+        expire_copies(context, environment, node, floor, segments);
+      });
     }
   };
   environment.call_replica(node,
                            {.operation = ReplicaOperation::kMarkFloor,
-                            .segment = make_floor_marker(context.log, sequence_floor)},
+                            .segment = make_floor_marker(context.log, floor.sequence),
+                            .header = {.valid_floor = floor.valid}},
                            kDiskTimeout, handle_response);
 }
 
@@ -129,10 +129,16 @@ void RetentionEnforcer::record_floor(RetentionFloor floor) {
       expired[node].push_back(segment.id);
     }
   }
-  const auto remove_copies = [this, floor, expired = std::move(expired)] {
+  auto remove_copies = [this, floor, expired = std::move(expired)]() mutable {
     is_recording_ = false;
+    // The marker must last as long as the segment that follows it, whichever nodes leave.
+    if (floor.sequence != 0) {
+      for (const NodeId node : chain_.get_closed_segments().front().nodes) {
+        expired.try_emplace(node);
+      }
+    }
     for (const auto& [node, segments] : expired) {
-      expire_copies(context_, environment_, node, floor.sequence, segments);
+      expire_copies(context_, environment_, node, floor, segments);
     }
     on_advanced_();
   };

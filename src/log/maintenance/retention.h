@@ -18,6 +18,10 @@ struct RetentionFloor {
   bool operator==(const RetentionFloor&) const = default;
 };
 
+[[nodiscard]] inline RetentionFloor get_floor(const LogHead& head) {
+  return {head.valid_floor, head.sequence_floor};
+}
+
 struct RetentionInput {
   const std::deque<StoredSegment>& closed_segments;
   std::uint64_t stored_bytes = 0;  // Open segments included.
@@ -35,10 +39,10 @@ struct RetentionInput {
 // For a log without windows. The newest closed segment is kept, so the last record always is.
 [[nodiscard]] RetentionFloor compute_publisher_floor(const RetentionInput& input);
 
-// Marks `sequence_floor` on the disk of `node`, so that rebuilding etcd can tell expired segments
+// Marks `floor` on the disk of `node`, so that rebuilding etcd can tell expired segments
 // from missing ones, and then removes the node's copies of `segments`.
 void expire_copies(LeaderContext& context, ScopedEnvironment& environment, NodeId node,
-                   std::uint64_t sequence_floor, std::vector<SegmentId> segments);
+                   RetentionFloor floor, std::vector<SegmentId> segments);
 
 // Applies the retention limits of one log: records each new floor in etcd, then deletes copies.
 class RetentionEnforcer {

@@ -91,6 +91,32 @@ std::uint64_t find_marked_floor(const SegmentCopies& copies) {
   return sequence_floor;
 }
 
+// Returns the valid floor of a log whose oldest segment is `oldest`. Unless a segment is lost, that
+// is the floor that retention has set, and otherwise the first offset that can begin a window.
+std::uint64_t find_valid_floor(const SegmentCopies& copies, const SegmentExtent& oldest,
+                               std::uint64_t valid_end) {
+  if (oldest.sequences.begin == 0) {
+    return 0;
+  }
+  std::uint64_t floor = 0;
+  if (const auto marker =
+          copies.find(make_floor_marker(copies.begin()->first.log, find_marked_floor(copies)));
+      marker != copies.end()) {
+    for (const auto& [node, copy] : marker->second) {
+      floor = std::max(floor, copy.header.valid_floor);
+    }
+    // Release 0.2.0 marked no valid floor. Retention keeps a whole window above it.
+    const std::uint64_t aligned = round_up(oldest.valid.begin + 1, get_window_size(kMaxLevel));
+    if (floor == 0 && marker->first.index == oldest.sequences.begin &&
+        aligned + get_window_size(kMaxLevel) <= valid_end) {
+      floor = aligned;
+    }
+  }
+  // A window's sequence_begin needs the packet before it.
+  const bool is_boundary = oldest.valid.begin % get_window_size(kMinLevel) == 0;
+  return std::max(std::min(floor, valid_end), oldest.valid.begin + (is_boundary ? 1 : 0));
+}
+
 // By epoch; see SegmentHeader::takeover_end.
 using TakeoverEnds = std::map<Epoch, RecordMetadata>;
 
@@ -213,7 +239,8 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
   const std::vector<Run> segments = list_unexpired_segments(copies, marked_floor);
   const std::uint64_t commit_end = find_commit_end(copies);
   const auto report_missing_tail = [&] {
-    if (const OffsetRange tail{head.last_closed_record.sequences.end, commit_end};
+    if (const OffsetRange tail{head.last_closed_record.sequences.end,
+                               std::max(commit_end, marked_floor)};
         tail.begin < tail.end) {
       result.omitted.push_back(tail);
     }
@@ -231,9 +258,7 @@ ReconstructedLog reconstruct_log(const SegmentCopies& copies) {
   const SegmentExtent& oldest = selected.segments.front().extent;
   head.last_closed_record = selected.last_record;
   head.sequence_floor = oldest.sequences.begin;
-  if (head.sequence_floor != 0) {
-    head.valid_floor = round_up(oldest.valid.begin + 1, get_window_size(kMaxLevel));
-  }
+  head.valid_floor = find_valid_floor(copies, oldest, selected.last_record.valid.end);
   result.metadata.closed_segments = std::move(selected.segments);
   report_missing_tail();
   return result;

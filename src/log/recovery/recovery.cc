@@ -347,9 +347,10 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   // Parts are deleted at the valid floor, which can be past the start of the oldest segment.
   for (const DiskInventory& inventory : inventories) {
     for (const auto& [feed, floor] : inventory.part_floors) {
-      const auto log = plan.logs.find(feed);
-      if (log != plan.logs.end() && floor <= log->second.head.last_closed_record.valid.end) {
-        log->second.head.valid_floor = std::max(log->second.head.valid_floor, floor);
+      if (const auto log = plan.logs.find(feed); log != plan.logs.end()) {
+        LogHead& head = log->second.head;
+        head.valid_floor =
+            std::max(head.valid_floor, std::min(floor, head.last_closed_record.valid.end));
       }
     }
   }
@@ -374,6 +375,33 @@ Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan) {
   TRAFMAT_CO_TRY(co_await store_recovered_history(etcd, plan.history));
   TRAFMAT_CO_ASSIGN(const bool is_stored, co_await replace_cluster_record(etcd, plan.cluster));
   co_return is_stored ? Status{} : make_occupied_error();
+}
+
+Task<Status> remove_outdated_floors(EtcdClient& etcd, SegmentStore& store) {
+  std::vector<SegmentId> files;
+  for (const CopyState& segment : list_stored_copies(store)) {
+    if (is_floor_marker(segment.id)) {
+      TRAFMAT_CO_ASSIGN(const VersionedHead current, co_await load_log_head(etcd, segment.id.log));
+      if (segment.id.index > current.head.sequence_floor ||
+          segment.header.valid_floor > current.head.valid_floor) {
+        files.push_back(segment.id);
+      }
+    }
+  }
+  bool has_outdated_part_floor = false;
+  for (const auto& [feed, floor] : read_part_floors(store)) {
+    TRAFMAT_CO_ASSIGN(const VersionedHead current, co_await load_log_head(etcd, feed));
+    has_outdated_part_floor |= floor > current.head.valid_floor;
+  }
+  for (const SegmentInfo& file : store.list_part_files()) {
+    if (has_outdated_part_floor && file.id == make_floor_file_id(file.id.index)) {
+      files.push_back(file.id);
+    }
+  }
+  for (const SegmentId file : files) {
+    TRAFMAT_CO_TRY(co_await store.remove_segment(file).wait());
+  }
+  co_return Status{};
 }
 
 Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_timeout) {

@@ -62,6 +62,10 @@ Task<Status> check_etcd_is_empty(EtcdClient& etcd);
 // starts from a partial result and the call can be repeated after a failure.
 Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan);
 
+// Removes the floors of `store` that exceed those in `etcd`. A recovery that has lost the end of a
+// log uses their positions again. Call it before the store's parts and replicas are opened.
+Task<Status> remove_outdated_floors(EtcdClient& etcd, SegmentStore& store);
+
 // Lets a takeover of `log` that has just failed for lack of copies complete with whichever members
 // answer, and waits for that. Returns false, having changed nothing, if the log resumes by itself
 // or no takeover begins within `idle_timeout`. Never affects a later takeover.

@@ -66,6 +66,8 @@ struct SegmentHeader {
   // The sequence numbers below it were committed before the segment was created.
   std::uint64_t commit_end = 0;
   bool is_only_copy = false;  // The replica group has one member.
+  // In a floor marker: LogHead::valid_floor at its creation, or 0 if release 0.2.0 wrote it.
+  std::uint64_t valid_floor = 0;
 };
 
 // The space of one node's segments.
@@ -91,7 +93,7 @@ struct ReplicaRequest {
   bool is_urgent = false;
   SegmentReadRequest query;    // kRead.
   std::size_t copy_limit = 0;  // kList.
-  SegmentHeader header;        // kCreate.
+  SegmentHeader header;        // kCreate, kMarkFloor.
   // kCreate: a node that is short of this much space refuses with kOverloaded.
   std::uint64_t min_free_bytes = 0;
 };

@@ -21,7 +21,7 @@ Task<> RetentionWatcher::erase_expired_windows(Cut delivered) {
   std::vector<LogId> feeds;
   for (const auto& [feed, range] : delivered) {
     const std::uint64_t index = (range.end + phase_offset_) >> kCheckLevel;
-    // A floor is never above the begin of the newest sealed window.
+    // Retention never raises a floor above the begin of the newest sealed window.
     if (std::exchange(checked_indexes_[feed], index) != index &&
         get_newest_window_begin(range.end, kMaxLevel) != 0) {
       feeds.push_back(feed);
