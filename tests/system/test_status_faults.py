@@ -29,6 +29,19 @@ def restart_with_shim(cluster, node, directory, monkeypatch):
     return machine
 
 
+def test_idle_feed_without_a_write_quorum_is_unavailable(start_cluster):
+    cluster = start_cluster(node_count=2, feed_count=1)
+    cluster.api.send_headers(0, make_headers(0, 1000))
+    follower = 1 - cluster.api.get_status()["feeds"][0]["leader"]
+    cluster.kill_node(follower)
+    wait_until(lambda: cluster.api.get_status()["nodes"][follower]["state"] == "down")
+    (feed,) = cluster.api.get_status()["feeds"]
+    assert feed["state"] == "unavailable" and feed["problem"]
+
+    cluster.restart_node(follower)
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+
 def test_no_node_is_safe_to_stop_without_etcd(site):  # noqa: F811
     site.create_cluster()
     wait_until(lambda: list_safe_nodes(site.get_status()) == [0, 1, 2])

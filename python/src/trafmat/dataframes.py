@@ -71,7 +71,9 @@ def make_history_frame(points: Sequence[HistoryPoint | ExpiredPoint]) -> "pandas
 
 def make_peak_frame(points: Iterable[StepPoint]) -> "pandas.DataFrame":
     """Returns each step's peaks, indexed by metric and the time of the point."""
-    rows = (dict(peak, metric=metric, time=point["time"])
-            for point in points for metric, peak in (point["step"]["peaks"] or {}).items() if peak)
+    rows = [{"mixed_rates": False, **peak, "metric": metric, "time": point["time"]}
+            for point in points for metric, peak in (point["step"]["peaks"] or {}).items() if peak]
     columns = ["metric", "time", "value", "address", "from", "to", "feed", "index", "sampling_rate"]
+    if any(row["mixed_rates"] for row in rows):
+        columns.append("mixed_rates")
     return _make_frame(rows, columns).set_index(["metric", "time"]).sort_index()

@@ -85,6 +85,11 @@ LogStatus Leader::get_status() const {
   if (const Status quorum = check_quorum(); !quorum.ok()) {
     status.problem = quorum.error().message;
     status.waits_for_disk_space = quorum.error().code == ErrorCode::kDiskFull;
+  } else if (const Placement& placement = context_.get_placement();
+             placement.get_up_nodes().size() < placement.get_write_quorum()) {
+    // An idle log has no append that could stall.
+    status.problem = fmt::format("log {} has no write quorum: fewer than {} nodes are up",
+                                 format_log_id(context_.log), placement.get_write_quorum());
   }
   for (const SegmentProgress& segment : replicator_->get_segments()) {
     std::vector<NodeId> working;  // Healthy, or full: a takeover can use the disk reserve.
