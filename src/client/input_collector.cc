@@ -246,8 +246,11 @@ Status InputCollector::submit_remaining_headers() {
         headers.empty() ? std::span<const std::uint32_t>() : source_->get_sampling_rates();
     Status status = submitter.add_read(headers, rates, source_->take_loss());
     if (status && headers.empty()) {
+      const std::optional<SampleStatistics> samples = source_->get_statistics().samples;
+      const std::uint32_t rate = samples ? samples->min_sampling_rate : 0;
+      // An input without samples can close a gap of an earlier one.
       status = submitter.finish_input(
-          source_->get_statistics().samples.value_or(SampleStatistics{}).min_sampling_rate);
+          samples && rate == 0 ? writer_->get_status().earlier_sampling_rate : rate);
     }
     const std::lock_guard lock(mutex_);
     std::ranges::transform(initial_status_.status_counts, submitter.get_status_counts(),

@@ -184,7 +184,9 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
                                  (end->origin.directory_id == origin_.directory_id ||
                                   end->origin.directory_path_id == origin_.directory_path_id)) &&
         std::exchange(is_newest_of_path, false)) {
-      follows_missing_files_ = follows_gap(*end);
+      follows_missing_files_ =
+          follows_gap(*end) && !(sample_resumer_ && sample_resumer_->continues_sequence(
+                                                        *pending_.front().sample_position));
     }
     // A file of this directory may have been renamed, and then compressed.
     const bool may_be_original = origin_.is_compressed != 0 && end->origin.is_compressed == 0 &&

@@ -219,6 +219,13 @@ std::vector<SampleResumePoint> SampleResumer::make_resume_points() {
   return points;
 }
 
+bool SampleResumer::continues_sequence(const SamplePosition& position) const {
+  return std::ranges::any_of(position.new_ranges, [&](const SequenceRange& range) {
+    const std::optional<SequenceEnd> end = find_sequence_end(range);
+    return range.datagram_range_id == 0 && end && measure_step(end->end, range.begin);
+  });
+}
+
 PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
   Records& records = cursor_.records;
   records.count = position.record_count;

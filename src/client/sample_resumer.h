@@ -41,6 +41,10 @@ class SampleResumer {
   // Of those reads that had a header, or 0.
   [[nodiscard]] std::uint64_t get_max_record_count() const { return max_record_count_; }
 
+  // Returns whether an exporter of `position` continues its sequence in the feed, with or without
+  // a gap. advance_to() then measures what is missing before this capture.
+  [[nodiscard]] bool continues_sequence(const SamplePosition& position) const;
+
   // Moves to the end of a read that has new headers or ends the capture. Returns the samples that
   // it shows to be missing between the feed's captures and this one.
   PacketLoss advance_to(const SamplePosition& position);

@@ -4,7 +4,8 @@ import struct
 import time
 
 import pytest
-from harness.collection import query_whole_feed, run_collect
+from harness.collection import open_collector, query_whole_feed, run_collect
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_rotated_files import cluster, directory  # noqa: F401
 from system.test_sample_and_segment_counts import collect_from_socket, make_ingress_datagram
 from system.test_sample_continuation import SUB_AGENT_OFFSET, collect_sflow_capture, replace_word
@@ -138,6 +139,38 @@ def test_increase_of_drops_at_a_sequence_skip_is_stated_in_full(
         run_collect(cluster, "--input-format=sflow", *inputs)
 
     assert read_counts(cluster, 20) == [20, RATE, 10 + missing_count, 0]
+
+
+def follow_directory(cluster, directory, valid_count):  # noqa: F811
+    with open_collector(cluster, "--input-format=sflow", "--follow", directory) as collector:
+        read_counts(cluster, valid_count)
+        collector.terminate()
+        collector.communicate(timeout=TIMEOUT_SECONDS)
+
+
+def test_pause_after_a_deleted_capture_is_no_loss_if_the_sequence_continues(
+        cluster, directory):  # noqa: F811
+    datagrams = make_sflow_datagrams(range(50))
+    write_rotated_file(directory, datagrams, 0)
+    follow_directory(cluster, directory, 25)
+    (directory / "0.pcap").unlink()
+    write_rotated_file(directory, datagrams, 1)
+
+    follow_directory(cluster, directory, 50)
+
+    assert read_counts(cluster, 50) == [50, RATE, 0, 0]
+
+
+def test_gap_that_a_capture_without_samples_closes_is_in_samples(cluster, directory):  # noqa: F811
+    datagrams = make_sflow_datagrams(index for index in range(26) if index != 20)
+    write_rotated_file(directory, datagrams, 0)
+    follow_directory(cluster, directory, 25)
+    write_rotated_file(directory, [*datagrams, struct.pack(">7I", 5, 1, 1, 0, 26, 26, 0)], 1)
+
+    run_collect(cluster, "--input-format=sflow", directory)
+
+    wait_until(lambda: read_counts(cluster, 25)[2] != 0)
+    assert read_counts(cluster, 25) == [25, RATE, 1, 0]
 
 
 def write_loopback_capture(path, indexes, second):
