@@ -198,6 +198,7 @@ wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
   message.set_expected_bytes(header.expected_bytes);
   message.set_commit_end(header.commit_end);
   message.set_is_only_copy(header.is_only_copy);
+  message.set_restored_end(header.restored_end);
   message.set_valid_floor(header.valid_floor);
   if (header.takeover_end) {
     *message.mutable_takeover_end() = to_wire(*header.takeover_end);
@@ -212,7 +213,8 @@ SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
       message.has_takeover_end() ? std::optional(from_wire(message.takeover_end())) : std::nullopt,
       message.commit_end(),
       message.is_only_copy(),
-      message.valid_floor()};
+      message.valid_floor(),
+      message.restored_end()};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {

@@ -7,8 +7,8 @@
 namespace trafmat {
 namespace {
 
-// One letter per member: (o)riginal, (r)estarted, (c)orrupt after a restart, (e)mpty disk, or '-'
-// for no response.
+// One letter per member: (o)riginal, (r)estarted, (c)orrupt after a restart, (e)mpty disk,
+// partly (t)ransferred, or '-' for no response.
 bool is_complete(std::string_view members) {
   OpenSegment segment;
   FenceResponses responses;
@@ -18,7 +18,9 @@ bool is_complete(std::string_view members) {
     if (state == 'e') {
       responses[node] = std::nullopt;
     } else if (state != '-') {
-      responses[node] = CopyState{.is_original = state == 'o', .is_corrupt = state == 'c'};
+      responses[node] = CopyState{.is_original = state == 'o',
+                                  .is_corrupt = state == 'c',
+                                  .header = {.restored_end = state == 't' ? 1U : 0U}};
     }
   }
   return is_fence_complete(segment, responses);
@@ -42,6 +44,15 @@ TEST(IncarnationRuleTest, RestartedMemberCountsOnlyIfAllMembersAnswer) {
 TEST(IncarnationRuleTest, WriteQuorumWithoutIntactCopyNeedsOperator) {
   for (const std::string_view members : {"oee", "ree", "rcc", "rce", "ee", "e", "c"}) {
     EXPECT_FALSE(is_complete(members)) << members;
+  }
+}
+
+TEST(IncarnationRuleTest, PartlyRestoredCopyDoesNotCount) {
+  for (const std::string_view members : {"ote", "rtc", "te"}) {
+    EXPECT_FALSE(is_complete(members)) << members;
+  }
+  for (const std::string_view members : {"rrt", "rt"}) {
+    EXPECT_TRUE(is_complete(members)) << members;
   }
 }
 

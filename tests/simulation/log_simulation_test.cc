@@ -49,6 +49,10 @@ TEST(LogSimulationTest, ReadErrorsOnAllDisksLoseNothing) {
   expect_recovery(Incident::kReadErrors, "read error");
 }
 
+TEST(LogSimulationTest, InterruptedTransferDoesNotOutvoteACopyWithAReadError) {
+  EXPECT_EQ(run_incident_simulation(190, Incident::kReadErrors).violation, "");
+}
+
 TEST(LogSimulationTest, ForcedTakeoverFromACompleteCopyLosesNothing) {
   expect_recovery(Incident::kForcedTakeover, "forced takeover");
 }

@@ -212,9 +212,10 @@ bool StorageChecker::is_damage_repaired() const {
   const SimulatedDisk& disk = cluster_.get_disk(damaged_node_);
   const auto is_corrupt = [](const auto& entry) { return !entry.second.corrupt_indexes.empty(); };
   const auto is_affected = [&](const OpenSegment& segment) {
+    const SimulatedFile* file = disk.find_file(segment.id);
     return segment.id <= newest_damaged_segment_ ||
            (contains_node(segment.get_nodes(), damaged_node_) &&
-            disk.find_file(segment.id) == nullptr);
+            (file == nullptr || file->describe_copy(segment.id).is_partly_restored()));
   };
   const std::vector<OpenSegment>& open_segments = cluster_.etcd.get_head().open_segments;
   return !open_segments.empty() && std::ranges::none_of(open_segments, is_affected) &&

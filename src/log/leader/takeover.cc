@@ -23,11 +23,12 @@ std::string describe_members(const OpenSegment& segment, const FenceResponses& r
   std::string text;
   for (const Member& member : segment.members) {
     const auto response = responses.find(member.node);
-    const char* state = response == responses.end()     ? "is unreachable"
-                        : !response->second             ? "lost its copy"
-                        : response->second->is_original ? "is fenced"
-                        : response->second->is_corrupt  ? "has a corrupt copy"
-                                                        : "restarted";
+    const char* state = response == responses.end()              ? "is unreachable"
+                        : !response->second                      ? "lost its copy"
+                        : response->second->is_original          ? "is fenced"
+                        : response->second->is_corrupt           ? "has a corrupt copy"
+                        : response->second->is_partly_restored() ? "has a partly restored copy"
+                                                                 : "restarted";
     text += fmt::format("{}node {} {}", text.empty() ? "" : ", ", member.node, state);
   }
   return text;
@@ -40,7 +41,9 @@ bool is_fence_complete(const OpenSegment& segment, const FenceResponses& respons
   std::size_t intact_count = 0;
   for (const auto& [node, copy] : responses) {
     original_count += copy && copy->is_original ? 1 : 0;
-    intact_count += copy && (copy->is_original || !copy->is_corrupt) ? 1 : 0;
+    const bool is_intact =
+        copy && (copy->is_original || (!copy->is_corrupt && !copy->is_partly_restored()));
+    intact_count += is_intact ? 1 : 0;
   }
   const std::size_t member_count = segment.members.size();
   const std::size_t required_count = member_count - get_quorum_size(member_count) + 1;

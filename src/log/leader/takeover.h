@@ -18,7 +18,8 @@ using FenceResponses = std::map<NodeId, std::optional<CopyState>>;
 
 // The incarnation rule: whether `responses` include every committed record of `segment` and prove
 // that no more can commit. That takes an original copy in every possible write quorum, or a
-// response from every member and an intact copy in every possible write quorum.
+// response from every member and an intact copy in every possible write quorum. A partly restored
+// copy is not intact: it may lack records that its node acknowledged.
 [[nodiscard]] bool is_fence_complete(const OpenSegment& segment, const FenceResponses& responses);
 
 struct RecoveredTail {

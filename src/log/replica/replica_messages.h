@@ -68,6 +68,8 @@ struct SegmentHeader {
   bool is_only_copy = false;  // The replica group has one member.
   // In a floor marker: LogHead::valid_floor at its creation, or 0 if release 0.2.0 wrote it.
   std::uint64_t valid_floor = 0;
+  // If kRestore created the file: the end of the sequence numbers that its transfer copies.
+  std::uint64_t restored_end = 0;
 };
 
 // The space of one node's segments.
@@ -109,6 +111,9 @@ struct CopyState {
   bool is_corrupt = false;
   SegmentHeader header;
 
+  [[nodiscard]] bool is_partly_restored() const {
+    return extent.sequences.end < header.restored_end;
+  }
   [[nodiscard]] bool covers(std::uint64_t sequence_end) const {
     return !is_corrupt && extent.sequences.end >= sequence_end;
   }
