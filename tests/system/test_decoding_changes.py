@@ -10,7 +10,7 @@ from harness.processes import SOURCE_DIRECTORY
 from system.test_repeated_inputs import upgrade_from_first_release
 from system.test_rotated_files import (  # noqa: F401
     FILE_HEADER, cluster, directory, make_record, wait_for_counts, write_idle_file)
-from system.test_sampled_captures import make_ip_packet
+from system.test_sampled_captures import make_ip_packet, make_sflow_datagram, write_capture
 
 SECOND_RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.2.0"
 
@@ -100,3 +100,18 @@ def test_capture_of_release_0_2_0_counts_once(start_cluster, monkeypatch, tmp_pa
     for expected in (50, 0):
         result = run_collect(upgraded_cluster, "--decapsulate", path)
         assert json.loads(result.stdout)["valid_packets"] == expected
+
+
+@pytest.mark.parametrize("first_direction, second_direction, valid_count", [
+    ("ingress", "egress", 50), ("egress", "both", 90), ("both", "ingress", 100)])
+def test_sflow_direction_applies_only_to_new_samples(
+        cluster, tmp_path, first_direction, second_direction, valid_count):  # noqa: F811
+    for direction, datagram_count in [
+            (first_direction, 90), (second_direction, 90), (second_direction, 120),
+            (first_direction, 120)]:
+        path = write_capture(
+            tmp_path / "0.pcap", [make_sflow_datagram(index) for index in range(datagram_count)])
+        run_collect(cluster, "--input-format=sflow", "--sflow-direction", direction, path)
+
+    status = wait_for_seen_packets(cluster, valid_count)
+    assert (status["lost_packets"], status["unknown_losses"]) == (0, 0)
