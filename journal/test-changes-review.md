@@ -68,15 +68,7 @@ A reviewer who did not write them decoded sflow-flow-samples.pcap with a separat
 - `SflowTest.UnknownAndMalformedElementsDoNotHideTheirNeighbors`: right, since a flow sample is one packet. Its assertions are
   the same, but no malformed record followed a counted header any more. `MalformedRecordAfterTheCountedHeaderIsReported` restores that.
 
-## Open: a busy cluster does not settle
-
-With a mean utilization of 62 to 76% and nodes of unequal speed, 10 of 19 seeds of the controller's simulation still made 6 to 15 moves
-in the 200 s that began 400 s after the last disturbance; the limit is 3. Both thresholds give the same result, so 28a9227 did not cause it.
-Without the `OverloadDetector`, all 20 seeds settle. The likely cause is that the controller tolerates a node at 1.24 times the mean,
-which is near saturation there, so the detector takes its roles again after each return.
-
-The simulation's delay is a model, and no real cluster was tried. No fix was attempted, since it would retune both rules.
-`LoadControllerRandomTest.PlacementOfABusyClusterSettles` is expected to fail.
+This review also found that [a busy cluster did not settle](bug-busy-cluster-never-settles.md).
 
 ## Repeated inputs and files between two listings
 

@@ -309,13 +309,17 @@ TEST(LoadControllerRandomTest, PlacementSettlesAtTheDefaultThreshold) {
   }
 }
 
-// Expected to fail: near a mean utilization of 70%, the OverloadDetector keeps taking nodes' roles.
 TEST(LoadControllerRandomTest, PlacementOfABusyClusterSettles) {
-  bool is_stable = true;
-  for (std::uint64_t seed = 0; seed < 20 && is_stable; ++seed) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
     LoadSimulation simulation = run_random_disturbances(seed, kDefaultThreshold, 0.55);
-    is_stable = check_stable_placement(simulation);
+    EXPECT_TRUE(check_stable_placement(simulation)) << "seed=" << seed;
   }
+}
+
+// Expected to fail: one feed takes up to 90% of a node, and capacities still change after 400 s.
+TEST(LoadControllerRandomTest, PlacementOfABusyClusterOf400NodesSettles) {
+  LoadSimulation simulation = run_random_disturbances(40, kDefaultThreshold, 0.55);
+  const bool is_stable = check_stable_placement(simulation);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stable), "is_stable");
 }
 

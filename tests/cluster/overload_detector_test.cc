@@ -59,6 +59,30 @@ TEST_F(OverloadDetectorTest, SlowlyGrowingDelayOverloadsANodeOnlyAtASecond) {
   EXPECT_THAT(run_for(250ms), ElementsAre(2));
 }
 
+TEST_F(OverloadDetectorTest, NodeOfABusyClusterIsOverloadedOnlyAtThreeSeconds) {
+  for (const NodeInfo& node : placement_.nodes) {
+    utilizations_[node.id] = 0.8;
+  }
+  run_for(20s);
+  delays_[2] = 2.9;
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  delays_[2] = 3;
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, FeedThatIsTooFastForAnyNodeStaysWithItsSecondLeader) {
+  placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 1);
+  const NodeId first_leader = placement_.get_log_leader(0);
+  delays_ = {{first_leader, 1}};
+  EXPECT_THAT(run_for(1s), ElementsAre(first_leader));
+
+  const NodeId second_leader = placement_.get_log_leader(0);
+  placement_.find_node(second_leader)->capacity_percent = 15;
+  delays_ = {{second_leader, 1}};
+  run_for(2min);
+  EXPECT_EQ(placement_.get_log_leader(0), second_leader);
+}
+
 TEST_F(OverloadDetectorTest, ShortDisturbancesOverloadNoNode) {
   for (int round = 0; round < 10; ++round) {
     delays_[2] = round % 2 == 0 ? 5 : 0;

@@ -18,6 +18,9 @@ constexpr double kMinLateSeconds = 0.2;
 // only if the delay grows by this many seconds per second, or reaches the second value.
 constexpr double kMinDelayGrowth = 0.4;
 constexpr double kMaxDelaySeconds = 1;
+// If its roles would make another node late, and so on without end, a node keeps them up to this
+// delay. The loss of a node delays the queries of a busy cluster about as long.
+constexpr double kMinBusyDelaySeconds = 3;
 // A delay that a quarter of the nodes share, as in a rebuild or a burst of load, singles out none.
 constexpr double kLateRatio = 4;
 // About as long as a rebuild delays queries. A shorter disturbance is cheaper to wait for.
@@ -42,6 +45,14 @@ constexpr Duration kMinMoveTime = std::chrono::seconds(5);
 
 double get_or_zero(const std::map<NodeId, double>& values, NodeId node) {
   return values.contains(node) ? values.at(node) : 0;
+}
+
+// Returns the feed of node `id`, if it leads exactly one.
+std::optional<FeedId> find_sole_feed(NodeId id, const Placement& placement) {
+  if (std::ranges::count(placement.feeds, id, &FeedInfo::leader) != 1) {
+    return std::nullopt;
+  }
+  return std::ranges::find(placement.feeds, id, &FeedInfo::leader)->id;
 }
 
 bool is_delay_excessive(double delay, Duration late_duration) {
@@ -103,7 +114,10 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
     Node& node = nodes_[id];
     const bool is_late = delay > limit && !rebuild_end_time_;
     node.late_time = is_late ? std::optional(node.late_time.value_or(now)) : std::nullopt;
-    if ((id == straggler || (is_late && is_delay_excessive(delay, now - *node.late_time))) &&
+    const bool is_excessive =
+        is_late && is_delay_excessive(delay, now - *node.late_time) &&
+        (delay >= kMinBusyDelaySeconds || !would_move_delay(id, now, placement));
+    if ((id == straggler || is_excessive) &&
         overloaded_count * kNodesPerOverloadedNode < node_count) {
       start_overload(id, placement, now);
       ++overloaded_count;
@@ -112,6 +126,29 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
       info.capacity_percent = std::lround(kMinCapacityPercent);
     }
   }
+}
+
+bool OverloadDetector::would_move_delay(NodeId id, TimePoint now,
+                                        const Placement& placement) const {
+  if (placement.find_node(id)->capacity_percent <= kMinCapacityPercent) {
+    // It has few tiles, but its feed may be too fast for any node.
+    const std::optional<FeedId> feed = find_sole_feed(id, placement);
+    const auto entry = feed ? sole_feeds_.find(*feed) : sole_feeds_.end();
+    return entry != sole_feeds_.end() && entry->second.overloaded_leader != id &&
+           now < entry->second.end_time;
+  }
+  // The LoadController can still relieve it in steps.
+  std::vector<double> utilizations;
+  for (const NodeId owner : list_tile_owners(placement)) {
+    if (owner != id) {
+      utilizations.push_back(nodes_.at(owner).mean_utilization);
+    }
+  }
+  std::ranges::sort(utilizations, std::greater());
+  const double remaining_share =
+      1 - (static_cast<double>(placement.get_owned_tiles(id).count()) / kTileCount);
+  return !utilizations.empty() && utilizations[utilizations.size() / 4] >
+                                      LoadController::kDefaultBusyUtilization * remaining_share;
 }
 
 NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
@@ -165,6 +202,9 @@ void OverloadDetector::start_overload(NodeId id, const Placement& placement, Tim
     if (feed.leader == id) {
       suspected_feeds_[feed.id] = {id, now + kSuspicionTime};
     }
+  }
+  if (const std::optional<FeedId> feed = find_sole_feed(id, placement)) {
+    sole_feeds_[*feed] = {id, now + kMaxHoldTime};
   }
   Node& node = nodes_[id];
   const bool is_repeated = node.release_time && now < *node.release_time + kMaxHoldTime;

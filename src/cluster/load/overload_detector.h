@@ -37,11 +37,15 @@ class OverloadDetector {
   // Returns the node that alone delays a long rebuild or planned move, or kNoNode. The
   // LoadController waits for their end, so it cannot relieve that node.
   NodeId find_straggler(const LoadSample& sample, TimePoint now, const Placement& placement);
+  // Whether the roles of node `id` would probably make another node late.
+  [[nodiscard]] bool would_move_delay(NodeId id, TimePoint now, const Placement& placement) const;
   void start_overload(NodeId id, const Placement& placement, TimePoint now);
 
   std::map<NodeId, Node> nodes_;
   // The feeds of recently overloaded nodes, and until when they exempt their new leaders.
   std::map<FeedId, Suspicion> suspected_feeds_;
+  // The feeds that were the only one of an overloaded node, for much longer.
+  std::map<FeedId, Suspicion> sole_feeds_;
   std::size_t unresponsive_count_ = 0;  // Of the previous placement.
   // Set from a node's failure or overload until its tiles are rebuilt, and at least until this
   // time.
