@@ -11,3 +11,5 @@ Found by the promise check; [tile-rebuild.md](tile-rebuild.md) has the earlier a
 Two rebuilds finished after 144 s, so they made progress. One seal probe took 5.1 s; every other promise held.
 
 **Cost.** A planned move from a busy node can take longer to start.
+
+The check was not repeated after the [review of the waits for memory](bug-k5-memory-limit.md#review-of-those-waits).

@@ -18,4 +18,13 @@ of its limit, so it returned every freed page at once. It now does so only above
 Spilled totals also share extents of 32 KiB, so that one pass serves all rounds. Together, these changes gave 3.8 s, with 2.8 s of system time, and
 a peak of 168 instead of 159 MiB. Keeping free extents of up to 8 MiB gave 2.9 s, but had [higher peaks](allocator.md) before.
 
-Backpressure cannot shorten this time, which is that of one evaluation after ingest has ended. The script still took 6.9 s while system tests shared its processors.
+## Backpressure
+
+The script's feed and its analysts took processors from that evaluation, which still took 5.4 s.
+
+- **Fix.** A node withholds credit once it has spent 1.5 s on an analyst's query for a newly sealed window, until that window is 5 s old.
+  Held-back ingest seals no windows, so analysts cannot prolong the pause. It does not apply during a rebuild, or to requests for a full exchange.
+- **Tests.** `SealLatencyTrackerTest.*`, `TileServiceTest.LateEvaluationOfANewWindowWithholdsCredit`.
+- **Result.** On four processors of a machine with a load average of 35, the script took 4.7 and 7.4 s, so it still fails at times.
+- **Cost.** Ingest can pause for 3.5 s at a time. While such queries always take over 5 s, it runs for only about 30% of the time.
+- **Still open.** A window whose evaluation needs over 5 s of all available processors is late even without ingest.

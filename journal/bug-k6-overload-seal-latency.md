@@ -9,3 +9,5 @@ Known from an earlier run; an independent tester (a model) wrote the script. Fiv
 - **Result.** The slowest window took 4.8 and 3.9 s in two runs, against 9.2 s. Ingest took 14 and 11 s, against 13 s.
   A heavier overload or a larger window can still take over 5 s.
 - **Cost.** On saturated processors, analysts can take half of the seals' time instead of an eighth.
+
+A later run still took 6.8 s. With [backpressure from late evaluations](bug-k4-seal-latency-small-nodes.md#backpressure), two runs took 3.5 and 3.4 s, and ingest 11 and 13 s.

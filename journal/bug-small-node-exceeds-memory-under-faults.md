@@ -8,5 +8,5 @@
 - **Fixes.** Parts are decoded in series within the scan capacity. Large decodes [wait for memory](bug-k5-memory-limit.md#on-a-loaded-machine).
   A timed-out request leaves the queue, and a connection is not read while its unsent responses exceed an eighth of the budget.
 - **Unit tests:** `PartScannerTest.FewTilesOfLargePartsAreDecodedInBoundedSeries`, `RpcTest.TimedOutRequestsLeaveTheQueueOfAStalledPeer`.
-- **Still listed,** because the check has not been repeated with these fixes.
-- **Test:** `test_small_nodes_stay_within_their_memory_limit_under_faults`, expected to fail.
+- **Result.** One run of the same command with these fixes, on four processors, peaked at 229 MiB and held `bounded_memory` and `recovery` (64 s at most).
+  One seal probe took 8.1 s, after `partition_halves`; every other promise held. The violation never repeated before the fixes either, so one run is weak evidence.

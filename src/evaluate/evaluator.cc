@@ -58,6 +58,7 @@ class ClusterEvaluator final : public Evaluator {
  private:
   Task<Result<Evaluation>> evaluate_locally(const Cut& cut, const QueryOptions& options,
                                             JobContext job_context) {
+    const std::shared_ptr<void> latency_tracking = track_seal_latency(layers_, cut, options);
     const std::size_t scan_bytes = estimate_scan_bytes(context_.memory, count_packets(cut));
     TRAFMAT_CO_ASSIGN(const MemoryReservation reservation,
                       co_await context_.memory.reserve(scan_bytes, kEvaluationMemoryTimeout));

@@ -51,6 +51,12 @@ Error make_session_error(std::uint64_t evaluation_id) {
 
 }  // namespace
 
+std::shared_ptr<void> track_seal_latency(LayerSource& layers, const Cut& cut,
+                                         const QueryOptions& options) {
+  const bool is_costly = options.count_unique_addresses || options.top_count > kStoredTopCount;
+  return is_costly ? nullptr : layers.track_evaluation(cut);
+}
+
 struct ShardServer::Round {
   std::uint32_t index = 0;
   ExchangeRound plan;
@@ -66,6 +72,7 @@ struct ShardServer::Session {
   LargeExchange exchange;        // Its round_bytes is 0 until a round is large.
   std::shared_ptr<Round> round;  // The latest.
   Future<bool> closure;
+  std::shared_ptr<void> latency_tracking;
 };
 
 ShardServer::ShardServer(ServiceContext& context, const EvaluatorConfig& config,
@@ -112,6 +119,7 @@ Task<RpcResult<wire::EvaluationScanResults>> ShardServer::handle_scan(
                                  session->closure));
 
   const Cut cut = from_wire(request.cut());
+  session->latency_tracking = track_seal_latency(layers_, cut, options);
   const std::size_t scan_bytes =
       estimate_scan_bytes(context_.memory, count_packets(cut) / kTileCount * tiles.count());
   // Only a gate: shards that wait for a rebuild must not hold the memory that it needs.
@@ -312,6 +320,7 @@ Task<> ShardServer::monitor_coordinator(std::uint64_t evaluation_id, NodeId pare
 void ShardServer::close_session(std::uint64_t evaluation_id) {
   if (const auto entry = sessions_.extract(evaluation_id)) {
     session_gauge_.Decrement();
+    entry.mapped()->latency_tracking.reset();
     entry.mapped()->closure.set_value(true);
     if (entry.mapped()->shard) {
       entry.mapped()->shard->cancel_passes();

@@ -14,6 +14,10 @@
 
 namespace trafmat {
 
+// As LayerSource::track_evaluation, but `options` that ask for a full exchange hold back no ingest.
+[[nodiscard]] std::shared_ptr<void> track_seal_latency(LayerSource& layers, const Cut& cut,
+                                                       const QueryOptions& options);
+
 // Serves this node's shard, relay and reducer roles in evaluations that any node coordinates.
 //
 // A session holds a shard from its scan until its last round has been fetched, or until its

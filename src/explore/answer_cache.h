@@ -41,6 +41,7 @@ class AnswerCache {
 
   Task<Result<SharedBytes>> run_and_extend(Task<Result<SharedBytes>> task) const {
     const Executor executor = co_await asio::this_coro::executor;
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the reference is per thread.
     const WorkContextPtr context = get_work_context();
     const auto answer = start_task(bind_work_context(executor, context), std::move(task));
     if (!co_await answer.wait_for(long_task_time_)) {

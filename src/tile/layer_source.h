@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -44,6 +45,12 @@ class LayerSource {
   // Returns a placement with the earlier tile owners, which hold the layers or parts of `cut`, or
   // null if the current owners should evaluate it. Callable from any thread.
   [[nodiscard]] virtual PlacementPtr find_previous_owners(const Cut& /*cut*/) const {
+    return nullptr;
+  }
+
+  // Lets the current work, a shard of an evaluation of `cut`, hold back ingest while the result
+  // exists, if a newly sealed window would otherwise be late. Callable from any thread.
+  [[nodiscard]] virtual std::shared_ptr<void> track_evaluation(const Cut& /*cut*/) {
     return nullptr;
   }
 

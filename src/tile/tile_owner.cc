@@ -263,6 +263,7 @@ void TileOwner::advance_feed(FeedId feed, OffsetRange range) {
       range.end = std::max(range.end, *early.begin() + get_window_size(kSplitLevel));
     }
     announced_packet_count_ += range.end - std::exchange(delivered_end, range.end);
+    seal_latency_tracker_.record_delivery(feed, range.end, Clock::now());
   }
 }
 

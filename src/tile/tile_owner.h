@@ -11,6 +11,7 @@
 #include "part/part_receiver.h"
 #include "tile/delivery/distributor.h"
 #include "tile/delivery/fragment_assembler.h"
+#include "tile/delivery/seal_latency_tracker.h"
 #include "tile/layers/compactor.h"
 #include "tile/layers/layer_loader.h"
 #include "tile/moves/repartitioner.h"
@@ -42,6 +43,7 @@ class TileOwner {
 
   [[nodiscard]] std::uint64_t get_announced_packet_count() const { return announced_packet_count_; }
   [[nodiscard]] bool is_rebuilding() const { return is_rebuilding_; }
+  [[nodiscard]] SealLatencyTracker& get_seal_latency_tracker() { return seal_latency_tracker_; }
 
  private:
   Task<RpcResult<wire::TileDeliveryResponse>> handle_delivery(
@@ -88,6 +90,7 @@ class TileOwner {
   // The begins of the windows that arrived before one of their predecessors.
   std::map<FeedId, std::set<std::uint64_t>> early_windows_;
   std::atomic<std::uint64_t> announced_packet_count_ = 0;  // The sum of delivered_ends_.
+  SealLatencyTracker seal_latency_tracker_;
   Notifier delivery_received_;
   bool needs_rebuild_ = false;
   std::atomic<bool> is_rebuilding_ = false;

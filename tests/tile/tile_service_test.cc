@@ -207,6 +207,21 @@ TEST(TileServiceTest, PlannedMoveWaitsForABusyDonorInsteadOfRepeatingItsRequest)
   EXPECT_EQ(cluster.sum_counters(kScannedPackets), 0);
 }
 
+TEST(TileServiceTest, LateEvaluationOfANewWindowWithholdsCredit) {
+  TileCluster cluster({.node_count = 1});
+  cluster.commit_packets(0, kSplitWindow);
+  wait_for_owners(cluster, kSplitWindow);
+  TileService& service = cluster.get_service(0);
+  const WorkScope scope(WorkContext::create({.priority = Priority::kQuery}));
+  std::vector<std::shared_ptr<void>> evaluations;
+  EXPECT_TRUE(wait_until([&] {
+    evaluations.push_back(service.track_evaluation({{0, get_window_range(kSplitLevel, 1)}}));
+    return !service.has_credit(0);
+  }));
+  evaluations.clear();
+  EXPECT_TRUE(service.has_credit(0));
+}
+
 TEST(TileServiceTest, ScanReservesOneLargeFrameBeforeItReads) {
   TileCluster cluster({.node_count = 1,
                        .profiles = {TrafficProfile::kScan},
