@@ -83,6 +83,9 @@ class LogSimulation {
       case Incident::kDisjointCorruption:
         corrupt_closed_segments();
         run_faults([] {});
+        // Nearly every copy is read twice and written, at the lowest repair rate.
+        wait_for_acknowledgement();
+        wait_until_solved(4 * kRepairTimeout, [this] { return find_repair_problem(); });
         break;
       case Incident::kReadErrors:
         run_faults([this] {

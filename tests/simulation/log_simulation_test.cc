@@ -85,6 +85,10 @@ TEST(LogSimulationTest, GuaranteesHoldUnderRandomFaultsAndTheLogRecovers) {
   }
 }
 
+TEST(LogSimulationTest, DiscardedSegmentAtTheFloorDoesNotHideTheCommittedOne) {
+  EXPECT_EQ(run_log_simulation(1517).violation, "");
+}
+
 TEST(LogSimulationTest, LogWhoseMetadataIsLostNeverStartsAgain) {
   for (const std::uint64_t seed : list_seeds(200)) {
     EXPECT_EQ(run_metadata_loss_simulation(seed).violation, "") << "seed=" << seed;

@@ -162,6 +162,12 @@ std::vector<Run> list_unexpired_segments(const SegmentCopies& copies,
   for (const auto& [id, segment_copies] : copies) {
     Run segment = merge_copies(id, segment_copies);
     apply_takeover_ends(segment, takeover_ends);
+    // An epoch that began below the floor has replaced all that earlier ones wrote above it.
+    if (segment.epoch_sequence_begin < sequence_floor) {
+      std::erase_if(segments, [epoch = id.epoch](const Run& earlier) {
+        return earlier.segments.front().id.epoch < epoch;
+      });
+    }
     if (!segment.get_sequences().empty() && segment.get_sequences().begin >= sequence_floor) {
       segments.push_back(std::move(segment));
     }
