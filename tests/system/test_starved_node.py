@@ -1,11 +1,30 @@
 """A node whose process rarely runs, but often enough to stay a member."""
 
+import contextlib
 import os
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.processes import wait_until
-from known_issues.test_time_limits import repeat_in_background
+
+
+@contextlib.contextmanager
+def repeat_in_background(action):
+    stop_event = threading.Event()
+
+    def repeat_action():
+        while not stop_event.is_set():
+            action()
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(repeat_action)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        future.result()
 
 
 def test_starved_publisher_loses_its_role(start_cluster):
