@@ -55,6 +55,9 @@ Task<Selection> OpenCutBatcher::join_batch(Selection selection, QueryOptions opt
 
 Task<FrontierPtr> OpenCutBatcher::wait_for_batch(int level, Cut cut) {
   LevelState& state = levels_.at(level);
+  if (!state.running_cut && state.failed_cut == cut) {
+    co_return nullptr;
+  }
   if (!state.running_cut) {
     state.running_cut = cut;
     spawn_task(bind_work_context(executor_, WorkContext::create({})), run_batches(level, cut));
@@ -80,7 +83,9 @@ Task<> OpenCutBatcher::run_batches(int level, Cut cut) {
     const CutSummaryRequest request{.cut = cut, .requester = Requester::kPublisher};
     const auto evaluation =
         start_task(bind_work_context(executor_, context), summaries_.get_summary(request));
-    co_await evaluation.wait_for(config_.open_batch_timeout);
+    if (co_await evaluation.wait_for(config_.open_batch_timeout) && !evaluation.get_value()) {
+      state.failed_cut = cut;
+    }
     context->cancel();
     const auto next_frontier = std::exchange(state.next_frontier, std::nullopt);
     if (!next_frontier) {

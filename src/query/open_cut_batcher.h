@@ -27,6 +27,7 @@ class OpenCutBatcher {
  private:
   struct LevelState {
     std::optional<Cut> running_cut;
+    std::optional<Cut> failed_cut;  // Its evaluation can fail before a query has joined it.
     std::optional<Future<FrontierPtr>> next_frontier;  // Its value is null after a failure.
   };
 
