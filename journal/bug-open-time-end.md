@@ -5,4 +5,4 @@
 - **Cause:** it was the time of the prefix's last frame.
 - **Fix:** the lookup reads the frame of the last valid packet. So does a time range, at both ends.
 - **Test:** `test_skipped_headers_do_not_move_time_end`, `test_skipped_headers_do_not_move_the_times_of_a_time_range`.
-- **Cost:** one record read per feed and open cut, and per feed of a time range that ends at the tail.
+- **Cost:** one record read per feed and open cut, and per end of a time range whose frame has no valid packet.

@@ -13,7 +13,17 @@
 // The values that LogService returns to readers.
 namespace trafmat {
 
-// The committed extent of a log. All fields but `epoch` are zero or empty for an empty log.
+// A forced takeover or a recovery that may have discarded committed records, and the end it kept.
+struct LogTruncation {
+  Epoch epoch = 0;  // The first one without those records.
+  std::uint64_t sequence_end = 0;
+  std::uint64_t valid_end = 0;
+
+  bool operator==(const LogTruncation&) const = default;
+};
+
+// The committed extent of a log. Its offsets, time and checkpoint are zero or empty for an empty
+// log.
 struct LogTail {
   Epoch epoch = 0;
   std::uint64_t sequence_end = 0;
@@ -26,6 +36,8 @@ struct LogTail {
   // The feed is retired and every accepted record has committed. If the tail is confirmed, no
   // record will ever follow it.
   bool is_closed = false;
+  std::vector<LogTruncation> truncations;  // Oldest first.
+  std::uint64_t last_valid_count = 0;      // The valid packets of the last record.
 };
 
 // The numeric values are part of the wire format.

@@ -8,6 +8,26 @@ namespace trafmat {
 
 namespace {
 
+using TruncationMessages = google::protobuf::RepeatedPtrField<wire::log::LogTruncation>;
+
+void encode_truncations(const std::vector<LogTruncation>& truncations,
+                        TruncationMessages& messages) {
+  for (const LogTruncation& truncation : truncations) {
+    wire::log::LogTruncation& message = *messages.Add();
+    message.set_epoch(truncation.epoch);
+    message.set_sequence_end(truncation.sequence_end);
+    message.set_valid_end(truncation.valid_end);
+  }
+}
+
+std::vector<LogTruncation> decode_truncations(const TruncationMessages& messages) {
+  std::vector<LogTruncation> truncations;
+  for (const wire::log::LogTruncation& message : messages) {
+    truncations.push_back({message.epoch(), message.sequence_end(), message.valid_end()});
+  }
+  return truncations;
+}
+
 using WireRecords = google::protobuf::RepeatedPtrField<wire::log::Record>;
 
 // Together these keep a response within kMaxRpcAttachmentCount and kMaxRpcMessageBytes.
@@ -146,6 +166,7 @@ wire::log::LogHead to_wire(const LogHead& head) {
   message.set_awaits_lost_copies(head.awaits_lost_copies);
   message.set_disk_conflict(head.disk_conflict);
   message.set_commit_end(head.commit_end);
+  encode_truncations(head.truncations, *message.mutable_truncations());
   return message;
 }
 
@@ -160,7 +181,8 @@ LogHead from_wire(const wire::log::LogHead& message) {
                .forced_takeover_deadline = message.forced_takeover_deadline(),
                .awaits_lost_copies = message.awaits_lost_copies(),
                .disk_conflict = message.disk_conflict(),
-               .commit_end = message.commit_end()};
+               .commit_end = message.commit_end(),
+               .truncations = decode_truncations(message.truncations())};
   for (const wire::log::OpenSegment& entry : message.open_segments()) {
     head.open_segments.push_back({.id = from_wire(entry.id())});
     for (const wire::log::Member& member : entry.members()) {
@@ -251,6 +273,8 @@ wire::log::LogTail to_wire(const LogTail& tail) {
   message.set_valid_floor(tail.valid_floor);
   message.set_sequence_floor(tail.sequence_floor);
   message.set_is_closed(tail.is_closed);
+  message.set_last_valid_count(tail.last_valid_count);
+  encode_truncations(tail.truncations, *message.mutable_truncations());
   return message;
 }
 
@@ -262,7 +286,9 @@ LogTail from_wire(const wire::log::LogTail& message) {
           .checkpoint = message.checkpoint(),
           .valid_floor = message.valid_floor(),
           .sequence_floor = message.sequence_floor(),
-          .is_closed = message.is_closed()};
+          .is_closed = message.is_closed(),
+          .truncations = decode_truncations(message.truncations()),
+          .last_valid_count = message.last_valid_count()};
 }
 
 wire::log::Boundary to_wire(const Boundary& boundary) {

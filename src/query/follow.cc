@@ -25,13 +25,14 @@ std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCurs
   std::set<FeedId> moved_feeds;
   for (const FeedRollback& rollback : frontier.rollbacks) {
     const auto entry = cursor.find(rollback.feed);
-    if (entry == cursor.end() || entry->second.rollback_version >= rollback.version) {
+    if (entry == cursor.end() || entry->second.rollback_version >= rollback.epoch) {
       continue;
     }
     FollowPosition& position = entry->second;
-    position.rollback_version = rollback.version;
+    position.rollback_version = rollback.epoch;
     const std::uint64_t intact_count = rollback.valid.begin >> level;
-    if (position.index > intact_count && position.index <= rollback.valid.end >> level) {
+    if (position.index > intact_count &&
+        (rollback.is_end_unknown || position.index <= rollback.valid.end >> level)) {
       position.index = intact_count;
       moved_feeds.insert(rollback.feed);
     }
@@ -59,6 +60,15 @@ Result<std::vector<FeedId>> extend_cursor(const Selector& selector, const Fronti
   for (const auto& [feed, position] : cursor) {
     if (const std::uint64_t count = frontier.count_sealed_windows(feed, selector.level);
         position.index > count) {
+      // After the publisher's log was cut back, the frontier can be behind an issued cursor.
+      if (const FeedFrontier* entry = frontier.find_feed(feed);
+          entry != nullptr && (entry->watermark.is_lower_bound ||
+                               position.index <= entry->watermark.valid_end >> selector.level)) {
+        return make_error(
+            ErrorCode::kUnavailable,
+            "cursor continues feed={} at index={}, but only {} windows are published so far", feed,
+            position.index, count);
+      }
       return make_error(ErrorCode::kInvalidArgument,
                         "cursor continues feed={} at index={}, but it has only {} windows", feed,
                         position.index, count);
@@ -143,7 +153,7 @@ Task<Result<FollowCursor>> WindowFollower::find_start(const FollowRequest& reque
   }
   FrontierPtr start = view.frontier;
   if (request.from) {
-    TRAFMAT_CO_ASSIGN(start, co_await resolver_.resolve_time(std::min(*request.from, view.time)));
+    TRAFMAT_CO_ASSIGN(start, co_await resolver_.resolve_time_bound(*request.from, view));
   }
   FollowCursor cursor;
   TRAFMAT_CO_ASSIGN(const std::vector<FeedId> feeds,

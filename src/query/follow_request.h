@@ -11,7 +11,7 @@ namespace trafmat {
 
 struct FollowPosition {
   std::uint64_t index = 0;             // Of the next window.
-  std::uint64_t rollback_version = 0;  // Of the feed's last FeedRollback that `index` reflects.
+  std::uint64_t rollback_version = 0;  // The epoch of the last FeedRollback that `index` reflects.
 
   bool operator==(const FollowPosition&) const = default;
 };

@@ -9,7 +9,7 @@ Task<Result<FrameBoundary>> find_frame_boundary(LogService& logs, FeedId feed, L
   FrameBoundary boundary;
   if (tail.sequence_end == 0 || tail.time < time) {
     boundary.previous = {.sequences = {tail.sequence_end, tail.sequence_end},
-                         .valid = {tail.valid_end, tail.valid_end},
+                         .valid = {tail.valid_end - tail.last_valid_count, tail.valid_end},
                          .time = tail.time,
                          .checkpoint = std::move(tail.checkpoint)};
     co_return boundary;

@@ -23,6 +23,10 @@ bool Frontier::has_undecided_feed() const {
   return std::ranges::any_of(feeds, &FeedFrontier::is_undecided);
 }
 
+bool Frontier::was_truncated_after(std::uint64_t past_version) const {
+  return std::ranges::find(truncation_versions, past_version) != truncation_versions.end();
+}
+
 std::uint64_t Frontier::get_intact_end(FeedId feed, std::uint64_t past_version) const {
   std::uint64_t end = UINT64_MAX;
   for (const FeedRollback& rollback : rollbacks) {

@@ -37,6 +37,8 @@ struct FeedWatermark {
   std::uint64_t sequence_end = 0;
   UnixMicros time = 0;  // 0 if it is unknown.
   Epoch epoch = 0;      // An epoch of the feed's log that has the prefix, or 0.
+  // Records that the publisher's log has lost may have published a longer prefix.
+  bool is_lower_bound = false;
 
   bool operator==(const FeedWatermark&) const = default;
 };
@@ -48,6 +50,11 @@ struct FeedRollback {
   OffsetRange valid;
   TimeRange time;             // When the packets were accepted.
   std::uint64_t version = 0;  // Of the first frontier without them.
+  // The first epoch of the feed's log that the publisher saw without them. Unlike `version`, it is
+  // not reused if the publisher's log is cut back.
+  Epoch epoch = 0;
+  // Records that the publisher's log has lost may have published packets beyond `valid`.
+  bool is_end_unknown = false;
 
   bool operator==(const FeedRollback&) const = default;
 };
@@ -103,6 +110,8 @@ struct Frontier {
   std::array<std::uint64_t, kStoredLevelCount> now_summary_versions = {};
   std::uint64_t peak_index_version = 0;  // The last record with a PeakIndex, or 0.
   std::vector<FeedRollback> rollbacks;   // Oldest first.
+  // A forced takeover or a recovery may have discarded records that followed each of these.
+  std::vector<std::uint64_t> truncation_versions;
 
   // Return null for an unknown feed.
   [[nodiscard]] const FeedFrontier* find_feed(FeedId feed) const;
@@ -112,6 +121,8 @@ struct Frontier {
   [[nodiscard]] std::uint64_t count_sealed_windows(FeedId feed, int level) const;
 
   [[nodiscard]] bool has_undecided_feed() const;
+
+  [[nodiscard]] bool was_truncated_after(std::uint64_t past_version) const;
 
   // Returns the offset up to which `feed` still has the packets that it had in the frontier
   // `past_version`.

@@ -129,7 +129,9 @@ Task<Result<HistoryReader::Points>> HistoryReader::select_points(const HistoryRe
   for (std::size_t index = 0; index < request.times.size(); ++index) {
     TRAFMAT_CO_TRY(check_not_cancelled());
     const UnixMicros time = request.times[index];
-    const Result<FrontierPtr> resolved = co_await resolver_.resolve_time(std::min(time, view.time));
+    // `to=now` samples `at=now`, so that a repeated request commits at most one record per step.
+    const bool is_now = request.ends_now && time == request.times.back();
+    const Result<FrontierPtr> resolved = co_await resolver_.resolve_time_bound(time, view, !is_now);
     if (!resolved && resolved.error().code != ErrorCode::kExpired) {
       co_return resolved.error();
     }

@@ -68,7 +68,7 @@ Result<HistoryRequest> parse_history_request(const Parameters& parameters, UnixM
   TRAFMAT_TRY(check_parameter_names(
       parameters, {"level", "feeds", "from", "to", "step", "peaks", "top", "metrics", "group",
                    "sources", "destinations", "exclude_sources", "exclude_destinations"}));
-  HistoryRequest request;
+  HistoryRequest request{.ends_now = get_parameter_or(parameters, "to", "now") == "now"};
   if (parameters.contains("level") || parameters.contains("top") ||
       parameters.contains("metrics")) {
     TRAFMAT_ASSIGN(request.selector, parse_selector(parameters, now));

@@ -22,6 +22,7 @@ struct HistoryRequest {
   // The ends of the steps: `from`, the multiples of the step, and `to`. So repeating a request
   // with relative times asks for mostly the same cuts.
   std::vector<UnixMicros> times;
+  bool ends_now = false;  // `to` is `now` or absent.
 };
 
 Result<HistoryRequest> parse_history_request(const Parameters& parameters, UnixMicros now);

@@ -27,6 +27,15 @@ WorkContextPtr create_archive_context() {
   return WorkContext::create({.principal = get_analyst_principal("/archive")});
 }
 
+// Notes that the publisher's log may have lost records after that of `frontier`.
+FrontierPtr mark_truncation(Frontier frontier) {
+  frontier.truncation_versions.push_back(frontier.version);
+  for (FeedFrontier& entry : frontier.feeds) {
+    entry.watermark.is_lower_bound = true;
+  }
+  return std::make_shared<const Frontier>(std::move(frontier));
+}
+
 PublisherTime read_clocks() { return {Clock::now(), get_unix_micros()}; }
 
 wire::ConfirmFrontierResponse encode_view(const FrontierView& view, std::uint64_t known_version) {
@@ -200,6 +209,9 @@ Task<Publisher::SessionPtr> Publisher::create_session(std::shared_ptr<LogWriter>
       }
     }
     if (frontier) {
+      if (!tail.truncations.empty() && tail.truncations.back().sequence_end == tail.sequence_end) {
+        frontier = mark_truncation(**frontier);
+      }
       co_return std::make_shared<Session>(writer, config_, *frontier, is_migrated);
     }
     if (attempt == 0) {
@@ -254,7 +266,8 @@ Task<> Publisher::poll_tails(SessionPtr session, TailPoll poll) {
     const FeedWatermark watermark = state.get_watermark(feed);
     if (!tail) {
       state.complete_poll(feed, std::nullopt);
-    } else if (tail->epoch == watermark.epoch && tail->sequence_end >= watermark.sequence_end) {
+    } else if (tail->epoch == watermark.epoch && tail->sequence_end >= watermark.sequence_end &&
+               !watermark.is_lower_bound) {
       state.complete_poll(feed, make_polled_tail(*tail));
     } else {
       spawn_task(executor_, complete_poll_of_new_epoch(session, feed, watermark));
@@ -266,8 +279,8 @@ Task<> Publisher::complete_poll_of_new_epoch(SessionPtr session, FeedId feed,
                                              FeedWatermark watermark) {
   const std::optional<PolledTail> polled = co_await check_for_rollback(logs_, feed, watermark);
   if (polled && polled->rollback_end) {
-    spdlog::warn("the log of feed={} was cut back from sequence_end={} to {}", feed,
-                 watermark.sequence_end, polled->rollback_end->sequence_end);
+    spdlog::warn("the log of feed={} was cut back to sequence_end={}; the publisher had seen {}",
+                 feed, polled->rollback_end->sequence_end, watermark.sequence_end);
   }
   session->prepare_input().complete_poll(feed, polled);
 }

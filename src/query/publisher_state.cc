@@ -29,7 +29,8 @@ PublisherState::PublisherState(const PublisherConfig& config, FrontierPtr publis
     : config_(config),
       now_(now),
       published_(std::move(published)),
-      needs_record_(is_migrated || published_->version == 0),
+      needs_record_(is_migrated || published_->version == 0 ||
+                    published_->was_truncated_after(published_->version)),
       first_view_version_(needs_record_ ? published_->version + 1 : 0),
       first_view_time_(get_activation_time(published_->time, now)),
       announcement_version_(published_->version),
@@ -65,15 +66,21 @@ bool PublisherState::record_demand(SelectorDemand demand) {
 }
 
 void PublisherState::complete_poll(FeedId feed, const std::optional<PolledTail>& polled) {
+  const FeedWatermark lost = get_watermark(feed);
+  needs_record_ |= polled && lost.is_lower_bound;
   if (polled && polled->rollback_end) {
     const FeedWatermark& kept = *polled->rollback_end;
-    const FeedWatermark lost = get_watermark(feed);
     // A frame that commits late is in the interval after its own.
     const UnixMicros time_end = lost.time + (config_.peak_interval / kMicrosecond);
     const UnixMicros time_begin = std::max(kept.time, published_->find_feed(feed)->min_frame_time);
-    new_rollbacks_.push_back({.feed = feed,
-                              .valid = {kept.valid_end, std::max(kept.valid_end, lost.valid_end)},
-                              .time = {std::min(time_begin, lost.time), time_end}});
+    new_rollbacks_.push_back(
+        {.feed = feed,
+         .valid = {kept.valid_end, std::max(kept.valid_end, lost.valid_end)},
+         .time = kept.sequence_end < lost.sequence_end || kept.valid_end < lost.valid_end
+                     ? TimeRange{std::min(time_begin, lost.time), time_end}
+                     : TimeRange(),
+         .epoch = polled->epoch,
+         .is_end_unknown = lost.is_lower_bound});
     sealed_pacer_.remove_candidate_tail(feed);
     open_pacer_.remove_candidate_tail(feed);
   }
@@ -287,6 +294,7 @@ void PublisherState::announce_membership(Frontier& next) {
                                     .first_version = next.version,
                                     .addition_time = next.time,
                                     .min_frame_time = waits_for_record ? first_listing_time : 0});
+      entry->watermark.is_lower_bound = next.was_truncated_after(published_->version);
       announcement_version_ = next.version;
     }
     if (feed.is_retired && !std::exchange(entry->is_retired, true)) {

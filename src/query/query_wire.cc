@@ -119,6 +119,7 @@ wire::Frontier to_wire(const Frontier& frontier) {
     watermark.set_sequence_end(feed.watermark.sequence_end);
     watermark.set_time(feed.watermark.time);
     watermark.set_epoch(feed.watermark.epoch);
+    watermark.set_is_lower_bound(feed.watermark.is_lower_bound);
   }
   for (const FeedRollback& rollback : frontier.rollbacks) {
     wire::FeedRollback& entry = *message.add_rollbacks();
@@ -127,7 +128,11 @@ wire::Frontier to_wire(const Frontier& frontier) {
     entry.set_from(rollback.time.from);
     entry.set_to(rollback.time.to);
     entry.set_version(rollback.version);
+    entry.set_epoch(rollback.epoch);
+    entry.set_is_end_unknown(rollback.is_end_unknown);
   }
+  message.mutable_truncation_versions()->Assign(frontier.truncation_versions.begin(),
+                                                frontier.truncation_versions.end());
   for (int index = 0; index < kStoredLevelCount; ++index) {
     message.add_archived_window_counts(frontier.archived_window_counts[index]);
     message.add_now_summary_versions(frontier.now_summary_versions[index]);
@@ -160,12 +165,19 @@ FrontierPtr from_wire(const wire::Frontier& message) {
          .max_frame_time =
              entry.has_max_frame_time() ? std::optional(entry.max_frame_time()) : std::nullopt,
          .watermark = {entry.watermark().valid_end(), entry.watermark().sequence_end(),
-                       entry.watermark().time(), entry.watermark().epoch()}});
+                       entry.watermark().time(), entry.watermark().epoch(),
+                       entry.watermark().is_lower_bound()}});
   }
   for (const wire::FeedRollback& entry : message.rollbacks()) {
-    frontier.rollbacks.push_back(
-        {entry.feed(), from_wire(entry.valid()), {entry.from(), entry.to()}, entry.version()});
+    frontier.rollbacks.push_back({entry.feed(),
+                                  from_wire(entry.valid()),
+                                  {entry.from(), entry.to()},
+                                  entry.version(),
+                                  entry.epoch(),
+                                  entry.is_end_unknown()});
   }
+  frontier.truncation_versions.assign(message.truncation_versions().begin(),
+                                      message.truncation_versions().end());
   return std::make_shared<const Frontier>(std::move(frontier));
 }
 

@@ -1,5 +1,7 @@
 #include "query/rollback_check.h"
 
+#include <utility>
+
 #include "query/frame_boundary.h"
 
 namespace trafmat {
@@ -25,7 +27,19 @@ Task<std::optional<PolledTail>> check_for_rollback(LogService& logs, FeedId feed
     }
   }
   PolledTail polled = make_polled_tail(*tail);
-  if (kept.sequence_end < watermark.sequence_end || kept.valid_end < watermark.valid_end) {
+  bool is_cut_back =
+      kept.sequence_end < watermark.sequence_end || kept.valid_end < watermark.valid_end;
+  for (const LogTruncation& truncation : tail->truncations) {
+    if (truncation.epoch <= watermark.epoch ||
+        (!watermark.is_lower_bound && truncation.sequence_end >= watermark.sequence_end)) {
+      continue;
+    }
+    if (!std::exchange(is_cut_back, true) || truncation.sequence_end < kept.sequence_end) {
+      kept.valid_end = truncation.valid_end;
+      kept.sequence_end = truncation.sequence_end;
+    }
+  }
+  if (is_cut_back) {
     polled.rollback_end = kept;
   }
   co_return polled;

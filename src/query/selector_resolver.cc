@@ -81,8 +81,17 @@ Task<Result<Selection>> SelectorResolver::resolve_selector(Selector selector) {
 }
 
 Task<Result<FrontierPtr>> SelectorResolver::resolve_time(UnixMicros time) {
-  return retry_attempt(timeout_,
-                       [this, time](TimePoint deadline) { return find_frontier(time, deadline); });
+  TRAFMAT_CO_ASSIGN(const FrontierView view, co_await settle_time(time));
+  co_return co_await retry_attempt(timeout_, [&](TimePoint) { return find_frontier(time, view); });
+}
+
+Task<Result<FrontierPtr>> SelectorResolver::resolve_time_bound(UnixMicros time,
+                                                               const FrontierView& view,
+                                                               bool needs_settling) {
+  if (time >= view.frontier->time && (time > view.time || !needs_settling)) {
+    co_return view.frontier;
+  }
+  co_return co_await resolve_time(time);
 }
 
 Task<Result<FrontierView>> SelectorResolver::settle_time(UnixMicros time) {
@@ -225,7 +234,6 @@ Task<Error> SelectorResolver::explain_missing_window(const Selector& selector, F
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_past(const Selector& selector) {
-  TRAFMAT_CO_TRY(co_await settle_time(selector.time));
   TRAFMAT_CO_ASSIGN(FrontierPtr frontier, co_await resolve_time(selector.time));
   Cut cut = select_cut(selector, *frontier);
   if (cut.empty()) {
@@ -242,19 +250,20 @@ Task<Result<Selection>> SelectorResolver::resolve_past(const Selector& selector)
   co_return Selection{selector, std::move(cut), std::move(frontier)};
 }
 
-Task<Result<FrontierPtr>> SelectorResolver::find_frontier(UnixMicros time, TimePoint deadline) {
-  FrontierView view = frontiers_.get_last_view();
-  const auto is_unsettled = [&] { return time > std::max(view.time, view.frontier->time); };
-  if (is_unsettled()) {
-    TRAFMAT_CO_ASSIGN(view, co_await frontiers_.confirm_frontier({}, deadline));
-  }
-  if (is_unsettled()) {
-    co_return make_future_time_error(time, view);
-  }
+Task<Result<FrontierPtr>> SelectorResolver::find_frontier(UnixMicros time,
+                                                          const FrontierView& view) {
   if (view.frontier->time <= time || view.frontier->version == 0) {
     co_return view.frontier;
   }
-  co_return co_await publisher_log_.find_frontier(time, view.frontier->version);
+  TRAFMAT_CO_ASSIGN(const FrontierPtr frontier,
+                    co_await publisher_log_.find_frontier(time, view.frontier->version));
+  if (frontier->time < time && view.frontier->was_truncated_after(frontier->version)) {
+    co_return make_error(ErrorCode::kExpired,
+                         "a forced takeover or a recovery may have discarded the publisher's "
+                         "records of time={}; select windows by index, or another time",
+                         format_time(time));
+  }
+  co_return frontier;
 }
 
 Task<Result<Selection>> SelectorResolver::resolve_merged_index(const Selector& selector,

@@ -25,8 +25,14 @@ class SelectorResolver {
 
   Task<Result<Selection>> resolve_selector(Selector selector);
 
-  // Returns the frontier that was in effect at `time`, or kInvalidArgument for a future time.
+  // Settles `time` and returns the frontier that was in effect then. Returns kInvalidArgument for a
+  // future time.
   Task<Result<FrontierPtr>> resolve_time(UnixMicros time);
+
+  // As resolve_time, but returns the frontier of `view` for a later time than its own. Unless
+  // `needs_settling`, commits no record, and a later publisher can change the result.
+  Task<Result<FrontierPtr>> resolve_time_bound(UnixMicros time, const FrontierView& view,
+                                               bool needs_settling = true);
 
   // Returns a view whose frontier is not earlier than `time`, so that no publisher can still change
   // what was in effect then. Returns kInvalidArgument for a future time.
@@ -48,7 +54,7 @@ class SelectorResolver {
   Task<Error> explain_missing_window(const Selector& selector, FrontierPtr frontier,
                                      TimePoint deadline);
   Task<Result<Selection>> resolve_past(const Selector& selector);
-  Task<Result<FrontierPtr>> find_frontier(UnixMicros time, TimePoint deadline);
+  Task<Result<FrontierPtr>> find_frontier(UnixMicros time, const FrontierView& view);
   Task<Result<Selection>> resolve_merged_index(const Selector& selector, TimePoint deadline);
   Task<Result<Selection>> resolve_feed_indexes(const Selector& selector, TimePoint deadline);
   Task<Status> check_sealed(int level, Cut cut);

@@ -20,7 +20,8 @@ struct PolledTail {
   FeedPrefix prefix;
   Epoch epoch = 0;
   bool is_closed = false;  // See LogTail.
-  // Set if the log was cut back below the feed's watermark: the end of what it has kept.
+  // Set if the log was cut back below the feed's watermark, or anywhere if that is a lower bound:
+  // the end of what it has kept.
   std::optional<FeedWatermark> rollback_end;
 };
 

@@ -47,7 +47,7 @@ Task<Result<FrontierPtr>> resolve_bound(std::optional<UnixMicros> time, const Fr
   if (!time) {
     co_return nullptr;
   }
-  co_return co_await resolver.resolve_time(std::min(*time, view.time));
+  co_return co_await resolver.resolve_time_bound(*time, view);
 }
 
 }  // namespace

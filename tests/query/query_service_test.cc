@@ -258,13 +258,14 @@ TEST(QueryServiceTest, FeedsThatAreAddedLaterNeitherJoinNorExpireASealedRange) {
   EXPECT_NE(points[1].at_pointer("/step/from"), points[1].at_pointer("/step/to"));
 }
 
-// Restarts the only node without its segments of `log` from before `end_epoch`.
-void restart_without_segments(QueryCluster& cluster, LogId log, Epoch end_epoch) {
+// Restarts the only node without its segments of `log` from `begin_epoch` to before `end_epoch`.
+void restart_without_segments(QueryCluster& cluster, LogId log, Epoch end_epoch,
+                              Epoch begin_epoch = 0) {
   const std::filesystem::path directory = cluster.nodes.get_node(0).data_directory / "segments";
   cluster.nodes.stop_node(0);
   for (const auto& file : std::filesystem::directory_iterator(directory)) {
     const std::optional<SegmentId> id = parse_segment_name(file.path().filename().string());
-    if (id && id->log == log && id->epoch < end_epoch) {
+    if (id && id->log == log && begin_epoch <= id->epoch && id->epoch < end_epoch) {
       std::filesystem::remove(file.path());
     }
   }
@@ -823,6 +824,56 @@ TEST(QueryServiceTest, PastTimeIsAnsweredOnlyOnceThePublishersLogHasReachedIt) {
   const UnixMicros time = get_unix_micros();
   EXPECT_EQ(cluster.get_windows("query?level=17&at=" + format_time(time)), "0:0");
   EXPECT_GE(cluster.wait_for_writer(kPublisherLog)->get_tail().time, time);
+}
+
+TEST(QueryServiceTest, TimeBoundsAreAnsweredOnlyOnceThePublishersLogHasReachedThem) {
+  QueryCluster cluster({.node_count = 1},
+                       {.publisher = {.silence_threshold = 1h, .peak_interval = 1h}});
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  const std::shared_ptr<LogWriter> writer = cluster.wait_for_writer(kPublisherLog);
+  for (const std::string prefix : {"history?level=17&from=-1m&to=", "windows?level=17&from=",
+                                   "windows?level=17&to=", "follow?level=17&from="}) {
+    ASSERT_TRUE(wait_until([&] { return writer->get_tail().time < get_unix_micros(); }));
+    const UnixMicros time = get_unix_micros();
+    ASSERT_OK(cluster.retry_request(prefix + format_time(time)));
+    EXPECT_GE(writer->get_tail().time, time) << prefix;
+  }
+}
+
+TEST(QueryServiceTest, HistoryUpToNowCommitsNoRecordWithinAStep) {
+  QueryCluster cluster({.node_count = 1},
+                       {.publisher = {.silence_threshold = 1h, .peak_interval = 1h}});
+  cluster.append_packets(0, kWindow);
+  ASSERT_TRUE(cluster.wait_for_windows("query?level=17", "0:0"));
+  const std::shared_ptr<LogWriter> writer = cluster.wait_for_writer(kPublisherLog);
+  const std::uint64_t initial_end = writer->get_tail().sequence_end;
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(wait_until([&] { return writer->get_tail().time < get_unix_micros(); }));
+    ASSERT_OK(cluster.retry_request("history?level=17&from=-1h&step=1h"));
+  }
+  // An hour may have ended, which ends a step and an interval.
+  EXPECT_LE(writer->get_tail().sequence_end, initial_end + 2);
+}
+
+TEST(QueryServiceTest, TimeRangeThatEndsAtTheTailDoesNotReadTheLastRecord) {
+  QueryCluster cluster({.node_count = 1});
+  cluster.append_packets(0, kWindow);
+  // Each restart closes a segment.
+  cluster.nodes.stop_node(0);
+  cluster.nodes.start_node(0);
+  const UnixMicros time = get_unix_micros();
+  cluster.append_packets(0, kWindow, time);
+  const Epoch epoch = cluster.wait_for_writer(0)->get_epoch();
+  cluster.nodes.stop_node(0);
+  cluster.nodes.start_node(0);
+  std::ignore = cluster.wait_for_writer(0);
+  restart_without_segments(cluster, 0, epoch + 1, epoch);
+  std::ignore = cluster.wait_for_writer(0);
+  const Result<ResolvedCut> cut = cluster.nodes.get_node(0).run_blocking(
+      cluster.get_service(0).resolve_cut({{"from", "-1h"}, {"feeds", "0"}}));
+  ASSERT_OK(cut);
+  EXPECT_EQ(cut->windows.at(0).time_end, time);
 }
 
 TEST(QueryServiceTest, EvaluationOutlivesItsQueryForASlowRetry) {

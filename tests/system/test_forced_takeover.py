@@ -2,9 +2,11 @@
 
 import datetime
 import os
+import shutil
 import signal
 from pathlib import Path
 
+import pytest
 from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
 
@@ -28,8 +30,8 @@ def format_current_time():
     return datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
 
-def discard_feed_log(cluster, feed):
-    """Deletes every copy of the feed's segments, and forces a takeover."""
+def discard_feed_log(cluster, feed, kept_paths=(), next_sequence=0):
+    """Deletes every copy of the feed's segments except `kept_paths`, and forces a takeover."""
     api = cluster.api
     for node in cluster.nodes:  # A takeover would close the open segment.
         os.kill(node["pid"], signal.SIGSTOP)
@@ -37,14 +39,15 @@ def discard_feed_log(cluster, feed):
         cluster.kill_node(node_id)
     for node in cluster.nodes:
         for path in Path(node["data_directory"], "segments").glob(f"{feed:04}-*.segment"):
-            path.unlink()
+            if path not in kept_paths:
+                path.unlink()
     for node_id in range(3):
         cluster.restart_node(node_id)
     wait_until(lambda: f"--force-takeover {feed}"
                in str(api.get_status()["feeds"][feed]["problem"]))
     run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
                 "--force-takeover", feed, "--accept-data-loss")
-    wait_until(lambda: api.get_status()["feeds"][feed].get("next_sequence") == 0)
+    wait_until(lambda: api.get_status()["feeds"][feed].get("next_sequence") == next_sequence)
 
 
 def test_summaries_frontier_and_peaks_of_discarded_frames_are_not_served(start_cluster):
@@ -112,3 +115,100 @@ def test_cursor_skips_no_window_that_replaced_a_discarded_one(start_cluster):
     assert response.status == 410
     first_index, cursor = follow_windows(response.json["message"].split("cursor=")[1])
     assert (first_index, follow_windows(cursor)[0]) == (0, 1)
+
+
+def send_windows(cluster, seed, indexes):
+    """Returns the cursor after the last of `indexes`, which are the next windows of feed 0."""
+    headers = make_headers(seed, indexes.stop << 17, invalid_share=0)
+    cluster.api.send_headers(0, headers, begin=indexes.start << 17, batch_size=2**17)
+    return wait_until(lambda: (cursor := cluster.api.get_json("/v1/follow", level=17)["cursor"])
+                      .split(":")[1] == str(indexes.stop) and cursor)
+
+
+def list_followed_indexes(cluster, cursor):
+    page = cluster.api.get_json("/v1/follow", level=17, cursor=cursor)
+    return [answer["windows"][0]["index"] for answer in page["answers"]]
+
+
+def check_cursor_is_rewound(cluster, cursor, expected_indexes):
+    response = cluster.api.request("GET", f"/v1/follow?level=17&cursor={cursor}")
+    assert response.status == 410, response.json
+    rewound_cursor = response.json["message"].split("cursor=")[1]
+    assert list_followed_indexes(cluster, rewound_cursor) == expected_indexes
+
+
+def list_segment_paths(cluster):
+    return {path for node in cluster.nodes
+            for path in Path(node["data_directory"], "segments").glob("*.segment")}
+
+
+@pytest.mark.parametrize("is_feed_cut_back", [True, False])
+def test_takeover_that_cuts_back_the_publishers_log(start_cluster, is_feed_cut_back):
+    cluster = start_cluster()
+    kept_cursor = send_windows(cluster, 0, range(1))
+    kept_time = format_current_time()
+    kept_answer = cluster.api.query(level=17, at=kept_time)
+    cluster.stop()
+    kept_paths = list_segment_paths(cluster)
+    cluster.start()  # Closes the segments.
+    cursor = send_windows(cluster, 0, range(1, 3))
+    lost_time = format_current_time()
+
+    for node in cluster.nodes:  # A takeover would close the open segment.
+        os.kill(node["pid"], signal.SIGSTOP)
+    for node in cluster.nodes:
+        cluster.kill_node(node["id"])
+    for path in list_segment_paths(cluster) - kept_paths:
+        if is_feed_cut_back or not path.name.startswith("0000-"):
+            path.unlink()
+    for node in cluster.nodes:
+        cluster.restart_node(node["id"])
+    logs = [0, "publisher"] if is_feed_cut_back else ["publisher"]
+    wait_until(lambda: all(f"--force-takeover {log}" in str(cluster.api.get_status())
+                           for log in logs))
+    run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
+                "--force-takeover", *logs, "--accept-data-loss")
+    cluster.stop()
+    cluster.start()
+    last_cursor = send_windows(cluster, 1, range(1 if is_feed_cut_back else 3, 4))
+
+    if is_feed_cut_back:
+        check_cursor_is_rewound(cluster, cursor, [1, 2, 3])
+    else:
+        assert (list_followed_indexes(cluster, cursor), last_cursor) == ([3], "17,0:4")
+    assert list_followed_indexes(cluster, kept_cursor) == [1, 2, 3]
+    assert cluster.api.request("GET", f"/v1/query?level=17&at={lost_time}").status == 410
+    assert cluster.api.query(level=17, at=kept_time) == kept_answer
+    send_windows(cluster, 1, range(4, 5))
+    assert list_followed_indexes(cluster, last_cursor) == [4]
+
+
+def test_recovery_from_an_old_disk_rewinds_a_cursor_of_a_lost_rollback(start_cluster, tmp_path):
+    cluster = start_cluster()
+    send_windows(cluster, 0, range(1))
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    shutil.copytree(cluster.nodes[0]["data_directory"], tmp_path / "old_disk")
+    cluster.start()
+    for _ in range(20):  # Each adds a version, which the recovery discards.
+        cluster.api.query(level=17, at=format_current_time())
+    cluster.stop()
+    kept_paths = list_segment_paths(cluster)
+    cluster.start()
+    send_windows(cluster, 0, range(1, 2))
+    discard_feed_log(cluster, 0, kept_paths, next_sequence=2**17)
+    cluster.stop()
+    cluster.start()
+    cursor = send_windows(cluster, 1, range(1, 3))
+    assert cursor.count(":") == 2
+    cluster.stop()
+
+    for directory in [*cluster.directory.glob("etcd-*"),
+                      *(node["data_directory"] for node in cluster.nodes)]:
+        shutil.rmtree(directory)
+    shutil.move(tmp_path / "old_disk", cluster.nodes[0]["data_directory"])
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    cluster.start()
+    send_windows(cluster, 2, range(1, 4))
+
+    check_cursor_is_rewound(cluster, cursor, [1, 2, 3])

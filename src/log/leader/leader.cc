@@ -73,7 +73,9 @@ LogTail Leader::get_tail() const {
           .time = last.time,
           .checkpoint = last.checkpoint,
           .valid_floor = chain_->get_head().valid_floor,
-          .sequence_floor = chain_->get_head().sequence_floor};
+          .sequence_floor = chain_->get_head().sequence_floor,
+          .truncations = chain_->get_head().truncations,
+          .last_valid_count = last.valid.size()};
 }
 
 LogStatus Leader::get_status() const {

@@ -31,6 +31,9 @@ void SegmentRoller::record_takeover(const RecoveredTail& tail, std::function<voi
     head.open_segments.clear();
     head.last_closed_record = tail.last_record;
     head.commit_end = tail.last_record.sequences.end;
+    if (tail.may_lack_records) {
+      head.record_truncation();
+    }
     add_open_segment(head, tail.next_segment);
   };
   const auto start_segment = [this, segment = tail.next_segment, done = std::move(done)] {

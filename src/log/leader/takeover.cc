@@ -217,6 +217,8 @@ void Takeover::adopt_tail() {
         "{}`",
         end, head_.commit_end, format_log_id(context_.log)));
   }
+  tail_.may_lack_records =
+      tail_.last_record.sequences.end < head_.commit_end || find_unfenced_segment() != nullptr;
   replicate_segment(0);
 }
 

@@ -26,6 +26,7 @@ struct RecoveredTail {
   std::vector<StoredSegment> segments;  // The final contents of those that were open.
   RecordMetadata last_record;           // Of the whole log.
   OpenSegment next_segment;             // Index 0 of the new epoch.
+  bool may_lack_records = false;        // Committed records may have followed last_record.
 };
 
 // Ends the earlier epochs of a log: fences their open segments, adopts the longest tail, makes

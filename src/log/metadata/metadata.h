@@ -10,6 +10,7 @@
 
 #include "cluster/placement/placement.h"
 #include "common/log_record.h"
+#include "log/log_types.h"
 #include "storage/segment_types.h"
 
 // What etcd records about a log.
@@ -120,6 +121,12 @@ struct LogHead {
   std::string disk_conflict;
   // A lower bound of the committed sequence numbers' end, which reveals rolled-back disks.
   std::uint64_t commit_end = 0;
+  std::vector<LogTruncation> truncations;  // Oldest first.
+
+  // Records that committed records may have followed last_closed_record before `epoch`.
+  void record_truncation() {
+    truncations.push_back({epoch, last_closed_record.sequences.end, last_closed_record.valid.end});
+  }
 
   bool operator==(const LogHead&) const = default;
 };

@@ -319,8 +319,8 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   TRAFMAT_TRY(restore_feeds(placement, inventories));
   RecoveryPlan plan{.cluster = {identity.cluster_id, identity.key_fingerprint, placement}};
   plan.history = restore_history(placement, inventories);
-  if (const std::set<NodeId> missing = list_missing_disks(placement, inventories);
-      missing.size() > 1) {
+  const std::set<NodeId> missing = list_missing_disks(placement, inventories);
+  if (missing.size() > 1) {
     plan.risks.push_back(fmt::format(
         "only {} of {} nodes supplied their disks; those of nodes {} are missing or erased, or are "
         "old copies",
@@ -332,17 +332,25 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
       copies[copy.id.log][copy.id][inventory.node] = copy;
     }
   }
+  std::set<LogId> truncated_logs;
   for (const auto& [log, log_copies] : copies) {
     ReconstructedLog reconstructed = reconstruct_log(log_copies);
     for (const OffsetRange range : reconstructed.omitted) {
       plan.risks.push_back(
           fmt::format("the sequence numbers [{}, {}) of log {} are missing or separated by a gap",
                       range.begin, range.end, format_log_id(log)));
+      if (range.end > reconstructed.metadata.head.last_closed_record.sequences.end) {
+        truncated_logs.insert(log);
+      }
     }
     plan.logs[log] = std::move(reconstructed.metadata);
   }
   for (const LogId log : list_logs(placement)) {
-    plan.logs[log].head.epoch += kRecoveryEpochGap;
+    LogHead& head = plan.logs[log].head;
+    head.epoch += kRecoveryEpochGap;
+    if (missing.size() > 1 || truncated_logs.contains(log)) {
+      head.record_truncation();
+    }
   }
   // Parts are deleted at the valid floor, which can be past the start of the oldest segment.
   for (const DiskInventory& inventory : inventories) {
