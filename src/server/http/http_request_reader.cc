@@ -51,6 +51,7 @@ HttpRequestReader::HttpRequestReader(Stream& stream, std::string_view first_byte
 }
 
 Error HttpRequestReader::record_read_error(const boost::system::error_code& error) {
+  is_reset_ = error == asio::error::connection_reset || error == asio::error::broken_pipe;
   has_ended_ = error == asio::error::eof || error == http::error::end_of_stream ||
                error == http::error::partial_message;
   const bool exceeds_limit = error == http::error::body_limit ||
@@ -91,7 +92,11 @@ Task<Result<HttpRequestBody>> HttpRequestReader::read_body(HttpRequestParser& pa
 Task<bool> HttpRequestReader::discard_input() {
   input_.clear();
   const asio::mutable_buffer scratch = input_.prepare(kUnchargedBodyBytes);
-  // After the end of the input, Asio would wait for another event instead of reporting it again.
+  // After a reset or the end of the input, Asio would wait for another event instead of reporting
+  // it again.
+  if (is_reset_) {
+    co_return false;
+  }
   while (!has_ended_) {
     if (const auto [error, size] = co_await stream_.async_read_some(scratch, kNoThrow); error) {
       co_return error == asio::error::eof;

@@ -53,6 +53,7 @@ class HttpRequestReader {
   MemoryBudget& budget_;
   boost::beast::flat_buffer input_;
   bool has_ended_ = false;
+  bool is_reset_ = false;
 };
 
 }  // namespace trafmat
