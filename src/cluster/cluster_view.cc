@@ -55,7 +55,7 @@ struct ClusterView::State {
                   state.services.runtime,
                   state.placements,
                   peers},
-          rebalancer(context, replicator, state.services.workers) {}
+          rebalancer(context, replicator, monitor, state.services.workers) {}
 
     PeerTransport peers;
     MemberContext context;

@@ -182,6 +182,10 @@ Task<bool> Membership::check_connectivity(PlacementPtr placement) {
   std::vector<NodeId> required = sample_peers(placement->get_up_nodes(), kUpSampleSize);
   std::ranges::copy_if(monitor_.get_disconnected_nodes(), std::back_inserter(required),
                        [&](NodeId node) { return placement->is_node_up(node); });
+  // If this node cannot reach a node without etcd, it marks that one down after rejoining.
+  std::erase_if(required, [&](NodeId node) {
+    return replicator_.is_etcd_reachable() && !placement->find_node(node)->reaches_etcd;
+  });
   if (const std::size_t count = co_await count_connected_nodes(required); count > 0) {
     co_return count == required.size();
   }
@@ -200,7 +204,7 @@ Task<std::size_t> Membership::count_connected_nodes(std::vector<NodeId> nodes) {
     probes.push_back(monitor_.request_probe(node, context_.config.node_id));
   }
   const std::vector<ProbeOutcome> outcomes = co_await gather_results(std::move(probes));
-  co_return std::ranges::count(outcomes, ProbeOutcome::kReachable);
+  co_return std::ranges::count_if(outcomes, is_reachable);
 }
 
 std::vector<NodeId> Membership::sample_peers(std::vector<NodeId> nodes, std::size_t count) {

@@ -4,6 +4,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
@@ -48,6 +49,14 @@ class Stream {
   // on `workers` unless it is null.
   Task<Status> accept_tls(TlsContext tls, Duration timeout, bool request_certificate = false,
                           WorkerPool* workers = nullptr);
+
+  struct ByteCounts {
+    std::uint64_t sent = 0;
+    std::uint64_t received = 0;
+  };
+
+  // Of all TLS streams of this process, which include all that leave the machine. Thread-safe.
+  [[nodiscard]] static ByteCounts get_total_byte_counts();
 
   [[nodiscard]] bool has_verified_peer_certificate() const;
   // Null without TLS. Valid as long as the stream.

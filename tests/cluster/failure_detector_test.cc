@@ -41,6 +41,15 @@ class DetectorSimulation {
     now_ = end_time_;
   }
 
+  // Like run_for(), with two etcd polls per second on each node.
+  void run_with_etcd_polls(Duration duration) {
+    for (const Duration end_time = now_ + duration; now_ < end_time; run_for(500ms)) {
+      for (NodeId id = 0; id < detectors_.size(); ++id) {
+        detectors_[id].record_etcd_poll(!nodes_without_etcd.contains(id));
+      }
+    }
+  }
+
   void finish_startup() { run_for(config_.startup_timeout + 1s); }
 
   [[nodiscard]] std::vector<NodeId> get_down_nodes() const {
@@ -51,6 +60,12 @@ class DetectorSimulation {
       }
     }
     return ids;
+  }
+
+  void mark_overloaded(NodeId id) {
+    auto next = std::make_shared<Placement>(*placement_);
+    next->find_node(id)->is_overloaded = true;
+    install_placement(std::move(next));
   }
 
   FailureDetector& get_detector(NodeId id) { return detectors_[id]; }
@@ -124,6 +139,9 @@ class DetectorSimulation {
       delay += get_call_duration(probe.witness, probe.target, config_.failure_timeout / 2);
       outcome = can_call(probe.witness, probe.target) ? ProbeOutcome::kReachable
                                                       : ProbeOutcome::kUnreachable;
+      if (outcome == ProbeOutcome::kReachable && nodes_without_etcd.contains(probe.target)) {
+        outcome = ProbeOutcome::kReachableWithoutEtcd;
+      }
     }
     schedule_event(source, delay,
                    [=, this] { detectors_[source].record_probe_outcome(probe, outcome); });
@@ -138,15 +156,20 @@ class DetectorSimulation {
     for (const IndirectProbe& probe : actions.probes) {
       deliver_probe(id, probe);
     }
-    if (const DetectorVerdict verdict = detectors_[id].get_verdict(); !verdict.is_empty()) {
+    if (const DetectorVerdict verdict = detectors_[id].get_verdict();
+        !verdict.is_empty() && !nodes_without_etcd.contains(id)) {
       auto next = std::make_shared<Placement>(*placement_);
       apply_verdict(*next, id, verdict);
-      ++next->version;
       next->writer = id;
-      placement_ = next;
-      for (FailureDetector& detector : detectors_) {
-        detector.set_placement(placement_);
-      }
+      install_placement(std::move(next));
+    }
+  }
+
+  void install_placement(std::shared_ptr<Placement> next) {
+    ++next->version;
+    placement_ = std::move(next);
+    for (FailureDetector& detector : detectors_) {
+      detector.set_placement(placement_);
     }
   }
 
@@ -243,6 +266,42 @@ TEST(FailureDetectorLinkTest, OnlyTheEndThatFirstReachesTheTimeoutMarksItselfDow
     simulation.run_for(30s);
     EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(expected_node));
   }
+}
+
+TEST(FailureDetectorLinkTest, EndWithoutEtcdIsMarkedDownByTheOtherEnd) {
+  for (const NodeId node_count : {3, 5, 20}) {
+    DetectorSimulation simulation(node_count);
+    simulation.finish_startup();
+    const NodeId first_lost_node = node_count == 3 ? 1 : 0;
+    simulation.is_blocked = [&](NodeId source, NodeId target) {
+      return std::max(source, target) == 2 && std::min(source, target) >= first_lost_node;
+    };
+    simulation.nodes_without_etcd = {2};
+    simulation.run_with_etcd_polls(15s);
+    EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(2)) << "node_count=" << node_count;
+  }
+}
+
+TEST(FailureDetectorLinkTest, OverloadedEndIsMarkedDownByTheOtherEnd) {
+  DetectorSimulation simulation(5);
+  simulation.finish_startup();
+  simulation.mark_overloaded(2);
+  simulation.is_blocked = [](NodeId source, NodeId target) { return source == 1 && target == 2; };
+  simulation.run_for(15s);
+  EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(2));
+}
+
+TEST(FailureDetectorLinkTest, PeerThatRegainsEtcdLateIsNotBlamedForABrokenLink) {
+  DetectorSimulation simulation(5);
+  simulation.finish_startup();
+  simulation.nodes_without_etcd = {0, 1, 2, 3, 4};
+  simulation.is_blocked = [](NodeId source, NodeId target) { return source == 1 && target == 2; };
+  simulation.run_with_etcd_polls(10s);
+  simulation.nodes_without_etcd = {2};
+  simulation.run_with_etcd_polls(1s);
+  simulation.nodes_without_etcd = {};
+  simulation.run_with_etcd_polls(10s);
+  EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(1));
 }
 
 TEST(FailureDetectorLinkTest, NodeThatOnlyItsPredecessorsReachRemovesAtMostTwoOthers) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/formed_placement.h"
+#include "cluster/liveness/heartbeat_delays.h"
 
 namespace trafmat {
 namespace {
@@ -19,6 +20,8 @@ class OverloadDetectorTest : public testing::Test {
       LoadSample sample;
       sample.delays = delays_;
       sample.utilizations = utilizations_;
+      sample.link_delays = link_delays_;
+      sample.sent_byte_rates = sent_byte_rates_;
       sample.is_recovering = is_recovering_;
       std::erase_if(sample.delays,
                     [&](const auto& entry) { return placement_.is_node_overloaded(entry.first); });
@@ -33,6 +36,8 @@ class OverloadDetectorTest : public testing::Test {
   Placement placement_ = create_formed_placement(std::vector<std::uint32_t>(16, 100), 64);
   std::map<NodeId, double> delays_;
   std::map<NodeId, double> utilizations_;
+  std::map<NodeId, double> link_delays_;
+  std::map<NodeId, double> sent_byte_rates_;
   bool is_recovering_ = false;
   OverloadDetector detector_;
   TimePoint now_;
@@ -218,6 +223,106 @@ TEST_F(OverloadDetectorTest, SlowLinkIsAttributedToItsNodeWithFewPeers) {
     delays_ = sample.delays;
     EXPECT_THAT(run_for(2s), ElementsAre(2));
   }
+}
+
+// Each node sends heartbeats to its two successors.
+DeliveryTimes make_heartbeat_delays(NodeId node_count, NodeId slow_node, double seconds) {
+  DeliveryTimes delays;
+  for (NodeId sender = 0; sender < node_count; ++sender) {
+    for (const NodeId distance : {1, 2}) {
+      if (const NodeId receiver = (sender + distance) % node_count; receiver != sender) {
+        delays[{sender, receiver}] = sender == slow_node || receiver == slow_node ? seconds : 0.001;
+      }
+    }
+  }
+  return delays;
+}
+
+TEST_F(OverloadDetectorTest, NodeWithACongestedLinkIsOverloadedWithoutALateTransfer) {
+  for (const NodeId node_count : {3, 4, 5, 16}) {
+    placement_ = create_formed_placement(std::vector<std::uint32_t>(node_count, 100), 1);
+    detector_ = {};
+    link_delays_ = compute_link_delays(make_heartbeat_delays(node_count, 1, 0.05));
+    EXPECT_THAT(run_for(5s), IsEmpty());
+    EXPECT_THAT(run_for(1s), ElementsAre(1));
+  }
+}
+
+TEST_F(OverloadDetectorTest, CongestionThatIsBriefOrSharedOrPartOfARebuildOverloadsNoNode) {
+  for (int round = 0; round < 10; ++round) {
+    link_delays_[2] = round % 2 == 0 ? 0.2 : 0;
+    EXPECT_THAT(run_for(round % 2 == 0 ? 5s : 250ms), IsEmpty());
+  }
+  link_delays_ = {{0, 0.01}, {1, 0.01}, {2, 0.07}, {3, 0.01}, {4, 0.01}};
+  EXPECT_THAT(run_for(20s), IsEmpty());
+  link_delays_ = {{2, 0.2}};
+  is_recovering_ = true;
+  EXPECT_THAT(run_for(20s), IsEmpty());
+}
+
+TEST_F(OverloadDetectorTest, CongestionOverloadsNoNodeThatSendsFarMoreThanTheOthers) {
+  link_delays_ = {{2, 0.1}};
+  sent_byte_rates_ = {{1, 5e7}, {2, 1e8}};
+  EXPECT_THAT(run_for(20s), IsEmpty());
+  sent_byte_rates_[2] = 5e7;
+  EXPECT_THAT(run_for(5s), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, FluctuatingDelayOfALossyLinkIsOneCongestion) {
+  link_delays_[2] = 0.03;
+  EXPECT_THAT(run_for(1s), IsEmpty());
+  link_delays_[2] = 0.01;
+  EXPECT_THAT(run_for(5s), IsEmpty());
+  link_delays_[2] = 0.03;
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+}
+
+TEST_F(OverloadDetectorTest, CongestedNodeIsNotExemptAfterItsOwnFailure) {
+  placement_.find_node(2)->is_up = false;
+  EXPECT_THAT(run_for(250ms), IsEmpty());
+  placement_.find_node(2)->is_up = true;
+  link_delays_ = {{2, 0.1}};
+  assign_roles(placement_);
+  apply_planned_moves(placement_);
+  EXPECT_THAT(run_for(6s), ElementsAre(2));
+}
+
+TEST(LinkDelayTest, DelayOfOnePathOrOfIncomingHeartbeatsIsNoLinkDelay) {
+  EXPECT_THAT(compute_link_delays(make_heartbeat_delays(2, 1, 0.1)), IsEmpty());
+  DeliveryTimes delays = make_heartbeat_delays(3, kNoNode, 0);
+  delays[{0, 1}] = delays[{2, 1}] = 0.1;  // Node 1 pauses.
+  EXPECT_THAT(compute_link_delays(delays), testing::Each(testing::Pair(testing::_, 0.001)));
+  delays = make_heartbeat_delays(3, kNoNode, 0);
+  delays[{0, 1}] = delays[{1, 0}] = 0.1;
+  EXPECT_THAT(compute_link_delays(delays), testing::Each(testing::Pair(testing::_, 0.001)));
+}
+
+TEST(LinkDelayTest, RetransmittedDeliveryOfALossySenderDoesNotCountForItsReceiver) {
+  const DeliveryTimes times = {{{2, 0}, 2}, {{2, 1}, 0.01}};
+  for (const NodeId lossy_node : {0, 2}) {
+    LoadSample sample;
+    sample.link_delays = compute_link_delays(make_heartbeat_delays(3, lossy_node, 0.01));
+    add_delivery_times(times, times, sample);
+    EXPECT_DOUBLE_EQ(sample.delays[0], lossy_node == 0 ? 1.96 : 0);
+  }
+}
+
+TEST(LinkDelayTest, HeartbeatDelayExcludesConstantLatencyAndOldHeartbeats) {
+  HeartbeatDelays delays;
+  TimePoint now;
+  const auto record_heartbeats = [&](int count, Duration round_trip_time) {
+    for (int index = 0; index < count; ++index) {
+      now += 125ms;
+      delays.record_heartbeat(1, now - round_trip_time, now);
+    }
+    return delays.get_delay_seconds(1, now);
+  };
+  EXPECT_EQ(record_heartbeats(100, 80ms), 0);
+  EXPECT_DOUBLE_EQ(record_heartbeats(1, 2s), 0.01);
+  EXPECT_DOUBLE_EQ(record_heartbeats(10, 180ms), 0.05);
+  EXPECT_EQ(delays.get_delay_seconds(1, now + 4s), 0);
+  EXPECT_EQ(record_heartbeats(15, 180ms), 0);
+  EXPECT_EQ(delays.get_delay_seconds(2, now), 0);
 }
 
 TEST_F(OverloadDetectorTest, OverloadFromAnotherPublisherEnds) {

@@ -22,6 +22,8 @@ class PartitionTest : public testing::Test {
   static constexpr NodeId kNodeCount = 5;
   static constexpr NodeId kEtcd = kNoNode;
 
+  explicit PartitionTest(Duration balance_interval = {}) : balance_interval_(balance_interval) {}
+
   ~PartitionTest() override { proxy_runtime_.stop(); }
 
   void block_connections(const NodeList& sources, const NodeList& targets) {
@@ -35,6 +37,14 @@ class PartitionTest : public testing::Test {
   void partition_nodes(const NodeList& left, const NodeList& right) {
     block_connections(left, right);
     block_connections(right, left);
+  }
+
+  void delay_link(NodeId node, Duration max_delay) {
+    for (auto& [endpoints, proxy] : proxies_) {
+      if ((endpoints.first == node) != (endpoints.second == node)) {
+        proxy.set_max_delay(max_delay);
+      }
+    }
   }
 
   void heal_network() {
@@ -76,6 +86,7 @@ class PartitionTest : public testing::Test {
       return proxies_.try_emplace({config.node_id, target}, proxy_runtime_, address)
           .first->second.get_address();
     };
+    config.balance_interval = balance_interval_;
     server.listen_address = get_node_address(config.node_id);
     config.etcd_endpoints = {get_proxy_address(kEtcd, config.etcd_endpoints.front())};
     for (NodeId peer = 0; peer < kNodeCount; ++peer) {
@@ -84,6 +95,7 @@ class PartitionTest : public testing::Test {
     }
   }
 
+  const Duration balance_interval_;
   const PortRange ports_ = reserve_port_range(kNodeCount).value();
   Runtime proxy_runtime_{1};
   std::map<std::pair<NodeId, NodeId>, TcpProxy> proxies_;
@@ -125,6 +137,12 @@ TEST_F(PartitionTest, BrokenLinkMarksOneOfItsEndsDown) {
   partition_nodes({1}, {2});
   // Node 1 always monitors node 2. Node 2 monitors node 1 after any failed call to it.
   expect_up_nodes_until_healed(0, testing::AnyOf(NodeList{0, 2, 3, 4}, NodeList{0, 1, 3, 4}));
+}
+
+TEST_F(PartitionTest, NodeThatLosesEtcdAndTwoPeersIsTheOneMarkedDown) {
+  block_connections({2}, {kEtcd});
+  partition_nodes({2}, {0, 1});
+  expect_up_nodes_until_healed({0, 1, 3, 4});
 }
 
 TEST_F(PartitionTest, PendingCallFailsWhenItsNodeIsMarkedDown) {
@@ -184,6 +202,20 @@ TEST_F(PartitionTest, ConnectedMajorityReplacesAnIsolatedNodeThatMarkedItDown) {
   heal_network();
   partition_nodes({2}, {0, 1, 3, 4});
   expect_up_nodes_until_healed({0, 1, 3, 4});
+}
+
+class CongestedLinkTest : public PartitionTest {
+ protected:
+  CongestedLinkTest() : PartitionTest(/*balance_interval=*/1s) {}
+};
+
+TEST_F(CongestedLinkTest, PublisherWithACongestedLinkLosesItsRoles) {
+  const NodeId publisher = get_placement(0)->publisher;
+  delay_link(publisher, 120ms);
+  EXPECT_TRUE(wait_until([&] {
+    const PlacementPtr placement = get_placement(publisher);
+    return placement->is_node_overloaded(publisher) && placement->publisher != publisher;
+  }));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
+#include <random>
 
 namespace trafmat {
 
@@ -27,8 +28,12 @@ Task<> TcpProxy::copy_bytes(std::shared_ptr<Stream> source, std::shared_ptr<Stre
   std::array<char, 16384> buffer{};
   boost::system::error_code error;
   auto token = asio::redirect_error(asio::use_awaitable, error);
+  std::minstd_rand random(std::random_device{}());
   while (!error) {
     const std::size_t byte_count = co_await source->async_read_some(asio::buffer(buffer), token);
+    if (const Duration max_delay = max_delay_; max_delay > Duration::zero()) {
+      co_await sleep_for(Duration(random() % max_delay.count()));
+    }
     co_await wait_until_unblocked();
     if (!error) {
       co_await asio::async_write(*target, asio::buffer(buffer, byte_count), token);

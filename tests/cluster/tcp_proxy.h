@@ -19,6 +19,9 @@ class TcpProxy {
   // While blocked, data and connection closures are withheld, as in a network partition.
   void set_blocked(bool is_blocked) { is_blocked_ = is_blocked; }
 
+  // Delays each read's data by a random time up to `delay`, as the queue of a saturated link does.
+  void set_max_delay(Duration delay) { max_delay_ = delay; }
+
  private:
   Task<> forward_connection(Stream client);
   Task<> copy_bytes(std::shared_ptr<Stream> source, std::shared_ptr<Stream> target);
@@ -27,6 +30,7 @@ class TcpProxy {
   Listener listener_;
   std::string target_address_;
   std::atomic<bool> is_blocked_ = false;
+  std::atomic<Duration> max_delay_ = Duration::zero();
 };
 
 }  // namespace trafmat

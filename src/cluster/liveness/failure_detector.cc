@@ -90,13 +90,17 @@ void FailureDetector::set_placement(PlacementPtr placement) {
   select_successors();
 }
 
+std::vector<NodeId> FailureDetector::get_successors() const {
+  std::vector<NodeId> ring = get_ring_after(*placement_, config_.node_id);
+  ring.resize(std::min(ring.size(), kSuccessorCount));
+  return ring;
+}
+
 void FailureDetector::select_successors() {
   for (auto& [node, peer] : peers_) {
     peer.is_successor = false;
   }
-  std::vector<NodeId> ring = get_ring_after(*placement_, config_.node_id);
-  ring.resize(std::min(ring.size(), kSuccessorCount));
-  for (const NodeId node : ring) {
+  for (const NodeId node : get_successors()) {
     peers_[node].is_successor = true;
     send_heartbeat(node, peers_[node]);
   }
@@ -154,9 +158,7 @@ void FailureDetector::record_heartbeat_outcome(NodeId node, HeartbeatOutcome out
   last_answer_time_ = now_;
   starting_nodes_.erase(node);
   peer.silence.reset();
-  peer.polls_without_etcd = outcome == HeartbeatOutcome::kAnsweredWithoutEtcd
-                                ? std::optional(peer.polls_without_etcd.value_or(0))
-                                : std::nullopt;
+  peer.record_etcd_state(outcome == HeartbeatOutcome::kAnswered);
   if (!peer.is_successor) {
     peers_.erase(entry);
   }
@@ -218,6 +220,9 @@ void FailureDetector::record_probe_outcome(const IndirectProbe& probe, ProbeOutc
     return;
   }
   Silence& silence = *entry->second.silence;
+  if (is_reachable(outcome)) {
+    entry->second.record_etcd_state(outcome == ProbeOutcome::kReachable);
+  }
   // Finds the other nodes of a mass failure. The conditions prevent a chain reaction under
   // overload.
   if (outcome == ProbeOutcome::kNoAnswer && entry->second.is_successor &&
@@ -229,7 +234,7 @@ void FailureDetector::record_probe_outcome(const IndirectProbe& probe, ProbeOutc
   }
   ProbeRound& round = *silence.running_round;
   --round.pending_count;
-  round.reachable_count += outcome == ProbeOutcome::kReachable ? 1 : 0;
+  round.reachable_count += is_reachable(outcome) ? 1 : 0;
   round.unreachable_count += outcome == ProbeOutcome::kUnreachable ? 1 : 0;
   if (round.pending_count == 0 || round.has_majority()) {
     silence.decided_round = std::exchange(silence.running_round, std::nullopt);
@@ -266,6 +271,25 @@ bool FailureDetector::is_sending_blocked() const {
          last_incoming_time_ - last_answer_time_ >= 2 * config_.failure_timeout;
 }
 
+// If the only lost peer is known to have a fault, it is marked down instead of this node. An
+// overloaded peer may be losing packets, and one without etcd cannot mark itself down.
+void FailureDetector::blame_faulty_peer(DetectorVerdict& verdict) const {
+  if (verdict.disconnected_nodes.size() != 1) {
+    return;
+  }
+  const NodeId node = verdict.disconnected_nodes.front();
+  const Peer& peer = peers_.at(node);
+  const bool is_overloaded = placement_->is_node_overloaded(node);
+  if ((!is_overloaded && !peer.polls_without_etcd) ||
+      peer.silence->decided_round->reachable_count == 0) {
+    return;
+  }
+  verdict.disconnected_nodes.clear();
+  if (is_overloaded || peer.polls_without_etcd >= kPollsWithoutEtcdLimit) {
+    verdict.failed_nodes.push_back(node);
+  }
+}
+
 DetectorVerdict FailureDetector::get_verdict() const {
   DetectorVerdict verdict;
   if (!placement_->is_process_up(config_.node_id, incarnation_)) {
@@ -300,6 +324,7 @@ DetectorVerdict FailureDetector::get_verdict() const {
   if (disconnected_time < kDisconnectedTimeouts * get_timeout()) {
     verdict.disconnected_nodes.clear();
   }
+  blame_faulty_peer(verdict);
   // An overloaded node answers its witnesses but accepts no new connections. Without this rule,
   // every other node that calls it would mark itself down.
   const auto has_removed_others = [&](NodeId node) {

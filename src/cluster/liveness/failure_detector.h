@@ -20,7 +20,16 @@ enum class HeartbeatOutcome : std::uint8_t {
   kTimedOut,
 };
 
-enum class ProbeOutcome : std::uint8_t { kReachable, kUnreachable, kNoAnswer };
+enum class ProbeOutcome : std::uint8_t {
+  kReachable,
+  kReachableWithoutEtcd,  // The target reports to the witness that it cannot reach etcd.
+  kUnreachable,
+  kNoAnswer,
+};
+
+[[nodiscard]] constexpr bool is_reachable(ProbeOutcome outcome) {
+  return outcome == ProbeOutcome::kReachable || outcome == ProbeOutcome::kReachableWithoutEtcd;
+}
 
 // Asks `witness` whether it reaches `target`.
 struct IndirectProbe {
@@ -78,6 +87,9 @@ class FailureDetector {
 
   [[nodiscard]] DetectorVerdict get_verdict() const;
 
+  // The peers that get a heartbeat in every interval.
+  [[nodiscard]] std::vector<NodeId> get_successors() const;
+
  private:
   // One set of indirect probes of a peer.
   struct ProbeRound {
@@ -106,6 +118,11 @@ class FailureDetector {
     std::optional<Silence> silence;
     // This node's consecutive successful etcd polls while the peer reports that it has no etcd.
     std::optional<int> polls_without_etcd;
+
+    void record_etcd_state(bool reaches_etcd) {
+      polls_without_etcd =
+          reaches_etcd ? std::nullopt : std::optional(polls_without_etcd.value_or(0));
+    }
   };
 
   struct Witnesses {
@@ -120,6 +137,7 @@ class FailureDetector {
   [[nodiscard]] Duration get_timeout() const;
   [[nodiscard]] Duration get_weighted_silence(const Peer& peer) const;
   [[nodiscard]] bool is_sending_blocked() const;
+  void blame_faulty_peer(DetectorVerdict& verdict) const;
 
   const ClusterConfig config_;
   const Incarnation incarnation_;

@@ -54,6 +54,14 @@ void PeerMonitor::report_unresponsive(NodeId node) {
 
 void PeerMonitor::record_etcd_poll(bool succeeded) { detector_.record_etcd_poll(succeeded); }
 
+std::map<NodeId, double> PeerMonitor::get_heartbeat_delays() const {
+  std::map<NodeId, double> delays;
+  for (const NodeId node : detector_.get_successors()) {
+    delays[node] = heartbeat_delays_.get_delay_seconds(node, Clock::now());
+  }
+  return delays;
+}
+
 Task<> PeerMonitor::run_timer() {
   is_started_ = true;
   context_.placements.subscribe(context_.executor, [this](PlacementPtr placement) {
@@ -87,6 +95,9 @@ Task<> PeerMonitor::run_heartbeat(NodeId node) {
   // The timeout exceeds the detector's, so that a late answer still counts.
   const auto outcome = co_await exchange_heartbeat(node, 4 * context_.config.failure_timeout);
   heartbeat_latency_.Observe(to_seconds(Clock::now() - start_time));
+  if (outcome != HeartbeatOutcome::kConnectionFailed) {
+    heartbeat_delays_.record_heartbeat(node, start_time, Clock::now());
+  }
   detector_.record_heartbeat_outcome(node, outcome);
   execute_actions();
 }
@@ -97,16 +108,22 @@ Task<> PeerMonitor::run_probe(IndirectProbe probe) {
   execute_actions();
 }
 
+DetectorVerdict PeerMonitor::take_verdict() {
+  DetectorVerdict verdict = detector_.get_verdict();
+  if (!verdict.disconnected_nodes.empty()) {
+    disconnected_nodes_ = verdict.disconnected_nodes;
+  }
+  return verdict;
+}
+
 Task<> PeerMonitor::commit_verdict() {
-  DetectorVerdict verdict;
-  // The verdict is taken after reading etcd, so it is void if the peer has answered meanwhile or
-  // if this node was marked down first.
+  // Without etcd, a lost peer marks this node down, which then must not rejoin without that peer.
+  DetectorVerdict verdict = take_verdict();
+  // The verdict is taken again after reading etcd, so it is void if the peer has answered meanwhile
+  // or if this node was marked down first.
   const Status status = co_await replicator_.commit_change([&](Placement& placement) {
     detector_.set_placement(std::make_shared<const Placement>(placement));
-    verdict = detector_.get_verdict();
-    if (!verdict.disconnected_nodes.empty()) {
-      disconnected_nodes_ = verdict.disconnected_nodes;
-    }
+    verdict = take_verdict();
     apply_verdict(placement, context_.config.node_id, verdict);
     return Status{};
   });
@@ -151,8 +168,11 @@ Task<ProbeOutcome> PeerMonitor::request_probe(NodeId witness, NodeId target) {
   if (!response.ok()) {
     co_return ProbeOutcome::kNoAnswer;
   }
-  co_return response->message.is_reachable() ? ProbeOutcome::kReachable
-                                             : ProbeOutcome::kUnreachable;
+  if (!response->message.is_reachable()) {
+    co_return ProbeOutcome::kUnreachable;
+  }
+  co_return response->message.lacks_etcd() ? ProbeOutcome::kReachableWithoutEtcd
+                                           : ProbeOutcome::kReachable;
 }
 
 Task<RpcResult<wire::PeerHeartbeatResponse>> PeerMonitor::handle_heartbeat(
@@ -180,6 +200,7 @@ Task<RpcResult<wire::PeerProbeResponse>> PeerMonitor::handle_probe(NodeId target
   wire::PeerProbeResponse response;
   response.set_is_reachable(outcome == HeartbeatOutcome::kAnswered ||
                             outcome == HeartbeatOutcome::kAnsweredWithoutEtcd);
+  response.set_lacks_etcd(outcome == HeartbeatOutcome::kAnsweredWithoutEtcd);
   co_return response;
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "cluster/cluster_methods.h"
 #include "cluster/liveness/failure_detector.h"
+#include "cluster/liveness/heartbeat_delays.h"
 #include "cluster/member_context.h"
 #include "cluster/placement/placement_replicator.h"
 
@@ -25,6 +27,9 @@ class PeerMonitor {
   // Installs the peer's placement if it is newer.
   Task<HeartbeatOutcome> exchange_heartbeat(NodeId node, Duration timeout);
 
+  // By successor, as in HeartbeatDelays.
+  [[nodiscard]] std::map<NodeId, double> get_heartbeat_delays() const;
+
   // The nodes that were unreachable when this node last tried to mark itself down.
   [[nodiscard]] const std::vector<NodeId>& get_disconnected_nodes() const {
     return disconnected_nodes_;
@@ -37,11 +42,14 @@ class PeerMonitor {
   Task<> run_heartbeat(NodeId node);
   Task<> run_probe(IndirectProbe probe);
   void execute_actions();
+  // Also updates disconnected_nodes_.
+  DetectorVerdict take_verdict();
   Task<> commit_verdict();
 
   const MemberContext& context_;
   PlacementReplicator& replicator_;
   FailureDetector detector_;
+  HeartbeatDelays heartbeat_delays_;
   prometheus::Histogram& heartbeat_latency_;
   bool is_started_ = false;
   bool is_committing_ = false;

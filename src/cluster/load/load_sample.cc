@@ -13,6 +13,11 @@ constexpr double kHalfUtilizedDeliverySeconds = 0.1;
 constexpr std::size_t kMinDeliveryPeerCount = 3;
 // The deliveries of a slow sender can differ by this factor although their receivers do not.
 constexpr double kSlowReceiverRatio = 4;
+// A node sends heartbeats to two peers and receives them from two.
+constexpr std::size_t kMinHeartbeatPathCount = 4;
+// One retransmission among the recent heartbeats exceeds this link delay.
+constexpr double kMinWorseLinkSeconds = 0.005;
+constexpr double kWorseLinkRatio = 4;
 constexpr std::size_t kSent = 0;
 constexpr std::size_t kReceived = 1;
 
@@ -37,13 +42,38 @@ double compute_median(std::vector<double> values) {
   return *middle;
 }
 
+std::map<NodeId, double> compute_link_delays(const DeliveryTimes& heartbeat_delays) {
+  std::map<NodeId, std::vector<double>> path_delays;
+  for (const auto& [nodes, seconds] : heartbeat_delays) {
+    path_delays[nodes.first].push_back(seconds);
+    path_delays[nodes.second].push_back(seconds);
+  }
+  std::map<NodeId, double> link_delays;
+  for (const auto& [node, delays] : path_delays) {
+    if (delays.size() >= kMinHeartbeatPathCount) {
+      link_delays[node] = compute_median(delays);
+    }
+  }
+  return link_delays;
+}
+
+bool has_worse_link(const LoadSample& sample, NodeId node, NodeId peer) {
+  return sample.link_delays.contains(node) && sample.link_delays.contains(peer) &&
+         sample.link_delays.at(node) >=
+             std::max(kMinWorseLinkSeconds, kWorseLinkRatio * sample.link_delays.at(peer));
+}
+
 void add_delivery_times(const DeliveryTimes& times, const DeliveryTimes& latest_times,
                         LoadSample& sample) {
   std::array<std::map<NodeId, std::vector<DeliveryTimes::value_type>>, 2> directions;
   for (const auto& entry : times) {
     if (const auto [sender, receiver] = entry.first; sender != receiver) {
-      directions[kSent][sender].push_back(entry);
-      directions[kReceived][receiver].push_back(entry);
+      if (!has_worse_link(sample, receiver, sender)) {
+        directions[kSent][sender].push_back(entry);
+      }
+      if (!has_worse_link(sample, sender, receiver)) {
+        directions[kReceived][receiver].push_back(entry);
+      }
     }
   }
   for (const std::size_t direction : {kSent, kReceived}) {

@@ -16,16 +16,29 @@ struct LoadSample {
   std::map<NodeId, double> utilizations;
   std::map<NodeId, double> delays;           // The seconds that work waits at each node.
   std::map<FeedId, double> feed_byte_rates;  // Bytes per second that pass through the leaders.
+  // The seconds that packets wait on each node's link, which is then saturated or loses packets.
+  std::map<NodeId, double> link_delays;
+  std::map<NodeId, double> sent_byte_rates;  // Bytes per second, on all connections.
+  std::map<NodeId, double> received_byte_rates;
   bool is_recovering = false;  // A node rebuilds tiles, so a part of the load is temporary.
 };
 
 // The mean round-trip time in seconds of the deliveries from a leader to a tile owner.
 using DeliveryTimes = std::map<std::pair<NodeId, NodeId>, double>;
 
+// Returns each node's lower median of the delays of the heartbeats that it sends and receives. One
+// slow peer affects at most half of them. A node with fewer than two peers has no entry.
+[[nodiscard]] std::map<NodeId, double> compute_link_delays(const DeliveryTimes& heartbeat_delays);
+
+// Whether the link of `node` can explain a slow call between it and `peer`, which then is no
+// evidence against `peer`.
+[[nodiscard]] bool has_worse_link(const LoadSample& sample, NodeId node, NodeId peer);
+
 // Raises each node's delay to the median time of the deliveries that it sends, and of those that it
 // receives, and its utilization to that of a network with this delay. Where a node has too few
 // peers in `times` for a median, each delivery is compared with its sender's other entries in
-// `latest_times`, which also has the pairs that were idle during this sample.
+// `latest_times`, which also has the pairs that were idle during this sample. A delivery does not
+// count for a node whose peer has the worse link in `sample.link_delays`.
 void add_delivery_times(const DeliveryTimes& times, const DeliveryTimes& latest_times,
                         LoadSample& sample);
 

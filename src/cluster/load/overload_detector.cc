@@ -43,6 +43,24 @@ constexpr double kAveragingSeconds = 4;
 // A planned move that is not delayed ends sooner.
 constexpr Duration kMinMoveTime = std::chrono::seconds(5);
 
+// Senders keep the queue of a saturated link near SendWindow::kTargetDelay and hold back the rest,
+// so a link delay stays small however long transfers wait. A link is congested while its delay has
+// this size and this ratio to the upper quartile.
+constexpr double kMinCongestedSeconds = 0.025;
+constexpr double kCongestedRatio = 8;
+// The delay of a link that loses packets fluctuates, so a congestion ends only below this value.
+constexpr double kRecoveredLinkSeconds = 0.008;
+// A link delay is an average over 3 s, so one burst or a change of latency ends sooner.
+constexpr Duration kMinCongestionTime = std::chrono::seconds(5);
+// A node that carries this much more than every other may have a link as fast as theirs.
+constexpr double kOutlyingTrafficRatio = 1.5;
+
+// Sorts the non-empty `owners` by descending delay.
+double find_upper_quartile(std::vector<std::pair<double, NodeId>>& owners) {
+  std::ranges::sort(owners, std::greater());
+  return owners[(owners.size() + 2) / 4].first;
+}
+
 double get_or_zero(const std::map<NodeId, double>& values, NodeId node) {
   return values.contains(node) ? values.at(node) : 0;
 }
@@ -97,15 +115,12 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
            (leader == entry.second.overloaded_leader && !placement.is_node_overloaded(leader));
   });
   const NodeId straggler = find_straggler(sample, now, placement);
-  if (owners.empty() || (rebuild_end_time_ && (straggler == kNoNode || now < *rebuild_end_time_))) {
-    for (const auto& [delay, id] : owners) {
-      nodes_[id].late_time.reset();
-    }
+  const std::set<NodeId> congested_nodes = find_congested_nodes(sample, now, placement);
+  const bool is_straggler_exempt = rebuild_end_time_ && now < *rebuild_end_time_;
+  if (owners.empty()) {
     return;
   }
-  std::ranges::sort(owners, std::greater());
-  const double upper_quartile = owners[(owners.size() + 2) / 4].first;
-  const double limit = std::max(kMinLateSeconds, kLateRatio * upper_quartile);
+  const double limit = std::max(kMinLateSeconds, kLateRatio * find_upper_quartile(owners));
   const std::size_t node_count = owners.size() + overloaded_count;
   for (const auto& [feed, suspicion] : suspected_feeds_) {
     nodes_[placement.get_log_leader(feed)].late_time.reset();
@@ -115,9 +130,10 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
     const bool is_late = delay > limit && !rebuild_end_time_;
     node.late_time = is_late ? std::optional(node.late_time.value_or(now)) : std::nullopt;
     const bool is_excessive =
-        is_late && is_delay_excessive(delay, now - *node.late_time) &&
+        (congested_nodes.contains(id) ||
+         (is_late && is_delay_excessive(delay, now - *node.late_time))) &&
         (delay >= kMinBusyDelaySeconds || !would_move_delay(id, now, placement));
-    if ((id == straggler || is_excessive) &&
+    if (((id == straggler && !is_straggler_exempt) || is_excessive) &&
         overloaded_count * kNodesPerOverloadedNode < node_count) {
       start_overload(id, placement, now);
       ++overloaded_count;
@@ -161,12 +177,16 @@ NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
   for (const NodeInfo& info : placement.nodes) {
     Node& node = nodes_[info.id];
     if (info.is_overloaded || !info.is_eligible()) {
-      node.mean_delay = node.mean_utilization = 0;
+      node.mean_delay = node.mean_utilization = node.mean_sent_rate = node.mean_received_rate = 0;
       continue;
     }
     node.mean_delay = std::lerp(node.mean_delay, get_or_zero(sample.delays, info.id), weight);
     node.mean_utilization =
         std::lerp(node.mean_utilization, get_or_zero(sample.utilizations, info.id), weight);
+    node.mean_sent_rate =
+        std::lerp(node.mean_sent_rate, get_or_zero(sample.sent_byte_rates, info.id), weight);
+    node.mean_received_rate = std::lerp(node.mean_received_rate,
+                                        get_or_zero(sample.received_byte_rates, info.id), weight);
     owners.emplace_back(node.mean_delay, info.id);
     total_utilization += node.mean_utilization;
   }
@@ -187,14 +207,51 @@ NodeId OverloadDetector::find_straggler(const LoadSample& sample, TimePoint now,
   // Nodes that are busy themselves would rebuild its tiles no sooner than it finishes.
   const bool are_others_idle =
       2 * (total_utilization - utilization) < utilization * static_cast<double>(owners.size() - 1);
-  const bool leads_suspected_feed = std::ranges::any_of(suspected_feeds_, [&](const auto& entry) {
-    return placement.get_log_leader(entry.first) == owners.front().second;
-  });
   return delay >= std::max(kMinStragglerSeconds, kStragglerRatio * owners[1].first) &&
                  are_others_idle && utilization >= LoadController::kDefaultBusyUtilization &&
-                 !leads_suspected_feed
+                 !leads_suspected_feed(id, placement)
              ? id
              : kNoNode;
+}
+
+std::set<NodeId> OverloadDetector::find_congested_nodes(const LoadSample& sample, TimePoint now,
+                                                        const Placement& placement) {
+  std::vector<std::pair<double, NodeId>> owners;
+  for (const NodeId id : list_tile_owners(placement)) {
+    owners.emplace_back(get_or_zero(sample.link_delays, id), id);
+  }
+  // Copying tiles saturates the link of a healthy node too.
+  const bool is_exempt = owners.empty() || sample.is_recovering || !placement.planned_tiles.empty();
+  const double limit = is_exempt ? HUGE_VAL : kCongestedRatio * find_upper_quartile(owners);
+  std::set<NodeId> congested_nodes;
+  for (auto& [id, node] : nodes_) {
+    const double delay = get_or_zero(sample.link_delays, id);
+    if (delay < std::max(limit, kRecoveredLinkSeconds) || placement.is_node_overloaded(id) ||
+        leads_suspected_feed(id, placement)) {
+      node.congestion_time.reset();
+    } else if (delay >= kMinCongestedSeconds) {
+      node.congestion_time = node.congestion_time.value_or(now);
+      if (now - *node.congestion_time >= kMinCongestionTime && !has_outlying_traffic(id)) {
+        congested_nodes.insert(id);
+      }
+    }
+  }
+  return congested_nodes;
+}
+
+bool OverloadDetector::has_outlying_traffic(NodeId id) const {
+  const Node& node = nodes_.at(id);
+  const auto rate = node.mean_sent_rate > node.mean_received_rate ? &Node::mean_sent_rate
+                                                                  : &Node::mean_received_rate;
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    return entry.first == id || node.*rate > kOutlyingTrafficRatio * entry.second.*rate;
+  });
+}
+
+bool OverloadDetector::leads_suspected_feed(NodeId id, const Placement& placement) const {
+  return std::ranges::any_of(suspected_feeds_, [&](const auto& entry) {
+    return placement.get_log_leader(entry.first) == id;
+  });
 }
 
 void OverloadDetector::start_overload(NodeId id, const Placement& placement, TimePoint now) {

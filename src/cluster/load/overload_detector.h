@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "cluster/load/load_sample.h"
 #include "cluster/placement/placement.h"
@@ -21,12 +22,15 @@ class OverloadDetector {
 
  private:
   struct Node {
-    std::optional<TimePoint> late_time;     // Since when it has been late in every sample.
-    std::optional<TimePoint> release_time;  // Of its current or last overload.
-    Duration hold_time{};                   // How long that overload lasts.
+    std::optional<TimePoint> late_time;        // Since when it has been late in every sample.
+    std::optional<TimePoint> congestion_time;  // Since when its link has been congested.
+    std::optional<TimePoint> release_time;     // Of its current or last overload.
+    Duration hold_time{};                      // How long that overload lasts.
     // Exponential moving averages, since it last got roles.
     double mean_delay = 0;
     double mean_utilization = 0;
+    double mean_sent_rate = 0;
+    double mean_received_rate = 0;
   };
 
   struct Suspicion {
@@ -39,6 +43,12 @@ class OverloadDetector {
   NodeId find_straggler(const LoadSample& sample, TimePoint now, const Placement& placement);
   // Whether the roles of node `id` would probably make another node late.
   [[nodiscard]] bool would_move_delay(NodeId id, TimePoint now, const Placement& placement) const;
+  // Returns the nodes whose links have been congested for long.
+  std::set<NodeId> find_congested_nodes(const LoadSample& sample, TimePoint now,
+                                        const Placement& placement);
+  // Whether the node's traffic could saturate a link that is as fast as those of the others.
+  [[nodiscard]] bool has_outlying_traffic(NodeId id) const;
+  [[nodiscard]] bool leads_suspected_feed(NodeId id, const Placement& placement) const;
   void start_overload(NodeId id, const Placement& placement, TimePoint now);
 
   std::map<NodeId, Node> nodes_;

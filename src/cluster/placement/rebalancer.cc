@@ -57,9 +57,10 @@ void log_adjustments(const Placement& before, const Placement& after) {
 }  // namespace
 
 Rebalancer::Rebalancer(const MemberContext& context, PlacementReplicator& replicator,
-                       WorkerPool& workers)
+                       const PeerMonitor& monitor, WorkerPool& workers)
     : context_(context),
       replicator_(replicator),
+      monitor_(monitor),
       workers_(workers),
       utilization_(context.metrics.get_gauge(
           "worker_utilization",
@@ -128,6 +129,14 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
                                     disk_delay_.load(), stall_time_})),
                starved_share * to_seconds(workers_.get_queueing_delay(Priority::kQuery))));
   utilization_.Set(response.utilization());
+  const auto previous_counts = std::exchange(byte_counts_, Stream::get_total_byte_counts());
+  response.set_sent_byte_rate(static_cast<double>(byte_counts_.sent - previous_counts.sent) /
+                              seconds);
+  response.set_received_byte_rate(
+      static_cast<double>(byte_counts_.received - previous_counts.received) / seconds);
+  for (const auto& [peer, delay] : monitor_.get_heartbeat_delays()) {
+    (*response.mutable_heartbeat_delay_seconds())[peer] = delay;
+  }
   const std::lock_guard lock(mutex_);
   for (const auto& [feed, byte_count] : std::exchange(feed_bytes_, {})) {
     (*response.mutable_feed_byte_rates())[feed] = static_cast<double>(byte_count) / seconds;
@@ -277,15 +286,16 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
   }
   LoadSample sample;
   DeliveryTimes delivery_times;
+  std::map<NodeId, double> late_poll_seconds;
   for (const NodeId node : nodes) {
     const Poll poll = polls_.at(node);
     if (!co_await poll.response.wait_until(start_time + kMaxPollWait)) {
-      sample.utilizations[node] = 1;
-      sample.delays[node] = to_seconds(Clock::now() - poll.start_time);
+      late_poll_seconds[node] = to_seconds(Clock::now() - poll.start_time);
       continue;
     }
     polls_.erase(node);
     TRAFMAT_CO_ASSIGN(const auto response, std::move(poll.response.get_value()));
+    latest_loads_[node] = response.message;
     sample.is_recovering = sample.is_recovering || response.message.is_recovering();
     sample.delays[node] = response.message.queueing_seconds();
     sample.utilizations[node] = response.message.utilization();
@@ -299,8 +309,33 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
   std::erase_if(latest_delivery_times_, [&](const auto& entry) {
     return !placement->is_node_up(entry.first.first) || !placement->is_node_up(entry.first.second);
   });
+  std::erase_if(latest_loads_,
+                [&](const auto& entry) { return !placement->is_node_up(entry.first); });
+  for (const auto& [node, load] : latest_loads_) {
+    sample.sent_byte_rates[node] = load.sent_byte_rate();
+    sample.received_byte_rates[node] = load.received_byte_rate();
+  }
+  sample.link_delays = compute_link_delays(get_heartbeat_delays());
+  for (const auto& [node, seconds] : late_poll_seconds) {
+    if (has_worse_link(sample, context_.config.node_id, node)) {
+      sample.utilizations[node] = latest_loads_[node].utilization();
+    } else {
+      sample.utilizations[node] = 1;
+      sample.delays[node] = seconds;
+    }
+  }
   add_delivery_times(delivery_times, latest_delivery_times_, sample);
   co_return sample;
+}
+
+DeliveryTimes Rebalancer::get_heartbeat_delays() const {
+  DeliveryTimes delays;
+  for (const auto& [node, load] : latest_loads_) {
+    for (const auto& [peer, seconds] : load.heartbeat_delay_seconds()) {
+      delays[{node, peer}] = seconds;
+    }
+  }
+  return delays;
 }
 
 Task<Status> Rebalancer::commit_placement(Placement edited) {

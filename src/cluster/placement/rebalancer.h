@@ -8,12 +8,14 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/liveness/peer_monitor.h"
 #include "cluster/load/load_controller.h"
 #include "cluster/load/overload_detector.h"
 #include "cluster/member_context.h"
 #include "cluster/placement/placement_replicator.h"
 #include "common/future.h"
 #include "common/worker_pool.h"
+#include "rpc/stream.h"
 
 namespace trafmat {
 
@@ -22,7 +24,8 @@ namespace trafmat {
 // prepared. Thread-safe.
 class Rebalancer {
  public:
-  Rebalancer(const MemberContext& context, PlacementReplicator& replicator, WorkerPool& workers);
+  Rebalancer(const MemberContext& context, PlacementReplicator& replicator,
+             const PeerMonitor& monitor, WorkerPool& workers);
 
   void start();
 
@@ -62,12 +65,14 @@ class Rebalancer {
   Task<bool> wait_for_receivers(PlacementPtr placement, TimePoint deadline);
   Task<bool> check_prepared(NodeId receiver, TileSet tiles);
   Task<Result<LoadSample>> collect_sample(PlacementPtr placement);
+  [[nodiscard]] DeliveryTimes get_heartbeat_delays() const;
   void follow_load(LoadSample sample, Placement& placement);
   // Does nothing if the version from which `edited` was copied has been replaced.
   Task<Status> commit_placement(Placement edited);
 
   const MemberContext& context_;
   PlacementReplicator& replicator_;
+  const PeerMonitor& monitor_;
   WorkerPool& workers_;
   prometheus::Gauge& utilization_;
   std::atomic<bool> is_recovering_ = false;
@@ -77,11 +82,13 @@ class Rebalancer {
   std::map<NodeId, Poll> polls_;         // Those whose responses no sample has used.
   std::vector<LoadSample> samples_;      // Of the current balance interval.
   DeliveryTimes latest_delivery_times_;  // Of each pair of nodes that are up.
+  std::map<NodeId, wire::NodeLoadResponse> latest_loads_;  // Of each node that is up.
   TimePoint measurement_time_ = Clock::now();
   Duration stall_time_{};  // For how long every timer of measure_stalls has been late.
   // Of the workers, at measurement_time_.
   Duration busy_time_{};
   Duration cpu_time_{};
+  Stream::ByteCounts byte_counts_;  // At measurement_time_.
 
   std::mutex mutex_;                          // Guards the following members.
   std::map<FeedId, std::size_t> feed_bytes_;  // Since measurement_time_.
