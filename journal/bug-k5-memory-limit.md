@@ -56,4 +56,6 @@ The sum of all bounds is still not proven to fit.
 | A job that was blocked by a disk or a peer could block all large jobs without a limit | No job waits longer than 10 s | `ConcurrencyTest.BlockedLargeJobsDelayOthersOnlyForTheMaximumWaitTime` |
 | Partly received requests filled the budget, and each further one stopped their connection for 0.5 s. `InterleavedFragmentsOfManyPrincipalsArriveIntact` took 13 s. | After a timeout, no request waits until one fits. The test takes 0.2 s. | None asserts this |
 
-Skipping every wait after one timeout let the script reach 209 MiB. With these fixes, two runs peaked at 176 and 179 MiB.
+Skipping every wait after one timeout let the script reach 209 MiB. With these fixes, three runs peaked at 176, 179 and 207 MiB, so **the bug is still open.**
+Without them, two runs peaked at 163 and 178 MiB. The skipped waits may thus be the cause; the peak of 207 MiB was not profiled.
+`test_largest_batches_stay_within_the_smallest_memory_limit` is expected to fail at times.

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -93,3 +94,27 @@ def test_costly_analysts_leave_other_queries_under_1_second(tmp_path):
     latencies = report["query_p99_ms"]  # A refusal's latency is null.
     check_promise(all(value is not None and value < 1000 for value in latencies.values()),
                   latencies)
+
+
+@expect_slow_failure("the bounds of the jobs, requests and layers can add up to more than 192 MiB")
+def test_largest_batches_stay_within_the_smallest_memory_limit(start_cluster):
+    api = start_cluster("--set", "memory_limit=192MiB", feed_count=3).api
+
+    def send_batches(feed):
+        generator = np.random.default_rng(feed)
+        headers = np.zeros(2**22, HEADER)
+        for sequence in range(0, 5 * len(headers), len(headers)):
+            headers["source"], headers["destination"] = generator.integers(0, 2**32, (2, 2**22))
+            assert api.post_batch(feed, sequence, headers).status == 200
+
+    with ThreadPoolExecutor() as executor:
+        senders = [executor.submit(send_batches, feed) for feed in range(3)]
+        while not all(sender.done() for sender in senders):
+            for level in (20, 23):
+                api.request("GET", f"/v1/query?level={level}&index=open&metrics=all")
+            time.sleep(0.5)
+    for sender in senders:
+        sender.result()
+
+    peak_bytes = max(node["peak_resident_bytes"] for node in api.get_status()["nodes"])
+    check_promise(peak_bytes <= 192 << 20, f"{peak_bytes=}")
