@@ -58,4 +58,5 @@ The sum of all bounds is still not proven to fit.
 
 Skipping every wait after one timeout let the script reach 209 MiB. With these fixes, three runs peaked at 176, 179 and 207 MiB, so **the bug is still open.**
 Without them, two runs peaked at 163 and 178 MiB. The skipped waits may thus be the cause; the peak of 207 MiB was not profiled.
-`test_largest_batches_stay_within_the_smallest_memory_limit` is expected to fail at times.
+`test_largest_batches_stay_within_the_smallest_memory_limit` is expected to fail at times. It failed in one of nine runs, at 193 MiB.
+In alternating runs it peaked at 168 to 180 MiB with these fixes, and at 162 to 181 MiB without them.
