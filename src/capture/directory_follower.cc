@@ -1,7 +1,5 @@
 #include "capture/directory_follower.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <chrono>
 #include <condition_variable>
@@ -33,12 +31,6 @@ bool is_idle(const FileStatus& status, std::chrono::seconds min_idle_time = kIdl
 
 bool is_compressed(const std::string& path) { return find_compression_by_suffix(path) != nullptr; }
 
-Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path) {
-  TRAFMAT_ASSIGN(FileDescriptor descriptor, open_file(path, O_RDONLY));
-  TRAFMAT_ASSIGN(std::string head, read_file_head(descriptor.get()));
-  return std::make_shared<const ListedFile>(std::move(descriptor), std::move(head));
-}
-
 }  // namespace
 
 bool DirectoryFollower::File::has_head(std::string_view head) const {
@@ -48,7 +40,11 @@ bool DirectoryFollower::File::has_head(std::string_view head) const {
 
 Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& stop) {
   std::unique_lock lock(mutex_);
+  if (std::optional<Input> input = stop ? std::nullopt : reopen_removed_input()) {
+    return input;
+  }
   current_.reset();
+  current_input_.reset();
   if (!listing_thread_.joinable()) {
     listing_status_ = update_listing();
     listing_thread_ =
@@ -71,8 +67,51 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
   return std::optional<Input>();
 }
 
+std::optional<Input> DirectoryFollower::reopen_removed_input() {
+  if (!current_input_) {
+    return std::nullopt;
+  }
+  const int descriptor = current_input_->listed_file->descriptor.get();
+  const Result<FileStatus> status = read_file_status(descriptor);
+  if (!status.ok() || (!current_->is_gone && !status->is_deleted)) {
+    return std::nullopt;
+  }
+  const FileStatus read_status = current_->read_status.value_or(current_->status);
+  const Result<std::string> head = read_file_head(descriptor);
+  if (!head.ok() || !current_->has_head(*head) ||
+      (status->size < current_->status.size && !current_->was_padded)) {
+    if (current_->is_gone && current_->status.size > read_status.size &&
+        !find_copy(*current_, next_serial_)) {
+      lost_files_.push_back(current_);
+    }
+    return std::nullopt;
+  }
+  current_->read_status = current_->status = *status;
+  const bool has_grown = current_->was_padded ? !status->has_same_version(read_status)
+                                              : status->size > read_status.size;
+  return has_grown ? current_input_ : std::nullopt;
+}
+
+void DirectoryFollower::advance_current_listing() {
+  if (!current_ || current_->first_timestamp.value_or(0) == 0) {
+    return;
+  }
+  std::int64_t change_time = listing_change_time_;
+  for (const FilePtr& file : files_ | std::views::values) {
+    if (file != current_ && (file->is_unread() || file->is_incomplete) &&
+        !file->has_read_original && file->first_timestamp &&
+        file->first_timestamp <= current_->first_timestamp) {
+      change_time = std::min(change_time, file->status.change_time - 1);
+    }
+  }
+  const auto ids = std::views::keys(files_);
+  const std::lock_guard lock(listing_mutex_);
+  current_listing_ = {change_time, std::make_shared<std::vector<FileId>>(ids.begin(), ids.end())};
+}
+
 bool DirectoryFollower::defer_input(const Error& error) {
   const std::lock_guard lock(mutex_);
+  current_input_.reset();
   // A rewritten file leaves the listing while it is current_, so that it is not reported again.
   if (!current_ || !update_listing().ok() || !is_compressed(current_->path)) {
     return false;
@@ -109,7 +148,7 @@ Status DirectoryFollower::update_listing() {
       open_status = file.error();
     }
   }
-  add_unlisted_files(listed_names, first_new_serial - 1);
+  add_unlisted_files(listed_names, files, first_new_serial - 1);
   if (const auto now = std::chrono::steady_clock::now(); open_status.ok()) {
     open_failure_time_.reset();
   } else if (!open_failure_time_) {
@@ -150,17 +189,31 @@ Status DirectoryFollower::update_listing() {
       file->read_status.reset();
     }
   }
+  if (is_complete) {
+    advance_current_listing();
+  }
   return {};
 }
 
 void DirectoryFollower::add_unlisted_files(const std::set<std::string>& listed_names,
+                                           const std::map<FileId, FilePtr>& files,
                                            std::uint64_t serial) {
   for (const std::string& name : watcher_.end_listing(listed_names)) {
     File file{.path = std::filesystem::path(directory_) / name, .serial = serial, .is_gone = true};
+    FilePtr replaced;
     for (const FilePtr& other : files_ | std::views::values) {
       file.first_timestamp = std::max(file.first_timestamp, other->first_timestamp);
+      replaced = other->path == file.path ? other : replaced;
     }
-    lost_files_.push_back(std::make_shared<File>(std::move(file)));
+    // A version between two others of the same capture, as rsync makes them, is a part of the last.
+    const auto continues_replaced_file = [&](const FilePtr& other) {
+      return other != replaced && other->path == file.path &&
+             other->first_timestamp.value_or(0) != 0 &&
+             other->first_timestamp == replaced->first_timestamp;
+    };
+    if (!replaced || std::ranges::none_of(files | std::views::values, continues_replaced_file)) {
+      lost_files_.push_back(std::make_shared<File>(std::move(file)));
+    }
   }
 }
 
@@ -201,8 +254,9 @@ DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
     // Files with coarse timestamps, or none, can have the same first one without being copies.
     const bool is_new = other->serial >= first_new_serial;
     const bool is_compressed_copy = is_compressed(other->path) && !is_compressed(file.path);
-    if ((has_same_stem && (has_same_time || file.first_timestamp.value_or(0) == 0 ||
-                           other->first_timestamp.value_or(0) == 0)) ||
+    if ((has_same_stem &&
+         (has_same_time || file.first_timestamp.value_or(0) == 0 ||
+          (other->first_timestamp.value_or(0) == 0 && is_compressed(other->path)))) ||
         (has_same_time && (file.first_timestamp.value_or(0) != 0 ? is_new || is_compressed_copy
                                                                  : is_new && is_compressed_copy))) {
       return other;
@@ -338,6 +392,15 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
     }
   }
   input.has_read_original = file->has_read_original;
+  input.get_listing = [this] {
+    const std::lock_guard lock(listing_mutex_);
+    return current_listing_;
+  };
+  if (!is_compressed(file->path)) {
+    current_input_ = input;
+  }
+  const std::lock_guard lock(listing_mutex_);
+  current_listing_ = {input.listing_change_time, input.listed_ids};
   return input;
 }
 

@@ -69,7 +69,14 @@ class DirectoryFollower {
   // These require mutex_.
   Status update_listing();
   // Adds the files that no listing had to lost_files_, after those of files_.
-  void add_unlisted_files(const std::set<std::string>& listed_names, std::uint64_t serial);
+  // `files` is the new listing.
+  void add_unlisted_files(const std::set<std::string>& listed_names,
+                          const std::map<FileId, FilePtr>& files, std::uint64_t serial);
+  // Returns the last input again if its file has grown since it was read, and has left the
+  // directory. If that content is gone too, adds it to lost_files_.
+  std::optional<Input> reopen_removed_input();
+  // Advances current_listing_ past the changes of the files that precede current_ and were read.
+  void advance_current_listing();
   // Returns the file at `path`, which is a new object unless it continues a listed content.
   Result<FilePtr> inspect_file(const std::string& path);
   // Returns a listed file that has the content of `file`, or null.
@@ -101,11 +108,16 @@ class DirectoryFollower {
   std::map<FileId, FilePtr> files_;
   std::vector<FilePtr> lost_files_;  // Gone, and not yet returned.
   FilePtr current_;
+  std::optional<Input> current_input_;  // Of current_, unless it is compressed or has failed.
   std::uint64_t next_serial_ = 0;
   std::int64_t listing_change_time_ = 0;
   CaptureTime max_followed_timestamp_ = 0;
   // Since then, every listing has had a file that could not be opened.
   std::optional<std::chrono::steady_clock::time_point> open_failure_time_;
+
+  // A listing can hold mutex_ for too long to take it for each batch.
+  std::mutex listing_mutex_;
+  DirectoryListing current_listing_;  // Guarded by listing_mutex_.
 
   std::jthread listing_thread_;
 };

@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
+#include <filesystem>
 #include <ranges>
 
 namespace trafmat {
@@ -93,7 +94,9 @@ std::vector<std::string> DirectoryWatcher::end_listing(const std::set<std::strin
     return {};
   }
   for (const std::string& name : listed_names) {
-    files_[name].is_listed = true;
+    File& file = files_[name];
+    file.is_listed = true;
+    file.presumed_original.clear();
   }
   apply_events(listed_names);
   return std::exchange(lost_names_, {});
@@ -104,7 +107,7 @@ bool DirectoryWatcher::has_writer(const std::string& name) const {
   return file != files_.end() && file->second.has_writer;
 }
 
-void DirectoryWatcher::apply_events(const std::set<std::string>& listed_names) {
+void DirectoryWatcher::apply_events(std::set<std::string> listed_names) {
   if (watch_ < 0) {
     return;
   }
@@ -130,8 +133,7 @@ void DirectoryWatcher::apply_events(const std::set<std::string>& listed_names) {
     }
     if (mask == IN_MODIFY || mask == IN_CLOSE_WRITE) {
       if (const auto file = files_.find(name); file != files_.end()) {
-        file->second.is_written |= mask == IN_MODIFY;
-        file->second.has_writer = mask == IN_MODIFY;
+        record_write(name, file->second, mask == IN_CLOSE_WRITE);
       }
       continue;
     }
@@ -143,10 +145,17 @@ void DirectoryWatcher::apply_events(const std::set<std::string>& listed_names) {
     }
     if (mask == IN_CREATE || mask == IN_MOVED_TO) {
       const auto moved = moved_files_.extract(cookie);
-      File file = moved ? moved.mapped().second : File{.is_written = mask == IN_MOVED_TO};
+      File file = moved ? moved.mapped().second
+                        : File{.is_written = mask == IN_MOVED_TO,
+                               .serial = ++last_serial_,
+                               .may_be_link = mask == IN_CREATE};
       file.was_visible |= !name.starts_with('.');
-      file.is_listed |= listed_names.contains(name);
+      file.is_listed |= listed_names.erase(name) != 0;
       files_[name] = file;
+      // A compressor replaces the previous content of a reused name, so nothing was decompressed.
+      if (File* original = find_uncompressed_file(name); original && !original->may_be_link) {
+        reject_presumed_original(*original);
+      }
     }
   }
   for (const std::uint32_t cookie : earlier_moved_files | std::views::keys) {
@@ -156,18 +165,79 @@ void DirectoryWatcher::apply_events(const std::set<std::string>& listed_names) {
   }
 }
 
+void DirectoryWatcher::record_write(const std::string& name, File& file, bool is_closed) {
+  if (std::exchange(file.may_be_link, false)) {
+    reject_presumed_original(file);
+  }
+  // `gzip -c` overwrites the previous content of a reused name.
+  if (const File* original = find_uncompressed_file(name);
+      !is_closed && !file.has_writer && original != nullptr && original->serial > file.serial) {
+    if (file.is_unlisted()) {
+      lost_names_.push_back(name);
+    }
+    file = {.was_visible = !name.starts_with('.'), .serial = ++last_serial_};
+  }
+  file.is_written |= !is_closed;
+  file.has_writer = !is_closed;
+}
+
 void DirectoryWatcher::record_removal(const std::string& name, const File& file) {
+  if (!transfer_to_copy(name, file) && file.is_unlisted() && !transfer_to_link(name, file)) {
+    lost_names_.push_back(name);
+  }
+}
+
+bool DirectoryWatcher::transfer_to_copy(const std::string& name, const File& file) {
+  const bool is_listed = file.is_listed || file.has_listed_original;
+  // A newer uncompressed file was decompressed from `file`, or reuses its name.
+  if (File* other = find_uncompressed_file(name); other && other->serial > file.serial) {
+    if (!other->is_written || other->has_writer) {
+      return false;
+    }
+    other->has_listed_original = is_listed;
+    if (file.is_unlisted()) {
+      other->presumed_original = name;
+    }
+    return true;
+  }
   const std::string stem(remove_compression_suffix(name));
   for (auto other = files_.lower_bound(stem);
        other != files_.end() && other->first.starts_with(stem); ++other) {
     if (other->first != name && remove_compression_suffix(other->first) == stem) {
-      other->second.is_listed |= file.is_listed;
-      return;
+      other->second.is_listed |= is_listed;
+      return true;
     }
   }
-  if (file.is_written && file.was_visible && !file.is_listed) {
-    lost_names_.push_back(name);
+  return false;
+}
+
+bool DirectoryWatcher::transfer_to_link(const std::string& name, const File& file) {
+  for (auto& [other_name, other] : files_) {
+    if (!other.may_be_link || other.serial <= file.serial || !other.was_visible ||
+        !other.presumed_original.empty()) {
+      continue;
+    }
+    // If it has been written or removed since, a later event shows that.
+    const std::filesystem::path path = std::filesystem::path(directory_) / other_name;
+    if (std::error_code ignored; !std::filesystem::is_symlink(path, ignored) &&
+                                 std::filesystem::file_size(path, ignored) != 0) {
+      other.presumed_original = name;
+      return true;
+    }
   }
+  return false;
+}
+
+void DirectoryWatcher::reject_presumed_original(File& file) {
+  if (!file.presumed_original.empty()) {
+    lost_names_.push_back(std::exchange(file.presumed_original, {}));
+  }
+  file.has_listed_original = false;
+}
+
+DirectoryWatcher::File* DirectoryWatcher::find_uncompressed_file(const std::string& name) {
+  const auto file = files_.find(std::string(remove_compression_suffix(name)));
+  return file == files_.end() || file->first == name ? nullptr : &file->second;
 }
 
 }  // namespace trafmat

@@ -39,6 +39,18 @@ class DirectoryWatcher {
     bool was_visible = false;
     bool is_listed = false;
     bool has_writer = false;
+    std::uint64_t serial = 0;  // The order of creation. 0 if it is older than the watch.
+    bool may_be_link = false;  // It was created, and no writer has modified or closed it.
+    // A removed file whose content this one is presumed to have, as its hard link or by
+    // decompression: its name if no listing had it, and whether one had.
+    std::string presumed_original;
+    bool has_listed_original = false;
+
+    // Whether its removal loses content.
+    [[nodiscard]] bool is_unlisted() const {
+      return (is_written || !presumed_original.empty()) && was_visible && !is_listed &&
+             !has_listed_original;
+    }
   };
   using MovedFiles = std::map<std::uint32_t, std::pair<std::string, File>>;  // By cookie.
 
@@ -47,9 +59,18 @@ class DirectoryWatcher {
   void read_events();
   // Each write has an event, so the kernel's queue can overflow within one listing interval.
   void run_read_loop(const std::stop_token& stop);
-  // A file that gets one of `listed_names` counts as listed.
-  void apply_events(const std::set<std::string>& listed_names);
+  // The first file that gets one of `listed_names` counts as listed.
+  void apply_events(std::set<std::string> listed_names);
+  void record_write(const std::string& name, File& file, bool is_closed);
   void record_removal(const std::string& name, const File& file);
+  // Returns whether another file with the stem of `name` has the content of the removed `file`.
+  bool transfer_to_copy(const std::string& name, const File& file);
+  // Likewise, for a newer name that may be a hard link.
+  bool transfer_to_link(const std::string& name, const File& file);
+  // Records that `file` has other content than its presumed original.
+  void reject_presumed_original(File& file);
+  // Returns the uncompressed file that the compressed `name` belongs to, or null.
+  File* find_uncompressed_file(const std::string& name);
 
   // Only one, because fs.inotify.max_user_instances is 128 by default and a host can have 64 feeds.
   FileDescriptor descriptor_;
@@ -62,6 +83,7 @@ class DirectoryWatcher {
   std::set<std::string> written_names_;  // Of the IN_MODIFY events at the end of events_.
 
   std::map<std::string, File> files_;
+  std::uint64_t last_serial_ = 0;
   // Of the last apply_events(), which can have read one event of a pair.
   MovedFiles moved_files_;
   std::vector<std::string> lost_names_;

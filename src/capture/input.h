@@ -44,6 +44,12 @@ struct LostCapture {
   CaptureTime first_timestamp = 0;
 };
 
+// As Input::listing_change_time and Input::listed_ids.
+struct DirectoryListing {
+  std::int64_t change_time = 0;
+  std::shared_ptr<const std::vector<FileId>> ids;
+};
+
 // An input as a user names it.
 struct Input {
   // `name` is "-", "udp://[address]:port", a path or, if no such path exists, a network interface.
@@ -86,6 +92,12 @@ struct Input {
   std::int64_t listing_change_time = 0;
   // Set with listing_change_time: the files of that listing.
   std::shared_ptr<const std::vector<FileId>> listed_ids;
+  // If set, returns the newest values of those two, which advance while a followed file is read.
+  std::function<DirectoryListing()> get_listing;
+  // Set for a file of a directory that is not followed: its first timestamp when it was listed.
+  std::optional<CaptureTime> listed_timestamp;
+  // Whether it is such a file, and a compressed copy of another one, so it can be incomplete.
+  bool has_listed_original = false;
   // Set in a followed directory: the greatest first timestamp of this run's earlier inputs, or 0.
   std::optional<CaptureTime> max_followed_timestamp;
   bool has_successor = false;      // Whether another capture will be read after this one.

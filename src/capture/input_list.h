@@ -17,4 +17,10 @@ Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
 // Returns nullopt if the input has no packet, and 0 if it has no timestamps or is damaged.
 [[nodiscard]] std::optional<CaptureTime> read_first_timestamp(const Input& input);
 
+Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path);
+
+// Opens the file of `input`, which is from a directory. If a compressor has replaced that file,
+// returns the copy instead.
+Result<Input> open_directory_input(Input input);
+
 }  // namespace trafmat

@@ -59,7 +59,15 @@ Status InputSequence::collect_inputs(
     return status;
   };
   for (const Input& input : inputs_) {
-    TRAFMAT_TRY(collect_next_input(input));
+    TRAFMAT_ASSIGN(const Input opened,
+                   input.listed_timestamp ? open_directory_input(input) : Result<Input>(input));
+    // A compressor can be writing the copy of a file that was just collected.
+    if (Status status = collect_next_input(opened);
+        !status &&
+        (!opened.has_listed_original || status.error().code != ErrorCode::kInvalidArgument ||
+         !status.error().message.starts_with(opened.name))) {
+      return status;
+    }
     if (stop) {
       break;
     }

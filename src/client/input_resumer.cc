@@ -33,14 +33,21 @@ constexpr CaptureTime kMinGapRatio = 4;
 constexpr double kMinExcerptFraction = 0.5;
 // A cursor of version 2 lacks the longest pause, which is taken to be this many mean intervals.
 constexpr CaptureTime kVersion2PauseRatio = 32;
+// A capture that is shorter than this shows nothing about the pauses of its link.
+constexpr CaptureTime kMaxBurstDuration = kMicrosecondsPerSecond / 10;
 // Limits the size of a cursor.
 constexpr std::size_t kMaxDecodingStepCount = 64;
 
 CaptureTime estimate_max_pause(const InputPosition& end) {
-  if (end.version > 2) {
-    return end.profile->max_forward_step;
-  }
   const CaptureTime duration = end.profile->get_max_time() - end.profile->get_min_time();
+  if (end.version > 2) {
+    const CaptureTime earlier_time = end.origin.earlier_max_time;
+    const bool is_isolated_burst =
+        duration < kMaxBurstDuration && earlier_time != 0 &&
+        earlier_time + kMicrosecondsPerSecond <= end.profile->get_min_time();
+    return is_isolated_burst ? end.profile->get_min_time() - earlier_time
+                             : end.profile->max_forward_step;
+  }
   const CaptureTime mean_interval = duration / std::max<std::uint64_t>(end.header_count, 1);
   return std::max(std::min(duration, kVersion2PauseRatio * mean_interval),
                   kMicrosecondsPerSecond / kMinGapRatio);
@@ -315,6 +322,14 @@ std::string InputResumer::advance_cursor(std::size_t header_count) {
   InputPosition position = cursor_->compute_position();
   if (!first_timestamp_) {
     position.profile.reset();
+  }
+  if (input_.get_listing) {
+    if (DirectoryListing listing = input_.get_listing(); listing.ids != recorded_ids_) {
+      origin_.listing_change_time = listing.change_time;
+      origin_.listing_digest =
+          compute_listing_digest({.listed_ids = listing.ids}, listing.change_time);
+      recorded_ids_ = std::move(listing.ids);
+    }
   }
   position.origin = origin_;
   if (input_.format == InputFormat::kPcap) {

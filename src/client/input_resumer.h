@@ -151,7 +151,8 @@ class InputResumer final : public HeaderSource {
   std::unique_ptr<HeaderSource> source_;
   std::optional<CaptureTime> first_timestamp_;
   InputOrigin origin_;
-  std::int64_t file_time_ = 0;  // As in FeedWriterConfig.
+  std::shared_ptr<const std::vector<FileId>> recorded_ids_;  // Of Input::get_listing, in origin_.
+  std::int64_t file_time_ = 0;                               // As in FeedWriterConfig.
 
   AnonymizationKey key_;
   std::vector<EarlierInput> earlier_inputs_;               // Newest first.

@@ -39,12 +39,13 @@ def write_idle_file(path, content):
     hidden_path.rename(path)
 
 
-def wait_for_counts(cluster, valid_count, loss_count):
-    def get_status():
-        status = cluster.api.get_status()["feeds"][0]
-        return status if status.get("valid_packets", 0) >= valid_count else None
+def get_feed_status(cluster, min_valid_count):
+    status = cluster.api.get_status()["feeds"][0]
+    return status if status.get("valid_packets", 0) >= min_valid_count else None
 
-    status = wait_until(get_status)
+
+def wait_for_counts(cluster, valid_count, loss_count):
+    status = wait_until(lambda: get_feed_status(cluster, valid_count))
     assert (status["valid_packets"], status["unknown_losses"]) == (valid_count, loss_count)
 
 
@@ -469,3 +470,153 @@ def test_renamed_capture_that_is_no_longer_compared_is_left_out(cluster, directo
 
     (tmp_path / "other.pcap").rename(directory / "renamed.pcap")
     assert "1024 later captures" in run_collect(cluster, directory, check=False).stderr
+
+
+@pytest.mark.parametrize("command", [
+    'gzip -f "$0"', 'gzip -c "$0" > "$0.gz" && rm "$0"',
+    'gzip -c "$0" > .partial && mv .partial "$0.gz" && rm "$0"'])
+def test_overwritten_files_of_a_compressed_ring_are_losses(cluster, directory, command):
+    def write_ring_file(number):
+        path = directory / f"ring{number % 2}"
+        path.write_bytes(make_capture(number))
+        subprocess.run(["sh", "-c", command, path], cwd=directory, check=True)
+
+    for number in range(2):
+        write_ring_file(number)
+    write_idle_file(directory / "2.pcap", make_capture(2))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 300, 0)
+        with pause_process(follower):
+            for number in range(3, 9):
+                write_ring_file(number)
+        status = wait_until(lambda: get_feed_status(cluster, 500))
+    # If the pause interrupts a listing, the first new file of each name is presumed to be in it.
+    assert status["valid_packets"] == 500 and 2 <= status["unknown_losses"] <= 4
+
+
+def test_links_decompression_and_replaced_versions_are_no_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", FILE_HEADER + make_records(0, 50))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 50, 0)
+        with pause_process(follower):
+            for end in (75, 100):
+                write_idle_file(directory / "0.pcap", FILE_HEADER + make_records(0, end))
+            for number in (1, 2):
+                (directory / "upload").write_bytes(make_capture(number))
+                os.link(directory / "upload", directory / f"{number}.pcap")
+                (directory / "upload").unlink()
+            compress_file(directory / "2.pcap")
+            (directory / "3.pcap.gz").write_bytes(gzip.compress(make_capture(3)))
+            subprocess.run(["gunzip", directory / "3.pcap.gz"], check=True)
+            write_idle_file(directory / "4.pcap", make_capture(4))
+        wait_for_counts(cluster, 500, 0)
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_new_file_is_not_taken_for_a_link_of_a_deleted_one(cluster, directory, is_written):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with (open_collector(cluster, "--follow", directory) as follower,
+          contextlib.ExitStack() as stack):
+        wait_for_counts(cluster, 100, 0)
+        with pause_process(follower):
+            (directory / "1.pcap").write_bytes(make_capture(1))
+            file = stack.enter_context(open(directory / "2.pcap", "wb", buffering=0))
+            (directory / "1.pcap").unlink()
+            if is_written:
+                file.write(make_capture(2))
+            write_idle_file(directory / "3.pcap", make_capture(3))
+        wait_for_counts(cluster, 300 if is_written else 200, 1)
+
+
+@pytest.mark.parametrize("ending, valid_count, loss_count", [
+    ("deletion", 400, 0), ("compression", 400, 0), ("truncation", 300, 1)])
+def test_packets_appended_during_the_flush_of_a_file_are_not_omitted(
+        cluster, directory, ending, valid_count, loss_count):
+    path = directory / "0.pcap"
+    write_idle_file(path, make_capture(0))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 100, 0)
+        cluster.kill_node(0)
+        with open(path, "ab", buffering=0) as file:
+            file.write(make_records(100, 200))
+            write_idle_file(directory / "1.pcap", make_capture(3))
+            time.sleep(2)  # The follower ends the idle file, and waits for the acknowledgement.
+            file.write(make_records(200, 300))
+        time.sleep(1)
+        if ending == "truncation":
+            path.write_bytes(b"")
+        else:
+            (compress_file(path) if ending == "compression" else path).unlink()
+        time.sleep(1)
+        cluster.restart_node(0)
+        wait_for_counts(cluster, valid_count, loss_count)
+
+
+def test_file_without_packets_is_no_copy_of_a_deleted_one(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    write_idle_file(directory / "1.pcap.gz", gzip.compress(make_capture(1)))
+    write_idle_file(directory / "2.pcap", make_capture(2))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        write_idle_file(directory / "1.pcap", FILE_HEADER)
+        (directory / "1.pcap.gz").unlink()
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 200, 1)
+
+
+def test_capture_that_changes_while_it_is_followed_is_no_loss_after_a_restart(
+        cluster, directory, tmp_path):
+    for number in range(1030):
+        (directory / f"{number}.pcap").write_bytes(
+            FILE_HEADER + make_records(3 * number, 3 * number + 3))
+    # These packets are in the feed, but no cursor begins at their first timestamp.
+    (directory / "part.pcap").write_bytes(FILE_HEADER + make_records(1, 3))
+    with open(directory / "1030.pcap", "wb", buffering=0) as file:
+        file.write(FILE_HEADER + make_records(3090, 3100))
+        with open_collector(cluster, "--follow", directory):
+            wait_for_counts(cluster, 3100, 0)
+            (directory / "part.pcap").rename(directory / "renamed.pcap")
+            (directory / "5.pcap").unlink()
+            for index in range(3100, 3105):
+                time.sleep(0.3)  # Includes a listing.
+                file.write(make_records(index, index + 1))
+                wait_for_counts(cluster, index + 1, 0)
+
+    assert json.loads(run_collect(cluster, directory).stdout)["valid_packets"] == 0
+
+
+@pytest.mark.parametrize("next_seconds, loss_count", [(130, 0), (600, 1)])
+def test_gap_after_a_single_packet_is_compared_with_the_pause_before_it(
+        cluster, directory, next_seconds, loss_count):
+    def write_packet(seconds):
+        write_idle_file(directory / f"{seconds}.pcap",
+                        FILE_HEADER + make_record(seconds * 10**6, seconds))
+
+    for seconds in (0, 60):
+        write_packet(seconds)
+    run_collect(cluster, directory)
+    (directory / "60.pcap").unlink()
+    write_packet(next_seconds)
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 3, loss_count)
+
+
+@pytest.mark.parametrize("change", ["compression", "incomplete_copy", "deletion"])
+def test_directory_is_collected_beside_a_compressor(cluster, directory, change):
+    for number in range(3):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    if change == "incomplete_copy":
+        (directory / "1.pcap.gz").write_bytes(gzip.compress(make_capture(1))[:-100])
+    cluster.kill_node(0)
+    with open_collector(cluster, directory, first_message=b"retrying") as collector:
+        if change == "compression":
+            compress_file(directory / "1.pcap")
+        elif change == "deletion":  # The compressed file is another capture with that name.
+            write_idle_file(directory / "1.pcap.gz", gzip.compress(make_capture(5)))
+            (directory / "1.pcap").unlink()
+        cluster.restart_node(0)
+        _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
+
+    assert collector.returncode == (1 if change == "deletion" else 0), messages
+    assert (b"1.pcap: No such file" in messages) == (change == "deletion")
+    wait_for_counts(cluster, 100 if change == "deletion" else 300, 0)
