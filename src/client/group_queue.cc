@@ -353,10 +353,11 @@ Task<Status> GroupQueue::compare_recovered_captures(const wire::OpenSessionRespo
     if (is_marker) {
       // A copy that lacks a spooled group is incomplete.
       const QueuedGroup* previous = key > 0 ? groups_.at(key - 1).get() : nullptr;
-      group.is_in_copy = is_file && (previous == nullptr || previous->is_in_copy ||
-                                     previous->descriptor.run() != group.descriptor.run() ||
-                                     committed.covers_group(previous->descriptor));
-      group.is_retained = !is_file && capture == config.resumed_capture;
+      const bool has_copy = is_file || capture == session.ended_capture();
+      group.is_in_copy = has_copy && (previous == nullptr || previous->is_in_copy ||
+                                      previous->descriptor.run() != group.descriptor.run() ||
+                                      committed.covers_group(previous->descriptor));
+      group.is_retained = !has_copy && capture == config.resumed_capture;
       continue;
     }
     // The position of a stream can be that of this run's own committed groups.

@@ -53,7 +53,7 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   const bool is_complete = read_status && !stop_ && capture_alias_ != 0;
   if (const FeedWriterStatus status = writer_->get_status();
       is_complete && resumer_->has_resumed_own_input() &&
-      status.unended_capture == capture_alias_ &&
+      (status.unended_capture == capture_alias_ || resumer_->has_resumed_stream()) &&
       status.acknowledged_header_count + status.buffered_header_count == 0) {
     writer_->mark_running_capture(capture_alias_);
   }

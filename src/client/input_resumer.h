@@ -59,6 +59,11 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] std::uint64_t get_resumed_count() const { return resumed_count_; }
   // Whether the input began with all packets of an earlier one.
   [[nodiscard]] bool has_resumed_own_input() const { return own_end_ != nullptr; }
+  // Whether that one was a pipe.
+  [[nodiscard]] bool has_resumed_stream() const {
+    return own_end_ != nullptr && own_end_->version == InputPosition::kVersion &&
+           own_end_->origin.inode_id == 0;
+  }
   // Returns the loss that the feed has from the end of this capture of samples, but that was left
   // open this time. The next capture reports it, so pass it to that one's add_stated_loss().
   [[nodiscard]] PacketLoss get_open_loss() const { return open_loss_; }

@@ -38,6 +38,8 @@ class FeedState {
 
   // Records that nothing of `running_capture` is missing.
   void end_capture(std::uint64_t running_capture);
+  // Returns the argument of the last end_capture(), also of an earlier leader, or 0.
+  [[nodiscard]] std::uint64_t get_ended_capture() const { return ended_capture_; }
 
   // Returns a session that fences all earlier ones.
   [[nodiscard]] wire::CollectorSession open_session();
@@ -75,6 +77,7 @@ class FeedState {
   FeedPosition end_;
   UnixMicros time_ = 0;
   wire::FeedCheckpoint checkpoint_;
+  std::uint64_t ended_capture_ = 0;
 };
 
 }  // namespace trafmat

@@ -51,18 +51,16 @@ def test_pipe_that_is_repeated_after_it_was_spooled_counts_once(cluster, tmp_pat
     check_promise(report["next_sequence"] == 100, report)
 
 
-@expect_failure("a copy without new packets adds no record that the spool's run marker could see")
-def test_saved_copy_without_the_spool_directory_is_no_loss(cluster, tmp_path):
+@expect_failure("a follower delivers the spool's run marker before it lists the copy")
+def test_followed_copy_of_a_spooled_pipe_is_no_loss(cluster, directory, tmp_path):
     start_seconds = int(time.time()) + 3600
-    options, path = ["--spool-dir", tmp_path / "spool"], tmp_path / "saved.pcap"
+    options, path = ["--spool-dir", tmp_path / "spool"], directory / "0.pcap"
     path.write_bytes(make_capture(start_seconds, 100))
     with open_collector(cluster, *options, "-") as collector:
         write_input(collector, path.read_bytes())
         wait_for_seen_packets(cluster, 100)
         wait_until(lambda: list((tmp_path / "spool").glob("*.running")))
-    run_collect(cluster, path)
+    (directory / "1.pcap").write_bytes(make_capture(start_seconds + 2, 100))
 
-    with open_collector(cluster, *options, "-") as collector:
-        collector.communicate(make_capture(start_seconds + 2, 100), timeout=TIMEOUT_SECONDS)
-
-    check_promise(wait_for_loss_count(cluster, 200) == 0, "a loss is stated")
+    with open_collector(cluster, *options, "--follow", directory):
+        check_promise(wait_for_loss_count(cluster, 200) == 0, "a loss is stated")

@@ -9,7 +9,7 @@ import time
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
-from system.test_rotated_files import FILE_HEADER, make_record
+from system.test_rotated_files import FILE_HEADER, make_capture, make_record
 
 FIRST_RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.1.0"
 needs_first_release = pytest.mark.skipif(
@@ -212,3 +212,37 @@ def test_saved_copy_of_a_crashed_pipe_with_a_spool_counts_once(
     status = wait_for_seen_packets(cluster, valid_count + min(loss_count, 1))
     assert (status["valid_packets"], status["unknown_losses"]) == (valid_count, loss_count)
     assert [entry.name for entry in (tmp_path / "spool").iterdir()] == ["state"]
+
+
+@pytest.mark.parametrize("copy_count, loss_count", [(100, 0), (50, 1)])
+def test_saved_copy_without_the_spool_directory_is_no_loss(
+        start_cluster, tmp_path, copy_count, loss_count):
+    cluster = start_cluster(node_count=1)
+    options, records = ["--spool-dir", tmp_path / "spool"], make_recent_records(100)
+    with open_collector(cluster, *options, "-") as collector:
+        write_input(collector, FILE_HEADER + b"".join(records))
+        wait_for_seen_packets(cluster, 100)
+        wait_until(lambda: any(path.stat().st_size
+                               for path in (tmp_path / "spool").glob("*.running")))
+    path = tmp_path / "saved.pcap"
+    path.write_bytes(FILE_HEADER + b"".join(records[:copy_count]))
+    run_collect(cluster, path, check=loss_count == 0)
+    cluster.kill_node(0)
+    cluster.restart_node(0)
+
+    run_collect(cluster, *options, "--input-format=hdr", "-", input="")
+
+    assert wait_for_seen_packets(cluster, 100 + loss_count)["unknown_losses"] == loss_count
+
+
+def test_renamed_capture_counts_once_after_retention(start_cluster, tmp_path):
+    cluster = start_cluster("--set", "retention_age=1s", "--set", "segment_size=8MiB", node_count=1)
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    for number in range(40):
+        (directory / f"{number}.pcap").write_bytes(make_capture(number))
+    run_collect(cluster, directory)
+    expire_first_window(cluster)
+    (directory / "0.pcap").rename(directory / "renamed.pcap")
+
+    assert count_sent_packets(cluster, directory) == 0

@@ -620,3 +620,13 @@ def test_directory_is_collected_beside_a_compressor(cluster, directory, change):
     assert collector.returncode == (1 if change == "deletion" else 0), messages
     assert (b"1.pcap: No such file" in messages) == (change == "deletion")
     wait_for_counts(cluster, 100 if change == "deletion" else 300, 0)
+
+
+def test_packets_that_overwrite_a_short_padding_are_no_loss(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0) + bytes(len(make_records(100, 200))))
+    with open_collector(cluster, "--follow", directory):
+        wait_until(lambda: get_feed_status(cluster, 99))
+        with open(directory / "0.pcap", "r+b") as file:
+            file.write(FILE_HEADER + make_records(0, 200))
+        write_idle_file(directory / "1.pcap", make_capture(2))
+        wait_for_counts(cluster, 300, 0)
