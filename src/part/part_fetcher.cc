@@ -42,6 +42,7 @@ struct PartFetcher::Read {
   Member* target = nullptr;
   std::optional<Error> expiry;
   std::optional<TimePoint> retry_time;  // When the first attempt failed.
+  std::uint64_t placement_version = 0;  // At retry_time.
   std::string failures;
   bool has_temporary_failure = false;  // A node may have an intact part that was not read.
   Notifier changed;
@@ -90,6 +91,7 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
     if (read->target->state == Member::State::kMissing &&
         read->count_members(Member::State::kMissing) > kParityPartCount && !read->retry_time) {
       read->retry_time = Clock::now();
+      read->placement_version = cluster_.get_placement()->version;
       read->failures.clear();
       read->has_temporary_failure = false;
       for (Member& member : read->members) {
@@ -99,6 +101,12 @@ Task<Result<SharedBytes>> PartFetcher::complete_read(std::shared_ptr<Read> read)
     }
     if (read->count_members(Member::State::kPending) + read->count_members(Member::State::kIdle) ==
         0) {
+      // An outdated placement may lack a node to which repair has moved parts.
+      if (!read->has_temporary_failure) {
+        const Status status = co_await cluster_.refresh_placement();
+        read->has_temporary_failure =
+            !status || cluster_.get_placement()->version != read->placement_version;
+      }
       co_return make_error(
           read->has_temporary_failure ? ErrorCode::kUnavailable : ErrorCode::kDataLoss,
           "part {} is neither readable nor computable{}",
@@ -178,11 +186,11 @@ Task<> PartFetcher::fetch_member(std::shared_ptr<Read> read, Member& member) {
     const PartId id = read->manifest->get_part_id(member.index);
     // Old answers suffice while reconstruction is the alternative.
     const std::optional<TimePoint> retry_time = read->retry_time;
-    const std::vector<NodeId> holders =
+    const PartLocator::Holders holders =
         co_await locator_.find_holders(id, retry_time.value_or(TimePoint::min()),
                                        retry_time ? kLastLocationTimeout : kFirstLocationTimeout);
-    read->has_temporary_failure |= !retry_time || !locator_.has_all_answers(id, *retry_time);
-    for (const NodeId node : holders) {
+    read->has_temporary_failure |= !retry_time || !holders.has_all_answers;
+    for (const NodeId node : holders.nodes) {
       is_present = is_present || co_await read_from_node(*read, member, node);
     }
   }

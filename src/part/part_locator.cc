@@ -17,14 +17,8 @@ FeedRange get_located_window(PartId id) {
 
 }  // namespace
 
-bool PartLocator::has_all_answers(PartId id, TimePoint min_time) const {
-  const auto round = rounds_.find(get_located_window(id));
-  return round != rounds_.end() && round->second->start_time >= min_time &&
-         round->second->unanswered_count == 0;
-}
-
-Task<std::vector<NodeId>> PartLocator::find_holders(PartId id, TimePoint min_time,
-                                                    Duration max_delay) {
+Task<PartLocator::Holders> PartLocator::find_holders(PartId id, TimePoint min_time,
+                                                     Duration max_delay) {
   const Executor executor = co_await asio::this_coro::executor;
   const TimePoint now = Clock::now();
   std::erase_if(rounds_,
@@ -35,9 +29,8 @@ Task<std::vector<NodeId>> PartLocator::find_holders(PartId id, TimePoint min_tim
     round = rounds_[window] = std::make_shared<Round>();
     const PlacementPtr placement = cluster_.get_placement();
     const std::vector<NodeId> nodes = placement->get_up_nodes();
-    // A node that never joined has no parts.
-    round->unanswered_count = std::ranges::count_if(
-        placement->nodes, [](const NodeInfo& node) { return node.is_up || node.incarnation != 0; });
+    // After a recovery, even a node without an incarnation can have parts.
+    round->unanswered_count = placement->nodes.size();
     round->start_time = now;
     round->pending_count = nodes.size();
     for (const NodeId node : nodes) {
@@ -49,7 +42,11 @@ Task<std::vector<NodeId>> PartLocator::find_holders(PartId id, TimePoint min_tim
     co_await round->changed.wait_until(deadline);
   }
   const auto holders = round->holders.find(id);
-  co_return holders == round->holders.end() ? std::vector<NodeId>{} : holders->second;
+  Holders result{.has_all_answers = round->unanswered_count == 0};
+  if (holders != round->holders.end()) {
+    result.nodes = holders->second;
+  }
+  co_return result;
 }
 
 Task<> PartLocator::ask_node(std::shared_ptr<Round> round, NodeId node, FeedRange window) {

@@ -17,15 +17,16 @@ namespace trafmat {
 // window of a feed, and is reused briefly. Confined to one executor.
 class PartLocator {
  public:
+  struct Holders {
+    std::vector<NodeId> nodes;
+    bool has_all_answers = false;  // Every node of the placement has answered.
+  };
+
   explicit PartLocator(ClusterView& cluster) : cluster_(cluster) {}
 
   // Returns once some node has listed the part, all have answered, or `max_delay` has passed since
   // they were asked. That was not before `min_time`.
-  Task<std::vector<NodeId>> find_holders(PartId id, TimePoint min_time, Duration max_delay);
-
-  // Whether every node of the cluster has answered a round for `id` that began at `min_time` or
-  // later.
-  [[nodiscard]] bool has_all_answers(PartId id, TimePoint min_time) const;
+  Task<Holders> find_holders(PartId id, TimePoint min_time, Duration max_delay);
 
  private:
   struct Round {

@@ -4,11 +4,14 @@ import datetime
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy
 from compatibility.test_releases import extract_fixture
 from harness.api import Api
 from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.segment_files import FEED_LOG, PUBLISHER_LOG, invert_byte, list_segments
+from promises.machine import PART_FILE_PREFIX
+from system.test_etcd_loss import site  # noqa: F401
 
 HEADERS = make_headers(0, 2**18, invalid_share=0)
 FIRST_COUNT = 2**17
@@ -51,6 +54,40 @@ def test_record_that_is_corrupt_on_all_copies_gets_a_final_response(start_cluste
     cluster.restart_node(2)
     assert cluster.api.query(level=17, index=0) == expected
     wait_until(lambda: cluster.api.get_status()["healthy"])
+
+
+def test_lost_parts_are_final_only_once_every_recovered_node_has_answered(site):  # noqa: F811
+    options = ["--etcd-hosts", "127.0.0.1", "--set", "memory_limit=256MiB"]
+    site.etcd_option = options[:2]
+    site.write_files(6, *options)
+    site.start_processes("etcd-0")
+    site.start_nodes(range(6))
+    site.wait_until_healthy()
+    headers = make_headers(0, 2**19, invalid_share=0)
+    headers["source"] = numpy.arange(len(headers))  # Six nodes store such a batch as parts.
+    site.connect_as("feed-0").send_headers(0, headers, batch_size=len(headers))
+    site.write_files(7, *site.etcd_option)
+    site.start_nodes([6])
+    wait_until(lambda: len((status := site.get_status())["nodes"]) == 7 and status["healthy"])
+    site.stop_processes(*(f"node-{node}" for node in range(7)))
+    site.replace_etcd()
+    site.recover_etcd(site.write_inventories(range(7)))
+    for path in site.data.glob(f"node-*/segments/{PART_FILE_PREFIX}*"):
+        path.unlink()
+    site.start_nodes(range(6))
+    api = site.connect_as("operator")
+    api.addresses = api.addresses[:6]
+
+    def get_part_failure():
+        try:
+            response = api.request_once("GET", f"{FIRST_WINDOW}&feeds=0")
+        except ConnectionError:  # The node is still starting.
+            return None
+        return response if b"neither readable nor computable" in response.body else None
+
+    assert wait_until(get_part_failure).status == 503
+    site.start_nodes([6])
+    check_data_loss(api, f"{FIRST_WINDOW}&feeds=0", b"neither readable nor computable")
 
 
 def test_past_time_of_lost_publisher_records_gets_a_final_response(start_cluster):
