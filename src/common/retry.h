@@ -7,17 +7,25 @@
 #include "common/async.h"
 #include "common/result.h"
 
-// In both functions, `attempt` returns a Task of a Result, and only retryable errors are retried.
+// In both functions, `attempt` returns a Task of a Result, and by default only retryable errors are
+// retried.
 namespace trafmat {
+
+// For background work that no client repeats. kDataLoss ends when a read error passes or a file is
+// restored.
+[[nodiscard]] inline bool is_retryable_or_data_loss(ErrorCode code) {
+  return is_retryable(code) || code == ErrorCode::kDataLoss;
+}
 
 // Repeats `attempt()` while `should_retry(error, delay)` returns true. The delay before a retry
 // starts at 5 ms and doubles up to `max_delay`.
 template <typename Attempt, typename Predicate>
 std::invoke_result_t<Attempt> retry_with_backoff(Duration max_delay, Attempt attempt,
-                                                 Predicate should_retry) {
+                                                 Predicate should_retry,
+                                                 bool (*is_retried)(ErrorCode) = is_retryable) {
   for (Duration delay = std::chrono::milliseconds(5);; delay = std::min(2 * delay, max_delay)) {
     auto result = co_await attempt();
-    if (result || !is_retryable(result.error().code) || !should_retry(result.error(), delay)) {
+    if (result || !is_retried(result.error().code) || !should_retry(result.error(), delay)) {
       co_return result;
     }
     co_await sleep_for(delay);

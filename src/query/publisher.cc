@@ -318,13 +318,13 @@ Task<> Publisher::record_peaks(SessionPtr session, FrontierPtr published) {
     stored = co_await retry_with_backoff(
         kCommitWaitTimeout,
         [&] { return publisher_log_.read_record(published->peak_index_version, true); },
-        [&](const Error&, Duration) { return !session->has_ended() && Clock::now() < deadline; });
+        [&](const Error&, Duration) { return !session->has_ended() && Clock::now() < deadline; },
+        is_retryable_or_data_loss);
   }
   // The index starts anew once retention has deleted it.
   PublisherRecord last = stored ? std::move(*stored) : PublisherRecord();
   UnixMicros start_time = published->version == 0 ? get_unix_micros() : published->time;
-  if (!stored &&
-      (is_retryable(stored.error().code) || stored.error().code == ErrorCode::kDataLoss)) {
+  if (!stored && is_retryable_or_data_loss(stored.error().code)) {
     spdlog::warn("cannot read the last peaks, continuing without them: {}", stored.error().message);
     start_time = std::min(start_time, get_unix_micros());
     last.peak_index = {make_index_link(published->peak_index_version, {0, start_time})};

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "cluster/relay/relay_groups.h"
+#include "common/retry.h"
 #include "query/query_wire.h"
 #include "query/window_lookup.h"
 
@@ -66,8 +67,7 @@ WorkContextPtr create_waiter_context(Requester requester) {
 
 // kExpired is final, so it is withheld while a stored summary may be unreachable or restorable.
 bool hides_expiry(const Error& read_error, const Error& evaluation_error) {
-  return (is_retryable(read_error.code) || read_error.code == ErrorCode::kDataLoss) &&
-         evaluation_error.code == ErrorCode::kExpired;
+  return is_retryable_or_data_loss(read_error.code) && evaluation_error.code == ErrorCode::kExpired;
 }
 
 Task<> cancel_after_timeout(WorkContextPtr context, Duration timeout) {

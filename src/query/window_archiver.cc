@@ -2,17 +2,26 @@
 
 #include <algorithm>
 
+#include "common/retry.h"
+
 namespace trafmat {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kDataLossRetryDelay = std::chrono::seconds(5);
 constexpr std::size_t kMaxUnwrittenSummaries = 256;
 
-bool is_skipped(const Cut& cut, const Frontier& committed) {
+bool is_skipped(const Cut& cut, const Frontier& committed,
+                std::uint64_t max_lead_packets = WindowArchiver::kMaxLeadPackets) {
   return cut.empty() || std::ranges::any_of(cut, [&](const FeedRange& entry) {
-           return committed.find_feed(entry.feed)->sealed_end >
-                  entry.range.end + WindowArchiver::kMaxLeadPackets;
+           return committed.find_feed(entry.feed)->sealed_end > entry.range.end + max_lead_packets;
          });
+}
+
+// Summaries are stored in order, so a lost window delays its successors. Retention keeps those
+// while the lead is less than a window of kMaxLevel, or than two at that level.
+std::uint64_t get_max_lead_after_data_loss(int level) {
+  return get_window_size(std::max(level, kMaxLevel - 1));
 }
 
 }  // namespace
@@ -34,8 +43,10 @@ std::vector<ArchiveEvaluation> WindowArchiver::start_evaluations(const Frontier&
     LevelProgress& progress = levels_[level - kMinStoredLevel];
     while (progress.next_start_time <= now && progress.next_index < merged_end >> level) {
       Cut cut = committed.get_merged_cut(level, progress.next_index);
-      if (is_skipped(cut, committed)) {
-        ++progress.next_index;
+      if (is_skipped(
+              cut, committed,
+              progress.has_data_loss ? get_max_lead_after_data_loss(level) : kMaxLeadPackets)) {
+        progress = {.next_index = progress.next_index + 1};
       } else {
         progress.next_start_time = TimePoint::max();
         evaluations.push_back({level, std::move(cut)});
@@ -60,8 +71,9 @@ std::vector<int> WindowArchiver::list_overtaken_levels(const Frontier& committed
 void WindowArchiver::complete_evaluation(int level, const Result<CutSummaryPtr>& result,
                                          TimePoint now) {
   LevelProgress& progress = levels_[level - kMinStoredLevel];
-  if (!result && is_retryable(result.error().code)) {
-    progress.next_start_time = now + kRetryDelay;
+  if (!result && is_retryable_or_data_loss(result.error().code)) {
+    progress.has_data_loss = result.error().code == ErrorCode::kDataLoss;
+    progress.next_start_time = now + (progress.has_data_loss ? kDataLossRetryDelay : kRetryDelay);
     return;
   }
   if (result) {

@@ -32,7 +32,8 @@ class WindowArchiver {
   // Returns the levels whose running evaluation is of a window that would now be skipped.
   [[nodiscard]] std::vector<int> list_overtaken_levels(const Frontier& committed) const;
 
-  // An evaluation that failed with a retryable error is repeated; other errors skip the window.
+  // An evaluation that failed with a retryable error is repeated. So is one that failed with
+  // kDataLoss, until retention could delete the level's next window. Other errors skip the window.
   void complete_evaluation(int level, const Result<CutSummaryPtr>& result, TimePoint now);
 
   [[nodiscard]] bool has_summaries() const { return !summaries_.empty(); }
@@ -44,6 +45,7 @@ class WindowArchiver {
   struct LevelProgress {
     std::uint64_t next_index = 0;
     TimePoint next_start_time = TimePoint::min();  // The maximum while an evaluation runs.
+    bool has_data_loss = false;                    // In the last evaluation of next_index.
   };
 
   std::array<LevelProgress, kStoredLevelCount> levels_;

@@ -1,0 +1,30 @@
+#include "query/window_archiver.h"
+
+#include <gtest/gtest.h>
+
+namespace trafmat {
+namespace {
+
+constexpr std::uint64_t kWindowSize = get_window_size(kMinStoredLevel);
+
+// Fails the first window of kMinStoredLevel with kDataLoss. Returns that level's next cut, once the
+// feed has sealed `window_count` windows.
+Cut get_cut_after_data_loss(std::uint64_t window_count) {
+  Frontier frontier{.feeds = {{.feed = 0, .sealed_end = kWindowSize}}};
+  WindowArchiver archiver(frontier);
+  EXPECT_EQ(archiver.start_evaluations(frontier, TimePoint()).size(), 1U);
+  archiver.complete_evaluation(kMinStoredLevel, Error{ErrorCode::kDataLoss, "lost"}, TimePoint());
+  frontier.feeds.front().sealed_end = window_count * kWindowSize;
+  return archiver.start_evaluations(frontier, TimePoint() + std::chrono::minutes(1)).at(0).cut;
+}
+
+TEST(WindowArchiverTest, EvaluationIsRepeatedAfterDataLoss) {
+  EXPECT_EQ(get_cut_after_data_loss(2), (Cut{{0, {0, kWindowSize}}}));
+}
+
+TEST(WindowArchiverTest, LostWindowIsSkippedBeforeItsSuccessorCanExpire) {
+  EXPECT_EQ(get_cut_after_data_loss(6), (Cut{{0, {kWindowSize, 2 * kWindowSize}}}));
+}
+
+}  // namespace
+}  // namespace trafmat
