@@ -13,6 +13,9 @@ namespace {
 
 namespace json = boost::json;
 
+// Covers the header and the first preallocations of the segment that a takeover creates.
+constexpr std::uint64_t kTakeoverBytesPerLog = 256 << 10;
+
 // Without an answer from its leader, a log's counts are unknown rather than 0.
 bool is_reported(const LogStatus& log) { return log.tail.epoch != 0; }
 
@@ -28,7 +31,13 @@ bool is_field_false(const json::object& report, std::string_view key) {
   return field != nullptr && *field == false;
 }
 
-bool has_working_disk(const json::object& report) {
+// Another program can fill the file system, including the reserve.
+bool has_working_disk(const json::object& report, std::size_t log_count) {
+  const json::value* available_bytes = report.if_contains("disk_available_bytes");
+  if (available_bytes == nullptr ||
+      available_bytes->to_number<std::uint64_t>() < log_count * kTakeoverBytesPerLog) {
+    return false;
+  }
   const json::value* problem = report.if_contains("problem");
   return has_disk_space(report) || (problem != nullptr && *problem == kFullDiskProblem);
 }
@@ -58,7 +67,9 @@ bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
   };
   return !node.is_up ||
          (is_etcd_usable && !may_hold_needed_audit_records(node, reports) &&
-          has_quorum(node.id, has_working_disk) &&
+          has_quorum(
+              node.id,
+              [&](const json::object& report) { return has_working_disk(report, logs.size()); }) &&
           (has_quorum(node.id, has_disk_space) || !has_quorum(kNoNode, has_disk_space)));
 }
 
