@@ -1,5 +1,6 @@
 #include "query/query_service.h"
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <variant>
 
@@ -49,14 +50,29 @@ Result<CutSelector> parse_cut_selector(const Parameters& parameters) {
   return selector;
 }
 
-// Retention can overtake a frontier that lags, but never the next one.
-Error convert_expiry(const Selector& selector, Error error) {
-  const bool is_retained =
-      selector.kind == Selector::Kind::kNow || selector.kind == Selector::Kind::kOpen;
-  if (is_retained && error.code == ErrorCode::kExpired) {
-    error.code = ErrorCode::kUnavailable;
+// Retention can overtake a frontier that lags, but never the next one. Only the gap of a recovery
+// leaves a floor inside or after a feed's newest window, which is then final.
+Task<Error> convert_expiry(LogService& logs, PlacementPtr placement, Selector selector,
+                           Error error) {
+  const bool is_open = selector.kind == Selector::Kind::kOpen;
+  if ((!is_open && selector.kind != Selector::Kind::kNow) || error.code != ErrorCode::kExpired) {
+    co_return error;
   }
-  return error;
+  std::vector<FeedId> feeds = selector.feeds.value_or(std::vector<FeedId>());
+  for (const FeedInfo& feed : placement->feeds) {
+    if (!selector.feeds && !feed.is_retired) {
+      feeds.push_back(feed.id);
+    }
+  }
+  const std::vector<Result<LogTail>> tails =
+      co_await logs.get_tails(feeds, Consistency::kCommitted);
+  const std::uint64_t distance = is_open ? 0 : get_window_size(selector.level);
+  const bool is_final = std::ranges::any_of(tails, [&](const Result<LogTail>& tail) {
+    return tail && tail->valid_end >= distance &&
+           align_to_window(tail->valid_end - distance, selector.level) < tail->valid_floor;
+  });
+  error.code = is_final ? ErrorCode::kExpired : ErrorCode::kUnavailable;
+  co_return error;
 }
 
 }  // namespace
@@ -67,6 +83,7 @@ class QueryService::State {
   State(ServiceContext& service_context, const QueryConfig& query_config, ClusterView& cluster,
         LogService& log_service, Evaluator& evaluator)
       : context(service_context),
+        cluster_view(cluster),
         logs(log_service),
         config(query_config),
         executor(context.runtime.get_query_executor()),
@@ -91,7 +108,8 @@ class QueryService::State {
     const Result<SelectedSummary> selected = co_await get_selected_summary(
         config, resolver, summaries, open_batcher, selector, std::move(options));
     if (!selected) {
-      co_return convert_expiry(selector, selected.error());
+      co_return co_await convert_expiry(logs, cluster_view.get_placement(), selector,
+                                        selected.error());
     }
     const auto& [selection, summary] = *selected;
     co_return Answer{selection.make_resolved_cut(summary->windows), summary};
@@ -109,7 +127,8 @@ class QueryService::State {
     TRAFMAT_CO_ASSIGN(const Selection selection, co_await resolver.resolve_selector(selector));
     Result<std::vector<Window>> windows = co_await look_up_windows(logs, selection.cut);
     if (!windows) {
-      co_return convert_expiry(selector, windows.error());
+      co_return co_await convert_expiry(logs, cluster_view.get_placement(), selector,
+                                        windows.error());
     }
     co_return selection.make_resolved_cut(std::move(*windows));
   }
@@ -119,6 +138,7 @@ class QueryService::State {
   }
 
   ServiceContext& context;
+  ClusterView& cluster_view;
   LogService& logs;
   QueryConfig config;
   Executor executor;

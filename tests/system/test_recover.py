@@ -284,6 +284,9 @@ def test_windows_after_an_accepted_gap_are_answered(start_cluster, node_count, r
             check_answer(cluster.api.query(level=level, index=index), cluster.key, [headers])
         target = f"/v1/query?level={level}&index={first_index - 1}"
         assert cluster.api.request("GET", target).status == 410
+    for target in ["query?level=21", "query?level=27&index=open", "export?level=27&index=open"]:
+        assert cluster.api.request_once("GET", f"/v1/{target}").status == 410
+    check_answer(cluster.api.query(level=21, index="open"), cluster.key, [headers])
     check_answer(cluster.api.query(**{"from": start_time}), cluster.key, [headers])
     response = cluster.api.request("GET", "/v1/query?from=-1h")
     assert response.status == 410 and "from must be after" in response.json["message"]
