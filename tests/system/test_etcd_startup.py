@@ -1,6 +1,7 @@
 """`trafmat etcd` keeps emptied members from voting, and old members from overwriting etcd."""
 
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -121,6 +122,37 @@ def test_emptied_etcd_member_does_not_vote(cluster, trigger):
     assert [feed["retired"] for feed in cluster.get_status()["feeds"]] == [False, True, False]
 
 
+def test_emptied_etcd_member_waits_for_a_paused_peer(cluster):
+    cluster.stop_processes("etcd-0", "etcd-2")
+    cluster.erase_data("etcd-0")
+    (cluster.site / "etcd-0" / "etcd.env.state").unlink()
+    cluster.running["etcd-1"].send_signal(signal.SIGSTOP)
+    cluster.start_processes("etcd-0")
+    try:
+        with pytest.raises(subprocess.TimeoutExpired):
+            cluster.running["etcd-0"].wait(6)  # Longer than the timeout of etcd's own check.
+        assert not (cluster.data / "etcd-0/member/wal").exists()
+    finally:
+        cluster.running["etcd-1"].send_signal(signal.SIGCONT)
+
+    assert wait_until(cluster.running["etcd-0"].poll) == 1
+    assert "has already been bootstrapped" in read_log(cluster, "etcd-0")
+
+
+def test_start_that_etcd_refused_can_be_repeated(site):  # noqa: F811
+    site.write_files(3)
+    site.start_processes("etcd-0")
+    append_setting(site, "ETCD_AUTO_COMPACTION_RETENTION=invalid", ["etcd-1"])
+    site.start_processes("etcd-1")
+    assert site.running["etcd-1"].wait() == 1
+    assert (site.site / "etcd-1" / "etcd.env.state").exists()
+    append_setting(site, "ETCD_AUTO_COMPACTION_RETENTION=1h", ["etcd-1"])
+
+    site.start_processes("etcd-1")
+
+    wait_until(lambda: site.run_etcdctl("put", "a", "b").returncode == 0)
+
+
 def test_failed_first_start_can_be_repeated(site):  # noqa: F811
     site.write_files(3)
     site.start_processes("etcd-0")
@@ -172,5 +204,29 @@ def test_backup_from_after_a_move_is_restored(cluster, tmp_path):
 
     cluster.start_processes(*MEMBERS)
 
+    cluster.start_nodes(range(3))
+    cluster.check_feed(FIRST_COUNT)
+
+
+def test_backup_without_a_removed_member_is_restored(cluster, tmp_path):
+    cluster.stop_processes("etcd-2")
+    lines = wait_until(lambda: cluster.run_etcdctl("member", "list").stdout).splitlines()
+    (member_id,) = [line.split(",")[0] for line in lines if ", etcd-2, " in line]
+    wait_until(lambda: cluster.run_etcdctl("member", "remove", member_id).returncode == 0)
+    # Free pages of the database still have the member's URL.
+    wait_until(lambda: cluster.run_etcdctl("defrag", "--cluster").returncode == 0)
+    cluster.stop_processes()
+    copy_data(cluster.data, tmp_path / "backup")
+    cluster.start_processes(*MEMBERS[:2])
+    wait_until(lambda: cluster.run_etcdctl("put", "a", "b").returncode == 0)
+    cluster.stop_processes()
+    copy_data(tmp_path / "backup", cluster.data)
+    shutil.rmtree(tmp_path / "backup")
+
+    cluster.start_processes(*MEMBERS[:2])
+
+    wait_until(lambda: any(process.poll() for process in cluster.running.values())
+               or cluster.run_etcdctl("put", "a", "b").returncode == 0)
+    assert not any(process.poll() for process in cluster.running.values())
     cluster.start_nodes(range(3))
     cluster.check_feed(FIRST_COUNT)

@@ -7,12 +7,16 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/json.hpp>
 #include <fstream>
-#include <list>
+#include <map>
+#include <set>
 
 #include "cluster/etcd/cluster_record.h"
 #include "common/file.h"
+#include "common/future.h"
 #include "common/runtime.h"
 #include "rpc/address.h"
 #include "rpc/http_connection.h"
@@ -25,6 +29,8 @@ using asio::ip::tcp;
 using Path = std::filesystem::path;
 
 constexpr std::string_view kStateHeader = "format_version=1";
+// What a member that waits for a majority sends to each connection to its peer port.
+constexpr std::string_view kWaitingMessage = "trafmat etcd is waiting\n";
 constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
 constexpr Duration kPeerTimeout = std::chrono::seconds(3);
 
@@ -36,6 +42,11 @@ struct MemberState {
 
 Path get_start_id_file(const EtcdStartup& startup) {
   return startup.data_directory / "member" / "trafmat-start-id";
+}
+
+// Has the other members' URLs, as configured at the start that last used the data directory.
+Path get_peer_urls_file(const EtcdStartup& startup) {
+  return startup.data_directory / "member" / "trafmat-peer-urls";
 }
 
 Result<MemberState> read_member_state(const Path& path) {
@@ -58,6 +69,8 @@ Status record_start(const EtcdStartup& startup, std::vector<std::string> cluster
     std::filesystem::permissions(startup.data_directory, std::filesystem::perms::owner_all);
   }
   TRAFMAT_TRY(make_directories(get_start_id_file(startup).parent_path()));
+  TRAFMAT_TRY(write_file_atomically(get_peer_urls_file(startup),
+                                    fmt::format("{}\n", fmt::join(startup.other_peer_urls, "\n"))));
   TRAFMAT_TRY(write_file_atomically(get_start_id_file(startup), start_id));
   return write_file_atomically(
       startup.state_file,
@@ -85,10 +98,13 @@ bool has_stored_peer(const Path& data_directory, const std::string& peer_url) {
   return text.find(pattern) != text.npos;
 }
 
-// A moved member has the same etcd cluster id and a longer log, so it would win the election.
+// A moved member has the same etcd cluster id and a longer log, so it would win the election. The
+// database also lacks a member that was removed, but its URL was then already configured.
 Status check_restored_data(const EtcdStartup& startup) {
+  const Result<std::string> text = read_text_file(get_peer_urls_file(startup));
+  const std::set<std::string> recorded_urls = absl::StrSplit(text ? *text : std::string(), '\n');
   for (const std::string& url : startup.other_peer_urls) {
-    if (!has_stored_peer(startup.data_directory, url)) {
+    if (!recorded_urls.contains(url) && !has_stored_peer(startup.data_directory, url)) {
       return make_error(
           ErrorCode::kConflict,
           "ETCD_DATA_DIR={} was restored from a backup that predates the move of a member to {}, "
@@ -120,26 +136,35 @@ Task<Result<json::array>> fetch_members(std::string url, TlsContext tls) {
   co_return members.get_array();
 }
 
+// Returns whether `members`, the list at `url`, has this member, or kConflict if it has had data.
+Result<bool> find_unstarted_member(const EtcdStartup& startup, const std::string& url,
+                                   json::array members) {
+  const json::array own_urls = {json::string(startup.peer_url)};
+  for (json::value& member : members) {
+    if (json::object* fields = member.if_object(); fields && (*fields)["peerURLs"] == own_urls) {
+      // A member publishes its client URLs when it first joins.
+      if (fields->contains("clientURLs")) {
+        return make_error(ErrorCode::kConflict,
+                          "ETCD_DATA_DIR={} is empty, but according to {} this member has already "
+                          "been bootstrapped; follow "
+                          "\"Replace an etcd member\" in the runbook",
+                          startup.data_directory.string(), url);
+      }
+      return true;
+    }
+  }
+  return false;
+}
+
 // With ETCD_INITIAL_CLUSTER_STATE=existing, etcd also takes the id of a member that has had data.
 Status check_member_was_added(const EtcdStartup& startup) {
   TRAFMAT_ASSIGN(const TlsContext tls, create_tls_context(startup.peer_tls));
-  const json::array own_urls = {json::string(startup.peer_url)};
   Runtime runtime(1);
   bool is_listed = false;
   for (const std::string& url : startup.other_peer_urls) {
-    Result<json::array> members = runtime.run_blocking(fetch_members(url, tls));
-    for (json::value& member : members ? *members : json::array()) {
-      if (json::object* fields = member.if_object(); fields && (*fields)["peerURLs"] == own_urls) {
-        // A member publishes its client URLs when it first joins.
-        if (fields->contains("clientURLs")) {
-          return make_error(
-              ErrorCode::kConflict,
-              "ETCD_DATA_DIR={} is empty, but {} lists this member as started; follow "
-              "\"Replace an etcd member\" in the runbook",
-              startup.data_directory.string(), url);
-        }
-        is_listed = true;
-      }
+    if (const Result<json::array> members = runtime.run_blocking(fetch_members(url, tls))) {
+      TRAFMAT_ASSIGN(const bool has_member, find_unstarted_member(startup, url, *members));
+      is_listed |= has_member;
     }
   }
   if (!is_listed) {
@@ -150,49 +175,78 @@ Status check_member_was_added(const EtcdStartup& startup) {
   return {};
 }
 
-// Returns how many other members accept a connection within kProbeInterval.
-Result<std::size_t> count_listening_peers(const EtcdStartup& startup, asio::io_context& context) {
-  const auto count = std::make_shared<std::size_t>(0);
-  const auto sockets = std::make_shared<std::list<tcp::socket>>();
+// Returns the URLs of the other members that send kWaitingMessage within kProbeInterval. A
+// connection alone proves nothing, because the kernel also completes it for a paused etcd.
+Result<std::set<std::string>> list_waiting_peers(const EtcdStartup& startup,
+                                                 asio::io_context& context) {
+  struct Probe {
+    tcp::socket socket;
+    std::string message;
+  };
+  std::map<std::string, std::shared_ptr<Probe>> probes;
   for (const std::string& url : startup.other_peer_urls) {
     TRAFMAT_ASSIGN(const HostPort address, parse_host_port(get_address(url)));
+    const auto probe = probes[url] = std::make_shared<Probe>(
+        Probe{tcp::socket(context), std::string(kWaitingMessage.size(), '\0')});
     boost::system::error_code ignored;
     asio::async_connect(
-        sockets->emplace_back(context),
+        probe->socket,
         tcp::resolver(context).resolve(address.host, std::to_string(address.port), ignored),
-        [count, sockets](const boost::system::error_code& error, const auto&) {
-          *count += !error;
+        [probe](const boost::system::error_code&, const auto&) {
+          asio::async_read(probe->socket, asio::buffer(probe->message),
+                           [probe](const boost::system::error_code&, std::size_t) {});
         });
   }
   context.run_for(kProbeInterval);
-  for (tcp::socket& socket : *sockets) {
-    socket.close();
+  std::set<std::string> urls;
+  for (const auto& [url, probe] : probes) {
+    probe->socket.close();
+    if (probe->message == kWaitingMessage) {
+      urls.insert(url);
+    }
   }
-  return *count;
+  return urls;
 }
 
-void close_incoming_connections(tcp::acceptor& acceptor) {
-  acceptor.async_accept([&acceptor](const boost::system::error_code&, tcp::socket) {
-    close_incoming_connections(acceptor);
+void answer_incoming_connections(tcp::acceptor& acceptor) {
+  acceptor.async_accept([&acceptor](const boost::system::error_code&, tcp::socket socket) {
+    boost::system::error_code ignored;
+    asio::write(socket, asio::buffer(kWaitingMessage), ignored);
+    answer_incoming_connections(acceptor);
   });
 }
 
-// etcd refuses to bootstrap a member that a running peer knows as started, but bootstraps it if no
-// peer answers. Members that wait here listen on their peer ports, so that they count each other.
+// etcd bootstraps a member if no peer answers. So this waits for peers that are either waiting too,
+// or running without knowing this member as started.
 Status wait_for_majority(const EtcdStartup& startup) try {
+  TRAFMAT_ASSIGN(const TlsContext tls, create_tls_context(startup.peer_tls));
   TRAFMAT_ASSIGN(const HostPort address, parse_host_port(get_address(startup.listen_peer_url)));
   asio::io_context context;
   tcp::acceptor acceptor(
       context, *tcp::resolver(context).resolve(address.host, std::to_string(address.port)).begin());
-  close_incoming_connections(acceptor);
+  answer_incoming_connections(acceptor);
   const std::size_t required_count = (startup.other_peer_urls.size() + 1) / 2;
   spdlog::info("this member has no data; waiting for {} of the members at {}", required_count,
                fmt::join(startup.other_peer_urls, ", "));
-  std::size_t listening_count = 0;
-  while (listening_count < required_count) {
-    TRAFMAT_ASSIGN(listening_count, count_listening_peers(startup, context));
+  Runtime runtime(1);
+  std::set<std::string> ready_urls;
+  while (ready_urls.size() < required_count) {
+    std::map<std::string, Future<Result<json::array>>> responses;
+    for (const std::string& url : startup.other_peer_urls) {
+      responses.emplace(url, start_task(runtime.get_next_executor(), fetch_members(url, tls)));
+    }
+    TRAFMAT_ASSIGN(ready_urls, list_waiting_peers(startup, context));
+    for (const auto& [url, response] : responses) {
+      while (!response.is_ready()) {
+        context.run_for(kProbeInterval);
+      }
+      if (const Result<json::array>& members = response.get_value(); members && !members->empty()) {
+        TRAFMAT_TRY(find_unstarted_member(startup, url, *members));
+        ready_urls.insert(url);
+      }
+    }
   }
-  // A peer with data listens before it has read its member list.
+  // A peer with data answers while it replays its log. etcd repeats the check after this delay.
   context.run_for(kProbeInterval);
   return {};
 } catch (const boost::system::system_error& error) {
