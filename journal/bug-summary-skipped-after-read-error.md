@@ -6,5 +6,5 @@
 - **Fix:** both repeat `data_loss`. Summaries are found by their order, so a lost window delays its level. It is skipped once a feed is
   2^26 packets past it (2^27 at level 27), before retention can delete its successors. The other users of `is_retryable` answer a client,
   which gets the 500, or already keep their position.
-- **Test:** `WindowArchiverTest`. The peak index has no test.
+- **Test:** `WindowArchiverTest` and `QueryServiceTest.PeaksContinueFromAnIndexThatWasRestored`.
 - **Cost:** one evaluation per level every 5 s while a window is lost, and later summaries of that level are stored late. Peaks resume up to 30 s later after the loss of their index.

@@ -735,6 +735,39 @@ json::value get_recent_peak(QueryCluster& cluster, const std::string& metric) {
   return highest;
 }
 
+TEST(QueryServiceTest, PeaksContinueFromAnIndexThatWasRestored) {
+  QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
+  cluster.append_packets(0, 1000);
+  ASSERT_TRUE(wait_until([&] { return !get_recent_peak(cluster, "valid_packets").is_null(); }));
+  const std::filesystem::path directory = cluster.nodes.get_node(0).data_directory;
+  cluster.nodes.stop_node(0);
+  std::vector<std::filesystem::path> paths;
+  for (const auto& file : std::filesystem::directory_iterator(directory / "segments")) {
+    if (file.path().filename().string().starts_with(std::to_string(kPublisherLog))) {
+      paths.push_back(file.path());
+    }
+  }
+  cluster.nodes.start_node(0);
+  cluster.add_feed(1);  // The last record is now in another segment than the index.
+  cluster.nodes.stop_node(0);
+  for (const std::filesystem::path& path : paths) {
+    std::filesystem::rename(path, directory / path.filename());
+  }
+  cluster.nodes.start_node(0);
+  // The leader's clock is behind, so only the cursor finds these packets.
+  cluster.append_packets(0, 2000, 1);
+  cluster.append_packets(0, 500);  // Would start a new index.
+  std::this_thread::sleep_for(2s);
+  cluster.nodes.stop_node(0);
+  for (const std::filesystem::path& path : paths) {
+    std::filesystem::rename(directory / path.filename(), path);
+  }
+  cluster.nodes.start_node(0);
+
+  EXPECT_TRUE(wait_until(
+      [&] { return get_recent_peak(cluster, "valid_packets").at("value").as_int64() >= 2000; }));
+}
+
 TEST(QueryServiceTest, PeaksHaveTheFramesOfAFeedWhoseClockWasAhead) {
   QueryCluster cluster({.node_count = 1}, {.publisher = {.peak_interval = 200ms}});
   cluster.append_packets(0, 10, get_unix_micros() + (1h / 1us));
