@@ -149,6 +149,7 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
     rereads_start_ = needs_stored_templates();
     if (input_.options.sample_history) {
       input_.options.sample_history->set_index(sample_resumer_->get_index());
+      sample_resumer_->select_backlog(input_.options.sample_history->get_capture_digests());
     }
   }
   const auto omitted_time = static_cast<CaptureTime>(session.omitted_inputs_time);
@@ -257,6 +258,10 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
   }
   const BatchView rest = output_.take_prefix(UINT64_MAX);
   cursor_->advance_past(rest.headers, rest.timestamps);
+  if (sample_resumer_ && first_timestamp_ && cursor_->get_profile()) {
+    // The read without the feed's state may have had another first sample.
+    first_timestamp_ = std::max(*first_timestamp_, cursor_->get_profile()->first_timestamp);
+  }
   for (bool has_skipped = true; has_skipped;) {
     if (pending_.empty()) {
       TRAFMAT_TRY(fetch_batch());
@@ -279,6 +284,9 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
     loss_ += sample_resumer_->advance_to(*sample_position_);
   }
   if (is_at_end) {
+    if (has_trailing_loss_ && sample_position_ && input_.options.sample_history) {
+      input_.options.sample_history->discard_open_gaps(sample_position_->first_time);
+    }
     if (input_.format != InputFormat::kPcap && input_.options.sample_history &&
         trailing_loss_ != PacketLoss{}) {
       // The decoder can report a stated loss again only if its gap is still open.
@@ -347,6 +355,8 @@ std::string InputResumer::advance_cursor(std::size_t header_count) {
 
 Status InputResumer::fetch_batch() {
   if (!source_) {
+    // A growing file may get no header that can be decoded without the feed's state.
+    input_.options.returns_without_headers = input_.may_grow && needs_stored_templates();
     TRAFMAT_ASSIGN(source_, open_source_(input_));
   }
   if (!pending_.empty() && !pending_.back().owner) {
@@ -687,8 +697,9 @@ Status InputResumer::skip_committed_records(SampleResumer& samples) {
 }
 
 bool InputResumer::needs_stored_templates() const {
-  return input_.format == InputFormat::kIpfix && input_.kind == InputKind::kFile &&
-         input_.options.sample_history && !input_.options.sample_history->get_index();
+  return (input_.format == InputFormat::kIpfix || input_.format == InputFormat::kSflow) &&
+         input_.kind == InputKind::kFile && input_.options.sample_history &&
+         !input_.options.sample_history->get_index();
 }
 
 void InputResumer::rewind_source() {

@@ -125,7 +125,7 @@ class InputResumer final : public HeaderSource {
   // The samples of a capture depend on the templates, rates and ports that earlier captures showed,
   // so a file of samples resumes by its records. Call it before the first header.
   Status skip_committed_records(SampleResumer& samples);
-  // Returns whether the first read of this file lacked the templates and rates that the feed has.
+  // Returns whether the first read of this file lacked the exporters' state that the feed has.
   [[nodiscard]] bool needs_stored_templates() const;
   // Makes the next fetch_batch() begin at the start of the file.
   void rewind_source();

@@ -1,6 +1,7 @@
 #include "client/sample_resumer.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <ranges>
 #include <type_traits>
@@ -38,9 +39,44 @@ const SampleResumer::SequenceEnd* SampleResumer::Cursor::find_end(std::uint32_t 
   return end != sequence_ends.end() ? &*end : nullptr;
 }
 
+std::string SampleResumer::Cursor::get_state(std::uint32_t id_digest) const {
+  const auto state = exporter_states.find(id_digest);
+  return state != exporter_states.end() ? state->second : "";
+}
+
 class SampleResumer::CursorIndex final : public SampleIndex {
  public:
-  explicit CursorIndex(const AnonymizationKey& key) : key_(key) {}
+  // `serialized_cursors` is newest first.
+  CursorIndex(const AnonymizationKey& key, const std::vector<std::string>& serialized_cursors)
+      : key_(key) {
+    std::set<std::uint64_t> adopted_digests;
+    for (const std::string& serialized : std::views::reverse(serialized_cursors)) {
+      const std::optional<InputPosition> position = InputPosition::parse_bytes(serialized);
+      if (std::optional<Cursor> cursor = parse_cursor(position)) {
+        std::ranges::for_each(cursor->relay_pairs, [&](RelayPair pair) { merge_relays(pair); });
+        adopted_digests.insert(cursor->records.adopted_digest);
+        cursor->commit_index = cursors.size();
+        const CaptureTime last_time = cursor->records.last_time;
+        committed_cursors.push_back(&cursors.emplace(last_time, std::move(*cursor))->second);
+      } else if (position && position->version < InputPosition::kVersion && position->profile) {
+        unsequenced_times_.emplace(position->profile->get_max_time(),
+                                   position->profile->first_timestamp);
+      }
+    }
+    adopted_digests.erase(0);
+    for (Cursor& cursor : cursors | std::views::values) {
+      resolve_relays(cursor);
+      if (Records& records = cursor.records; adopted_digests.contains(records.digest)) {
+        records.backlog = {.digest = records.backlog.held_count != 0 ? 0 : records.backlog.digest};
+        records.next_loss = {};
+      }
+      for (const SequenceEnd& end : cursor.sequence_ends) {
+        if (cursor.records.is_live != 0 && end.end != 0) {
+          socket_ranges[{end.id_digest, end.begin}] = end.end;
+        }
+      }
+    }
+  }
 
   [[nodiscard]] Continuation find_continuation(const std::vector<SequenceRange>& exporters,
                                                CaptureTime last_time,
@@ -59,27 +95,69 @@ class SampleResumer::CursorIndex final : public SampleIndex {
         !socket_ranges.empty() && std::ranges::any_of(exporters, [&](const SequenceRange& range) {
           return socket_ranges.contains({compute_id_digest(range.id), range.end});
         });
-    return has_socket_successor ? Continuation::kWithoutBacklog : Continuation::kNone;
+    return has_socket_successor || find_unsequenced_time(next_time) > last_time
+               ? Continuation::kWithoutBacklog
+               : Continuation::kNone;
   }
 
   [[nodiscard]] std::string find_exporter_state(std::uint64_t exporter, std::uint32_t sequence,
                                                 CaptureTime first_time) const override {
     const std::uint32_t id_digest = compute_id_digest(exporter);
-    for (const Cursor& cursor : cursors | std::views::values | std::views::reverse) {
-      const SequenceEnd* end =
-          cursor.records.first_time < first_time && cursor.precedes_capture(first_time)
-              ? cursor.find_end(id_digest)
-              : nullptr;
-      if (end == nullptr) {
-        continue;
+    const Cursor* latest = find_predecessor(id_digest, first_time);
+    const Cursor* committed = find_last_committed(id_digest, first_time);
+    for (const Cursor* cursor : {latest, committed}) {
+      if (cursor != nullptr && sequence != 0 && cursor->find_end(id_digest)->end == sequence) {
+        return cursor->get_state(id_digest);
       }
-      const std::optional<std::uint32_t> step = measure_step(end->end, sequence);
-      const bool is_recent = first_time <= cursor.records.last_time + kMaxStateAge;
-      const bool is_continued = end->end == 0 ? is_recent : step == 0U || (step && is_recent);
-      const auto state = cursor.exporter_states.find(id_digest);
-      return is_continued && state != cursor.exporter_states.end() ? state->second : "";
     }
-    return {};
+    if (latest == nullptr || first_time > latest->records.last_time + kMaxStateAge) {
+      return {};
+    }
+    const std::uint32_t end = latest->find_end(id_digest)->end;
+    return end == 0 || measure_step(end, sequence) ? latest->get_state(id_digest) : "";
+  }
+
+  [[nodiscard]] std::optional<std::uint32_t> find_relay_group(
+      std::uint64_t exporter) const override {
+    const std::uint32_t id_digest = compute_id_digest(exporter);
+    return relay_targets_.contains(id_digest) ? std::optional(id_digest) : std::nullopt;
+  }
+
+  [[nodiscard]] bool is_unsequenced_end(CaptureTime time) const override {
+    return unsequenced_times_.contains(time);
+  }
+
+  [[nodiscard]] std::optional<std::string> find_switch_state(
+      std::uint64_t switch_id, CaptureTime first_time) const override {
+    const std::uint32_t id_digest = compute_id_digest(switch_id);
+    const Cursor* cursor = find_predecessor(
+        first_time, [&](const Cursor& other) { return other.exporter_states.contains(id_digest); });
+    return cursor != nullptr ? std::optional(cursor->get_state(id_digest)) : std::nullopt;
+  }
+
+  [[nodiscard]] bool has_datagram(std::uint64_t hash, CaptureTime first_time) const override {
+    const std::uint32_t digest = compute_short_digest(hash);
+    const auto earlier_cursors =
+        std::ranges::subrange(cursors.begin(), cursors.upper_bound(first_time)) |
+        std::views::values | std::views::reverse |
+        std::views::take(RecentDatagrams::Hashes().size());
+    return digest != 0 && std::ranges::any_of(earlier_cursors, [&](const Cursor& cursor) {
+             return cursor.records.first_time < first_time &&
+                    std::ranges::count(cursor.records.datagram_digests, digest) != 0;
+           });
+  }
+
+  [[nodiscard]] std::optional<std::uint32_t> find_end_after_gap(
+      std::uint64_t exporter, std::uint32_t sequence, CaptureTime first_time) const override {
+    const std::uint32_t id_digest = compute_id_digest(exporter);
+    const Cursor* cursor = find_predecessor(id_digest, first_time);
+    const auto has_sequence = [&](const Gap& gap) {
+      return gap.id_digest == id_digest && sequence - gap.begin < gap.size &&
+             measure_step(sequence, cursor->find_end(id_digest)->end).value_or(0) != 0;
+    };
+    return cursor != nullptr && std::ranges::any_of(cursor->records.gaps, has_sequence)
+               ? std::optional(cursor->find_end(id_digest)->end)
+               : std::nullopt;
   }
 
   // Returns the first input after `last_time` that has one of `id_digests` and precedes
@@ -100,7 +178,50 @@ class SampleResumer::CursorIndex final : public SampleIndex {
     return nullptr;
   }
 
-  std::multimap<CaptureTime, Cursor> cursors;  // By last_time.
+  // Returns the newest capture that has the sequence and does not begin at `first_time`, or null.
+  [[nodiscard]] const Cursor* find_last_committed(std::uint32_t id_digest,
+                                                  CaptureTime first_time) const {
+    for (const Cursor* cursor : std::views::reverse(committed_cursors)) {
+      if (cursor->records.is_live == 0 && cursor->records.first_time != first_time &&
+          cursor->find_end(id_digest) != nullptr) {
+        return cursor;
+      }
+    }
+    return nullptr;
+  }
+
+  // Returns the end of the last capture before `first_time` that release 0.2.0 sent, or 0. It may
+  // have continued any sequence.
+  [[nodiscard]] CaptureTime find_unsequenced_time(CaptureTime first_time) const {
+    for (const auto& [last_time, other_first_time] : std::views::reverse(unsequenced_times_)) {
+      if (last_time <= first_time && other_first_time < first_time) {
+        return last_time;
+      }
+    }
+    return 0;
+  }
+
+  [[nodiscard]] std::uint32_t compute_short_digest(std::uint64_t hash) const {
+    return hash != 0 ? static_cast<std::uint32_t>(compute_digest(key_, hash)) : 0;
+  }
+
+  // The result is the same for all known relays of an exporter.
+  [[nodiscard]] std::uint32_t compute_id_digest(std::uint64_t id) const {
+    const auto [entry, is_new] = id_digests_.try_emplace(id);
+    if (is_new) {
+      entry->second = resolve_relay(compute_short_digest(id));
+    }
+    return entry->second;
+  }
+
+  // That of a data source is the sum of its sub-agent's and of a digest of its number.
+  [[nodiscard]] std::uint32_t compute_range_digest(const SequenceRange& range) const {
+    return compute_id_digest(range.datagram_range_id) +
+           compute_id_digest(range.id - range.datagram_range_id);
+  }
+
+  std::multimap<CaptureTime, Cursor> cursors;    // By last_time.
+  std::vector<const Cursor*> committed_cursors;  // The same ones, oldest first.
   // The ends by id_digest and begin. A socket that begins at the end of a capture continues it,
   // even if the clocks of the two disagree.
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> socket_ranges;
@@ -109,54 +230,132 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   // After a longer gap, the missing messages may have changed the templates and rates.
   static constexpr CaptureTime kMaxStateAge = 900 * kMicrosecondsPerSecond;
 
-  [[nodiscard]] std::uint32_t compute_id_digest(std::uint64_t id) const {
-    return static_cast<std::uint32_t>(compute_digest(key_, id));
+  // Returns the latest input before `first_time` that satisfies `predicate`, or null.
+  [[nodiscard]] const Cursor* find_predecessor(
+      CaptureTime first_time, const std::function<bool(const Cursor&)>& predicate) const {
+    for (const Cursor& cursor : cursors | std::views::values | std::views::reverse) {
+      if (cursor.records.first_time < first_time && cursor.precedes_capture(first_time) &&
+          predicate(cursor)) {
+        return &cursor;
+      }
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] const Cursor* find_predecessor(std::uint32_t id_digest,
+                                               CaptureTime first_time) const {
+    return find_predecessor(
+        first_time, [&](const Cursor& cursor) { return cursor.find_end(id_digest) != nullptr; });
+  }
+
+  [[nodiscard]] std::uint32_t resolve_relay(std::uint32_t id_digest) const {
+    for (auto entry = relay_targets_.find(id_digest);
+         entry != relay_targets_.end() && entry->second != id_digest;
+         entry = relay_targets_.find(id_digest)) {
+      id_digest = entry->second;
+    }
+    return id_digest;
+  }
+
+  void merge_relays(RelayPair pair) {
+    const std::uint32_t first = resolve_relay(pair[0]);
+    const std::uint32_t second = resolve_relay(pair[1]);
+    relay_targets_[first] = relay_targets_[second] = std::min(first, second);
+  }
+
+  // Makes `cursor` use the results of compute_id_digest(), and keep the last end of each sequence.
+  void resolve_relays(Cursor& cursor) const {
+    if (relay_targets_.empty()) {
+      return;
+    }
+    std::map<std::uint32_t, SequenceEnd> ends;
+    for (SequenceEnd end : cursor.sequence_ends) {
+      const std::uint32_t exporter =
+          end.datagram_id_digest != 0 ? end.datagram_id_digest : end.id_digest;
+      const std::uint32_t offset = resolve_relay(exporter) - exporter;
+      end.id_digest += offset;
+      end.datagram_id_digest += end.datagram_id_digest != 0 ? offset : 0;
+      if (SequenceEnd& kept = ends.try_emplace(end.id_digest, end).first->second;
+          measure_step(kept.end, end.end)) {
+        kept = end;
+      }
+    }
+    cursor.sequence_ends.clear();
+    std::ranges::copy(ends | std::views::values, std::back_inserter(cursor.sequence_ends));
+    for (Gap& gap : cursor.records.gaps) {
+      gap.id_digest = resolve_relay(gap.id_digest);
+    }
+    for (auto& [id_digest, state] : std::exchange(cursor.exporter_states, {})) {
+      cursor.exporter_states.emplace(resolve_relay(id_digest), std::move(state));
+    }
   }
 
   AnonymizationKey key_;
+  mutable std::map<std::uint64_t, std::uint32_t> id_digests_;  // Results of compute_id_digest().
+  std::map<std::uint32_t, std::uint32_t> relay_targets_;       // None exceeds its key.
+  std::multimap<CaptureTime, CaptureTime> unsequenced_times_;  // The last and the first.
 };
 
 SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,
                              const SamplePosition& position)
-    : key_(key), index_(std::make_shared<CursorIndex>(key)) {
+    : key_(key), index_(std::make_shared<CursorIndex>(key, cursors)) {
   cursor_.records.first_digest = compute_digest(key_, position.first_hash);
-  const auto has_same_start = [&](const Cursor& cursor) {
-    return cursor.records.first_digest == cursor_.records.first_digest;
-  };
-  for (const std::string& serialized : std::views::reverse(cursors)) {
-    const std::optional<Cursor> cursor = parse_cursor(InputPosition::parse_bytes(serialized));
-    if (!cursor) {
-      continue;
-    }
-    index_->cursors.emplace(cursor->records.last_time, *cursor);
-    for (const SequenceEnd& end : cursor->sequence_ends) {
-      if (cursor->records.is_live != 0 && end.end != 0) {
-        index_->socket_ranges[{end.id_digest, end.begin}] = end.end;
-      }
-    }
-    if (has_same_start(*cursor)) {
+  cursor_.records.first_time = position.first_time;
+  for (const Cursor* cursor : index_->committed_cursors) {
+    if (cursor->records.first_digest == cursor_.records.first_digest) {
       earlier_reads_.emplace(cursor->records.count, *cursor);
       max_record_count_ =
           std::max(max_record_count_, cursor->has_headers ? cursor->records.count : 0);
     }
   }
+  select_sequence_ends(position.first_time);
+}
+
+void SampleResumer::select_sequence_ends(CaptureTime first_time) {
+  const CaptureTime unsequenced_time = index_->find_unsequenced_time(first_time);
+  std::set<std::uint32_t> socket_exporters;  // Of the sockets after `cursor`.
   // The latest input that has a sequence decides. One that omits some may have any of them.
   for (const Cursor& cursor : index_->cursors | std::views::values | std::views::reverse) {
-    const bool precedes = !has_same_start(cursor) && cursor.precedes_capture(position.first_time);
+    const bool has_same_start = cursor.records.first_digest == cursor_.records.first_digest;
+    const bool precedes = !has_same_start && cursor.precedes_capture(first_time);
+    if (cursor.records.last_time < unsequenced_time) {
+      break;
+    }
     // Unlike a later capture, a later socket has not stated the gap before it.
-    if (cursor.records.is_live != 0 && !precedes &&
-        cursor.records.first_time > position.first_time) {
+    if (cursor.records.is_live != 0 && !precedes && cursor.records.first_time > first_time) {
       continue;
     }
     for (const SequenceEnd& end : cursor.sequence_ends) {
+      if (precedes || has_same_start) {
+        recorded_states_.try_emplace(end.id_digest, cursor.get_state(end.id_digest));
+      }
+      if (cursor.records.is_live != 0) {
+        socket_exporters.insert(end.id_digest);
+      }
       if (sequence_ends_.contains(end.id_digest)) {
         continue;
       }
-      sequence_ends_[end.id_digest] = precedes && end.end != 0 ? std::optional(end) : std::nullopt;
+      std::optional<SequenceEnd>& selected_end = sequence_ends_[end.id_digest];
+      // A socket's cursor omits the data sources, so their earlier ends are outdated.
+      if (const SequenceEnd* exporter = cursor.find_end(end.datagram_id_digest);
+          exporter != nullptr &&
+          (socket_exporters.contains(exporter->id_digest) ||
+           index_->socket_ranges.contains({exporter->id_digest, exporter->end}))) {
+        outdated_exporters_.insert(exporter->id_digest);
+        continue;
+      }
+      selected_end = precedes && end.end != 0 ? std::optional(end) : std::nullopt;
       recorded_ends_[end.id_digest] =
-          precedes || has_same_start(cursor) ? std::optional(end.end) : std::nullopt;
+          precedes || has_same_start ? std::optional(end.end) : std::nullopt;
       if (cursor.records.is_live != 0) {
         live_exporters_.insert(end.id_digest);
+      } else if (const Cursor* committed = index_->find_last_committed(end.id_digest, first_time);
+                 committed != nullptr && committed->commit_index > cursor.commit_index &&
+                 committed->precedes_capture(first_time) && !has_same_start) {
+        const SequenceEnd& committed_end = *committed->find_end(end.id_digest);
+        if (committed_end.end != 0 && measure_step(end.end, committed_end.end)) {
+          committed_ends_.emplace(end.id_digest, committed_end);
+        }
       }
     }
     if (cursor.records.has_omitted_sequences != 0) {
@@ -171,10 +370,23 @@ SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std:
       live_exporters_.insert(id_digest);
     }
   }
-  // A socket's cursor omits the data sources, so their ends are outdated.
-  std::erase_if(sequence_ends_, [&](const auto& entry) {
-    return entry.second && live_exporters_.contains(entry.second->datagram_id_digest);
-  });
+}
+
+void SampleResumer::select_backlog(std::set<std::uint64_t>& capture_digests) {
+  capture_digests.insert(cursor_.records.first_digest);
+  for (const Cursor* cursor : std::views::reverse(index_->committed_cursors)) {
+    const Records& records = cursor->records;
+    if (records.is_live != 0) {
+      continue;
+    }
+    if (capture_digests.contains(records.first_digest)) {
+      recorded_loss_ = records.compute_unstated_loss();
+    } else if (records.digest != 0 && records.first_time < cursor_.records.first_time &&
+               !records.compute_unstated_loss().is_empty()) {
+      adopted_records_ = records;
+    }
+    return;
+  }
 }
 
 std::shared_ptr<const SampleIndex> SampleResumer::get_index() const { return index_; }
@@ -204,6 +416,7 @@ std::vector<SampleResumePoint> SampleResumer::make_resume_points() {
       cursor_.records.has_inherited_backlog = cursor.records.has_inherited_backlog;
       // The source reports only the sequences that first occur after this position.
       for (const SequenceEnd& end : cursor.sequence_ends) {
+        committed_ends_.erase(end.id_digest);
         sequence_ends_[end.id_digest] =
             end.end != 0 && is_newest ? std::optional(end) : std::nullopt;
       }
@@ -233,7 +446,8 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
   records.first_time = position.first_time;
   records.last_time = position.last_time;
   records.is_live = position.is_live ? 1 : 0;
-  records.sequence_count = static_cast<std::uint32_t>(position.newest_ranges.size());
+  records.sequence_count = static_cast<std::uint16_t>(position.newest_ranges.size());
+  records.relay_count = static_cast<std::uint16_t>(position.relay_ids.size());
   has_headers_ = position.header_count != 0;
   records.backlog = position.backlog;
   records.next_loss = position.next_loss;
@@ -242,16 +456,31 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
   records.has_decoded_last_fragment = position.has_decoded_last_fragment ? 1 : 0;
   cursor_.sequence_ends.clear();
   for (const SequenceRange& range : position.newest_ranges) {
-    cursor_.sequence_ends.push_back({compute_id_digest(range.id), range.begin,
+    cursor_.sequence_ends.push_back({index_->compute_range_digest(range), range.begin,
                                      range.is_end_known ? range.end : 0,
-                                     compute_id_digest(range.datagram_range_id),
+                                     index_->compute_id_digest(range.datagram_range_id),
                                      range.drops.sampler_count, range.drops.last_drop_count});
   }
   cursor_.exporter_states.clear();
   for (const auto& [id, state] : position.exporter_states) {
-    cursor_.exporter_states.emplace(compute_id_digest(id), state);
+    cursor_.exporter_states.emplace(index_->compute_id_digest(id), state);
   }
+  cursor_.relay_pairs.clear();
+  for (const auto& [relay_id, id] : position.relay_ids) {
+    cursor_.relay_pairs.push_back(
+        {index_->compute_short_digest(relay_id), index_->compute_short_digest(id)});
+  }
+  std::ranges::transform(position.newest_gaps, records.gaps.begin(),
+                         [&](const SequenceRanges::Gap& gap) {
+                           return Gap{index_->compute_id_digest(gap.id), gap.begin, gap.size};
+                         });
+  newest_hashes_ = position.newest_hashes;
   PacketLoss loss;
+  if (adopted_records_ && earlier_reads_.lower_bound(records.count) == earlier_reads_.end()) {
+    records.adopted_digest = adopted_records_->digest;
+    loss = adopted_records_->compute_unstated_loss();
+    adopted_records_.reset();
+  }
   for (const SequenceRange& range : position.new_ranges) {
     if (range.unit == SequenceRange::Unit::kDatagram) {
       const std::optional<SequenceEnd> end = find_sequence_end(range);
@@ -274,10 +503,17 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
 std::string SampleResumer::serialize_cursor(bool is_within_read) {
   Records records = cursor_.records;
   records.digest = is_within_read ? 0 : records.digest;
+  std::ranges::transform(newest_hashes_, records.datagram_digests.begin(),
+                         [&](std::uint64_t hash) { return index_->compute_short_digest(hash); });
+  recorded_loss_ = records.compute_unstated_loss();
   std::string serialized(get_object_bytes(records));
   for (const SequenceEnd& end : cursor_.sequence_ends) {
     serialized += get_object_bytes(end);
     recorded_ends_[end.id_digest] = end.end;
+    recorded_states_[end.id_digest] = cursor_.get_state(end.id_digest);
+  }
+  for (const RelayPair& pair : cursor_.relay_pairs) {
+    serialized += get_object_bytes(pair);
   }
   static_assert(sizeof(StateHeader) == kExporterStateHeaderBytes);
   for (const auto& [id_digest, state] : cursor_.exporter_states) {
@@ -292,7 +528,14 @@ bool SampleResumer::is_cursor_outdated() const {
   if (earlier_reads_.lower_bound(cursor_.records.count) != earlier_reads_.end()) {
     return false;
   }
+  if (!recorded_loss_.is_empty() && recorded_loss_ != cursor_.records.compute_unstated_loss()) {
+    return true;
+  }
   return std::ranges::any_of(cursor_.sequence_ends, [&](const SequenceEnd& end) {
+    if (const auto state = recorded_states_.find(end.id_digest);
+        state != recorded_states_.end() && state->second != cursor_.get_state(end.id_digest)) {
+      return true;
+    }
     const auto recorded = recorded_ends_.find(end.id_digest);
     if (recorded == recorded_ends_.end()) {
       return !has_headers_ && cursor_.exporter_states.contains(end.id_digest);
@@ -315,6 +558,11 @@ std::optional<SampleResumer::Cursor> SampleResumer::parse_cursor(
     cursor.sequence_ends.push_back(
         load_unaligned<SequenceEnd>(reader.read_bytes(sizeof(SequenceEnd)).data()));
   }
+  while (cursor.relay_pairs.size() < cursor.records.relay_count &&
+         reader.get_remaining().size() >= sizeof(RelayPair)) {
+    cursor.relay_pairs.push_back(
+        load_unaligned<RelayPair>(reader.read_bytes(sizeof(RelayPair)).data()));
+  }
   while (reader.get_remaining().size() >= sizeof(StateHeader)) {
     const auto header = load_unaligned<StateHeader>(reader.read_bytes(sizeof(StateHeader)).data());
     cursor.exporter_states.emplace(header.id_digest,
@@ -323,17 +571,14 @@ std::optional<SampleResumer::Cursor> SampleResumer::parse_cursor(
   return cursor;
 }
 
-std::uint32_t SampleResumer::compute_id_digest(std::uint64_t id) const {
-  const auto [entry, is_new] = id_digests_.try_emplace(id);
-  if (is_new) {
-    entry->second = static_cast<std::uint32_t>(compute_digest(key_, id));
-  }
-  return entry->second;
-}
-
 std::optional<SampleResumer::SequenceEnd> SampleResumer::find_sequence_end(
     const SequenceRange& range) const {
-  const auto entry = sequence_ends_.find(compute_id_digest(range.id));
+  const std::uint32_t id_digest = index_->compute_range_digest(range);
+  if (const auto end = committed_ends_.find(id_digest);
+      end != committed_ends_.end() && measure_step(end->second.end, range.begin)) {
+    return end->second;
+  }
+  const auto entry = sequence_ends_.find(id_digest);
   return entry == sequence_ends_.end() ? std::nullopt : entry->second;
 }
 
@@ -347,7 +592,7 @@ PacketLoss SampleResumer::measure_sample_gap(const SequenceRange& range) {
   std::uint64_t max_count = UINT64_MAX;
   if (range.datagram_range_id != 0) {
     DatagramGap& gap = datagram_gaps_[range.datagram_range_id];
-    gap.reported_sources.insert(compute_id_digest(range.id));
+    gap.reported_sources.insert(index_->compute_range_digest(range));
     max_count = range.weight != 0
                     ? (gap.missing_count + range.leading_absent_count) * kMaxSamplesPerDatagram
                     : 0;
@@ -363,7 +608,7 @@ PacketLoss SampleResumer::measure_sample_gap(const SequenceRange& range) {
 
 PacketLoss SampleResumer::measure_datagram_gap(const SequenceRange& range) {
   const DatagramGap& gap = datagram_gaps_[range.id];
-  const std::uint32_t id_digest = compute_id_digest(range.id);
+  const std::uint32_t id_digest = index_->compute_id_digest(range.id);
   const auto is_unreported_source = [&](const std::optional<SequenceEnd>& end) {
     return end && end->datagram_id_digest == id_digest &&
            !gap.reported_sources.contains(end->id_digest);
@@ -372,7 +617,8 @@ PacketLoss SampleResumer::measure_datagram_gap(const SequenceRange& range) {
       gap.missing_count != 0 &&
       (has_omitted_sequences_ || live_exporters_.contains(id_digest) ||
        (!gap.is_measured &&
-        std::ranges::any_of(sequence_ends_ | std::views::values, is_unreported_source)));
+        (outdated_exporters_.contains(id_digest) ||
+         std::ranges::any_of(sequence_ends_ | std::views::values, is_unreported_source))));
   return {.unknown_loss_count = may_lack_samples ? 1U : 0U};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -32,6 +33,11 @@ class SampleResumer {
   // Of the cursors that were given to the constructor.
   [[nodiscard]] std::shared_ptr<const SampleIndex> get_index() const;
 
+  // If the feed's newest capture was interrupted with an unstated loss, makes advance_to() return
+  // that loss, unless this command has read that capture. `capture_digests` identifies those that
+  // it has read, and gets this one.
+  void select_backlog(std::set<std::uint64_t>& capture_digests);
+
   // Returns whether the capture of `end` began with the same record.
   [[nodiscard]] bool is_earlier_read(const InputPosition& end) const;
   // Returns the ends of the earlier reads, in ascending order.
@@ -54,15 +60,27 @@ class SampleResumer {
   [[nodiscard]] std::string serialize_cursor(bool is_within_read);
 
   // Returns whether the next input would misread what follows the last recorded cursor: options
-  // records and counters take sequence numbers, and it may need the templates.
+  // records and counters take sequence numbers, and it may need the templates and the backlog.
   [[nodiscard]] bool is_cursor_outdated() const;
 
  private:
   class CursorIndex;
 
-  // A sample cursor is the bytes of one Records, of its number of SequenceEnd, and of any number of
-  // StateHeader, each followed by its state.
+  struct Gap {
+    std::uint32_t id_digest = 0;
+    std::uint32_t begin = 0;
+    std::uint32_t size = 0;
+  };
+  using RelayPair = std::array<std::uint32_t, 2>;  // Two id digests of one exporter.
+
+  // A sample cursor is the bytes of one Records, of its numbers of SequenceEnd and RelayPair, and
+  // of any number of StateHeader, each followed by its state.
   struct Records {
+    // The loss that the feed lacks if this capture is not read again.
+    [[nodiscard]] PacketLoss compute_unstated_loss() const {
+      return backlog.compute_final_loss() += next_loss;
+    }
+
     std::uint64_t count = 0;
     std::uint64_t first_digest = 0;
     std::uint64_t digest = 0;  // 0 within a read.
@@ -70,7 +88,11 @@ class SampleResumer {
     CaptureTime last_time = 0;
     SampleBacklog backlog;
     PacketLoss next_loss;
-    std::uint32_t sequence_count = 0;
+    std::uint64_t adopted_digest = 0;  // The `digest` of the cursor whose loss it has stated.
+    std::array<std::uint32_t, RecentDatagrams::Hashes().size()> datagram_digests{};
+    std::array<Gap, SequenceRanges::Gaps().size()> gaps{};
+    std::uint16_t sequence_count = 0;
+    std::uint16_t relay_count = 0;
     std::uint8_t has_inherited_backlog = 0;
     std::uint8_t has_omitted_sequences = 0;
     std::uint8_t has_decoded_last_fragment = 0;
@@ -104,14 +126,20 @@ class SampleResumer {
     // Returns null if it does not have the sequence.
     [[nodiscard]] const SequenceEnd* find_end(std::uint32_t id_digest) const;
 
+    // Returns an empty string if it has none.
+    [[nodiscard]] std::string get_state(std::uint32_t id_digest) const;
+
     Records records;
+    std::vector<RelayPair> relay_pairs;
     std::vector<SequenceEnd> sequence_ends;
     std::map<std::uint32_t, std::string> exporter_states;  // By id_digest.
     bool has_headers = false;
+    std::size_t commit_index = 0;  // Greater for a newer cursor.
   };
 
   static std::optional<Cursor> parse_cursor(const std::optional<InputPosition>& position);
-  [[nodiscard]] std::uint32_t compute_id_digest(std::uint64_t id) const;
+  // Finds the ends and states that precede the capture that begins at `first_time`.
+  void select_sequence_ends(CaptureTime first_time);
   // Returns the end of the sequence of `range` before this capture, or null.
   [[nodiscard]] std::optional<SequenceEnd> find_sequence_end(const SequenceRange& range) const;
   // Returns the sequence numbers between that end and `range`, or 0 after a restart.
@@ -125,17 +153,25 @@ class SampleResumer {
 
   AnonymizationKey key_;
   std::shared_ptr<CursorIndex> index_;
-  mutable std::map<std::uint64_t, std::uint32_t> id_digests_;  // Results of compute_id_digest().
   std::multimap<std::uint64_t, Cursor> earlier_reads_;  // By record count, and then oldest first.
   std::uint64_t max_record_count_ = 0;
   std::optional<Match> match_;
 
   // By id_digest. Null if the end is unknown, or lies beyond the start of this capture.
   std::map<std::uint32_t, std::optional<SequenceEnd>> sequence_ends_;
+  // By id_digest: the ends that were committed last, if they extend the latest ones in time. They
+  // exist after a clock was set back.
+  std::map<std::uint32_t, SequenceEnd> committed_ends_;
   bool has_omitted_sequences_ = false;
+  // The id_digest of the exporters with a data source whose end a socket has outdated.
+  std::set<std::uint32_t> outdated_exporters_;
   std::set<std::uint32_t> live_exporters_;  // The id_digest of those whose end is a socket's.
   // By id_digest. Null if a later input has the sequence.
   std::map<std::uint32_t, std::optional<std::uint32_t>> recorded_ends_;
+  std::map<std::uint32_t, std::string> recorded_states_;  // By id_digest.
+  PacketLoss recorded_loss_;  // The unstated loss of the last cursor that this command continues.
+  std::optional<Records> adopted_records_;  // Of select_backlog(), until the loss is stated.
+  RecentDatagrams::Hashes newest_hashes_{};
   bool has_headers_ = false;
   std::map<std::uint64_t, DatagramGap> datagram_gaps_;  // By SequenceRange::id.
   Cursor cursor_;

@@ -4,6 +4,7 @@ from harness.collection import run_collect
 from known_issues.expected_failures import check_promise, expect_failure
 from system.test_sample_and_segment_counts import (
     analyze_file, collect_from_socket, write_drop_counts)
+from system.test_sample_command_boundaries import collect_port_captures
 from system.test_sample_exporter_state import (
     collect_gap_of_first_sub_agent, write_loopback_capture)
 from system.test_sample_rotations import collect_ipfix, make_sflow_datagrams
@@ -45,3 +46,10 @@ def test_sflow_sampler_that_does_not_recur_states_no_loss(tmp_path):
     report = analyze_file(path, "--input-format=sflow")
 
     check_promise(not report.get("lost_packets"), report)
+
+
+@expect_failure("a cursor stores 2,560 bytes of sFlow ports")
+def test_both_sflow_directions_count_once_beyond_the_stored_ports(cluster, directory):
+    excess_count = collect_port_captures(cluster, directory, 1, 1000)
+
+    check_promise(excess_count == 0, excess_count)

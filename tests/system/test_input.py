@@ -27,6 +27,8 @@ REFERENCE_METRICS = [
     "total_packets", "valid_packets", "unique_links", "unique_sources", "unique_destinations",
     "max_link_packets", *MAXIMUM_RANKINGS,
 ]
+with_direction_options = pytest.mark.parametrize(
+    "options", [[], ["--sflow-direction", "both"]], ids=["default", "both"])
 
 
 def select_metrics(values):
@@ -68,9 +70,10 @@ def check_feed(cluster, headers):
     check_answer(answer, cluster.key, [headers], all_metrics=True)
 
 
-def test_analyze_gives_reference_values(reference_captures):
+@with_direction_options
+def test_analyze_gives_reference_values(reference_captures, options):
     for path, input_format, expected in reference_captures:
-        arguments = ["analyze", "--input-format", input_format, "--format", "json"]
+        arguments = ["analyze", *options, "--input-format", input_format, "--format", "json"]
         with path.open("rb") as stream:
             results = [run_trafmat(*arguments, path), run_trafmat(*arguments, "-", stdin=stream)]
         for result in results:
@@ -78,10 +81,11 @@ def test_analyze_gives_reference_values(reference_captures):
             assert ("is truncated" in result.stderr) == path.name.startswith("truncated")
 
 
-def test_collect_gives_reference_values(reference_captures, start_cluster):
+@with_direction_options
+def test_collect_gives_reference_values(reference_captures, start_cluster, options):
     cluster = start_cluster(feed_count=len(reference_captures))
     for feed, (path, input_format, _) in enumerate(reference_captures):
-        run_collect(cluster, "--input-format", input_format, path, feed=feed)
+        run_collect(cluster, *options, "--input-format", input_format, path, feed=feed)
     for feed, (path, _, expected) in enumerate(reference_captures):
         answer = query_whole_feed(cluster, expected.pop("total_packets"), feed)
         for name, ranking in MAXIMUM_RANKINGS.items():

@@ -1,5 +1,6 @@
 """Captures of sFlow and IPFIX, through `collect` and `analyze`."""
 
+import itertools
 import json
 import struct
 
@@ -14,10 +15,11 @@ def make_ip_packet(source, protocol=6, payload=b""):
 
 
 def write_capture(path, datagrams, first_second=0, sender=(1, 1)):
-    """`sender` is the address and the port of the exporter."""
-    packets = [make_ip_packet(sender[0], 17,
-                              struct.pack(">4H", sender[1], 2, 8 + len(datagram), 0) + datagram)
-               for datagram in datagrams]
+    """`sender` is the address and the port of the exporter, or a list of those by datagram."""
+    senders = sender if isinstance(sender, list) else itertools.repeat(sender)
+    packets = [
+        make_ip_packet(address, 17, struct.pack(">4H", port, 2, 8 + len(datagram), 0) + datagram)
+        for datagram, (address, port) in zip(datagrams, senders)]
     path.write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101) + b"".join(
         struct.pack("<4I", 1_700_000_000 + first_second, index, len(packet), len(packet)) + packet
         for index, packet in enumerate(packets)))

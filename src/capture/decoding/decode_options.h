@@ -66,6 +66,8 @@ struct DecodeOptions {
   // If it returns true at the end of such a capture, later datagrams will be read, in this run or
   // in the next one, so the capture's open gaps are no loss yet.
   std::function<bool()> is_continued;
+  // Whether a read of a capture of samples returns after some records even if they have no header.
+  bool returns_without_headers = false;
   // Whether a capture may end with zeros in place of further records, as a preallocated file does.
   bool allows_padding = false;
   // Whether a capture gives the headers that release 0.1.0 found, to verify a cursor of it.

@@ -47,7 +47,8 @@ class SampleCaptureSource final : public BatchSource {
       : reader_(std::move(input), options.allows_padding),
         state_{SampleDecoder::create(format, options)},
         history_(options.sample_history),
-        is_continued_(options.is_continued) {
+        is_continued_(options.is_continued),
+        returns_without_headers_(options.returns_without_headers) {
     if (history_) {
       resume_points_.assign(history_->get_resume_points().begin(),
                             history_->get_resume_points().end());
@@ -90,6 +91,9 @@ class SampleCaptureSource final : public BatchSource {
       if (!packets_.empty()) {
         decode_packets();
         apply_resume_points();
+        if (returns_without_headers_ && packets_.empty()) {
+          break;
+        }
       } else if (!decode_fragments()) {
         TRAFMAT_TRY(finish_capture());
       } else {
@@ -109,6 +113,9 @@ class SampleCaptureSource final : public BatchSource {
     position->newest_ranges = ranges.get_newest_ranges(kMaxPublishedRangeCount);
     position->new_ranges = ranges.take_new_ranges(is_at_end_ || has_failed);
     position->has_omitted_ranges = ranges.get_size() > position->newest_ranges.size();
+    position->newest_gaps = ranges.get_newest_gaps();
+    position->newest_hashes = state_.decoder->get_newest_hashes();
+    position->relay_ids = state_.decoder->get_relay_ids();
     position->exporter_states = state_.decoder->serialize_exporters();
     batch_.sample_position = std::move(position);
   }
@@ -173,6 +180,10 @@ class SampleCaptureSource final : public BatchSource {
       if (!state_.reassembler.continues_packet(*payload)) {
         decode_fragments();
       }
+      if (state_.decoder->has_open_gaps() && packets_.front().timestamp != timestamp_ && history_ &&
+          history_->get_index() && history_->get_index()->is_unsequenced_end(timestamp_)) {
+        state_.decoder->discard_gaps();
+      }
       timestamp_ = packets_.front().timestamp;
       state_.last_time = std::max(state_.last_time, timestamp_);
       if (!payload->is_fragment()) {
@@ -231,6 +242,7 @@ class SampleCaptureSource final : public BatchSource {
   SampleCaptureState state_;
   std::shared_ptr<SampleHistory> history_;
   std::function<bool()> is_continued_;
+  bool returns_without_headers_;
   std::string capture_key_;                      // Empty before the first packet.
   SamplePosition position_;                      // Without the fields that publish_position() adds.
   std::deque<SampleResumePoint> resume_points_;  // Not yet reached.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "capture/decoding/packet_decoder.h"
 #include "capture/sampling/exporter_table.h"
@@ -97,6 +98,21 @@ bool has_packet_records(ByteSpan sets, const Domain& domain) {
   return has_records;
 }
 
+// Returns whether `sets` has a data set that none of its own options templates describes. Other
+// messages can be equal for two exporters.
+bool may_have_packet_records(ByteSpan sets) {
+  std::set<std::uint16_t> options_ids;
+  bool has_records = false;
+  visit_sets(sets, [&](std::uint16_t set_id, ByteReader set) {
+    while (set_id == kOptionsTemplateSet && set.get_remaining().size() >= 4) {
+      options_ids.insert(set.read_u16());
+      std::ignore = IpfixTemplate::read_from(set, set.read_u16(), true);
+    }
+    has_records |= set_id >= kMinDataSet && !options_ids.contains(set_id);
+  });
+  return has_records;
+}
+
 class IpfixDecoder final : public SampleDecoder {
  public:
   explicit IpfixDecoder(const DecodeOptions& options)
@@ -119,24 +135,30 @@ class IpfixDecoder final : public SampleDecoder {
       ++statistics_.ignored_packet_count;
       return;
     }
-    const std::optional<std::size_t> index = domains_.find_or_insert(key, kMaxExporterCount);
+    std::optional<std::size_t> index = domains_.find_or_insert(key, kMaxExporterCount);
     if (!index) {
       ++statistics_.ignored_packet_count;
       ++loss_.unknown_loss_count;
       return;
     }
     const ByteSpan sets = reader.read_bytes(message_bytes - kMessageHeaderBytes);
-    if (check_duplicate(datagram, sets, *index, batch)) {
+    if (std::uint64_t& id = domains_.get_states()[*index].id; id == 0) {
+      id = XXH3_64bits_withSeed(sender.address.data(), sender.address.size(),
+                                std::uint64_t{sender.port} << 32 | key.second);
+      merge_relay(*index, domains_.resolve_index(find_first_relay(id, *index)));
+      index = domains_.resolve_index(*index);
+    }
+    if ((check_stored_duplicate(datagram) && may_have_packet_records(sets)) ||
+        check_duplicate(datagram, sets, *index, batch)) {
       ++statistics_.duplicate_datagram_count;
       return;
     }
     Domain& domain = domains_.get_states()[*index];
-    if (domain.id == 0) {
-      domain.id = XXH3_64bits_withSeed(sender.address.data(), sender.address.size(),
-                                       std::uint64_t{sender.port} << 32 | key.second);
-    }
+    const std::optional<std::uint32_t> stored_end = find_end_after_gap(domain.id, message.sequence);
     if (index_ && !std::exchange(domain.has_looked_up_state, true)) {
-      restore_domain(index_->find_exporter_state(domain.id, message.sequence, first_time_), domain);
+      restore_domain(index_->find_exporter_state(domain.id, stored_end.value_or(message.sequence),
+                                                 first_time_),
+                     domain);
     }
     if (std::int64_t{message.export_time} - domain.hold_start_time > kRateTimeoutSeconds) {
       expire_held_records(domain, batch);
@@ -148,6 +170,10 @@ class IpfixDecoder final : public SampleDecoder {
         decode_sets(sets, datagram.first(part.decoded_bytes), domain, message, batch) &&
         !reader.is_overrun();
     count_datagram(part, !is_well_formed);
+    if (stored_end) {
+      ++statistics_.late_datagram_count;
+      return;
+    }
     message.has_undecoded_records |= !is_well_formed;
     open_gap_count_ -= domain.sequence.has_open_gap() ? 1 : 0;
     domain.sequence.track_message(message, epoch_, statistics_, loss_);
@@ -279,8 +305,15 @@ class IpfixDecoder final : public SampleDecoder {
     release_held_records(domain, batch);
     release_held_records(target, batch);
     expire_held_records(domain, batch);
-    domains_.replace_state(index, original_index);
+    merge_relay(index, original_index);
     return true;
+  }
+
+  void merge_relay(std::size_t index, std::size_t target_index) {
+    if (index != target_index) {
+      record_relay(domains_.get_states()[index].id, domains_.get_states()[target_index].id);
+      domains_.replace_state(index, target_index);
+    }
   }
 
   void close_domain_gaps(Domain& domain, std::uint64_t end_epoch) {

@@ -9,10 +9,15 @@ constexpr std::size_t kRecentDatagramCount = std::size_t{1} << 16;
 
 }  // namespace
 
+std::uint64_t RecentDatagrams::compute_hash(ByteSpan datagram, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(datagram.data(), datagram.size(), seed);
+}
+
 std::optional<std::size_t> RecentDatagrams::record_datagram(ByteSpan datagram, bool may_repeat,
                                                             std::size_t exporter_index,
                                                             std::uint64_t seed) {
-  const std::size_t hash = XXH3_64bits_withSeed(datagram.data(), datagram.size(), seed);
+  const std::size_t hash = compute_hash(datagram, seed);
+  newest_hashes_[datagram_count_++ % newest_hashes_.size()] = hash;
   // The map costs three cache misses per datagram, which datagrams in sequence order avoid.
   if (!may_repeat) {
     deferred_hashes_.emplace(hash, exporter_index);

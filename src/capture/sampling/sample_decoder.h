@@ -45,6 +45,12 @@ class SampleDecoder {
   // Turns the open gaps of the epochs before `end_epoch` into loss.
   virtual void close_gaps(std::uint64_t end_epoch) = 0;
   void close_gaps() { close_gaps(UINT64_MAX); }
+  // Closes all gaps without a loss, because the feed has that.
+  void discard_gaps() {
+    const PacketLoss loss = loss_;
+    close_gaps();
+    loss_ = loss;
+  }
   // Closes all gaps, and turns the held samples into loss unless DecodeOptions::allows_unknown_rate
   // appends them to the batch.
   virtual void finish_input(HeaderBatch& /*batch*/) { close_gaps(); }
@@ -62,8 +68,9 @@ class SampleDecoder {
     invalidate_exporter_states();
   }
 
-  // Returns the templates and rates of the newest exporters, by SequenceRange::id. With
-  // kExporterStateHeaderBytes for each, they take at most kMaxExporterStateBytes.
+  // Returns the templates and rates of the newest IPFIX domains, or the ports of the newest sFlow
+  // switches, by id. With kExporterStateHeaderBytes for each, they take at most
+  // kMaxExporterStateBytes.
   [[nodiscard]] virtual std::map<std::uint64_t, std::string> serialize_exporters() const {
     return {};
   }
@@ -72,6 +79,14 @@ class SampleDecoder {
   void set_index(std::shared_ptr<const SampleIndex> index, CaptureTime first_time) {
     index_ = std::move(index);
     first_time_ = first_time;
+    capture_datagram_count_ = 0;
+  }
+  // Maps the id that an exporter has through one relay to the id that it has through another.
+  [[nodiscard]] const std::map<std::uint64_t, std::uint64_t>& get_relay_ids() const {
+    return relay_ids_;
+  }
+  [[nodiscard]] const RecentDatagrams::Hashes& get_newest_hashes() const {
+    return recent_datagrams_.get_newest_hashes();
   }
 
   [[nodiscard]] virtual SampleBacklog compute_backlog() const = 0;
@@ -114,6 +129,36 @@ class SampleDecoder {
   // Makes the next datagram of each exporter look up its state in index_.
   virtual void invalidate_exporter_states() {}
 
+  // Returns whether `datagram` is a copy from an input in index_. Call it once for each datagram.
+  bool check_stored_duplicate(ByteSpan datagram) {
+    ++capture_datagram_count_;
+    return is_at_capture_start() &&
+           index_->has_datagram(RecentDatagrams::compute_hash(datagram), first_time_);
+  }
+
+  // If the datagram with `sequence` is a late one of an input in index_ that this decoder has not
+  // read, returns where the sequence of `id` ended there. Its numbers must then not be tracked.
+  [[nodiscard]] std::optional<std::uint32_t> find_end_after_gap(std::uint64_t id,
+                                                                std::uint32_t sequence) const {
+    return is_at_capture_start() && sequence_ranges_.precedes_range(id, sequence)
+               ? index_->find_end_after_gap(id, sequence, first_time_)
+               : std::nullopt;
+  }
+
+  // Returns the index of the first exporter that index_ shows to be that of `id` through another
+  // relay, or else `exporter_index`.
+  std::size_t find_first_relay(std::uint64_t id, std::size_t exporter_index) {
+    const std::optional<std::uint32_t> group = index_ ? index_->find_relay_group(id) : std::nullopt;
+    return group ? relay_indexes_.try_emplace(*group, exporter_index).first->second
+                 : exporter_index;
+  }
+
+  void record_relay(std::uint64_t relay_id, std::uint64_t id) {
+    if (relay_ids_.size() < kMaxRelayCount && relay_id != id && id != 0) {
+      relay_ids_.emplace(relay_id, id);
+    }
+  }
+
   void record_sampling_rate(std::uint32_t rate) {
     if (rate != statistics_.max_sampling_rate && rate != 0) {
       // Subtracting 1 makes the initial 0 the largest value.
@@ -140,6 +185,15 @@ class SampleDecoder {
   std::uint64_t epoch_ = 0;
   std::shared_ptr<const SampleIndex> index_;
   CaptureTime first_time_ = 0;
+  std::map<std::uint32_t, std::size_t> relay_indexes_;  // Results of find_first_relay(), by group.
+
+ private:
+  [[nodiscard]] bool is_at_capture_start() const {
+    return index_ && capture_datagram_count_ <= kMaxReorderDistance;
+  }
+
+  std::uint64_t capture_datagram_count_ = 0;
+  std::map<std::uint64_t, std::uint64_t> relay_ids_;
 };
 
 [[nodiscard]] std::unique_ptr<SampleDecoder> make_sflow_decoder(const DecodeOptions& options);

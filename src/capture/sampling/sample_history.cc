@@ -96,6 +96,12 @@ PacketLoss SampleHistory::compute_open_loss() const {
   return batch.loss;
 }
 
+void SampleHistory::discard_open_gaps(CaptureTime first_time) {
+  if (final_state_.decoder && final_state_.first_time == first_time) {
+    final_state_.decoder->discard_gaps();
+  }
+}
+
 void SampleHistory::finish_input(HeaderBatch& batch) {
   if (final_state_.decoder) {
     final_state_.decoder->finish_input(batch);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <deque>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "capture/sampling/fragment_reassembler.h"
@@ -45,6 +46,12 @@ class SampleHistory {
   // Returns the loss that finish_input() would add.
   [[nodiscard]] PacketLoss compute_open_loss() const;
 
+  // Closes the open gaps without a loss, if the newest capture began at `first_time`.
+  void discard_open_gaps(CaptureTime first_time);
+
+  // Identifies the captures whose backlog this history has continued. The caller maintains it.
+  [[nodiscard]] std::set<std::uint64_t>& get_capture_digests() { return capture_digests_; }
+
   // Adds to `batch` what the newest capture left open. Call it if no capture follows.
   void finish_input(HeaderBatch& batch);
 
@@ -82,6 +89,7 @@ class SampleHistory {
   std::unique_ptr<SampleHistory> reread_history_;
   std::vector<SampleResumePoint> resume_points_;
   std::shared_ptr<const SampleIndex> index_;  // May be null.
+  std::set<std::uint64_t> capture_digests_;
 };
 
 }  // namespace trafmat

@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "capture/decoding/captured_packet.h"
+#include "capture/sampling/recent_datagrams.h"
 #include "capture/sampling/sequence_ranges.h"
 #include "common/packet_loss.h"
 
@@ -15,6 +17,7 @@ namespace trafmat {
 // Limits on the sample cursor of a capture.
 inline constexpr std::size_t kMaxExporterStateBytes = 2560;
 inline constexpr std::size_t kExporterStateHeaderBytes = 8;
+inline constexpr std::size_t kMaxRelayCount = 32;
 
 // What a SampleDecoder has read but not returned yet. Input cursors store its bytes.
 struct SampleBacklog {
@@ -48,6 +51,9 @@ struct SamplePosition {
   std::vector<SequenceRange> newest_ranges;
   std::vector<SequenceRange> new_ranges;
   bool has_omitted_ranges = false;
+  SequenceRanges::Gaps newest_gaps{};
+  RecentDatagrams::Hashes newest_hashes{};
+  std::map<std::uint64_t, std::uint64_t> relay_ids;  // Of SampleDecoder::get_relay_ids().
   // The result of SampleDecoder::serialize_exporters().
   std::map<std::uint64_t, std::string> exporter_states;
   bool is_live = false;  // Of a socket. It has only its times and the ranges of its exporters.
@@ -71,6 +77,24 @@ class SampleIndex {
   [[nodiscard]] virtual std::string find_exporter_state(std::uint64_t exporter,
                                                         std::uint32_t sequence,
                                                         CaptureTime first_time) const = 0;
+
+  // Returns a value that is equal for the ids that an exporter has had through several relays.
+  [[nodiscard]] virtual std::optional<std::uint32_t> find_relay_group(
+      std::uint64_t exporter) const = 0;
+
+  // Returns whether `time` is that of the last sample of an input that release 0.2.0 sent. That
+  // release stated the gaps that were open there.
+  [[nodiscard]] virtual bool is_unsequenced_end(CaptureTime time) const = 0;
+
+  // The next three describe the inputs before the capture that begins at `first_time`.
+  // Returns the newest state of an sFlow switch's ports. It is empty if it exceeded the cursor.
+  [[nodiscard]] virtual std::optional<std::string> find_switch_state(
+      std::uint64_t switch_id, CaptureTime first_time) const = 0;
+  // Returns whether `hash`, of RecentDatagrams::compute_hash(), is of one of their last datagrams.
+  [[nodiscard]] virtual bool has_datagram(std::uint64_t hash, CaptureTime first_time) const = 0;
+  // Returns the end of the exporter's sequence if `sequence` is in one of its last gaps.
+  [[nodiscard]] virtual std::optional<std::uint32_t> find_end_after_gap(
+      std::uint64_t exporter, std::uint32_t sequence, CaptureTime first_time) const = 0;
 };
 
 // A position up to which an earlier read has delivered everything but `backlog`, if it had the same

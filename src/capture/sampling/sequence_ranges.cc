@@ -25,6 +25,10 @@ void SequenceRanges::add_range(const SequenceRange& range, bool is_late) {
   SequenceRange& total = entry.range;
   if (range.begin != total.end) [[unlikely]] {
     entry.jump_datagram_index = datagram_count_;
+    if (range.datagram_range_id == 0 && range.begin - total.end <= kMaxLeadingDistance) {
+      newest_gaps_[gap_count_++ % newest_gaps_.size()] = {range.id, total.end,
+                                                          range.begin - total.end};
+    }
     if (const auto datagrams = entries_.find(range.datagram_range_id);
         datagrams != entries_.end()) {
       total.is_regular &= datagrams->second.jump_datagram_index > entry.last_datagram_index;
@@ -41,6 +45,12 @@ void SequenceRanges::add_range(const SequenceRange& range, bool is_late) {
   }
   total.drops = range.drops;
   entry.last_datagram_index = datagram_count_;
+}
+
+bool SequenceRanges::precedes_range(std::uint64_t id, std::uint32_t sequence) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ||
+         static_cast<std::int32_t>(entry->second.range.begin - sequence) > 0;
 }
 
 std::vector<SequenceRange> SequenceRanges::list_exporter_ranges() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -38,12 +39,23 @@ class SequenceRanges {
   // Limits the result of get_newest_ranges(), and so the size of an input cursor.
   static constexpr std::size_t kMaxNewestExporterCount = 256;
 
+  // Numbers that an exporter's sequence has skipped.
+  struct Gap {
+    std::uint64_t id = 0;
+    std::uint32_t begin = 0;
+    std::uint32_t size = 0;
+  };
+  using Gaps = std::array<Gap, 8>;
+
   // Call it before the ranges of each datagram.
   void begin_datagram() { ++datagram_count_; }
   // With `is_late`, it is from a datagram that later ones have overtaken.
   void add_range(const SequenceRange& range, bool is_late = false);
 
   [[nodiscard]] std::size_t get_size() const { return entries_.size(); }
+  [[nodiscard]] const Gaps& get_newest_gaps() const { return newest_gaps_; }
+  // Returns whether the range of `id` is absent, or begins after `sequence`.
+  [[nodiscard]] bool precedes_range(std::uint64_t id, std::uint32_t sequence) const;
   [[nodiscard]] std::vector<SequenceRange> list_exporter_ranges() const;
   // Returns those of the exporters that were extended last, and likewise of data sources until the
   // result has `max_count` elements.
@@ -66,6 +78,8 @@ class SequenceRanges {
   boost::unordered_flat_map<std::uint64_t, Entry> entries_;
   std::vector<std::uint64_t> new_ids_;  // Oldest first.
   std::uint64_t datagram_count_ = 0;
+  Gaps newest_gaps_{};
+  std::size_t gap_count_ = 0;
 };
 
 }  // namespace trafmat

@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <ranges>
 
 #include "capture/decoding/link_decoder.h"
 #include "capture/decoding/packet_decoder.h"
@@ -130,12 +131,82 @@ std::uint64_t hash_sampled_packet(ByteReader reader) {
   return header_hash.value_or(fields_hash);
 }
 
+// In groups of 7 bits, lowest first.
+void append_varint(std::uint64_t value, std::string& output) {
+  for (; value >= 0x80; value >>= 7) {
+    output += static_cast<char>(value | 0x80);
+  }
+  output += static_cast<char>(value);
+}
+
+std::uint64_t read_varint(ByteReader& reader) {
+  std::uint64_t value = 0;
+  for (unsigned shift = 0, byte = 0x80; byte >= 0x80 && shift < 64; shift += 7) {
+    byte = reader.read_u8();
+    value |= std::uint64_t{byte & 0x7F} << shift;
+  }
+  return value;
+}
+
 // The ports at which one switch samples the packets that enter.
 class IngressPorts {
  public:
   // Whether the ingress samples of `port` have begun to replace the egress samples of its packets.
   [[nodiscard]] bool is_sampled(std::uint64_t port) const {
     return remaining_packets_.contains(port);
+  }
+
+  [[nodiscard]] bool is_empty() const {
+    return remaining_packets_.empty() && counted_packets_.empty() && first_ingress_keys_.empty();
+  }
+
+  // False if the samples that preceded this decoder's are unknown.
+  [[nodiscard]] bool has_leading_samples() const { return has_leading_samples_; }
+
+  // Returns, for each port, its distance from the previous one, its flags, and the counts that
+  // those announce. It omits the hashes of packets, which would reveal their addresses.
+  [[nodiscard]] std::string serialize_ports() const {
+    std::map<std::uint64_t, std::uint8_t> port_flags;
+    for (const auto& [ports, flag] : {std::pair(&remaining_packets_, kRemainingFlag),
+                                      std::pair(&counted_packets_, kCountedFlag),
+                                      std::pair(&first_ingress_keys_, kFirstIngressFlag)}) {
+      for (const auto& [port, value] : *ports) {
+        port_flags[port] |= flag;
+      }
+    }
+    std::string output(1, has_leading_samples_ ? 1 : 0);
+    std::uint64_t previous_port = 0;
+    for (const auto& [port, flags] : port_flags) {
+      append_varint(port - std::exchange(previous_port, port), output);
+      output += static_cast<char>(flags);
+      if ((flags & kRemainingFlag) != 0) {
+        append_varint(remaining_packets_.at(port), output);
+      }
+      if ((flags & kCountedFlag) != 0) {
+        append_varint(counted_packets_.at(port), output);
+      }
+    }
+    return output;
+  }
+
+  // `state` is a result of serialize_ports(), or empty if that was too large.
+  void restore_ports(const std::string& state) {
+    ByteReader reader(as_byte_span(state));
+    has_leading_samples_ = reader.read_u8() != 0;
+    counted_packets_.clear();
+    for (std::uint64_t port = 0; !reader.get_remaining().empty();) {
+      port += read_varint(reader);
+      const std::uint8_t flags = reader.read_u8();
+      if ((flags & kRemainingFlag) != 0) {
+        remaining_packets_[port] = read_varint(reader);
+      }
+      if ((flags & kCountedFlag) != 0) {
+        counted_packets_[port] = read_varint(reader);
+      }
+      if ((flags & kFirstIngressFlag) != 0) {
+        first_ingress_keys_.emplace(port, 0);
+      }
+    }
   }
 
   // For a sample whose input port is not is_sampled(). Returns whether it counts in any case: one
@@ -211,6 +282,10 @@ class IngressPorts {
   // A port that should have sent more before its first one was not sampled from the start.
   static constexpr std::uint64_t kMaxLeadingSampleCount = 64;
   static constexpr std::size_t kMaxEgressKeyCount = 256;
+  // Of serialize_ports().
+  static constexpr std::uint8_t kRemainingFlag = 1;
+  static constexpr std::uint8_t kCountedFlag = 2;
+  static constexpr std::uint8_t kFirstIngressFlag = 4;
 
   boost::unordered_flat_map<std::uint64_t, std::uint64_t> remaining_packets_;  // By port.
   // By input port: those of its egress samples before it was is_sampled().
@@ -218,6 +293,7 @@ class IngressPorts {
   // A key of record_leading_sample() identifies a packet and its input port.
   boost::unordered_flat_map<std::uint64_t, std::uint64_t> first_ingress_keys_;  // By port.
   std::deque<std::uint64_t> egress_keys_;                                       // The newest ones.
+  bool has_leading_samples_ = true;
 };
 
 class SflowDecoder final : public SampleDecoder {
@@ -247,20 +323,38 @@ class SflowDecoder final : public SampleDecoder {
       return;
     }
     // The sender is part of the key, because switches that were given no agent address share one.
-    const std::optional<std::size_t> index =
+    std::optional<std::size_t> index =
         exporters_.find_or_insert({std::string(agent_id), sender.address}, kMaxExporterCount);
-    if (check_duplicate(datagram, agent_id, sequence, index)) {
+    if (index && exporters_.get_states()[*index].id == 0) {
+      const std::size_t first_index =
+          find_first_relay(compute_id(agent_id, sender.address), *index);
+      merge_relay(*index, exporters_.resolve_index(first_index), agent_id, sender.address);
+      index = exporters_.resolve_index(*index);
+    }
+    if (check_stored_duplicate(datagram) ||
+        check_duplicate(datagram, agent_id, sender.address, sequence, index)) {
       ++statistics_.duplicate_datagram_count;
       return;
     }
     Exporter untracked;
     Exporter& exporter = index ? exporters_.get_states()[*index] : untracked;
     if (!exporter.switch_index) {
-      exporter.id = XXH3_64bits_withSeed(agent_id.data(), agent_id.size(),
-                                         XXH3_64bits(sender.address.data(), sender.address.size()));
+      exporter.id = compute_id(agent_id, sender.address);
       exporter.switch_index = switches_.find_or_insert(
-          {std::string(agent_id.substr(0, kAddressBytes[address_type])), sender.address},
-          kMaxExporterCount);
+          {std::string(get_agent_address(agent_id)), sender.address}, kMaxExporterCount);
+      if (exporter.switch_index) {
+        switches_.get_states()[*exporter.switch_index].id =
+            compute_id(get_agent_address(agent_id), sender.address);
+      }
+    }
+    if (index_ && exporter.switch_index) {
+      restore_switch(switches_.get_states()[*exporter.switch_index]);
+    }
+    if (find_end_after_gap(exporter.id, sequence)) {
+      ++statistics_.late_datagram_count;
+      Exporter late_exporter{.switch_index = exporter.switch_index};
+      decode_samples(datagram, reader, part, late_exporter, batch);
+      return;
     }
     SflowStream& stream = exporter.stream;
     open_gap_count_ -= stream.has_open_gap() ? 1 : 0;
@@ -275,15 +369,7 @@ class SflowDecoder final : public SampleDecoder {
                                 .begin = sequence,
                                 .end = sequence + 1},
                                stream.is_late());
-    const std::uint8_t* decoded_end = datagram.data() + part.decoded_bytes;
-    const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
-      return (format != kFlowSample && format != kExpandedFlowSample) ||
-             (part.is_incomplete && reader.is_overrun()) ||
-             sample.data() + sample.size() <= decoded_end ||
-             decode_flow_sample(sample, format == kExpandedFlowSample, exporter, batch);
-    });
-    count_datagram(part, !is_well_formed);
-    if (!is_well_formed) {
+    if (!decode_samples(datagram, reader, part, exporter, batch)) {
       stream.track_damage(sequence, get_context());
     }
     open_gap_count_ += index && stream.has_open_gap() ? 1 : 0;
@@ -303,28 +389,82 @@ class SflowDecoder final : public SampleDecoder {
       }
       backlog.open_loss += exporter.stream.compute_provisional_loss();
     }
-    for (const IngressPorts& ports : switches_.get_states()) {
-      backlog.digest += ports.sum_counted_packets();
+    for (const Switch& state : switches_.get_states()) {
+      backlog.digest += state.ports.sum_counted_packets();
     }
     return backlog;
+  }
+
+  [[nodiscard]] std::map<std::uint64_t, std::string> serialize_exporters() const override {
+    std::map<std::uint64_t, std::string> states;
+    if (direction_ != SflowDirection::kUnspecified && direction_ != SflowDirection::kOnce) {
+      return states;
+    }
+    const auto switches = switches_.get_states() | std::views::reverse |
+                          std::views::take(SequenceRanges::kMaxNewestExporterCount);
+    std::size_t byte_count = switches.size() * kExporterStateHeaderBytes;
+    bool is_full = false;
+    for (const Switch& state : switches) {
+      if (!state.ports.is_empty()) {
+        std::string ports = is_full ? "" : state.ports.serialize_ports();
+        byte_count += ports.size();
+        is_full = byte_count > kMaxExporterStateBytes;
+        states.emplace(state.id, is_full ? "" : std::move(ports));
+      }
+    }
+    return states;
   }
 
   void reset_sequences() override {
     close_gaps(UINT64_MAX);
     exporters_ = {};
+    relay_indexes_.clear();
     recent_datagrams_ = {};
   }
 
  private:
   // One sub-agent.
   struct Exporter {
-    std::uint64_t id = 0;  // A hash of its key.
+    std::uint64_t id = 0;  // A hash of its key, or 0 if its sequences are not tracked.
     SflowStream stream;
     std::optional<std::size_t> switch_index;
   };
 
+  // All sub-agents of one agent.
+  struct Switch {
+    std::uint64_t id = 0;  // A hash of its key.
+    IngressPorts ports;
+    bool has_looked_up_state = false;  // In the SampleIndex.
+  };
+
+  static std::string_view get_agent_address(std::string_view agent_id) {
+    return agent_id.substr(0, agent_id.size() - kWordBytes);
+  }
+
+  static std::uint64_t compute_id(std::string_view agent, const IpAddress& sender) {
+    return XXH3_64bits_withSeed(agent.data(), agent.size(),
+                                XXH3_64bits(sender.data(), sender.size()));
+  }
+
   void discard_held_samples() override {
-    std::ranges::for_each(switches_.get_states(), &IngressPorts::clear_counted_packets);
+    for (Switch& state : switches_.get_states()) {
+      state.ports.clear_counted_packets();
+    }
+  }
+
+  void invalidate_exporter_states() override {
+    for (Switch& state : switches_.get_states()) {
+      state.has_looked_up_state = false;
+    }
+  }
+
+  void restore_switch(Switch& state) {
+    if (!std::exchange(state.has_looked_up_state, true)) {
+      if (const std::optional<std::string> ports =
+              index_->find_switch_state(state.id, first_time_)) {
+        state.ports.restore_ports(*ports);
+      }
+    }
   }
 
   SflowStream::Context get_context() { return {statistics_, loss_, epoch_}; }
@@ -341,8 +481,8 @@ class SflowDecoder final : public SampleDecoder {
 
   // Returns whether `datagram` is a copy. If another sender delivered the original, both are relays
   // of one exporter, and share its state from now on.
-  bool check_duplicate(ByteSpan datagram, std::string_view agent_id, std::uint32_t sequence,
-                       std::optional<std::size_t> index) {
+  bool check_duplicate(ByteSpan datagram, std::string_view agent_id, const IpAddress& sender,
+                       std::uint32_t sequence, std::optional<std::size_t> index) {
     auto entry = max_sequences_.find(agent_id);
     if (entry == max_sequences_.end() && index) {
       entry = max_sequences_.emplace(agent_id, 0).first;
@@ -353,15 +493,42 @@ class SflowDecoder final : public SampleDecoder {
     }
     const std::optional<std::size_t> original =
         recent_datagrams_.record_datagram(datagram, may_repeat, index.value_or(SIZE_MAX));
-    if (index && original && *original != SIZE_MAX &&
-        exporters_.resolve_index(*original) != *index) {
-      close_stream_gaps(exporters_.get_states()[*index].stream, UINT64_MAX);
-      exporters_.replace_state(*index, exporters_.resolve_index(*original));
+    if (index && original && *original != SIZE_MAX) {
+      merge_relay(*index, exporters_.resolve_index(*original), agent_id, sender);
     }
     return original.has_value();
   }
 
-  // The next two return whether their bytes are well formed.
+  // `index` is that of `agent_id` from `sender`.
+  void merge_relay(std::size_t index, std::size_t target_index, std::string_view agent_id,
+                   const IpAddress& sender) {
+    if (index == target_index) {
+      return;
+    }
+    const Exporter& target = exporters_.get_states()[target_index];
+    record_relay(compute_id(agent_id, sender), target.id);
+    if (target.switch_index) {
+      record_relay(compute_id(get_agent_address(agent_id), sender),
+                   switches_.get_states()[*target.switch_index].id);
+    }
+    close_stream_gaps(exporters_.get_states()[index].stream, UINT64_MAX);
+    exporters_.replace_state(index, target_index);
+  }
+
+  // The next three return whether their bytes are well formed. `reader` is at the samples.
+  bool decode_samples(ByteSpan datagram, ByteReader reader, DatagramPart part, Exporter& exporter,
+                      HeaderBatch& batch) {
+    const std::uint8_t* decoded_end = datagram.data() + part.decoded_bytes;
+    const bool is_well_formed = visit_elements(reader, [&](std::uint32_t format, ByteSpan sample) {
+      return (format != kFlowSample && format != kExpandedFlowSample) ||
+             (part.is_incomplete && reader.is_overrun()) ||
+             sample.data() + sample.size() <= decoded_end ||
+             decode_flow_sample(sample, format == kExpandedFlowSample, exporter, batch);
+    });
+    count_datagram(part, !is_well_formed);
+    return is_well_formed;
+  }
+
   bool decode_flow_sample(ByteSpan bytes, bool is_expanded, Exporter& exporter,
                           HeaderBatch& batch) {
     ByteReader reader(bytes);
@@ -389,6 +556,9 @@ class SflowDecoder final : public SampleDecoder {
       }
     } else {
       ++statistics_.other_direction_sample_count;
+    }
+    if (exporter.id == 0) {
+      return is_well_formed;
     }
     sample.counters.weight = weight;
     const SflowDropCounters::Totals drops =
@@ -449,11 +619,11 @@ class SflowDecoder final : public SampleDecoder {
     }
     bool is_repeated = false;
     if (exporter.switch_index) {
-      IngressPorts& ports = switches_.get_states()[*exporter.switch_index];
+      IngressPorts& ports = switches_.get_states()[*exporter.switch_index].ports;
       // At rate 1, every packet of the port has an ingress sample.
       const bool is_checked = direction_ == SflowDirection::kUnspecified &&
                               (sample.sampling_rate > 1 || sample.is_egress()) &&
-                              !ports.is_sampled(sample.input);
+                              !ports.is_sampled(sample.input) && ports.has_leading_samples();
       const bool is_distinct =
           is_checked && ports.record_leading_sample(sample.input, sample.is_ingress(),
                                                     hash_sampled_packet(reader));
@@ -485,8 +655,7 @@ class SflowDecoder final : public SampleDecoder {
   // By agent address and sub-agent id. Includes the time before any restart.
   std::map<std::string, std::uint32_t, std::less<>> max_sequences_;
   ExporterTable<std::pair<std::string, IpAddress>, Exporter> exporters_;  // Also by sender.
-  ExporterTable<std::pair<std::string, IpAddress>, IngressPorts>
-      switches_;  // Without sub-agent id.
+  ExporterTable<std::pair<std::string, IpAddress>, Switch> switches_;     // Without sub-agent id.
 };
 
 }  // namespace
