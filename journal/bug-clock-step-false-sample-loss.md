@@ -5,4 +5,5 @@
 - Cause: The predecessor was chosen only by time.
 - Fix: The capture that was committed last is the predecessor if it extends the latest one's sequence. Its templates apply whatever its time if the sequence continues exactly.
 - Test: `test_capture_after_a_backward_clock_step_is_no_loss` failed before.
-- Cost: None. A gap at the step itself cannot be told from an older capture, and is not stated.
+- Cost: None.
+- Open: A gap at the step itself is not stated. An older capture from before a restart of the exporter also has an earlier time and higher numbers, and would give a false loss. `test_gap_at_a_backward_clock_step_is_a_loss` is an expected failure.

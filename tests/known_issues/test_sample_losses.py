@@ -4,10 +4,11 @@ from harness.collection import run_collect
 from known_issues.expected_failures import check_promise, expect_failure
 from system.test_sample_and_segment_counts import (
     analyze_file, collect_from_socket, write_drop_counts)
-from system.test_sample_command_boundaries import collect_port_captures
+from system.test_sample_command_boundaries import (
+    collect_port_captures, collect_separately, interrupt_follower)
 from system.test_sample_exporter_state import (
     collect_gap_of_first_sub_agent, write_loopback_capture)
-from system.test_sample_rotations import collect_ipfix, make_sflow_datagrams
+from system.test_sample_rotations import collect_ipfix, make_sflow_datagrams, write_rotated_file
 from system.test_sampled_captures import make_ipfix_messages, read_counts, write_capture
 
 
@@ -53,3 +54,23 @@ def test_both_sflow_directions_count_once_beyond_the_stored_ports(cluster, direc
     excess_count = collect_port_captures(cluster, directory, 1, 1000)
 
     check_promise(excess_count == 0, excess_count)
+
+
+@expect_failure("only the feed's newest capture passes on its open gaps")
+def test_gap_that_a_follower_left_open_is_a_loss_after_an_older_capture(cluster, directory):
+    datagrams = make_sflow_datagrams([*range(40), *range(50, 100)])
+    write_rotated_file(directory, datagrams, 1)
+    interrupt_follower(cluster, directory, "sflow", 25)
+    collect_separately(cluster, directory, "sflow", [datagrams[:25], datagrams[50:75]], [0, 2])
+
+    counts = read_counts(cluster, 75)
+    check_promise(any(counts[2:]), counts)
+
+
+@expect_failure("such a capture resembles one from before a restart of its exporter")
+def test_gap_at_a_backward_clock_step_is_a_loss(cluster, directory):
+    collect_separately(cluster, directory, "sflow",
+                       map(make_sflow_datagrams, [range(10), range(20, 30)]), [100, 50])
+
+    counts = read_counts(cluster, 20)
+    check_promise(any(counts[2:]), counts)
