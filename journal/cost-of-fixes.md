@@ -2,7 +2,7 @@
 
 `b1daba5` against 0.2.0 (`328751a`), both built with `make build`, on a separate 32-vCPU virtual machine (AMD EPYC) whose host has
 other tenants. Each scenario had three alternating runs of each commit, 0.2.0 first, without a warm-up. Cells are the median and
-the range. Later commits were not measured.
+the range.
 
 ## `reference`
 
@@ -50,4 +50,12 @@ The first pair of runs was the slowest for both commits.
 
 A refusal counts as infinite latency. The median CPU time per packet rose by 67%.
 
-The invalid runs were [a bug](bug-open-cuts-overload-scanner.md), which is fixed.
+The invalid runs were [a bug](bug-open-cuts-overload-scanner.md), which is partly fixed. Later runs, by the same method:
+
+| | 0.2.0 | `4d9349e` | 0.2.0, on a slower host | `dd63e1c`, on that host |
+|---|---|---|---|---|
+| Valid runs | 3 | 3 | 2 | **0** |
+| CPU time, ns per packet | 152 (146 to 186) | 217 (210 to 222) | 171 (162 to 208) | 235 (233 to 235) |
+| Of that, `nodes.query` | 89 (84 to 100) | 146 (140 to 152) | 96 (90 to 104) | 152 (145 to 154) |
+| `open_merged` p99, ms | Not recorded | Not recorded | 73 (38 to 411) | 1,774 (1,008 to 1,985) |
+| A node's peak memory, GB | 4.1 | 4.1 | 4.1 | 4.1 |

@@ -32,16 +32,6 @@ def run_program(arguments, timeout_seconds):
                 os.killpg(process.pid, signal.SIGKILL)
 
 
-def list_timing_violations(arguments, data_directory):
-    try:
-        report = json.loads(run_program(
-            [BINARY, "bench", *arguments, "--checks=0", "--format=json", "--data-dir",
-             data_directory], timeout_seconds=1800))
-    finally:
-        shutil.rmtree(data_directory)
-    return [row for row in report["violations"] if row["kind"] == "timing"]
-
-
 def send_window_of_random_links(api):
     generator = np.random.default_rng(0)
     headers = np.zeros(BATCH_SIZE, HEADER)
@@ -76,12 +66,20 @@ def test_eight_nodes_on_one_core_recover_within_120_seconds(tmp_path):
 @expect_slow_failure("queries or collectors fall behind")
 @pytest.mark.parametrize("arguments", [
     pytest.param(["crash", "--rate=360M"], id="node_loss"),
+    pytest.param(["scanner", "--rate=96M", "--duration=48s", "--seed=7"], id="scanner"),
     pytest.param(["scan-memory"], id="simultaneous_scans"),
     pytest.param(["exchange"], id="full_rate"),
     pytest.param(["reference", "--nodes=400", "--memory-limit=384MiB", "--feeds=64", "--rate=200M"],
                  id="400_nodes")])
 def test_benchmark_meets_its_time_limits(tmp_path, arguments):
-    violations = list_timing_violations(arguments, tmp_path)
+    try:
+        report = json.loads(run_program(
+            [BINARY, "bench", *arguments, "--checks=0", "--format=json", "--data-dir", tmp_path],
+            timeout_seconds=1800))
+    finally:
+        shutil.rmtree(tmp_path)
+
+    violations = [row for row in report["violations"] if row["kind"] == "timing"]
     check_promise(not violations, violations)
 
 
