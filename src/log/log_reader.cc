@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "log/leader/leader_client.h"
+#include "log/leader/leader_context.h"
 #include "log/leader/node_selector.h"
 #include "log/wire_format.h"
 
@@ -61,9 +62,29 @@ Task<Result<std::vector<LogRecord>>> LogReader::confirm_loss(StoredSegment segme
   if (records.ok() || records.error().code != ErrorCode::kDataLoss) {
     co_return records;
   }
+  // An unlisted node can have a copy: one that repair has replaced, or that a recovery did not see.
+  const PlacementPtr placement = cluster_.get_placement();
+  StoredSegment unlisted{.id = segment.id, .extent = segment.extent};
+  for (const NodeInfo& node : placement->nodes) {
+    if (!contains_node(segment.nodes, node.id)) {
+      unlisted.nodes.push_back(node.id);
+    }
+  }
+  if (!unlisted.nodes.empty()) {
+    Result<std::vector<LogRecord>> unlisted_records = co_await read_segment(unlisted, query);
+    if (unlisted_records.ok()) {
+      co_return unlisted_records;
+    }
+    if (unlisted_records.error().code != ErrorCode::kDataLoss) {
+      co_return make_error(ErrorCode::kUnavailable, "{}; on the unlisted nodes, {}",
+                           records.error().message, unlisted_records.error().message);
+    }
+  }
+  const Status refresh_status = co_await cluster_.refresh_placement();
   TRAFMAT_CO_ASSIGN(const auto segments,
                     co_await fetch_segments(log, query, Consistency::kConfirmed));
-  if (segments.front().id != segment.id || segments.front().nodes != segment.nodes) {
+  if (!refresh_status || cluster_.get_placement()->version != placement->version ||
+      segments.front().id != segment.id || segments.front().nodes != segment.nodes) {
     co_return Error{ErrorCode::kUnavailable, records.error().message};
   }
   co_return make_error(ErrorCode::kDataLoss, "{}; restore one of its files from a backup",

@@ -90,6 +90,32 @@ def test_lost_parts_are_final_only_once_every_recovered_node_has_answered(site):
     check_data_loss(api, f"{FIRST_WINDOW}&feeds=0", b"neither readable nor computable")
 
 
+def test_copy_on_a_disk_that_missed_a_recovery_is_read_and_repairs_others(site):  # noqa: F811
+    site.create_cluster()
+    expected = site.connect_as("ana").query(level=17, index=0, feeds=0)
+    site.stop_processes("node-0", "node-1", "node-2")
+    site.replace_etcd()
+    site.recover_etcd(site.write_inventories(range(2)))
+    for path in site.data.glob("node-[01]/segments/0000-*.segment"):
+        if path.stat().st_size > 16 * PAGE_SIZE:  # It has a record.
+            invert_byte(path, 3 * PAGE_SIZE)
+    site.start_nodes(range(2))
+    api = site.connect_as("ana")
+    api.addresses = api.addresses[:2]
+
+    def get_read_failure():
+        try:
+            response = api.request_once("GET", f"{FIRST_WINDOW}&feeds=0")
+        except ConnectionError:  # The node is still starting.
+            return None
+        return response if b"no copy of segment" in response.body else None
+
+    assert wait_until(get_read_failure).status == 503
+    site.start_nodes([2])
+    assert api.query(level=17, index=0, feeds=0) == expected
+    site.wait_until_healthy()
+
+
 def test_past_time_of_lost_publisher_records_gets_a_final_response(start_cluster):
     cluster = start_cluster(node_count=1)
     cluster.api.send_headers(0, HEADERS, end=FIRST_COUNT)

@@ -157,8 +157,17 @@ bool Repairer::try_admit_transfer(const StoredSegment& segment) {
 }
 
 void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
+  // If the listed copies lack a record, an unlisted one may have it.
+  StoredSegment source = segment;
+  if (unreadable_segments_.contains(segment.id)) {
+    for (const NodeId node : context_.get_placement().get_up_nodes()) {
+      if (node != target && !contains_node(segment.nodes, node)) {
+        source.nodes.push_back(node);
+      }
+    }
+  }
   transfer_ = std::make_unique<SegmentTransfer>(
-      context_, segment, target, TransferUrgency::kBackground,
+      context_, std::move(source), target, TransferUrgency::kBackground,
       [this, id = segment.id](const Status& status) {
         const Member member = transfer_->get_target();
         repaired_bytes_ += transfer_->get_transferred_bytes();
