@@ -22,6 +22,15 @@ constexpr std::size_t kMaxShareDivisor = 16;
 // Moves `cursor` back to the first window that each new rollback has discarded, and returns the
 // feeds that it has moved. An index beyond the discarded range can only postdate the rollback.
 std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCursor& cursor) {
+  // An epoch that the feed's log has not reached belongs to a discarded history. It occurs if the
+  // clock of a recovery was behind that of an earlier one.
+  for (auto& [feed, position] : cursor) {
+    if (const FeedFrontier* entry = frontier.find_feed(feed);
+        entry != nullptr && !entry->watermark.is_lower_bound &&
+        position.rollback_version > entry->watermark.epoch) {
+      position.rollback_version = 0;
+    }
+  }
   std::set<FeedId> moved_feeds;
   for (const FeedRollback& rollback : frontier.rollbacks) {
     const auto entry = cursor.find(rollback.feed);

@@ -278,7 +278,8 @@ Task<> Publisher::poll_tails(SessionPtr session, TailPoll poll) {
 Task<> Publisher::complete_poll_of_new_epoch(SessionPtr session, FeedId feed,
                                              FeedWatermark watermark) {
   const std::optional<PolledTail> polled = co_await check_for_rollback(logs_, feed, watermark);
-  if (polled && polled->rollback_end) {
+  const bool is_added_feed = watermark == FeedWatermark{.is_lower_bound = true};
+  if (polled && polled->rollback_end && !is_added_feed) {
     spdlog::warn("the log of feed={} was cut back to sequence_end={}; the publisher had seen {}",
                  feed, polled->rollback_end->sequence_end, watermark.sequence_end);
   }

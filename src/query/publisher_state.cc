@@ -294,7 +294,8 @@ void PublisherState::announce_membership(Frontier& next) {
                                     .first_version = next.version,
                                     .addition_time = next.time,
                                     .min_frame_time = waits_for_record ? first_listing_time : 0});
-      entry->watermark.is_lower_bound = next.was_truncated_after(published_->version);
+      // Lost records may have listed the feed, also if it is added again long after their loss.
+      entry->watermark.is_lower_bound = !next.truncation_versions.empty();
       announcement_version_ = next.version;
     }
     if (feed.is_retired && !std::exchange(entry->is_retired, true)) {

@@ -183,12 +183,28 @@ def test_takeover_that_cuts_back_the_publishers_log(start_cluster, is_feed_cut_b
     assert list_followed_indexes(cluster, last_cursor) == [4]
 
 
-def test_recovery_from_an_old_disk_rewinds_a_cursor_of_a_lost_rollback(start_cluster, tmp_path):
-    cluster = start_cluster()
+def save_first_disk(cluster, path):
+    """Stops the cluster after window 0 of feed 0, and copies the disk of node 0 to `path`."""
     send_windows(cluster, 0, range(1))
     wait_until(lambda: cluster.api.get_status()["healthy"])
     cluster.stop()
-    shutil.copytree(cluster.nodes[0]["data_directory"], tmp_path / "old_disk")
+    shutil.copytree(cluster.nodes[0]["data_directory"], path)
+
+
+def recover_from_disk(cluster, path):
+    """Restarts the cluster without etcd's data and with `path` as its only disk."""
+    cluster.stop()
+    for directory in [*cluster.directory.glob("etcd-*"),
+                      *(node["data_directory"] for node in cluster.nodes)]:
+        shutil.rmtree(directory)
+    shutil.copytree(path, cluster.nodes[0]["data_directory"])
+    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
+    cluster.start()
+
+
+def test_recovery_from_an_old_disk_rewinds_a_cursor_of_a_lost_rollback(start_cluster, tmp_path):
+    cluster = start_cluster()
+    save_first_disk(cluster, tmp_path / "old_disk")
     cluster.start()
     for _ in range(20):  # Each adds a version, which the recovery discards.
         cluster.api.query(level=17, at=format_current_time())
@@ -201,14 +217,51 @@ def test_recovery_from_an_old_disk_rewinds_a_cursor_of_a_lost_rollback(start_clu
     cluster.start()
     cursor = send_windows(cluster, 1, range(1, 3))
     assert cursor.count(":") == 2
-    cluster.stop()
 
-    for directory in [*cluster.directory.glob("etcd-*"),
-                      *(node["data_directory"] for node in cluster.nodes)]:
-        shutil.rmtree(directory)
-    shutil.move(tmp_path / "old_disk", cluster.nodes[0]["data_directory"])
-    run_trafmat("recover", "--data-dir", cluster.directory, "--accept-data-loss")
-    cluster.start()
+    recover_from_disk(cluster, tmp_path / "old_disk")
     send_windows(cluster, 2, range(1, 4))
 
     check_cursor_is_rewound(cluster, cursor, [1, 2, 3])
+
+
+def test_second_recovery_from_the_same_disk_rewinds_a_cursor(start_cluster, tmp_path):
+    cluster = start_cluster()
+    save_first_disk(cluster, tmp_path / "old_disk")
+    cluster.start()
+    recover_from_disk(cluster, tmp_path / "old_disk")
+    cursor = send_windows(cluster, 1, range(1, 3))
+
+    recover_from_disk(cluster, tmp_path / "old_disk")
+    new_cursor = send_windows(cluster, 2, range(1, 4))
+
+    check_cursor_is_rewound(cluster, cursor, [1, 2, 3])
+    # The version of a first recovery whose clock was ahead.
+    check_cursor_is_rewound(cluster, f"17,0:3:{2**53}", [1, 2, 3])
+    send_windows(cluster, 2, range(4, 5))
+    assert list_followed_indexes(cluster, new_cursor) == [4]
+
+
+def test_recovery_rewinds_a_cursor_of_a_lost_feed_that_is_added_again(start_cluster, tmp_path):
+    cluster = start_cluster(feed_count=1)
+
+    def add_feed(seed, window_count):
+        assert cluster.api.request("PUT", "/v1/feeds/1").status == 200
+        headers = make_headers(seed, window_count << 17, invalid_share=0)
+        cluster.api.send_headers(1, headers, batch_size=2**17)
+        return wait_until(lambda: f",1:{window_count}" in (
+            cursor := cluster.api.get_json("/v1/follow", level=17)["cursor"]) and cursor)
+
+    save_first_disk(cluster, tmp_path / "old_disk")
+    cluster.start()
+    cursor = add_feed(1, 2)
+    assert cursor == "17,0:1,1:2"
+
+    for window_count in (3, 4):  # The second cursor has a version.
+        recover_from_disk(cluster, tmp_path / "old_disk")
+        cluster.api.query(level=17, at=format_current_time())  # Publishes a record without feed 1.
+        new_cursor = add_feed(window_count, window_count)
+
+        check_cursor_is_rewound(cluster, cursor, list(range(window_count)))
+        page = cluster.api.get_json("/v1/follow", level=17, cursor=new_cursor, wait="1ms")
+        assert page["cursor"] == new_cursor
+        cursor = new_cursor

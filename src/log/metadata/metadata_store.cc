@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kMaxUpdateSegments = 120;  // A transaction has at most 128 operations.
+constexpr const char* kInitialHeadKey = "/trafmat/initial_log_head";
 
 std::string format_log_prefix(LogId log) { return fmt::format("/trafmat/logs/{}/", log); }
 
@@ -25,10 +26,14 @@ Error make_format_error(const EtcdEntry& entry) {
                     kFormatVersion);
 }
 
-}  // namespace
+std::string serialize_head(const LogHead& head) {
+  wire::log::LogHead message = to_wire(head);
+  message.set_format_version(kFormatVersion);
+  return message.SerializeAsString();
+}
 
-Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log) {
-  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(format_head_key(log)));
+Task<Result<VersionedHead>> read_head(EtcdClient& etcd, std::string key) {
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(std::move(key)));
   if (!entry) {
     co_return VersionedHead{};
   }
@@ -37,6 +42,23 @@ Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log) {
     co_return make_format_error(*entry);
   }
   co_return VersionedHead{entry->mod_revision, from_wire(head)};
+}
+
+}  // namespace
+
+Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log) {
+  TRAFMAT_CO_ASSIGN(VersionedHead current, co_await read_head(etcd, format_head_key(log)));
+  if (current.revision == 0) {
+    TRAFMAT_CO_ASSIGN(VersionedHead initial, co_await read_head(etcd, kInitialHeadKey));
+    current.head = std::move(initial.head);
+  }
+  co_return current;
+}
+
+Task<Status> store_initial_head(EtcdClient& etcd, LogHead head) {
+  EtcdTransaction transaction{.puts = {{kInitialHeadKey, serialize_head(head)}}};
+  TRAFMAT_CO_TRY(co_await etcd.commit_transaction(std::move(transaction)));
+  co_return Status{};
 }
 
 Task<Result<std::vector<StoredSegment>>> load_closed_segments(EtcdClient& etcd, LogId log,
@@ -58,11 +80,9 @@ Task<Result<std::vector<StoredSegment>>> load_closed_segments(EtcdClient& etcd, 
 Task<Result<std::optional<std::int64_t>>> update_log_metadata(EtcdClient& etcd,
                                                               MetadataUpdate update) {
   const LogId log = update.log;
-  wire::log::LogHead head = to_wire(update.head);
-  head.set_format_version(kFormatVersion);
   EtcdTransaction transaction;
   transaction.conditions.push_back({format_head_key(log), update.expected_revision});
-  transaction.puts.push_back({format_head_key(log), head.SerializeAsString()});
+  transaction.puts.push_back({format_head_key(log), serialize_head(update.head)});
   for (const StoredSegment& segment : update.closed_segments) {
     transaction.puts.push_back({format_segment_key(log, segment.extent.sequences.begin),
                                 to_wire(segment).SerializeAsString()});

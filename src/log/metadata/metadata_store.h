@@ -12,6 +12,9 @@ namespace trafmat {
 
 Task<Result<VersionedHead>> load_log_head(EtcdClient& etcd, LogId log);
 
+// Sets the head that load_log_head returns, with revision 0, for a log that does not exist yet.
+Task<Status> store_initial_head(EtcdClient& etcd, LogHead head);
+
 Task<Result<std::vector<StoredSegment>>> load_closed_segments(EtcdClient& etcd, LogId log,
                                                               OffsetRange sequences);
 

@@ -24,8 +24,14 @@ constexpr std::uint32_t kInventoryVersion = 5;
 constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
 constexpr std::chrono::microseconds kForcedTakeoverTimeout = std::chrono::seconds(60);
 constexpr Duration kHeadPollInterval = std::chrono::milliseconds(50);
-// A missing disk may have later epochs than any other. The recovered logs must not reuse them.
 constexpr Epoch kRecoveryEpochGap = 1'000'000'000;
+
+// Returns the epoch of a recovered log whose disks end at `disk_epoch`. A missing disk may have
+// later epochs, also those of an earlier recovery from the same disks, and they must not be reused.
+Epoch select_recovered_epoch(Epoch disk_epoch, UnixMicros now) {
+  return std::cmp_greater(now, disk_epoch) ? static_cast<Epoch>(now)
+                                           : disk_epoch + kRecoveryEpochGap;
+}
 
 // Retirement is permanent, so an uncommitted record proves it too.
 std::vector<FeedId> read_retired_feeds(SegmentStore& store) {
@@ -345,9 +351,14 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
     }
     plan.logs[log] = std::move(reconstructed.metadata);
   }
+  const UnixMicros now = get_unix_micros();
+  // A feed that is added later may have existed on the missing disks, or before an earlier
+  // recovery.
+  plan.initial_head.epoch = select_recovered_epoch(0, now);
+  plan.initial_head.record_truncation();
   for (const LogId log : list_logs(placement)) {
     LogHead& head = plan.logs[log].head;
-    head.epoch += kRecoveryEpochGap;
+    head.epoch = select_recovered_epoch(head.epoch, now);
     if (missing.size() > 1 || truncated_logs.contains(log)) {
       head.record_truncation();
     }
@@ -376,6 +387,7 @@ Task<Status> apply_recovery(EtcdClient& etcd, RecoveryPlan plan) {
   for (auto& [log, metadata] : plan.logs) {
     TRAFMAT_CO_TRY(co_await overwrite_log_metadata(etcd, log, std::move(metadata)));
   }
+  TRAFMAT_CO_TRY(co_await store_initial_head(etcd, plan.initial_head));
   for (const auto& [key, table] : plan.tables) {
     EtcdTransaction transaction{.puts = {{key, table}}};
     TRAFMAT_CO_TRY(co_await etcd.commit_transaction(std::move(transaction)));

@@ -46,6 +46,7 @@ struct RecoveryPlan {
   ClusterRecord cluster;
   EtcdHistory history;
   std::map<LogId, LogMetadata> logs;
+  LogHead initial_head;                       // Of the feeds that are added later.
   std::map<std::string, std::string> tables;  // By etcd key.
   std::vector<std::string> risks;             // Reasons why acknowledged records may be missing.
 };
