@@ -33,6 +33,10 @@ bool is_compressed(const std::string& path) { return find_compression_by_suffix(
 
 }  // namespace
 
+bool DirectoryFollower::File::has_compressed_content() const {
+  return has_compression_signature || is_compressed(path);
+}
+
 bool DirectoryFollower::File::has_head(std::string_view head) const {
   return head.size() >= head_size &&
          std::hash<std::string_view>()(head.substr(0, head_size)) == head_hash;
@@ -54,7 +58,7 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
     TRAFMAT_TRY(listing_status_);
     // A compressed file cannot be verified while it grows.
     if (const FilePtr file = find_next_file();
-        file && (file->is_gone || !is_compressed(file->path) ||
+        file && (file->is_gone || !file->has_compressed_content() ||
                  (file->is_unread() && is_idle(file->status)))) {
       if (std::optional<Input> input = open_input(file)) {
         return input;
@@ -112,8 +116,14 @@ void DirectoryFollower::advance_current_listing() {
 bool DirectoryFollower::defer_input(const Error& error) {
   const std::lock_guard lock(mutex_);
   current_input_.reset();
+  // The feed's cursor confirms the packets that were read before the padding.
+  if (current_ && error.message.ends_with(kPaddingChangeMessage)) {
+    current_->was_padded = true;
+    current_->read_status.reset();
+    return update_listing().ok() && (!current_->is_gone || find_copy(*current_, current_->serial));
+  }
   // A rewritten file leaves the listing while it is current_, so that it is not reported again.
-  if (!current_ || !update_listing().ok() || !is_compressed(current_->path)) {
+  if (!current_ || !update_listing().ok() || !current_->has_compressed_content()) {
     return false;
   }
   current_->is_deferred_to_original = has_original(*current_);
@@ -130,6 +140,7 @@ Status DirectoryFollower::update_listing() {
   TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_regular_files(directory_));
   const std::uint64_t first_new_serial = ++next_serial_;
   std::set<std::string> listed_names;
+  std::set<std::string> blank_names;
   std::map<FileId, FilePtr> files;
   bool is_complete = true;
   Status open_status;
@@ -137,7 +148,8 @@ Status DirectoryFollower::update_listing() {
     if (const Result<FilePtr> file = inspect_file(path); file.ok()) {
       files.emplace((*file)->status.id, *file);
       if ((*file)->status.size != 0) {
-        listed_names.insert(std::filesystem::path(path).filename());
+        ((*file)->is_blank() ? blank_names : listed_names)
+            .insert(std::filesystem::path(path).filename());
       }
     } else if (file.error().code == ErrorCode::kNotFound) {
       is_complete = false;
@@ -148,7 +160,7 @@ Status DirectoryFollower::update_listing() {
       open_status = file.error();
     }
   }
-  add_unlisted_files(listed_names, files, first_new_serial - 1);
+  add_unlisted_files(listed_names, blank_names, files, first_new_serial - 1);
   if (const auto now = std::chrono::steady_clock::now(); open_status.ok()) {
     open_failure_time_.reset();
   } else if (!open_failure_time_) {
@@ -196,9 +208,10 @@ Status DirectoryFollower::update_listing() {
 }
 
 void DirectoryFollower::add_unlisted_files(const std::set<std::string>& listed_names,
+                                           const std::set<std::string>& blank_names,
                                            const std::map<FileId, FilePtr>& files,
                                            std::uint64_t serial) {
-  for (const std::string& name : watcher_.end_listing(listed_names)) {
+  for (const std::string& name : watcher_.end_listing(listed_names, blank_names)) {
     File file{.path = std::filesystem::path(directory_) / name, .serial = serial, .is_gone = true};
     FilePtr replaced;
     for (const FilePtr& other : files_ | std::views::values) {
@@ -234,6 +247,8 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::st
       file = std::make_shared<File>(File{.serial = next_serial_++});
     }
     file->was_padded |= has_padding(input.listed_file->descriptor.get(), status.size);
+    file->has_compression_signature = input.format != InputFormat::kHdr &&
+                                      find_compression_by_signature(as_byte_span(head)) != nullptr;
     file->head_size = head.size();
     file->head_hash = std::hash<std::string_view>()(head);
     if (file->first_timestamp.value_or(0) == 0 && !(file->was_padded && head.empty())) {
@@ -280,7 +295,9 @@ bool DirectoryFollower::may_be_continued(const File& file) const {
     return !is_idle(file.status, kOpenUploadTimeout);
   }
   // The writer can be on another host, or open the file again, unless it has begun the next one.
-  return !is_idle(file.status, kUploadTimeout) &&
+  const bool may_be_open =
+      watcher_.may_have_earlier_writer(std::filesystem::path(file.path).filename());
+  return !is_idle(file.status, may_be_open ? kOpenUploadTimeout : kUploadTimeout) &&
          std::ranges::none_of(files_ | std::views::values, [&](const FilePtr& other) {
            return other->serial > file.serial && other->first_timestamp &&
                   other->first_timestamp >= file.first_timestamp;
@@ -329,7 +346,8 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
     // The order of a file is unknown until its first packet is written. Later files wait for a
     // compressed one only if they cannot follow its original instead.
     if (is_idle(file->status) ||
-        (is_compressed(file->path) ? !has_original(*file) : file->first_timestamp.has_value())) {
+        (file->has_compressed_content() ? !has_original(*file)
+                                        : file->first_timestamp.has_value())) {
       consider_file(file);
     }
   }
@@ -341,6 +359,15 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
     }
   }
   return next;
+}
+
+bool DirectoryFollower::has_waiting_successor() const {
+  // A writer that preallocates can prepare its next file before it completes the current one.
+  const auto has_unread_packets = [&](const FilePtr& file) {
+    return file != current_ && file->is_unread() && file->first_timestamp.has_value();
+  };
+  return find_next_file() && (!current_->was_padded || !lost_files_.empty() ||
+                              std::ranges::any_of(files_ | std::views::values, has_unread_packets));
 }
 
 std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
@@ -372,7 +399,7 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
   file->read_status = file->status = *status;
   Input input = resolve_input(file->path);
   input.listed_file = *listed_file;
-  if (!is_compressed(file->path) && (file->first_timestamp || !find_next_file())) {
+  if (!file->has_compressed_content() && (file->first_timestamp || !find_next_file())) {
     input.may_grow = [this, descriptor = input.listed_file->descriptor.get()] {
       return check_growth(descriptor);
     };
@@ -396,7 +423,7 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
     const std::lock_guard lock(listing_mutex_);
     return current_listing_;
   };
-  if (!is_compressed(file->path)) {
+  if (!file->has_compressed_content()) {
     current_input_ = input;
   }
   const std::lock_guard lock(listing_mutex_);
@@ -418,7 +445,7 @@ bool DirectoryFollower::check_growth(int descriptor) {
     return false;
   }
   current_->read_status = *status;
-  return !is_idle(*status) || (!status->is_deleted && !find_next_file());
+  return !is_idle(*status) || (!status->is_deleted && !has_waiting_successor());
 }
 
 void DirectoryFollower::run_listing_loop(const std::stop_token& stop) {

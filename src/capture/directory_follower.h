@@ -35,7 +35,8 @@ class DirectoryFollower {
 
   // Call it if the last input has failed with `error`. Returns whether that is a compressed file
   // whose original exists, or which may be incomplete. It is returned again once it has changed, or
-  // neither holds.
+  // neither holds. Also returns true, and the file again, if only padding that was read has
+  // changed.
   [[nodiscard]] bool defer_input(const Error& error);
 
  private:
@@ -52,6 +53,7 @@ class DirectoryFollower {
     bool is_deferred_to_original = false;
     bool is_incomplete = false;
     bool is_gone = false;
+    bool has_compression_signature = false;
     bool was_padded = false;         // Its writer may truncate it to the written size.
     bool has_read_original = false;  // As in Input.
 
@@ -62,6 +64,8 @@ class DirectoryFollower {
     [[nodiscard]] bool is_blank() const {
       return status.size == 0 || (was_padded && head_size == 0);
     }
+    // A temporary name can lack the compression suffix.
+    [[nodiscard]] bool has_compressed_content() const;
     [[nodiscard]] bool has_head(std::string_view head) const;
   };
   using FilePtr = std::shared_ptr<File>;
@@ -71,6 +75,7 @@ class DirectoryFollower {
   // Adds the files that no listing had to lost_files_, after those of files_.
   // `files` is the new listing.
   void add_unlisted_files(const std::set<std::string>& listed_names,
+                          const std::set<std::string>& blank_names,
                           const std::map<FileId, FilePtr>& files, std::uint64_t serial);
   // Returns the last input again if its file has grown since it was read, and has left the
   // directory. If that content is gone too, adds it to lost_files_.
@@ -92,6 +97,8 @@ class DirectoryFollower {
   [[nodiscard]] bool is_copy_of_read_file(const File& copy, const FilePtr& original) const;
   // Returns the first unread file, except current_, that can be read or must be waited for.
   [[nodiscard]] FilePtr find_next_file() const;
+  // Returns whether a file that ends the growth of current_ is waiting.
+  [[nodiscard]] bool has_waiting_successor() const;
   // Returns nullopt if the path of `file` has another content.
   std::optional<Input> open_input(const FilePtr& file);
   [[nodiscard]] Input resolve_input(const std::string& path) const;

@@ -89,9 +89,16 @@ Status DirectoryWatcher::begin_listing(const std::string& directory) {
   return {};
 }
 
-std::vector<std::string> DirectoryWatcher::end_listing(const std::set<std::string>& listed_names) {
+std::vector<std::string> DirectoryWatcher::end_listing(const std::set<std::string>& listed_names,
+                                                       const std::set<std::string>& blank_names) {
   if (watch_ < 0) {
     return {};
+  }
+  // Their writes before begin_listing() have only allocated them.
+  for (const std::string& name : blank_names) {
+    File& file = files_[name];
+    file.was_visible = true;
+    file.is_written = false;
   }
   for (const std::string& name : listed_names) {
     File& file = files_[name];
@@ -105,6 +112,11 @@ std::vector<std::string> DirectoryWatcher::end_listing(const std::set<std::strin
 bool DirectoryWatcher::has_writer(const std::string& name) const {
   const auto file = files_.find(name);
   return file != files_.end() && file->second.has_writer;
+}
+
+bool DirectoryWatcher::may_have_earlier_writer(const std::string& name) const {
+  const auto file = files_.find(name);
+  return file != files_.end() && file->second.serial == 0 && !file->second.was_closed;
 }
 
 void DirectoryWatcher::apply_events(std::set<std::string> listed_names) {
@@ -179,6 +191,7 @@ void DirectoryWatcher::record_write(const std::string& name, File& file, bool is
   }
   file.is_written |= !is_closed;
   file.has_writer = !is_closed;
+  file.was_closed |= is_closed;
 }
 
 void DirectoryWatcher::record_removal(const std::string& name, const File& file) {

@@ -22,10 +22,14 @@ class DirectoryWatcher {
 
   // `listed_names` are those of the listing's non-empty files. Returns the names of the removed
   // files that were written and not hidden, and of which no listing had the original or a copy.
-  std::vector<std::string> end_listing(const std::set<std::string>& listed_names);
+  // `blank_names` are the listing's files of only zeros, which are not among `listed_names`.
+  std::vector<std::string> end_listing(const std::set<std::string>& listed_names,
+                                       const std::set<std::string>& blank_names);
 
   // Returns whether the file `name` was written and not closed since, as of the last listing.
   [[nodiscard]] bool has_writer(const std::string& name) const;
+  // Returns whether the file `name` is older than the watch, and no writer has closed it since.
+  [[nodiscard]] bool may_have_earlier_writer(const std::string& name) const;
 
  private:
   struct Event {
@@ -39,6 +43,7 @@ class DirectoryWatcher {
     bool was_visible = false;
     bool is_listed = false;
     bool has_writer = false;
+    bool was_closed = false;
     std::uint64_t serial = 0;  // The order of creation. 0 if it is older than the watch.
     bool may_be_link = false;  // It was created, and no writer has modified or closed it.
     // A removed file whose content this one is presumed to have, as its hard link or by

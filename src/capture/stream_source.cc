@@ -25,11 +25,12 @@ class HdrSource final : public HeaderSource {
       std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
                         bytes.size() / sizeof(PacketHeader));
       if (headers.empty() && zero_count_ >= kMinPaddingRecordCount) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "the file ends with at least {} records of zeros, as a preallocated file "
-                          "does; truncate it, or pipe it to count them as packets from 0.0.0.0 to "
-                          "0.0.0.0",
-                          kMinPaddingRecordCount);
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the file ends with at least {} records of zeros, as a preallocated file "
+            "does; truncate it, and if they are packets from 0.0.0.0 to 0.0.0.0, send "
+            "only those zeros through a pipe",
+            kMinPaddingRecordCount);
       }
       std::size_t count = headers.size();
       while (is_file_ && count != 0 && headers[count - 1] == PacketHeader{}) {

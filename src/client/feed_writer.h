@@ -53,6 +53,9 @@ struct FeedWriterConfig {
   bool replays_spool = false;
   // If not 0, the next writer sends a copy of this capture, so its run marker is no loss yet.
   std::uint64_t resumed_capture = 0;
+  // Likewise, but for the spooled frames from the one in which the feed's copy ends, which stay in
+  // the spool. If unset, such a frame waits for SessionWriter::set_input_capture().
+  std::optional<std::uint64_t> input_capture = 0;
   Duration spool_delay = std::chrono::milliseconds(500);
   // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
   // number suffices after half of max_batch_delay, or a quarter if no frame is outstanding.
@@ -95,6 +98,7 @@ struct FeedWriterStatus {
   // see frame_relocation.h.
   std::uint64_t recovered_header_count = 0;
   std::uint64_t unrecovered_header_count = 0;
+  bool has_deferred_frames = false;  // Whether FeedWriterConfig::input_capture has retained any.
   // Why frames of earlier writers stay in the spool without being sent, or a run marker stays.
   std::set<std::string> spool_warnings;
   bool is_spool_pending = false;     // Whether the spool has writes left that can succeed.

@@ -360,20 +360,50 @@ Task<Status> GroupQueue::compare_recovered_captures(const wire::OpenSessionRespo
       group.is_retained = !has_copy && capture == config.resumed_capture;
       continue;
     }
-    // The position of a stream can be that of this run's own committed groups.
-    if (!copy_end || (!is_file && committed.has_run(group.descriptor.run()))) {
+    if (!copy_end) {
       continue;
     }
     const InputPosition end = resolve_position(resources_.key, session.cursor_key(), input);
+    // The position of a stream can be that of this run's own committed groups.
+    if (!is_file && committed.has_run(group.descriptor.run()) &&
+        copy_end->header_count + group.descriptor.valid_count() <= end.header_count) {
+      continue;
+    }
     group.is_in_copy = end.may_precede(*copy_end) || (end.has_same_headers(*copy_end) &&
                                                       end.trailing_loss == copy_end->trailing_loss);
     // Samples can be thinned, so only other captures have one header per packet of a group.
     if (!end.decoding_steps.empty() && copy_end->may_precede(end) &&
         copy_end->header_count + group.descriptor.header_count() > end.header_count) {
+      // The input has the rest of its packets, which a later group's cursor would cover.
+      TRAFMAT_CO_ASSIGN(const std::uint64_t input_capture, co_await wait_for_input_capture());
       group.is_partly_in_copy = true;
+      group.is_retained = capture == input_capture;
+      state_->access_fields(
+          [&](Fields& fields) { fields.has_deferred_frames |= group.is_retained; });
+    } else if (!group.is_in_copy && !copy_end->may_precede(end) &&
+               end.has_other_decoding(*copy_end)) {
+      group.is_retained = true;
+      state_->access_fields([&](Fields& fields) {
+        fields.spool_warnings.insert(fmt::format(
+            "{}/{:016x}-* are not sent, because the feed has a capture with their first timestamp "
+            "and other values of --decapsulate or --mtu; delete them if it has their packets, or "
+            "send them with --replay",
+            config.spool_directory.string(), group.descriptor.run()));
+      });
     }
   }
   co_return Status{};
+}
+
+Task<Result<std::uint64_t>> GroupQueue::wait_for_input_capture() {
+  std::optional<std::uint64_t> capture = state_->get_config().input_capture;
+  TRAFMAT_CO_TRY(co_await state_->wait_until([&] {
+    if (!capture) {
+      capture = state_->access_fields([](const Fields& fields) { return fields.input_capture; });
+    }
+    return capture.has_value();
+  }));
+  co_return capture.value_or(0);
 }
 
 FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionResponse& session) {
@@ -405,6 +435,12 @@ FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionRespon
       cursor.advance_past(descriptor);
     } else if (!group.is_retained && group.is_partly_in_copy) {
       discard_content(descriptor);
+      state_->access_fields([&](Fields& fields) {
+        fields.spool_warnings.insert(fmt::format(
+            "a spooled frame of {} packets is a loss of unknown size, because the feed has its "
+            "first packets from a copy of the capture",
+            stored_count));
+      });
     }
     const bool is_pending = !group.is_retained && !group.is_committed;
     group.is_lost = is_pending && descriptor.form() == Descriptor::UNREADABLE;
@@ -425,7 +461,8 @@ FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionRespon
       fields.spooled_header_count -= stored_count - sent_count;
       fields.spooled_bytes -= is_sent ? 0 : group.get_byte_count();
       fields.recovered_header_count += sent_count;
-      fields.unrecovered_header_count += is_pending ? stored_count - sent_count : 0;
+      fields.unrecovered_header_count +=
+          is_pending && !group.is_partly_in_copy ? stored_count - sent_count : 0;
     });
     // Only a cursor of its own run can record that the loss was stated.
     if (group.is_lost && (!has_same_run(key + 1) || groups_.at(key + 1)->is_retained)) {
@@ -719,8 +756,17 @@ Task<Status> GroupQueue::check_stream_is_new(const Descriptor& descriptor) {
   const InputPosition own_end = resolve_position(
       resources_.key, state_->access_fields([](const Fields& fields) { return fields.cursor_key; }),
       descriptor.annotations().stream_input());
-  if (end && end->header_count != 0 && own_end.header_count != 0 &&
-      end->get_first_header_digest() == own_end.get_first_header_digest()) {
+  if (!end || end->header_count == 0 || own_end.header_count == 0) {
+    co_return Status{};
+  }
+  if (own_end.has_other_decoding(*end)) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "the pipe was buffered during an outage, and begins with the same timestamp as a capture "
+        "that the feed has with other values of --decapsulate or --mtu; collect it again with the "
+        "same values, or if these are other packets, send them with --replay");
+  }
+  if (end->get_first_header_digest() == own_end.get_first_header_digest()) {
     co_return make_error(
         ErrorCode::kConflict,
         "the pipe was buffered during an outage, and begins with the same packet and timestamp "

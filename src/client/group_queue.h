@@ -95,6 +95,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   void retain_unverifiable_groups(const SpoolCursor& cursor, UnixMicros omitted_inputs_time);
   // Finds the recovered groups and run markers of the captures that the feed has from a copy.
   Task<Status> compare_recovered_captures(const wire::OpenSessionResponse& session);
+  // Returns FeedWriterConfig::input_capture, once it is known.
+  Task<Result<std::uint64_t>> wait_for_input_capture();
   // Call it for this writer's first group. Fails if the feed has an input with the first packet
   // of its running capture.
   Task<Status> check_stream_is_new(const wire::GroupDescriptor& descriptor);

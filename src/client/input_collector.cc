@@ -41,7 +41,7 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   source_.reset();
   update_input_statistics();
   capture_alias_ = 0;
-  const std::filesystem::path spool_directory = config.spool_directory;
+  const FeedWriterConfig spool_config = config;
   TRAFMAT_TRY(input_.is_live() ? start_live_input(std::move(config), token)
                                : start_resumable_input(std::move(config), token));
   if (resumer_ != nullptr) {
@@ -61,8 +61,14 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
     runtime_.run_blocking(writer_->spool_buffered_batches());
     return status;
   }
-  if (is_complete && !spool_directory.empty()) {
-    remove_run_markers(spool_directory, capture_alias_);
+  if (is_complete && !spool_config.spool_directory.empty()) {
+    // The feed's copy now covers the deferred frames, unless the input is shorter.
+    if (status_.writer.has_deferred_frames) {
+      TRAFMAT_TRY(start_spool_writer(spool_config, token, 0));
+      TRAFMAT_TRY(runtime_.run_blocking(writer_->wait_for_session(TimePoint::max())));
+      TRAFMAT_TRY(runtime_.run_blocking(writer_->flush()));
+    }
+    remove_run_markers(spool_config.spool_directory, capture_alias_);
   }
   return read_status;
 }
@@ -140,11 +146,18 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   // session with aliases, but a capture program must neither wait for that nor lose its spool.
   const bool is_stream = input_.kind == InputKind::kStream;
   if (is_stream) {
-    TRAFMAT_TRY(open_writer(config, token));
+    FeedWriterConfig stream_config = config;
+    stream_config.input_capture.reset();
+    TRAFMAT_TRY(open_writer(std::move(stream_config), token));
   }
-  TRAFMAT_TRY(resumer_->set_aliases(config));
-  capture_alias_ =
-      resumer_->get_first_timestamp() != 0 ? config.input_aliases.at(kCaptureAliasIndex) : 0;
+  Status alias_status = resumer_->set_aliases(config);
+  capture_alias_ = alias_status && resumer_->get_first_timestamp() != 0
+                       ? config.input_aliases.at(kCaptureAliasIndex)
+                       : 0;
+  if (is_stream) {
+    writer_->set_input_capture(capture_alias_);
+  }
+  TRAFMAT_TRY(std::move(alias_status));
   const std::uint64_t running_capture =
       is_stream && is_recent(resumer_->get_first_timestamp()) ? capture_alias_ : 0;
   // A capture that the feed or the spool has begun is being repeated, so it can wait.
@@ -165,13 +178,7 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   if (!keeps_session) {
     // A writer with aliases has no spool, so another one sends that first.
     if (!writer_ && !config.input_aliases.empty() && !config.spool_directory.empty()) {
-      FeedWriterConfig spool_config = config;
-      spool_config.input_aliases.clear();
-      spool_config.lookup_aliases.clear();
-      spool_config.input_file_time = 0;
-      spool_config.resumed_capture = capture_alias_;
-      spool_config.includes_replaced_inputs = false;
-      TRAFMAT_TRY(start_writer(std::move(spool_config), token));
+      TRAFMAT_TRY(start_spool_writer(config, token, capture_alias_));
     }
     TRAFMAT_TRY(open_writer(std::move(config), token));
     if (running_capture != 0) {
@@ -206,6 +213,17 @@ Status InputCollector::start_writer(FeedWriterConfig config, const Token& token)
   const std::lock_guard lock(mutex_);
   writer_ = std::move(writer);
   return {};
+}
+
+Status InputCollector::start_spool_writer(FeedWriterConfig config, const Token& token,
+                                          std::uint64_t input_capture) {
+  config.input_aliases.clear();
+  config.lookup_aliases.clear();
+  config.input_file_time = 0;
+  config.resumed_capture = capture_alias_;
+  config.input_capture = input_capture;
+  config.includes_replaced_inputs = false;
+  return start_writer(std::move(config), token);
 }
 
 Status InputCollector::open_writer(FeedWriterConfig config, const Token& token) {

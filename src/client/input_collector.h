@@ -71,6 +71,9 @@ class InputCollector {
   Status start_resumable_input(FeedWriterConfig config, const Token& token);
 
   Status open_writer(FeedWriterConfig config, const Token& token);
+  // Starts a writer without aliases, which delivers the spool. input_ is its resumed_capture.
+  Status start_spool_writer(FeedWriterConfig config, const Token& token,
+                            std::uint64_t input_capture);
   Status submit_remaining_headers();
   // Moves socket_resumer_ to the last read. It stays null until the session provides the cursor
   // key.

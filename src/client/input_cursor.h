@@ -77,6 +77,11 @@ struct InputPosition {
   // Returns whether `other` is a later position, and no digest shows that it is in another input.
   [[nodiscard]] bool may_precede(const InputPosition& other) const;
   [[nodiscard]] bool has_same_headers(const InputPosition& other) const;
+  // Returns whether both are known to have different values of --decapsulate or --mtu.
+  [[nodiscard]] bool has_other_decoding(const InputPosition& other) const {
+    return !decoding_steps.empty() && !other.decoding_steps.empty() &&
+           decoding_steps != other.decoding_steps;
+  }
   // Whether the last headers vary too much to recur by chance, as those of a burst would.
   [[nodiscard]] bool has_diverse_tail() const { return distinct_tail_count >= 8; }
 

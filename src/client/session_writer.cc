@@ -428,6 +428,9 @@ class WriterHandle final : public SessionWriter {
       fields.running_capture = alias;
     });
   }
+  void set_input_capture(std::uint64_t alias) override {
+    state_->update_fields([&](Fields& fields) { fields.input_capture = alias; });
+  }
   Task<bool> has_stream_input(std::uint64_t alias) override {
     return grouper_->has_stream_input(alias);
   }

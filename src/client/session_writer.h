@@ -51,6 +51,9 @@ class SessionWriter : public FeedWriter {
   // capture for a writer that resumes it.
   virtual void mark_running_capture(std::uint64_t alias) = 0;
 
+  // Provides FeedWriterConfig::input_capture if that is unset.
+  virtual void set_input_capture(std::uint64_t alias) = 0;
+
   // Returns whether the spool or the feed has an input with `alias`. Returns false if the feed's
   // leader does not answer within 1 s.
   virtual Task<bool> has_stream_input(std::uint64_t alias) = 0;

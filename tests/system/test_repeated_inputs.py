@@ -187,6 +187,85 @@ def test_pipe_of_collected_packets_is_refused_after_an_outage(start_cluster, tmp
     assert wait_for_seen_packets(cluster, 100)["unknown_losses"] == 0
 
 
+def spool_crashed_pipe(cluster, spool_directory, parts, acknowledged_part=b""):
+    """Leaves one frame for each of `parts` in the spool."""
+    with open_collector(cluster, "--spool-dir", spool_directory, "-") as collector:
+        write_input(collector, acknowledged_part)
+        if acknowledged_part:
+            wait_until(lambda: cluster.api.get_status()["feeds"][0].get("valid_packets"))
+        cluster.kill_node(0)
+        for index, part in enumerate(parts, bool(acknowledged_part)):
+            write_input(collector, part)
+            wait_until(lambda: list(spool_directory.glob(f"*{index}.group")))
+    cluster.restart_node(0)
+
+
+@pytest.mark.parametrize("is_piped", [False, True])
+@pytest.mark.parametrize("acknowledged_count", [0, 50])
+def test_complete_copy_replaces_a_partly_committed_frame(
+        start_cluster, tmp_path, is_piped, acknowledged_count):
+    cluster = start_cluster(node_count=1)
+    path, spool_directory = tmp_path / "saved.pcap", tmp_path / "spool"
+    records = make_recent_records(300)
+    records[0] = FILE_HEADER + records[0]
+    spool_crashed_pipe(
+        cluster, spool_directory,
+        [b"".join(records[acknowledged_count:200]), b"".join(records[200:])],
+        b"".join(records[:acknowledged_count]))
+    collect_file(cluster, path, b"".join(records[:100]))
+    path.write_bytes(b"".join(records))
+
+    if is_piped:
+        collect_pipe(cluster, ["cat", path], "--spool-dir", spool_directory)
+    else:
+        run_collect(cluster, "--spool-dir", spool_directory, path)
+
+    assert [entry.name for entry in spool_directory.iterdir()] == ["state"]
+    status = wait_until(lambda: (feed := cluster.api.get_status()["feeds"][0]).get(
+        "valid_packets", 0) >= 200 and feed)
+    assert status["unknown_losses"] == 0
+    wait_for_seen_packets(cluster, 300)
+
+
+def make_recent_tunnel_capture():
+    """Returns 100 packets of IP in IP."""
+    outer_header = struct.pack(">BxH5xB2xII", 0x45, 40, 4, 1 << 30, 2)
+    return FILE_HEADER + b"".join(
+        record[:8] + struct.pack("<II", 40, 40) + outer_header + record[16:]
+        for record in make_recent_records(100))
+
+
+def test_spool_with_other_decoding_than_its_copy_is_not_sent(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    path = tmp_path / "saved.pcap"
+    path.write_bytes(make_recent_tunnel_capture())
+    spool_crashed_pipe(cluster, tmp_path / "spool", [path.read_bytes()])
+    run_collect(cluster, "--decapsulate", path)
+
+    result = run_collect(
+        cluster, "--spool-dir", tmp_path / "spool", "--input-format=hdr", "-", input="")
+
+    assert "other values of --decapsulate" in result.stderr
+    assert list((tmp_path / "spool").glob("*.group"))
+    wait_for_seen_packets(cluster, 100)
+
+
+def test_buffered_pipe_with_other_decoding_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    content = make_recent_tunnel_capture()
+    collect_file(cluster, tmp_path / "live.pcap", content)
+    cluster.kill_node(0)
+
+    with open_collector(cluster, "--decapsulate", "-", first_message=b"retrying") as collector:
+        write_input(collector, content)
+        assert any(b"100 pending" in line for line in collector.stderr)
+        cluster.restart_node(0)
+        _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
+
+    assert collector.returncode == 1 and b"other values of --decapsulate" in messages
+    wait_for_seen_packets(cluster, 100)
+
+
 @pytest.mark.parametrize("copy_count, shares_spool, valid_count, loss_count", [
     (200, True, 200, 0), (250, True, 250, 0), (200, False, 200, 0), (250, False, 250, 0),
     (150, False, 150, 2), (150, True, 200, 1)])

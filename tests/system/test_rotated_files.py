@@ -448,6 +448,7 @@ def test_only_the_padding_of_a_hdr_file_is_refused(cluster, tmp_path):
     for result in (run_trafmat("analyze", path, check=False),
                    run_collect(cluster, path, check=False)):
         assert result.returncode == 1 and "as a preallocated file" in result.stderr
+        assert "only those zeros" in result.stderr
     wait_for_seen_packets(cluster, 100_200)
 
     path.write_bytes(content + bytes(9 * 63))
@@ -630,3 +631,76 @@ def test_packets_that_overwrite_a_short_padding_are_no_loss(cluster, directory):
             file.write(FILE_HEADER + make_records(0, 200))
         write_idle_file(directory / "1.pcap", make_capture(2))
         wait_for_counts(cluster, 300, 0)
+
+
+@pytest.mark.parametrize("missing_bytes", [2, 10, 20, 24, 30])
+def test_padding_does_not_complete_a_record(cluster, directory, missing_bytes):
+    write_idle_file(directory / "0.pcap", make_capture(0)[:-missing_bytes] + bytes(1 << 20))
+    write_idle_file(directory / "1.pcap", make_capture(1))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 199, 0)
+        assert wait_for_seen_packets(cluster, 199)["valid_packets"] == 199
+
+
+def test_successor_without_packets_does_not_end_a_preallocated_file(cluster, directory):
+    write_idle_file(directory / "0.pcap", make_capture(0)[:-2] + bytes(1 << 20))
+    with open_collector(cluster, "--follow", directory):
+        wait_until(lambda: get_feed_status(cluster, 99))
+        write_idle_file(directory / "1.pcap", FILE_HEADER + bytes(1 << 20))
+        time.sleep(1.5)
+        for number, content in enumerate([FILE_HEADER + make_records(0, 200), make_capture(2)]):
+            with open(directory / f"{number}.pcap", "r+b") as file:
+                file.write(content)
+        wait_for_counts(cluster, 300, 0)
+
+
+@pytest.mark.parametrize("added_count", [0, 10, 100])
+def test_padding_that_changes_after_it_was_read_is_no_loss(cluster, directory, added_count):
+    write_idle_file(directory / "0.pcap", make_capture(0) + bytes(760))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 100, 0)
+        with open(directory / "0.pcap", "r+b") as file:
+            file.write(FILE_HEADER + make_records(0, 100 + added_count))
+            file.truncate()
+        write_idle_file(directory / "1.pcap", make_capture(2))
+        wait_for_counts(cluster, 200 + added_count, 0)
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_deleted_preallocated_file_is_a_loss_if_it_was_written(cluster, directory, is_written):
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory) as collector:
+        write_idle_file(directory / "1.pcap", bytes(1 << 20))
+        wait_for_counts(cluster, 100, 0)
+        time.sleep(1.5)
+        collector.send_signal(signal.SIGSTOP)
+        os.waitpid(collector.pid, os.WUNTRACED)
+        with open(directory / "1.pcap", "r+b") as file:
+            file.write(make_capture(1) if is_written else b"")
+        (directory / "1.pcap").unlink()
+        write_idle_file(directory / "2.pcap", make_capture(2))
+        collector.send_signal(signal.SIGCONT)
+        wait_until(lambda: get_feed_status(cluster, 200))
+        write_idle_file(directory / "3.pcap", make_capture(3))
+        wait_for_counts(cluster, 300, int(is_written))
+
+
+@pytest.mark.parametrize("name, age_seconds", [("1.pcap.gz.part", 0), ("1.pcap.gz", 60)])
+def test_upload_that_began_before_the_follower_is_no_loss(cluster, directory, name, age_seconds):
+    content = gzip.compress(FILE_HEADER + make_records(100, 10_000))
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open(directory / name, "wb", buffering=0) as file:
+        file.write(content[:len(content) // 2])
+        os.utime(directory / name, (time.time() - age_seconds,) * 2)
+        # open_collector() waits for a message that only a growing file causes.
+        with subprocess.Popen([BINARY, "collect", "--cluster", cluster.cluster_file, "--feed=0",
+                               "--follow", directory]) as collector:
+            try:
+                wait_for_counts(cluster, 100, 0)
+                time.sleep(2)
+                file.write(content[len(content) // 2:])
+                file.close()
+                (directory / name).rename(directory / "1.pcap.gz")
+                wait_for_counts(cluster, 10_000, 0)
+            finally:
+                collector.kill()

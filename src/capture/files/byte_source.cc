@@ -15,6 +15,7 @@ namespace {
 constexpr std::size_t kComparedBytes = 4096;
 // More than a full-size packet of zeros.
 constexpr std::size_t kMinPaddingBytes = 2048;
+constexpr std::size_t kAllocationUnitBytes = 4096;
 // More than any packet that libpcap captures.
 constexpr std::size_t kPaddingSearchBytes = std::size_t{320} << 10;
 
@@ -95,7 +96,11 @@ class DescriptorSource final : public ByteSource {
     if (!status.ok() || offset_ < 0) {
       return SIZE_MAX;
     }
-    if (status->size != padded_size_ && !has_padding(descriptor_.get(), status->size)) {
+    // Most of a new extent can have been written since the last call.
+    const bool has_new_extent = padded_size_ != 0 && status->size > padded_size_ &&
+                                status->size % kAllocationUnitBytes == 0;
+    if (status->size != padded_size_ && !has_new_extent &&
+        !has_padding(descriptor_.get(), status->size)) {
       return status->size - std::min<std::uint64_t>(status->size, offset_);
     }
     padded_size_ = status->size;
@@ -110,6 +115,10 @@ class DescriptorSource final : public ByteSource {
     TRAFMAT_ASSIGN(const std::string tail,
                    read_range(descriptor_.get(), offset_ - std::ssize(tail_), tail_.size()));
     if (head != head_ || tail != tail_) {
+      if (head.starts_with(head_.substr(0, count_bytes_before_padding(head_))) &&
+          tail.starts_with(tail_.substr(0, count_bytes_before_padding(tail_)))) {
+        return make_error(ErrorCode::kNotFound, "{}", kPaddingChangeMessage);
+      }
       return make_error(ErrorCode::kNotFound,
                         "the file was truncated or rewritten after {} bytes were read", offset_);
     }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "capture/header_source.h"
 #include "common/bytes.h"
@@ -38,6 +39,10 @@ Result<std::string> read_file_head(int descriptor);
 
 // Returns whether a regular file ends with as many zeros as only a preallocated one usually has.
 [[nodiscard]] bool has_padding(int descriptor, std::uint64_t file_size);
+
+// Ends the message of a failed read if only the trailing zeros of earlier reads have changed.
+inline constexpr std::string_view kPaddingChangeMessage =
+    "the zeros at the file's end have changed";
 
 // Reads a file or a pipe. At the end of a file, and before its padding, it waits for more while
 // `may_grow` is set and returns true. A read fails with kNotFound if the file no longer begins with

@@ -1,5 +1,7 @@
 #include "capture/files/capture_reader.h"
 
+#include "capture/decoding/packet_decoder.h"
+
 namespace trafmat {
 
 Result<std::span<const CapturedPacket>> CaptureReader::read_packets() {
@@ -27,6 +29,10 @@ Status CaptureReader::parse_packets() {
     ByteSpan bytes = input_.get_bytes();
     const Status status = parser_->parse_records(bytes, packets_);
     input_.consume_bytes(input_.get_bytes().size() - bytes.size());
+    if (allows_padding_ && !packets_.empty() && is_completed_by_padding(packets_.back())) {
+      packets_.pop_back();
+      has_incomplete_record_ = true;
+    }
     if (!packets_.empty()) {
       break;  // The next call reports any error.
     }
@@ -44,6 +50,23 @@ Status CaptureReader::parse_packets() {
   }
   packet_count_ += packets_.size();
   return {};
+}
+
+bool CaptureReader::is_completed_by_padding(const CapturedPacket& packet) const {
+  constexpr std::size_t kMinRecordHeaderBytes = 16;  // No format has a valid one of zeros.
+  const ByteSpan rest = input_.get_bytes();
+  if (rest.size() < kMinRecordHeaderBytes) {
+    return false;
+  }
+  const ByteSpan bytes(packet.bytes.data(), rest.data() + kMinRecordHeaderBytes);
+  const std::size_t written_bytes = as_string_view(bytes).find_last_not_of('\0') + 1;
+  if (written_bytes != 0 && written_bytes >= packet.bytes.size()) {
+    return false;
+  }
+  const CapturedPacket written(packet.link_layer, packet.bytes.first(written_bytes),
+                               packet.get_wire_bytes());
+  return written_bytes == 0 ||
+         decode_packet(written, decapsulates_) != decode_packet(packet, decapsulates_);
 }
 
 Result<bool> CaptureReader::skip_padding() {
@@ -67,6 +90,7 @@ void CaptureReader::take_leading_losses() {
 InputStatistics CaptureReader::get_statistics() const {
   InputStatistics statistics = input_.get_statistics();
   statistics.first_timestamp = parser_ ? parser_->get_first_timestamp() : 0;
+  statistics.is_truncated |= has_incomplete_record_;
   statistics.recorded_drop_count = drop_count_;
   return statistics;
 }

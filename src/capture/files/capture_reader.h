@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "capture/decoding/decode_options.h"
 #include "capture/files/capture_parser.h"
 #include "capture/files/input_buffer.h"
 
@@ -13,9 +14,10 @@ namespace trafmat {
 // Reads the packets of an uncompressed pcap, pcapng or ERF stream.
 class CaptureReader {
  public:
-  // See DecodeOptions::allows_padding.
-  CaptureReader(InputBuffer input, bool allows_padding)
-      : input_(std::move(input)), allows_padding_(allows_padding) {}
+  CaptureReader(InputBuffer input, const DecodeOptions& options)
+      : input_(std::move(input)),
+        allows_padding_(options.allows_padding),
+        decapsulates_(options.decapsulates) {}
 
   // As HeaderSource::read_headers(). A read ends before each recorded loss.
   Result<std::span<const CapturedPacket>> read_packets();
@@ -30,11 +32,15 @@ class CaptureReader {
   // Replaces packets_ and losses_.
   Status parse_packets();
   void take_leading_losses();
+  // Returns whether zeros follow `packet`, the last one parsed, and begin before its addresses end.
+  [[nodiscard]] bool is_completed_by_padding(const CapturedPacket& packet) const;
   // Consumes zeros, and returns whether the input has ended with them.
   Result<bool> skip_padding();
 
   InputBuffer input_;
   bool allows_padding_;
+  bool decapsulates_;
+  bool has_incomplete_record_ = false;  // Of is_completed_by_padding().
   std::unique_ptr<CaptureParser> parser_;
   std::vector<CapturedPacket> packets_;
   std::size_t next_index_ = 0;                      // In packets_.

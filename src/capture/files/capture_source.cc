@@ -15,7 +15,7 @@ namespace {
 class PacketCaptureSource final : public BatchSource {
  public:
   PacketCaptureSource(InputBuffer input, const DecodeOptions& options)
-      : reader_(std::move(input), options.allows_padding), decoder_(options) {}
+      : reader_(std::move(input), options), decoder_(options) {}
 
   Result<std::span<const PacketHeader>> read_headers() override {
     batch_.loss += decoder_.take_loss();
@@ -44,7 +44,7 @@ class PacketCaptureSource final : public BatchSource {
 class SampleCaptureSource final : public BatchSource {
  public:
   SampleCaptureSource(InputBuffer input, InputFormat format, const DecodeOptions& options)
-      : reader_(std::move(input), options.allows_padding),
+      : reader_(std::move(input), options),
         state_{SampleDecoder::create(format, options)},
         history_(options.sample_history),
         is_continued_(options.is_continued),
