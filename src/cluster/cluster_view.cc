@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_methods.h"
 #include "cluster/membership.h"
+#include "cluster/placement/log_handover.h"
 #include "cluster/placement/placement_changes.h"
 #include "cluster/placement/rebalancer.h"
 #include "cluster/process_identity.h"
@@ -236,6 +237,12 @@ void ClusterView::subscribe(const Executor& executor, std::function<void(Placeme
 void ClusterView::report_unresponsive(NodeId node) {
   asio::post(state_->executor,
              [this, node] { state_->get_member().monitor.report_unresponsive(node); });
+}
+
+Task<Status> ClusterView::hand_over_log(LogId log, std::vector<NodeId> members) {
+  State::Member& member = state_->get_member();
+  return run_on(state_->executor, trafmat::hand_over_log(member.context, member.replicator,
+                                                         member.monitor, log, std::move(members)));
 }
 
 Task<Result<RpcPayload>> ClusterView::send_request(NodeId node, std::string_view method_name,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "cluster/cluster_config.h"
 #include "cluster/etcd/etcd_client.h"
@@ -79,6 +80,10 @@ class ClusterView {
   // Asks for an immediate check of `node`, which is marked down only if the check fails too.
   // Cheap enough to call after every failed call.
   void report_unresponsive(NodeId node);
+
+  // Call it when this node's takeover of `log` has failed for lack of the copies on `members`.
+  // Assigns the log to a node that reaches a member that this node does not, if there is one.
+  Task<Status> hand_over_log(LogId log, std::vector<NodeId> members);
 
   // As RpcClient::call: the request is queued before this returns. A call to this node bypasses
   // the network. Pending calls fail with kUnavailable when their node is marked down, and so do

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 
 #include "cluster/placement/placement_changes.h"
 #include "cluster/placement/placement_codec.h"
@@ -182,12 +183,19 @@ Task<bool> Membership::check_connectivity(PlacementPtr placement) {
   std::vector<NodeId> required = sample_peers(placement->get_up_nodes(), kUpSampleSize);
   std::ranges::copy_if(monitor_.get_disconnected_nodes(), std::back_inserter(required),
                        [&](NodeId node) { return placement->is_node_up(node); });
-  // If this node cannot reach a node without etcd, it marks that one down after rejoining.
-  std::erase_if(required, [&](NodeId node) {
+  // If this node cannot reach one node without etcd, it marks that one down after rejoining. With
+  // two such nodes, it would mark itself down again.
+  std::set<NodeId> without_etcd;
+  std::ranges::copy_if(required, std::inserter(without_etcd, without_etcd.end()), [&](NodeId node) {
     return replicator_.is_etcd_reachable() && !placement->find_node(node)->reaches_etcd;
   });
+  std::erase_if(required, [&](NodeId node) { return without_etcd.contains(node); });
   if (const std::size_t count = co_await count_connected_nodes(required); count > 0) {
-    co_return count == required.size();
+    if (count < required.size()) {
+      co_return false;
+    }
+    const std::vector<NodeId> nodes(without_etcd.begin(), without_etcd.end());
+    co_return nodes.size() <= 1 || co_await count_connected_nodes(nodes) + 1 >= nodes.size();
   }
   // The nodes that are listed up may all have failed. A connected majority replaces them.
   std::vector<NodeId> all_nodes;

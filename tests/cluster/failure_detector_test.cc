@@ -383,5 +383,35 @@ TEST(FailureDetectorRandomTest, PartitionMarksOnlyTheMinorityDown) {
   }
 }
 
+TEST(FailureDetectorRandomTest, PartialPartitionLeavesUpNodesThatAllReachEachOther) {
+  for (const std::uint64_t seed : list_seeds(200)) {
+    std::mt19937_64 random(seed);
+    const NodeId node_count = 4 + (random() % 9);
+    DetectorSimulation simulation(node_count, seed);
+    simulation.finish_startup();
+    std::set<std::pair<NodeId, NodeId>> broken_links;  // From source to target.
+    simulation.is_blocked = [&](NodeId source, NodeId target) {
+      return broken_links.contains({source, target});
+    };
+    const std::size_t fault_count = 1 + (random() % (node_count / 2));
+    for (std::size_t fault = 0; fault < fault_count; ++fault) {
+      const NodeId source = random() % node_count;
+      const NodeId target = (source + 1 + (random() % (node_count - 1))) % node_count;
+      broken_links.emplace(source, target);
+      simulation.get_detector(source).report_unresponsive(target);
+      if (random() % 2 == 0) {
+        broken_links.emplace(target, source);
+      }
+      simulation.run_for(std::chrono::milliseconds(random() % 3000));
+    }
+    simulation.run_for(20s);
+    const std::vector<NodeId> down_nodes = simulation.get_down_nodes();
+    EXPECT_LE(down_nodes.size(), fault_count) << "seed=" << seed;
+    for (const auto& [source, target] : broken_links) {
+      EXPECT_THAT(down_nodes, testing::Contains(testing::AnyOf(source, target))) << "seed=" << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace trafmat

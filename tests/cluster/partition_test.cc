@@ -7,6 +7,8 @@
 
 #include "cluster/tcp_proxy.h"
 #include "common/port_range.h"
+#include "log/test_records.h"
+#include "support/log_cluster.h"
 #include "support/test_cluster.h"
 #include "support/test_utilities.h"
 
@@ -22,14 +24,15 @@ class PartitionTest : public testing::Test {
   static constexpr NodeId kNodeCount = 5;
   static constexpr NodeId kEtcd = kNoNode;
 
-  explicit PartitionTest(Duration balance_interval = {}) : balance_interval_(balance_interval) {}
+  explicit PartitionTest(Duration balance_interval = {}, TestClusterOptions options = {})
+      : balance_interval_(balance_interval), cluster_(complete_options(std::move(options))) {}
 
   ~PartitionTest() override { proxy_runtime_.stop(); }
 
-  void block_connections(const NodeList& sources, const NodeList& targets) {
+  void block_connections(const NodeList& sources, const NodeList& targets, bool is_blocked = true) {
     for (const NodeId source : sources) {
       for (const NodeId target : targets) {
-        proxies_.at({source, target}).set_blocked(true);
+        proxies_.at({source, target}).set_blocked(is_blocked);
       }
     }
   }
@@ -78,6 +81,12 @@ class PartitionTest : public testing::Test {
   }
 
  private:
+  TestClusterOptions complete_options(TestClusterOptions options) {
+    options.node_count = options.feed_count = kNodeCount;
+    options.adjust_config = std::bind_front(&PartitionTest::route_through_proxies, this);
+    return options;
+  }
+
   void route_through_proxies(RpcServerConfig& server, ClusterConfig& config) {
     const auto get_node_address = [&](NodeId id) {
       return fmt::format("127.0.0.1:{}", ports_.first_port + id);
@@ -101,10 +110,7 @@ class PartitionTest : public testing::Test {
   std::map<std::pair<NodeId, NodeId>, TcpProxy> proxies_;
 
  protected:
-  TestCluster cluster_{
-      {.node_count = kNodeCount,
-       .feed_count = kNodeCount,
-       .adjust_config = std::bind_front(&PartitionTest::route_through_proxies, this)}};
+  TestCluster cluster_;
 };
 
 TEST_F(PartitionTest, NodeThatReachesOnlyEtcdStaysDown) {
@@ -143,6 +149,24 @@ TEST_F(PartitionTest, NodeThatLosesEtcdAndTwoPeersIsTheOneMarkedDown) {
   block_connections({2}, {kEtcd});
   partition_nodes({2}, {0, 1});
   expect_up_nodes_until_healed({0, 1, 3, 4});
+}
+
+TEST_F(PartitionTest, NodeThatLosesTwoPeersWithoutEtcdDoesNotRejoin) {
+  block_connections({3, 4}, {kEtcd});
+  ASSERT_TRUE(wait_until([&] {
+    const PlacementPtr placement = get_placement(2);
+    return !placement->find_node(3)->reaches_etcd && !placement->find_node(4)->reaches_etcd;
+  }));
+  // Node 2 monitors both, so one verdict names both.
+  partition_nodes({2}, {3, 4});
+  ASSERT_TRUE(wait_until([&] { return get_placement(0)->get_up_nodes().size() < kNodeCount; }));
+
+  TestNode& node = cluster_.get_node(0);
+  const TimePoint deadline = Clock::now() + 4s;
+  for (PlacementPtr placement = get_placement(0); Clock::now() < deadline;
+       placement = node.run_blocking(node.view.wait_for_placement(placement->version, deadline))) {
+    ASSERT_LT(placement->get_up_nodes().size(), kNodeCount);
+  }
 }
 
 TEST_F(PartitionTest, PendingCallFailsWhenItsNodeIsMarkedDown) {
@@ -202,6 +226,68 @@ TEST_F(PartitionTest, ConnectedMajorityReplacesAnIsolatedNodeThatMarkedItDown) {
   heal_network();
   partition_nodes({2}, {0, 1, 3, 4});
   expect_up_nodes_until_healed({0, 1, 3, 4});
+}
+
+class LogHandoverTest : public PartitionTest, public testing::WithParamInterface<LogId> {
+ protected:
+  LogHandoverTest()
+      : PartitionTest(
+            {}, {.create_services =
+                     [](TestNode& node) {
+                       return std::make_shared<LogNode>(node, LogConfig{},
+                                                        SegmentStoreConfig{.reserve_bytes = 0});
+                     },
+                 .start_services = [](TestNode& node) { node.get_services<LogNode>().start(); }}) {}
+
+  LogService& get_logs(NodeId node) {
+    return *cluster_.get_node(node).get_services<LogNode>().logs;
+  }
+
+  LogStatus get_log_status(NodeId node) {
+    const auto statuses = cluster_.get_node(node).run_blocking(get_logs(node).get_log_statuses());
+    return *std::ranges::find(statuses, GetParam(), &LogStatus::log);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Logs, LogHandoverTest, testing::Values(LogId{0}, kPublisherLog));
+
+TEST_P(LogHandoverTest, LogMovesOnlyToANodeThatReachesTheMembersOfItsOpenSegment) {
+  const LogId log = GetParam();
+  const NodeId first_leader = get_placement(0)->get_log_leader(log);
+  std::shared_ptr<LogWriter> writer;
+  ASSERT_TRUE(
+      wait_until([&] { return (writer = get_logs(first_leader).find_writer(log)) != nullptr; }));
+  const RecordPattern pattern;
+  const Result<Future<Status>> commit = writer->append(pattern.make_record(0));
+  ASSERT_OK(commit);
+  ASSERT_OK(cluster_.get_node(first_leader).run_blocking(commit->wait()));
+  ASSERT_TRUE(wait_until([&] {
+    const LogStatus status = get_log_status(first_leader);
+    return status.members.size() == 3 && status.degraded_segment_count == 0;
+  }));
+
+  // Without etcd, the leader cannot replace the open segment. Its first member is the leader.
+  block_connections({first_leader}, {kEtcd});
+  NodeList lost_nodes = get_log_status(first_leader).members;
+  lost_nodes.resize(2);
+  NodeList up_nodes = get_placement(0)->get_up_nodes();
+  std::erase_if(up_nodes, [&](NodeId node) { return std::ranges::count(lost_nodes, node) > 0; });
+  block_connections(lost_nodes, {kEtcd});
+  partition_nodes(lost_nodes, up_nodes);
+  ASSERT_TRUE(wait_until([&] {
+    return get_placement(up_nodes[0])->get_up_nodes() == up_nodes &&
+           get_log_status(up_nodes[0]).problem.find("cannot determine the end") !=
+               std::string::npos;
+  }));
+  const NodeId blocked_leader = get_placement(up_nodes[0])->get_log_leader(log);
+  cluster_.get_node(blocked_leader).run_blocking(sleep_for(2s));
+  EXPECT_EQ(get_placement(blocked_leader)->get_log_leader(log), blocked_leader);
+
+  const NodeId receiver = up_nodes[up_nodes[2] == blocked_leader ? 1 : 2];
+  block_connections({receiver}, lost_nodes, /*is_blocked=*/false);
+  ASSERT_TRUE(
+      wait_until([&] { return (writer = get_logs(receiver).find_writer(log)) != nullptr; }));
+  EXPECT_EQ(writer->get_tail().sequence_end, pattern.get_sequence(1));
 }
 
 class CongestedLinkTest : public PartitionTest {

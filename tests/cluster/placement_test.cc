@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/formed_placement.h"
+#include "cluster/placement/leader_assignment.h"
 #include "cluster/placement/placement_changes.h"
 #include "cluster/placement/placement_codec.h"
 #include "cluster/placement/role_assignment.h"
@@ -337,6 +338,29 @@ TEST(PlacementTest, DecodingRefusesViolatedInvariants) {
   for (const wire::ClusterPlacement& message : messages) {
     EXPECT_EQ(decode_placement(message).error().code, ErrorCode::kCorrupt);
   }
+}
+
+TEST(PinnedFeedTest, BalanceLeavesAHandedOverFeedUntilAllNodesAreUp) {
+  Placement placement = create_formed_placement({100, 100, 100}, 2);
+  placement.find_node(2)->is_up = false;
+  apply_log_handover(placement, 1, 0);
+  assign_roles(placement);
+  placement = decode_placement(encode_placement(placement)).value();
+  assign_roles(placement);
+  EXPECT_EQ(placement.get_log_leader(1), 0U);
+
+  placement.find_node(2)->is_up = true;
+  assign_roles(placement);
+  EXPECT_NE(placement.get_log_leader(1), 0U);
+}
+
+TEST(PinnedFeedTest, FeedLeavesAFailedReceiverAndIsNoLongerPinned) {
+  Placement placement = create_formed_placement({100, 100, 100}, 2);
+  apply_log_handover(placement, 1, 0);
+  placement.find_node(0)->is_up = false;
+  assign_roles(placement);
+  EXPECT_NE(placement.get_log_leader(1), 0U);
+  EXPECT_FALSE(placement.find_feed(1)->is_pinned);
 }
 
 }  // namespace

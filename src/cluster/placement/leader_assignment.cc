@@ -1,6 +1,7 @@
 #include "cluster/placement/leader_assignment.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <tuple>
 
@@ -69,6 +70,7 @@ bool try_move_feed(const Feeds& feeds, std::vector<Leader>& leaders) {
     const Leader& donor = *find_candidate(leaders, feed->leader);
     const double load = donor.get_load();
     if (load > max_load && feed->weight >= kMinMovedWeight && feed != donor.heaviest_feed &&
+        !feed->is_pinned &&
         find_least_loaded(leaders, feed->weight).predict_load(feed->weight) <
             kMaxLoadRatio * load) {
       chosen = feed;
@@ -90,6 +92,7 @@ std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders
     if (Leader* leader = find_candidate(leaders, feed->leader)) {
       leader->add_feed(*feed);
     } else {
+      feed->is_pinned = false;
       unassigned.push_back(feed);
     }
   }
@@ -107,7 +110,9 @@ std::vector<Leader> assign_feeds(const Feeds& feeds, std::vector<Leader> leaders
 void assign_leaders(Placement& placement) {
   Feeds active_feeds;
   Feeds retired_feeds;
+  const bool has_down_node = !std::ranges::all_of(placement.nodes, &NodeInfo::is_up);
   for (FeedInfo& feed : placement.feeds) {
+    feed.is_pinned = feed.is_pinned && has_down_node;
     (feed.is_retired ? retired_feeds : active_feeds).push_back(&feed);
   }
   assign_feeds(retired_feeds, select_leaders(placement));
@@ -116,6 +121,22 @@ void assign_leaders(Placement& placement) {
     // Ties go to the highest id, because the next feed goes to the lowest.
     placement.publisher = find_least_loaded(std::views::reverse(leaders), kDefaultFeedWeight).id;
   }
+}
+
+std::vector<NodeId> list_leader_candidates(const Placement& placement) {
+  std::vector<NodeId> nodes;
+  std::ranges::transform(select_leaders(placement), std::back_inserter(nodes), &Leader::id);
+  return nodes;
+}
+
+void apply_log_handover(Placement& placement, LogId log, NodeId receiver) {
+  if (log == kPublisherLog) {
+    placement.publisher = receiver;
+    return;
+  }
+  FeedInfo& feed = *placement.find_feed(log);
+  feed.leader = receiver;
+  feed.is_pinned = true;
 }
 
 }  // namespace trafmat

@@ -60,6 +60,9 @@ struct FeedInfo {
   bool is_retired = false;  // Accepts no more batches, permanently. Its log keeps a leader.
   bool is_initial = true;   // False if the feed was added to a running cluster.
   std::uint32_t weight = kDefaultFeedWeight;  // Its byte rate in percent of the mean, at least 1.
+  // A node that could not reach the log's members handed it to `leader`. It does not move for
+  // balance until all nodes are up.
+  bool is_pinned = false;
 
   bool operator==(const FeedInfo&) const = default;
 };

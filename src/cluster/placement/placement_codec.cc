@@ -61,6 +61,7 @@ wire::ClusterPlacement encode_placement(const Placement& placement) {
     entry.set_is_retired(feed.is_retired);
     entry.set_is_initial(feed.is_initial);
     entry.set_weight(feed.weight);
+    entry.set_is_pinned(feed.is_pinned);
   }
   message.set_publisher(placement.publisher);
   message.mutable_tile_owners()->Add(placement.tile_owners.begin(), placement.tile_owners.end());
@@ -84,8 +85,8 @@ Result<Placement> decode_placement(const wire::ClusterPlacement& message) {
     TRAFMAT_ASSIGN(placement.nodes.emplace_back(), decode_node_info(node));
   }
   for (const wire::PlacementFeed& feed : message.feeds()) {
-    placement.feeds.push_back(
-        {feed.id(), feed.leader(), feed.is_retired(), feed.is_initial(), feed.weight()});
+    placement.feeds.push_back({feed.id(), feed.leader(), feed.is_retired(), feed.is_initial(),
+                               feed.weight(), feed.is_pinned()});
   }
   if (!has_increasing_ids(placement.nodes) || !has_increasing_ids(placement.feeds) ||
       (placement.is_formed() && placement.tile_owners.size() != kTileCount) ||

@@ -1,6 +1,8 @@
 #include "log/leader/leader.h"
 
 #include <algorithm>
+#include <iterator>
+#include <set>
 #include <utility>
 
 namespace trafmat {
@@ -53,6 +55,16 @@ void Leader::set_placement(PlacementPtr placement) {
     }
   }
   check_segments();
+}
+
+std::vector<NodeId> Leader::get_awaited_nodes() const {
+  std::set<NodeId> nodes;
+  if (chain_ && chain_->get_head().awaits_lost_copies) {
+    for (const OpenSegment& segment : chain_->get_head().open_segments) {
+      std::ranges::copy(segment.get_nodes(), std::inserter(nodes, nodes.end()));
+    }
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 void Leader::append_records(std::vector<LogRecord> records) {

@@ -42,6 +42,9 @@ class Leader {
 
   [[nodiscard]] bool is_ready() const { return probe_ != nullptr && !is_stopped_; }
 
+  // The members of the open segments if the takeover has failed for lack of copies, else empty.
+  [[nodiscard]] std::vector<NodeId> get_awaited_nodes() const;
+
   // The remaining methods require is_ready().
 
   void append_records(std::vector<LogRecord> records);

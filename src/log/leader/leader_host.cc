@@ -5,6 +5,8 @@
 #include <chrono>
 #include <utility>
 
+#include "log/task_callback.h"
+
 namespace trafmat {
 
 namespace {
@@ -121,9 +123,11 @@ void LeaderHost::start_leader(LogId log) {
   }
   AssignedLog& state = entry->second;
   const auto restart_leader = [this, log, &state](const Error& reason) {
+    const std::vector<NodeId> awaited_nodes = state.leader->get_awaited_nodes();
     stop_leader(log, state, reason);
     state.restart_delay = std::clamp(2 * state.restart_delay, kMinRestartDelay, kMaxRestartDelay);
-    environment_.schedule_callback(state.restart_delay, [this, log] { start_leader(log); });
+    environment_.schedule_callback(
+        state.restart_delay, [this, log, awaited_nodes] { retry_takeover(log, awaited_nodes); });
   };
   Leader::Callbacks callbacks{
       .on_ready = [this, log, &state] { handle_ready(log, state); },
@@ -134,6 +138,21 @@ void LeaderHost::start_leader(LogId log) {
   state.start_time = Clock::now();
   state.leader = std::make_unique<Leader>(log, self_, config_, placement_, environment_,
                                           repair_limiter_, std::move(callbacks));
+}
+
+// The handover follows the restart delay and precedes the next claim, which clears a request for a
+// forced takeover. The receiver therefore finds that request in the log's head.
+void LeaderHost::retry_takeover(LogId log, std::vector<NodeId> awaited_nodes) {
+  if (awaited_nodes.empty() || find_writer(log)) {
+    return start_leader(log);
+  }
+  // A failed handover is repeated after the next failed takeover.
+  spawn_with_callback(executor_, cluster_.hand_over_log(log, std::move(awaited_nodes)),
+                      [this, log](const Status&) {
+                        if (cluster_.get_placement()->get_log_leader(log) == self_.node) {
+                          start_leader(log);
+                        }
+                      });
 }
 
 void LeaderHost::handle_ready(LogId log, AssignedLog& state) {

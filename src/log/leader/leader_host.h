@@ -61,6 +61,8 @@ class LeaderHost {
   };
 
   void start_leader(LogId log);
+  // As start_leader(), unless another node reaches more of `awaited_nodes` and takes the log.
+  void retry_takeover(LogId log, std::vector<NodeId> awaited_nodes);
   void handle_ready(LogId log, AssignedLog& state);
   void handle_commit(LogId log, AssignedLog& state, const LogRecord& record);
   void stop_leader(LogId log, AssignedLog& state, const Error& reason);
