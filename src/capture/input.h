@@ -96,8 +96,9 @@ struct Input {
   std::function<DirectoryListing()> get_listing;
   // Set for a file of a directory that is not followed: its first timestamp when it was listed.
   std::optional<CaptureTime> listed_timestamp;
-  // Whether it is such a file, and a compressed copy of another one, so it can be incomplete.
-  bool has_listed_original = false;
+  // Set with it, from ListedFile::head. They identify a file without timestamps.
+  std::size_t listed_head_size = 0;
+  std::size_t listed_head_hash = 0;
   // Set in a followed directory: the greatest first timestamp of this run's earlier inputs, or 0.
   std::optional<CaptureTime> max_followed_timestamp;
   bool has_successor = false;      // Whether another capture will be read after this one.

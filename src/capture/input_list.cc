@@ -1,15 +1,35 @@
 #include "capture/input_list.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <iterator>
 #include <map>
 #include <ranges>
+#include <set>
+#include <utility>
+
+#include "capture/files/decompressor.h"
 
 namespace trafmat {
 namespace {
+
+constexpr std::size_t kComparisonBytes = std::size_t{64} << 10;
+
+std::size_t compute_head_hash(std::string_view head) { return std::hash<std::string_view>()(head); }
+
+// Returns whether the open file of `input` has the capture that was listed.
+bool has_listed_content(const Input& input) {
+  if (input.listed_timestamp.value_or(0) != 0) {
+    return read_first_timestamp(input) == input.listed_timestamp;
+  }
+  const std::string_view head = input.listed_file->head;
+  return !input.listed_timestamp ||
+         compute_head_hash(head.substr(0, input.listed_head_size)) == input.listed_head_hash;
+}
 
 // Returns the compressed copies of the file at `path`.
 std::vector<std::string> list_compressed_copies(const std::filesystem::path& path) {
@@ -43,26 +63,23 @@ Result<std::vector<Input>> list_directory_inputs(const std::string& directory,
   std::multimap<CaptureTime, Input> by_time;
   std::int64_t change_time = 0;
   const auto ids = std::make_shared<std::vector<FileId>>();
-  // By path: the modification time and the first timestamp.
-  std::map<std::string, std::pair<std::int64_t, CaptureTime>, std::less<>> listed_times;
+  std::set<std::string, std::less<>> listed_paths;
   for (const std::string& path : paths) {
     TRAFMAT_ASSIGN(Input input, resolve_directory_input(path, settings));
-    if (listed_times.contains(input.name)) {
+    if (!listed_paths.insert(input.name).second) {
       continue;
     }
     TRAFMAT_ASSIGN(const FileStatus status, input.read_status());
-    CaptureTime time = read_first_timestamp(input).value_or(0);
-    if (const auto original = listed_times.find(remove_compression_suffix(input.name));
-        original != listed_times.end()) {
-      const auto [modification_time, original_time] = original->second;
-      input.has_listed_original =
-          status.modification_time >= modification_time && (time == 0 || time == original_time);
-      time = input.has_listed_original ? original_time : time;
-    }
-    listed_times[input.name] = {status.modification_time, time};
     change_time = std::max(change_time, status.change_time);
     ids->push_back(status.id);
+    if (listed_paths.contains(remove_compression_suffix(input.name)) && is_incomplete_copy(input)) {
+      continue;
+    }
+    const CaptureTime time = read_first_timestamp(input).value_or(0);
+    const std::string_view head = input.listed_file ? input.listed_file->head : std::string_view();
     input.listed_timestamp = time;
+    input.listed_head_size = head.size();
+    input.listed_head_hash = compute_head_hash(head);
     input.listed_file.reset();  // A directory can have more files than RLIMIT_NOFILE.
     by_time.emplace(time, std::move(input));
   }
@@ -120,22 +137,62 @@ Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& pa
   return std::make_shared<const ListedFile>(std::move(descriptor), std::move(head));
 }
 
+bool is_incomplete_copy(const Input& input) {
+  const CompressionFormat* format = find_compression_by_suffix(input.name);
+  if (format == nullptr || !input.listed_file) {
+    return false;
+  }
+  const Result<FileDescriptor> original =
+      open_file(std::string(remove_compression_suffix(input.name)), O_RDONLY | O_NONBLOCK);
+  if (!original.ok()) {
+    return false;
+  }
+  const std::unique_ptr<Decompressor> decompressor = format->make_decompressor();
+  std::vector<std::uint8_t> compressed(kComparisonBytes);
+  std::vector<std::uint8_t> actual(kComparisonBytes);
+  std::vector<std::uint8_t> expected(kComparisonBytes);
+  for (off_t offset = 0;;) {
+    const ssize_t count =
+        pread(input.listed_file->descriptor.get(), compressed.data(), compressed.size(), offset);
+    if (count <= 0) {
+      return count == 0 && (offset == 0 || decompressor->is_within_member());
+    }
+    offset += count;
+    ByteSpan bytes(compressed.data(), static_cast<std::size_t>(count));
+    for (bool has_output = true; has_output || !bytes.empty();) {
+      const Result<std::size_t> size = decompressor->decompress_bytes(bytes, actual);
+      if (!size.ok() || std::cmp_not_equal(read(original->get(), expected.data(), *size), *size) ||
+          std::memcmp(actual.data(), expected.data(), *size) != 0) {
+        return false;
+      }
+      has_output = *size != 0;
+    }
+  }
+}
+
 Result<Input> open_directory_input(Input input) {
-  const auto file = open_listed_file(input.name);
-  if (file.ok() || file.error().code != ErrorCode::kNotFound) {
-    // Reading the input reports any other error.
-    input.listed_file = file.ok() ? *file : nullptr;
+  const std::string listed_path = input.name;
+  const auto file = open_listed_file(listed_path);
+  input.listed_file = file.ok() ? *file : nullptr;
+  // Reading the input reports any other error.
+  if (file.ok() ? has_listed_content(input) : file.error().code != ErrorCode::kNotFound) {
     return input;
   }
-  for (const std::string& path : list_compressed_copies(input.name)) {
+  const bool has_timestamp = input.listed_timestamp.value_or(0) != 0;
+  for (const std::string& path : list_compressed_copies(listed_path)) {
     input.name = path;
     TRAFMAT_ASSIGN(input.listed_file, open_listed_file(path));
-    if (input.listed_timestamp.value_or(0) == 0 ||
-        read_first_timestamp(input) == input.listed_timestamp) {
+    if (has_timestamp ? has_listed_content(input) : !file.ok()) {
       return input;
     }
   }
-  return file.error();
+  if (!file.ok()) {
+    return file.error();
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "{}: the file was replaced or rewritten after its directory was listed, so its "
+                    "listed packets were not read; use --follow for files that are being rotated",
+                    listed_path);
 }
 
 }  // namespace trafmat

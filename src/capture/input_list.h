@@ -9,8 +9,9 @@
 
 namespace trafmat {
 
-// Resolves `names` in order. A directory stands for its regular files, except hidden ones, in the
-// order of their first timestamps. Files without one come first, in the natural order of names.
+// Resolves `names` in order. A directory stands for its regular files, except hidden ones and
+// incomplete copies, in the order of their first timestamps. Files without one come first, in the
+// natural order of names.
 Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
                                           const InputSettings& settings);
 
@@ -19,8 +20,12 @@ Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
 
 Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path);
 
+// Returns whether Input::listed_file is an unfinished compressed file that decompresses to a prefix
+// of the file with its name and no compression suffix. It then has no packets of its own.
+[[nodiscard]] bool is_incomplete_copy(const Input& input);
+
 // Opens the file of `input`, which is from a directory. If a compressor has replaced that file,
-// returns the copy instead.
+// returns the copy instead. Fails if neither has the listed content.
 Result<Input> open_directory_input(Input input);
 
 }  // namespace trafmat

@@ -61,13 +61,7 @@ Status InputSequence::collect_inputs(
   for (const Input& input : inputs_) {
     TRAFMAT_ASSIGN(const Input opened,
                    input.listed_timestamp ? open_directory_input(input) : Result<Input>(input));
-    // A compressor can be writing the copy of a file that was just collected.
-    if (Status status = collect_next_input(opened);
-        !status &&
-        (!opened.has_listed_original || status.error().code != ErrorCode::kInvalidArgument ||
-         !status.error().message.starts_with(opened.name))) {
-      return status;
-    }
+    TRAFMAT_TRY(collect_next_input(opened));
     if (stop) {
       break;
     }
@@ -81,6 +75,11 @@ Status InputSequence::collect_inputs(
     if (!input) {
       const std::optional<Error> failure = collector.get_status().writer.failure;
       return failure ? Status(*failure) : Status{};
+    }
+    // Reading it as a damaged capture would reset the exporters' sequence numbers.
+    if (is_incomplete_copy(*input) &&
+        follower_->defer_input(make_error(ErrorCode::kInvalidArgument, "incomplete copy"))) {
+      continue;
     }
     Status status = collect_next_input(*input);
     if (reports_.size() > kMaxFollowedReportCount) {

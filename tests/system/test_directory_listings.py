@@ -1,0 +1,86 @@
+"""Compressed copies and replaced files in a directory that is collected."""
+
+import gzip
+import struct
+
+import pytest
+from harness.collection import open_collector, run_collect
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from system.test_rotated_files import (  # noqa: F401
+    FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_records, wait_for_counts,
+    write_idle_file)
+
+
+def make_udp_record(index, datagram, sender=1):
+    packet = struct.pack(">BxH5xB2xII4H", 0x45, 28 + len(datagram), 17, sender, 2, 5000, 4739,
+                         8 + len(datagram), 0) + datagram
+    return struct.pack("<4I", 1_700_000_000 + index // 1000, index % 1000 * 1000, len(packet),
+                       len(packet)) + packet
+
+
+def make_sflow_capture(sequences):
+    """Each datagram has one sample at the rate 1."""
+    return FILE_HEADER + b"".join(make_udp_record(sequence, struct.pack(
+        ">28I", 5, 1, 1, 0, sequence, sequence, 1, 1, 76, sequence, 1, 1, 0, 0, 1, 2, 1, 1, 36, 11,
+        1500, 4, 20, 0x45000014, 0, 0, sequence, 1)) for sequence in sequences)
+
+
+def make_hdr(begin, end):
+    return b"".join(struct.pack("<IIB", 0x0A000000 + index, 1, 0) for index in range(begin, end))
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_incomplete_copies_do_not_hide_missing_samples(
+        cluster, directory, is_followed):  # noqa: F811
+    for number, sequences in enumerate(([*range(1, 991), *range(996, 1001)],
+                                        [*range(1011, 1991), *range(1994, 2001)])):
+        capture = make_sflow_capture(sequences)
+        write_idle_file(directory / f"{number}.pcap", capture)
+        write_idle_file(directory / f"{number}.pcap.gz", gzip.compress(capture)[:-1000])
+    if is_followed:
+        write_idle_file(directory / "2.pcap", make_sflow_capture(range(2001, 2201)))
+        with open_collector(cluster, "--input-format=sflow", "--follow", directory):
+            status = wait_until(lambda: get_feed_status(cluster, 2182))
+    else:
+        run_collect(cluster, "--input-format=sflow", directory)
+        status = wait_until(lambda: get_feed_status(cluster, 1982))
+
+    assert (status["lost_packets"], status["unknown_losses"]) == (18, 0)
+
+
+@pytest.mark.parametrize("damage", ["checksum", "truncation", "other_content"])
+def test_damaged_file_with_packets_that_its_original_lacks_is_refused(
+        cluster, directory, damage):  # noqa: F811
+    name, original, content = "0.pcap", make_capture(0), FILE_HEADER + make_records(0, 50000)
+    if damage == "other_content":
+        name, original, content = "0.hdr", make_hdr(0, 50000), make_hdr(1, 50000)
+    compressed = bytearray(gzip.compress(content))
+    compressed[-6] ^= 1  # The CRC-32.
+    write_idle_file(directory / name, original)
+    write_idle_file(directory / f"{name}.gz",
+                    compressed if damage == "checksum" else compressed[:-100])
+
+    result = run_collect(cluster, directory, check=False)
+
+    assert result.returncode == 1 and f"{name}.gz: " in result.stderr
+
+
+@pytest.mark.parametrize("suffix", ["pcap", "pcap.gz", "hdr"])
+def test_file_that_is_replaced_before_its_turn_is_refused(
+        cluster, directory, suffix):  # noqa: F811
+    def write_ring_file(number):
+        content = (make_hdr(100 * number, 100 * number + 100) if suffix == "hdr"
+                   else make_capture(number))
+        write_idle_file(directory / f"{number % 3}.{suffix}",
+                        gzip.compress(content) if suffix == "pcap.gz" else content)
+
+    for number in range(3):
+        write_ring_file(number)
+    cluster.kill_node(0)
+    with open_collector(cluster, directory, first_message=b"retrying") as collector:
+        write_ring_file(4)
+        cluster.restart_node(0)
+        _, messages = collector.communicate(timeout=TIMEOUT_SECONDS)
+
+    assert collector.returncode == 1 and f"1.{suffix}: the file was replaced".encode() in messages
+    wait_for_counts(cluster, 100, 0)
