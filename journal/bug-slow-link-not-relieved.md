@@ -16,3 +16,7 @@
 - **Cost:** Three optional fields in the load response, and an atomic addition per TLS read and write. Relief takes 6 to 7 s, and 14 s was seen when the node was first marked down. A slow link
   looks like a busy one while tiles are copied, or if its node carries 1.5 times the traffic of every other, as the leader of the only
   feed can. Only the transfer delay relieves the node then.
+- **Open:** The rule also does not apply during a rebuild, or below a delay of 3 s in a busy cluster. With one active feed and a
+  link of 15 or 25 Mbit/s, its leader was relieved only after 14 s or more, in four of four runs. No fix was attempted: heartbeats do not
+  tell a slow link from a saturated fast one, so it needs a measure of each link's capacity.
+  `test_slow_leader_of_the_only_active_feed_loses_it_within_10_seconds` shows that case; the other two have no system test.
