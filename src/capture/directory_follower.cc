@@ -177,6 +177,9 @@ Status DirectoryFollower::update_listing() {
     }
   }
 
+  for (const FilePtr& file : files | std::views::values) {
+    file->successor_serial = next_serial_;
+  }
   std::swap(files, files_);
   for (const auto& [id, file] : files) {
     const auto [entry, is_missing] = files_.emplace(id, file);
@@ -187,7 +190,7 @@ Status DirectoryFollower::update_listing() {
       files_.erase(entry);
     }
     file->is_gone = true;
-    if (const FilePtr copy = find_copy(*file, first_new_serial)) {
+    if (const FilePtr copy = find_copy(*file, file->successor_serial)) {
       copy->serial = std::min(copy->serial, file->serial);
       copy->has_read_original |= is_copy_of_read_file(*copy, file);
     } else if (file != current_ && may_have_unread_packets(*file, files)) {
@@ -245,6 +248,7 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::st
     file = find_file(status.id);
     if (!file || (status.size < file->status.size && !file->was_padded) || !file->has_head(head)) {
       file = std::make_shared<File>(File{.serial = next_serial_++});
+      file->initial_serial = file->serial;
     }
     file->was_padded |= has_padding(input.listed_file->descriptor.get(), status.size);
     file->has_compression_signature = input.format != InputFormat::kHdr &&
@@ -267,7 +271,7 @@ DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
     const bool has_same_stem = other->path != file.path && remove_compression_suffix(other->path) ==
                                                                remove_compression_suffix(file.path);
     // Files with coarse timestamps, or none, can have the same first one without being copies.
-    const bool is_new = other->serial >= first_new_serial;
+    const bool is_new = other->initial_serial >= first_new_serial;
     const bool is_compressed_copy = is_compressed(other->path) && !is_compressed(file.path);
     if ((has_same_stem &&
          (has_same_time || file.first_timestamp.value_or(0) == 0 ||

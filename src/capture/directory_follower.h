@@ -49,6 +49,8 @@ class DirectoryFollower {
     std::optional<CaptureTime> first_timestamp;  // Of read_first_timestamp().
     std::uint64_t serial = 0;                    // Orders files with equal first timestamps.
     std::optional<FileStatus> read_status;       // Of the version that was read.
+    std::uint64_t initial_serial = 0;            // `serial` can be lowered to that of an original.
+    std::uint64_t successor_serial = 0;          // next_serial_ after its last listing.
     // Why defer_input() has deferred it.
     bool is_deferred_to_original = false;
     bool is_incomplete = false;

@@ -91,12 +91,16 @@ Result<std::unique_ptr<ByteSource>> open_byte_source(const Input& input, const S
     return make_descriptor_source(std::move(descriptor), stop, input.may_grow,
                                   input.listed_file->head);
   }
+  if (input.rewinder && !input.rewinder->needs_bytes()) {
+    return input.rewinder->make_source(nullptr);
+  }
   FileDescriptor descriptor(input.name == "-" ? dup(STDIN_FILENO)
                                               : open(input.name.c_str(), O_RDONLY | O_CLOEXEC));
   if (descriptor.get() < 0) {
     return make_system_error(errno, "open");
   }
-  return make_descriptor_source(std::move(descriptor), stop, input.may_grow);
+  auto bytes = make_descriptor_source(std::move(descriptor), stop, input.may_grow);
+  return input.rewinder ? input.rewinder->make_source(std::move(bytes)) : std::move(bytes);
 }
 
 // Opens a regular file, after reading it to its end if it has checksums. Decompression costs far

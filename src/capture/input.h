@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "capture/files/file_status.h"
+#include "capture/files/stream_rewinder.h"
 #include "capture/ip_address.h"
 #include "capture/stream_source.h"
 
@@ -84,6 +85,8 @@ struct Input {
   std::function<bool()> may_grow;
   // If set, the file that had the name when it was listed.
   std::shared_ptr<const ListedFile> listed_file;
+  // If set, the sources of a stream read through it.
+  std::shared_ptr<StreamRewinder> rewinder;
   // If set, opening the input fails with it.
   std::optional<Error> open_error;
   std::optional<LostCapture> lost_capture;  // Only with open_error.

@@ -53,6 +53,11 @@ CaptureTime estimate_max_pause(const InputPosition& end) {
                   kMicrosecondsPerSecond / kMinGapRatio);
 }
 
+bool lacks_sample_index(const Input& input) {
+  return (input.format == InputFormat::kIpfix || input.format == InputFormat::kSflow) &&
+         input.options.sample_history && !input.options.sample_history->get_index();
+}
+
 bool is_in_future(CaptureTime time) {
   return std::chrono::duration_cast<std::chrono::microseconds>(
              std::chrono::system_clock::now().time_since_epoch()) < std::chrono::microseconds(time);
@@ -108,7 +113,11 @@ InputResumer::InputResumer(Input input, SourceOpener open_source, const StopFlag
     : input_(std::move(input)),
       open_source_(std::move(open_source)),
       stop_(stop),
-      max_held_header_count_(max_held_header_count) {}
+      max_held_header_count_(max_held_header_count) {
+  if (input_.kind == InputKind::kStream && lacks_sample_index(input_)) {
+    input_.rewinder = std::make_shared<StreamRewinder>(input_.is_regular_file());
+  }
+}
 
 Status InputResumer::set_aliases(FeedWriterConfig& config) {
   if (input_.lost_capture) {
@@ -251,6 +260,9 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
     TRAFMAT_TRY(adopt_earlier_decoding());
   }
   if (std::exchange(rereads_start_, false)) {
+    if (input_.rewinder) {
+      input_.rewinder->rewind_stream();
+    }
     rewind_source();
   }
   if (sample_resumer_ && !sample_position_) {
@@ -697,9 +709,8 @@ Status InputResumer::skip_committed_records(SampleResumer& samples) {
 }
 
 bool InputResumer::needs_stored_templates() const {
-  return (input_.format == InputFormat::kIpfix || input_.format == InputFormat::kSflow) &&
-         input_.kind == InputKind::kFile && input_.options.sample_history &&
-         !input_.options.sample_history->get_index();
+  return lacks_sample_index(input_) &&
+         (input_.rewinder ? input_.rewinder->can_rewind() : input_.kind == InputKind::kFile);
 }
 
 void InputResumer::rewind_source() {

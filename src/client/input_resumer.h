@@ -22,8 +22,8 @@ namespace trafmat {
 // writer with them, start_resuming(), and then read.
 class InputResumer final : public HeaderSource {
  public:
-  // Opens the input at its start: once for a stream, and again for a file whose packets turn out to
-  // be new after more than `max_held_header_count` of them were compared.
+  // Opens the input at its start. It is called again for a stream with Input::rewinder, and for a
+  // file whose packets turn out to be new after more than `max_held_header_count` were compared.
   using SourceOpener = std::function<Result<std::unique_ptr<HeaderSource>>(const Input&)>;
 
   InputResumer(Input input, SourceOpener open_source, const StopFlag& stop,
@@ -125,7 +125,8 @@ class InputResumer final : public HeaderSource {
   // The samples of a capture depend on the templates, rates and ports that earlier captures showed,
   // so a file of samples resumes by its records. Call it before the first header.
   Status skip_committed_records(SampleResumer& samples);
-  // Returns whether the first read of this file lacked the exporters' state that the feed has.
+  // Returns whether the first read lacked the exporters' state that the feed has, and can be
+  // repeated.
   [[nodiscard]] bool needs_stored_templates() const;
   // Makes the next fetch_batch() begin at the start of the file.
   void rewind_source();

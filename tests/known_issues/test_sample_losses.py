@@ -1,26 +1,33 @@
 """Losses of sFlow and IPFIX that depend on exporter state which the feed does not store."""
 
+import time
+
 from harness.collection import run_collect
 from known_issues.expected_failures import check_promise, expect_failure
+from system.test_piped_samples import collect_stream, make_ipfix_capture
 from system.test_sample_and_segment_counts import (
     analyze_file, collect_from_socket, write_drop_counts)
 from system.test_sample_command_boundaries import (
     collect_port_captures, collect_separately, interrupt_follower)
 from system.test_sample_exporter_state import (
     collect_gap_of_first_sub_agent, write_loopback_capture)
-from system.test_sample_rotations import collect_ipfix, make_sflow_datagrams, write_rotated_file
-from system.test_sampled_captures import make_ipfix_messages, read_counts, write_capture
+from system.test_sample_rotations import make_sflow_datagrams, write_rotated_file
+from system.test_sampled_captures import read_counts
 
 
-@expect_failure("a pipe is decoded before the feed's templates are known")
-def test_piped_ipfix_records_count_by_the_template_of_an_earlier_command(cluster, directory):
-    collect_ipfix(cluster, write_capture(directory / "0.pcap", make_ipfix_messages(range(10))))
-    path = write_capture(directory / "1.pcap", make_ipfix_messages(range(10, 20)), 1)
-    with path.open("rb") as content:
-        collect_ipfix(cluster, "-", stdin=content)
+@expect_failure("a running capture's pipe with a spool does not wait for the feed's templates")
+def test_piped_ipfix_records_count_by_the_template_of_an_earlier_command(
+        cluster, directory, tmp_path):
+    options = ["--input-format=ipfix", "--ipfix-sampling-rate=1"]
+    first_index = (int(time.time()) - 1_700_000_000) * 1000
+    (directory / "0.pcap").write_bytes(make_ipfix_capture(range(10), first_index))
+    (directory / "1.pcap").write_bytes(make_ipfix_capture(range(10, 30), first_index))
+    run_collect(cluster, *options, directory / "0.pcap")
+    collect_stream(cluster, directory / "1.pcap", "pipe", "--spool-dir", tmp_path / "spool",
+                   *options)
 
-    counts = read_counts(cluster, 9)
-    check_promise(not any(counts[2:]), counts)
+    counts = read_counts(cluster, 20)
+    check_promise(counts[0] == 30 and not any(counts[2:]), counts)
 
 
 @expect_failure("a cursor stores the sequence numbers of 256 exporters")

@@ -7,8 +7,8 @@ import pytest
 from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_rotated_files import (  # noqa: F401
-    FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_records, wait_for_counts,
-    write_idle_file)
+    FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_records, pause_process,
+    wait_for_counts, write_idle_file)
 
 
 def make_udp_record(index, datagram, sender=1):
@@ -84,3 +84,21 @@ def test_file_that_is_replaced_before_its_turn_is_refused(
 
     assert collector.returncode == 1 and f"1.{suffix}: the file was replaced".encode() in messages
     wait_for_counts(cluster, 100, 0)
+
+
+def test_file_that_is_compressed_and_decompressed_is_no_loss(cluster, directory):  # noqa: F811
+    for number in range(9):
+        contents = [(f"{number}.pcap", make_capture(number)),
+                    (f"{number}.pcap.gz", gzip.compress(make_capture(number)))]
+        for name, content in contents[::1 if number % 2 else -1]:  # Either has the lower inode.
+            write_idle_file(directory / name, content)
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying") as follower:
+        with pause_process(follower):
+            for number in range(1, 9):
+                (directory / f"{number}.pcap").unlink()
+                write_idle_file(directory / f"{number}.pcap", make_capture(number))
+                (directory / f"{number}.pcap.gz").unlink()
+            write_idle_file(directory / "9.pcap", make_capture(9))
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 1000, 0)

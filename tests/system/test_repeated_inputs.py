@@ -294,8 +294,9 @@ def test_saved_copy_of_a_crashed_pipe_with_a_spool_counts_once(
 
 
 @pytest.mark.parametrize("copy_count, loss_count", [(100, 0), (50, 1)])
+@pytest.mark.parametrize("has_next_capture", [False, True])
 def test_saved_copy_without_the_spool_directory_is_no_loss(
-        start_cluster, tmp_path, copy_count, loss_count):
+        start_cluster, tmp_path, copy_count, loss_count, has_next_capture):
     cluster = start_cluster(node_count=1)
     options, records = ["--spool-dir", tmp_path / "spool"], make_recent_records(100)
     with open_collector(cluster, *options, "-") as collector:
@@ -306,12 +307,20 @@ def test_saved_copy_without_the_spool_directory_is_no_loss(
     path = tmp_path / "saved.pcap"
     path.write_bytes(FILE_HEADER + b"".join(records[:copy_count]))
     run_collect(cluster, path, check=loss_count == 0)
-    cluster.kill_node(0)
-    cluster.restart_node(0)
 
-    run_collect(cluster, *options, "--input-format=hdr", "-", input="")
+    # The last 10 packets follow any loss.
+    if has_next_capture:
+        (tmp_path / "next.pcap").write_bytes(FILE_HEADER + b"".join(make_recent_records(10)))
+        collect_pipe(cluster, ["cat", tmp_path / "next.pcap"], *options)
+    else:
+        cluster.kill_node(0)
+        cluster.restart_node(0)
+        run_collect(cluster, *options, "--input-format=hdr", "-", input="")
+        collect_file(cluster, tmp_path / "later.hdr", make_hdr_records(1, 11))
 
-    assert wait_for_seen_packets(cluster, 100 + loss_count)["unknown_losses"] == loss_count
+    status = wait_for_seen_packets(cluster, 110 + loss_count)
+    assert [status[name] for name in ("valid_packets", "lost_packets", "unknown_losses")] == [
+        110, 0, loss_count]
 
 
 def test_renamed_capture_counts_once_after_retention(start_cluster, tmp_path):

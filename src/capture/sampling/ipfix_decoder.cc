@@ -98,15 +98,20 @@ bool has_packet_records(ByteSpan sets, const Domain& domain) {
   return has_records;
 }
 
-// Returns whether `sets` has a data set that none of its own options templates describes. Other
-// messages can be equal for two exporters.
-bool may_have_packet_records(ByteSpan sets) {
-  std::set<std::uint16_t> options_ids;
+void add_options_ids(ByteReader set, std::set<std::uint16_t>& options_ids) {
+  while (set.get_remaining().size() >= 4) {
+    options_ids.insert(set.read_u16());
+    std::ignore = IpfixTemplate::read_from(set, set.read_u16(), true);
+  }
+}
+
+// Returns whether `sets` has a data set that neither its own options templates nor `options_ids`
+// describe. Other messages can be equal for two exporters.
+bool may_have_packet_records(ByteSpan sets, std::set<std::uint16_t> options_ids) {
   bool has_records = false;
   visit_sets(sets, [&](std::uint16_t set_id, ByteReader set) {
-    while (set_id == kOptionsTemplateSet && set.get_remaining().size() >= 4) {
-      options_ids.insert(set.read_u16());
-      std::ignore = IpfixTemplate::read_from(set, set.read_u16(), true);
+    if (set_id == kOptionsTemplateSet) {
+      add_options_ids(set, options_ids);
     }
     has_records |= set_id >= kMinDataSet && !options_ids.contains(set_id);
   });
@@ -148,7 +153,9 @@ class IpfixDecoder final : public SampleDecoder {
       merge_relay(*index, domains_.resolve_index(find_first_relay(id, *index)));
       index = domains_.resolve_index(*index);
     }
-    if ((check_stored_duplicate(datagram) && may_have_packet_records(sets)) ||
+    if ((check_stored_duplicate(datagram) &&
+         may_have_packet_records(
+             sets, list_options_ids(domains_.get_states()[*index], message.sequence))) ||
         check_duplicate(datagram, sets, *index, batch)) {
       ++statistics_.duplicate_datagram_count;
       return;
@@ -264,6 +271,24 @@ class IpfixDecoder final : public SampleDecoder {
     for (Domain& domain : domains_.get_states()) {
       domain.has_looked_up_state = false;
     }
+  }
+
+  // Returns the IDs of the options templates of `domain`, or none if it has passed `sequence`, so
+  // that the message can be a copy of its own. Requires index_.
+  [[nodiscard]] std::set<std::uint16_t> list_options_ids(const Domain& domain,
+                                                         std::uint32_t sequence) const {
+    std::set<std::uint16_t> options_ids;
+    const std::string state =
+        domain.has_looked_up_state && domain.sequence.get_next_sequence() == sequence
+            ? serialize_domain(domain)
+            : index_->find_exporter_state(domain.id, sequence, first_time_);
+    if (!state.empty()) {
+      ByteReader reader(as_byte_span(state));
+      std::ignore = reader.read_u32();
+      std::ignore = reader.read_bytes(reader.read_u32());
+      add_options_ids(ByteReader(reader.read_bytes(reader.read_u32())), options_ids);
+    }
+    return options_ids;
   }
 
   // `state` is empty, or a result of serialize_domain() that is newer than `domain`.

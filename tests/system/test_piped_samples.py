@@ -1,0 +1,108 @@
+"""Pipes of sFlow and IPFIX, and equal messages, that continue an earlier command's capture."""
+
+import gzip
+import struct
+import subprocess
+
+import pytest
+from harness.collection import run_collect
+from harness.processes import wait_until
+from system.test_directory_listings import make_sflow_capture, make_udp_record
+from system.test_rotated_files import (  # noqa: F401
+    FILE_HEADER, cluster, directory, get_feed_status)
+
+
+def make_ipfix_set(set_id, layout, *values):
+    content = struct.pack(layout, *values)
+    return struct.pack(">HH", set_id, 4 + len(content)) + content
+
+
+def make_ipfix_message(sequence, sets, export_time=0):
+    return struct.pack(">HHIII", 10, 16 + len(sets), export_time, sequence, 1) + sets
+
+
+TEMPLATE_SET = make_ipfix_set(2, ">4H", 256, 1, 313, 20)
+
+
+def make_ipfix_sample(sequence, sender=1):
+    return make_ipfix_set(256, ">5I", 0x45000014, 0, 0, sequence + 1, sender)
+
+
+def make_ipfix_capture(sequences, first_index=0):
+    """Every 20th message has the template."""
+    return FILE_HEADER + b"".join(make_udp_record(first_index + sequence, make_ipfix_message(
+        sequence, (b"" if sequence % 20 else TEMPLATE_SET) + make_ipfix_sample(sequence), sequence))
+        for sequence in sequences)
+
+
+def collect_stream(cluster, path, mode, *options):  # noqa: F811
+    if mode == "redirection":
+        with path.open("rb") as file:
+            run_collect(cluster, *options, "-", stdin=file)
+    else:
+        with subprocess.Popen(["cat", path], stdout=subprocess.PIPE) as producer:
+            run_collect(cluster, *options, "-", stdin=producer.stdout)
+
+
+def check_counts(cluster, directory, options, last_capture, valid_count):  # noqa: F811
+    """The packets of `last_capture` follow any loss of the earlier commands."""
+    (directory / "last.pcap").write_bytes(last_capture)
+    run_collect(cluster, *options, directory / "last.pcap")
+    status = wait_until(lambda: get_feed_status(cluster, valid_count))
+    assert [status[name] for name in ("valid_packets", "lost_packets", "unknown_losses")] == [
+        valid_count, 0, 0]
+
+
+@pytest.mark.parametrize("mode, is_compressed", [
+    ("pipe", False), ("pipe", True), ("redirection", False), ("redirection", True)])
+@pytest.mark.parametrize("end", [60, 100])
+def test_repeated_ipfix_pipe_states_no_loss(
+        cluster, directory, mode, is_compressed, end):  # noqa: F811
+    options = ["--input-format=ipfix", "--ipfix-sampling-rate=1"]
+    content = make_ipfix_capture(range(50, end))
+    (directory / "0.pcap").write_bytes(make_ipfix_capture(range(50)))
+    (directory / "1.pcap").write_bytes(gzip.compress(content) if is_compressed else content)
+    run_collect(cluster, *options, directory)
+
+    collect_stream(cluster, directory / "1.pcap", mode, *options)
+
+    check_counts(cluster, directory, options, make_ipfix_capture(range(end, 120)), 120)
+
+
+@pytest.mark.parametrize("is_collected_as_file", [False, True])
+def test_sflow_pipe_that_begins_with_a_duplicate_counts_once(
+        cluster, directory, is_collected_as_file):  # noqa: F811
+    options = ["--input-format=sflow"]
+    content = bytearray(make_sflow_capture(range(100, 201)))
+    struct.pack_into("<I", content, len(FILE_HEADER) + 4, 100_500)  # The duplicate arrives later.
+    (directory / "0.pcap").write_bytes(make_sflow_capture(range(1, 101)))
+    (directory / "1.pcap").write_bytes(content)
+    run_collect(cluster, *options, directory / "0.pcap")
+    if is_collected_as_file:
+        run_collect(cluster, *options, directory / "1.pcap")
+
+    for _ in range(2):
+        collect_stream(cluster, directory / "1.pcap", "pipe", *options)
+
+    check_counts(cluster, directory, options, make_sflow_capture(range(201, 221)), 220)
+
+
+@pytest.mark.parametrize("template_file", [0, 1])
+def test_equal_options_messages_of_two_exporters_are_both_applied(
+        cluster, directory, template_file):  # noqa: F811
+    templates = make_ipfix_message(
+        0, TEMPLATE_SET + make_ipfix_set(3, ">7H", 257, 2, 1, 149, 4, 34, 4))
+    rate = make_ipfix_message(0, make_ipfix_set(257, ">II", 1, 1), 1)
+    files = [[(1, templates)], []]
+    files[template_file].append((2, templates))
+    for sender, messages in enumerate(files, 1):
+        messages += [(sender, rate), *((sender, make_ipfix_message(
+            sequence, make_ipfix_sample(sequence, sender), 2)) for sequence in range(1, 6))]
+    for number, messages in enumerate(files):
+        (directory / f"{number}.pcap").write_bytes(FILE_HEADER + b"".join(
+            make_udp_record(index, message, sender)
+            for index, (sender, message) in enumerate(messages, 100 * number)))
+        run_collect(cluster, "--input-format=ipfix", directory / f"{number}.pcap")
+
+    status = wait_until(lambda: get_feed_status(cluster, 10))
+    assert (status["valid_packets"], status["unknown_losses"]) == (10, 0)
