@@ -27,14 +27,15 @@ Result<EtcdStartup> read_environment() {
   EtcdStartup startup{
       .data_directory = get_variable("ETCD_DATA_DIR"),
       .state_file = "etcd.env.state",
+      .name = get_variable("ETCD_NAME", "default"),
+      .initial_cluster = get_variable("ETCD_INITIAL_CLUSTER"),
       .cluster_token = get_variable("ETCD_INITIAL_CLUSTER_TOKEN", "etcd-cluster"),
       .joins_existing_cluster = get_variable("ETCD_INITIAL_CLUSTER_STATE") == "existing",
       .listen_peer_url = get_variable("ETCD_LISTEN_PEER_URLS"),
       .peer_url = get_variable("ETCD_INITIAL_ADVERTISE_PEER_URLS"),
       .peer_tls = {get_variable("ETCD_PEER_TRUSTED_CA_FILE"), get_variable("ETCD_PEER_CERT_FILE"),
                    get_variable("ETCD_PEER_KEY_FILE")}};
-  const std::vector<std::string> members =
-      absl::StrSplit(get_variable("ETCD_INITIAL_CLUSTER"), ',');
+  const std::vector<std::string> members = absl::StrSplit(startup.initial_cluster, ',');
   for (const std::string& member : members) {
     if (std::string url = member.substr(member.find('=') + 1); url != startup.peer_url) {
       startup.other_peer_urls.push_back(std::move(url));
@@ -48,7 +49,8 @@ struct EtcdCommand {
 
   static Status run() {
     TRAFMAT_ASSIGN(const EtcdStartup startup, read_environment());
-    TRAFMAT_TRY(prepare_etcd_start(startup));
+    TRAFMAT_ASSIGN(const std::string initial_cluster, prepare_etcd_start(startup));
+    setenv("ETCD_INITIAL_CLUSTER", initial_cluster.c_str(), 1);
     execlp("etcd", "etcd", nullptr);
     return make_error(ErrorCode::kNotFound, "cannot run etcd: {}",
                       std::generic_category().message(errno));

@@ -230,3 +230,181 @@ def test_backup_without_a_removed_member_is_restored(cluster, tmp_path):
     assert not any(process.poll() for process in cluster.running.values())
     cluster.start_nodes(range(3))
     cluster.check_feed(FIRST_COUNT)
+
+
+def get_peer_url(index):
+    return f"https://127.0.0.1:{BASE_PORT + 2 * index + 1}"
+
+
+def wait_until_writable(cluster, index=0):
+    """Writes through the member `index`. No process may exit meanwhile."""
+    def write_key():
+        assert [name for name, process in cluster.running.items()
+                if process.poll() is not None] == []
+        return subprocess.run(
+            ["etcdctl", "--endpoints", f"https://127.0.0.1:{BASE_PORT + 2 * index}", "--cacert",
+             "ca.pem", "--cert", "node.pem", "--key", "node-key.pem", "put", "a", "b"],
+            cwd=cluster.site / "etcd-0", capture_output=True).returncode == 0
+
+    wait_until(write_key)
+
+
+def start_members(cluster, indexes):
+    cluster.start_processes(*(f"etcd-{index}" for index in indexes))
+    for index in indexes:
+        wait_until_writable(cluster, index)
+
+
+def terminate_members(cluster, indexes):
+    """Unlike SIGKILL, SIGTERM makes etcd commit its database."""
+    for index in indexes:
+        process = cluster.running.pop(f"etcd-{index}")
+        process.terminate()
+        process.wait()
+
+
+def start_member_without_quorum(cluster, index):
+    """Returns once the member waits for its peers, or its etcd answers them."""
+    name = f"etcd-{index}"
+    (cluster.directory / f"{name}.log").write_text("")
+    cluster.start_processes(name)
+    wait_until(lambda: any(text in read_log(cluster, name)
+                           for text in ["waiting", "prober detected unhealthy"]))
+
+
+def create_etcd(cluster, member_count=3):
+    cluster.write_files(3, "--etcd-hosts", ",".join(["127.0.0.1"] * member_count))
+    start_members(cluster, range(member_count))
+
+
+def remove_member(cluster, index):
+    lines = wait_until(lambda: cluster.run_etcdctl("member", "list").stdout).splitlines()
+    (member_id,) = [line.split(",")[0] for line in lines if get_peer_url(index) + "," in line]
+    wait_until(lambda: (result := cluster.run_etcdctl("member", "remove", member_id)).returncode
+               == 0 or "member not found" in result.stderr)
+
+
+def add_member(cluster, index):
+    """Follows "Replace an etcd member" in the runbook, from `member add` on."""
+    wait_until(lambda: (result := cluster.run_etcdctl(
+        "member", "add", f"etcd-{index}", "--peer-urls", get_peer_url(index))).returncode == 0
+        or "already exists" in result.stderr)
+    cluster.erase_data(f"etcd-{index}")
+    path = cluster.site / f"etcd-{index}" / "etcd.env"
+    settings = path.read_text()
+    append_setting(cluster, EXISTING_STATE, [f"etcd-{index}"])
+    start_members(cluster, [index])
+    path.write_text(settings)
+
+
+def copy_members(source, target, indexes):
+    for index in indexes:
+        copy_data(source / f"etcd-{index}", target / f"etcd-{index}")
+
+
+def restore_backup_from_before_an_addition(cluster, was_removed=True, stopped_indexes=(0, 1, 2)):
+    """The host of etcd-2 is down during the backup, and keeps its later data."""
+    create_etcd(cluster)
+    terminate_members(cluster, [2])
+    if was_removed:
+        remove_member(cluster, 2)
+    terminate_members(cluster, [0, 1])
+    (cluster.data / "backup").mkdir()
+    copy_members(cluster.data, cluster.data / "backup", [0, 1])
+    start_members(cluster, [0, 1])
+    if not was_removed:
+        remove_member(cluster, 2)
+    add_member(cluster, 2)
+    wait_until(lambda: cluster.run_etcdctl("put", "after_backup", "1").returncode == 0)
+    wait_until_writable(cluster, 2)
+    terminate_members(cluster, stopped_indexes)
+    copy_members(cluster.data / "backup", cluster.data, [0, 1])
+
+
+def check_backup_is_served(cluster):
+    wait_until_writable(cluster)
+    keys = wait_until(lambda: cluster.run_etcdctl("get", "a", "--prefix", "--keys-only").stdout)
+    assert keys.split() == ["a"]
+
+
+@pytest.mark.parametrize("was_removed", [True, False])
+def test_member_that_was_added_after_a_backup_cannot_overwrite_the_restore(
+        site, was_removed):  # noqa: F811
+    restore_backup_from_before_an_addition(site, was_removed)
+    start_member_without_quorum(site, 2)
+
+    site.start_processes("etcd-0")
+
+    wait_until(lambda: "does not know this member" in read_log(site, "etcd-2")
+               or site.run_etcdctl("--command-timeout=1s", "get", "a").returncode == 0)
+    site.start_processes("etcd-1")
+    check_backup_is_served(site)
+
+    site.stop_processes("etcd-2")
+    if not was_removed:
+        remove_member(site, 2)
+    add_member(site, 2)
+    check_backup_is_served(site)
+
+
+def test_restore_is_refused_while_a_later_member_runs(site):  # noqa: F811
+    restore_backup_from_before_an_addition(site, stopped_indexes=[0, 1])
+
+    check_member_is_refused(site, "etcd-0", "predates the running member")
+
+    site.stop_processes("etcd-2")
+    start_members(site, [0, 1])
+    check_backup_is_served(site)
+
+
+@pytest.mark.parametrize("was_added", [False, True])
+def test_running_member_with_old_data_does_not_block_a_rebuild(cluster, was_added):
+    if was_added:
+        replace_last_member(cluster, PEER_PORT)
+    cluster.stop_processes("node-0", "node-1", "node-2", *MEMBERS[:2])
+    if was_added:
+        cluster.stop_processes("etcd-2")
+        start_member_without_quorum(cluster, 2)
+    cluster.erase_data(*MEMBERS[:2])
+    append_setting(cluster, "ETCD_INITIAL_CLUSTER_TOKEN=rebuild-1", MEMBERS[:2])
+
+    start_members(cluster, [0, 1])
+
+    cluster.recover_etcd(cluster.write_inventories(range(3)))
+    cluster.start_nodes(range(3))
+    cluster.check_feed(FIRST_COUNT)
+
+
+def test_two_members_that_missed_a_rebuild_return(site):  # noqa: F811
+    create_etcd(site, member_count=5)
+    site.stop_processes(*MEMBERS)
+    site.erase_data(*MEMBERS)
+    append_setting(site, "ETCD_INITIAL_CLUSTER_TOKEN=rebuild-1", MEMBERS)
+    start_members(site, range(3))
+    for index in (3, 4):
+        remove_member(site, index)
+
+    for index in (3, 4):  # etcd-4 still answers with its old list while etcd-3 joins.
+        site.stop_processes(f"etcd-{index}")
+        add_member(site, index)
+
+
+def test_two_removed_members_return_and_restart_without_the_third(site):  # noqa: F811
+    create_etcd(site)
+    for index in (2, 1):
+        remove_member(site, index)
+        site.stop_processes(f"etcd-{index}")
+    terminate_members(site, [0])
+    copy_data(site.data / "etcd-0", site.data / "backup")
+    start_members(site, [0])
+
+    for index in (1, 2):
+        add_member(site, index)
+
+    for _ in range(2):  # The first restart replays the changes of members.
+        site.stop_processes()
+        start_members(site, [1, 2])
+
+    site.stop_processes()
+    copy_data(site.data / "backup", site.data / "etcd-0")
+    check_member_is_refused(site, "etcd-0", "lacks the majority of the members")

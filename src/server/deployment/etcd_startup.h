@@ -13,6 +13,8 @@ namespace trafmat {
 struct EtcdStartup {
   std::filesystem::path data_directory;
   std::filesystem::path state_file;  // Outside data_directory, so that it outlasts the data.
+  std::string name;
+  std::string initial_cluster;
   std::string cluster_token;
   bool joins_existing_cluster = false;
   std::string listen_peer_url;
@@ -22,8 +24,9 @@ struct EtcdStartup {
 };
 
 // Returns kConflict if the member could vote without writes that it has confirmed, or could be
-// outvoted by a member of an earlier etcd. Otherwise records the start. A member without data
-// first waits until a majority of the members is starting or running.
-Status prepare_etcd_start(const EtcdStartup& startup);
+// outvoted by a member of an earlier etcd. Otherwise records the start, and returns the
+// ETCD_INITIAL_CLUSTER to start with. A member without data first waits until a majority of the
+// members is starting or running, and one that was added until its peers confirm it.
+Result<std::string> prepare_etcd_start(const EtcdStartup& startup);
 
 }  // namespace trafmat
