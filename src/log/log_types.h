@@ -96,6 +96,8 @@ struct LogStatus {
   std::vector<NodeId> storing_nodes;   // Nodes with a copy. A drained node is in no such list.
   std::vector<NodeId> critical_nodes;  // Stopping one would block commits, takeover or reads.
   bool waits_for_disk_space = false;   // The pending records cannot commit. Only on the leader.
+  // A checksum of the processes that `critical_nodes` assumes to run.
+  std::uint64_t up_incarnation_sum = 0;
 };
 
 // The problem of a disk that works, and whose reserve takeovers and the publisher can use.

@@ -324,6 +324,7 @@ wire::log::LogStatus to_wire(const LogStatus& status) {
   message.mutable_members()->Add(status.members.begin(), status.members.end());
   message.mutable_storing_nodes()->Add(status.storing_nodes.begin(), status.storing_nodes.end());
   message.mutable_critical_nodes()->Add(status.critical_nodes.begin(), status.critical_nodes.end());
+  message.set_up_incarnation_sum(status.up_incarnation_sum);
   return message;
 }
 
@@ -339,7 +340,8 @@ LogStatus from_wire(const wire::log::LogStatus& message) {
           .repaired_bytes = message.repaired_bytes(),
           .members = {message.members().begin(), message.members().end()},
           .storing_nodes = {message.storing_nodes().begin(), message.storing_nodes().end()},
-          .critical_nodes = {message.critical_nodes().begin(), message.critical_nodes().end()}};
+          .critical_nodes = {message.critical_nodes().begin(), message.critical_nodes().end()},
+          .up_incarnation_sum = message.up_incarnation_sum()};
 }
 
 wire::log::ReplicaRequest to_wire(const ReplicaRequest& request, Attachments& attachments) {

@@ -11,17 +11,21 @@ constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kDataLossRetryDelay = std::chrono::seconds(5);
 constexpr std::size_t kMaxUnwrittenSummaries = 256;
 
-bool is_skipped(const Cut& cut, const Frontier& committed,
-                std::uint64_t max_lead_packets = WindowArchiver::kMaxLeadPackets) {
+bool is_skipped(const Cut& cut, const Frontier& committed) {
   return cut.empty() || std::ranges::any_of(cut, [&](const FeedRange& entry) {
-           return committed.find_feed(entry.feed)->sealed_end > entry.range.end + max_lead_packets;
+           return committed.find_feed(entry.feed)->sealed_end >
+                  entry.range.end + WindowArchiver::kMaxLeadPackets;
          });
 }
 
 // Summaries are stored in order, so a lost window delays its successors. Retention keeps those
-// while the lead is less than a window of kMaxLevel, or than two at that level.
-std::uint64_t get_max_lead_after_data_loss(int level) {
-  return get_window_size(std::max(level, kMaxLevel - 1));
+// while the lead is less than a window of kMaxLevel, or than two at that level. Every feed
+// counts, because those of the lost window may be retired.
+bool is_lost_window_skipped(int level, std::uint64_t index, const Frontier& committed) {
+  const std::uint64_t max_sealed_end =
+      get_window_range(level, index).end + get_window_size(std::max(level, kMaxLevel - 1));
+  return std::ranges::any_of(
+      committed.feeds, [&](const FeedFrontier& feed) { return feed.sealed_end > max_sealed_end; });
 }
 
 }  // namespace
@@ -43,9 +47,9 @@ std::vector<ArchiveEvaluation> WindowArchiver::start_evaluations(const Frontier&
     LevelProgress& progress = levels_[level - kMinStoredLevel];
     while (progress.next_start_time <= now && progress.next_index < merged_end >> level) {
       Cut cut = committed.get_merged_cut(level, progress.next_index);
-      if (is_skipped(
-              cut, committed,
-              progress.has_data_loss ? get_max_lead_after_data_loss(level) : kMaxLeadPackets)) {
+      if (is_skipped(cut, committed) ||
+          (progress.has_data_loss &&
+           is_lost_window_skipped(level, progress.next_index, committed))) {
         progress = {.next_index = progress.next_index + 1};
       } else {
         progress.next_start_time = TimePoint::max();

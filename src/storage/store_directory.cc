@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -11,15 +12,24 @@
 namespace trafmat {
 namespace {
 
+// Rolls and takeovers create files.
+constexpr std::uint64_t kReservedInodeCount = 1024;
+
 struct FileSystemSpace {
   std::uint64_t available_bytes = 0;
   std::uint64_t reserve_bytes = 0;
 };
 
 FileSystemSpace read_file_system_space(const SegmentStoreConfig& config) {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(config.directory, error);
-  return {error ? 0 : space.available, std::min(config.reserve_bytes, space.capacity / 8)};
+  struct statvfs space{};
+  if (statvfs(config.directory.c_str(), &space) != 0) {
+    return {0, config.reserve_bytes};
+  }
+  // f_files is 0 on a file system without an inode limit.
+  const bool lacks_inodes =
+      space.f_favail < std::min<std::uint64_t>(kReservedInodeCount, space.f_files / 8);
+  return {lacks_inodes ? 0 : space.f_bavail * space.f_frsize,
+          std::min<std::uint64_t>(config.reserve_bytes, space.f_blocks * space.f_frsize / 8)};
 }
 
 }  // namespace

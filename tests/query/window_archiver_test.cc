@@ -26,5 +26,17 @@ TEST(WindowArchiverTest, LostWindowIsSkippedBeforeItsSuccessorCanExpire) {
   EXPECT_EQ(get_cut_after_data_loss(6), (Cut{{0, {kWindowSize, 2 * kWindowSize}}}));
 }
 
+TEST(WindowArchiverTest, LostWindowOfARetiredFeedIsSkippedWhenAnotherFeedAdvances) {
+  Frontier frontier{.feeds = {{.feed = 0, .sealed_end = kWindowSize}}};
+  WindowArchiver archiver(frontier);
+  ASSERT_EQ(archiver.start_evaluations(frontier, TimePoint()).size(), 1U);
+  archiver.complete_evaluation(kMinStoredLevel, Error{ErrorCode::kDataLoss, "lost"}, TimePoint());
+  frontier.feeds.front().final_offset = kWindowSize;
+  frontier.feeds.push_back({.feed = 1, .sealed_end = 6 * kWindowSize});
+  frontier.feeds.back().join_offset = kWindowSize;
+  EXPECT_EQ(archiver.start_evaluations(frontier, TimePoint() + std::chrono::minutes(1)).at(0).cut,
+            (Cut{{1, {kWindowSize, 2 * kWindowSize}}}));
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -27,5 +27,34 @@ TEST(ClusterStatusTest, StopIsSafeOnlyIfFullDisksHaveSpaceForTakeovers) {
   EXPECT_FALSE(is_safe_beside_full_disks(0));
 }
 
+// Returns safe_to_stop of node 0 of four, whose log's leader assumes that node 1 has
+// incarnation 11.
+bool is_safe_with_peer_report(const std::optional<Incarnation>& peer_incarnation) {
+  Placement placement;
+  NodeReports reports;
+  LogStatus log{.log = kPublisherLog, .tail = {.epoch = 1}, .storing_nodes = {0, 1, 2}};
+  for (NodeId node = 0; node < 4; ++node) {
+    placement.nodes.push_back({.id = node, .is_up = true});
+    log.up_incarnation_sum += 10 + node;
+    reports[node] = {{"disk_writable", true},
+                     {"disk_available_bytes", UINT32_MAX},
+                     {"audit_copies_pending", false},
+                     {kIncarnationField, 10 + node}};
+  }
+  if (peer_incarnation) {
+    reports[1][kIncarnationField] = *peer_incarnation;
+  } else {
+    reports[1] = {{"problem", "connection refused"}};
+  }
+  const boost::json::object status = describe_cluster(1, placement, {log}, reports, true);
+  return status.at("nodes").at(0).at("safe_to_stop").as_bool();
+}
+
+TEST(ClusterStatusTest, StopIsUnsafeUntilTheLeaderKnowsOfACrashOrRestart) {
+  EXPECT_TRUE(is_safe_with_peer_report(11));
+  EXPECT_FALSE(is_safe_with_peer_report(std::nullopt));
+  EXPECT_FALSE(is_safe_with_peer_report(99));
+}
+
 }  // namespace
 }  // namespace trafmat

@@ -143,6 +143,9 @@ LogStatus Leader::get_status() const {
                            &NodeInfo::id);
     status.critical_nodes = status.storing_nodes;
   }
+  for (const NodeInfo& node : context_.get_placement().nodes) {
+    status.up_incarnation_sum += node.is_up ? node.incarnation : 0;
+  }
   return status;
 }
 

@@ -49,6 +49,21 @@ bool may_hold_needed_audit_records(const NodeInfo& node, const NodeReports& repo
   });
 }
 
+// A leader's critical nodes are outdated until it has learned of the last crash or restart.
+bool are_leaders_current(const std::vector<LogStatus>& logs, const NodeReports& reports,
+                         NodeId node) {
+  std::uint64_t incarnation_sum = 0;
+  for (const auto& [reporter, report] : reports) {
+    if (const json::value* incarnation = report.if_contains(kIncarnationField)) {
+      incarnation_sum += incarnation->to_number<Incarnation>();
+    }
+  }
+  return std::ranges::all_of(logs, [&](const LogStatus& log) {
+    return log.up_incarnation_sum == incarnation_sum ||
+           std::ranges::find(log.storing_nodes, node) == log.storing_nodes.end();
+  });
+}
+
 // After the stop, roles move through etcd, and their takeovers need a quorum of disks that are at
 // worst full, because they use the reserve. Ingest needs a quorum with space, unless it has none
 // now.
@@ -66,7 +81,8 @@ bool is_safe_to_stop(const NodeInfo& node, const Placement& placement,
     return count >= placement.get_write_quorum();
   };
   return !node.is_up ||
-         (is_etcd_usable && !may_hold_needed_audit_records(node, reports) &&
+         (is_etcd_usable && are_leaders_current(logs, reports, node.id) &&
+          !may_hold_needed_audit_records(node, reports) &&
           has_quorum(
               node.id,
               [&](const json::object& report) { return has_working_disk(report, logs.size()); }) &&
@@ -131,6 +147,7 @@ json::object describe_node(const NodeInfo& node, const Placement& placement,
     for (const auto& [key, value] : report->second) {
       output[key] = value;
     }
+    output.erase(kIncarnationField);
   }
   return output;
 }

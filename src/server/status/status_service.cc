@@ -65,6 +65,7 @@ StatusService::StatusService(StatusSources sources) : sources_(sources) {
         json::object status = co_await get_node_status();
         status["audit_copies_pending"] =
             sources_.audit.has_unconfirmed_copies(request.message.audit_holders_hash());
+        status[kIncarnationField] = sources_.cluster.get_incarnation();
         wire::NodeStatusResponse response;
         response.set_json(json::serialize(status));
         co_return response;
