@@ -139,18 +139,12 @@ Status DirectoryFollower::update_listing() {
   TRAFMAT_ASSIGN(const FileStatus directory, read_file_status(directory_));
   TRAFMAT_ASSIGN(const std::vector<std::string> paths, list_regular_files(directory_));
   const std::uint64_t first_new_serial = ++next_serial_;
-  std::set<std::string> listed_names;
-  std::set<std::string> blank_names;
   std::map<FileId, FilePtr> files;
   bool is_complete = true;
   Status open_status;
   for (const std::string& path : paths) {
-    if (const Result<FilePtr> file = inspect_file(path); file.ok()) {
+    if (const Result<FilePtr> file = list_file(path); file.ok()) {
       files.emplace((*file)->status.id, *file);
-      if ((*file)->status.size != 0) {
-        ((*file)->is_blank() ? blank_names : listed_names)
-            .insert(std::filesystem::path(path).filename());
-      }
     } else if (file.error().code == ErrorCode::kNotFound) {
       is_complete = false;
     } else if (!is_compressed(path) ||
@@ -160,7 +154,7 @@ Status DirectoryFollower::update_listing() {
       open_status = file.error();
     }
   }
-  add_unlisted_files(listed_names, blank_names, files, first_new_serial - 1);
+  add_unlisted_files(files, first_new_serial - 1);
   if (const auto now = std::chrono::steady_clock::now(); open_status.ok()) {
     open_failure_time_.reset();
   } else if (!open_failure_time_) {
@@ -210,11 +204,9 @@ Status DirectoryFollower::update_listing() {
   return {};
 }
 
-void DirectoryFollower::add_unlisted_files(const std::set<std::string>& listed_names,
-                                           const std::set<std::string>& blank_names,
-                                           const std::map<FileId, FilePtr>& files,
+void DirectoryFollower::add_unlisted_files(const std::map<FileId, FilePtr>& files,
                                            std::uint64_t serial) {
-  for (const std::string& name : watcher_.end_listing(listed_names, blank_names)) {
+  for (const std::string& name : watcher_.end_listing()) {
     File file{.path = std::filesystem::path(directory_) / name, .serial = serial, .is_gone = true};
     FilePtr replaced;
     for (const FilePtr& other : files_ | std::views::values) {
@@ -261,6 +253,28 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::st
   }
   file->path = path;
   file->status = status;
+  return file;
+}
+
+Result<DirectoryFollower::FilePtr> DirectoryFollower::list_file(const std::string& path) {
+  const std::uint64_t first_new_serial = next_serial_;
+  TRAFMAT_ASSIGN(FilePtr file, inspect_file(path));
+  const std::string name = std::filesystem::path(path).filename();
+  if (file->status.size == 0) {
+    return file;
+  }
+  if (file->is_blank()) {
+    watcher_.record_blank_file(name);
+  } else if (file->initial_serial >= first_new_serial || watcher_.needs_listing(name)) {
+    // If `path` has the same content before and after apply_events(), the events end with that one.
+    watcher_.apply_events();
+    TRAFMAT_ASSIGN(const auto reopened, open_listed_file(path));
+    TRAFMAT_ASSIGN(const FileStatus status, read_file_status(reopened->descriptor.get()));
+    if (status.id != file->status.id || !file->has_head(reopened->head)) {
+      return make_error(ErrorCode::kNotFound, "{} was replaced while it was listed", path);
+    }
+    watcher_.record_listed_file(name);
+  }
   return file;
 }
 

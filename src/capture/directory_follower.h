@@ -6,7 +6,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -76,9 +75,7 @@ class DirectoryFollower {
   Status update_listing();
   // Adds the files that no listing had to lost_files_, after those of files_.
   // `files` is the new listing.
-  void add_unlisted_files(const std::set<std::string>& listed_names,
-                          const std::set<std::string>& blank_names,
-                          const std::map<FileId, FilePtr>& files, std::uint64_t serial);
+  void add_unlisted_files(const std::map<FileId, FilePtr>& files, std::uint64_t serial);
   // Returns the last input again if its file has grown since it was read, and has left the
   // directory. If that content is gone too, adds it to lost_files_.
   std::optional<Input> reopen_removed_input();
@@ -86,6 +83,9 @@ class DirectoryFollower {
   void advance_current_listing();
   // Returns the file at `path`, which is a new object unless it continues a listed content.
   Result<FilePtr> inspect_file(const std::string& path);
+  // As inspect_file(), and records the file in watcher_. Fails with kNotFound if it is replaced
+  // meanwhile.
+  Result<FilePtr> list_file(const std::string& path);
   // Returns a listed file that has the content of `file`, or null.
   [[nodiscard]] FilePtr find_copy(const File& file, std::uint64_t first_new_serial) const;
   [[nodiscard]] bool has_original(const File& file) const;

@@ -81,7 +81,7 @@ void DirectoryWatcher::run_read_loop(const std::stop_token& stop) {
 }
 
 Status DirectoryWatcher::begin_listing(const std::string& directory) {
-  apply_events({});
+  expire_moved_files();
   TRAFMAT_TRY(watch_directory(directory));
   if (!read_thread_.joinable()) {
     read_thread_ = std::jthread([this](const std::stop_token& stop) { run_read_loop(stop); });
@@ -89,23 +89,30 @@ Status DirectoryWatcher::begin_listing(const std::string& directory) {
   return {};
 }
 
-std::vector<std::string> DirectoryWatcher::end_listing(const std::set<std::string>& listed_names,
-                                                       const std::set<std::string>& blank_names) {
-  if (watch_ < 0) {
-    return {};
-  }
-  // Their writes before begin_listing() have only allocated them.
-  for (const std::string& name : blank_names) {
-    File& file = files_[name];
-    file.was_visible = true;
-    file.is_written = false;
-  }
-  for (const std::string& name : listed_names) {
+bool DirectoryWatcher::needs_listing(const std::string& name) const {
+  const auto file = files_.find(name);
+  return watch_ >= 0 && (file == files_.end() || !file->second.is_listed ||
+                         !file->second.presumed_original.empty());
+}
+
+void DirectoryWatcher::record_listed_file(const std::string& name) {
+  if (watch_ >= 0) {
     File& file = files_[name];
     file.is_listed = true;
     file.presumed_original.clear();
   }
-  apply_events(listed_names);
+}
+
+void DirectoryWatcher::record_blank_file(const std::string& name) {
+  if (watch_ >= 0) {
+    File& file = files_[name];
+    file.was_visible = true;
+    file.is_written = false;
+  }
+}
+
+std::vector<std::string> DirectoryWatcher::end_listing() {
+  expire_moved_files();
   return std::exchange(lost_names_, {});
 }
 
@@ -119,7 +126,7 @@ bool DirectoryWatcher::may_have_earlier_writer(const std::string& name) const {
   return file != files_.end() && file->second.serial == 0 && !file->second.was_closed;
 }
 
-void DirectoryWatcher::apply_events(std::set<std::string> listed_names) {
+void DirectoryWatcher::apply_events() {
   if (watch_ < 0) {
     return;
   }
@@ -128,7 +135,6 @@ void DirectoryWatcher::apply_events(std::set<std::string> listed_names) {
   const std::vector<Event> events = std::exchange(events_, {});
   written_names_.clear();
   lock.unlock();
-  const MovedFiles earlier_moved_files = moved_files_;
   for (const auto& [mask, cookie, name] : events) {
     if (mask == (IN_Q_OVERFLOW | IN_MODIFY)) {
       for (File& file : files_ | std::views::values) {
@@ -162,7 +168,6 @@ void DirectoryWatcher::apply_events(std::set<std::string> listed_names) {
                                .serial = ++last_serial_,
                                .may_be_link = mask == IN_CREATE};
       file.was_visible |= !name.starts_with('.');
-      file.is_listed |= listed_names.erase(name) != 0;
       files_[name] = file;
       // A compressor replaces the previous content of a reused name, so nothing was decompressed.
       if (File* original = find_uncompressed_file(name); original && !original->may_be_link) {
@@ -170,6 +175,11 @@ void DirectoryWatcher::apply_events(std::set<std::string> listed_names) {
       }
     }
   }
+}
+
+void DirectoryWatcher::expire_moved_files() {
+  const MovedFiles earlier_moved_files = moved_files_;
+  apply_events();
   for (const std::uint32_t cookie : earlier_moved_files | std::views::keys) {
     if (const auto moved = moved_files_.extract(cookie)) {  // It has left the directory.
       record_removal(moved.mapped().first, moved.mapped().second);

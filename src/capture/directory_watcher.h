@@ -20,11 +20,18 @@ class DirectoryWatcher {
   // Call it before each listing. After an error, no files are found until it succeeds.
   Status begin_listing(const std::string& directory);
 
-  // `listed_names` are those of the listing's non-empty files. Returns the names of the removed
-  // files that were written and not hidden, and of which no listing had the original or a copy.
-  // `blank_names` are the listing's files of only zeros, which are not among `listed_names`.
-  std::vector<std::string> end_listing(const std::set<std::string>& listed_names,
-                                       const std::set<std::string>& blank_names);
+  // Advances the state of all names to the present. The next three functions use that state.
+  void apply_events();
+  // Returns whether record_listed_file() would change the state of `name`.
+  [[nodiscard]] bool needs_listing(const std::string& name) const;
+  // Records that a listing has the content that `name` had at the last apply_events().
+  void record_listed_file(const std::string& name);
+  // Records that `name` has only zeros, so that its writes so far have only allocated it.
+  void record_blank_file(const std::string& name);
+
+  // Returns the names of the removed files that were written and not hidden, and of which no
+  // listing had the original or a copy.
+  std::vector<std::string> end_listing();
 
   // Returns whether the file `name` was written and not closed since, as of the last listing.
   [[nodiscard]] bool has_writer(const std::string& name) const;
@@ -64,8 +71,8 @@ class DirectoryWatcher {
   void read_events();
   // Each write has an event, so the kernel's queue can overflow within one listing interval.
   void run_read_loop(const std::stop_token& stop);
-  // The first file that gets one of `listed_names` counts as listed.
-  void apply_events(std::set<std::string> listed_names);
+  // Calls apply_events(), and removes the files of moved_files_ that got no new name by it.
+  void expire_moved_files();
   void record_write(const std::string& name, File& file, bool is_closed);
   void record_removal(const std::string& name, const File& file);
   // Returns whether another file with the stem of `name` has the content of the removed `file`.
@@ -89,7 +96,7 @@ class DirectoryWatcher {
 
   std::map<std::string, File> files_;
   std::uint64_t last_serial_ = 0;
-  // Of the last apply_events(), which can have read one event of a pair.
+  // apply_events() can have read only the first event of a pair.
   MovedFiles moved_files_;
   std::vector<std::string> lost_names_;
 

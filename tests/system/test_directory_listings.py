@@ -1,6 +1,9 @@
 """Compressed copies and replaced files in a directory that is collected."""
 
+import contextlib
+import fcntl
 import gzip
+import signal
 import struct
 
 import pytest
@@ -102,3 +105,32 @@ def test_file_that_is_compressed_and_decompressed_is_no_loss(cluster, directory)
             write_idle_file(directory / "9.pcap", make_capture(9))
         cluster.restart_node(0)
         wait_for_counts(cluster, 1000, 0)
+
+
+@contextlib.contextmanager
+def block_listing(path):
+    """Creates the empty file `path` with a lease, and waits until that blocks a listing."""
+    hidden_path = path.with_name(".leased")
+    hidden_path.touch()
+    with hidden_path.open("rb") as file:
+        try:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # It is ignored by default.
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        except OSError:
+            pytest.skip("needs file leases")
+        hidden_path.rename(path)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        yield
+
+
+@pytest.mark.parametrize("blocking_name", ["a.pcap", "z.pcap"])  # Before and after ring.pcap.
+def test_name_that_is_reused_twice_during_a_listing_is_a_loss(
+        cluster, directory, blocking_name):  # noqa: F811
+    write_idle_file(directory / "ring.pcap", make_capture(0))
+    write_idle_file(directory / "1.pcap", make_capture(1))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 200, 0)
+        with block_listing(directory / blocking_name):
+            for number in (2, 3):
+                write_idle_file(directory / "ring.pcap", make_capture(number))
+        wait_for_counts(cluster, 300, 1)

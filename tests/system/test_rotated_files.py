@@ -289,28 +289,6 @@ def pause_process(process):
         process.send_signal(signal.SIGCONT)
 
 
-@contextlib.contextmanager
-def pause_between_listings(process):
-    """A listing never sleeps, and begins with a read of the inotify events."""
-    def is_sleeping(thread):
-        return (thread / "stat").read_text().rpartition(")")[2].split()[0] == "S"
-
-    def count_reads():
-        return Path(f"/proc/{process.pid}/io").read_text().splitlines()[2]
-
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while True:
-        assert time.monotonic() < deadline
-        read_count = count_reads()
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if not all(map(is_sleeping, Path(f"/proc/{process.pid}/task").iterdir())):
-                continue
-        with pause_process(process):
-            if count_reads() == read_count:
-                yield
-                return
-
-
 def compress_file(path):
     copy = path.with_name(path.name + ".gz")
     write_idle_file(copy, gzip.compress(path.read_bytes()))
@@ -509,7 +487,7 @@ def test_overwritten_files_of_a_compressed_ring_are_losses(cluster, directory, c
     write_idle_file(directory / "2.pcap", make_capture(2))
     with open_collector(cluster, "--follow", directory) as follower:
         wait_for_counts(cluster, 300, 0)
-        with pause_between_listings(follower):
+        with pause_process(follower):
             for number in range(3, 9):
                 write_ring_file(number)
         wait_for_counts(cluster, 500, 4)
