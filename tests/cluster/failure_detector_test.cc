@@ -268,6 +268,17 @@ TEST(FailureDetectorLinkTest, OnlyTheEndThatFirstReachesTheTimeoutMarksItselfDow
   }
 }
 
+TEST(FailureDetectorLinkTest, HeartbeatsOfADownNodeDoNotHideTheCrashOfTheLastPeer) {
+  DetectorSimulation simulation(3);
+  simulation.finish_startup();
+  simulation.is_blocked = [](NodeId source, NodeId target) { return source == 0 && target == 2; };
+  simulation.run_for(10s);
+  ASSERT_THAT(simulation.get_down_nodes(), ElementsAre(0));
+  simulation.crashed_nodes = {2};
+  simulation.run_for(10s);
+  EXPECT_THAT(simulation.get_down_nodes(), ElementsAre(0, 2));
+}
+
 TEST(FailureDetectorLinkTest, EndWithoutEtcdIsMarkedDownByTheOtherEnd) {
   for (const NodeId node_count : {3, 5, 20}) {
     DetectorSimulation simulation(node_count);

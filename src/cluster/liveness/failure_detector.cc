@@ -165,6 +165,10 @@ void FailureDetector::record_heartbeat_outcome(NodeId node, HeartbeatOutcome out
 }
 
 void FailureDetector::record_incoming_heartbeat(NodeId sender) {
+  // A down node gets no heartbeat, so its lack of answers is no evidence that sending is blocked.
+  if (!placement_->is_node_up(sender)) {
+    return;
+  }
   last_incoming_time_ = now_;
   if (now_ - last_answer_time_ >= config_.failure_timeout) {
     report_unresponsive(sender);  // Tests whether this node can send at all.
