@@ -16,6 +16,7 @@
 #include "log/recovery/recovery.h"
 #include "server/data_directory.h"
 #include "server/deployment/local_cluster.h"
+#include "server/feed_name_table.h"
 #include "server/node_config.h"
 #include "server/table_snapshot.h"
 
@@ -24,6 +25,7 @@ namespace {
 
 using Path = std::filesystem::path;
 
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kEtcdStartupTimeout = std::chrono::seconds(20);
 constexpr Duration kEtcdMemberTimeout = std::chrono::seconds(10);
 // Covers the time that a restarted cluster takes to assign the logs of its missing nodes.
@@ -44,11 +46,12 @@ Result<DiskInventory> scan_node(const NodeConfig& config) {
   return inventory;
 }
 
-Result<LogId> parse_log_id(const std::string& name) {
+Result<LogId> parse_log_id(const FeedNameTable& feed_names, const std::string& name) {
   if (name == format_log_id(kPublisherLog)) {
     return kPublisherLog;
   }
-  TRAFMAT_ASSIGN(const auto feed, parse_integer("--force-takeover", name, 0, kMaxFeedCount - 1));
+  TRAFMAT_ASSIGN(const std::string id, feed_names.resolve_names("--force-takeover", name));
+  TRAFMAT_ASSIGN(const auto feed, parse_integer("--force-takeover", id, 0, kMaxFeedCount - 1));
   return static_cast<LogId>(feed);
 }
 
@@ -73,10 +76,17 @@ Status run_with_etcd(const ClusterConfig& config,
   Runtime runtime(1);
   EtcdClient etcd(runtime.get_next_executor(), std::move(etcd_config));
   const TimePoint deadline = Clock::now() + kEtcdStartupTimeout;
-  while (!runtime.run_blocking(read_placement_version(etcd)).ok() && Clock::now() < deadline) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  Result<std::uint64_t> version = runtime.run_blocking(read_placement_version(etcd));
+  while (!version && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    version = runtime.run_blocking(read_placement_version(etcd));
   }
-  Status status = runtime.run_blocking(operation(etcd));
+  Status status = version ? runtime.run_blocking(operation(etcd))
+                          : make_error(version.error().code,
+                                       "{}; start a majority of etcd's members or, if their data "
+                                       "is lost, follow \"Rebuilding "
+                                       "etcd\" in docs/replication.md",
+                                       version.error().message);
   runtime.stop();
   return status;
 }
@@ -94,7 +104,47 @@ Task<Status> remove_absent_members(EtcdClient& etcd) {
   co_return Status{};
 }
 
-Task<Status> force_logs(EtcdClient& etcd, std::vector<LogId> logs) {
+Task<Result<std::vector<LogId>>> resolve_logs(EtcdClient& etcd, std::vector<std::string> names) {
+  TRAFMAT_CO_ASSIGN(const auto entry, co_await etcd.get_entry(get_table_key(kFeedNameTableName)));
+  FeedNameTable feed_names;
+  if (entry) {
+    TRAFMAT_CO_ASSIGN(feed_names, FeedNameTable::parse(entry->value));
+  }
+  std::vector<LogId> logs;
+  for (const std::string& name : names) {
+    TRAFMAT_CO_ASSIGN(logs.emplace_back(), parse_log_id(feed_names, name));
+  }
+  co_return logs;
+}
+
+// A forced takeover still opens a segment on a write quorum.
+Task<Status> wait_for_write_quorum(EtcdClient& etcd, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  for (;; co_await sleep_for(kPollInterval)) {
+    TRAFMAT_CO_ASSIGN(const auto record, co_await read_cluster_record(etcd));
+    if (!record) {
+      co_return make_error(
+          ErrorCode::kNotFound,
+          "etcd holds no cluster; follow \"Rebuilding etcd\" in docs/replication.md");
+    }
+    const Placement& placement = record->placement;
+    const std::size_t up_count = placement.get_up_nodes().size();
+    if (up_count >= placement.get_write_quorum()) {
+      co_return Status{};
+    }
+    if (Clock::now() >= deadline) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "a takeover needs {} nodes that are up, and has {} of {}; start the others, on empty "
+          "disks if theirs are lost, and repeat the command",
+          placement.get_write_quorum(), up_count, placement.nodes.size());
+    }
+  }
+}
+
+Task<Status> force_logs(EtcdClient& etcd, std::vector<std::string> names) {
+  TRAFMAT_CO_TRY(co_await wait_for_write_quorum(etcd, kTakeoverStartTimeout));
+  TRAFMAT_CO_ASSIGN(const std::vector<LogId> logs, co_await resolve_logs(etcd, std::move(names)));
   std::vector<Task<Result<bool>>> takeovers;
   takeovers.reserve(logs.size());
   for (const LogId log : logs) {
@@ -110,6 +160,9 @@ Task<Status> force_logs(EtcdClient& etcd, std::vector<LogId> logs) {
                  *results[index] ? "has resumed from the longest copy that answered"
                                  : "is not waiting for lost disks, and is unchanged");
     }
+  }
+  if (!status && status.error().code == ErrorCode::kTimeout) {
+    TRAFMAT_CO_TRY(co_await wait_for_write_quorum(etcd, Duration::zero()));
   }
   co_return status;
 }
@@ -213,15 +266,11 @@ struct RecoverCommand {
   }
 
   Status force_takeovers(const ClusterConfig& cluster) const {
-    std::vector<LogId> logs;
-    for (const std::string& name : forced_logs) {
-      TRAFMAT_ASSIGN(logs.emplace_back(), parse_log_id(name));
-    }
     if (!accepts_data_loss) {
       return make_error(ErrorCode::kInvalidArgument,
                         "--force-takeover can lose acknowledged batches; add --accept-data-loss");
     }
-    return run_with_etcd(cluster, [&](EtcdClient& etcd) { return force_logs(etcd, logs); });
+    return run_with_etcd(cluster, [&](EtcdClient& etcd) { return force_logs(etcd, forced_logs); });
   }
 };
 

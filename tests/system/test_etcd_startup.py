@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from harness.processes import BASE_PORT, wait_until
+from harness.processes import BASE_PORT, run_trafmat, wait_until
 from system.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
 
 MEMBERS = ["etcd-0", "etcd-1", "etcd-2"]
@@ -408,3 +408,21 @@ def test_two_removed_members_return_and_restart_without_the_third(site):  # noqa
     site.stop_processes()
     copy_data(site.data / "backup", site.data / "etcd-0")
     check_member_is_refused(site, "etcd-0", "lacks the majority of the members")
+
+
+def test_loss_of_two_hosts_with_their_members_leads_to_a_rebuild(cluster):
+    lost_names = ["etcd-1", "etcd-2", "node-1", "node-2"]
+    cluster.stop_processes(*lost_names)
+    cluster.erase_data(*lost_names)
+    command = ["recover", "--config", cluster.get_config(0), "--accept-data-loss"]
+
+    assert "Rebuilding etcd" in run_trafmat(*command, "--force-takeover", 0, check=False).stderr
+
+    cluster.stop_processes()
+    cluster.erase_data("etcd-0")
+    append_setting(cluster, "ETCD_INITIAL_CLUSTER_TOKEN=rebuild-1", MEMBERS)
+    start_members(cluster, range(3))
+    run_trafmat(*command, "--inventory", *cluster.write_inventories(range(3)))
+    cluster.start_nodes(range(3))
+    cluster.send_headers(end=FIRST_COUNT)  # Node 0 may have lacked the last batch.
+    cluster.check_feed(FIRST_COUNT)

@@ -7,8 +7,10 @@ import signal
 from pathlib import Path
 
 import pytest
-from harness.processes import run_trafmat, wait_until
+from harness.processes import is_sanitizer_build, run_trafmat, wait_until
 from harness.reference import make_headers
+from promises.machine import Control, build_shim
+from system.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
 
 PACKET_COUNT = 2**24
 
@@ -265,3 +267,40 @@ def test_recovery_rewinds_a_cursor_of_a_lost_feed_that_is_added_again(start_clus
         page = cluster.api.get_json("/v1/follow", level=17, cursor=new_cursor, wait="1ms")
         assert page["cursor"] == new_cursor
         cursor = new_cursor
+
+
+def create_skewed_environment(directory, offset_seconds):
+    """Returns the environment of a process whose wall clock is `offset_seconds` ahead."""
+    (directory / "control").write_bytes(Control(clock_offset_seconds=offset_seconds))
+    return os.environ | {"LD_PRELOAD": str(build_shim(directory)),
+                         "FAULT_SHIM_DIRECTORY": str(directory), "FAULT_SHIM_DISK": "/proc"}
+
+
+@pytest.mark.parametrize("log, clock_offset_seconds", [("amsterdam", 0), (0, -3600)])
+def test_takeover_after_the_loss_of_two_hosts(
+        site, tmp_path, log, clock_offset_seconds):  # noqa: F811
+    if clock_offset_seconds and is_sanitizer_build():
+        pytest.skip("a sanitizer's runtime must be the first library")
+    site.create_cluster()
+    site.run_as("operator", "admin", "name-feed", 0, "amsterdam")
+    for name in ("node-1", "node-2"):  # A takeover would close the open segment.
+        site.running[name].send_signal(signal.SIGSTOP)
+    site.stop_processes("node-0", "node-1", "node-2")
+    site.erase_data("node-1", "node-2")
+    site.start_nodes([0])
+    command = ["recover", "--config", site.get_config(0), "--accept-data-loss",
+               "--force-takeover", log]
+    environment = None
+    if clock_offset_seconds:
+        environment = create_skewed_environment(tmp_path, clock_offset_seconds)
+    else:
+        wait_until(lambda: [node["state"] for node in site.get_status()["nodes"]]
+                   == ["up", "down", "down"])
+        assert "has 1 of 3; start the others" in run_trafmat(*command, check=False).stderr
+    site.start_nodes([1, 2])
+    wait_until(lambda: "lost its copy" in str(site.get_status()["feeds"][0]["problem"]))
+
+    assert "Log 0 has resumed" in run_trafmat(*command, env=environment).stdout
+
+    site.send_headers(end=FIRST_COUNT)
+    assert site.get_status()["feeds"][0]["next_sequence"] == FIRST_COUNT

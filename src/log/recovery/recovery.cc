@@ -23,6 +23,8 @@ namespace {
 constexpr std::uint32_t kInventoryVersion = 5;
 constexpr std::size_t kMaxInventoryBytes = std::size_t{1} << 30;
 constexpr std::chrono::microseconds kForcedTakeoverTimeout = std::chrono::seconds(60);
+// Leaders compare the deadline with their own clocks, so the command enforces the timeout itself.
+constexpr UnixMicros kNoDeadline = std::numeric_limits<UnixMicros>::max();
 constexpr Duration kHeadPollInterval = std::chrono::milliseconds(50);
 constexpr Epoch kRecoveryEpochGap = 1'000'000'000;
 
@@ -426,7 +428,7 @@ Task<Status> remove_outdated_floors(EtcdClient& etcd, SegmentStore& store) {
 
 Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_timeout) {
   const TimePoint start_time = Clock::now();
-  const UnixMicros deadline = get_unix_micros() + kForcedTakeoverTimeout.count();
+  EtcdRevision first_revision = 0;
   bool was_taking_over = false;
   bool was_forced = false;
   for (;; co_await sleep_for(kHeadPollInterval)) {
@@ -439,6 +441,7 @@ Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_tim
       co_return make_error(ErrorCode::kConflict, "log {}: {}", format_log_id(log),
                            head.disk_conflict);
     }
+    first_revision = first_revision == 0 ? current.revision : first_revision;
     const Duration elapsed = Clock::now() - start_time;
     if (head.epoch == head.newest_segment.epoch) {
       if (was_taking_over || elapsed >= idle_timeout) {
@@ -447,14 +450,21 @@ Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_tim
       continue;
     }
     was_taking_over = true;
+    const bool is_requested = head.forced_takeover_deadline == kNoDeadline;
+    was_forced |= is_requested;
     if (elapsed >= kForcedTakeoverTimeout) {
+      if (is_requested) {
+        TRAFMAT_CO_TRY(co_await set_forced_deadline(etcd, log, current, 0));
+      }
       co_return make_error(ErrorCode::kTimeout,
                            "log {} has not resumed within {} s; see `trafmat status`",
                            format_log_id(log), to_seconds(kForcedTakeoverTimeout));
     }
-    if (head.awaits_lost_copies && head.forced_takeover_deadline < deadline) {
+    // Only a new failure shows a running leader, which consumes the request even if this process
+    // is killed.
+    if (head.awaits_lost_copies && !is_requested && current.revision != first_revision) {
       TRAFMAT_CO_ASSIGN(const bool is_set,
-                        co_await set_forced_deadline(etcd, log, current, deadline));
+                        co_await set_forced_deadline(etcd, log, current, kNoDeadline));
       was_forced |= is_set;
     }
   }
