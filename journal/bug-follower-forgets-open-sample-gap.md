@@ -6,4 +6,5 @@
 - Fix: The first later capture of a command that has not read that file states the loss, and its cursor names the cursor that it took it from. That one then has no backlog, so a second read states nothing.
 - Test: `test_gap_that_a_follower_left_open_is_stated_once` failed before. The stream model now stops and kills followers.
 - Cost: 8 bytes per cursor.
-- Open: Only the feed's newest capture is examined: if an older or replayed capture is collected first, the loss waits for a second read of its file. An older capture of the same command states the loss without recording that, so a search of all cursors would state it twice. `test_gap_that_a_follower_left_open_is_a_loss_after_an_older_capture` is an expected failure.
+- An older or replayed capture that was collected next hid the gap, and an older capture of the same command stated it without recording that, so a second read stated it twice. Now the latest capture in time is examined too, also by a replay, and the older capture names the cursor whose loss it has stated. Five cases of `test_gap_that_a_follower_left_open_is_stated_once_after_other_captures` failed before.
+- Open: A cursor names only one other, so of two interrupted captures only the one that was committed last passes on its gaps. `test_gaps_that_two_followers_left_open_are_both_losses` is an expected failure.

@@ -1,7 +1,8 @@
-# A later pipe makes a crashed pipe's spool state a false loss (open)
+# A later pipe made a crashed pipe's spool state a false loss
 
 - Found by: an independent tester (a model).
 - Symptom: One unknown loss after a crashed pipe's copy was collected without the spool, and another pipe has ended.
-- Cause: `StoredSession::ended_capture` holds only the last capture, and a copy without new packets writes no cursor.
-- Attempt: None was built. Storing several captures changes the stored session and the RPC, and only raises the limit.
-- Test: `test_saved_copy_is_no_loss_after_another_pipe` (expected to fail)
+- Cause: The stored session held only the last ended capture, and a copy without new packets writes no cursor.
+- Fix: It holds the last 1,024, which is also the number of captures that a feed compares.
+- Test: `test_saved_copy_is_no_loss_after_another_pipe`
+- Cost: Up to 8 KiB in each feed's etcd value and session response. Two fields that no release had are now repeated.

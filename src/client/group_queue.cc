@@ -353,7 +353,7 @@ Task<Status> GroupQueue::compare_recovered_captures(const wire::OpenSessionRespo
     if (is_marker) {
       // A copy that lacks a spooled group is incomplete.
       const QueuedGroup* previous = key > 0 ? groups_.at(key - 1).get() : nullptr;
-      const bool has_copy = is_file || capture == session.ended_capture();
+      const bool has_copy = is_file || std::ranges::count(session.ended_captures(), capture) != 0;
       group.is_in_copy = has_copy && (previous == nullptr || previous->is_in_copy ||
                                       previous->descriptor.run() != group.descriptor.run() ||
                                       committed.covers_group(previous->descriptor));

@@ -153,8 +153,8 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   key_ = parse_cursor_key(session.cursor_key);
   cursor_.emplace(key_);
   if (const auto& position = pending_.front().sample_position) {
-    sample_resumer_ = std::make_unique<SampleResumer>(
-        key_, replays ? std::vector<std::string>() : session.input_cursors, *position);
+    sample_resumer_ =
+        std::make_unique<SampleResumer>(key_, session.input_cursors, *position, replays);
     rereads_start_ = needs_stored_templates();
     if (input_.options.sample_history) {
       input_.options.sample_history->set_index(sample_resumer_->get_index());

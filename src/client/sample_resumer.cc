@@ -297,8 +297,11 @@ class SampleResumer::CursorIndex final : public SampleIndex {
 };
 
 SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,
-                             const SamplePosition& position)
-    : key_(key), index_(std::make_shared<CursorIndex>(key, cursors)) {
+                             const SamplePosition& position, bool replays)
+    : key_(key),
+      feed_index_(std::make_shared<CursorIndex>(key, cursors)),
+      index_(replays ? std::make_shared<CursorIndex>(key, std::vector<std::string>())
+                     : feed_index_) {
   cursor_.records.first_digest = compute_digest(key_, position.first_hash);
   cursor_.records.first_time = position.first_time;
   for (const Cursor* cursor : index_->committed_cursors) {
@@ -374,18 +377,29 @@ void SampleResumer::select_sequence_ends(CaptureTime first_time) {
 
 void SampleResumer::select_backlog(std::set<std::uint64_t>& capture_digests) {
   capture_digests.insert(cursor_.records.first_digest);
-  for (const Cursor* cursor : std::views::reverse(index_->committed_cursors)) {
-    const Records& records = cursor->records;
-    if (records.is_live != 0) {
+  const Records* newest = nullptr;
+  const Records* latest = nullptr;
+  for (const Cursor* cursor : feed_index_->committed_cursors) {
+    if (cursor->records.is_live == 0) {
+      newest = &cursor->records;
+      latest = latest == nullptr || newest->last_time >= latest->last_time ? newest : latest;
+    }
+  }
+  if (newest == nullptr) {
+    return;
+  }
+  for (const Records* records : {latest, newest}) {
+    if (records->compute_unstated_loss().is_empty()) {
       continue;
     }
-    if (capture_digests.contains(records.first_digest)) {
-      recorded_loss_ = records.compute_unstated_loss();
-    } else if (records.digest != 0 && records.first_time < cursor_.records.first_time &&
-               !records.compute_unstated_loss().is_empty()) {
-      adopted_records_ = records;
+    if (capture_digests.contains(records->first_digest)) {
+      recorded_loss_ = records->compute_unstated_loss();
+      if (records == latest && records->first_digest != cursor_.records.first_digest) {
+        continued_records_ = *records;
+      }
+    } else if (records->digest != 0 && records->first_time < cursor_.records.first_time) {
+      adopted_records_ = *records;
     }
-    return;
   }
 }
 
@@ -480,6 +494,11 @@ PacketLoss SampleResumer::advance_to(const SamplePosition& position) {
     records.adopted_digest = adopted_records_->digest;
     loss = adopted_records_->compute_unstated_loss();
     adopted_records_.reset();
+    continued_records_.reset();
+  } else if (continued_records_) {
+    // The source states that loss, and a cursor that ends earlier does not supersede its cursor.
+    records.adopted_digest =
+        records.last_time < continued_records_->last_time ? continued_records_->digest : 0;
   }
   for (const SequenceRange& range : position.new_ranges) {
     if (range.unit == SequenceRange::Unit::kDatagram) {

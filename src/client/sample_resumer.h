@@ -26,16 +26,17 @@ class SampleResumer {
     PacketLoss skipped_loss;
   };
 
-  // `cursors` is newest first, and `position` is any of this capture.
+  // `cursors` is newest first, and `position` is any of this capture. With `replays`, only
+  // select_backlog() uses `cursors`.
   SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,
-                const SamplePosition& position);
+                const SamplePosition& position, bool replays = false);
 
   // Of the cursors that were given to the constructor.
   [[nodiscard]] std::shared_ptr<const SampleIndex> get_index() const;
 
-  // If the feed's newest capture was interrupted with an unstated loss, makes advance_to() return
-  // that loss, unless this command has read that capture. `capture_digests` identifies those that
-  // it has read, and gets this one.
+  // If the feed's last capture, by commit or else by time, was interrupted with an unstated loss,
+  // makes advance_to() return that loss, unless this command has read that capture.
+  // `capture_digests` identifies those that it has read, and gets this one.
   void select_backlog(std::set<std::uint64_t>& capture_digests);
 
   // Returns whether the capture of `end` began with the same record.
@@ -152,7 +153,8 @@ class SampleResumer {
   PacketLoss measure_drops(const SequenceRange& range);
 
   AnonymizationKey key_;
-  std::shared_ptr<CursorIndex> index_;
+  std::shared_ptr<CursorIndex> feed_index_;
+  std::shared_ptr<CursorIndex> index_;                  // The same, or empty for a replay.
   std::multimap<std::uint64_t, Cursor> earlier_reads_;  // By record count, and then oldest first.
   std::uint64_t max_record_count_ = 0;
   std::optional<Match> match_;
@@ -171,6 +173,8 @@ class SampleResumer {
   std::map<std::uint32_t, std::string> recorded_states_;  // By id_digest.
   PacketLoss recorded_loss_;  // The unstated loss of the last cursor that this command continues.
   std::optional<Records> adopted_records_;  // Of select_backlog(), until the loss is stated.
+  // The latest capture in time, if this command has continued its unstated loss.
+  std::optional<Records> continued_records_;
   RecentDatagrams::Hashes newest_hashes_{};
   bool has_headers_ = false;
   std::map<std::uint64_t, DatagramGap> datagram_gaps_;  // By SequenceRange::id.

@@ -115,7 +115,8 @@ Task<Result<wire::OpenSessionResponse>> FeedLeader::open_session(
   response.set_sampling_rate(checkpoint.totals().sampling_rate());
   response.set_follows_live_input(checkpoint.is_from_live_input());
   response.set_running_capture(checkpoint.running_capture());
-  response.set_ended_capture(state_.get_ended_capture());
+  response.mutable_ended_captures()->Assign(state_.get_ended_captures().begin(),
+                                            state_.get_ended_captures().end());
   state_changed_.notify_all();
 
   // In this order, so that the next leader reads the store after the write.

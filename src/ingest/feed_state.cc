@@ -122,7 +122,7 @@ void FeedState::restore_session(const wire::StoredSession& stored) {
   if (stored.version() == 0 || stored.ended_sequence() == end_.sequence) {
     checkpoint_.clear_running_capture();
   }
-  ended_capture_ = stored.ended_capture();
+  ended_captures_.assign(stored.ended_captures().begin(), stored.ended_captures().end());
   const auto newest = get_order(checkpoint_.newest_session());
   if (stored.session().number() != 0 && get_order(stored.session()) >= newest) {
     checkpoint_.set_is_from_session(checkpoint_.is_from_session() &&
@@ -138,12 +138,16 @@ wire::StoredSession FeedState::make_stored_session(UnixMicros clock_step) const 
   *stored.mutable_session() = checkpoint_.newest_session();
   stored.mutable_session()->set_start_time(stored.session().start_time() + clock_step);
   stored.set_ended_sequence(checkpoint_.running_capture() == 0 ? end_.sequence : 0);
-  stored.set_ended_capture(ended_capture_);
+  stored.mutable_ended_captures()->Assign(ended_captures_.begin(), ended_captures_.end());
   return stored;
 }
 
 void FeedState::end_capture(std::uint64_t running_capture) {
-  ended_capture_ = running_capture;
+  std::erase(ended_captures_, running_capture);
+  if (ended_captures_.size() >= kMaxCursorsPerAlias) {
+    ended_captures_.erase(ended_captures_.begin());
+  }
+  ended_captures_.push_back(running_capture);
   if (checkpoint_.running_capture() == running_capture) {
     checkpoint_.clear_running_capture();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "block/frame.h"
 #include "block/frame_builder.h"
@@ -38,8 +39,10 @@ class FeedState {
 
   // Records that nothing of `running_capture` is missing.
   void end_capture(std::uint64_t running_capture);
-  // Returns the argument of the last end_capture(), also of an earlier leader, or 0.
-  [[nodiscard]] std::uint64_t get_ended_capture() const { return ended_capture_; }
+  // Returns the arguments of the last calls of end_capture(), also of earlier leaders.
+  [[nodiscard]] const std::vector<std::uint64_t>& get_ended_captures() const {
+    return ended_captures_;
+  }
 
   // Returns a session that fences all earlier ones.
   [[nodiscard]] wire::CollectorSession open_session();
@@ -77,7 +80,7 @@ class FeedState {
   FeedPosition end_;
   UnixMicros time_ = 0;
   wire::FeedCheckpoint checkpoint_;
-  std::uint64_t ended_capture_ = 0;
+  std::vector<std::uint64_t> ended_captures_;  // As in StoredSession.
 };
 
 }  // namespace trafmat

@@ -63,15 +63,17 @@ def test_both_sflow_directions_count_once_beyond_the_stored_ports(cluster, direc
     check_promise(excess_count == 0, excess_count)
 
 
-@expect_failure("only the feed's newest capture passes on its open gaps")
-def test_gap_that_a_follower_left_open_is_a_loss_after_an_older_capture(cluster, directory):
-    datagrams = make_sflow_datagrams([*range(40), *range(50, 100)])
-    write_rotated_file(directory, datagrams, 1)
-    interrupt_follower(cluster, directory, "sflow", 25)
-    collect_separately(cluster, directory, "sflow", [datagrams[:25], datagrams[50:75]], [0, 2])
+@expect_failure("a cursor can take over the open gaps of only one capture")
+def test_gaps_that_two_followers_left_open_are_both_losses(cluster, directory):
+    datagrams = make_sflow_datagrams([*range(20), *range(25, 40), *range(50, 100)])
+    for index, valid_count in [(1, 25), (0, 50)]:
+        write_rotated_file(directory, datagrams, index)
+        interrupt_follower(cluster, directory, "sflow", valid_count)
+        (directory / f"{index}.pcap").unlink()
+    collect_separately(cluster, directory, "sflow", [datagrams[50:75]], [2])
 
     counts = read_counts(cluster, 75)
-    check_promise(any(counts[2:]), counts)
+    check_promise(counts[2] == 15, counts)
 
 
 @expect_failure("such a capture resembles one from before a restart of its exporter")

@@ -293,17 +293,21 @@ def test_saved_copy_of_a_crashed_pipe_with_a_spool_counts_once(
     assert [entry.name for entry in (tmp_path / "spool").iterdir()] == ["state"]
 
 
+def kill_spooling_collector(cluster, spool_directory, records):
+    """Pipes `records`, and kills the collector once the feed has them and its run is marked."""
+    with open_collector(cluster, "--spool-dir", spool_directory, "-") as collector:
+        write_input(collector, FILE_HEADER + b"".join(records))
+        wait_for_seen_packets(cluster, len(records))
+        wait_until(lambda: any(path.stat().st_size for path in spool_directory.glob("*.running")))
+
+
 @pytest.mark.parametrize("copy_count, loss_count", [(100, 0), (50, 1)])
 @pytest.mark.parametrize("has_next_capture", [False, True])
 def test_saved_copy_without_the_spool_directory_is_no_loss(
         start_cluster, tmp_path, copy_count, loss_count, has_next_capture):
     cluster = start_cluster(node_count=1)
     options, records = ["--spool-dir", tmp_path / "spool"], make_recent_records(100)
-    with open_collector(cluster, *options, "-") as collector:
-        write_input(collector, FILE_HEADER + b"".join(records))
-        wait_for_seen_packets(cluster, 100)
-        wait_until(lambda: any(path.stat().st_size
-                               for path in (tmp_path / "spool").glob("*.running")))
+    kill_spooling_collector(cluster, tmp_path / "spool", records)
     path = tmp_path / "saved.pcap"
     path.write_bytes(FILE_HEADER + b"".join(records[:copy_count]))
     run_collect(cluster, path, check=loss_count == 0)
@@ -321,6 +325,22 @@ def test_saved_copy_without_the_spool_directory_is_no_loss(
     status = wait_for_seen_packets(cluster, 110 + loss_count)
     assert [status[name] for name in ("valid_packets", "lost_packets", "unknown_losses")] == [
         110, 0, loss_count]
+
+
+def test_saved_copy_is_no_loss_after_another_pipe(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    records = make_recent_records(100)
+    kill_spooling_collector(cluster, tmp_path / "spool", records)
+    collect_file(cluster, tmp_path / "saved.pcap", FILE_HEADER + b"".join(records))
+    (tmp_path / "other.pcap").write_bytes(FILE_HEADER + b"".join(make_recent_records(100)))
+    collect_pipe(cluster, ["cat", tmp_path / "other.pcap"])
+    cluster.kill_node(0)
+    cluster.restart_node(0)
+
+    run_collect(cluster, "--spool-dir", tmp_path / "spool", "--input-format=hdr", "-", input="")
+    collect_file(cluster, tmp_path / "later.hdr", make_hdr_records(1, 11))  # Follows any loss.
+
+    assert wait_for_seen_packets(cluster, 210)["unknown_losses"] == 0
 
 
 def test_renamed_capture_counts_once_after_retention(start_cluster, tmp_path):

@@ -64,6 +64,27 @@ def test_gap_that_a_follower_left_open_is_stated_once(
     assert read_counts(cluster, 74) == [74, RATE, 10, 0]
 
 
+@pytest.mark.parametrize("commands", [
+    "0;2", "0 2", "0;1 2", "0 1;2", "1 0;2", "--replay 0;2", "--replay 2;0"])
+def test_gap_that_a_follower_left_open_is_stated_once_after_other_captures(
+        cluster, directory, commands):  # noqa: F811
+    datagrams = make_sflow_datagrams([*range(40), *range(50, 200)])
+    write_rotated_file(directory, datagrams, 1)
+    interrupt_follower(cluster, directory, "sflow", 25)
+    for index in (0, 2, 3, 4):
+        write_rotated_file(directory, datagrams, index)
+
+    def run_commands(text):
+        for command in text.split(";"):
+            run_collect(cluster, "--input-format=sflow", *(
+                directory / f"{word}.pcap" if word.isdigit() else word for word in command.split()))
+
+    run_commands(commands + ";3")
+    assert read_counts(cluster, 100) == [100, RATE, 10, 0]
+    run_commands("1;4")
+    assert read_counts(cluster, 125) == [125, RATE, 10, 0]
+
+
 def test_follower_uses_stored_templates_for_a_growing_file(cluster, directory):  # noqa: F811
     messages = make_ipfix_messages(range(75))
     messages[25] = make_ipfix_message(25, (257, struct.pack(">I", RATE)))
