@@ -24,7 +24,7 @@ The script's feed and its analysts took processors from that evaluation, which s
 
 - **Fix.** A node withholds credit once it has spent 1.5 s on an analyst's query for a newly sealed window, until that window is 5 s old.
   Held-back ingest seals no windows, so analysts cannot prolong the pause. It does not apply during a rebuild, or to requests for a full exchange.
-- **Tests.** `SealLatencyTrackerTest.*`, `TileServiceTest.LateEvaluationOfANewWindowWithholdsCredit`.
+- **Tests.** `SealLatencyTrackerTest.*`, `TileServiceTest.LateEvaluationOfANewWindow*`.
 - **Result.** On four processors of a machine with a load average of 35, the script took 4.7 and 7.4 s, so it still fails at times. At a load average of 12 it took 3.3 s.
-- **Cost.** Ingest can pause for 3.5 s at a time. While such queries always take over 5 s, it runs for only about 30% of the time.
+- **Cost.** Ingest can pause for 3.5 s at a time. This let [analysts stop ingest](bug-analysts-stop-ingest.md), so the rule is now narrower.
 - **Still open.** A window whose evaluation needs over 5 s of all available processors is late even without ingest.

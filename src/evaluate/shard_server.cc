@@ -54,7 +54,7 @@ Error make_session_error(std::uint64_t evaluation_id) {
 std::shared_ptr<void> track_seal_latency(LayerSource& layers, const Cut& cut,
                                          const QueryOptions& options) {
   const bool is_costly = options.count_unique_addresses || options.top_count > kStoredTopCount;
-  return is_costly ? nullptr : layers.track_evaluation(cut);
+  return layers.track_evaluation(cut, is_costly);
 }
 
 struct ShardServer::Round {

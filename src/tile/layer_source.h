@@ -48,9 +48,10 @@ class LayerSource {
     return nullptr;
   }
 
-  // Lets the current work, a shard of an evaluation of `cut`, hold back ingest while the result
-  // exists, if a newly sealed window would otherwise be late. Callable from any thread.
-  [[nodiscard]] virtual std::shared_ptr<void> track_evaluation(const Cut& /*cut*/) {
+  // Registers the current work, a shard of an evaluation of `cut`, with the SealLatencyTracker
+  // while the result exists. Callable from any thread.
+  [[nodiscard]] virtual std::shared_ptr<void> track_evaluation(const Cut& /*cut*/,
+                                                               bool /*is_costly*/) {
     return nullptr;
   }
 

@@ -202,18 +202,21 @@ PlacementPtr TileService::find_previous_owners(const Cut& cut) const {
                                              is_required, Clock::now());
 }
 
-std::shared_ptr<void> TileService::track_evaluation(const Cut& cut) {
-  return components_->owner.get_seal_latency_tracker().track_evaluation(cut, get_work_context(),
-                                                                        Clock::now());
+std::shared_ptr<void> TileService::track_evaluation(const Cut& cut, bool is_costly) {
+  return components_->owner.get_seal_latency_tracker().track_evaluation(
+      cut, is_costly, get_work_context(), Clock::now());
 }
 
 SpillDirectory* TileService::get_evaluation_spills() { return &components_->evaluation_spills; }
 
 bool TileService::has_credit(FeedId feed) const {
+  SealLatencyTracker& tracker = components_->owner.get_seal_latency_tracker();
+  if (!components_->distributor.has_credit(feed)) {
+    tracker.record_overload(feed, Clock::now());
+    return false;
+  }
   // A rebuild delays evaluations whether or not ingest continues.
-  return components_->distributor.has_credit(feed) &&
-         (components_->owner.is_rebuilding() ||
-          !components_->owner.get_seal_latency_tracker().has_late_evaluation(Clock::now()));
+  return components_->owner.is_rebuilding() || !tracker.try_pause_feed(feed, Clock::now());
 }
 
 Duration TileService::get_delivery_lag(FeedId feed) const {

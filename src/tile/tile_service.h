@@ -41,7 +41,7 @@ class TileService final : public LayerSource {
       Cut cut, TileSet tiles, Priority priority, const Future<bool>& cancellation) override;
   [[nodiscard]] std::size_t count_split_ranges(const Cut& cut) const override;
   [[nodiscard]] PlacementPtr find_previous_owners(const Cut& cut) const override;
-  [[nodiscard]] std::shared_ptr<void> track_evaluation(const Cut& cut) override;
+  [[nodiscard]] std::shared_ptr<void> track_evaluation(const Cut& cut, bool is_costly) override;
   [[nodiscard]] SpillDirectory* get_evaluation_spills() override;
 
   // False while the leader of `feed` must admit no frames, because their distribution or the

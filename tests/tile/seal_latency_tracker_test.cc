@@ -16,10 +16,16 @@ class SealLatencyTrackerTest : public testing::Test {
     for (int index = 0; index <= 10; ++index) {
       tracker_.record_delivery(0, get_window_range(kLevel, index).end, TimePoint(index * 1s));
     }
+    tracker_.record_overload(0, TimePoint(10s));
   }
 
-  std::shared_ptr<void> track_range(OffsetRange range) {
-    return tracker_.track_evaluation({{0, range}}, context_, TimePoint(10s));
+  std::shared_ptr<void> track_range(OffsetRange range, bool is_costly = false) {
+    return tracker_.track_evaluation({{0, range}}, is_costly, context_, TimePoint(10s));
+  }
+
+  bool is_range_late(OffsetRange range, bool is_costly = false) {
+    const auto tracking = track_range(range, is_costly);
+    return tracker_.try_pause_feed(0, TimePoint(11500ms));
   }
 
   SealLatencyTracker tracker_;
@@ -28,34 +34,75 @@ class SealLatencyTrackerTest : public testing::Test {
 
 TEST_F(SealLatencyTrackerTest, EvaluationIsLateUntilItsWindowIsFiveSecondsOld) {
   const auto tracking = track_range(get_window_range(kLevel, 9));
-  EXPECT_FALSE(tracker_.has_late_evaluation(TimePoint(11s)));
-  EXPECT_TRUE(tracker_.has_late_evaluation(TimePoint(12s)));
-  EXPECT_TRUE(tracker_.has_late_evaluation(TimePoint(13900ms)));
-  EXPECT_FALSE(tracker_.has_late_evaluation(TimePoint(14s)));
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(11s)));
+  EXPECT_TRUE(tracker_.try_pause_feed(0, TimePoint(12s)));
+  EXPECT_TRUE(tracker_.try_pause_feed(0, TimePoint(13900ms)));
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(14s)));
 }
 
 TEST_F(SealLatencyTrackerTest, WindowThatHasNotArrivedIsNew) {
   auto tracking = track_range(get_window_range(kLevel, 11));
-  EXPECT_TRUE(tracker_.has_late_evaluation(TimePoint(14s)));
+  EXPECT_TRUE(tracker_.try_pause_feed(0, TimePoint(14s)));
   tracking.reset();
-  EXPECT_FALSE(tracker_.has_late_evaluation(TimePoint(14s)));
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(14s)));
 }
 
 TEST_F(SealLatencyTrackerTest, OldOpenAndSmallWindowsAreNotTracked) {
-  EXPECT_FALSE(track_range(get_window_range(kLevel, 0)));
-  EXPECT_FALSE(track_range(get_window_range(kLevel, 6)));
-  EXPECT_FALSE(track_range({0, get_window_range(kLevel, 10).end}));
-  EXPECT_FALSE(track_range(get_window_range(17, 1000)));
+  EXPECT_TRUE(is_range_late(get_window_range(kLevel, 10)));
+  EXPECT_FALSE(is_range_late(get_window_range(kLevel, 10), /*is_costly=*/true));
+  EXPECT_FALSE(is_range_late(get_window_range(kLevel, 0)));
+  EXPECT_FALSE(is_range_late(get_window_range(kLevel, 6)));
+  EXPECT_FALSE(is_range_late({0, get_window_range(kLevel, 10).end}));
+  EXPECT_FALSE(is_range_late(get_window_range(17, 1000)));
+}
+
+TEST_F(SealLatencyTrackerTest, OnlySelectedAndOverloadedFeedsAreHeldBack) {
+  const auto tracking = track_range(get_window_range(kLevel, 10));
+  tracker_.record_overload(1, TimePoint(10s));
+  EXPECT_FALSE(tracker_.try_pause_feed(1, TimePoint(12s)));
+  EXPECT_TRUE(tracker_.try_pause_feed(0, TimePoint(12s)));
+  tracker_.record_overload(0, TimePoint(5s));
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(12s)));
+}
+
+TEST_F(SealLatencyTrackerTest, NoFeedIsHeldBackWhileAnotherQueryRuns) {
+  const auto tracking = track_range(get_window_range(kLevel, 10));
+  for (const int index : {0, 10}) {
+    const auto other_tracking = track_range(get_window_range(kLevel, index));
+    EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(12s)));
+  }
+  EXPECT_TRUE(tracker_.try_pause_feed(0, TimePoint(12s)));
+}
+
+TEST_F(SealLatencyTrackerTest, LargestWindowsPauseAFeedWithCreditOncePerInterval) {
+  for (int index = 0; index <= 6; ++index) {
+    const TimePoint seal_time(100s + index * 10s);
+    const OffsetRange window = get_window_range(kMaxLevel, index);
+    tracker_.record_delivery(1, window.end, seal_time);
+    const auto tracking =
+        tracker_.track_evaluation({{1, window}}, /*is_costly=*/false, context_, seal_time);
+    EXPECT_EQ(tracker_.try_pause_feed(1, seal_time + 2s), index % 3 == 0) << index;
+    EXPECT_EQ(tracker_.try_pause_feed(1, seal_time + 4s), index % 3 == 0) << index;
+  }
+}
+
+TEST_F(SealLatencyTrackerTest, LargestWindowPausesNoFeedUnderQueryLoad) {
+  std::vector trackings = {track_range(get_window_range(kMaxLevel, 1))};
+  while (trackings.size() <= SealLatencyTracker::kMaxOtherEvaluationCount + 1) {
+    EXPECT_TRUE(tracker_.try_pause_feed(0, TimePoint(12s)));
+    trackings.push_back(track_range({0, 1}));
+  }
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(12s)));
 }
 
 TEST_F(SealLatencyTrackerTest, OnlyAnEvaluationThatAnAnalystAwaitsIsLate) {
   context_ = WorkContext::create({.priority = Priority::kBackgroundQuery});
   const auto tracking = track_range(get_window_range(kLevel, 10));
-  EXPECT_FALSE(tracker_.has_late_evaluation(TimePoint(12s)));
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(12s)));
   context_->merge_attributes({.priority = Priority::kQuery});
-  EXPECT_TRUE(tracker_.has_late_evaluation(TimePoint(12s)));
+  EXPECT_TRUE(tracker_.try_pause_feed(0, TimePoint(12s)));
   context_->cancel();
-  EXPECT_FALSE(tracker_.has_late_evaluation(TimePoint(12s)));
+  EXPECT_FALSE(tracker_.try_pause_feed(0, TimePoint(12s)));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "support/test_utilities.h"
+#include "tile/delivery/seal_latency_tracker.h"
 #include "tile/layer_fingerprint.h"
 #include "tile/tile_expectations.h"
 
@@ -207,18 +208,33 @@ TEST(TileServiceTest, PlannedMoveWaitsForABusyDonorInsteadOfRepeatingItsRequest)
   EXPECT_EQ(cluster.sum_counters(kScannedPackets), 0);
 }
 
-TEST(TileServiceTest, LateEvaluationOfANewWindowWithholdsCredit) {
+TEST(TileServiceTest, LateEvaluationOfANewWindowWithholdsOnlyTheCreditOfAnOverloadedFeed) {
   TileCluster cluster({.node_count = 1});
+  TileService& service = cluster.get_service(0);
+  // Blocked workers delay the delivery of a window.
+  const auto overload_feed = [&] {
+    WorkerPool& workers = cluster.get_context(0).workers;
+    const auto release = std::make_shared<std::latch>(1);
+    for (std::size_t index = 0; index < workers.get_thread_count(); ++index) {
+      workers.post(Priority::kIngest, [release] { release->wait(); });
+    }
+    cluster.commit_packets(0, 2 * kSplitWindow, kSplitWindow);
+    EXPECT_TRUE(wait_until([&] { return !service.has_credit(0); }));
+    release->count_down();
+    EXPECT_TRUE(wait_until([&] { return service.has_credit(0); }));
+  };
+  const auto has_credit_during_late_evaluation = [&] {
+    const WorkScope scope(WorkContext::create({.priority = Priority::kQuery}));
+    const auto tracking =
+        service.track_evaluation({{0, get_window_range(kSplitLevel, 9)}}, /*is_costly=*/false);
+    std::this_thread::sleep_for(SealLatencyTracker::kLateEvaluationTime);
+    return service.has_credit(0);
+  };
   cluster.commit_packets(0, kSplitWindow);
   wait_for_owners(cluster, kSplitWindow);
-  TileService& service = cluster.get_service(0);
-  const WorkScope scope(WorkContext::create({.priority = Priority::kQuery}));
-  std::vector<std::shared_ptr<void>> evaluations;
-  EXPECT_TRUE(wait_until([&] {
-    evaluations.push_back(service.track_evaluation({{0, get_window_range(kSplitLevel, 1)}}));
-    return !service.has_credit(0);
-  }));
-  evaluations.clear();
+  EXPECT_TRUE(has_credit_during_late_evaluation());
+  overload_feed();
+  EXPECT_FALSE(has_credit_during_late_evaluation());
   EXPECT_TRUE(service.has_credit(0));
 }
 
