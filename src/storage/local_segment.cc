@@ -217,17 +217,20 @@ Status LocalSegment::write_replacement(const SegmentOperation& operation) {
       TRAFMAT_ASSIGN(replacement_index_,
                      replacement_writer_.create_file(operation.header, 0, false));
     }
-    TRAFMAT_ASSIGN(const std::vector<std::uint64_t> record_ends,
-                   replacement_writer_.append_records(*replacement_index_, records, false));
+    TRAFMAT_ASSIGN(
+        const std::vector<std::uint64_t> record_ends,
+        replacement_writer_.append_records(*replacement_index_, records, operation.use_reserve));
     for (std::size_t index = 0; index < records.size(); ++index) {
       replacement_index_->add_record(records[index].metadata, record_ends[index]);
     }
     if (replacement_index_->info.sequences.end != operation.sequences.end) {
       return {};
     }
-    TRAFMAT_TRY(replacement_writer_.close_file(*replacement_index_));
+    if (operation.closes_file) {
+      TRAFMAT_TRY(replacement_writer_.close_file(*replacement_index_));
+    }
     TRAFMAT_TRY(writer_.replace_file(replacement_writer_));
-    replacement_index_->info.is_closed = true;
+    replacement_index_->info.is_closed = operation.closes_file;
     {
       const std::lock_guard lock(mutex_);
       index_ = std::exchange(replacement_index_, std::nullopt);

@@ -23,7 +23,8 @@ struct SegmentOperation {
   bool writes_sync_markers = false;
   std::vector<LogRecord> records;  // For kAppend, as is use_reserve.
   bool use_reserve = false;
-  OffsetRange sequences;  // For kReplace, which also has `header` and `records`.
+  OffsetRange sequences;     // For kReplace, which also has `header`, `records` and `use_reserve`.
+  bool closes_file = false;  // For kReplace.
   std::function<void(Status)> callback;
 };
 

@@ -33,6 +33,7 @@ Result<SegmentIndex> SegmentFileWriter::create_file(const std::string& log_heade
                                                     std::uint64_t expected_bytes,
                                                     bool writes_sync_markers) {
   writes_sync_markers_ = writes_sync_markers;
+  partial_page_ = {};  // A discarded replacement may have left one.
   const std::filesystem::path path = get_path();
   const std::optional<SpareFile> spare = directory_.get_spare_files().take_file(expected_bytes);
   Result<FileDescriptor> file = spare ? open_file(spare->path, O_RDWR | O_DIRECT | O_CREAT)
@@ -146,6 +147,8 @@ Status SegmentFileWriter::replace_file(SegmentFileWriter& replacement) {
   file_.reset();
   set_file_size(0);
   file_bytes_ = std::exchange(replacement.file_bytes_, 0);
+  initialized_end_ = replacement.initialized_end_;
+  replacement.file_.reset();
   return {};
 }
 

@@ -36,7 +36,7 @@ class SegmentFileWriter {
   Status close_file(const SegmentIndex& index);
   Status remove_file();
 
-  // These two do not sync the directory. The file of `replacement` must be closed.
+  // These two do not sync the directory.
   Status replace_file(SegmentFileWriter& replacement);
   void discard_file();
 

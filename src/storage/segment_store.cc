@@ -229,14 +229,16 @@ Future<Status> SegmentStore::close_segment(SegmentId id) {
 }
 
 Future<Status> SegmentStore::replace_segment(SegmentId id, std::string header,
-                                             OffsetRange sequences,
-                                             std::vector<LogRecord> records) {
+                                             OffsetRange sequences, std::vector<LogRecord> records,
+                                             bool closes_file, bool use_reserve) {
   if (const auto segment = state_->find_segment(id)) {
     return state_->submit_operation(id, *segment,
                                     {.kind = Kind::kReplace,
                                      .header = std::move(header),
                                      .records = std::move(records),
-                                     .sequences = sequences});
+                                     .use_reserve = use_reserve,
+                                     .sequences = sequences,
+                                     .closes_file = closes_file});
   }
   Future<Status> result;
   result.set_value(make_unknown_segment_error(id));

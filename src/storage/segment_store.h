@@ -87,10 +87,11 @@ class SegmentStore {
   Future<Status> close_segment(SegmentId id);
 
   // Adds `records`, which are not empty, to a temporary file. It starts anew at `sequences.begin`,
-  // and at `sequences.end` it is closed and atomically replaces the segment, even a damaged one. An
-  // error discards it. Fails with kGap unless `records` continue it.
+  // and at `sequences.end` it atomically replaces the segment, even a damaged one, which is then
+  // closed if `closes_file`. An error discards it. Fails with kGap unless `records` continue it.
   Future<Status> replace_segment(SegmentId id, std::string header, OffsetRange sequences,
-                                 std::vector<LogRecord> records);
+                                 std::vector<LogRecord> records, bool closes_file,
+                                 bool use_reserve);
 
   // Succeeds if `id` does not exist.
   Future<Status> remove_segment(SegmentId id);

@@ -26,7 +26,8 @@ class ManualDisk : public ReplicaDisk {
     append_sizes.push_back(records.size());
     pending.push_back(done);
   }
-  void replace_segment(SegmentId, OffsetRange, std::vector<LogRecord>, Callback done) override {
+  void replace_segment(SegmentId, OffsetRange, std::vector<LogRecord>, bool, bool,
+                       Callback done) override {
     pending.push_back(done);
   }
   void close_segment(SegmentId, Callback done) override { pending.push_back(done); }
@@ -173,6 +174,25 @@ TEST_F(ReplicaTest, DelayedRemovalCannotDeleteCopyThatLaterRequestCounted) {
   EXPECT_FALSE(execute_request({.operation = kRemove, .stamp = {2, 9}}).ok());
   EXPECT_OK(execute_request({.operation = kRemove, .stamp = {3, 2}}));
   EXPECT_TRUE(replica_->list_copies().empty());
+}
+
+TEST_F(ReplicaTest, ReplacementCannotShortenCopyThatLaterRequestMayCount) {
+  ASSERT_OK(execute_request(make_append(0, 2)));
+  ReplicaRequest replacement = make_append(0, 1, kReplace);
+  replacement.sequences = replacement.records.front().metadata.sequences;
+  replacement.stamp = {3, 1};
+  EXPECT_EQ(execute_request(replacement)->durable_end, kPattern.get_sequence(2));
+
+  ASSERT_OK(execute_request({.operation = kFence, .stamp = {4, 1}}));
+  ASSERT_FALSE(execute_request({.operation = kRead}, Error{ErrorCode::kCorrupt}).ok());
+  EXPECT_FALSE(execute_request(replacement).ok());
+
+  replacement.stamp = {4, 2};
+  EXPECT_EQ(execute_request(replacement)->durable_end, kPattern.get_sequence(1));
+  EXPECT_TRUE(replica_->list_corrupt_copies().empty());
+  const auto fence = execute_request({.operation = kFenceOpen, .newest_segment = kSegment});
+  ASSERT_OK(fence);
+  EXPECT_EQ(fence->copies.at(0).last_record, replacement.records.back().metadata);
 }
 
 TEST_F(ReplicaTest, DelayedCreationCannotReplaceRemovedCopy) {

@@ -53,6 +53,18 @@ TEST(LogSimulationTest, InterruptedTransferDoesNotOutvoteACopyWithAReadError) {
   EXPECT_EQ(run_incident_simulation(190, Incident::kReadErrors).violation, "");
 }
 
+TEST(LogSimulationTest, RepairFromAnUnlistedCopyKeepsEveryRecordOnTheListedOnes) {
+  for (const std::uint64_t seed : {1932, 7692, 16483}) {
+    EXPECT_EQ(run_incident_simulation(seed, Incident::kDisjointCorruption).violation, "")
+        << "seed=" << seed;
+  }
+  EXPECT_EQ(run_incident_simulation(58453, Incident::kReadErrors).violation, "");
+}
+
+TEST(LogSimulationTest, InterruptedTakeoversKeepTheCopiesWithReadErrors) {
+  EXPECT_EQ(run_incident_simulation(60591, Incident::kReadErrors).violation, "");
+}
+
 TEST(LogSimulationTest, ForcedTakeoverFromACompleteCopyLosesNothing) {
   expect_recovery(Incident::kForcedTakeover, "forced takeover");
 }

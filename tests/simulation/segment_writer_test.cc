@@ -40,7 +40,10 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   void call_replica(NodeId node, ReplicaRequest request, Duration timeout,
                     ReplicaCallback done) override {
     ReplicaResponse response{.incarnation = 1};
-    if (request.operation == ReplicaOperation::kCreate) {
+    operations_.push_back(request.operation);
+    if (request.operation == ReplicaOperation::kFence) {
+      response.copies = fenced_copies_;
+    } else if (request.operation == ReplicaOperation::kCreate) {
       rolling_logs_.insert(request.segment.log);
     } else if (request.operation == ReplicaOperation::kRead) {
       response.records = {record_};
@@ -83,6 +86,8 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   LogRecord record_{.metadata = {.sequences = {0, 1}}};
   Duration transfer_time_ = 1ms;
   std::map<NodeId, TimePoint> idle_times_;
+  std::vector<CopyState> fenced_copies_;
+  std::vector<ReplicaOperation> operations_;
   std::set<LogId> rolling_logs_;
   std::set<LogId> updated_logs_;
   std::deque<SegmentWriter> writers_;
@@ -152,6 +157,20 @@ TEST_F(SegmentWriterTest, SegmentIsCopiedAlthoughItsReadExceedsTheDiskTimeout) {
                                  [&](const Status& status) { is_copied = status.ok(); });
   simulator_.run_for(60s);
   EXPECT_TRUE(is_copied);
+}
+
+TEST_F(SegmentWriterTest, CorruptCopyIsReplacedWithoutARemoval) {
+  using enum ReplicaOperation;
+  StoredSegment segment{.id = {0, 1, 0}, .nodes = {0, 1}};
+  segment.extent.add_record(record_);
+  fenced_copies_ = {{.id = segment.id, .extent = segment.extent, .is_corrupt = true}};
+  LeaderContext& context = start_writer(2, 2).context;
+  for (const TransferUrgency urgency : {TransferUrgency::kTakeover, TransferUrgency::kBackground}) {
+    operations_.clear();
+    const SegmentTransfer transfer(context, segment, 0, urgency, [](const Status&) {});
+    simulator_.run_for(1s);
+    EXPECT_EQ(operations_, (std::vector{kFence, kRead, kRead, kReplace}));
+  }
 }
 
 }  // namespace

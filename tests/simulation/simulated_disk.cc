@@ -98,7 +98,8 @@ void SimulatedDisk::append_records(SegmentId id, std::vector<LogRecord> records,
 }
 
 void SimulatedDisk::replace_segment(SegmentId id, OffsetRange sequences,
-                                    std::vector<LogRecord> records, Callback done) {
+                                    std::vector<LogRecord> records, bool closes_file,
+                                    bool /*use_reserve*/, Callback done) {
   std::vector<LogRecord>& written = replacements_[id];
   if (records.front().metadata.sequences.begin == sequences.begin) {
     written.clear();
@@ -111,10 +112,10 @@ void SimulatedDisk::replace_segment(SegmentId id, OffsetRange sequences,
                                record.metadata.sequences.begin);
     written.push_back(std::move(record));
   }
-  const auto rename_file = [this, id, sequences, records = written] {
+  const auto rename_file = [this, id, sequences, closes_file, records = written] {
     if (records.back().metadata.sequences.end == sequences.end && files_.contains(id)) {
       simulator_.count_situation("copy replaced in place");
-      files_[id] = {.records = records, .synced_count = records.size(), .is_closed = true};
+      files_[id] = {.records = records, .synced_count = records.size(), .is_closed = closes_file};
     }
   };
   change_atomically(rename_file, std::move(done));

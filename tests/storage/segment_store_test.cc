@@ -156,6 +156,42 @@ TEST_F(SegmentStoreTest, FullDiskRefusesAppendsUntilSpaceIsFreed) {
   expect_records(read_records(), records_);
 }
 
+TEST_F(SegmentStoreTest, InterruptedReplacementCanStartAgain) {
+  ASSERT_OK(wait_for_result(start_append({generate_record(100), generate_record(100)})));
+  const OffsetRange sequences = get_info().sequences;
+  for (const std::size_t index : {0, 0, 1}) {
+    ASSERT_OK(
+        wait_for_result(store_->replace_segment(kSegment, "new", sequences, {records_[index]},
+                                                /*closes_file=*/true, /*use_reserve=*/false)));
+    expect_records(read_records(), records_);
+  }
+
+  reopen_store();
+  EXPECT_EQ(get_info().header, "new");
+  EXPECT_TRUE(get_info().is_closed);
+  expect_records(read_records(), records_);
+}
+
+TEST_F(SegmentStoreTest, OpenReplacementUsesTheReserveAndAcceptsAppends) {
+  config_.quota_bytes = 1 << 20;
+  reopen_store();
+  ASSERT_OK(append_record(1 << 20));
+  const auto replace_segment = [&](bool use_reserve) {
+    return wait_for_result(store_->replace_segment(kSegment, "new", get_info().sequences, records_,
+                                                   /*closes_file=*/false, use_reserve));
+  };
+  EXPECT_EQ(replace_segment(false).error().code, ErrorCode::kDiskFull);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_OK(replace_segment(true));
+    ASSERT_OK(wait_for_result(start_append({generate_record(100)}, true)));
+  }
+
+  reopen_store();
+  EXPECT_EQ(get_info().header, "new");
+  EXPECT_FALSE(get_info().is_closed);
+  expect_records(read_records(), records_);
+}
+
 TEST_F(SegmentStoreTest, FailedSyncStopsAllWritesButNotReads) {
   ASSERT_OK(append_record(10));
   config_.sync_file = [has_failed = false](int descriptor) mutable {

@@ -130,6 +130,17 @@ Status Replica::check_not_fenced(const ReplicaRequest& request) const {
   return {};
 }
 
+// A later request may have counted on the records that `request` would discard.
+Status Replica::check_not_outdated(const ReplicaRequest& request, const Copy& copy) const {
+  // Only a takeover is urgent, and a closed copy shows that another one has finished.
+  if (request.incarnation != incarnation_ || request.stamp < copy.stamp ||
+      (request.is_urgent && copy.state.is_closed)) {
+    return make_error(ErrorCode::kFenced, "the request to remove or replace segment {} is outdated",
+                      format_segment_id(copy.state.id));
+  }
+  return {};
+}
+
 // A fence needs no disk, so a replica whose disk has failed can still confirm that it has none.
 Result<ReplicaResponse> Replica::probe_copy(const ReplicaRequest& request) const {
   TRAFMAT_TRY(check_not_fenced(request));
@@ -368,8 +379,15 @@ void Replica::finish_append(Copy& copy, std::size_t write_count, const Status& s
 
 void Replica::start_replacement(Copy& copy) {
   const ReplicaRequest& request = copy.queue.front().request;
+  if (const Status status = check_not_outdated(request, copy); !status.ok()) {
+    return complete_first_write(copy, status);
+  }
   copy.is_fenced = true;
   copy.stamp = std::max(copy.stamp, request.stamp);
+  // The copy has been found intact since, and a fence may report its further records at any time.
+  if (copy.state.covers(request.sequences.end + 1)) {
+    return complete_first_write(copy, {});
+  }
   const std::uint64_t begin = request.records.front().metadata.sequences.begin;
   SegmentExtent extent =
       begin == request.sequences.begin ? SegmentExtent{} : copy.replacement_extent;
@@ -386,14 +404,17 @@ void Replica::start_replacement(Copy& copy) {
   const auto finish_write = [this, &copy, extent, is_last](const Status& status) {
     copy.replacement_extent = status.ok() && !is_last ? extent : SegmentExtent{};
     if (status.ok() && is_last) {
-      copy.state = {.id = copy.state.id, .extent = extent, .is_closed = true};
+      copy.state = {.id = copy.state.id, .extent = extent, .is_closed = copy.state.is_closed};
+      if (!copy.state.is_closed) {
+        copy.state.last_record = copy.queue.front().request.records.back().metadata;
+      }
       copy.number = ++last_copy_number_;
       corrupt_copies_.erase(copy.state.id);
     }
     complete_first_write(copy, status);
   };
-  disk_.replace_segment(copy.state.id, request.sequences, request.records,
-                        begin_disk_write(copy, finish_write));
+  disk_.replace_segment(copy.state.id, request.sequences, request.records, copy.state.is_closed,
+                        may_use_reserve(request), begin_disk_write(copy, finish_write));
 }
 
 void Replica::start_close(Copy& copy) {
@@ -412,10 +433,8 @@ void Replica::start_close(Copy& copy) {
 
 void Replica::start_removal(Copy& copy) {
   const ReplicaRequest& request = copy.queue.front().request;
-  if (request.incarnation != incarnation_ || request.stamp < copy.stamp) {
-    return complete_first_write(
-        copy, make_error(ErrorCode::kFenced, "the request to remove segment {} is outdated",
-                         format_segment_id(copy.state.id)));
+  if (const Status status = check_not_outdated(request, copy); !status.ok()) {
+    return complete_first_write(copy, status);
   }
   copy.is_fenced = true;
   disk_.remove_segment(copy.state.id, begin_disk_write(copy, [this, &copy](const Status& status) {

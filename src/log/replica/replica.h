@@ -31,7 +31,7 @@ class ReplicaDisk {
                               Callback done) = 0;
   // See SegmentStore::replace_segment. The new file has a default header.
   virtual void replace_segment(SegmentId id, OffsetRange sequences, std::vector<LogRecord> records,
-                               Callback done) = 0;
+                               bool closes_file, bool use_reserve, Callback done) = 0;
   virtual void close_segment(SegmentId id, Callback done) = 0;
   virtual void remove_segment(SegmentId id, Callback done) = 0;
   // Returns durable records only, kNotFound, kCorrupt or kOverloaded.
@@ -86,6 +86,7 @@ class Replica {
   Status check_not_ahead(const ReplicaRequest& request) const;
   Status check_appendable(const ReplicaRequest& request) const;
   Status check_not_fenced(const ReplicaRequest& request) const;
+  Status check_not_outdated(const ReplicaRequest& request, const Copy& copy) const;
   Result<ReplicaResponse> probe_copy(const ReplicaRequest& request) const;
   Result<ReplicaResponse> fence_copy(const ReplicaRequest& request);
   void mark_corrupt_after_disk_failure(std::vector<CopyState>& copies) const;

@@ -39,8 +39,8 @@ enum class ReplicaOperation : std::uint8_t {
   kRead = 10,
   // Makes the floor marker `segment` durable, and then removes the log's older markers.
   kMarkFloor = 11,
-  // Adds `records` to a second file for a closed segment. That file atomically replaces the copy
-  // once it has all of `sequences`, and starts anew with their first record.
+  // Adds `records` to a second file for the segment. That file atomically replaces the copy once it
+  // has all of `sequences`, and starts anew with their first record. It is closed if the copy is.
   kReplace = 12,
 };
 
@@ -86,12 +86,12 @@ struct DiskSpace {
 struct ReplicaRequest {
   ReplicaOperation operation = ReplicaOperation::kProbe;
   SegmentId segment;
-  Incarnation incarnation = 0;     // kAppend, kProbe, kRemove: the process that must execute it.
+  Incarnation incarnation = 0;     // kAppend, kProbe, kRemove, kReplace: the executing process.
   SegmentId newest_segment;        // kCreate, kFenceOpen: LogHead::newest_segment.
   OffsetRange sequences;           // Of the segment. kAppend, kRestore: begin; kClose: end.
   RequestStamp stamp;              // kFence, kFenceOpen, kRestore, kReplace, kRemove.
   std::vector<LogRecord> records;  // kAppend, kRestore, kReplace: consecutive.
-  // kCreate, kRead, kRestore: neither bulk traffic nor a full disk may block the request.
+  // kCreate, kRead, kRestore, kReplace: neither bulk traffic nor a full disk may block it.
   bool is_urgent = false;
   SegmentReadRequest query;    // kRead.
   std::size_t copy_limit = 0;  // kList.

@@ -131,12 +131,15 @@ void ReplicaService::append_records(SegmentId id, std::vector<LogRecord> records
 }
 
 void ReplicaService::replace_segment(SegmentId id, OffsetRange sequences,
-                                     std::vector<LogRecord> records, Callback done) {
+                                     std::vector<LogRecord> records, bool closes_file,
+                                     bool use_reserve, Callback done) {
   std::string header = to_wire(SegmentHeader{}).SerializeAsString();
-  spawn_with_callback(
-      executor_,
-      store_.replace_segment(id, std::move(header), sequences, std::move(records)).wait(),
-      std::move(done));
+  spawn_with_callback(executor_,
+                      store_
+                          .replace_segment(id, std::move(header), sequences, std::move(records),
+                                           closes_file, use_reserve)
+                          .wait(),
+                      std::move(done));
 }
 
 void ReplicaService::close_segment(SegmentId id, Callback done) {

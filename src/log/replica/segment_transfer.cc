@@ -44,7 +44,8 @@ void SegmentTransfer::inspect_copy(const ReplicaResponse& response) {
   for (const CopyState& copy : response.copies) {
     is_verifying_sources_ =
         !copy.covers(segment_.extent.sequences.end) && (copy.is_corrupt || copy.is_closed);
-    if (!is_verifying_sources_) {
+    is_replacing_ = is_verifying_sources_;
+    if (!is_replacing_) {
       next_sequence_ = std::max(next_sequence_, copy.extent.sequences.end);
     }
   }
@@ -60,11 +61,7 @@ void SegmentTransfer::continue_transfer() {
   }
   is_verifying_sources_ = false;
   next_sequence_ = segment_.extent.sequences.begin;
-  if (is_replacing_) {
-    return read_records(0);
-  }
-  call_target({.operation = ReplicaOperation::kRemove},
-              [this](const ReplicaResponse&) { continue_transfer(); });
+  read_records(0);
 }
 
 void SegmentTransfer::read_records(std::size_t attempt_count, bool has_timeout) {
@@ -79,7 +76,6 @@ void SegmentTransfer::read_records(std::size_t attempt_count, bool has_timeout) 
     }
     if (is_verifying_sources_ && std::exchange(may_read_target_, false)) {
       segment_.nodes.insert(segment_.nodes.begin(), target_.node);
-      is_replacing_ = true;
       return read_records(0);
     }
     return finish_transfer(make_error(ErrorCode::kCorrupt,

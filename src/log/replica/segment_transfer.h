@@ -14,8 +14,9 @@ enum class TransferUrgency : std::uint8_t {
 };
 
 // Makes one node's copy of a segment complete and durable, reading the missing records from the
-// other nodes of `segment`. A corrupt copy is deleted only after every record has been read intact
-// from other copies. If only it has some record, a background transfer replaces it atomically.
+// other nodes of `segment`. A corrupt copy is replaced atomically, and never deleted first: the
+// sources may fail or be removed meanwhile. If only it has some record, a background transfer also
+// reads from it.
 class SegmentTransfer {
  public:
   // `done` gets kCorrupt if some record is readable on no source. It may destroy this object.
@@ -42,10 +43,10 @@ class SegmentTransfer {
   StatusCallback done_;
   std::uint64_t next_sequence_;
   std::uint64_t transferred_bytes_ = 0;
-  int timeout_round_count_ = 0;  // Rounds of reads in which no source answered in time.
-  bool is_verifying_sources_ = false;
+  int timeout_round_count_ = 0;        // Rounds of reads in which no source answered in time.
+  bool is_verifying_sources_ = false;  // A replacement starts only if every record is readable.
   bool may_read_target_;
-  bool is_replacing_ = false;  // The target is also a source.
+  bool is_replacing_ = false;
 };
 
 }  // namespace trafmat
