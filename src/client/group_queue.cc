@@ -34,6 +34,8 @@ constexpr Duration kEncodingPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kIdleLookupInterval = std::chrono::seconds(1);
 // A running capture's pipe is not read meanwhile.
 constexpr Duration kStreamLookupTimeout = std::chrono::seconds(1);
+// Likewise. The sum of both is less than the time that a termination signal leaves.
+constexpr Duration kCursorLookupTimeout = std::chrono::seconds(3);
 // The group that is being written, and two that wait.
 constexpr std::ptrdiff_t kMinSpoolBacklogCount = 3;
 
@@ -113,18 +115,35 @@ Task<Status> report_capture_end(std::shared_ptr<WriterState> state,
   co_return Status{};
 }
 
-// Returns the position of the feed's newest input with `alias`, if it has one.
-Task<Result<std::optional<InputPosition>>> find_input_end(
+LeaderChannel::RetryPredicate make_retry_predicate(Duration timeout) {
+  return [deadline = Clock::now() + timeout](const Error&) { return Clock::now() < deadline; };
+}
+
+// Returns the cursors of the feed's inputs with `alias`, newest first.
+Task<Result<std::vector<std::string>>> request_input_cursors(
     std::shared_ptr<FrameSender> sender, FeedId feed, wire::CollectorSession session,
-    std::uint64_t alias, LeaderChannel::RetryPredicate should_retry) {
+    std::uint64_t alias, bool includes_replaced_inputs,
+    LeaderChannel::RetryPredicate should_retry) {
   wire::OpenSessionRequest request;
   request.set_feed(feed);
   request.add_input_aliases(alias);
+  request.set_includes_replaced_inputs(includes_replaced_inputs);
   *request.mutable_continued_session() = std::move(session);
   const CallOptions options{.timeout = kLeaderCallTimeout};
   TRAFMAT_CO_ASSIGN(const auto response, co_await sender->get_channel().call(
                                              kOpenSessionMethod, request, options, should_retry));
   const auto& cursors = response.message.input_cursors();
+  co_return std::vector<std::string>(cursors.begin(), cursors.end());
+}
+
+// Returns the position of the feed's newest input with `alias`, if it has one.
+Task<Result<std::optional<InputPosition>>> find_input_end(
+    std::shared_ptr<FrameSender> sender, FeedId feed, wire::CollectorSession session,
+    std::uint64_t alias, LeaderChannel::RetryPredicate should_retry) {
+  TRAFMAT_CO_ASSIGN(
+      const auto cursors,
+      co_await request_input_cursors(std::move(sender), feed, std::move(session), alias,
+                                     /*includes_replaced_inputs=*/false, std::move(should_retry)));
   co_return cursors.empty() ? std::nullopt : InputPosition::parse_bytes(cursors[0]);
 }
 
@@ -729,16 +748,30 @@ Task<bool> GroupQueue::has_stream_input(std::uint64_t alias) {
   }
   const wire::CollectorSession session =
       state_->access_fields([](const Fields& fields) { return fields.session; });
-  const auto should_retry = [deadline = Clock::now() + kStreamLookupTimeout](const Error&) {
-    return Clock::now() < deadline;
-  };
   const Executor executor = co_await asio::this_coro::executor;
-  const auto lookup =
-      start_task(executor, find_input_end(sender_, *feed_, session, alias, should_retry));
+  const auto lookup = start_task(
+      executor,
+      find_input_end(sender_, *feed_, session, alias, make_retry_predicate(kStreamLookupTimeout)));
   co_await lookup.wait_for(kStreamLookupTimeout);
   const bool is_answered = lookup.is_ready() && lookup.get_value().ok();
   is_stream_new_ = is_answered && !lookup.get_value()->has_value();
   co_return is_answered && !is_stream_new_;
+}
+
+Task<std::vector<std::string>> GroupQueue::fetch_input_cursors(std::uint64_t alias) {
+  const FeedWriterStatus status =
+      state_->access_fields([](const Fields& fields) -> FeedWriterStatus { return fields; });
+  if (!status.is_open || status.recovered_header_count != 0) {
+    co_return std::vector<std::string>();
+  }
+  const Executor executor = co_await asio::this_coro::executor;
+  const auto lookup =
+      start_task(executor, request_input_cursors(sender_, status.feed, status.session, alias,
+                                                 /*includes_replaced_inputs=*/true,
+                                                 make_retry_predicate(kCursorLookupTimeout)));
+  co_await lookup.wait_for(kCursorLookupTimeout);
+  co_return lookup.is_ready() && lookup.get_value().ok() ? *lookup.get_value()
+                                                         : std::vector<std::string>();
 }
 
 Task<Status> GroupQueue::check_stream_is_new(const Descriptor& descriptor) {

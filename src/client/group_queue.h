@@ -69,6 +69,8 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   Task<> spool_remaining_groups();
   // See SessionWriter::has_stream_input().
   Task<bool> has_stream_input(std::uint64_t alias);
+  // See SessionWriter::fetch_input_cursors().
+  Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias);
   // Whether several groups wait for a write to the spool to finish.
   [[nodiscard]] bool has_spool_backlog() const;
 

@@ -160,11 +160,22 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   TRAFMAT_TRY(std::move(alias_status));
   const std::uint64_t running_capture =
       is_stream && is_recent(resumer_->get_first_timestamp()) ? capture_alias_ : 0;
+  FeedWriterStatus buffering_session;
   // A capture that the feed or the spool has begun is being repeated, so it can wait.
   const auto may_buffer = [&] {
-    return config.spool_directory.empty()
-               ? !writer_->get_status().is_open
-               : replays_ || !runtime_.run_blocking(writer_->has_stream_input(running_capture));
+    if (config.spool_directory.empty()) {
+      return !writer_->get_status().is_open;
+    }
+    if (!replays_ && runtime_.run_blocking(writer_->has_stream_input(running_capture))) {
+      return false;
+    }
+    buffering_session = writer_->get_status();
+    buffering_session.input_cursors.clear();  // Those are of the spool.
+    if (buffering_session.is_open && !replays_ && input_.format != InputFormat::kPcap) {
+      buffering_session.input_cursors =
+          runtime_.run_blocking(writer_->fetch_input_cursors(config.input_aliases.front()));
+    }
+    return !resumer_->has_earlier_sample_read(buffering_session);
   };
   const bool keeps_session =
       is_stream && (config.input_aliases.empty() || (running_capture != 0 && may_buffer()));
@@ -172,7 +183,7 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
     writer_->mark_running_capture(running_capture);
     writer_->set_stream_aliases(std::move(config.input_aliases));
     has_aliases_ = true;
-    resumer_->start_buffering();
+    resumer_->start_buffering(buffering_session);
     return {};
   }
   if (!keeps_session) {

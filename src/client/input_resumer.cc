@@ -149,18 +149,22 @@ Status InputResumer::set_aliases(FeedWriterConfig& config) {
   return {};
 }
 
-void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays) {
-  key_ = parse_cursor_key(session.cursor_key);
-  cursor_.emplace(key_);
+void InputResumer::start_sample_resumer(const FeedWriterStatus& session, bool replays) {
   if (const auto& position = pending_.front().sample_position) {
-    sample_resumer_ =
-        std::make_unique<SampleResumer>(key_, session.input_cursors, *position, replays);
+    sample_resumer_ = std::make_unique<SampleResumer>(parse_cursor_key(session.cursor_key),
+                                                      session.input_cursors, *position, replays);
     rereads_start_ = needs_stored_templates();
     if (input_.options.sample_history) {
       input_.options.sample_history->set_index(sample_resumer_->get_index());
       sample_resumer_->select_backlog(input_.options.sample_history->get_capture_digests());
     }
   }
+}
+
+void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays) {
+  key_ = parse_cursor_key(session.cursor_key);
+  cursor_.emplace(key_);
+  start_sample_resumer(session, replays);
   const auto omitted_time = static_cast<CaptureTime>(session.omitted_inputs_time);
   CaptureTime unindexed_end_time = omitted_time;
   bool is_newest_of_directory = true;
@@ -201,9 +205,7 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
                                  (end->origin.directory_id == origin_.directory_id ||
                                   end->origin.directory_path_id == origin_.directory_path_id)) &&
         std::exchange(is_newest_of_path, false)) {
-      follows_missing_files_ =
-          follows_gap(*end) && !(sample_resumer_ && sample_resumer_->continues_sequence(
-                                                        *pending_.front().sample_position));
+      follows_missing_files_ = follows_gap(*end);
     }
     // A file of this directory may have been renamed, and then compressed.
     const bool may_be_original = origin_.is_compressed != 0 && end->origin.is_compressed == 0 &&
@@ -243,8 +245,17 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   }
 }
 
-void InputResumer::start_buffering() {
-  start_resuming({}, true);
+bool InputResumer::has_earlier_sample_read(const FeedWriterStatus& session) const {
+  const auto& position = pending_.front().sample_position;
+  return position &&
+         SampleResumer(parse_cursor_key(session.cursor_key), session.input_cursors, *position)
+                 .get_max_record_count() != 0;
+}
+
+void InputResumer::start_buffering(const FeedWriterStatus& session) {
+  cursor_.emplace(key_);
+  start_sample_resumer(session, /*replays=*/false);
+  has_cursor_key_ = session.is_open;
   defers_cursors_ = true;
   origin_.earlier_max_time = get_first_timestamp();  // It is the current time.
 }
@@ -357,7 +368,7 @@ std::string InputResumer::advance_cursor(std::size_t header_count) {
   }
   position.leading_loss = leading_loss_;
   position.trailing_loss = trailing_loss_;
-  if (sample_position_ && !defers_cursors_) {
+  if (sample_position_ && has_cursor_key_) {
     position.sample_cursor =
         sample_resumer_->serialize_cursor(position.header_count != sample_position_->header_count);
   }
@@ -752,7 +763,12 @@ Result<bool> InputResumer::check_unmatched_input() {
                       "compare it with, because of retention; {}",
                       input_.get_display_name(), kReplayAdvice);
   }
-  loss_.unknown_loss_count += follows_missing_files_ ? 1 : 0;
+  // Unlike the read before the session, this one has left out a leading duplicate datagram.
+  const auto& position = pending_.front().sample_position;
+  if (follows_missing_files_ &&
+      !(sample_resumer_ && position && sample_resumer_->continues_sequence(*position))) {
+    ++loss_.unknown_loss_count;
+  }
   return false;
 }
 

@@ -35,8 +35,11 @@ class InputResumer final : public HeaderSource {
   // With `replays`, every packet is new.
   void start_resuming(const FeedWriterStatus& session, bool replays = false);
   // Replaces start_resuming() for a running capture that cannot wait for a session. Every packet is
-  // new, and the cursors are those of serialize_deferred_cursor().
-  void start_buffering();
+  // new, and the cursors are those of serialize_deferred_cursor(). If `session` is open, a capture
+  // of samples continues its input_cursors, and its own cursors have its sequence numbers.
+  void start_buffering(const FeedWriterStatus& session);
+  // Returns whether `session` has a capture of samples with the same first record.
+  [[nodiscard]] bool has_earlier_sample_read(const FeedWriterStatus& session) const;
 
   Result<std::span<const PacketHeader>> read_headers() override;
   PacketLoss take_loss() override { return std::exchange(loss_, {}); }
@@ -50,7 +53,7 @@ class InputResumer final : public HeaderSource {
 
   // As in SampleResumer, at the end of the input.
   [[nodiscard]] bool is_cursor_outdated() const {
-    return sample_position_ && !defers_cursors_ && sample_resumer_->is_cursor_outdated();
+    return sample_position_ && has_cursor_key_ && sample_resumer_->is_cursor_outdated();
   }
 
   // 0 if the input has no timestamps.
@@ -91,6 +94,8 @@ class InputResumer final : public HeaderSource {
     bool has_other_decoding = false;  // So only its timestamps can be compared.
   };
 
+  // Sets sample_resumer_ if this is a capture of samples.
+  void start_sample_resumer(const FeedWriterStatus& session, bool replays);
   // Appends one read to pending_, which has no headers at the end of the input.
   Status fetch_batch();
   // Returns whether `end` was read from this file, by its path or inode.
@@ -187,6 +192,7 @@ class InputResumer final : public HeaderSource {
   std::uint64_t resumed_count_ = 0;
   bool follows_new_packet_ = false;
   bool defers_cursors_ = false;
+  bool has_cursor_key_ = true;
   bool has_selected_decoding_ = false;
 };
 

@@ -58,9 +58,12 @@ class SampleResumer::CursorIndex final : public SampleIndex {
         cursor->commit_index = cursors.size();
         const CaptureTime last_time = cursor->records.last_time;
         committed_cursors.push_back(&cursors.emplace(last_time, std::move(*cursor))->second);
-      } else if (position && position->version < InputPosition::kVersion && position->profile) {
+      } else if (position && position->profile) {
         unsequenced_times_.emplace(position->profile->get_max_time(),
                                    position->profile->first_timestamp);
+        if (position->version < InputPosition::kVersion) {
+          earlier_release_end_times_.insert(position->profile->get_max_time());
+        }
       }
     }
     adopted_digests.erase(0);
@@ -124,7 +127,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   }
 
   [[nodiscard]] bool is_unsequenced_end(CaptureTime time) const override {
-    return unsequenced_times_.contains(time);
+    return earlier_release_end_times_.contains(time);
   }
 
   [[nodiscard]] std::optional<std::string> find_switch_state(
@@ -190,8 +193,8 @@ class SampleResumer::CursorIndex final : public SampleIndex {
     return nullptr;
   }
 
-  // Returns the end of the last capture before `first_time` that release 0.2.0 sent, or 0. It may
-  // have continued any sequence.
+  // Returns the end of the last capture before `first_time` that release 0.2.0 sent, or that was
+  // buffered without a session, or 0. It may have continued any sequence.
   [[nodiscard]] CaptureTime find_unsequenced_time(CaptureTime first_time) const {
     for (const auto& [last_time, other_first_time] : std::views::reverse(unsequenced_times_)) {
       if (last_time <= first_time && other_first_time < first_time) {
@@ -294,6 +297,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   mutable std::map<std::uint64_t, std::uint32_t> id_digests_;  // Results of compute_id_digest().
   std::map<std::uint32_t, std::uint32_t> relay_targets_;       // None exceeds its key.
   std::multimap<CaptureTime, CaptureTime> unsequenced_times_;  // The last and the first.
+  std::set<CaptureTime> earlier_release_end_times_;
 };
 
 SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,

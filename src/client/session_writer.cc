@@ -74,6 +74,10 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     return run_on(executor_, queue_->has_stream_input(alias));
   }
 
+  Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) {
+    return run_on(executor_, queue_->fetch_input_cursors(alias));
+  }
+
   // Keeps a batch that a failed writer refused for spool_buffered_batches().
   void retain_refused_batch(const AnnotatedBatch& batch) {
     if (!config_.spool_directory.empty()) {
@@ -433,6 +437,9 @@ class WriterHandle final : public SessionWriter {
   }
   Task<bool> has_stream_input(std::uint64_t alias) override {
     return grouper_->has_stream_input(alias);
+  }
+  Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) override {
+    return grouper_->fetch_input_cursors(alias);
   }
   void set_stream_aliases(std::vector<std::uint64_t> aliases) override {
     grouper_->set_stream_aliases(std::move(aliases));

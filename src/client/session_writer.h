@@ -58,6 +58,11 @@ class SessionWriter : public FeedWriter {
   // leader does not answer within 1 s.
   virtual Task<bool> has_stream_input(std::uint64_t alias) = 0;
 
+  // Returns the cursors of the feed's inputs with `alias`, newest first. Returns none if the
+  // session is not open, the spool has frames that follow them, or the leader does not answer
+  // within 3 s.
+  virtual Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) = 0;
+
   // For a writer without input_aliases, before its first batch. The batches then have the cursors
   // of serialize_deferred_cursor(), which are recorded under `aliases`.
   virtual void set_stream_aliases(std::vector<std::uint64_t> aliases) = 0;

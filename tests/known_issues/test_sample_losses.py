@@ -1,10 +1,9 @@
 """Losses of sFlow and IPFIX that depend on exporter state which the feed does not store."""
 
-import time
-
 from harness.collection import run_collect
 from known_issues.expected_failures import check_promise, expect_failure
-from system.test_piped_samples import collect_stream, make_ipfix_capture
+from system.test_piped_samples import (
+    IPFIX_OPTIONS, check_counts, collect_pipe_during_outage, make_running_captures)
 from system.test_sample_and_segment_counts import (
     analyze_file, collect_from_socket, write_drop_counts)
 from system.test_sample_command_boundaries import (
@@ -15,19 +14,27 @@ from system.test_sample_rotations import make_sflow_datagrams, write_rotated_fil
 from system.test_sampled_captures import read_counts
 
 
-@expect_failure("a running capture's pipe with a spool does not wait for the feed's templates")
-def test_piped_ipfix_records_count_by_the_template_of_an_earlier_command(
-        cluster, directory, tmp_path):
-    options = ["--input-format=ipfix", "--ipfix-sampling-rate=1"]
-    first_index = (int(time.time()) - 1_700_000_000) * 1000
-    (directory / "0.pcap").write_bytes(make_ipfix_capture(range(10), first_index))
-    (directory / "1.pcap").write_bytes(make_ipfix_capture(range(10, 30), first_index))
-    run_collect(cluster, *options, directory / "0.pcap")
-    collect_stream(cluster, directory / "1.pcap", "pipe", "--spool-dir", tmp_path / "spool",
-                   *options)
+def count_file_and_buffered_pipe(cluster, directory, piped_sequences):
+    spool_directory = directory.parent / "spool"
+    captures = make_running_captures(range(10), piped_sequences)
+    check_counts(cluster, directory, IPFIX_OPTIONS, captures[0], 10)
+    collect_pipe_during_outage(cluster, spool_directory, captures[1])
+    run_collect(cluster, "--spool-dir", spool_directory, "--input-format=hdr", "-", input="")
+    return read_counts(cluster, 20)
 
-    counts = read_counts(cluster, 20)
+
+@expect_failure("a running capture's pipe does not wait for the feed's templates in an outage")
+def test_piped_ipfix_records_count_by_the_template_of_an_earlier_command(cluster, directory):
+    counts = count_file_and_buffered_pipe(cluster, directory, range(10, 30))
+
     check_promise(counts[0] == 30 and not any(counts[2:]), counts)
+
+
+@expect_failure("a running capture's pipe does not wait for the feed's cursors in an outage")
+def test_gap_before_a_buffered_pipe_is_a_loss(cluster, directory):
+    counts = count_file_and_buffered_pipe(cluster, directory, range(20, 30))
+
+    check_promise(any(counts[2:]), counts)
 
 
 @expect_failure("a cursor stores the sequence numbers of 256 exporters")

@@ -3,10 +3,11 @@
 import gzip
 import struct
 import subprocess
+import time
 
 import pytest
-from harness.collection import run_collect
-from harness.processes import wait_until
+from harness.collection import open_collector, run_collect, write_input
+from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_directory_listings import make_sflow_capture, make_udp_record
 from system.test_rotated_files import (  # noqa: F401
     FILE_HEADER, cluster, directory, get_feed_status)
@@ -106,3 +107,72 @@ def test_equal_options_messages_of_two_exporters_are_both_applied(
 
     status = wait_until(lambda: get_feed_status(cluster, 10))
     assert (status["valid_packets"], status["unknown_losses"]) == (10, 0)
+
+
+IPFIX_OPTIONS = ["--input-format=ipfix", "--ipfix-sampling-rate=1"]
+
+
+def make_running_captures(*sequence_ranges):
+    """Timestamps that are not in the past identify a running capture."""
+    first_index = (int(time.time()) + 3600 - 1_700_000_000) * 1000
+    return [make_ipfix_capture(sequences, first_index) for sequences in sequence_ranges]
+
+
+def collect_spooled_pipe(cluster, spool_directory, content):  # noqa: F811
+    with open_collector(cluster, *IPFIX_OPTIONS, "--spool-dir", spool_directory, "-") as collector:
+        _, messages = collector.communicate(content, timeout=TIMEOUT_SECONDS)
+    assert collector.returncode == 0, messages
+
+
+def collect_pipe_during_outage(cluster, spool_directory, content):  # noqa: F811
+    """Leaves the samples of `content` in the spool."""
+    cluster.kill_node(0)
+    with open_collector(cluster, *IPFIX_OPTIONS, "--spool-dir", spool_directory, "-",
+                        first_message=b"retrying") as collector:
+        write_input(collector, content)
+        wait_until(lambda: list(spool_directory.glob("*.running")))
+        collector.stdin.close()
+        wait_until(lambda: not list(spool_directory.glob("*.running")))
+    cluster.restart_node(0)
+
+
+@pytest.mark.parametrize("missing_count", [0, 3])
+def test_spooled_pipe_continues_the_templates_and_sequence(
+        cluster, directory, tmp_path, missing_count):  # noqa: F811
+    captures = make_running_captures(
+        range(10), range(10 + missing_count, 30), range(30 + missing_count, 40))
+    check_counts(cluster, directory, IPFIX_OPTIONS, captures[0], 10)
+
+    collect_spooled_pipe(cluster, tmp_path / "spool", captures[1])
+    (directory / "2.pcap").write_bytes(captures[2])
+    run_collect(cluster, *IPFIX_OPTIONS, directory / "2.pcap")
+
+    status = wait_until(lambda: get_feed_status(cluster, 40 - 2 * missing_count))
+    assert [status[name] for name in ("valid_packets", "lost_packets", "unknown_losses")] == [
+        40 - 2 * missing_count, 2 * missing_count, 0]
+
+
+def test_spooled_pipe_of_a_file_that_needed_an_earlier_template_counts_once(
+        cluster, directory, tmp_path):  # noqa: F811
+    captures = make_running_captures(range(10), range(10, 30), range(30, 40))
+    for number in (0, 1):
+        (directory / f"{number}.pcap").write_bytes(captures[number])
+    run_collect(cluster, *IPFIX_OPTIONS, directory)
+
+    collect_spooled_pipe(cluster, tmp_path / "spool", captures[1])
+
+    check_counts(cluster, directory, IPFIX_OPTIONS, captures[2], 40)
+
+
+@pytest.mark.parametrize("has_second_pipe", [False, True])
+def test_samples_that_were_piped_during_an_outage_are_no_loss(
+        cluster, directory, tmp_path, has_second_pipe):  # noqa: F811
+    end = 60 if has_second_pipe else 40
+    captures = make_running_captures(range(20), range(20, 40), range(40, end), range(end, 80))
+    check_counts(cluster, directory, IPFIX_OPTIONS, captures[0], 20)
+    collect_pipe_during_outage(cluster, tmp_path / "spool", captures[1])
+    if has_second_pipe:
+        collect_spooled_pipe(cluster, tmp_path / "spool", captures[2])
+
+    check_counts(
+        cluster, directory, [*IPFIX_OPTIONS, "--spool-dir", tmp_path / "spool"], captures[3], 80)

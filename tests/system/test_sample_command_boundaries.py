@@ -85,6 +85,19 @@ def test_gap_that_a_follower_left_open_is_stated_once_after_other_captures(
     assert read_counts(cluster, 125) == [125, RATE, 10, 0]
 
 
+@with_formats
+def test_leading_duplicate_is_no_loss_after_a_restart_of_a_follower(
+        cluster, directory, input_format):  # noqa: F811
+    datagrams = make_datagrams(input_format, range(20))
+    for second, indexes in enumerate([range(10), range(9, 20)]):
+        path = write_capture(
+            directory / f"{second}.pcap", [datagrams[index] for index in indexes], second)
+        interrupt_follower(cluster, directory, input_format, indexes[-1])
+        path.unlink()
+
+    assert read_counts(cluster, 19) == [19, RATE, 0, 0]
+
+
 def test_follower_uses_stored_templates_for_a_growing_file(cluster, directory):  # noqa: F811
     messages = make_ipfix_messages(range(75))
     messages[25] = make_ipfix_message(25, (257, struct.pack(">I", RATE)))
