@@ -73,6 +73,10 @@ TEST(LogSimulationTest, DrainedNodeCanBeRemoved) {
   expect_recovery(Incident::kDrainedNodeRemoval, "drained node removed");
 }
 
+TEST(LogSimulationTest, MemberOfASegmentThatJustClosedIsNotDrained) {
+  EXPECT_EQ(run_incident_simulation(13581, Incident::kDrainedNodeRemoval).violation, "");
+}
+
 TEST(LogSimulationTest, LogWhoseMetadataIsLostUnderRunningNodesNeverStartsAgain) {
   for (const std::uint64_t seed : list_seeds(60)) {
     EXPECT_EQ(run_metadata_loss_simulation(seed, /*keeps_nodes_running=*/true).violation, "")

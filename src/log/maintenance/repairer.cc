@@ -45,6 +45,9 @@ void Repairer::add_closed_segment(const SegmentProgress& segment) {
       auditor_.request_audit(progress.member.node);  // Its whole disk may have failed.
     }
   }
+  if (const StoredSegment* closed = chain_.find_closed_segment(segment.id)) {
+    survey_.add_closed_segment(*closed);
+  }
   refresh_health();
 }
 

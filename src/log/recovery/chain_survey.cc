@@ -27,6 +27,15 @@ void ChainSurvey::refresh_health() {
   }
 }
 
+void ChainSurvey::add_closed_segment(const StoredSegment& segment) {
+  if (health_) {
+    add_segment(segment, *health_);
+  }
+  if (partial_health_) {
+    add_segment(segment, *partial_health_);
+  }
+}
+
 void ChainSurvey::scan_batch(std::uint64_t sequence_end) {
   const std::deque<StoredSegment>& segments = chain_.get_closed_segments();
   auto position = std::ranges::partition_point(segments, [&](const StoredSegment& segment) {
@@ -37,7 +46,7 @@ void ChainSurvey::scan_batch(std::uint64_t sequence_end) {
       return environment_.schedule_callback(
           kBatchInterval, [this, end = position->extent.sequences.begin] { scan_batch(end); });
     }
-    add_segment(*--position);
+    add_segment(*--position, *partial_health_);
   }
   health_ = std::exchange(partial_health_, std::nullopt);
   on_scanned_();
@@ -46,8 +55,7 @@ void ChainSurvey::scan_batch(std::uint64_t sequence_end) {
   }
 }
 
-void ChainSurvey::add_segment(const StoredSegment& segment) {
-  ChainHealth& health = *partial_health_;
+void ChainSurvey::add_segment(const StoredSegment& segment, ChainHealth& health) const {
   health.storing_nodes.insert(segment.nodes.begin(), segment.nodes.end());
   const std::vector<NodeId> complete = auditor_.find_copies(segment, CopyHealth::kComplete);
   if (complete.size() == 1) {

@@ -34,13 +34,16 @@ class ChainSurvey {
   // Call it after each change to the chain or to the health of a copy.
   void refresh_health();
 
+  // Includes `segment` in the result at once: a scan in progress has already passed its position.
+  void add_closed_segment(const StoredSegment& segment);
+
   // Absent until the first scan ends.
   [[nodiscard]] const std::optional<ChainHealth>& get_health() const { return health_; }
 
  private:
   // Continues with the segments that begin below `sequence_end`.
   void scan_batch(std::uint64_t sequence_end);
-  void add_segment(const StoredSegment& segment);
+  void add_segment(const StoredSegment& segment, ChainHealth& health) const;
 
   LeaderContext& context_;
   ScopedEnvironment environment_;
