@@ -152,7 +152,11 @@ class RecordScanner {
       }
       match = std::move(header);
     }
-    if (match) {
+    // A file that ends with the match, but before sequence_limit, may lack a later match.
+    const bool is_incomplete = match && match->metadata.sequences.end == sequence_end_ &&
+                               sequence_end_ < request_.sequence_limit &&
+                               request_.sequence_limit != UINT64_MAX;
+    if (match && !is_incomplete) {
       TRAFMAT_TRY(add_record(std::move(*match)));
     }
     return std::move(records_);

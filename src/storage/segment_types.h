@@ -58,7 +58,9 @@ struct SegmentReadRequest {
   Key key = Key::kSequence;
   OffsetRange range = {0, UINT64_MAX};
   UnixMicros time = 0;
-  std::uint64_t sequence_limit = UINT64_MAX;  // A record end. Later records are ignored.
+  // A record end. Later records are ignored. If it is set and the file ends before it, kTime does
+  // not return the file's last record, because a missing one may also match.
+  std::uint64_t sequence_limit = UINT64_MAX;
   // The result ends with the record at which its metadata and payloads reach this size.
   std::size_t max_bytes = std::size_t{8} << 20;
   bool with_payload = true;  // If false, payloads are neither read nor verified.

@@ -75,6 +75,24 @@ TEST_F(SegmentStoreTest, ReadStopsAtMaxBytesButReturnsOneRecord) {
   expect_records(read_records({.max_bytes = 8000}), std::span(records_).first(2));
 }
 
+TEST_F(SegmentStoreTest, ShortCopyAnswersASearchByTimeOnlyIfItHasALaterRecord) {
+  for (const UnixMicros time : {100, 200, 300}) {
+    generate_record(10);
+    records_.back().metadata.time = time;
+  }
+  const auto read_by_time = [&](UnixMicros time) {
+    return read_records(
+        {.key = Key::kTime, .time = time, .sequence_limit = records_[2].metadata.sequences.end});
+  };
+  ASSERT_OK(wait_for_result(start_append({records_[0], records_[1]})));
+  expect_records(read_by_time(199), std::span(records_).first(1));
+  expect_records(read_by_time(200), {});
+  expect_records(read_by_time(300), {});
+
+  ASSERT_OK(wait_for_result(start_append({records_[2]})));
+  expect_records(read_by_time(300), std::span(records_).last(1));
+}
+
 TEST_F(SegmentStoreTest, AppendsAreInvisibleUntilSyncedAndQueuedOnesShareASync) {
   std::latch is_released(1);
   std::atomic<int> sync_count = 0;
