@@ -15,6 +15,7 @@
 
 #include "cli/secret_files.h"
 #include "common/file.h"
+#include "common/temporary_path.h"
 #include "common/text.h"
 
 namespace trafmat {
@@ -134,7 +135,8 @@ Status ExportDestination::open(const std::string& path, mode_t max_mode) {
 
 Status ExportDestination::create_partial_file(mode_t max_mode) {
   TRAFMAT_TRY(check_file_is_replaceable(path_));
-  partial_path_ = fmt::format("{}.{:08x}.partial", path_.string(), std::random_device()());
+  partial_path_ =
+      make_temporary_path(path_, fmt::format(".{:08x}.partial", std::random_device()()));
   TRAFMAT_ASSIGN(file_, open_file(partial_path_, O_WRONLY | O_CREAT | O_EXCL,
                                   std::filesystem::exists(path_) ? 0600 : max_mode));
   has_partial_file_ = true;

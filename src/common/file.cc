@@ -9,6 +9,8 @@
 #include <array>
 #include <cerrno>
 
+#include "common/temporary_path.h"
+
 namespace trafmat {
 namespace {
 
@@ -73,7 +75,7 @@ Result<std::string> read_text_file(const std::filesystem::path& path) {
 
 Status write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                              mode_t mode) {
-  std::string temporary_path = path.string() + ".tmpXXXXXX";
+  std::string temporary_path = make_temporary_path(path, ".tmpXXXXXX");
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (file.get() < 0) {
     return make_system_error(errno, "cannot write " + path.string());

@@ -234,3 +234,21 @@ def test_client_leaves_a_node_with_an_invalid_certificate(deployment):  # noqa: 
 def test_make_headers_refuses_a_column_matrix():
     with pytest.raises(ValueError, match="one-dimensional"):
         trafmat.make_headers([[1], [2], [3]], [4, 5, 6])
+
+
+def test_make_headers_keeps_the_shape_of_two_dimensional_arrays():
+    for addresses in [[[1], [2], [3]], [[1, 2, 3], [4, 5, 6]]]:
+        headers = trafmat.make_headers(addresses, addresses)
+        assert headers["source"].tolist() == headers["destination"].tolist() == addresses
+        assert trafmat.make_headers("0.0.0.9", addresses).shape == np.shape(addresses)
+
+
+@pytest.mark.parametrize("stem", ["a" * 240, "a" * 251, "a" + "\u00e9" * 125],
+                         ids=["244_bytes", "255_bytes", "255_bytes_of_utf8"])
+def test_export_accepts_long_file_names(server, tmp_path, stem):
+    server.responses = [[format_response(b"command")], [format_response(b"python")]]
+    path = tmp_path / f"{stem}.csv"
+    run_trafmat(*EXPORT, "-o", path)
+    assert path.read_text() == "command"
+    trafmat.Client.from_cluster_file().export_file(path, level=17)
+    assert path.read_text() == "python"

@@ -33,9 +33,11 @@ def make_headers(sources: ArrayLike, destinations: ArrayLike,
     arrays = (_convert_addresses("sources", sources),
               _convert_addresses("destinations", destinations),
               _check_integers("statuses", statuses, 255))
-    if any(array.ndim > 1 for array in arrays):
-        raise ValueError("sources, destinations and statuses must be scalars or one-dimensional")
     columns = np.broadcast_arrays(*arrays)
+    if columns[0].size > max(array.size for array in arrays):
+        raise ValueError(
+            f"the shapes {[array.shape for array in arrays]} of sources, destinations and statuses "
+            f"would broadcast to {columns[0].shape}: pass one-dimensional or equally shaped arrays")
     headers = np.empty(columns[0].shape, HEADER_DTYPE)
     headers["source"], headers["destination"], headers["status"] = columns
     return headers

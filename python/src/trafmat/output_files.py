@@ -17,6 +17,7 @@ _REFUSED_EXTENSIONS = {"7z", "br", "bz2", "gz", "lz4", "tgz", "xz", "zip", "zst"
 _KEY_SIZE_BYTES = 32
 _MAX_SECRET_FILE_BYTES = 1 << 20
 _MAX_LINK_COUNT = 40
+_MAX_PREFIX_LENGTH = 60  # Characters of up to 4 bytes; a file name has at most 255 bytes.
 
 
 def select_export_format(path: Path, format: str | None) -> str:
@@ -83,7 +84,8 @@ def replace_file(path: Path) -> Iterator[IO[bytes]]:
         raise ValueError(f"path={path} must be a regular file")
     if target.exists() and (kind := _identify_secret_file(target)):
         raise ValueError(f"path={path} appears to hold {kind}")
-    with tempfile.TemporaryDirectory(prefix=f".{target.name}.", dir=target.parent) as directory:
+    prefix = f".{target.name[:_MAX_PREFIX_LENGTH]}."
+    with tempfile.TemporaryDirectory(prefix=prefix, dir=target.parent) as directory:
         partial_path = Path(directory) / "partial"
         with partial_path.open("wb") as file:
             if target.exists():
