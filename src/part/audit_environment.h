@@ -24,6 +24,7 @@ struct ManifestBatch {
   OffsetRange range;
   std::set<std::uint64_t> segment_begins;  // Of the segments that have them.
   std::vector<ManifestPtr> manifests;
+  bool is_unreadable = false;  // The manifests of `range` are unknown.
 };
 
 // The clock, log and network of a PartAuditor. Each callback runs once, later, on the auditor's

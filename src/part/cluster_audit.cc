@@ -25,6 +25,24 @@ constexpr std::size_t kMaxBatchReadBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kMaxBatchSegmentCount = 16;
 
+Task<Result<std::vector<LogRecord>>> read_record(LogService& logs, FeedId feed,
+                                                 std::uint64_t offset) {
+  return logs.read_by_valid_offset(feed, {offset, offset + 1}, kMaxBatchManifestBytes);
+}
+
+// `range` lies in one segment, and begins with a lost record. Returns the end of the lost records.
+Task<std::uint64_t> find_loss_end(LogService& logs, FeedId feed, OffsetRange range) {
+  for (std::uint64_t offset = range.end - 1; range.size() > 1;
+       offset = range.begin + (range.size() / 2)) {
+    if (const auto records = co_await read_record(logs, feed, offset)) {
+      range.end = std::max(records->front().metadata.valid.begin, range.begin + 1);
+    } else {
+      range.begin = offset;
+    }
+  }
+  co_return range.end;
+}
+
 // `segments` are the first ones with parts in `range`.
 Task<Result<ManifestBatch>> read_batch(LogService& logs, FeedId feed, OffsetRange range,
                                        Result<std::vector<OffsetRange>> segments) {
@@ -41,11 +59,23 @@ Task<Result<ManifestBatch>> read_batch(LogService& logs, FeedId feed, OffsetRang
       if (manifest_bytes >= kMaxBatchManifestBytes || read_bytes >= kMaxBatchReadBytes) {
         co_return batch;
       }
-      TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
-                        co_await logs.read_by_valid_offset(feed, {batch.range.end, selected.end},
-                                                           kMaxBatchManifestBytes));
+      OffsetRange remaining{batch.range.end, selected.end};
+      auto records = co_await logs.read_by_valid_offset(feed, remaining, kMaxBatchManifestBytes);
+      const auto is_lost = [&] { return !records && records.error().code == ErrorCode::kDataLoss; };
+      if (is_lost()) {  // The lost record may be a later one.
+        records = co_await read_record(logs, feed, remaining.begin);
+      }
+      if (!records && !batch.range.empty()) {
+        co_return batch;
+      }
+      if (is_lost()) {
+        remaining.end = co_await find_loss_end(logs, feed, remaining);
+      }
+      if (!records) {
+        co_return ManifestBatch{.range = remaining, .is_unreadable = true};
+      }
       batch.segment_begins.insert(segment.begin);
-      for (const auto& [metadata, payload] : records) {
+      for (const auto& [metadata, payload] : *records) {
         if (is_manifest_record(payload.span())) {
           TRAFMAT_CO_ASSIGN(Manifest manifest, parse_manifest_record(payload.span()));
           batch.manifests.push_back(std::make_shared<const Manifest>(std::move(manifest)));

@@ -187,6 +187,17 @@ void PartAuditor::start_visit() {
 }
 
 void PartAuditor::handle_batch(ManifestBatch batch) {
+  if (batch.is_unreadable) {
+    // The range stays due and keeps its parts. Repairs and the later ranges go first.
+    if (visit_->should_repair) {
+      ledger_.clear_range(batch.range);
+      ledger_.mark_unverified(batch.range);
+    } else {
+      scan_position_ = batch.range.end;
+    }
+    consecutive_survey_count_ = kMaxConsecutiveSurveyCount;
+    return visit_.reset();
+  }
   if (phase_ != Phase::kActive) {
     visit_.reset();
     if (!batch.manifests.empty()) {

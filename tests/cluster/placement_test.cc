@@ -354,6 +354,19 @@ TEST(PinnedFeedTest, BalanceLeavesAHandedOverFeedUntilAllNodesAreUp) {
   EXPECT_NE(placement.get_log_leader(1), 0U);
 }
 
+TEST(PinnedFeedTest, OverloadedNodeCanReceiveAndKeepALog) {
+  for (const LogId log : {LogId{1}, kPublisherLog}) {
+    Placement placement = create_formed_placement({100, 100, 100}, 2);
+    placement.find_node(0)->is_overloaded = true;
+    placement.find_node(2)->is_up = false;
+    assign_roles(placement);
+    EXPECT_EQ(list_leader_candidates(placement), (std::vector<NodeId>{0, 1}));
+    apply_log_handover(placement, log, 0);
+    assign_roles(placement);
+    EXPECT_EQ(placement.get_log_leader(log), 0U);
+  }
+}
+
 TEST(PinnedFeedTest, FeedLeavesAFailedReceiverAndIsNoLongerPinned) {
   Placement placement = create_formed_placement({100, 100, 100}, 2);
   apply_log_handover(placement, 1, 0);

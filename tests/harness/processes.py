@@ -9,7 +9,8 @@ BINARY = os.environ.get("TRAFMAT_BINARY", str(SOURCE_DIRECTORY / "build" / "traf
 # Ends a hung test; no test depends on finishing sooner.
 TIMEOUT_SECONDS = 240
 # Below the ports that `trafmat up --base-port 0` and the kernel select; one range per test worker.
-BASE_PORT = 4000 + 120 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+# `trafmat init` gives node N the ports from BASE_PORT + 100 + 4 * N, so a range holds 15 nodes.
+BASE_PORT = 4000 + 160 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 
 
 @functools.cache

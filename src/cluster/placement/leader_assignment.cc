@@ -123,13 +123,19 @@ void assign_leaders(Placement& placement) {
   }
 }
 
-std::vector<NodeId> list_leader_candidates(const Placement& placement) {
+std::vector<NodeId> list_leader_candidates(Placement placement) {
+  for (NodeInfo& node : placement.nodes) {
+    node.is_overloaded = false;
+  }
   std::vector<NodeId> nodes;
   std::ranges::transform(select_leaders(placement), std::back_inserter(nodes), &Leader::id);
   return nodes;
 }
 
 void apply_log_handover(Placement& placement, LogId log, NodeId receiver) {
+  if (NodeInfo* node = placement.find_node(receiver)) {
+    node->is_overloaded = false;
+  }
   if (log == kPublisherLog) {
     placement.publisher = receiver;
     return;

@@ -10,10 +10,10 @@ namespace trafmat {
 // at most O(feeds * nodes) time per moved feed.
 void assign_leaders(Placement& placement);
 
-// The nodes among which assign_leaders() selects, in id order.
-[[nodiscard]] std::vector<NodeId> list_leader_candidates(const Placement& placement);
+// The nodes among which assign_leaders() would select if none were overloaded, in id order.
+[[nodiscard]] std::vector<NodeId> list_leader_candidates(Placement placement);
 
-// Makes `receiver` the leader of `log`, which must exist, and pins a feed to it.
+// Makes `receiver` the leader of `log`, which must exist, pins a feed to it, and ends its overload.
 void apply_log_handover(Placement& placement, LogId log, NodeId receiver);
 
 }  // namespace trafmat

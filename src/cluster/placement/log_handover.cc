@@ -43,11 +43,15 @@ Task<Status> hand_over_log(const MemberContext& context, PlacementReplicator& re
   if (unreachable.empty()) {
     co_return Status{};
   }
-  std::vector<NodeId> candidates = list_leader_candidates(*context.placements.get_placement());
+  const PlacementPtr placement = context.placements.get_placement();
+  std::vector<NodeId> candidates = list_leader_candidates(*placement);
   std::erase(candidates, self);
   // A random order breaks ties, so that the log does not alternate between two nodes.
   std::ranges::shuffle(candidates, absl::InsecureBitGen());
   candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
+  // An overloaded node is chosen only if it reaches more members than the others.
+  std::ranges::partition(candidates,
+                         [&](NodeId node) { return !placement->is_node_overloaded(node); });
   std::vector<Task<std::vector<NodeId>>> probes;
   probes.reserve(candidates.size());
   for (const NodeId candidate : candidates) {
