@@ -897,6 +897,7 @@ components:
         memory_budget_bytes: {$ref: "#/components/schemas/Count"}
         disk_used_bytes: {$ref: "#/components/schemas/Count"}
         disk_available_bytes: {$ref: "#/components/schemas/Count"}
+        disk_usable_bytes: {$ref: "#/components/schemas/Count"}
         disk_written_bytes: {$ref: "#/components/schemas/Count"}
         disk_full: {type: boolean}
         disk_writable: {type: boolean}

@@ -17,6 +17,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Feed {{ $labels.feed }} accepts no batches"
+      - alert: TrafmatPublisherUnavailable
+        expr: count(trafmat_node_problem) unless min(trafmat_publisher_problem) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node publishes new windows
       - alert: TrafmatFeedSilent
         # A feed that never sent has no idle time.
         expr: >-
@@ -63,7 +69,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a full or failed disk"
       - alert: TrafmatDiskFilling
-        expr: predict_linear(trafmat_node_disk_available_bytes[30m], 3600) < 0
+        expr: predict_linear(trafmat_node_disk_usable_bytes[30m], 3600) < 0
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -127,3 +127,28 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: One source reached 20k destinations in 5 s; trafmat history names it }
       - { eval_time: 5m, alertname: TrafmatFlood, exp_alerts: [] }
+  - name: A disk that approaches its quota is filling, although its file system is large
+    interval: 1m
+    input_series:
+      - { series: 'trafmat_node_disk_available_bytes{instance="a"}', values: 1000000-10x40 }
+      - { series: 'trafmat_node_disk_usable_bytes{instance="a"}', values: 600-10x40 }
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: TrafmatDiskFilling
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: The disk of a fills within an hour }
+  - name: The publisher is unavailable with a problem, and without a leader
+    interval: 1m
+    input_series:
+      - { series: trafmat_node_problem, values: 0x9 }
+      - { series: trafmat_publisher_problem, values: 0 0 1 1 1 0 0 stale }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: TrafmatPublisherUnavailable, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: TrafmatPublisherUnavailable
+        exp_alerts: &publisher_alerts
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: No node publishes new windows }
+      - { eval_time: 6m, alertname: TrafmatPublisherUnavailable, exp_alerts: [] }
+      - { eval_time: 9m, alertname: TrafmatPublisherUnavailable, exp_alerts: *publisher_alerts }

@@ -121,6 +121,7 @@ Task<json::object> StatusService::get_node_status() {
       {"memory_budget_bytes", sources_.context.memory.get_limit_bytes()},
       {"disk_used_bytes", store.file_bytes},
       {"disk_available_bytes", store.available_bytes},
+      {"disk_usable_bytes", store.usable_bytes},
       {"disk_written_bytes", store.written_bytes},
       {"disk_full", store.is_full},
       {"disk_writable", replicas.problem.empty()},
