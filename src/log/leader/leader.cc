@@ -356,7 +356,23 @@ void Leader::store_commit_end() {
                          .on_applied = schedule_next_update});
 }
 
+// The log of a retired feed closes only without pending records. A takeover decides their outcome.
+bool Leader::is_retirement_blocked() const {
+  const FeedInfo* feed = context_.get_placement().find_feed(context_.log);
+  if (feed == nullptr || !feed->is_retired || replicator_->get_segments().size() > 1 ||
+      replicator_->endangers_disk_reserve()) {
+    return false;
+  }
+  const Status quorum = check_quorum();
+  return !quorum.ok() && quorum.error().code == ErrorCode::kDiskFull;
+}
+
 void Leader::run_periodic_checks() {
+  if (is_retirement_blocked()) {
+    return stop_leading(make_error(ErrorCode::kNotLeader,
+                                   "feed={} is retired, and pending_bytes={} wait for disk space",
+                                   context_.log, replicator_->get_pending_bytes()));
+  }
   replicator_->check_lagging_members();
   check_segments();
   store_commit_end();

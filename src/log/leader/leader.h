@@ -77,6 +77,7 @@ class Leader {
   Status check_chain_loaded() const;
   void check_segments();
   void store_commit_end();
+  [[nodiscard]] bool is_retirement_blocked() const;
   void run_periodic_checks();
   void stop_leading(const Error& reason);
   [[nodiscard]] std::uint64_t get_stored_bytes() const;

@@ -31,11 +31,27 @@ std::uint64_t get_quorum_end(const SegmentProgress& segment) {
   return std::min(ends[get_quorum_size(ends.size()) - 1], segment.sequences.end);
 }
 
+std::uint64_t get_longest_end(const SegmentProgress& segment) {
+  return std::ranges::max_element(segment.members, {}, &MemberProgress::acknowledged_end)
+      ->acknowledged_end;
+}
+
 }  // namespace
 
 bool SegmentProgress::has_healthy_quorum() const {
   return std::cmp_greater_equal(std::ranges::count_if(members, &MemberProgress::is_healthy),
                                 get_quorum_size(members.size()));
+}
+
+bool SegmentProgress::needs_full_disk() const {
+  std::size_t full_count = 0;
+  std::size_t writable_count = 0;
+  for (const MemberProgress& progress : members) {
+    if (!progress.is_dropped) {
+      ++(progress.is_disk_full ? full_count : writable_count);
+    }
+  }
+  return full_count > 0 && writable_count < get_quorum_size(members.size());
 }
 
 StoredSegment SegmentProgress::describe_committed() const {
@@ -67,7 +83,10 @@ void Replicator::start_segment(const OpenSegment& segment) {
   SegmentProgress progress{
       .id = segment.id, .sequences = {begin, UINT64_MAX}, .start_time = environment_.get_time()};
   for (const Member& member : segment.members) {
-    progress.members.push_back({.member = member, .acknowledged_end = begin, .sent_end = begin});
+    progress.members.push_back({.member = member,
+                                .acknowledged_end = begin,
+                                .sent_end = begin,
+                                .is_disk_full = context_.space_tracker.is_disk_full(member.node)});
   }
   segments_.push_back(std::move(progress));
   send_records();
@@ -142,6 +161,20 @@ const SegmentProgress* Replicator::find_stalled_segment() const {
   return nullptr;
 }
 
+bool Replicator::endangers_disk_reserve() const {
+  const SegmentProgress* segment = find_stalled_segment();
+  if (segment == nullptr || segment->members.size() == 1 || !segment->needs_full_disk()) {
+    return false;
+  }
+  const auto first_pending =
+      std::ranges::partition_point(buffer_, [this](const BufferedRecord& entry) {
+        return entry.record.metadata.sequences.end <= get_commit_end();
+      });
+  return !segment->committed.empty() ||
+         get_longest_end(*segment) >
+             std::max(segment->sequences.begin, first_pending->record.metadata.sequences.end);
+}
+
 bool Replicator::has_enough_members(const SegmentProgress& segment) const {
   return segment.members.size() >= get_quorum_size(context_.get_group_size());
 }
@@ -166,20 +199,34 @@ MemberProgress* Replicator::find_member(SegmentId segment, NodeId node) {
   return nullptr;
 }
 
+// A takeover copies the longest copy's tail into the reserve of a full disk. While a quorum needs
+// such a disk, only that disk therefore gets a record that no member has, one at a time.
+std::uint64_t Replicator::get_send_limit(const SegmentProgress& segment,
+                                         const MemberProgress& progress) const {
+  const std::uint64_t end = std::min(appended_.sequences.end, segment.sequences.end);
+  if (!segment.needs_full_disk()) {
+    return end;
+  }
+  const std::uint64_t probe_end =
+      progress.is_disk_full ? std::max(get_commit_end(), segment.sequences.begin) + 1 : 0;
+  return std::min(end, std::max(get_longest_end(segment), probe_end));
+}
+
 void Replicator::send_records() {
   for (SegmentProgress& segment : segments_) {
-    const std::uint64_t end = std::min(appended_.sequences.end, segment.sequences.end);
     for (MemberProgress& progress : segment.members) {
+      const std::uint64_t end = get_send_limit(segment, progress);
       const std::size_t request_limit = progress.error ? 1 : kMaxPendingRequests;
       while (!progress.is_dropped && !progress.is_backing_off && progress.sent_end < end &&
              progress.pending_request_count < request_limit) {
-        send_append(segment, progress);
+        send_append(segment, progress, end);
       }
     }
   }
 }
 
-void Replicator::send_append(const SegmentProgress& segment, MemberProgress& progress) {
+void Replicator::send_append(const SegmentProgress& segment, MemberProgress& progress,
+                             std::uint64_t end) {
   ReplicaRequest request{.operation = ReplicaOperation::kAppend,
                          .segment = segment.id,
                          .incarnation = progress.member.incarnation,
@@ -187,8 +234,8 @@ void Replicator::send_append(const SegmentProgress& segment, MemberProgress& pro
   const std::size_t record_limit = progress.error ? 1 : kMaxRequestRecords;
   std::size_t byte_count = 0;
   for (auto entry = find_record(progress.sent_end);
-       entry != buffer_.end() && progress.sent_end < segment.sequences.end &&
-       byte_count < kMaxRequestBytes && request.records.size() < record_limit;
+       entry != buffer_.end() && progress.sent_end < end && byte_count < kMaxRequestBytes &&
+       request.records.size() < record_limit;
        ++entry) {
     request.records.push_back(entry->record);
     byte_count += entry->record.payload.size();
@@ -220,6 +267,7 @@ void Replicator::handle_append_response(SegmentId segment, NodeId node, std::uin
     progress->acknowledged_end = std::max(progress->acknowledged_end, response->durable_end);
     progress->sent_end = std::max(progress->sent_end, progress->acknowledged_end);
     progress->error.reset();
+    progress->is_disk_full = false;
     if (environment_.get_time() - start_time < kDiskTimeout) {
       progress->timeout_count = 0;
     }
@@ -239,6 +287,7 @@ void Replicator::retry_after_error(SegmentId segment, MemberProgress& progress,
   ++progress.failure_count;
   progress.timeout_count += error.code == ErrorCode::kTimeout ? 1 : 0;
   progress.error = error;
+  progress.is_disk_full |= error.code == ErrorCode::kDiskFull;
   progress.pending_request_count = 0;
   progress.sent_end = progress.acknowledged_end;
   progress.is_backing_off = true;

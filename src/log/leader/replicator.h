@@ -21,7 +21,8 @@ struct MemberProgress {
   std::optional<Error> error;       // Of the last append, until one succeeds.
   int timeout_count = 0;            // Of appends, since one last took less than kDiskTimeout.
   bool is_backing_off = false;
-  bool is_dropped = false;  // Gets no more records. Its acknowledgements still count.
+  bool is_disk_full = false;  // At the copy's creation or a later append, until one succeeds.
+  bool is_dropped = false;    // Gets no more records. Its acknowledgements still count.
 
   [[nodiscard]] bool is_healthy() const { return !is_dropped && !error; }
 };
@@ -36,6 +37,8 @@ struct SegmentProgress {
   TimePoint start_time;
 
   [[nodiscard]] bool has_healthy_quorum() const;
+  // Whether every quorum needs a member whose disk is full.
+  [[nodiscard]] bool needs_full_disk() const;
   // Lists the members with the longest copies first.
   [[nodiscard]] StoredSegment describe_committed() const;
 };
@@ -73,6 +76,9 @@ class Replicator {
   // Returns the first segment that has uncommitted records and no healthy quorum, or null.
   [[nodiscard]] const SegmentProgress* find_stalled_segment() const;
 
+  // Whether full disks have stalled a segment of which a takeover might copy more than one record.
+  [[nodiscard]] bool endangers_disk_reserve() const;
+
   [[nodiscard]] const std::deque<SegmentProgress>& get_segments() const { return segments_; }
   [[nodiscard]] const RecordMetadata& get_last_committed() const { return last_committed_; }
   [[nodiscard]] std::uint64_t get_pending_bytes() const {
@@ -93,8 +99,11 @@ class Replicator {
   Buffer::iterator find_record(std::uint64_t sequence_begin);
   MemberProgress* find_member(SegmentId segment, NodeId node);
 
+  // The member of `progress` may get the records that begin before this sequence number.
+  [[nodiscard]] std::uint64_t get_send_limit(const SegmentProgress& segment,
+                                             const MemberProgress& progress) const;
   void send_records();
-  void send_append(const SegmentProgress& segment, MemberProgress& progress);
+  void send_append(const SegmentProgress& segment, MemberProgress& progress, std::uint64_t end);
   void handle_append_response(SegmentId segment, NodeId node, std::uint64_t failure_count,
                               std::uint64_t request_end, TimePoint start_time,
                               const Result<ReplicaResponse>& response);

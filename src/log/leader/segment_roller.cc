@@ -79,7 +79,7 @@ bool SegmentRoller::should_roll() const {
     return false;
   }
   return is_segment_full(newest) || (stalled != nullptr && stalled != &newest) ||
-         can_improve_group(newest) || needs_takeover_end();
+         can_improve_group(newest) || needs_takeover_end() || replicator_.endangers_disk_reserve();
 }
 
 // Retention deletes whole segments, so a segment of useful size ends at an eighth of a limit.

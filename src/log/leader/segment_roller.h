@@ -30,8 +30,9 @@ class SegmentRoller {
   // Closes the segments of earlier epochs and opens the first of this one, in one change.
   void record_takeover(const RecoveredTail& tail, std::function<void()> done);
 
-  // Starts a roll if the newest segment is full, a better replica group is available or no segment
-  // shows the takeover's end. Closes the oldest segment if it is finished.
+  // Starts a roll if the newest segment is full, a better replica group is available, no segment
+  // shows the takeover's end, or full disks have stalled a segment with records. Closes the oldest
+  // segment if it is finished.
   void check_segments();
 
  private:

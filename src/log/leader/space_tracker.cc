@@ -40,4 +40,9 @@ bool SpaceTracker::lacks_space(SegmentId segment, NodeId node) const {
   return report != reports_.end() && report->second.is_short_of(draw_min_free_bytes(segment, node));
 }
 
+bool SpaceTracker::is_disk_full(NodeId node) const {
+  const auto report = std::ranges::find(reports_, node, &Report::first);
+  return report != reports_.end() && report->second.free_bytes == 0;
+}
+
 }  // namespace trafmat

@@ -24,6 +24,9 @@ class SpaceTracker {
   // Whether the last report of `node` is below that minimum.
   [[nodiscard]] bool lacks_space(SegmentId segment, NodeId node) const;
 
+  // Whether the last report of `node` has no free space.
+  [[nodiscard]] bool is_disk_full(NodeId node) const;
+
  private:
   using Report = std::pair<NodeId, DiskSpace>;
 

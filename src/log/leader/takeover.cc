@@ -256,7 +256,8 @@ void Takeover::start_transfer(std::size_t index) {
   StoredSegment& segment = tail_.segments[index];
   std::vector<NodeId> complete_nodes;
   std::vector<NodeId> targets;
-  for (const auto& [node, copy] : responses_.at(segment.id)) {
+  const FenceResponses& responses = responses_.at(segment.id);
+  for (const auto& [node, copy] : responses) {
     if (copy && copy->covers(segment.extent.sequences.end)) {
       complete_nodes.push_back(node);
     } else if (copy && !copy->is_corrupt) {
@@ -264,6 +265,19 @@ void Takeover::start_transfer(std::size_t index) {
     }
   }
   if (complete_nodes.size() >= get_quorum_size(context_.get_group_size())) {
+    return replicate_segment(index + 1);
+  }
+  std::size_t down_count = 0;
+  for (const NodeId node : segment.nodes) {
+    if (!responses.contains(node) && context_.get_placement().is_node_responsive(node)) {
+      targets.push_back(node);
+    }
+    down_count += !responses.contains(node) && !context_.get_placement().is_node_up(node) ? 1 : 0;
+  }
+  // Both members of a pair have what it has committed. Repair replaces the one that is down without
+  // using the reserve of the full disk that may have been left out of the group.
+  if (segment.nodes.size() == 2 && complete_nodes.size() == 1 && down_count == 1 &&
+      segment.extent.sequences.end <= head_.commit_end) {
     return replicate_segment(index + 1);
   }
   // A member needs only the tail; any other node needs the whole segment.
