@@ -285,6 +285,12 @@ void ClusterView::set_disk_delay(Duration delay) {
   state_->get_member().rebalancer.set_disk_delay(delay);
 }
 
+void ClusterView::set_disk_writable(bool is_writable) {
+  state_->get_member().rebalancer.set_disk_writable(is_writable);
+}
+
+void ClusterView::record_spill_failure() { state_->get_member().rebalancer.record_spill_failure(); }
+
 void ClusterView::set_prepared_tiles(const TileSet& tiles) {
   state_->get_member().rebalancer.set_prepared_tiles(tiles);
 }

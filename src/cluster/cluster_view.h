@@ -124,6 +124,9 @@ class ClusterView {
   void set_recovering(bool is_recovering);
   // States for how long this node's disk has been stalled. It counts as the node's delay.
   void set_disk_delay(Duration delay);
+  // A node that fails to write or read a spill file loses its tiles to nodes with writable disks.
+  void set_disk_writable(bool is_writable);
+  void record_spill_failure();
   // Planned tiles move to this node once they are among `tiles`. Initially all tiles are.
   void set_prepared_tiles(const TileSet& tiles);
 

@@ -28,6 +28,18 @@ Status CutShards::check_packet_count(std::uint64_t packet_count) const {
   return {};
 }
 
+// A previous owner may have lost its tiles because it cannot spill, which also fills its memory.
+bool CutShards::should_avoid_previous_owners(const ShardPlan& failed_plan,
+                                             const Error& error) const {
+  const PlacementPtr placement = cluster_.get_placement();
+  const auto is_overloaded = [&](NodeId node) { return placement->is_node_overloaded(node); };
+  return failed_plan.uses_previous_owners &&
+         (error.code == ErrorCode::kDiskFull || error.code == ErrorCode::kIoError ||
+          error.code == ErrorCode::kCorrupt ||
+          (error.code == ErrorCode::kOverloaded &&
+           std::ranges::any_of(failed_plan.assignment.nodes, is_overloaded)));
+}
+
 Task<bool> CutShards::prepare_retry(const ShardPlan& failed_plan, TimePoint deadline) {
   const PlacementPtr placement = co_await cluster_.wait_for_placement(
       failed_plan.placement_version, std::min(deadline, Clock::now() + config_.placement_timeout));
@@ -55,6 +67,7 @@ void CutShards::update_plan(const PlacementPtr& placement, const Placement& owne
       placement->version,
       assign_shards(cut_, layers_.count_split_ranges(cut_), owners, coordinator, config_,
                     context_.memory.get_limit_bytes(), context_.workers.get_thread_count())};
+  plan.uses_previous_owners = owners.tile_owners != placement->tile_owners;
   if (plan.assignment.nodes.size() > config_.max_direct_shard_count) {
     const RelayGroups& groups = plan.relay_groups.emplace(placement);
     for (const NodeId node : plan.assignment.nodes) {

@@ -17,6 +17,7 @@ struct ShardPlan {
   ShardAssignment assignment;
   std::optional<RelayGroups> relay_groups;  // If absent, every shard is called directly.
   std::vector<NodeId> relays;               // With relay_groups, the next hop to each shard.
+  bool uses_previous_owners = false;
 };
 
 // Divides the read of a cut among nodes, and divides it again after one of them fails. Queries,
@@ -47,6 +48,7 @@ class CutShards {
   std::invoke_result_t<Attempt, const ShardPlan&, TimePoint> run_attempts(Attempt attempt) {
     Duration timeout = config_.timeout;
     TimePoint retry_deadline = Clock::now() + timeout;
+    bool has_avoided_previous_owners = false;
     for (int failure_count = 0;;) {
       TRAFMAT_CO_TRY(check_not_cancelled());
       const std::shared_ptr<const ShardPlan> plan = plan_;
@@ -55,7 +57,11 @@ class CutShards {
       if (!result && result.error().code == ErrorCode::kTimeout && Clock::now() >= deadline) {
         timeout *= 2;
         retry_deadline = Clock::now() + timeout;
-        prepare_restart(cluster_.get_placement(), /*may_use_previous_owners=*/true);
+        prepare_restart(cluster_.get_placement(),
+                        /*may_use_previous_owners=*/!has_avoided_previous_owners);
+      } else if (!result && should_avoid_previous_owners(*plan, result.error()) &&
+                 !std::exchange(has_avoided_previous_owners, true)) {
+        prepare_restart(cluster_.get_placement(), /*may_use_previous_owners=*/false);
       } else if (result || result.error().code != ErrorCode::kUnavailable ||
                  ++failure_count == kMaxAttemptCount ||
                  !co_await prepare_retry(*plan, retry_deadline)) {
@@ -67,6 +73,8 @@ class CutShards {
  private:
   static constexpr int kMaxAttemptCount = 5;
 
+  [[nodiscard]] bool should_avoid_previous_owners(const ShardPlan& failed_plan,
+                                                  const Error& error) const;
   // Returns whether to retry.
   Task<bool> prepare_retry(const ShardPlan& failed_plan, TimePoint deadline);
   void prepare_restart(const PlacementPtr& placement, bool may_use_previous_owners);

@@ -132,6 +132,8 @@ class PartService::State {
       co_await sleep_for(kStallReportInterval);
       const Duration duration = store.get_stall_duration();
       cluster.set_disk_delay(duration >= kMinReportedStall ? duration : Duration::zero());
+      cluster.set_disk_writable(duration < kMinReportedStall && store.check_health().ok() &&
+                                store.get_free_space().usable_bytes > 0);
     }
   }
 

@@ -267,7 +267,8 @@ class Node::Services {
     parts_.emplace(context_, config_.log, *cluster_, *logs_, *part_store_);
     tiles_.emplace(context_,
                    TileConfig{.spill_directory = directory_.get_spill_directory(),
-                              .disk_reserve_bytes = config_.store.reserve_bytes},
+                              .disk_reserve_bytes = config_.store.reserve_bytes,
+                              .on_spill_failure = [this] { cluster_->record_spill_failure(); }},
                    *cluster_, *logs_, *parts_);
     ingest_.emplace(
         context_, key_, *cluster_, *logs_, [this](FeedId feed) { return tiles_->has_credit(feed); },

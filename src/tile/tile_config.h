@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "cluster/relay/relay_groups.h"
@@ -16,7 +17,8 @@ inline constexpr int kSplitLevel = 20;
 struct TileConfig {
   // Holds unnamed spill files. Created on first use. If empty, layers that do not fit are dropped.
   std::filesystem::path spill_directory;
-  std::uint64_t disk_reserve_bytes = 0;  // As in SegmentStoreConfig.
+  std::uint64_t disk_reserve_bytes = 0;    // As in SegmentStoreConfig.
+  std::function<void()> on_spill_failure;  // As in SpillDirectory.
 
   // The levels above kSplitLevel at which an owner sums its layers, in increasing order.
   // journal/cascade-levels.md compares the alternatives.

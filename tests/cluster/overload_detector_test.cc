@@ -22,6 +22,8 @@ class OverloadDetectorTest : public testing::Test {
       sample.utilizations = utilizations_;
       sample.link_delays = link_delays_;
       sample.sent_byte_rates = sent_byte_rates_;
+      sample.failed_spill_nodes = failed_spill_nodes_;
+      sample.writable_nodes = writable_nodes_;
       sample.is_recovering = is_recovering_;
       std::erase_if(sample.delays,
                     [&](const auto& entry) { return placement_.is_node_overloaded(entry.first); });
@@ -38,6 +40,8 @@ class OverloadDetectorTest : public testing::Test {
   std::map<NodeId, double> utilizations_;
   std::map<NodeId, double> link_delays_;
   std::map<NodeId, double> sent_byte_rates_;
+  std::set<NodeId> failed_spill_nodes_;
+  std::set<NodeId> writable_nodes_;
   bool is_recovering_ = false;
   OverloadDetector detector_;
   TimePoint now_;
@@ -86,6 +90,18 @@ TEST_F(OverloadDetectorTest, FeedThatIsTooFastForAnyNodeStaysWithItsSecondLeader
   delays_ = {{second_leader, 1}};
   run_for(2min);
   EXPECT_EQ(placement_.get_log_leader(0), second_leader);
+}
+
+TEST_F(OverloadDetectorTest, FailedSpillOverloadsANodeOnlyIfAMajorityCanWrite) {
+  placement_ = create_formed_placement({100, 100, 100}, 3);
+  writable_nodes_ = {0, 1};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  failed_spill_nodes_ = {2};
+  writable_nodes_ = {0};
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  writable_nodes_ = {0, 1};
+  EXPECT_THAT(run_for(250ms), ElementsAre(2));
+  EXPECT_TRUE(placement_.get_owned_tiles(2).none());
 }
 
 TEST_F(OverloadDetectorTest, ShortDisturbancesOverloadNoNode) {

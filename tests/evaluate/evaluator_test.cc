@@ -17,7 +17,14 @@ namespace {
 constexpr NodeId kFaultyNode = 2;
 constexpr Duration kShardDelay = std::chrono::milliseconds(500);  // Of Fault::kDelay.
 
-enum class Fault : std::uint8_t { kNone, kStall, kDelay, kExpired, kMissingLayer };
+enum class Fault : std::uint8_t {
+  kNone,
+  kStall,
+  kDelay,
+  kExpired,
+  kMissingLayer,
+  kFullPreviousOwner
+};
 
 // The matrix that every node serves, and a record of the requests. The last layer belongs to the
 // last offset of the cut, and the others to the first.
@@ -32,6 +39,7 @@ struct SharedMatrix {
 
   std::vector<LayerPtr> layers;
   std::uint64_t cut_begin = 0;
+  PlacementPtr previous_owners;
   std::atomic<Fault> fault = Fault::kNone;  // Of kFaultyNode.
   std::atomic<int> request_count = 0;
   std::atomic<int> head_request_count = 0;
@@ -74,10 +82,17 @@ class FakeLayerSource final : public LayerSource {
     if (has_fault(Fault::kExpired)) {
       co_return make_error(ErrorCode::kExpired, "below the retention floor");
     }
+    if (has_fault(Fault::kFullPreviousOwner) && tiles.all()) {
+      co_return make_error(ErrorCode::kDiskFull, "cannot spill");
+    }
     if (has_fault(Fault::kMissingLayer)) {
       parts.erase(parts.begin());
     }
     co_return parts;
+  }
+
+  [[nodiscard]] PlacementPtr find_previous_owners(const Cut& /*cut*/) const override {
+    return matrix_.previous_owners;
   }
 
  private:
@@ -165,6 +180,19 @@ TEST_F(EvaluatorTest, NodeWithoutFreeMemoryAdmitsOnlyItsOldestEvaluation) {
   matrix_.fault = Fault::kNone;
   EXPECT_EQ(wait_for_result(oldest).value(), compute_expected());
   expect_layers_are_released();
+}
+
+TEST_F(EvaluatorTest, CurrentOwnersEvaluateACutThatItsPreviousOwnerCannotSpill) {
+  generate_matrix(reference::Shape::kHeavyTailed, 50'000);
+  const auto previous = std::make_shared<Placement>(*cluster_.get_node(0).view.get_placement());
+  std::ranges::fill(previous->tile_owners, kFaultyNode);
+  matrix_.previous_owners = previous;
+  matrix_.fault = Fault::kFullPreviousOwner;
+
+  const Result<Summary> summary = wait_for_result(start_evaluation(0));
+
+  ASSERT_OK(summary);
+  EXPECT_EQ(*summary, compute_expected());
 }
 
 TEST_F(EvaluatorTest, ConcurrentEvaluationsFromEveryNodeAreExact) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -20,6 +21,8 @@ struct LoadSample {
   std::map<NodeId, double> link_delays;
   std::map<NodeId, double> sent_byte_rates;  // Bytes per second, on all connections.
   std::map<NodeId, double> received_byte_rates;
+  std::set<NodeId> failed_spill_nodes;  // They could not write or read a spill file.
+  std::set<NodeId> writable_nodes;      // Their disks work and have free space.
   bool is_recovering = false;  // A node rebuilds tiles, so a part of the load is temporary.
 };
 

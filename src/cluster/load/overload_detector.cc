@@ -79,6 +79,20 @@ bool is_delay_excessive(double delay, Duration late_duration) {
                            kMinLateSeconds + (kMinDelayGrowth * to_seconds(late_duration)));
 }
 
+// A node that cannot spill refuses every cut that exceeds its memory. Moving its roles helps only
+// if a majority of the owners can write.
+bool should_relieve_disk(NodeId id, const LoadSample& sample,
+                         const std::vector<std::pair<double, NodeId>>& owners) {
+  if (!sample.failed_spill_nodes.contains(id)) {
+    return false;
+  }
+  const std::size_t writable_count = std::ranges::count_if(owners, [&](const auto& owner) {
+    return sample.writable_nodes.contains(owner.second) &&
+           !sample.failed_spill_nodes.contains(owner.second);
+  });
+  return 2 * writable_count > owners.size();
+}
+
 }  // namespace
 
 void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
@@ -133,7 +147,8 @@ void OverloadDetector::update_placement(const LoadSample& sample, TimePoint now,
         (congested_nodes.contains(id) ||
          (is_late && is_delay_excessive(delay, now - *node.late_time))) &&
         (delay >= kMinBusyDelaySeconds || !would_move_delay(id, now, placement));
-    if (((id == straggler && !is_straggler_exempt) || is_excessive) &&
+    if (((id == straggler && !is_straggler_exempt) || is_excessive ||
+         should_relieve_disk(id, sample, owners)) &&
         overloaded_count * kNodesPerOverloadedNode < node_count) {
       start_overload(id, placement, now);
       ++overloaded_count;

@@ -124,6 +124,8 @@ Task<RpcResult<wire::NodeLoadResponse>> Rebalancer::measure_load() {
   wire::NodeLoadResponse response;
   response.set_utilization(busy_seconds / seconds);
   response.set_is_recovering(is_recovering_);
+  response.set_has_failed_spill(has_failed_spill_.exchange(false));
+  response.set_has_writable_disk(has_writable_disk_);
   response.set_queueing_seconds(
       std::max(to_seconds(std::max({workers_.get_queueing_delay(Priority::kSeal),
                                     disk_delay_.load(), stall_time_})),
@@ -297,6 +299,9 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
     TRAFMAT_CO_ASSIGN(const auto response, std::move(poll.response.get_value()));
     latest_loads_[node] = response.message;
     sample.is_recovering = sample.is_recovering || response.message.is_recovering();
+    if (response.message.has_failed_spill()) {
+      sample.failed_spill_nodes.insert(node);
+    }
     sample.delays[node] = response.message.queueing_seconds();
     sample.utilizations[node] = response.message.utilization();
     for (const auto& [feed, byte_rate] : response.message.feed_byte_rates()) {
@@ -314,6 +319,9 @@ Task<Result<LoadSample>> Rebalancer::collect_sample(PlacementPtr placement) {
   for (const auto& [node, load] : latest_loads_) {
     sample.sent_byte_rates[node] = load.sent_byte_rate();
     sample.received_byte_rates[node] = load.received_byte_rate();
+    if (load.has_writable_disk()) {
+      sample.writable_nodes.insert(node);
+    }
   }
   sample.link_delays = compute_link_delays(get_heartbeat_delays());
   for (const auto& [node, seconds] : late_poll_seconds) {

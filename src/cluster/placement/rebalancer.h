@@ -36,6 +36,8 @@ class Rebalancer {
   void record_part_delay(NodeId owner, double seconds);
   void set_recovering(bool is_recovering) { is_recovering_ = is_recovering; }
   void set_disk_delay(Duration delay) { disk_delay_ = delay; }
+  void set_disk_writable(bool is_writable) { has_writable_disk_ = is_writable; }
+  void record_spill_failure() { has_failed_spill_ = true; }
   void set_prepared_tiles(const TileSet& tiles);
 
  private:
@@ -77,6 +79,8 @@ class Rebalancer {
   prometheus::Gauge& utilization_;
   std::atomic<bool> is_recovering_ = false;
   std::atomic<Duration> disk_delay_ = Duration::zero();
+  std::atomic<bool> has_writable_disk_ = false;
+  std::atomic<bool> has_failed_spill_ = false;  // Since measurement_time_.
   OverloadDetector overloads_;
   LoadController controller_;
   std::map<NodeId, Poll> polls_;         // Those whose responses no sample has used.

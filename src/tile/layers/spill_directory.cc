@@ -56,6 +56,15 @@ std::vector<std::uint64_t> compute_page_checksums(ByteSpan bytes) {
   return checksums;
 }
 
+// kOverloaded is a lack of file descriptors or memory, and no fault of the disk.
+template <typename T>
+Result<T> report_failure(Result<T> result, const std::function<void()>& on_failure) {
+  if (!result.ok() && result.error().code != ErrorCode::kOverloaded && on_failure) {
+    on_failure();
+  }
+  return result;
+}
+
 // The bytes of one chunk in a spill file.
 struct Extent {
   std::size_t file_offset = 0;
@@ -121,7 +130,8 @@ Result<std::shared_ptr<SpillDirectory::File>> SpillDirectory::get_writable_file(
   const std::lock_guard lock(mutex_);
   std::shared_ptr<File> file = newest_file_.lock();
   if (!file || file->get_size() >= kTargetFileBytes) {
-    TRAFMAT_ASSIGN(FileDescriptor descriptor, create_unnamed_file(path_));
+    TRAFMAT_ASSIGN(FileDescriptor descriptor,
+                   report_failure(create_unnamed_file(path_), on_failure_));
     file = std::make_shared<File>(std::move(descriptor), disk_reserve_bytes_, spilled_bytes_);
     newest_file_ = file;
   }
@@ -130,9 +140,10 @@ Result<std::shared_ptr<SpillDirectory::File>> SpillDirectory::get_writable_file(
 
 Result<SpillDirectory::BytesReader> SpillDirectory::spill_bytes(ByteSpan bytes) {
   TRAFMAT_ASSIGN(const std::shared_ptr<File> file, get_writable_file());
-  TRAFMAT_ASSIGN(Extent extent, file->append_bytes(bytes));
-  return BytesReader(
-      [file, extent = std::move(extent)] { return file->read_bytes(extent, 0, extent.size); });
+  TRAFMAT_ASSIGN(Extent extent, report_failure(file->append_bytes(bytes), on_failure_));
+  return BytesReader([file, on_failure = on_failure_, extent = std::move(extent)] {
+    return report_failure(file->read_bytes(extent, 0, extent.size), on_failure);
+  });
 }
 
 Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
@@ -141,10 +152,12 @@ Result<LayerPtr> SpillDirectory::spill_layer(const Layer& layer,
   std::vector<LayerChunk> chunks;
   const auto spill_chunk = [&](const LayerChunk& packed) -> Status {
     TRAFMAT_ASSIGN(const SharedBytes bytes, packed.get_packed_links().read_bytes());
-    TRAFMAT_ASSIGN(Extent extent, file->append_bytes(bytes.span()));
+    TRAFMAT_ASSIGN(Extent extent, report_failure(file->append_bytes(bytes.span()), on_failure_));
     chunks.push_back(packed.get_packed_links().relocate_bytes(
-        [file, on_read_error, extent = std::move(extent)](std::size_t offset, std::size_t length) {
-          Result<SharedBytes> result = file->read_bytes(extent, offset, length);
+        [file, on_read_error, on_failure = on_failure_, extent = std::move(extent)](
+            std::size_t offset, std::size_t length) {
+          Result<SharedBytes> result =
+              report_failure(file->read_bytes(extent, offset, length), on_failure);
           if (!result.ok()) {
             on_read_error();
           }

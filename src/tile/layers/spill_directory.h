@@ -20,8 +20,12 @@ class SpillDirectory {
  public:
   // Writes fail with kDiskFull rather than leave less than half of `disk_reserve_bytes` free. The
   // log needs that for takeovers, and the first half lets queries continue on a full disk.
-  explicit SpillDirectory(std::filesystem::path path, std::uint64_t disk_reserve_bytes = 0)
-      : path_(std::move(path)), disk_reserve_bytes_(disk_reserve_bytes) {}
+  // The optional `on_failure` runs on any thread when the disk fails a write or a read.
+  explicit SpillDirectory(std::filesystem::path path, std::uint64_t disk_reserve_bytes = 0,
+                          std::function<void()> on_failure = {})
+      : path_(std::move(path)),
+        disk_reserve_bytes_(disk_reserve_bytes),
+        on_failure_(std::move(on_failure)) {}
 
   // Returns a packed layer equal to `layer` whose blocks are read from a file, and verified, on
   // each access. `on_read_error` runs on the reading thread if that fails. Blocks while writing.
@@ -42,6 +46,7 @@ class SpillDirectory {
 
   const std::filesystem::path path_;
   const std::uint64_t disk_reserve_bytes_;
+  const std::function<void()> on_failure_;
   std::mutex mutex_;
   std::weak_ptr<File> newest_file_;
   const std::shared_ptr<std::atomic<std::uint64_t>> spilled_bytes_ =
