@@ -95,7 +95,7 @@ struct LogStatus {
   std::vector<NodeId> members;         // The replica group of the open segment.
   std::vector<NodeId> storing_nodes;   // Nodes with a copy. A drained node is in no such list.
   std::vector<NodeId> critical_nodes;  // Stopping one would block commits, takeover or reads.
-  bool waits_for_disk_space = false;   // The pending records cannot commit. Only on the leader.
+  bool waits_for_disk_space = false;   // The pending records cannot commit.
   // A checksum of the processes that `critical_nodes` assumes to run.
   std::uint64_t up_incarnation_sum = 0;
 };

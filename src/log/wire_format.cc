@@ -324,6 +324,7 @@ wire::log::LogStatus to_wire(const LogStatus& status) {
   message.mutable_members()->Add(status.members.begin(), status.members.end());
   message.mutable_storing_nodes()->Add(status.storing_nodes.begin(), status.storing_nodes.end());
   message.mutable_critical_nodes()->Add(status.critical_nodes.begin(), status.critical_nodes.end());
+  message.set_waits_for_disk_space(status.waits_for_disk_space);
   message.set_up_incarnation_sum(status.up_incarnation_sum);
   return message;
 }
@@ -341,6 +342,7 @@ LogStatus from_wire(const wire::log::LogStatus& message) {
           .members = {message.members().begin(), message.members().end()},
           .storing_nodes = {message.storing_nodes().begin(), message.storing_nodes().end()},
           .critical_nodes = {message.critical_nodes().begin(), message.critical_nodes().end()},
+          .waits_for_disk_space = message.waits_for_disk_space(),
           .up_incarnation_sum = message.up_incarnation_sum()};
 }
 

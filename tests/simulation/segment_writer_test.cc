@@ -116,6 +116,19 @@ TEST_F(SegmentWriterTest, FewLogsOfAProcessImproveTheirGroupsAtATime) {
   EXPECT_EQ(rolling_logs_.size(), 5U);
 }
 
+TEST_F(SegmentWriterTest, SegmentOfTwoMembersEndsEarlyIfAThirdNodeRefusesCopies) {
+  SegmentWriter& writer = start_writer(3, 2);
+  writer.context.exclude_node(2);
+  writer.roller.check_segments();
+  EXPECT_TRUE(rolling_logs_.empty());
+
+  record_.payload = SharedBytes::from_string(std::string(32 << 20, 'x'));
+  writer.replicator.append_records({record_});
+  simulator_.run_for(1s);
+  writer.roller.check_segments();
+  EXPECT_EQ(rolling_logs_.size(), 1U);
+}
+
 TEST_F(SegmentWriterTest, TakeoversQueueFewCreationsAndAllFinish) {
   idle_times_[0] = idle_times_[1] = idle_times_[2] = get_time() + 3s;
   std::deque<SegmentCreation> creations;

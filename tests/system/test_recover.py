@@ -306,6 +306,19 @@ def test_cluster_is_reopened_on_full_disks(cluster, traffic):
     assert (response.status, response.json["error"]) == (503, "disk_full")
 
 
+def test_readiness_error_is_disk_full_while_a_batch_waits_for_space(cluster, traffic):
+    cluster.stop()
+    cluster.start("--set", "disk_quota=1KiB")
+    sequence = wait_until(lambda: cluster.api.get_status()["feeds"][0].get("next_sequence"))
+    target = f"/v1/feeds/0/batches?first_sequence={sequence}"
+
+    wait_until(lambda: cluster.api.request_once(
+        "POST", target, traffic[0][:2**17].tobytes()).json["error"] == "disk_full")
+
+    wait_until(lambda: (body := cluster.api.request_once("GET", "/v1/ready").json)["error"]
+               == "disk_full" and body["message"].startswith("log=0"))
+
+
 def test_directory_without_a_cluster_is_refused_and_unchanged(tmp_path):
     assert "no cluster" in run_trafmat("recover", "--data-dir", tmp_path, check=False).stderr
     assert not any(tmp_path.iterdir())

@@ -79,7 +79,15 @@ bool SegmentRoller::should_roll() const {
     return false;
   }
   return is_segment_full(newest) || (stalled != nullptr && stalled != &newest) ||
-         can_improve_group(newest) || needs_takeover_end() || replicator_.endangers_disk_reserve();
+         can_improve_group(newest) || needs_takeover_end() ||
+         replicator_.endangers_disk_reserve() || exceeds_pair_limit(newest);
+}
+
+// A group of two has usually left out a full disk, into whose reserve a takeover copies the whole
+// segment if a member fails.
+bool SegmentRoller::exceeds_pair_limit(const SegmentProgress& segment) const {
+  return segment.members.size() == 2 && segment.committed.byte_count >= kMinEarlyRollBytes &&
+         context_.get_placement().get_up_nodes().size() > 2;
 }
 
 // Retention deletes whole segments, so a segment of useful size ends at an eighth of a limit.

@@ -40,6 +40,7 @@ class SegmentRoller {
   void report_takeover_stored();
   [[nodiscard]] bool should_roll() const;
   [[nodiscard]] bool is_segment_full(const SegmentProgress& segment) const;
+  [[nodiscard]] bool exceeds_pair_limit(const SegmentProgress& segment) const;
   [[nodiscard]] bool has_dead_member(const SegmentProgress& segment) const;
   [[nodiscard]] bool is_roll_optional() const;
   [[nodiscard]] bool can_improve_group(const SegmentProgress& segment) const;

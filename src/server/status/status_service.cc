@@ -255,11 +255,15 @@ Status StatusService::check_joined() const {
 
 Task<Status> StatusService::check_logs_writable() {
   TRAFMAT_CO_TRY(check_joined());
+  Status disk_space;
   for (const LogStatus& log : co_await sources_.logs.get_log_statuses()) {
-    if (!log.problem.empty()) {
+    if (log.waits_for_disk_space) {
+      disk_space = make_error(ErrorCode::kDiskFull, "log={}: {}", log.log, log.problem);
+    } else if (!log.problem.empty()) {
       co_return make_error(ErrorCode::kUnavailable, "log={}: {}", log.log, log.problem);
     }
   }
+  TRAFMAT_CO_TRY(std::move(disk_space));
   co_return co_await check_disks_have_space();
 }
 
