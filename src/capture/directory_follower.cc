@@ -1,10 +1,13 @@
 #include "capture/directory_follower.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <chrono>
 #include <condition_variable>
 #include <cstring>
 #include <filesystem>
+#include <functional>
 #include <ranges>
 
 #include "capture/input_list.h"
@@ -24,12 +27,22 @@ constexpr std::chrono::seconds kUploadTimeout(20);
 constexpr std::chrono::seconds kOpenUploadTimeout(3600);  // While its writer has it open.
 
 bool is_idle(const FileStatus& status, std::chrono::seconds min_idle_time = kIdleTime) {
-  const auto age = std::chrono::system_clock::now().time_since_epoch() -
-                   std::chrono::nanoseconds(status.modification_time);
+  std::chrono::nanoseconds write_time(status.modification_time);
+  if (write_time < std::chrono::seconds(1)) {  // As `rsync --partial` sets it.
+    write_time = std::chrono::nanoseconds(status.change_time);
+  }
+  const auto age = std::chrono::system_clock::now().time_since_epoch() - write_time;
   return std::chrono::abs(age) >= min_idle_time;
 }
 
 bool is_compressed(const std::string& path) { return find_compression_by_suffix(path) != nullptr; }
+
+// Releases `lock` briefly, so that the listing thread can run.
+void wait_for_listing(std::unique_lock<std::mutex>& lock) {
+  lock.unlock();
+  std::this_thread::sleep_for(kPollInterval / 4);
+  lock.lock();
+}
 
 }  // namespace
 
@@ -40,6 +53,26 @@ bool DirectoryFollower::File::has_compressed_content() const {
 bool DirectoryFollower::File::has_head(std::string_view head) const {
   return head.size() >= head_size &&
          std::hash<std::string_view>()(head.substr(0, head_size)) == head_hash;
+}
+
+bool DirectoryFollower::File::has_other_headers(const File& other) const {
+  const auto [own, others] = std::ranges::mismatch(first_headers, other.first_headers);
+  return own != first_headers.end() && others != other.first_headers.end();
+}
+
+bool DirectoryFollower::File::has_same_start(const File& other) const {
+  // Without timestamps, the packets of a single link identify no file.
+  const auto has_several_links = [](const std::vector<PacketHeader>& headers) {
+    return std::ranges::adjacent_find(headers, std::not_equal_to()) != headers.end();
+  };
+  return first_timestamp == other.first_timestamp && !has_other_headers(other) &&
+         (first_timestamp.value_or(0) != 0 ||
+          (has_several_links(first_headers) && has_several_links(other.first_headers)));
+}
+
+bool DirectoryFollower::File::is_version_of(const File& earlier) const {
+  return path == earlier.path && has_same_start(earlier) &&
+         (first_timestamp != 0 || status.size >= earlier.status.size);
 }
 
 Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& stop) {
@@ -58,15 +91,14 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
     TRAFMAT_TRY(listing_status_);
     // A compressed file cannot be verified while it grows.
     if (const FilePtr file = find_next_file();
-        file && (file->is_gone || !file->has_compressed_content() ||
-                 (file->is_unread() && is_idle(file->status)))) {
+        file && (file->is_gone ? !is_replacement_pending(*file)
+                               : !file->has_compressed_content() ||
+                                     (file->is_unread() && is_idle(file->status)))) {
       if (std::optional<Input> input = open_input(file)) {
         return input;
       }
     }
-    lock.unlock();
-    std::this_thread::sleep_for(kPollInterval / 4);
-    lock.lock();
+    wait_for_listing(lock);
   }
   return std::optional<Input>();
 }
@@ -114,7 +146,12 @@ void DirectoryFollower::advance_current_listing() {
 }
 
 bool DirectoryFollower::defer_input(const Error& error) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  // The source's descriptor is a duplicate, which shares the offset.
+  const bool was_read_whole =
+      current_input_ &&
+      std::cmp_greater_equal(lseek(current_input_->listed_file->descriptor.get(), 0, SEEK_CUR),
+                             current_->status.size);
   current_input_.reset();
   // The feed's cursor confirms the packets that were read before the padding.
   if (current_ && error.message.ends_with(kPaddingChangeMessage)) {
@@ -123,15 +160,25 @@ bool DirectoryFollower::defer_input(const Error& error) {
     return update_listing().ok() && (!current_->is_gone || find_copy(*current_, current_->serial));
   }
   // A rewritten file leaves the listing while it is current_, so that it is not reported again.
-  if (!current_ || !update_listing().ok() || !current_->has_compressed_content()) {
+  if (!current_ || !update_listing().ok()) {
     return false;
+  }
+  if (!current_->has_compressed_content()) {
+    if (!was_read_whole || !current_->is_gone || error.code != ErrorCode::kNotFound) {
+      return false;
+    }
+    while (is_replacement_pending(*current_)) {
+      wait_for_listing(lock);
+    }
+    // If that version stays shorter, the feed's cursor shows it.
+    return has_new_version(*current_);
   }
   current_->is_deferred_to_original = has_original(*current_);
   current_->is_incomplete = !current_->is_deferred_to_original && !current_->is_gone &&
                             error.code == ErrorCode::kInvalidArgument &&
                             may_be_continued(*current_);
   return current_->is_deferred_to_original || current_->is_incomplete ||
-         (current_->is_unread() && !current_->is_gone);
+         (current_->is_gone ? has_new_version(*current_) : current_->is_unread());
 }
 
 Status DirectoryFollower::update_listing() {
@@ -184,6 +231,7 @@ Status DirectoryFollower::update_listing() {
       files_.erase(entry);
     }
     file->is_gone = true;
+    file->gone_time = std::chrono::steady_clock::now();
     if (const FilePtr copy = find_copy(*file, file->successor_serial)) {
       copy->serial = std::min(copy->serial, file->serial);
       copy->has_read_original |= is_copy_of_read_file(*copy, file);
@@ -191,6 +239,7 @@ Status DirectoryFollower::update_listing() {
       lost_files_.push_back(file);
     }
   }
+  std::erase_if(lost_files_, [this](const FilePtr& file) { return has_new_version(*file); });
   for (const FilePtr& file : files_ | std::views::values) {
     if ((file->is_deferred_to_original && !has_original(*file)) ||
         (file->is_incomplete && !may_be_continued(*file))) {
@@ -215,9 +264,7 @@ void DirectoryFollower::add_unlisted_files(const std::map<FileId, FilePtr>& file
     }
     // A version between two others of the same capture, as rsync makes them, is a part of the last.
     const auto continues_replaced_file = [&](const FilePtr& other) {
-      return other != replaced && other->path == file.path &&
-             other->first_timestamp.value_or(0) != 0 &&
-             other->first_timestamp == replaced->first_timestamp;
+      return other != replaced && other->is_version_of(*replaced);
     };
     if (!replaced || std::ranges::none_of(files | std::views::values, continues_replaced_file)) {
       lost_files_.push_back(std::make_shared<File>(std::move(file)));
@@ -243,12 +290,18 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::st
       file->initial_serial = file->serial;
     }
     file->was_padded |= has_padding(input.listed_file->descriptor.get(), status.size);
-    file->has_compression_signature = input.format != InputFormat::kHdr &&
-                                      find_compression_by_signature(as_byte_span(head)) != nullptr;
+    file->is_hdr = input.format == InputFormat::kHdr;
+    file->has_compression_signature =
+        !file->is_hdr && find_compression_by_signature(as_byte_span(head)) != nullptr;
     file->head_size = head.size();
     file->head_hash = std::hash<std::string_view>()(head);
     if (file->first_timestamp.value_or(0) == 0 && !(file->was_padded && head.empty())) {
-      file->first_timestamp = read_first_timestamp(input);
+      InputPrefix prefix = read_input_prefix(input);
+      if (file->was_padded && !prefix.first_headers.empty()) {
+        prefix.first_headers.pop_back();  // It may be partly written.
+      }
+      file->first_timestamp = prefix.first_timestamp;
+      file->first_headers = std::move(prefix.first_headers);
     }
   }
   file->path = path;
@@ -260,12 +313,11 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::list_file(const std::strin
   const std::uint64_t first_new_serial = next_serial_;
   TRAFMAT_ASSIGN(FilePtr file, inspect_file(path));
   const std::string name = std::filesystem::path(path).filename();
-  if (file->status.size == 0) {
-    return file;
-  }
+  const bool is_new = file->initial_serial >= first_new_serial;
+  file->is_closed = !is_new && watcher_.is_complete(name);
   if (file->is_blank()) {
     watcher_.record_blank_file(name);
-  } else if (file->initial_serial >= first_new_serial || watcher_.needs_listing(name)) {
+  } else if (is_new || watcher_.needs_listing(name)) {
     // If `path` has the same content before and after apply_events(), the events end with that one.
     watcher_.apply_events();
     TRAFMAT_ASSIGN(const auto reopened, open_listed_file(path));
@@ -281,13 +333,18 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::list_file(const std::strin
 DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
                                                         std::uint64_t first_new_serial) const {
   for (const FilePtr& other : files_ | std::views::values) {
+    if (other->has_other_headers(file) ||
+        (other->is_blank() && !is_compressed(other->path) && !file.first_headers.empty())) {
+      continue;
+    }
     const bool has_same_time = file.first_timestamp == other->first_timestamp;
     const bool has_same_stem = other->path != file.path && remove_compression_suffix(other->path) ==
                                                                remove_compression_suffix(file.path);
     // Files with coarse timestamps, or none, can have the same first one without being copies.
     const bool is_new = other->initial_serial >= first_new_serial;
     const bool is_compressed_copy = is_compressed(other->path) && !is_compressed(file.path);
-    if ((has_same_stem &&
+    if ((is_new && other->is_version_of(file)) ||
+        (has_same_stem &&
          (has_same_time || file.first_timestamp.value_or(0) == 0 ||
           (other->first_timestamp.value_or(0) == 0 && is_compressed(other->path)))) ||
         (has_same_time && (file.first_timestamp.value_or(0) != 0 ? is_new || is_compressed_copy
@@ -298,10 +355,32 @@ DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
   return nullptr;
 }
 
+DirectoryFollower::FilePtr DirectoryFollower::find_replacement(const File& file) const {
+  // No listing had a file without a size, so its first_timestamp is not its own.
+  if (file.status.size == 0 || file.first_timestamp.value_or(0) == 0) {
+    return nullptr;
+  }
+  const auto entry = std::ranges::find_if(files_, [&](const auto& other) {
+    return other.second->initial_serial >= file.successor_serial && other.second->path == file.path;
+  });
+  return entry != files_.end() ? entry->second : nullptr;
+}
+
+bool DirectoryFollower::has_new_version(const File& file) const {
+  const FilePtr replacement = find_replacement(file);
+  return replacement && replacement->is_version_of(file);
+}
+
+bool DirectoryFollower::is_replacement_pending(const File& file) const {
+  const FilePtr replacement = find_replacement(file);
+  return replacement && replacement->first_timestamp.value_or(0) == 0 &&
+         std::chrono::steady_clock::now() < file.gone_time + kIdleTime;
+}
+
 bool DirectoryFollower::has_original(const File& file) const {
   return is_compressed(file.path) &&
          std::ranges::any_of(files_ | std::views::values, [&](const FilePtr& other) {
-           return !is_compressed(other->path) &&
+           return !is_compressed(other->path) && !other->has_other_headers(file) &&
                   (other->path == remove_compression_suffix(file.path) ||
                    (file.first_timestamp.value_or(0) != 0 &&
                     other->first_timestamp == file.first_timestamp));
@@ -331,17 +410,17 @@ bool DirectoryFollower::may_have_unread_packets(const File& file,
   // An original that disappears together with its copy stands for both.
   const auto is_original = [&](const FilePtr& other) {
     return is_compressed(file.path) && other->path == remove_compression_suffix(file.path) &&
+           !other->has_other_headers(file) && (file.first_headers.empty() || !other->is_blank()) &&
            (file.first_timestamp.value_or(0) == 0 ||
             file.first_timestamp == other->first_timestamp);
   };
   return (file.is_unread() || file.is_incomplete) && !file.is_blank() && !file.has_read_original &&
-         (file.first_timestamp || !is_idle(file.status)) &&
+         (file.first_timestamp || (!file.is_closed && !is_idle(file.status))) &&
          std::ranges::none_of(listing | std::views::values, is_original);
 }
 
 bool DirectoryFollower::is_copy_of_read_file(const File& copy, const FilePtr& original) const {
-  return copy.first_timestamp.value_or(0) != 0 &&
-         copy.first_timestamp == original->first_timestamp && is_compressed(copy.path) &&
+  return is_compressed(copy.path) && copy.has_same_start(*original) &&
          remove_compression_suffix(copy.path) == remove_compression_suffix(original->path) &&
          (original->has_read_original ||
           (!is_compressed(original->path) && (original == current_ || !original->is_unread())));
@@ -362,10 +441,12 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
       continue;
     }
     // The order of a file is unknown until its first packet is written. Later files wait for a
-    // compressed one only if they cannot follow its original instead.
+    // compressed one only if it is complete, and so may exceed its original, or has none.
     if (is_idle(file->status) ||
-        (file->has_compressed_content() ? !has_original(*file)
-                                        : file->first_timestamp.has_value())) {
+        (file->has_compressed_content()
+             ? !has_original(*file) ||
+                   watcher_.is_complete(std::filesystem::path(file->path).filename())
+             : file->first_timestamp.has_value())) {
       consider_file(file);
     }
   }
@@ -393,11 +474,13 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
   if (file->is_gone) {
     std::erase(lost_files_, file);
     max_followed_timestamp_ = std::max(max_followed_timestamp_, first_timestamp);
-    Input input{.name = file->path,
-                .format = settings_.format.value_or(InputFormat::kPcap),
-                .open_error = make_error(ErrorCode::kNotFound,
-                                         "the file was deleted or rewritten before it was read")};
-    if (first_timestamp != 0 && file->status.size != 0) {  // An unlisted file has no status.
+    Input input{
+        .name = file->path,
+        .format = settings_.format.value_or(file->is_hdr ? InputFormat::kHdr : InputFormat::kPcap),
+        .open_error = make_error(ErrorCode::kNotFound,
+                                 "the file was deleted or rewritten before it was read")};
+    // An unlisted file has no status.
+    if ((first_timestamp != 0 || file->is_hdr) && file->status.size != 0) {
       input.lost_capture = {file->status, first_timestamp};
     }
     return input;
@@ -436,7 +519,7 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
           std::min(input.listing_change_time, other->status.change_time - 1);
     }
   }
-  input.has_read_original = file->has_read_original;
+  input.has_read_original = file->has_read_original && first_timestamp != 0;
   input.get_listing = [this] {
     const std::lock_guard lock(listing_mutex_);
     return current_listing_;

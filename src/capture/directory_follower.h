@@ -35,7 +35,7 @@ class DirectoryFollower {
   // Call it if the last input has failed with `error`. Returns whether that is a compressed file
   // whose original exists, or which may be incomplete. It is returned again once it has changed, or
   // neither holds. Also returns true, and the file again, if only padding that was read has
-  // changed.
+  // changed, or the same capture is being written again.
   [[nodiscard]] bool defer_input(const Error& error);
 
  private:
@@ -45,15 +45,19 @@ class DirectoryFollower {
     FileStatus status;
     std::size_t head_size = 0;
     std::size_t head_hash = 0;
-    std::optional<CaptureTime> first_timestamp;  // Of read_first_timestamp().
+    std::optional<CaptureTime> first_timestamp;  // As in InputPrefix.
+    std::vector<PacketHeader> first_headers;     // Likewise.
     std::uint64_t serial = 0;                    // Orders files with equal first timestamps.
     std::optional<FileStatus> read_status;       // Of the version that was read.
     std::uint64_t initial_serial = 0;            // `serial` can be lowered to that of an original.
     std::uint64_t successor_serial = 0;          // next_serial_ after its last listing.
+    std::chrono::steady_clock::time_point gone_time;  // When is_gone was set.
     // Why defer_input() has deferred it.
     bool is_deferred_to_original = false;
     bool is_incomplete = false;
     bool is_gone = false;
+    bool is_hdr = false;
+    bool is_closed = false;  // Whether its writer had finished before `status` was read.
     bool has_compression_signature = false;
     bool was_padded = false;         // Its writer may truncate it to the written size.
     bool has_read_original = false;  // As in Input.
@@ -68,6 +72,12 @@ class DirectoryFollower {
     // A temporary name can lack the compression suffix.
     [[nodiscard]] bool has_compressed_content() const;
     [[nodiscard]] bool has_head(std::string_view head) const;
+    // Whether the two differ in one of first_headers that both have.
+    [[nodiscard]] bool has_other_headers(const File& other) const;
+    // Whether the two begin with the same packets, and those can identify a file.
+    [[nodiscard]] bool has_same_start(const File& other) const;
+    // Whether this has the path and the start of `earlier`, as a repeated upload does.
+    [[nodiscard]] bool is_version_of(const File& earlier) const;
   };
   using FilePtr = std::shared_ptr<File>;
 
@@ -88,6 +98,11 @@ class DirectoryFollower {
   Result<FilePtr> list_file(const std::string& path);
   // Returns a listed file that has the content of `file`, or null.
   [[nodiscard]] FilePtr find_copy(const File& file, std::uint64_t first_new_serial) const;
+  // Returns the listed file that has the path of the gone `file`, or null.
+  [[nodiscard]] FilePtr find_replacement(const File& file) const;
+  [[nodiscard]] bool has_new_version(const File& file) const;
+  // Returns whether has_new_version() depends on a first packet that may soon be written.
+  [[nodiscard]] bool is_replacement_pending(const File& file) const;
   [[nodiscard]] bool has_original(const File& file) const;
   // Returns whether the writer of the compressed `file` may only have paused.
   [[nodiscard]] bool may_be_continued(const File& file) const;

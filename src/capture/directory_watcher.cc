@@ -121,6 +121,11 @@ bool DirectoryWatcher::has_writer(const std::string& name) const {
   return file != files_.end() && file->second.has_writer;
 }
 
+bool DirectoryWatcher::is_complete(const std::string& name) const {
+  const auto file = files_.find(name);
+  return file != files_.end() && file->second.is_written && !file->second.has_writer;
+}
+
 bool DirectoryWatcher::may_have_earlier_writer(const std::string& name) const {
   const auto file = files_.find(name);
   return file != files_.end() && file->second.serial == 0 && !file->second.was_closed;

@@ -26,7 +26,7 @@ class DirectoryWatcher {
   [[nodiscard]] bool needs_listing(const std::string& name) const;
   // Records that a listing has the content that `name` had at the last apply_events().
   void record_listed_file(const std::string& name);
-  // Records that `name` has only zeros, so that its writes so far have only allocated it.
+  // Records that `name` is empty or has only zeros, so that its writes so far left no content.
   void record_blank_file(const std::string& name);
 
   // Returns the names of the removed files that were written and not hidden, and of which no
@@ -35,6 +35,8 @@ class DirectoryWatcher {
 
   // Returns whether the file `name` was written and not closed since, as of the last listing.
   [[nodiscard]] bool has_writer(const std::string& name) const;
+  // Returns whether the file `name` was moved in, or written and closed.
+  [[nodiscard]] bool is_complete(const std::string& name) const;
   // Returns whether the file `name` is older than the watch, and no writer has closed it since.
   [[nodiscard]] bool may_have_earlier_writer(const std::string& name) const;
 

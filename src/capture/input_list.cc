@@ -18,13 +18,14 @@ namespace trafmat {
 namespace {
 
 constexpr std::size_t kComparisonBytes = std::size_t{64} << 10;
+constexpr std::size_t kMaxPrefixHeaderCount = 16;
 
 std::size_t compute_head_hash(std::string_view head) { return std::hash<std::string_view>()(head); }
 
 // Returns whether the open file of `input` has the capture that was listed.
 bool has_listed_content(const Input& input) {
   if (input.listed_timestamp.value_or(0) != 0) {
-    return read_first_timestamp(input) == input.listed_timestamp;
+    return read_input_prefix(input).first_timestamp == input.listed_timestamp;
   }
   const std::string_view head = input.listed_file->head;
   return !input.listed_timestamp ||
@@ -75,7 +76,7 @@ Result<std::vector<Input>> list_directory_inputs(const std::string& directory,
     if (listed_paths.contains(remove_compression_suffix(input.name)) && is_incomplete_copy(input)) {
       continue;
     }
-    const CaptureTime time = read_first_timestamp(input).value_or(0);
+    const CaptureTime time = read_input_prefix(input).first_timestamp.value_or(0);
     const std::string_view head = input.listed_file ? input.listed_file->head : std::string_view();
     input.listed_timestamp = time;
     input.listed_head_size = head.size();
@@ -115,20 +116,21 @@ Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
   return inputs;
 }
 
-std::optional<CaptureTime> read_first_timestamp(const Input& input) {
+InputPrefix read_input_prefix(const Input& input) {
   const StopFlag stop = false;
   // The samples of a capture may depend on the previous one, but its datagrams do not.
   Input packets = input;
   packets.format = input.format == InputFormat::kHdr ? InputFormat::kHdr : InputFormat::kPcap;
   const auto source = packets.open_source(stop, ChecksumOrder::kAfterHeaders);
-  if (!source.ok()) {
-    return 0;
-  }
-  if (const auto headers = (*source)->read_headers(); !headers.ok() || headers->empty()) {
-    return headers.ok() ? std::nullopt : std::optional<CaptureTime>(0);
+  const Result<std::span<const PacketHeader>> headers =
+      source.ok() ? (*source)->read_headers() : source.error();
+  if (!headers.ok() || headers->empty()) {
+    return {headers.ok() ? std::nullopt : std::optional<CaptureTime>(0)};
   }
   const std::span<const CaptureTime> timestamps = (*source)->get_timestamps();
-  return timestamps.empty() ? 0 : timestamps.front();
+  const auto first_headers = headers->first(std::min(headers->size(), kMaxPrefixHeaderCount));
+  return {timestamps.empty() ? 0 : timestamps.front(),
+          {first_headers.begin(), first_headers.end()}};
 }
 
 Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path) {

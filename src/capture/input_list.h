@@ -15,8 +15,14 @@ namespace trafmat {
 Result<std::vector<Input>> resolve_inputs(std::span<const std::string> names,
                                           const InputSettings& settings);
 
-// Returns nullopt if the input has no packet, and 0 if it has no timestamps or is damaged.
-[[nodiscard]] std::optional<CaptureTime> read_first_timestamp(const Input& input);
+// The start of an input, which does not depend on its compression.
+struct InputPrefix {
+  // Null if the input has no packet, and 0 if it has no timestamps or is damaged.
+  std::optional<CaptureTime> first_timestamp;
+  std::vector<PacketHeader> first_headers;  // At most 16.
+};
+
+[[nodiscard]] InputPrefix read_input_prefix(const Input& input);
 
 Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path);
 

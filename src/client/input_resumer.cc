@@ -121,7 +121,9 @@ InputResumer::InputResumer(Input input, SourceOpener open_source, const StopFlag
 
 Status InputResumer::set_aliases(FeedWriterConfig& config) {
   if (input_.lost_capture) {
-    first_timestamp_ = input_.lost_capture->first_timestamp;
+    if (input_.format != InputFormat::kHdr) {
+      first_timestamp_ = input_.lost_capture->first_timestamp;
+    }
     pending_.emplace_back();
   } else if (Status status = fetch_batch(); !status) {
     if (!needs_stored_templates() ||
@@ -168,7 +170,7 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   const auto omitted_time = static_cast<CaptureTime>(session.omitted_inputs_time);
   CaptureTime unindexed_end_time = omitted_time;
   bool is_newest_of_directory = true;
-  bool is_newest_of_path = true;
+  std::optional<InputPosition> newest_of_path;
   bool is_listed = false;
   std::size_t capture_count = 0;
   // The first timestamps of the newest and the oldest of the consecutive captures.
@@ -204,8 +206,8 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
                            : end->origin.listing_change_time != 0 &&
                                  (end->origin.directory_id == origin_.directory_id ||
                                   end->origin.directory_path_id == origin_.directory_path_id)) &&
-        std::exchange(is_newest_of_path, false)) {
-      follows_missing_files_ = follows_gap(*end);
+        !newest_of_path) {
+      newest_of_path = end;
     }
     // A file of this directory may have been renamed, and then compressed.
     const bool may_be_original = origin_.is_compressed != 0 && end->origin.is_compressed == 0 &&
@@ -219,6 +221,7 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
       trailing_loss_ = end->trailing_loss;
     }
   }
+  follows_missing_files_ = newest_of_path && follows_gap(*newest_of_path);
   const bool may_lack_cursor =
       omitted_time != 0 && (has_version_2_bound || get_first_timestamp() <= unindexed_end_time);
   is_sent_by_listing_ = !replays && (is_listed || input_.has_read_original) &&
@@ -450,10 +453,28 @@ int InputResumer::compare_names(const InputPosition& end) const {
 
 bool InputResumer::follows_gap(const InputPosition& end) const {
   // If the file of `end` had existed, it would have been an earlier input.
-  return input_.max_followed_timestamp && end.profile &&
-         *input_.max_followed_timestamp < end.profile->first_timestamp &&
-         get_first_timestamp() >
-             end.profile->get_max_time() + (kMinGapRatio * estimate_max_pause(end));
+  if (!input_.max_followed_timestamp || !end.profile ||
+      *input_.max_followed_timestamp >= end.profile->first_timestamp) {
+    return false;
+  }
+  std::multimap<CaptureTime, const InputPosition*> captures;  // By first timestamp.
+  for (const EarlierInput& earlier : earlier_inputs_) {
+    if (earlier.end.profile) {
+      captures.emplace(earlier.end.profile->first_timestamp, &earlier.end);
+    }
+  }
+  const InputPosition* last = &end;  // Of the consecutive captures.
+  const auto is_after_gap = [&](CaptureTime time) {
+    return time > last->profile->get_max_time() + (kMinGapRatio * estimate_max_pause(*last));
+  };
+  for (const auto& [time, capture] : captures) {
+    if (is_after_gap(get_first_timestamp()) &&
+        time + kMaxRotationOverlap >= last->profile->get_max_time() && !is_after_gap(time) &&
+        capture->profile->get_max_time() > last->profile->get_max_time()) {
+      last = capture;
+    }
+  }
+  return is_after_gap(get_first_timestamp());
 }
 
 void InputResumer::remove_unrelated_inputs(InputMatcher::Outcome& outcome,

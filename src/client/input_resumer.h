@@ -106,7 +106,8 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] bool is_listed_after(const InputPosition& end) const;
   // Compares this file's name with that of the file of `end`. Returns 0 if the latter is gone.
   [[nodiscard]] int compare_names(const InputPosition& end) const;
-  // Returns whether files between that of `end` and this one were deleted before this run.
+  // Returns whether files between that of `end` and this one were deleted before this run, and
+  // are not among earlier_inputs_.
   [[nodiscard]] bool follows_gap(const InputPosition& end) const;
   // Removes the containing inputs whose files show that this one is no excerpt of them. `start` is
   // the number of headers before the compared ones.

@@ -3,6 +3,8 @@
 import contextlib
 import fcntl
 import gzip
+import itertools
+import os
 import signal
 import struct
 
@@ -12,6 +14,8 @@ from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.test_rotated_files import (  # noqa: F401
     FILE_HEADER, cluster, directory, get_feed_status, make_capture, make_records, pause_process,
     wait_for_counts, write_idle_file)
+
+MODIFICATION_TIMES = itertools.count(1)
 
 
 def make_udp_record(index, datagram, sender=1):
@@ -109,16 +113,20 @@ def test_file_that_is_compressed_and_decompressed_is_no_loss(cluster, directory)
 
 @contextlib.contextmanager
 def block_listing(path):
-    """Creates the empty file `path` with a lease, and waits until that blocks a listing."""
-    hidden_path = path.with_name(".leased")
-    hidden_path.touch()
-    with hidden_path.open("rb") as file:
+    """Waits until a lease on the empty file `path` blocks a follower's listing."""
+    def try_lease():
         try:
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # It is ignored by default.
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            return fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
+        except BlockingIOError:  # The follower has it open.
+            return False
         except OSError:
             pytest.skip("needs file leases")
-        hidden_path.rename(path)
+
+    path.touch()
+    with path.open("rb") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # It is ignored by default.
+        wait_until(try_lease)
+        os.utime(file.fileno(), (0, next(MODIFICATION_TIMES)))  # A listing opens changed files.
         wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
         yield
 

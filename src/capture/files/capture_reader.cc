@@ -29,7 +29,7 @@ Status CaptureReader::parse_packets() {
     ByteSpan bytes = input_.get_bytes();
     const Status status = parser_->parse_records(bytes, packets_);
     input_.consume_bytes(input_.get_bytes().size() - bytes.size());
-    if (allows_padding_ && !packets_.empty() && is_completed_by_padding(packets_.back())) {
+    if (!packets_.empty() && is_completed_by_padding(packets_.back())) {
       packets_.pop_back();
       has_incomplete_record_ = true;
     }
@@ -65,7 +65,8 @@ bool CaptureReader::is_completed_by_padding(const CapturedPacket& packet) const 
   }
   const CapturedPacket written(packet.link_layer, packet.bytes.first(written_bytes),
                                packet.get_wire_bytes());
-  return written_bytes == 0 ||
+  // Without allows_padding_, the next record is an error, so the capture must be read again anyway.
+  return written_bytes == 0 || (decodes_payloads_ && !allows_padding_) ||
          decode_packet(written, decapsulates_) != decode_packet(packet, decapsulates_);
 }
 

@@ -14,9 +14,10 @@ namespace trafmat {
 // Reads the packets of an uncompressed pcap, pcapng or ERF stream.
 class CaptureReader {
  public:
-  CaptureReader(InputBuffer input, const DecodeOptions& options)
+  CaptureReader(InputBuffer input, const DecodeOptions& options, bool decodes_payloads = false)
       : input_(std::move(input)),
         allows_padding_(options.allows_padding),
+        decodes_payloads_(decodes_payloads),
         decapsulates_(options.decapsulates) {}
 
   // As HeaderSource::read_headers(). A read ends before each recorded loss.
@@ -39,6 +40,7 @@ class CaptureReader {
 
   InputBuffer input_;
   bool allows_padding_;
+  bool decodes_payloads_;  // Whether the caller uses more of a packet than its addresses.
   bool decapsulates_;
   bool has_incomplete_record_ = false;  // Of is_completed_by_padding().
   std::unique_ptr<CaptureParser> parser_;

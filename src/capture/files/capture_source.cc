@@ -44,7 +44,7 @@ class PacketCaptureSource final : public BatchSource {
 class SampleCaptureSource final : public BatchSource {
  public:
   SampleCaptureSource(InputBuffer input, InputFormat format, const DecodeOptions& options)
-      : reader_(std::move(input), options),
+      : reader_(std::move(input), options, /*decodes_payloads=*/true),
         state_{SampleDecoder::create(format, options)},
         history_(options.sample_history),
         is_continued_(options.is_continued),

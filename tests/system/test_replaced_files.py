@@ -1,0 +1,176 @@
+"""Followed files that are uploaded, mirrored or overwritten under the same name."""
+
+import contextlib
+import gzip
+import json
+import os
+from pathlib import Path
+
+import pytest
+from harness.collection import open_collector, run_collect
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from system.test_directory_listings import block_listing, make_sflow_capture
+from system.test_repeated_inputs import make_hdr_records
+from system.test_rotated_files import (  # noqa: F401
+    FILE_HEADER, cluster, directory, make_capture, make_records, wait_for_counts, write_idle_file)
+
+
+def wait_for_listing(directory, listing_count=1):  # noqa: F811
+    """Returns after `listing_count` whole listings of `directory`."""
+    for _ in range(listing_count + 2):
+        with block_listing(directory / "empty"):
+            pass
+
+
+@pytest.mark.parametrize("replacement", [b"", make_hdr_records(200, 300)], ids=["empty", "other"])
+def test_unread_compressed_hdr_file_whose_name_is_reused_is_a_loss(
+        cluster, directory, replacement):  # noqa: F811
+    write_idle_file(directory / "0.hdr", make_hdr_records(0, 100))
+    write_idle_file(directory / "1.hdr.gz", gzip.compress(make_hdr_records(100, 200)))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        wait_for_listing(directory)
+        write_idle_file(directory / "1.hdr", replacement)
+        wait_for_listing(directory)
+        (directory / "1.hdr.gz").unlink()
+        wait_for_listing(directory)
+        write_idle_file(directory / "2.hdr", make_hdr_records(300, 400))
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 300 if replacement else 200, 1)
+
+
+def test_longer_version_of_an_unread_hdr_file_is_no_loss(cluster, directory):  # noqa: F811
+    write_idle_file(directory / "0.hdr", make_hdr_records(0, 100))
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        for end in (200, 300, 400):
+            wait_for_listing(directory)
+            write_idle_file(directory / "1.hdr", make_hdr_records(100, end))
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 400, 0)
+
+
+def test_empty_file_that_was_moved_in_is_no_loss(cluster, directory, tmp_path):  # noqa: F811
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory):
+        (tmp_path / "1.pcap").touch()
+        (tmp_path / "1.pcap").rename(directory / "1.pcap")
+        wait_for_listing(directory)
+        write_idle_file(directory / "1.pcap", make_capture(1))
+        wait_for_counts(cluster, 200, 0)
+
+
+def test_compressed_file_precedes_the_successor_of_its_shorter_original(
+        cluster, directory, tmp_path):  # noqa: F811
+    write_idle_file(directory / "0.pcap", FILE_HEADER + make_records(0, 50))
+    with open_collector(cluster, "--follow", "--format=json", directory) as follower:
+        wait_for_counts(cluster, 50, 0)
+        with block_listing(directory / "empty"):
+            (tmp_path / "copy").write_bytes(gzip.compress(make_capture(0)))
+            (tmp_path / "copy").rename(directory / "0.pcap.gz")
+            write_idle_file(directory / "1.pcap", make_capture(1))
+        wait_for_counts(cluster, 200, 0)
+        follower.terminate()
+        report = json.loads(follower.communicate(timeout=TIMEOUT_SECONDS)[0])
+    names = [entry["name"].rpartition("/")[2] for entry in report["inputs"]]
+    assert names.index("0.pcap.gz") < names.index("1.pcap")
+
+
+def has_descriptor_at_offset(process, offset):
+    with contextlib.suppress(FileNotFoundError):
+        return any(path.read_text().startswith(f"pos:\t{offset}\n")
+                   for path in Path(f"/proc/{process.pid}/fdinfo").iterdir())
+    return False
+
+
+def test_upload_that_is_repeated_from_its_start_is_no_loss(cluster, directory):  # noqa: F811
+    content = make_capture(0)
+    (directory / "0.pcap").write_bytes(FILE_HEADER + make_records(0, 50))
+    with open_collector(cluster, "--follow", directory) as follower:
+        wait_for_counts(cluster, 50, 0)
+        with open(directory / "0.pcap", "ab") as file:
+            file.truncate(100)
+            wait_until(lambda: has_descriptor_at_offset(follower, 100))
+            file.write(content[100:])
+        wait_for_counts(cluster, 100, 0)
+
+
+@pytest.mark.parametrize("archived_numbers, loss_count", [((1, 2), 0), ((2, 1), 0), ((2,), 1)])
+def test_captures_that_were_collected_from_another_directory_are_no_gap(
+        cluster, directory, tmp_path, archived_numbers, loss_count):  # noqa: F811
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    run_collect(cluster, directory)
+    (directory / "0.pcap").unlink()
+    for number in archived_numbers:
+        write_idle_file(tmp_path / f"{number}.pcap", make_capture(number))
+        run_collect(cluster, tmp_path / f"{number}.pcap")
+    write_idle_file(directory / "3.pcap", make_capture(3))
+
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 200 + 100 * len(archived_numbers), loss_count)
+
+
+@pytest.mark.parametrize("input_format", ["pcap", "sflow"])
+def test_partly_written_record_of_a_preallocated_file_is_not_sent(
+        cluster, directory, input_format):  # noqa: F811
+    content = make_capture(0) if input_format == "pcap" else make_sflow_capture(range(1, 101))
+    written_size = (len(content) + len(FILE_HEADER)) // 2 - 1  # Within the 50th destination.
+    (directory / "0.pcap").write_bytes(content[:written_size].ljust(len(content), b"\0"))
+    result = run_collect(cluster, f"--input-format={input_format}", directory, check=False)
+    assert "; 49 headers were acknowledged" in result.stderr
+
+    (directory / "0.pcap").write_bytes(content)
+    run_collect(cluster, f"--input-format={input_format}", directory)
+
+    wait_for_counts(cluster, 100, 0)
+
+
+def test_collected_hdr_file_that_is_deleted_after_a_restart_is_no_loss(
+        cluster, directory):  # noqa: F811
+    for number in range(6):
+        write_idle_file(directory / f"{number}.hdr", make_hdr_records(number, number + 100))
+        if number == 3:
+            run_collect(cluster, directory)
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        wait_for_listing(directory)
+        for number in (1, 2, 4):  # Only 4.hdr is lost.
+            (directory / f"{number}.hdr").unlink()
+        wait_for_listing(directory)
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 500, 1)
+
+
+def test_deleted_copy_of_a_hdr_file_that_was_read_is_no_loss(cluster, directory):  # noqa: F811
+    write_idle_file(directory / "0.hdr", make_hdr_records(0, 100))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 100, 0)
+        (directory / "0.hdr.gz").write_bytes(gzip.compress(make_hdr_records(0, 100)))
+        for name in ("0.hdr", "0.hdr.gz"):
+            (directory / name).unlink()
+            wait_for_listing(directory)
+        write_idle_file(directory / "1.hdr", make_hdr_records(100, 200))
+        wait_for_counts(cluster, 200, 0)
+
+
+def test_deleted_capture_with_only_a_file_header_is_no_loss(cluster, directory):  # noqa: F811
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory):
+        (directory / "1.pcap").write_bytes(FILE_HEADER)
+        wait_for_listing(directory, 2)
+        (directory / "1.pcap").unlink()
+        wait_for_listing(directory)
+        write_idle_file(directory / "2.pcap", make_capture(1))
+        wait_for_counts(cluster, 200, 0)
+
+
+def test_partial_file_of_rsync_that_is_completed_is_no_loss(cluster, directory):  # noqa: F811
+    content = gzip.compress(make_capture(1))
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 100, 0)
+        (directory / "1.pcap.gz").write_bytes(content[:-20])
+        os.utime(directory / "1.pcap.gz", (0, 0))
+        wait_for_listing(directory)
+        write_idle_file(directory / "1.pcap.gz", content)
+        wait_for_counts(cluster, 200, 0)
