@@ -27,6 +27,11 @@ bool is_damage(const Error& error) {
   return error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound;
 }
 
+// An incomplete copy frees nothing, and keeps the reserve from takeovers and the publisher.
+std::uint64_t get_max_copy_bytes(const SegmentStore& segments) {
+  return segments.get_status().available_bytes / 8 * 7;
+}
+
 DiskPressure get_disk_pressure(const SegmentStore& segments) {
   if (segments.is_full()) {
     return DiskPressure::kFull;
@@ -516,7 +521,10 @@ Task<> PartStore::reclaim_space_continuously() {
   while (true) {
     loader_.unload_excess();
     const std::uint64_t version = parts_removed_.get_version();
-    const std::vector<PartFileUsage> files = list_unquarantined_files();
+    std::vector<PartFileUsage> files = list_unquarantined_files();
+    std::erase_if(files, [max_bytes = get_max_copy_bytes(segments_)](const PartFileUsage& usage) {
+      return usage.live_bytes > max_bytes;
+    });
     const std::optional<PartFileNumber> unused =
         policy.select_file(files, get_disk_pressure(segments_), Clock::now());
     const std::optional<PartFileNumber> damaged = select_damaged_file(files);
@@ -584,6 +592,10 @@ Task<bool> PartStore::copy_live_parts(PartFileNumber file) {
         }
       }
       queued_bytes = 0;
+      const std::uint64_t max_bytes = get_max_copy_bytes(segments_);
+      if (const std::lock_guard lock(mutex_); index_.get_live_bytes(file) > max_bytes) {
+        co_return false;
+      }
     }
   }
   co_return true;

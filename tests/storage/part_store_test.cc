@@ -1,10 +1,14 @@
 #include "storage/part_store.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/resource.h>
 
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "common/file.h"
 #include "common/runtime.h"
@@ -249,6 +253,38 @@ TEST_F(PartStoreTest, FullDiskRecoversOnceAThirdOfEveryFileHasExpired) {
   reopen_store();
   EXPECT_EQ(verify_parts(2), count / 3);
   EXPECT_EQ(verify_parts(3), 30U);
+}
+
+TEST_F(PartStoreTest, FileWhoseLivePartsExceedTheReserveIsNotCompacted) {
+  close_store();
+  // The store's threads inherit this thread's mount namespace, which ends with them.
+  std::jthread([this] {
+    if (unshare(CLONE_NEWNS) != 0 ||
+        mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("tmpfs", config_.directory.c_str(), "tmpfs", 0, "size=16m") != 0) {
+      GTEST_SKIP() << "mounting a file system needs root";
+    }
+    if (!open_file(config_.directory / "probe", O_RDWR | O_DIRECT | O_CREAT)) {
+      GTEST_SKIP() << "tmpfs does not support O_DIRECT";
+    }
+    config_.quota_bytes = 256 << 20;  // Makes files of 8 MiB.
+    config_.reserve_bytes = 2 << 20;
+    reopen_store();
+    std::uint64_t count = 0;
+    while (write_part(make_info(count % 3, count / 3, 100'000))) {
+      ++count;
+    }
+    EXPECT_TRUE(segments_->is_full());
+    EXPECT_GT(segments_->get_status().available_bytes, 1U << 20);
+    store_->raise_floor(0, count * kFramePacketCount);
+    EXPECT_FALSE(wait_until(
+        [&] {
+          return store_->get_status().compacted_bytes > 0 ||
+                 segments_->get_status().available_bytes < 256 << 10;
+        },
+        2s));
+    close_store();
+  }).join();
 }
 
 TEST_F(PartStoreTest, ScrubRemovesOnlyTheCorruptPartWhichCanBeWrittenAgain) {
