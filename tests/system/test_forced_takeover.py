@@ -276,11 +276,13 @@ def create_skewed_environment(directory, offset_seconds):
                          "FAULT_SHIM_DIRECTORY": str(directory), "FAULT_SHIM_DISK": "/proc"}
 
 
-@pytest.mark.parametrize("log, clock_offset_seconds", [("amsterdam", 0), (0, -3600)])
+@pytest.mark.parametrize("log, clock_offset_seconds", [
+    ("amsterdam", 0),
+    pytest.param(0, -3600, marks=pytest.mark.skipif(
+        is_sanitizer_build(), reason="a sanitizer's runtime must be the first library")),
+])
 def test_takeover_after_the_loss_of_two_hosts(
         site, tmp_path, log, clock_offset_seconds):  # noqa: F811
-    if clock_offset_seconds and is_sanitizer_build():
-        pytest.skip("a sanitizer's runtime must be the first library")
     site.create_cluster()
     site.run_as("operator", "admin", "name-feed", 0, "amsterdam")
     for name in ("node-1", "node-2"):  # A takeover would close the open segment.
