@@ -288,6 +288,23 @@ TEST(RecoveryPlanTest, SavedFeedsReplaceTheConfiguredOnes) {
   EXPECT_EQ(plan.cluster.placement.feeds, feeds);
 }
 
+TEST(RecoveryPlanTest, UnsavedFeedReturnsOnlyIfItWasAddedAfterTheLatestRecovery) {
+  std::vector copies(3, make_copy(1, 0, {0, 9}));
+  const RecoveryPlan first = plan_recovery({{0, {5, 6}, {copies[0]}}}, {3, 1}).value();
+  copies[1].id.log = 1;
+  copies[2].id = {2, first.initial_head.epoch + 1, 0};
+  const SavedMembership saved{
+      .cluster_id = 5, .history = first.history, .incarnation = 1, .feeds = {{.id = 0}}};
+
+  const RecoveryPlan plan =
+      plan_recovery({{2, {5, 6}, copies, {1}, from_wire(to_wire(saved))}}, {3, 1}).value();
+
+  EXPECT_EQ(plan.cluster.placement.find_feed(1), nullptr);
+  EXPECT_FALSE(plan.logs.contains(1));
+  EXPECT_NE(plan.cluster.placement.find_feed(2), nullptr);
+  EXPECT_EQ(plan.logs.at(2).head.last_closed_record.sequences.end, 9u);
+}
+
 TEST(RecoveryPlanTest, RecoveredLogsReuseNoEpochOfAMissingDisk) {
   const RecoveryPlan plan = plan_recovery({{0, {5, 6}, {make_copy(4, 0, {0, 9})}}}, {3, 2}).value();
 

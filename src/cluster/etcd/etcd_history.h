@@ -32,6 +32,8 @@ struct EtcdHistory {
   std::vector<HistoryBranch> branches;  // The newest ones, oldest first. Empty if nothing is known.
   EtcdRevision revision = 0;            // Of the latest write.
   std::vector<NodeId> missing_nodes;    // The latest recovery did not see their disks.
+  // Feeds that were added since the latest recovery have no lower epoch. 0 without a recovery.
+  std::uint64_t added_feed_epoch = 0;
 
   [[nodiscard]] const HistoryBranch* find_branch(std::uint64_t id) const;
 

@@ -180,11 +180,29 @@ void restore_saved_feeds(Placement& placement, const std::vector<DiskInventory>&
   }
 }
 
-// Adds and retires feeds according to the segments, for disks without a saved list of feeds.
+Epoch get_added_feed_epoch(const DiskInventory& inventory) {
+  return inventory.membership ? inventory.membership->history.added_feed_epoch : 0;
+}
+
+// Whether inventory.retired_feeds predates the recovered etcd that the node has joined.
+bool has_discarded_publisher_record(const DiskInventory& inventory) {
+  Epoch newest_epoch = 0;
+  for (const CopyState& copy : inventory.copies) {
+    if (copy.id.log == kPublisherLog && !copy.extent.empty()) {
+      newest_epoch = std::max(newest_epoch, copy.id.epoch);
+    }
+  }
+  return newest_epoch < get_added_feed_epoch(inventory);
+}
+
+// Adds and retires feeds according to the segments, for disks whose saved list of feeds is missing
+// or outdated. A disk that missed a recovery also has segments of the feeds that it discarded.
 Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inventories) {
   for (const DiskInventory& inventory : inventories) {
+    const Epoch min_epoch = get_added_feed_epoch(inventory);
     for (const CopyState& copy : inventory.copies) {
-      if (copy.id.log != kPublisherLog && placement.find_feed(copy.id.log) == nullptr) {
+      if (copy.id.log != kPublisherLog && placement.find_feed(copy.id.log) == nullptr &&
+          copy.id.epoch >= min_epoch) {
         TRAFMAT_TRY(apply_feed_addition(placement, copy.id.log));
       }
     }
@@ -192,6 +210,9 @@ Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inv
   for (const DiskInventory& inventory : inventories) {
     for (const FeedId feed : inventory.retired_feeds) {
       if (placement.find_feed(feed) == nullptr) {
+        if (has_discarded_publisher_record(inventory)) {
+          continue;
+        }
         TRAFMAT_TRY(apply_feed_addition(placement, feed));
       }
       TRAFMAT_TRY(apply_feed_retirement(placement, feed));
@@ -337,7 +358,9 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   std::map<LogId, SegmentCopies> copies;
   for (const DiskInventory& inventory : inventories) {
     for (const CopyState& copy : inventory.copies) {
-      copies[copy.id.log][copy.id][inventory.node] = copy;
+      if (copy.id.log == kPublisherLog || placement.find_feed(copy.id.log) != nullptr) {
+        copies[copy.id.log][copy.id][inventory.node] = copy;
+      }
     }
   }
   std::set<LogId> truncated_logs;
@@ -358,6 +381,7 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   // recovery.
   plan.initial_head.epoch = select_recovered_epoch(0, now);
   plan.initial_head.record_truncation();
+  plan.history.added_feed_epoch = plan.initial_head.epoch;
   for (const LogId log : list_logs(placement)) {
     LogHead& head = plan.logs[log].head;
     head.epoch = select_recovered_epoch(head.epoch, now);
