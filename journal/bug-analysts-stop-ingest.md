@@ -9,3 +9,5 @@
   `test_slow_queries_for_new_windows_do_not_stop_another_feed`, which got status 429 before. The tester's script was lost.
 - **Cost.** Under query load, a sealed window can be late where a pause would have helped. A query for a new level-27 window can still pause
   its feeds for 3.5 s in 30 s.
+- **Result.** On a machine with a load average near 50, that window took 15.1 and 6.6 s, so it is [still late](bug-k4-seal-latency-small-nodes.md).
+  [Overloaded nodes](bug-k6-overload-seal-latency.md) answered within 4.5 s in one run.

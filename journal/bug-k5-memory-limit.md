@@ -60,3 +60,10 @@ Skipping every wait after one timeout let the script reach 209 MiB. With these f
 Without them, two runs peaked at 163 and 178 MiB. The skipped waits may thus be the cause; the peak of 207 MiB was not profiled.
 `test_largest_batches_stay_within_the_smallest_memory_limit` is expected to fail at times. It failed in one of nine runs, at 193 MiB.
 In alternating runs it peaked at 168 to 180 MiB with these fixes, and at 162 to 181 MiB without them.
+
+## Repairs
+
+Profiles of peaks of 197 to 214 MiB showed two frames that repairs had read beside a frame's build. Those reads now
+[reserve memory](bug-paused-peer-exceeds-memory-limit.md). Beside builds and tests on the same processors, five runs peaked at 198, 196, 170, 184 and 182 MiB.
+With 10 MiB more headroom, they peaked at 193, 181, 181, 177 and 187 MiB, so **the bug is still open.** Those peaks were not profiled. A suspect is that a replica
+reads each leader's append after 0.5 s, even without memory.

@@ -10,3 +10,5 @@
 - **Unit tests:** `PartScannerTest.FewTilesOfLargePartsAreDecodedInBoundedSeries`, `RpcTest.TimedOutRequestsLeaveTheQueueOfAStalledPeer`.
 - **Result.** One run of the same command with these fixes, on four processors, peaked at 229 MiB and held `bounded_memory` and `recovery` (64 s at most).
   One seal probe took 8.1 s, after `partition_halves`; every other promise held. The violation never repeated before the fixes either, so one run is weak evidence.
+- **Still open.** With the fixes for a [paused peer](bug-paused-peer-exceeds-memory-limit.md), a run on three heavily shared processors peaked at 218 MiB,
+  but got no further than the 18th of 40 faults, a power loss of all nodes. `test_small_nodes_stay_within_their_memory_limit_under_faults` is therefore expected to fail at times.

@@ -13,6 +13,7 @@
 
 #include "common/bytes.h"
 #include "common/clock.h"
+#include "common/decaying_maximum.h"
 #include "common/process.h"
 
 // Null in sanitizer builds, which do not link jemalloc.
@@ -27,6 +28,8 @@ constexpr std::chrono::milliseconds kMaxPollInterval(200);
 constexpr std::chrono::milliseconds kMinPollInterval(10);
 // Code, stacks and thread caches take about 55 MiB. A lower target would refuse most queries.
 constexpr std::int64_t kMinTargetBytes = std::int64_t{128} << 20;
+// Two peers can send the largest frames of distinct links while a job uses the whole budget.
+constexpr std::uint64_t kMinTargetHeadroomBytes = std::uint64_t{48} << 20;
 constexpr std::size_t kChargeUnitBytes = std::size_t{1} << 20;
 // Freed pages are returned at once when less than this, or 1/8 of the limit, remains. Several
 // buffers for the largest frame can be allocated between two polls.
@@ -163,7 +166,9 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
     pause();
   }
   // The rest of the limit absorbs running jobs, which cannot wait for memory.
-  const auto target_bytes = static_cast<std::int64_t>(memory_limit_bytes / 5 * 4);
+  const auto target_bytes = static_cast<std::int64_t>(
+      memory_limit_bytes - std::max(memory_limit_bytes / 5, kMinTargetHeadroomBytes));
+  budget.set_critical_bytes(budget.get_limit_bytes() + (memory_limit_bytes / 16));
   const auto purge_bytes = static_cast<std::int64_t>(
       memory_limit_bytes - std::max(memory_limit_bytes / 8, kMinHeadroomBytes));
   // One largest batch takes a small node from below `purge_bytes` to its limit between two polls.
@@ -179,6 +184,9 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
   std::chrono::milliseconds interval = kMaxPollInterval;
   bool is_near_limit = false;
   SurplusPurger surplus_purger;
+  // A job's reservation lowers compute_charge() until the job has touched its memory. If the charge
+  // fell at once, that memory would be granted twice.
+  DecayingMaximum recent_charge(/*decay_per_second=*/memory_limit_bytes / 16);
   std::int64_t previous_resident_bytes = 0;
   for (std::vector<MemoryReservation> charges;;) {
     std::int64_t resident_bytes = read_resident_bytes();
@@ -187,8 +195,9 @@ void run_allocator_monitor(std::uint64_t memory_limit_bytes, MemoryBudget& budge
       set_decay_time(is_near_limit ? 0 : usual_decay_ms);
       resident_bytes = read_resident_bytes();
       const std::int64_t allocated_bytes = resident_bytes - read_freed_bytes();
-      const std::size_t byte_count =
-          compute_charge(budget, charges.size() * kChargeUnitBytes, allocated_bytes, target_bytes);
+      const std::size_t byte_count = recent_charge.add_sample(
+          compute_charge(budget, charges.size() * kChargeUnitBytes, allocated_bytes, target_bytes),
+          Clock::now());
       charges.resize(std::min(charges.size(), byte_count / kChargeUnitBytes));
       while (charges.size() < byte_count / kChargeUnitBytes) {
         charges.push_back(budget.force_reserve(kChargeUnitBytes));

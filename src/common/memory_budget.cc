@@ -34,6 +34,11 @@ void MemoryReservation::shrink_to(std::size_t byte_count) {
   }
 }
 
+bool MemoryBudget::is_critical() const {
+  const std::size_t used_bytes = get_used_bytes();
+  return used_bytes - std::min(used_bytes, get_waiting_bytes()) > critical_bytes_;
+}
+
 void MemoryBudget::add_reclaimer(Reclaimer reclaimer) {
   reclaimers_.push_back(std::move(reclaimer));
 }
@@ -113,12 +118,14 @@ Task<MemoryReservation> MemoryBudget::reserve_for_job(std::size_t byte_count, Du
   const std::size_t base_bytes = Clock::now() < base_expiry_time_ ? base_bytes_ : 0;
   // The tolerance fits between the budget and memory_limit.
   const std::size_t max_used_bytes =
-      std::max(limit_bytes_, base_bytes + byte_count) + (limit_bytes_ / 16);
+      std::min(std::max(limit_bytes_, base_bytes) + (limit_bytes_ / 16),
+               std::max(critical_bytes_.load(), base_bytes));
   std::size_t min_used_bytes = get_used_bytes();
   waiting_bytes_ = byte_count;
   while (min_used_bytes > max_used_bytes) {
-    if (!can_wait() || (job_bytes_ == 0 && Clock::now() >= start_time + timeout)) {
-      base_bytes_ = min_used_bytes - byte_count;
+    const Duration wait_time = min_used_bytes > critical_bytes_ ? max_wait_time / 2 : timeout;
+    if (!can_wait() || (job_bytes_ == 0 && Clock::now() >= start_time + wait_time)) {
+      base_bytes_ = min_used_bytes;
       base_expiry_time_ = Clock::now() + max_wait_time;
       break;
     }

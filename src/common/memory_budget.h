@@ -53,6 +53,12 @@ class MemoryBudget {
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_.load(); }
   // The part of get_used_bytes() that a job in reserve_for_job() has yet to allocate.
   [[nodiscard]] std::size_t get_waiting_bytes() const { return waiting_bytes_.load(); }
+  // While this is true, work that buffers data must lower its concurrency.
+  [[nodiscard]] bool is_exceeded() const { return get_used_bytes() > limit_bytes_; }
+
+  // Sets the use above which the process is close to memory_limit. See reserve_for_job().
+  void set_critical_bytes(std::size_t byte_count) { critical_bytes_ = byte_count; }
+  [[nodiscard]] bool is_critical() const;
 
   // Reclaimers are asked in registration order. Register them before any concurrent use.
   void add_reclaimer(Reclaimer reclaimer);
@@ -72,7 +78,8 @@ class MemoryBudget {
   // For a job that cannot be refused. A large job that does not fit is charged at once, so that no
   // later work takes its memory, and waits until the budget is near its limit again. After
   // `timeout` it exceeds the limit, but only as the only large job. For the next `max_wait_time`,
-  // jobs do not wait for the memory that stayed in use, because they may be the work that frees it.
+  // jobs reach the same use without a wait, because they may be the work that frees the memory.
+  // Above the critical use, half of `max_wait_time` replaces `timeout`.
   // No job waits longer than `max_wait_time`, because another one may be blocked by a disk or a
   // peer. The caller bounds the number of its jobs.
   Task<MemoryReservation> reserve_for_job(std::size_t byte_count,
@@ -94,7 +101,8 @@ class MemoryBudget {
   std::atomic<std::size_t> job_bytes_ = 0;         // Of the large jobs that fitted.
   std::atomic<std::size_t> excess_job_bytes_ = 0;  // Of the one large job that did not.
   std::atomic<std::size_t> waiting_bytes_ = 0;
-  // The lowest use by other work during the last wait that timed out. Only the job of
+  std::atomic<std::size_t> critical_bytes_ = SIZE_MAX;
+  // The lowest use during the last wait that timed out, with that job's own bytes. Only the job of
   // excess_job_bytes_ accesses these two.
   std::size_t base_bytes_ = 0;
   TimePoint base_expiry_time_;

@@ -6,9 +6,19 @@
 
 #include "log/metadata/metadata_store.h"
 #include "log/replica/replica_service.h"
+#include "log/replica/transfer_memory.h"
 #include "log/task_callback.h"
 
 namespace trafmat {
+namespace {
+
+// Unlike send_replica_request(), it sends nothing until it is awaited.
+Task<Result<ReplicaResponse>> send_deferred_request(ClusterView& cluster, NodeId node,
+                                                    ReplicaRequest request, Duration timeout) {
+  co_return co_await send_replica_request(cluster, node, request, timeout);
+}
+
+}  // namespace
 
 void ClusterEnvironment::schedule_callback(Duration delay, std::function<void()> callback) {
   const auto timer = std::make_shared<asio::steady_timer>(executor_, delay);
@@ -18,6 +28,13 @@ void ClusterEnvironment::schedule_callback(Duration delay, std::function<void()>
 
 void ClusterEnvironment::call_replica(NodeId node, ReplicaRequest request, Duration timeout,
                                       ReplicaCallback done) {
+  if (request.operation == ReplicaOperation::kRead && transfer_memory_ != nullptr) {
+    return spawn_with_callback(
+        executor_,
+        transfer_memory_->run_read(request,
+                                   send_deferred_request(cluster_, node, request, timeout)),
+        std::move(done));
+  }
   spawn_with_callback(executor_, send_replica_request(cluster_, node, request, timeout),
                       std::move(done));
 }

@@ -5,11 +5,15 @@
 
 namespace trafmat {
 
+class TransferMemory;
+
 // The real clocks, network and etcd. Callbacks run on `executor`.
 class ClusterEnvironment final : public LeaderEnvironment {
  public:
-  ClusterEnvironment(Executor executor, ClusterView& cluster)
-      : executor_(std::move(executor)), cluster_(cluster) {}
+  // `transfer_memory` may be null if no records are read.
+  ClusterEnvironment(Executor executor, ClusterView& cluster,
+                     const TransferMemory* transfer_memory = nullptr)
+      : executor_(std::move(executor)), cluster_(cluster), transfer_memory_(transfer_memory) {}
 
   [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
   [[nodiscard]] UnixMicros get_wall_time() const override { return get_unix_micros(); }
@@ -26,6 +30,7 @@ class ClusterEnvironment final : public LeaderEnvironment {
  private:
   Executor executor_;
   ClusterView& cluster_;
+  const TransferMemory* transfer_memory_;
   MaintenanceLimits maintenance_limits_;
 };
 

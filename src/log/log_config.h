@@ -36,6 +36,9 @@ struct LogConfig {
   Duration repair_delay = std::chrono::seconds(10);
   std::uint64_t repair_bytes_per_second = std::uint64_t{64} << 20;  // Per node.
   std::uint64_t scrub_bytes_per_second = std::uint64_t{16} << 20;   // Per node.
+  // Per node: concurrent repairs, or half of those of last copies. LogService lowers it to fit
+  // memory.
+  std::size_t max_transfer_count = 4;
   // The pause between scrub passes. The first pass starts with the process.
   Duration scrub_interval = std::chrono::minutes(10);
   // The number of segments that one step of loading, auditing or scanning a chain handles.

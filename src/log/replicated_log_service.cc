@@ -42,9 +42,10 @@ class ReplicatedLogService final : public LogService {
         store_(store),
         cache_(context.memory, config.max_cache_bytes),
         replica_(executor_, cluster, store),
-        scrubber_(config, cluster, replica_),
+        transfer_memory_(context.memory, store),
+        scrubber_(config, cluster, replica_, transfer_memory_),
         reader_(cluster, cache_, store_, context.memory),
-        host_(executor_, config, cluster),
+        host_(executor_, config, cluster, transfer_memory_),
         server_(executor_, cluster.get_rpc_server(), host_, reader_) {
     register_leader_relay(cluster);
     prometheus::Counter& takeovers =
@@ -177,6 +178,7 @@ class ReplicatedLogService final : public LogService {
   SegmentStore& store_;
   RecordCache cache_;
   ReplicaService replica_;
+  TransferMemory transfer_memory_;
   Scrubber scrubber_;
   LogReader reader_;
   LeaderHost host_;
@@ -190,6 +192,10 @@ std::unique_ptr<LogService> make_log_service(ServiceContext& context, LogConfig 
   const std::size_t memory_share = context.memory.get_limit_bytes() / kMemoryShareDivisor;
   config.max_pending_bytes = std::min(config.max_pending_bytes, memory_share);
   config.max_cache_bytes = std::min(config.max_cache_bytes, 2 * memory_share);
+  // A transfer holds a chunk and one more record, without a reservation.
+  constexpr std::size_t kBytesPerTransfer = std::size_t{8} << 20;
+  config.max_transfer_count =
+      std::clamp<std::size_t>(memory_share / kBytesPerTransfer, 1, config.max_transfer_count);
   return std::make_unique<ReplicatedLogService>(context, config, cluster, store);
 }
 

@@ -24,6 +24,8 @@ constexpr std::chrono::milliseconds kNodeRequestTimeout{500};
 // The requests of each ingest method share this fraction of the budget. One share for all would
 // deadlock, because the handler of a raw frame calls the other methods on other nodes.
 constexpr std::size_t kMethodShareDivisor = 4;
+// Frames that wait for credit must leave memory to the jobs that restore it.
+constexpr std::size_t kExceededBudgetWeightFactor = 3;
 constexpr std::size_t kBytesPerRunningRequest = std::size_t{4} << 10;
 constexpr std::size_t kMaxUnsentCollectorBytes = std::size_t{64} << 10;
 // Responses have no reservation, so those for one connection get this fraction of the budget.
@@ -137,9 +139,11 @@ struct RpcServer::State {
                            "byte_count={} exceeds the limit of {} for method={}", byte_count,
                            kMaxIngestRequestBytes, method->name);
     }
+    const std::size_t weight =
+        (byte_count * (context.memory.is_exceeded() ? kExceededBudgetWeightFactor : 1)) +
+        kBytesPerRunningRequest;
     TRAFMAT_CO_ASSIGN(admission.permit,
-                      co_await method->request_memory->acquire_permit(
-                          byte_count + kBytesPerRunningRequest, kAdmissionTimeout));
+                      co_await method->request_memory->acquire_permit(weight, kAdmissionTimeout));
     const std::size_t budget_bytes = context.memory.get_limit_bytes();
     if (byte_count <= budget_bytes / kMethodShareDivisor / 2) {
       admission.reservation = context.memory.force_reserve(byte_count);

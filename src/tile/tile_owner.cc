@@ -18,6 +18,9 @@ namespace {
 
 // A delivery waits this long for its placement and for spills, which alone never ends the credit.
 constexpr Duration kMaxResponseDelay = std::chrono::milliseconds(250);
+// It waits this long before it is decoded while the node is close to memory_limit.
+constexpr Duration kMaxMemoryDelay = std::chrono::milliseconds(500);
+constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(10);
 // It waits this long for dropped windows, so that ingest cannot outpace their reloads.
 constexpr Duration kMaxReloadDelay = std::chrono::seconds(2);
 constexpr std::size_t kMaxPendingReloadCount = 4;
@@ -110,6 +113,10 @@ Task<Result<std::vector<LayerPtr>>> TileOwner::acquire_layers(Cut cut, TileSet t
     }
   }
   co_await compactor_.wait_for_merges(keys, Clock::now() + config_.merge_wait_timeout);
+  // An evaluation keeps its layers in memory, also while it waits for a stalled peer.
+  if (context_.memory.is_exceeded()) {
+    co_await compactor_.wait_for_spills(Clock::now() + config_.merge_wait_timeout);
+  }
   co_return co_await loader_.load_layers(std::move(keys), priority, std::move(cancellation));
 }
 
@@ -121,6 +128,9 @@ Task<RpcResult<wire::TileDeliveryResponse>> TileOwner::handle_delivery(
   // With an older placement, this node would forward tiles to owners that have failed.
   while (placement_version_ < request.message.placement_version() &&
          co_await placement_applied_.wait_until(response_deadline)) {
+  }
+  while (context_.memory.is_critical() && Clock::now() < start_time + kMaxMemoryDelay) {
+    co_await sleep_for(kMemoryPollInterval);
   }
   TRAFMAT_CO_ASSIGN(
       std::vector<LayerPtr> layers,

@@ -2,6 +2,7 @@
 
 #include <latch>
 #include <numeric>
+#include <thread>
 
 #include "common/future.h"
 #include "common/service_context.h"
@@ -220,6 +221,33 @@ TEST_F(ConcurrencyTest, LargeJobsDoNotWaitAgainForMemoryThatStayedInUse) {
   EXPECT_TRUE(wait_until([&] { return memory.get_waiting_bytes() == 500; }));
   buffers = {};
   EXPECT_TRUE(finish_job(waiting_job));
+}
+
+TEST_F(ConcurrencyTest, TimeoutOfASmallerJobDoesNotSkipTheWaitOfALargerOne) {
+  MemoryBudget& memory = context_.memory;
+  MemoryReservation layers = memory.force_reserve(1000);
+  context_.runtime.run_blocking(memory.reserve_for_job(100, 0s, 1h));
+
+  const auto job =
+      start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(500, 1h, 1h));
+  ASSERT_TRUE(wait_until([&] { return job.is_ready() || memory.get_waiting_bytes() == 500; }));
+  std::this_thread::sleep_for(50ms);
+  EXPECT_FALSE(job.is_ready());
+  layers = {};
+  EXPECT_TRUE(wait_until([&] { return job.is_ready(); }));
+}
+
+TEST_F(ConcurrencyTest, JobWaitsBeyondItsTimeoutAboveTheCriticalUse) {
+  MemoryBudget& memory = context_.memory;
+  memory.set_critical_bytes(1200);
+  MemoryReservation layers = memory.force_reserve(1000);
+  const auto job =
+      start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(500, 0s, 1h));
+  ASSERT_TRUE(wait_until([&] { return job.is_ready() || memory.get_waiting_bytes() == 500; }));
+  std::this_thread::sleep_for(50ms);
+  EXPECT_FALSE(job.is_ready());
+  layers.shrink_to(700);
+  EXPECT_TRUE(wait_until([&] { return job.is_ready(); }));
 }
 
 TEST_F(ConcurrencyTest, BlockedLargeJobsDelayOthersOnlyForTheMaximumWaitTime) {

@@ -94,6 +94,16 @@ def test_costly_analysts_leave_other_queries_under_1_second(tmp_path):
                   latencies)
 
 
+@expect_slow_failure("a node of 256 MiB can exceed it under faults and scans")
+def test_small_nodes_stay_within_their_memory_limit_under_faults(tmp_path):
+    report = run_program(
+        [SOURCE_DIRECTORY / "scripts" / "check-promises.sh", "run", tmp_path, "--seed=12",
+         "--random-faults=40", "--scans", "--set", "memory_limit=256MiB"], timeout_seconds=3600)
+
+    (verdict,) = re.findall(r"^bounded_memory +(.*)", report, re.MULTILINE)
+    check_promise(verdict == "ok", report)
+
+
 @expect_slow_failure("the bounds of the jobs, requests and layers can add up to more than 192 MiB")
 def test_largest_batches_stay_within_the_smallest_memory_limit(start_cluster):
     api = start_cluster("--set", "memory_limit=192MiB", feed_count=3).api

@@ -17,6 +17,7 @@ TestClusterOptions make_cluster_options(const LogClusterOptions& options) {
   };
   return {.node_count = options.node_count,
           .feed_count = options.feed_count,
+          .memory_limit_bytes = options.memory_limit_bytes,
           .create_services = create_services,
           .start_services = [](TestNode& node) { node.get_services<LogNode>().start(); }};
 }

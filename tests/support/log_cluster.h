@@ -29,6 +29,7 @@ struct LogClusterOptions {
   std::uint32_t feed_count = 1;
   LogConfig log;
   std::function<void(NodeId, SegmentStoreConfig&)> adjust_store;
+  std::size_t memory_limit_bytes = TestClusterOptions().memory_limit_bytes;
 };
 
 // A TestCluster whose nodes run only the services of LogNode.

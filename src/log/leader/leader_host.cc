@@ -27,12 +27,13 @@ std::vector<LogId> list_logs(const Placement& placement) {
   return logs;
 }
 
-LeaderHost::LeaderHost(const Executor& executor, const LogConfig& config, ClusterView& cluster)
+LeaderHost::LeaderHost(const Executor& executor, const LogConfig& config, ClusterView& cluster,
+                       const TransferMemory& transfer_memory)
     : executor_(executor),
       config_(config),
       cluster_(cluster),
       self_{cluster.get_node_id(), cluster.get_incarnation()},
-      environment_(executor, cluster),
+      environment_(executor, cluster, &transfer_memory),
       repair_limiter_(config.repair_bytes_per_second) {}
 
 void LeaderHost::add_writer_listener(LogService::WriterListener listener) {

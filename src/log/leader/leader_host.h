@@ -21,7 +21,8 @@ namespace trafmat {
 // it stops. Confined to `executor`, except for find_writer.
 class LeaderHost {
  public:
-  LeaderHost(const Executor& executor, const LogConfig& config, ClusterView& cluster);
+  LeaderHost(const Executor& executor, const LogConfig& config, ClusterView& cluster,
+             const TransferMemory& transfer_memory);
 
   void add_writer_listener(LogService::WriterListener listener);
   void add_commit_listener(LogService::CommitListener listener);

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kPassDelay = std::chrono::milliseconds(200);  // Batches changes.
 constexpr Duration kPassInterval = std::chrono::seconds(1);      // While repairs are outstanding.
 constexpr Duration kBatchInterval = std::chrono::milliseconds(5);
-// Per process. A segment with one complete copy can use as many again.
-constexpr std::size_t kMaxTransferCount = 4;
 constexpr Duration kPermitPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kMaxUnreadableDelay = std::chrono::seconds(16);
 
@@ -155,7 +153,7 @@ void Repairer::repair_next_segment() {
 bool Repairer::try_admit_transfer(const StoredSegment& segment) {
   const bool is_urgent = auditor_.find_copies(segment, CopyHealth::kComplete).size() <= 1;
   permit_ = environment_.get_maintenance_limits().transfers.try_acquire_permit(
-      is_urgent ? 2 * kMaxTransferCount : kMaxTransferCount);
+      is_urgent ? 2 * context_.config.max_transfer_count : context_.config.max_transfer_count);
   return permit_ != nullptr;
 }
 

@@ -75,11 +75,12 @@ Task<> Scrubber::probe_disk_periodically() {
 
 Task<bool> Scrubber::scrub_copy(SegmentId id, OffsetRange sequences) {
   for (bool verifies_file = true; verifies_file || !sequences.empty();) {
-    ReplicaRequest request{
+    const ReplicaRequest request{
         .operation = ReplicaOperation::kRead,
         .segment = id,
         .query = {.range = sequences, .max_bytes = kChunkBytes, .verifies_file = verifies_file}};
-    const Result<ReplicaResponse> response = co_await replica_.execute_request(std::move(request));
+    const Result<ReplicaResponse> response =
+        co_await transfer_memory_.run_read(request, replica_.execute_request(request));
     if (!response.ok() && response.error().code == ErrorCode::kOverloaded) {
       co_await sleep_for(kAuditRequestInterval);
       continue;

@@ -6,6 +6,7 @@
 #include "log/log_config.h"
 #include "log/maintenance/rate_limiter.h"
 #include "log/replica/replica_service.h"
+#include "log/replica/transfer_memory.h"
 
 namespace trafmat {
 
@@ -14,11 +15,13 @@ namespace trafmat {
 // `replica`.
 class Scrubber {
  public:
-  Scrubber(const LogConfig& config, ClusterView& cluster, ReplicaService& replica)
+  Scrubber(const LogConfig& config, ClusterView& cluster, ReplicaService& replica,
+           const TransferMemory& transfer_memory)
       : interval_(config.scrub_interval),
         limiter_(config.scrub_bytes_per_second),
         cluster_(cluster),
-        replica_(replica) {}
+        replica_(replica),
+        transfer_memory_(transfer_memory) {}
 
   void start(const Executor& executor);
 
@@ -36,6 +39,7 @@ class Scrubber {
   RateLimiter limiter_;
   ClusterView& cluster_;
   ReplicaService& replica_;
+  const TransferMemory& transfer_memory_;
   std::set<LogId> unaudited_logs_;
   std::uint64_t scrubbed_bytes_ = 0;
 };

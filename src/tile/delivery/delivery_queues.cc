@@ -10,7 +10,6 @@
 namespace trafmat {
 namespace {
 
-constexpr std::size_t kMaxRequestBytes = std::size_t{2} << 20;
 constexpr std::size_t kMaxRequestFragmentCount = 1024;
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
@@ -20,6 +19,11 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr std::size_t kSmallRequestBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxSmallRequestRate = 500;
 constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(200);
+
+// An owner decodes one request of each leader at once, into up to six times its size.
+std::size_t get_max_request_bytes(const MemoryBudget& memory) {
+  return std::clamp(memory.get_limit_bytes() / 256, std::size_t{512} << 10, std::size_t{2} << 20);
+}
 
 Duration get_coalescing_delay(const Placement& placement) {
   return std::min<Duration>(
@@ -126,7 +130,8 @@ Task<Status> DeliveryQueues::send_request(NodeId owner, Queue& queue) {
   CallOptions options{.timeout = kRequestTimeout, .connection_index = kDeliveryConnectionIndex};
   std::size_t byte_count = 0;
   for (const Delivery& delivery : queue.deliveries) {
-    if (byte_count >= kMaxRequestBytes || queue.in_flight_count == kMaxRequestFragmentCount) {
+    if (byte_count >= get_max_request_bytes(context_.memory) ||
+        queue.in_flight_count == kMaxRequestFragmentCount) {
       break;
     }
     *request.add_fragments() = delivery.fragment;

@@ -33,6 +33,11 @@ std::uint64_t get_prefetch_concurrency(const TileSet& owned_tiles) {
   return std::max(kMaxConcurrentSteps, kScansPerOwner * owner_count);
 }
 
+// While the budget is exceeded, all loads together read only as many partial windows as one.
+std::uint64_t get_read_weight(const LayerKey& key, const MemoryBudget& memory) {
+  return estimate_packet_count(key) * (memory.is_exceeded() ? kMaxReadingLoadCount : 1);
+}
+
 }  // namespace
 
 struct LayerLoader::Load {
@@ -286,7 +291,7 @@ Task<Result<LayerPtr>> LayerLoader::produce_layer(KeyedLayer step, const Load& l
     co_return co_await unstored_packets_.run_task(estimate_packet_count(key),
                                                   read_and_pin_windows(key, load), priority);
   } else {
-    co_return co_await unpinned_tail_packets_.run_task(estimate_packet_count(key),
+    co_return co_await unpinned_tail_packets_.run_task(get_read_weight(key, context_.memory),
                                                        read_and_pin_tail(key, load), priority);
   }
   co_return co_await compactor_.add_pinned_layer(key, std::move(layer), priority);

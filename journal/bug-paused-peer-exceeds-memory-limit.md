@@ -1,0 +1,18 @@
+# The peers of a paused node exceeded `memory_limit`
+
+An independent tester (a model) found peaks of 206 of 192 MiB and 262 of 256 MiB, with scan feeds and one node paused by `SIGSTOP`. That script was lost.
+A new one, with three nodes of 192 MiB, eight scan feeds and queries for open windows, reached 215 to 246 MiB. Heap profiles showed:
+
+| Resident at a peak | Fix | Test |
+|---|---|---|
+| Up to 57 MiB of records, largely read by repairs and takeovers without a reservation | They and scrubs reserve memory first, and stay charged. Small nodes run fewer repairs. | `TransferMemoryTest.*` |
+| Frames that waited for credit, and decoded partial windows, about 30 MiB each | Each has three times its weight while the budget is exceeded | |
+| Up to 41 MiB of delivered layers | Smaller requests on small nodes. Deliveries wait close to the limit, and evaluations wait for spills. | |
+| Jobs that started after 2 s, or after a smaller job's timeout | They wait 5 s close to the limit, and a timeout admits only the same total use | `JobWaitsBeyondItsTimeoutAboveTheCriticalUse`, `TimeoutOfASmallerJobDoesNotSkipTheWaitOfALargerOne` |
+| The allocator's monitor lowered its charge by reservations that were not allocated yet | The charge falls slowly, and leaves at least 48 MiB free | `DecayingMaximumTest.*` |
+
+The script then peaked at 174 to 185 MiB. That build also tripled the weight of a rebuild's reads, which was withdrawn after one recovery took 41 instead of 21 s.
+Without it, `test_peers_of_a_paused_node_stay_within_the_smallest_memory_limit` peaked at 202 MiB, against 206 MiB before all fixes, in one run each.
+**The bug is still open.** That peak was not profiled.
+
+**Cost.** On a node without free memory, repairs and rebuilds are slower, and each read of a takeover can wait 1 s. A node of 192 MiB has 10 MiB less for its work.

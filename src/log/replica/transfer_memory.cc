@@ -1,0 +1,37 @@
+#include "log/replica/transfer_memory.h"
+
+#include <chrono>
+#include <utility>
+
+namespace trafmat {
+namespace {
+
+// A feed accepts no frames until its takeover ends.
+constexpr Duration kUrgentTimeout = std::chrono::milliseconds(250);
+constexpr Duration kMaxUrgentWaitTime = std::chrono::seconds(1);
+
+}  // namespace
+
+Task<Result<ReplicaResponse>> TransferMemory::run_read(ReplicaRequest request,
+                                                       Task<Result<ReplicaResponse>> read) const {
+  // The last record of a read can exceed max_bytes. The first one stands for its size.
+  SegmentReadRequest first_query = request.query;
+  first_query.range.end = first_query.range.begin + 1;
+  const std::size_t byte_count =
+      request.query.max_bytes + store_.estimate_record_bytes(request.segment, first_query);
+  // A read can wait for a stalled peer or disk, so it must not hold the reservation of a job.
+  if (request.is_urgent) {
+    co_await memory_.reserve_for_job(byte_count, kUrgentTimeout, kMaxUrgentWaitTime);
+  } else {
+    co_await memory_.reserve_for_job(byte_count);
+  }
+  MemoryReservation reservation = memory_.force_reserve(byte_count);
+  TRAFMAT_CO_ASSIGN(ReplicaResponse response, co_await std::move(read));
+  reservation = {};
+  for (LogRecord& record : response.records) {
+    record.payload = charge_bytes(memory_, record.payload);
+  }
+  co_return response;
+}
+
+}  // namespace trafmat

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "common/memory_budget.h"
+#include "log/replica/replica_messages.h"
+#include "storage/segment_store.h"
+
+namespace trafmat {
+
+// Charges the records that repairs, takeovers and scrubs read to the memory budget.
+class TransferMemory {
+ public:
+  TransferMemory(MemoryBudget& memory, const SegmentStore& store)
+      : memory_(memory), store_(store) {}
+
+  // Waits for memory and then runs `read`, which executes `request`. The records of the response
+  // are charged until they are freed.
+  Task<Result<ReplicaResponse>> run_read(ReplicaRequest request,
+                                         Task<Result<ReplicaResponse>> read) const;
+
+ private:
+  MemoryBudget& memory_;
+  const SegmentStore& store_;
+};
+
+}  // namespace trafmat

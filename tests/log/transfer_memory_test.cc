@@ -1,0 +1,44 @@
+#include "log/log_fixture.h"
+
+namespace trafmat {
+namespace {
+
+using namespace std::chrono_literals;
+
+using TransferMemoryTest = LogFixture;
+
+TEST_F(TransferMemoryTest, ScrubWaitsForMemoryAndThenRepairs) {
+  options_.log.scrub_interval = 100ms;
+  options_.memory_limit_bytes = std::size_t{32} << 20;
+  start_cluster(3);
+  append_until(42);
+  ASSERT_TRUE(wait_until([&] { return stores_all_records(2, 42); }));
+  MemoryBudget& memory = cluster_->get_node(2).context.memory;
+
+  MemoryReservation layers = memory.force_reserve(2 * memory.get_limit_bytes());
+  EXPECT_TRUE(wait_until([&] { return memory.get_waiting_bytes() > 0; }));
+  corrupt_record(cluster_->get_node(2).data_directory, 3);
+  layers = {};
+
+  EXPECT_TRUE(wait_until([&] { return stores_all_records(2, 42); }));
+}
+
+TEST_F(TransferMemoryTest, RepairWaitsForMemoryButFinishesWithoutIt) {
+  options_.memory_limit_bytes = std::size_t{96} << 20;  // The reads of a scrub are not large jobs.
+  options_.log.scrub_interval = 100ms;
+  start_cluster(3);
+  append_until(42);
+  const NodeId leader = cluster_->wait_for_leader(0);
+  const NodeId follower = (leader + 1) % 3;
+  ASSERT_TRUE(wait_until([&] { return stores_all_records(follower, 42); }));
+  MemoryBudget& memory = cluster_->get_node(leader).context.memory;
+
+  const MemoryReservation layers = memory.force_reserve(2 * memory.get_limit_bytes());
+  corrupt_record(cluster_->get_node(follower).data_directory, 3);
+
+  EXPECT_TRUE(wait_until([&] { return memory.get_waiting_bytes() > 0; }));
+  EXPECT_TRUE(wait_until([&] { return stores_all_records(follower, 42); }));
+}
+
+}  // namespace
+}  // namespace trafmat
