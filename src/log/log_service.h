@@ -64,6 +64,9 @@ class LogService {
   virtual Task<Result<std::vector<LogRecord>>> read_by_sequence(LogId log, OffsetRange sequences,
                                                                 std::size_t max_bytes) = 0;
 
+  // Returns the valid offsets of the record that has `valid_offset`. Reads no payload.
+  virtual Task<Result<OffsetRange>> find_record_range(LogId log, std::uint64_t valid_offset) = 0;
+
   // Returns the last record with metadata.time <= `time`, with kCommitted consistency, or
   // kNotFound if the log never had one.
   virtual Task<Result<LogRecord>> read_by_time(LogId log, UnixMicros time) = 0;

@@ -124,6 +124,14 @@ class ReplicatedLogService final : public LogService {
                         {.key = RecordKey::kSequence, .range = sequences, .max_bytes = max_bytes});
   }
 
+  Task<Result<OffsetRange>> find_record_range(LogId log, std::uint64_t valid_offset) override {
+    TRAFMAT_CO_ASSIGN(const std::vector<LogRecord> records,
+                      co_await read_records(log, {.key = RecordKey::kValidOffset,
+                                                  .range = {valid_offset, valid_offset + 1},
+                                                  .with_payload = false}));
+    co_return records.front().metadata.valid;
+  }
+
   Task<Result<LogRecord>> read_by_time(LogId log, UnixMicros time) override {
     TRAFMAT_CO_ASSIGN(std::vector<LogRecord> records,
                       co_await read_records(log, {.key = RecordKey::kTime, .time = time}));

@@ -25,17 +25,16 @@ constexpr std::size_t kMaxBatchReadBytes = std::size_t{32} << 20;
 
 constexpr std::size_t kMaxBatchSegmentCount = 16;
 
-Task<Result<std::vector<LogRecord>>> read_record(LogService& logs, FeedId feed,
-                                                 std::uint64_t offset) {
-  return logs.read_by_valid_offset(feed, {offset, offset + 1}, kMaxBatchManifestBytes);
-}
-
-// `range` lies in one segment, and begins with a lost record. Returns the end of the lost records.
-Task<std::uint64_t> find_loss_end(LogService& logs, FeedId feed, OffsetRange range) {
+// `range` lies in one segment, and begins with an unreadable record. Returns the end of that record
+// or, if its header is unreadable too, of the unreadable headers.
+Task<std::uint64_t> find_unreadable_end(LogService& logs, FeedId feed, OffsetRange range) {
+  if (const Result<OffsetRange> record = co_await logs.find_record_range(feed, range.begin)) {
+    co_return std::min(record->end, range.end);
+  }
   for (std::uint64_t offset = range.end - 1; range.size() > 1;
        offset = range.begin + (range.size() / 2)) {
-    if (const auto records = co_await read_record(logs, feed, offset)) {
-      range.end = std::max(records->front().metadata.valid.begin, range.begin + 1);
+    if (const Result<OffsetRange> record = co_await logs.find_record_range(feed, offset)) {
+      range.end = std::max(record->begin, range.begin + 1);
     } else {
       range.begin = offset;
     }
@@ -61,17 +60,15 @@ Task<Result<ManifestBatch>> read_batch(LogService& logs, FeedId feed, OffsetRang
       }
       OffsetRange remaining{batch.range.end, selected.end};
       auto records = co_await logs.read_by_valid_offset(feed, remaining, kMaxBatchManifestBytes);
-      const auto is_lost = [&] { return !records && records.error().code == ErrorCode::kDataLoss; };
-      if (is_lost()) {  // The lost record may be a later one.
-        records = co_await read_record(logs, feed, remaining.begin);
+      if (!records) {  // The unreadable record may be a later one.
+        records = co_await logs.read_by_valid_offset(feed, {remaining.begin, remaining.begin + 1},
+                                                     kMaxBatchManifestBytes);
       }
       if (!records && !batch.range.empty()) {
         co_return batch;
       }
-      if (is_lost()) {
-        remaining.end = co_await find_loss_end(logs, feed, remaining);
-      }
       if (!records) {
+        remaining.end = co_await find_unreadable_end(logs, feed, remaining);
         co_return ManifestBatch{.range = remaining, .is_unreadable = true};
       }
       batch.segment_begins.insert(segment.begin);

@@ -12,8 +12,9 @@
 namespace trafmat {
 namespace {
 
-// Rolls and takeovers create files.
+// Rolls and takeovers create files, so the last inodes count as what is left of the reserve.
 constexpr std::uint64_t kReservedInodeCount = 1024;
+constexpr std::uint64_t kBytesPerReservedInode = 128 << 10;
 
 struct FileSystemSpace {
   std::uint64_t available_bytes = 0;
@@ -28,8 +29,13 @@ FileSystemSpace read_file_system_space(const SegmentStoreConfig& config) {
   // f_files is 0 on a file system without an inode limit.
   const bool lacks_inodes =
       space.f_favail < std::min<std::uint64_t>(kReservedInodeCount, space.f_files / 8);
-  return {lacks_inodes ? 0 : space.f_bavail * space.f_frsize,
-          std::min<std::uint64_t>(config.reserve_bytes, space.f_blocks * space.f_frsize / 8)};
+  const std::uint64_t free_bytes = space.f_bavail * space.f_frsize;
+  const auto reserve_bytes =
+      std::min<std::uint64_t>(config.reserve_bytes, space.f_blocks * space.f_frsize / 8);
+  return {lacks_inodes
+              ? std::min({free_bytes, reserve_bytes / 2, space.f_favail * kBytesPerReservedInode})
+              : free_bytes,
+          reserve_bytes};
 }
 
 }  // namespace

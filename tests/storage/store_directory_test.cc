@@ -28,6 +28,13 @@ TEST(StoreDirectoryTest, FileSystemWithoutFreeInodesIsFull) {
     EXPECT_TRUE(directory.get_status().is_full);
     EXPECT_EQ(directory.get_status().available_bytes, 0U);
 
+    // The remaining inodes of a full disk can hold the segments of takeovers.
+    for (int index = 0; index < 16; ++index) {
+      std::filesystem::remove(path / "other" / std::to_string(index));
+    }
+    EXPECT_TRUE(directory.get_status().is_full);
+    EXPECT_GT(directory.get_status().available_bytes, 0U);
+
     std::filesystem::remove_all(path / "other");
     EXPECT_FALSE(directory.get_status().is_full);
   }).join();

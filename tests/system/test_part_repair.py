@@ -10,10 +10,18 @@ from system.test_data_loss import PAGE_SIZE, check_data_loss, restart_cluster
 
 LEVEL = 19
 BATCH_SIZE = 2**LEVEL
+FIRST_SALT_OFFSET = PAGE_SIZE + 24
 FIRST_MANIFEST_OFFSET = PAGE_SIZE + 300  # Within the payload of a segment's first record.
 
 
-@pytest.mark.parametrize("damage", ["deleted_segment", "corrupt_record"])
+def corrupt_outer_manifests(path):
+    content = path.read_bytes()
+    salt = content[FIRST_SALT_OFFSET:][:8]  # Every record's header has it.
+    for record_offset in {0, content.rindex(salt, 0, 2 * PAGE_SIZE) - FIRST_SALT_OFFSET}:
+        invert_byte(path, FIRST_MANIFEST_OFFSET + record_offset)
+
+
+@pytest.mark.parametrize("damage", ["deleted_segment", "corrupt_records"])
 def test_parts_after_a_lost_manifest_are_repaired(start_cluster, damage):
     cluster = start_cluster(node_count=5)
     headers = make_headers(0, 3 * BATCH_SIZE, invalid_share=0)
@@ -33,7 +41,7 @@ def test_parts_after_a_lost_manifest_are_repaired(start_cluster, damage):
     first_name = min(path.name for node in cluster.nodes for path in list_segments(node, FEED_LOG)
                      if any(path.read_bytes()[FIRST_MANIFEST_OFFSET:][:32]))
     for path in cluster.directory.glob(f"node-*/segments/{first_name}"):
-        path.unlink() if damage == "deleted_segment" else invert_byte(path, FIRST_MANIFEST_OFFSET)
+        path.unlink() if damage == "deleted_segment" else corrupt_outer_manifests(path)
     for path in cluster.directory.glob(f"node-{holder}/segments/{PART_FILE_PREFIX}*"):
         path.unlink()
     cluster.start()

@@ -88,6 +88,7 @@ class FakeLogService final : public LogService {
   Task<Result<std::vector<LogRecord>>> read_by_sequence(LogId, OffsetRange, std::size_t) override {
     std::abort();
   }
+  Task<Result<OffsetRange>> find_record_range(LogId, std::uint64_t) override { std::abort(); }
   Task<Result<LogRecord>> read_by_time(LogId, UnixMicros) override { std::abort(); }
   Task<std::vector<LogStatus>> get_log_statuses() override { std::abort(); }
   Task<ReplicaStatus> get_replica_status() override { std::abort(); }
