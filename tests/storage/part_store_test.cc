@@ -516,6 +516,9 @@ TEST_F(PartStoreTest, RestartKnowsEveryPartAfterRandomDamageAndItsRepair) {
 }
 
 TEST_F(PartStoreTest, LackOfDescriptorsIsNeitherDamageNorADiskFailure) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "UBSan reports a valid vptr as invalid if it cannot create a pipe";
+#endif
   write_frames(1, {0, 2});
   reopen_store();
   ASSERT_TRUE(wait_until([&] { return segments_->list_part_files().front().is_closed; }));
