@@ -12,15 +12,32 @@ namespace {
 // A record of zeros is a valid packet, so padding cannot be told from packets.
 constexpr std::size_t kMinPaddingRecordCount = 64;
 
+Status check_hdr_prefix(ByteSpan bytes, bool has_compression_suffix) {
+  // Short compressed data has been decompressed, unless its name says that it is a .hdr stream.
+  constexpr std::size_t kMinCheckedBytes = 16 * sizeof(PacketHeader);
+  if (bytes.size() < kMinCheckedBytes) {
+    return {};
+  }
+  if (const Status status = check_hdr_content(bytes, has_compression_suffix); !status.ok()) {
+    return make_error(status.error().code, "{}; check the file name and --input-format",
+                      status.error().message);
+  }
+  return {};
+}
+
 class HdrSource final : public HeaderSource {
  public:
-  explicit HdrSource(InputBuffer input)
-      : input_(std::move(input)), is_file_(input_.get_statistics().progress.has_value()) {}
+  HdrSource(InputBuffer input, bool has_compression_suffix)
+      : input_(std::move(input)),
+        is_file_(input_.get_statistics().progress.has_value()),
+        has_compression_suffix_(has_compression_suffix),
+        is_probe_complete_(input_.get_bytes().size() >= kProbeBytes) {}
 
   Result<std::span<const PacketHeader>> read_headers() override {
     static constexpr std::array<PacketHeader, 4096> kZeroHeaders{};
     while (true) {
       TRAFMAT_TRY(input_.read_at_least(sizeof(PacketHeader)));
+      TRAFMAT_TRY(continue_probe());
       const ByteSpan bytes = input_.get_bytes();
       std::span headers(reinterpret_cast<const PacketHeader*>(bytes.data()),
                         bytes.size() / sizeof(PacketHeader));
@@ -38,7 +55,7 @@ class HdrSource final : public HeaderSource {
       }
       if (count == 0 && !headers.empty()) {
         zero_count_ += headers.size();
-        input_.consume_bytes(headers.size_bytes());
+        consume_bytes(headers.size_bytes());
         continue;
       }
       if (zero_count_ != 0) {
@@ -46,7 +63,7 @@ class HdrSource final : public HeaderSource {
         zero_count_ -= headers.size();
         return headers;
       }
-      input_.consume_bytes(count * sizeof(PacketHeader));
+      consume_bytes(count * sizeof(PacketHeader));
       return headers.first(count);
     }
   }
@@ -54,8 +71,32 @@ class HdrSource final : public HeaderSource {
   InputStatistics get_statistics() override { return input_.get_statistics(); }
 
  private:
+  // A live stream cannot wait for kProbeBytes, so the content check is repeated once they have
+  // arrived or the input has ended.
+  Status continue_probe() {
+    const ByteSpan bytes = input_.get_bytes();
+    const bool is_at_end = bytes.size() < sizeof(PacketHeader);
+    if (!is_probe_complete_ &&
+        (is_at_end || consumed_prefix_.size() + bytes.size() >= kProbeBytes)) {
+      const std::string prefix = consumed_prefix_ + std::string(as_string_view(bytes));
+      TRAFMAT_TRY(check_hdr_prefix(as_byte_span(prefix), has_compression_suffix_));
+      is_probe_complete_ = true;
+    }
+    return {};
+  }
+
+  void consume_bytes(std::size_t count) {
+    if (!is_probe_complete_) {
+      consumed_prefix_ += as_string_view(input_.get_bytes().first(count));
+    }
+    input_.consume_bytes(count);
+  }
+
   InputBuffer input_;
   bool is_file_;
+  bool has_compression_suffix_;
+  bool is_probe_complete_;
+  std::string consumed_prefix_;
   std::size_t zero_count_ = 0;  // Consumed records of zeros that were not yet returned.
 };
 
@@ -80,17 +121,7 @@ Status check_hdr_input(InputBuffer& input, bool has_compression_suffix) {
   if (has_foreign_signature(input.get_bytes())) {
     TRAFMAT_TRY(input.read_at_least(kProbeBytes));
   }
-  // Short compressed data has been decompressed, unless its name says that it is a .hdr stream.
-  constexpr std::size_t kMinCheckedBytes = 16 * sizeof(PacketHeader);
-  if (input.get_bytes().size() < kMinCheckedBytes) {
-    return {};
-  }
-  if (const Status status = check_hdr_content(input.get_bytes(), has_compression_suffix);
-      !status.ok()) {
-    return make_error(status.error().code, "{}; check the file name and --input-format",
-                      status.error().message);
-  }
-  return {};
+  return check_hdr_prefix(input.get_bytes(), has_compression_suffix);
 }
 
 }  // namespace
@@ -109,9 +140,10 @@ Result<std::unique_ptr<HeaderSource>> open_stream_source(std::unique_ptr<ByteSou
   // A capture program creates its next file before it writes the header. An empty pipe means that
   // the program failed.
   if (format == InputFormat::kHdr || (!has_bytes && input.get_statistics().progress)) {
-    TRAFMAT_TRY(check_hdr_input(
-        input, compression == nullptr && find_compression_by_suffix(file_name) != nullptr));
-    return std::make_unique<HdrSource>(std::move(input));
+    const bool has_compression_suffix =
+        compression == nullptr && find_compression_by_suffix(file_name) != nullptr;
+    TRAFMAT_TRY(check_hdr_input(input, has_compression_suffix));
+    return std::make_unique<HdrSource>(std::move(input), has_compression_suffix);
   }
   return make_capture_source(std::move(input), format, options);
 }

@@ -188,6 +188,24 @@ TEST(StreamSourceTest, ArchiveOrUnsupportedCompressionIsNoHdrStream) {
   EXPECT_EQ(decode_input(zeros, InputFormat::kHdr, SIZE_MAX, "a.hdr.gz").headers.size(), 100U);
 }
 
+TEST(StreamSourceTest, HdrContentCheckIsIndependentOfTheReadSize) {
+  for (const std::size_t size : {900, 9000}) {
+    const std::string noise(size, '\x77');
+    const std::string zeros(size, 0);
+    for (const std::size_t read_size : {1, 13, 200}) {
+      const auto decode_hdr = [&](const std::string& bytes, std::string_view file_name = {}) {
+        return decode_input(bytes, InputFormat::kHdr, read_size, file_name);
+      };
+      EXPECT_FALSE(decode_hdr(noise, "a.hdr.gz").status.ok());
+      EXPECT_FALSE(decode_hdr("PK\3\4" + noise).status.ok());
+      EXPECT_FALSE(decode_hdr(std::string(zeros).replace(257, 5, "ustar")).status.ok());
+      const DecodedInput valid = decode_hdr(std::string(zeros).replace(0, 4, "PK\3\4"));
+      EXPECT_OK(valid.status);
+      EXPECT_EQ(valid.headers.size(), size / sizeof(PacketHeader));
+    }
+  }
+}
+
 TEST(StreamSourceTest, TruncatedFileGivesCompletePackets) {
   const std::string packet = make_ipv4_frame(1, 2);
   const std::vector<std::pair<std::string, std::string>> formats = {
