@@ -25,6 +25,7 @@ constexpr std::chrono::seconds kOpenRetryTimeout(5);
 // How long an unreadable compressed file may go without a write before it counts as damaged.
 constexpr std::chrono::seconds kUploadTimeout(20);
 constexpr std::chrono::seconds kOpenUploadTimeout(3600);  // While its writer has it open.
+constexpr std::uint64_t kMaxDeflateRatio = 1032;
 
 bool is_idle(const FileStatus& status, std::chrono::seconds min_idle_time = kIdleTime) {
   std::chrono::nanoseconds write_time(status.modification_time);
@@ -70,9 +71,26 @@ bool DirectoryFollower::File::has_same_start(const File& other) const {
           (has_several_links(first_headers) && has_several_links(other.first_headers)));
 }
 
+bool DirectoryFollower::File::may_exceed(const File& other) const {
+  if (has_compressed_content() && !other.has_compressed_content()) {
+    if (had_writer || first_headers.empty()) {
+      return false;
+    }
+    // A compressor gives its output the modification time of its input.
+    return gzip_content_size
+               ? *gzip_content_size != static_cast<std::uint32_t>(other.status.size) &&
+                     *gzip_content_size <= kMaxDeflateRatio * status.size
+               : status.modification_time > other.status.modification_time;
+  }
+  if (other.has_compressed_content() && path != other.path) {
+    return false;  // If `other` is incomplete, reading it fails.
+  }
+  return !is_padded && (status.size > other.status.size || other.is_padded);
+}
+
 bool DirectoryFollower::File::is_version_of(const File& earlier) const {
   return path == earlier.path && has_same_start(earlier) &&
-         (first_timestamp != 0 || status.size >= earlier.status.size);
+         (first_timestamp != 0 || status.size >= earlier.status.size) && !earlier.may_exceed(*this);
 }
 
 Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& stop) {
@@ -82,6 +100,8 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
   }
   current_.reset();
   current_input_.reset();
+  // Only now is the final size of a removed input known.
+  std::erase_if(lost_files_, [](const FilePtr& file) { return file->has_read_original(); });
   if (!listing_thread_.joinable()) {
     listing_status_ = update_listing();
     listing_thread_ =
@@ -93,7 +113,7 @@ Result<std::optional<Input>> DirectoryFollower::wait_for_input(const StopFlag& s
     if (const FilePtr file = find_next_file();
         file && (file->is_gone ? !is_replacement_pending(*file)
                                : !file->has_compressed_content() ||
-                                     (file->is_unread() && is_idle(file->status)))) {
+                                     (file->is_unread() && has_stable_content(*file)))) {
       if (std::optional<Input> input = open_input(file)) {
         return input;
       }
@@ -132,17 +152,61 @@ void DirectoryFollower::advance_current_listing() {
   if (!current_ || current_->first_timestamp.value_or(0) == 0) {
     return;
   }
-  std::int64_t change_time = listing_change_time_;
-  for (const FilePtr& file : files_ | std::views::values) {
-    if (file != current_ && (file->is_unread() || file->is_incomplete) &&
-        !file->has_read_original && file->first_timestamp &&
-        file->first_timestamp <= current_->first_timestamp) {
-      change_time = std::min(change_time, file->status.change_time - 1);
-    }
-  }
+  const std::int64_t change_time = compute_listing_change_time([this](const File& file) {
+    return !file.has_read_original() && file.first_timestamp &&
+           file.first_timestamp <= current_->first_timestamp;
+  });
   const auto ids = std::views::keys(files_);
   const std::lock_guard lock(listing_mutex_);
   current_listing_ = {change_time, std::make_shared<std::vector<FileId>>(ids.begin(), ids.end())};
+}
+
+std::int64_t DirectoryFollower::compute_listing_change_time(
+    const std::function<bool(const File&)>& precedes) const {
+  std::int64_t change_time = listing_change_time_;
+  const auto exclude_file = [&](const FilePtr& file) {
+    // An unlisted file has no change time.
+    if (file != current_ && (file->is_unread() || file->is_incomplete) &&
+        file->status.change_time != 0 && precedes(*file)) {
+      change_time = std::min(change_time, file->status.change_time - 1);
+    }
+  };
+  std::ranges::for_each(files_ | std::views::values, exclude_file);
+  std::ranges::for_each(lost_files_, exclude_file);
+  return change_time;
+}
+
+void DirectoryFollower::update_compressed_contents() {
+  std::map<std::string, CompressedContent> contents;
+  for (const FilePtr& file : files_ | std::views::values) {
+    if (!file->has_compressed_content()) {
+      continue;
+    }
+    if (find_compressed_content(*file) == nullptr && !file->had_writer &&
+        watcher_.is_complete(std::filesystem::path(file->path).filename())) {
+      contents[file->path] = {file->status.size, file->head_hash, std::chrono::steady_clock::now()};
+    } else if (const auto entry = compressed_contents_.find(file->path);
+               entry != compressed_contents_.end()) {
+      contents.insert(*entry);
+    }
+  }
+  compressed_contents_ = std::move(contents);
+}
+
+const DirectoryFollower::CompressedContent* DirectoryFollower::find_compressed_content(
+    const File& file) const {
+  const auto entry = compressed_contents_.find(file.path);
+  return entry != compressed_contents_.end() && !file.had_writer && !file.is_padded &&
+                 entry->second.size == file.status.size && entry->second.head_hash == file.head_hash
+             ? &entry->second
+             : nullptr;
+}
+
+bool DirectoryFollower::has_stable_content(const File& file) const {
+  const CompressedContent* content = find_compressed_content(file);
+  return is_idle(file.status) ||
+         (content != nullptr &&
+          std::chrono::steady_clock::now() >= content->first_listing_time + kIdleTime);
 }
 
 bool DirectoryFollower::defer_input(const Error& error) {
@@ -163,22 +227,33 @@ bool DirectoryFollower::defer_input(const Error& error) {
   if (!current_ || !update_listing().ok()) {
     return false;
   }
+  const auto is_rewritten = [this] {
+    const FilePtr replacement = find_replacement(*current_);
+    return replacement && replacement->has_same_start(*current_);
+  };
   if (!current_->has_compressed_content()) {
     if (!was_read_whole || !current_->is_gone || error.code != ErrorCode::kNotFound) {
       return false;
     }
-    while (is_replacement_pending(*current_)) {
+    while (!is_rewritten() && is_replacement_pending(*current_)) {
       wait_for_listing(lock);
     }
     // If that version stays shorter, the feed's cursor shows it.
-    return has_new_version(*current_);
+    return is_rewritten();
+  }
+  if (current_->is_gone && is_rewritten()) {
+    if (!has_new_version(*current_) && !current_->has_read_original()) {
+      current_->read_status.reset();
+      lost_files_.push_back(current_);  // Until its replacement is as long.
+    }
+    return true;
   }
   current_->is_deferred_to_original = has_original(*current_);
   current_->is_incomplete = !current_->is_deferred_to_original && !current_->is_gone &&
                             error.code == ErrorCode::kInvalidArgument &&
                             may_be_continued(*current_);
   return current_->is_deferred_to_original || current_->is_incomplete ||
-         (current_->is_gone ? has_new_version(*current_) : current_->is_unread());
+         (current_->is_unread() && !current_->is_gone);
 }
 
 Status DirectoryFollower::update_listing() {
@@ -232,13 +307,18 @@ Status DirectoryFollower::update_listing() {
     }
     file->is_gone = true;
     file->gone_time = std::chrono::steady_clock::now();
-    if (const FilePtr copy = find_copy(*file, file->successor_serial)) {
+    file->has_unlisted_write = is_missing && *file->write_flag && !file->has_compressed_content();
+    const FilePtr copy = find_copy(*file, file->successor_serial);
+    if (copy) {
       copy->serial = std::min(copy->serial, file->serial);
-      copy->has_read_original |= is_copy_of_read_file(*copy, file);
-    } else if (file != current_ && may_have_unread_packets(*file, files)) {
+      record_read_original(*copy, file);
+    }
+    if ((!copy || file->may_exceed(*copy)) && file != current_ &&
+        may_have_unread_packets(*file, files)) {
       lost_files_.push_back(file);
     }
   }
+  update_compressed_contents();
   std::erase_if(lost_files_, [this](const FilePtr& file) { return has_new_version(*file); });
   for (const FilePtr& file : files_ | std::views::values) {
     if ((file->is_deferred_to_original && !has_original(*file)) ||
@@ -289,7 +369,9 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::inspect_file(const std::st
       file = std::make_shared<File>(File{.serial = next_serial_++});
       file->initial_serial = file->serial;
     }
-    file->was_padded |= has_padding(input.listed_file->descriptor.get(), status.size);
+    file->is_padded = has_padding(input.listed_file->descriptor.get(), status.size);
+    file->was_padded |= file->is_padded;
+    file->gzip_content_size = read_gzip_content_size(*input.listed_file, status.size);
     file->is_hdr = input.format == InputFormat::kHdr;
     file->has_compression_signature =
         !file->is_hdr && find_compression_by_signature(as_byte_span(head)) != nullptr;
@@ -313,9 +395,17 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::list_file(const std::strin
   const std::uint64_t first_new_serial = next_serial_;
   TRAFMAT_ASSIGN(FilePtr file, inspect_file(path));
   const std::string name = std::filesystem::path(path).filename();
+  file->write_flag = watcher_.track_next_write(name);
+  file->had_writer = watcher_.has_writer(name);
   const bool is_new = file->initial_serial >= first_new_serial;
   file->is_closed = !is_new && watcher_.is_complete(name);
-  if (file->is_blank()) {
+  if (file->status.size == 0) {
+    watcher_.apply_events();
+    if (const Result<FileStatus> status = read_file_status(path);
+        status.ok() && status->id == file->status.id && status->size == 0) {
+      watcher_.record_empty_file(name);
+    }
+  } else if (file->is_blank()) {
     watcher_.record_blank_file(name);
   } else if (is_new || watcher_.needs_listing(name)) {
     // If `path` has the same content before and after apply_events(), the events end with that one.
@@ -326,12 +416,14 @@ Result<DirectoryFollower::FilePtr> DirectoryFollower::list_file(const std::strin
       return make_error(ErrorCode::kNotFound, "{} was replaced while it was listed", path);
     }
     watcher_.record_listed_file(name);
+    file->had_writer |= watcher_.has_writer(name);
   }
   return file;
 }
 
 DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
                                                         std::uint64_t first_new_serial) const {
+  FilePtr shorter_copy;
   for (const FilePtr& other : files_ | std::views::values) {
     if (other->has_other_headers(file) ||
         (other->is_blank() && !is_compressed(other->path) && !file.first_headers.empty())) {
@@ -349,10 +441,13 @@ DirectoryFollower::FilePtr DirectoryFollower::find_copy(const File& file,
           (other->first_timestamp.value_or(0) == 0 && is_compressed(other->path)))) ||
         (has_same_time && (file.first_timestamp.value_or(0) != 0 ? is_new || is_compressed_copy
                                                                  : is_new && is_compressed_copy))) {
-      return other;
+      if (!file.may_exceed(*other)) {
+        return other;
+      }
+      shorter_copy = other;
     }
   }
-  return nullptr;
+  return shorter_copy;
 }
 
 DirectoryFollower::FilePtr DirectoryFollower::find_replacement(const File& file) const {
@@ -373,8 +468,17 @@ bool DirectoryFollower::has_new_version(const File& file) const {
 
 bool DirectoryFollower::is_replacement_pending(const File& file) const {
   const FilePtr replacement = find_replacement(file);
-  return replacement && replacement->first_timestamp.value_or(0) == 0 &&
-         std::chrono::steady_clock::now() < file.gone_time + kIdleTime;
+  if (!replacement) {
+    return false;
+  }
+  const auto elapsed_time = std::chrono::steady_clock::now() - file.gone_time;
+  if (replacement->first_timestamp.value_or(0) == 0) {
+    return elapsed_time < kIdleTime;
+  }
+  const bool is_open = replacement->had_writer;
+  return replacement->has_same_start(file) &&
+         !is_idle(replacement->status, is_open ? kUploadTimeout : kIdleTime) &&
+         elapsed_time < (is_open ? kOpenUploadTimeout : kUploadTimeout);
 }
 
 bool DirectoryFollower::has_original(const File& file) const {
@@ -412,18 +516,29 @@ bool DirectoryFollower::may_have_unread_packets(const File& file,
     return is_compressed(file.path) && other->path == remove_compression_suffix(file.path) &&
            !other->has_other_headers(file) && (file.first_headers.empty() || !other->is_blank()) &&
            (file.first_timestamp.value_or(0) == 0 ||
-            file.first_timestamp == other->first_timestamp);
+            file.first_timestamp == other->first_timestamp) &&
+           !file.may_exceed(*other);
   };
-  return (file.is_unread() || file.is_incomplete) && !file.is_blank() && !file.has_read_original &&
-         (file.first_timestamp || (!file.is_closed && !is_idle(file.status))) &&
+  if (file.has_unlisted_write) {
+    return !file.is_blank();  // watcher_ reports a blank one.
+  }
+  return (file.is_unread() || file.is_incomplete) && !file.is_blank() &&
+         !file.has_read_original() &&
+         (file.first_timestamp ||
+          ((!file.is_closed || *file.write_flag) && !is_idle(file.status))) &&
          std::ranges::none_of(listing | std::views::values, is_original);
 }
 
-bool DirectoryFollower::is_copy_of_read_file(const File& copy, const FilePtr& original) const {
-  return is_compressed(copy.path) && copy.has_same_start(*original) &&
-         remove_compression_suffix(copy.path) == remove_compression_suffix(original->path) &&
-         (original->has_read_original ||
-          (!is_compressed(original->path) && (original == current_ || !original->is_unread())));
+void DirectoryFollower::record_read_original(File& copy, const FilePtr& original) const {
+  if (!is_compressed(copy.path) || !copy.has_same_start(*original) ||
+      remove_compression_suffix(copy.path) != remove_compression_suffix(original->path)) {
+    return;
+  }
+  if (!is_compressed(original->path) && (original == current_ || !original->is_unread())) {
+    copy.read_original = original;
+  } else if (!copy.read_original) {
+    copy.read_original = original->read_original;
+  }
 }
 
 DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
@@ -438,6 +553,11 @@ DirectoryFollower::FilePtr DirectoryFollower::find_next_file() const {
   for (const FilePtr& file : files_ | std::views::values) {
     const bool is_awaited = file->is_incomplete && !is_idle(file->status, kUploadTimeout);
     if (file == current_ || (!file->is_unread() && !is_awaited) || file->is_blank()) {
+      continue;
+    }
+    // Later files do not wait for the same content again.
+    if (const CompressedContent* content = find_compressed_content(*file);
+        content != nullptr && content->was_read && !file->is_incomplete && !is_idle(file->status)) {
       continue;
     }
     // The order of a file is unknown until its first packet is written. Later files wait for a
@@ -480,7 +600,8 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
         .open_error = make_error(ErrorCode::kNotFound,
                                  "the file was deleted or rewritten before it was read")};
     // An unlisted file has no status.
-    if ((first_timestamp != 0 || file->is_hdr) && file->status.size != 0) {
+    if ((first_timestamp != 0 || file->is_hdr) && file->status.size != 0 &&
+        !file->has_unlisted_write) {
       input.lost_capture = {file->status, first_timestamp};
     }
     return input;
@@ -498,6 +619,9 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
   current_ = file;
   file->is_incomplete = false;
   file->read_status = file->status = *status;
+  if (find_compressed_content(*file) != nullptr) {
+    compressed_contents_[file->path].was_read = true;
+  }
   Input input = resolve_input(file->path);
   input.listed_file = *listed_file;
   if (!file->has_compressed_content() && (file->first_timestamp || !find_next_file())) {
@@ -508,18 +632,17 @@ std::optional<Input> DirectoryFollower::open_input(const FilePtr& file) {
   input.has_successor = true;
   input.max_followed_timestamp = max_followed_timestamp_;
   max_followed_timestamp_ = std::max(max_followed_timestamp_, first_timestamp);
-  input.listing_change_time = listing_change_time_;
+  input.listing_change_time = compute_listing_change_time([&](const File& other) {
+    return other.first_timestamp == file->first_timestamp
+               ? strverscmp(other.path.c_str(), file->path.c_str()) < 0
+               : other.is_incomplete && other.first_timestamp < file->first_timestamp;
+  });
   const auto ids = std::views::keys(files_);
   input.listed_ids = std::make_shared<std::vector<FileId>>(ids.begin(), ids.end());
   for (const FilePtr& other : files_ | std::views::values) {
-    file->has_read_original |= is_copy_of_read_file(*file, other);
-    if (other->is_unread() && other->first_timestamp == file->first_timestamp &&
-        strverscmp(other->path.c_str(), file->path.c_str()) < 0) {
-      input.listing_change_time =
-          std::min(input.listing_change_time, other->status.change_time - 1);
-    }
+    record_read_original(*file, other);
   }
-  input.has_read_original = file->has_read_original && first_timestamp != 0;
+  input.has_read_original = file->has_read_original() && first_timestamp != 0;
   input.get_listing = [this] {
     const std::lock_guard lock(listing_mutex_);
     return current_listing_;

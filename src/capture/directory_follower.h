@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -59,8 +60,14 @@ class DirectoryFollower {
     bool is_hdr = false;
     bool is_closed = false;  // Whether its writer had finished before `status` was read.
     bool has_compression_signature = false;
-    bool was_padded = false;         // Its writer may truncate it to the written size.
-    bool has_read_original = false;  // As in Input.
+    bool was_padded = false;  // Its writer may truncate it to the written size.
+    bool is_padded = false;
+    bool had_writer = false;                 // While `status` was read.
+    bool has_unlisted_write = false;         // It was written and removed after its last listing.
+    std::shared_ptr<const bool> write_flag;  // Whether it was written after its last listing.
+    std::optional<std::uint32_t> gzip_content_size;  // Of read_gzip_content_size().
+    // An earlier input of which this is a compressed copy, or a compressed longer version.
+    std::shared_ptr<const File> read_original;
 
     [[nodiscard]] bool is_unread() const {
       return !read_status || !read_status->has_same_version(status);
@@ -76,10 +83,25 @@ class DirectoryFollower {
     [[nodiscard]] bool has_other_headers(const File& other) const;
     // Whether the two begin with the same packets, and those can identify a file.
     [[nodiscard]] bool has_same_start(const File& other) const;
-    // Whether this has the path and the start of `earlier`, as a repeated upload does.
+    // Whether this may continue after the end of `other`, which has the same start.
+    [[nodiscard]] bool may_exceed(const File& other) const;
+    // As in Input.
+    [[nodiscard]] bool has_read_original() const {
+      return read_original && !may_exceed(*read_original);
+    }
+    // Whether this has the path and the start of `earlier` and is no shorter, as a repeated upload.
     [[nodiscard]] bool is_version_of(const File& earlier) const;
   };
   using FilePtr = std::shared_ptr<File>;
+
+  // The content of a closed compressed file. A mirror can rewrite it so often that it is never
+  // idle.
+  struct CompressedContent {
+    std::uint64_t size = 0;
+    std::size_t head_hash = 0;
+    std::chrono::steady_clock::time_point first_listing_time;
+    bool was_read = false;
+  };
 
   // These require mutex_.
   Status update_listing();
@@ -91,17 +113,25 @@ class DirectoryFollower {
   std::optional<Input> reopen_removed_input();
   // Advances current_listing_ past the changes of the files that precede current_ and were read.
   void advance_current_listing();
+  // Returns listing_change_time_, or less to exclude each unread or lost file that `precedes`.
+  [[nodiscard]] std::int64_t compute_listing_change_time(
+      const std::function<bool(const File&)>& precedes) const;
+  void update_compressed_contents();
+  // Returns the entry of compressed_contents_ that `file` matches, or null.
+  [[nodiscard]] const CompressedContent* find_compressed_content(const File& file) const;
+  // Returns whether the compressed `file` is idle, or is only rewritten with the same content.
+  [[nodiscard]] bool has_stable_content(const File& file) const;
   // Returns the file at `path`, which is a new object unless it continues a listed content.
   Result<FilePtr> inspect_file(const std::string& path);
   // As inspect_file(), and records the file in watcher_. Fails with kNotFound if it is replaced
   // meanwhile.
   Result<FilePtr> list_file(const std::string& path);
-  // Returns a listed file that has the content of `file`, or null.
+  // Returns a listed file that has the content of `file`, or else one that has its start, or null.
   [[nodiscard]] FilePtr find_copy(const File& file, std::uint64_t first_new_serial) const;
   // Returns the listed file that has the path of the gone `file`, or null.
   [[nodiscard]] FilePtr find_replacement(const File& file) const;
   [[nodiscard]] bool has_new_version(const File& file) const;
-  // Returns whether has_new_version() depends on a first packet that may soon be written.
+  // Returns whether has_new_version() depends on packets that may soon be written.
   [[nodiscard]] bool is_replacement_pending(const File& file) const;
   [[nodiscard]] bool has_original(const File& file) const;
   // Returns whether the writer of the compressed `file` may only have paused.
@@ -110,8 +140,8 @@ class DirectoryFollower {
   // `listing` is the last one that had `file`.
   [[nodiscard]] static bool may_have_unread_packets(const File& file,
                                                     const std::map<FileId, FilePtr>& listing);
-  // Returns whether `copy` is a compressed copy of `original`, all of which is or was an input.
-  [[nodiscard]] bool is_copy_of_read_file(const File& copy, const FilePtr& original) const;
+  // Sets read_original if the compressed `copy` begins as `original`, which is or was an input.
+  void record_read_original(File& copy, const FilePtr& original) const;
   // Returns the first unread file, except current_, that can be read or must be waited for.
   [[nodiscard]] FilePtr find_next_file() const;
   // Returns whether a file that ends the growth of current_ is waiting.
@@ -130,7 +160,8 @@ class DirectoryFollower {
   Status listing_status_;
   DirectoryWatcher watcher_;
   std::map<FileId, FilePtr> files_;
-  std::vector<FilePtr> lost_files_;  // Gone, and not yet returned.
+  std::vector<FilePtr> lost_files_;                               // Gone, and not yet returned.
+  std::map<std::string, CompressedContent> compressed_contents_;  // By path.
   FilePtr current_;
   std::optional<Input> current_input_;  // Of current_, unless it is compressed or has failed.
   std::uint64_t next_serial_ = 0;

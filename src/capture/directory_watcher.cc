@@ -99,6 +99,7 @@ void DirectoryWatcher::record_listed_file(const std::string& name) {
   if (watch_ >= 0) {
     File& file = files_[name];
     file.is_listed = true;
+    file.was_reopened = false;
     file.presumed_original.clear();
   }
 }
@@ -107,8 +108,26 @@ void DirectoryWatcher::record_blank_file(const std::string& name) {
   if (watch_ >= 0) {
     File& file = files_[name];
     file.was_visible = true;
-    file.is_written = false;
+    file.is_written = file.was_reopened = false;
   }
+}
+
+void DirectoryWatcher::record_empty_file(const std::string& name) {
+  if (const auto file = files_.find(name); file != files_.end()) {
+    if (file->second.was_reopened && find_uncompressed_file(name) == nullptr) {
+      lost_names_.push_back(name);
+    }
+    file->second.is_listed = false;
+  }
+  record_blank_file(name);
+}
+
+std::shared_ptr<const bool> DirectoryWatcher::track_next_write(const std::string& name) {
+  auto flag = std::make_shared<bool>(false);
+  if (const auto file = files_.find(name); file != files_.end()) {
+    file->second.write_flag = flag;
+  }
+  return flag;
 }
 
 std::vector<std::string> DirectoryWatcher::end_listing() {
@@ -204,6 +223,10 @@ void DirectoryWatcher::record_write(const std::string& name, File& file, bool is
     }
     file = {.was_visible = !name.starts_with('.'), .serial = ++last_serial_};
   }
+  if (!is_closed && file.write_flag) {
+    *file.write_flag = true;
+  }
+  file.was_reopened |= !is_closed && !file.has_writer && file.is_unlisted();
   file.is_written |= !is_closed;
   file.has_writer = !is_closed;
   file.was_closed |= is_closed;

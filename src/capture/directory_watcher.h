@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <set>
 #include <string>
@@ -28,6 +29,11 @@ class DirectoryWatcher {
   void record_listed_file(const std::string& name);
   // Records that `name` is empty or has only zeros, so that its writes so far left no content.
   void record_blank_file(const std::string& name);
+  // Likewise, if `name` is empty after apply_events(). An unlisted content that was closed and then
+  // truncated is lost.
+  void record_empty_file(const std::string& name);
+  // Returns a flag that the next applied write event of the file `name` sets, under any name.
+  std::shared_ptr<const bool> track_next_write(const std::string& name);
 
   // Returns the names of the removed files that were written and not hidden, and of which no
   // listing had the original or a copy.
@@ -53,8 +59,10 @@ class DirectoryWatcher {
     bool is_listed = false;
     bool has_writer = false;
     bool was_closed = false;
-    std::uint64_t serial = 0;  // The order of creation. 0 if it is older than the watch.
-    bool may_be_link = false;  // It was created, and no writer has modified or closed it.
+    bool was_reopened = false;  // It was modified again after an unlisted content was closed.
+    std::shared_ptr<bool> write_flag;  // Of track_next_write().
+    std::uint64_t serial = 0;          // The order of creation. 0 if it is older than the watch.
+    bool may_be_link = false;          // It was created, and no writer has modified or closed it.
     // A removed file whose content this one is presumed to have, as its hard link or by
     // decompression: its name if no listing had it, and whether one had.
     std::string presumed_original;

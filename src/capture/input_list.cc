@@ -1,5 +1,6 @@
 #include "capture/input_list.h"
 
+#include <endian.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -131,6 +132,19 @@ InputPrefix read_input_prefix(const Input& input) {
   const auto first_headers = headers->first(std::min(headers->size(), kMaxPrefixHeaderCount));
   return {timestamps.empty() ? 0 : timestamps.front(),
           {first_headers.begin(), first_headers.end()}};
+}
+
+std::optional<std::uint32_t> read_gzip_content_size(const ListedFile& file,
+                                                    std::uint64_t file_size) {
+  const CompressionFormat* format = find_compression_by_signature(as_byte_span(file.head));
+  std::uint32_t size = 0;
+  if (format == nullptr || format->name != "gzip" || file_size < sizeof(size) ||
+      std::cmp_not_equal(pread(file.descriptor.get(), &size, sizeof(size),
+                               static_cast<off_t>(file_size - sizeof(size))),
+                         sizeof(size))) {
+    return std::nullopt;
+  }
+  return le32toh(size);
 }
 
 Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path) {

@@ -24,6 +24,11 @@ struct InputPrefix {
 
 [[nodiscard]] InputPrefix read_input_prefix(const Input& input);
 
+// Returns the ISIZE field of a gzip file: the size of its last member's content, modulo 2^32. It is
+// arbitrary if the file is incomplete. Returns nullopt for other formats.
+[[nodiscard]] std::optional<std::uint32_t> read_gzip_content_size(const ListedFile& file,
+                                                                  std::uint64_t file_size);
+
 Result<std::shared_ptr<const ListedFile>> open_listed_file(const std::string& path);
 
 // Returns whether Input::listed_file is an unfinished compressed file that decompresses to a prefix

@@ -3,7 +3,10 @@
 import contextlib
 import gzip
 import json
+import lzma
 import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -174,3 +177,120 @@ def test_partial_file_of_rsync_that_is_completed_is_no_loss(cluster, directory):
         wait_for_listing(directory)
         write_idle_file(directory / "1.pcap.gz", content)
         wait_for_counts(cluster, 200, 0)
+
+
+@contextlib.contextmanager
+def follow_during_outage(cluster, directory, packet_count, loss_count):  # noqa: F811
+    """Runs the block while the follower waits at its first file, and then expects the counts."""
+    cluster.kill_node(0)
+    with open_collector(cluster, "--follow", directory, first_message=b"retrying"):
+        wait_for_listing(directory)
+        yield
+        wait_for_listing(directory)
+        cluster.restart_node(0)
+        wait_for_counts(cluster, packet_count, loss_count)
+
+
+@pytest.mark.parametrize("lists_empty_file", [False, True])
+@pytest.mark.parametrize("is_completed", [False, True])
+def test_shorter_version_of_an_unread_capture_is_a_loss_unless_it_is_completed(
+        cluster, directory, lists_empty_file, is_completed):  # noqa: F811
+    content = make_capture(1)
+    partial_size = (len(content) + len(FILE_HEADER)) // 2
+    for number in range(3):
+        write_idle_file(directory / f"{number}.pcap", make_capture(number))
+    with follow_during_outage(cluster, directory, *((300, 0) if is_completed else (250, 1))):
+        with open(directory / "1.pcap", "r+b", buffering=0) as file:
+            file.truncate(0 if lists_empty_file else partial_size)
+            wait_for_listing(directory)
+            file.write(content[:partial_size])
+            wait_for_listing(directory)
+            if is_completed:
+                file.write(content[partial_size:])
+
+
+def test_deleted_hdr_file_with_a_smaller_name_than_its_predecessor_is_a_loss(
+        cluster, directory):  # noqa: F811
+    write_idle_file(directory / "2358.hdr", make_hdr_records(0, 100))
+    with follow_during_outage(cluster, directory, 300, 1):
+        for start, name in [(100, "2359"), (200, "0000"), (300, "0001")]:
+            write_idle_file(directory / f"{name}.hdr", make_hdr_records(start, start + 100))
+            wait_for_listing(directory)
+        (directory / "0000.hdr").unlink()
+
+
+@pytest.mark.parametrize("name, keeps_original", [
+    ("0.hdr.gz", False), ("0.pcap.gz", False), ("0.pcap.gz", True), ("0.pcap.xz", False)])
+def test_deleted_compressed_file_that_exceeds_its_original_is_a_loss(
+        cluster, directory, name, keeps_original):  # noqa: F811
+    copy = directory / name
+    partial, complete = (
+        make_hdr_records(0, count) if ".hdr" in name else FILE_HEADER + make_records(0, count)
+        for count in (50, 100))
+    write_idle_file(copy.with_suffix(""), partial)
+    with follow_during_outage(cluster, directory, 150, 1):
+        copy.write_bytes((gzip if copy.suffix == ".gz" else lzma).compress(complete))
+        wait_for_listing(directory)
+        if not keeps_original:
+            copy.with_suffix("").unlink()
+            wait_for_listing(directory)
+        copy.unlink()
+        write_idle_file(directory / "1.pcap", make_capture(1))
+
+
+def test_capture_that_gets_its_packets_and_is_removed_between_listings_is_a_loss(
+        cluster, directory, tmp_path):  # noqa: F811
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with follow_during_outage(cluster, directory, 200, 1):
+        write_idle_file(directory / "1.pcap", FILE_HEADER)
+        wait_for_listing(directory, 2)
+        with block_listing(directory / "empty"):
+            with open(directory / "1.pcap", "ab") as file:
+                file.write(make_capture(1)[len(FILE_HEADER):])
+            (directory / "1.pcap").rename(tmp_path / "1.pcap")
+        write_idle_file(directory / "2.pcap", make_capture(2))
+
+
+def test_capture_that_is_closed_and_truncated_between_listings_is_a_loss(
+        cluster, directory):  # noqa: F811
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    (directory / "1.pcap").touch()
+    with follow_during_outage(cluster, directory, 200, 2):
+        for number in (1, 2):
+            with block_listing(directory / "empty"):
+                (directory / "1.pcap").write_bytes(make_capture(number))
+                (directory / "1.pcap").write_bytes(b"")
+            wait_for_listing(directory)
+        write_idle_file(directory / "2.pcap", make_capture(3))
+
+
+@pytest.mark.parametrize("has_original", [False, True])
+def test_compressed_file_that_is_never_idle_does_not_block_later_files(
+        cluster, directory, tmp_path, has_original):  # noqa: F811
+    stop = threading.Event()
+
+    def upload_copy():
+        (tmp_path / "copy").write_bytes(gzip.compress(make_capture(1), mtime=0))
+        (tmp_path / "copy").rename(directory / "1.pcap.gz")
+
+    def run_mirror():
+        while not stop.wait(0.2):
+            with block_listing(directory / "empty"):
+                upload_copy()
+            wait_for_listing(directory, 0)
+
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    if has_original:
+        content = make_capture(1)
+        write_idle_file(directory / "1.pcap", content[:(len(content) + len(FILE_HEADER)) // 2])
+    with open_collector(cluster, "--follow", directory), ThreadPoolExecutor(1) as executor:
+        wait_for_counts(cluster, 150 if has_original else 100, 0)
+        upload_copy()
+        write_idle_file(directory / "2.pcap", make_capture(2))
+        wait_for_listing(directory)
+        mirror = executor.submit(run_mirror)
+        try:
+            wait_for_counts(cluster, 300, 0)
+        finally:
+            stop.set()
+        mirror.result()
