@@ -5,6 +5,6 @@
 - **Cause:** the command stored a deadline by its own clock, and the leader compared it with another.
 - **Fix:** the request has no deadline, and the command withdraws it at its timeout. It makes one only after a failure that it
   has seen happen, so a running leader consumes it within 2 s.
-- **Limits:** if both the command and all nodes are killed within those 2 s, the request applies to that log's next takeover.
+- **Regression:** [forced-takeover-request-never-expires](bug-forced-takeover-request-never-expires.md).
 - **Test:** `test_takeover_after_the_loss_of_two_hosts[0--3600]`.
 - **Cost:** the command takes up to 5 s longer.

@@ -9,6 +9,7 @@
   majority, which could confirm itself. Members are now read from the database's buckets; a text search also found removed ones.
 - **Limits:** a member that joined without `trafmat etcd` does not wait. Nor does one whose process was paused or cut off during the
   restore instead of being stopped, or one of the backup's own members whose host was not restored.
+  `tests/known_issues/test_etcd_recovery.py` shows each.
 - **Tests:** `test_member_that_was_added_after_a_backup_cannot_overwrite_the_restore`, `test_restore_is_refused_while_a_later_member_runs`
   and `test_two_removed_members_return_and_restart_without_the_third`.
 - **Cost:** an added or restored member starts 0.5 s later, or 3 s if a peer is silent. An added member forms no quorum with only peers

@@ -29,7 +29,7 @@ Result<EtcdStartup> read_environment() {
       .state_file = "etcd.env.state",
       .name = get_variable("ETCD_NAME", "default"),
       .initial_cluster = get_variable("ETCD_INITIAL_CLUSTER"),
-      .cluster_token = get_variable("ETCD_INITIAL_CLUSTER_TOKEN", "etcd-cluster"),
+      .cluster_token = get_variable("ETCD_INITIAL_CLUSTER_TOKEN", kDefaultEtcdClusterToken),
       .joins_existing_cluster = get_variable("ETCD_INITIAL_CLUSTER_STATE") == "existing",
       .listen_peer_url = get_variable("ETCD_LISTEN_PEER_URLS"),
       .peer_url = get_variable("ETCD_INITIAL_ADVERTISE_PEER_URLS"),

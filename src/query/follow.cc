@@ -32,6 +32,14 @@ std::set<FeedId> apply_rollbacks(const Frontier& frontier, int level, FollowCurs
     }
   }
   std::set<FeedId> moved_feeds;
+  // A recovery can lose a whole feed, together with the publisher's records that listed it.
+  for (auto& [feed, position] : cursor) {
+    if (position.index > 0 && frontier.find_feed(feed) == nullptr &&
+        !frontier.truncation_versions.empty()) {
+      position = {};
+      moved_feeds.insert(feed);
+    }
+  }
   for (const FeedRollback& rollback : frontier.rollbacks) {
     const auto entry = cursor.find(rollback.feed);
     if (entry == cursor.end() || entry->second.rollback_version >= rollback.epoch) {

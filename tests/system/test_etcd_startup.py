@@ -236,15 +236,19 @@ def get_peer_url(index):
     return f"https://127.0.0.1:{BASE_PORT + 2 * index + 1}"
 
 
+def run_member_etcdctl(cluster, index, *arguments, **options):
+    return subprocess.run(
+        ["etcdctl", "--endpoints", f"https://127.0.0.1:{BASE_PORT + 2 * index}", "--cacert",
+         "ca.pem", "--cert", "node.pem", "--key", "node-key.pem", *arguments],
+        cwd=cluster.site / "etcd-0", capture_output=True, **options)
+
+
 def wait_until_writable(cluster, index=0):
     """Writes through the member `index`. No process may exit meanwhile."""
     def write_key():
         assert [name for name, process in cluster.running.items()
                 if process.poll() is not None] == []
-        return subprocess.run(
-            ["etcdctl", "--endpoints", f"https://127.0.0.1:{BASE_PORT + 2 * index}", "--cacert",
-             "ca.pem", "--cert", "node.pem", "--key", "node-key.pem", "put", "a", "b"],
-            cwd=cluster.site / "etcd-0", capture_output=True).returncode == 0
+        return run_member_etcdctl(cluster, index, "put", "a", "b").returncode == 0
 
     wait_until(write_key)
 
@@ -426,3 +430,70 @@ def test_loss_of_two_hosts_with_their_members_leads_to_a_rebuild(cluster):
     cluster.start_nodes(range(3))
     cluster.send_headers(end=FIRST_COUNT)  # Node 0 may have lacked the last batch.
     cluster.check_feed(FIRST_COUNT)
+
+
+def reinstall_members(cluster, members, token):
+    """Leaves `members` without data and without a record of their earlier starts."""
+    cluster.erase_data(*members)
+    append_setting(cluster, f"ETCD_INITIAL_CLUSTER_TOKEN={token}", members)
+    for member in members:
+        (cluster.site / member / "etcd.env.state").unlink()
+
+
+@pytest.mark.parametrize("is_peer_waiting, peer_token, token", [
+    (True, "etcd-cluster", "etcd-cluster"), (True, "rebuild-2", "rebuild-1"),
+    (False, "rebuild-1", "etcd-cluster"), (False, "rebuild-2", "rebuild-1")])
+def test_reinstalled_members_create_no_second_etcd(
+        site, is_peer_waiting, peer_token, token):  # noqa: F811
+    site.write_files(3)
+    append_setting(site, f"ETCD_INITIAL_CLUSTER_TOKEN={peer_token}", MEMBERS)
+    start_members(site, range(3))
+    if is_peer_waiting:
+        replace_last_member(site, PEER_PORT)
+        terminate_members(site, [2])
+    site.stop_processes(*MEMBERS[:2])
+    if is_peer_waiting:
+        start_member_without_quorum(site, 2)
+    reinstall_members(site, MEMBERS[:2], token)
+
+    site.start_processes("etcd-1")
+
+    check_member_is_refused(site, "etcd-0", "has already been bootstrapped")
+    assert wait_until(site.running["etcd-1"].poll) == 1
+
+
+def test_member_of_the_first_etcd_does_not_block_a_rebuild_on_reinstalled_hosts(site):  # noqa: F811
+    create_etcd(site)
+    site.stop_processes(*MEMBERS[:2])
+    reinstall_members(site, MEMBERS[:2], "rebuild-1")
+
+    start_members(site, [0, 1])
+
+
+def restart_added_member_with_outdated_peer(cluster, is_addition_stored):
+    """etcd-0 is down from `member add` until etcd-1 is lost and the added etcd-2 restarts."""
+    create_etcd(cluster)
+    terminate_members(cluster, [2])
+    remove_member(cluster, 2)
+    wait_until(lambda: (result := cluster.run_etcdctl(
+        "member", "add", "etcd-2", "--peer-urls", get_peer_url(2))).returncode == 0
+        or "already exists" in result.stderr)
+    if is_addition_stored:
+        wait_until_writable(cluster, 1)
+        terminate_members(cluster, [0])
+    else:  # Without a later write, etcd-0 has not stored that the addition is committed.
+        wait_until(lambda: get_peer_url(2) in run_member_etcdctl(
+            cluster, 1, "member", "list", text=True).stdout)
+        cluster.stop_processes("etcd-0")
+    cluster.erase_data("etcd-2")
+    append_setting(cluster, EXISTING_STATE, ["etcd-2"])
+    start_members(cluster, [2])
+    terminate_members(cluster, [2])
+    cluster.stop_processes("etcd-1")
+    cluster.start_processes("etcd-0", "etcd-2")
+
+
+def test_added_member_restarts_with_a_peer_that_missed_its_first_start(site):  # noqa: F811
+    restart_added_member_with_outdated_peer(site, is_addition_stored=True)
+
+    wait_until_writable(site)

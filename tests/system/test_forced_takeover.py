@@ -1,6 +1,8 @@
 """Answers after a forced takeover has discarded frames that the publisher had seen."""
 
+import base64
 import datetime
+import json
 import os
 import shutil
 import signal
@@ -11,8 +13,11 @@ from harness.processes import is_sanitizer_build, run_trafmat, wait_until
 from harness.reference import make_headers
 from promises.machine import Control, build_shim
 from system.test_etcd_loss import FIRST_COUNT, site  # noqa: F401
+from system.test_etcd_startup import run_member_etcdctl
 
 PACKET_COUNT = 2**24
+# The fields forced_takeover_deadline=INT64_MAX and awaits_lost_copies=true of wire::LogHead.
+REQUEST_FIELDS = bytes.fromhex("50ffffffffffffffff7f a00101")
 
 
 def make_headers_with_links(link_count):
@@ -261,6 +266,7 @@ def test_recovery_rewinds_a_cursor_of_a_lost_feed_that_is_added_again(start_clus
     for window_count in (3, 4):  # The second cursor has a version.
         recover_from_disk(cluster, tmp_path / "old_disk")
         cluster.api.query(level=17, at=format_current_time())  # Publishes a record without feed 1.
+        check_cursor_is_rewound(cluster, cursor, [])
         new_cursor = add_feed(window_count, window_count)
 
         check_cursor_is_rewound(cluster, cursor, list(range(window_count)))
@@ -306,3 +312,24 @@ def test_takeover_after_the_loss_of_two_hosts(
 
     site.send_headers(end=FIRST_COUNT)
     assert site.get_status()["feeds"][0]["next_sequence"] == FIRST_COUNT
+
+
+def test_request_from_before_a_restart_of_all_nodes_forces_no_takeover(site):  # noqa: F811
+    site.create_cluster()
+    for name in ("node-1", "node-2"):  # A takeover would close the open segment.
+        site.running[name].send_signal(signal.SIGSTOP)
+    site.stop_processes("node-0", "node-1", "node-2")
+    # Leaves the head as a killed `recover --force-takeover 0` does.
+    entries = json.loads(site.run_etcdctl("get", "/", "--prefix", "-w", "json").stdout)["kvs"]
+    key, head = min((key, base64.b64decode(entry["value"])) for entry in entries
+                    if b"head" in (key := base64.b64decode(entry["key"])))
+    run_member_etcdctl(site, 0, "put", key, input=head + REQUEST_FIELDS, check=True)
+    site.erase_data("node-1")
+
+    site.start_nodes([0, 1])
+
+    feed = wait_until(lambda: ("next_sequence" in (feed := site.get_status()["feeds"][0])
+                               or "--force-takeover 0" in str(feed["problem"])) and feed)
+    assert "--force-takeover 0" in str(feed["problem"])
+    site.start_nodes([2])
+    site.check_feed(FIRST_COUNT)

@@ -19,11 +19,13 @@ constexpr Duration kCommitEndIntervalPerFeed = std::chrono::milliseconds(100);
 }  // namespace
 
 Leader::Leader(LogId log, Member self, const LogConfig& config, PlacementPtr placement,
-               LeaderEnvironment& environment, RateLimiter& repair_limiter, Callbacks callbacks)
+               LeaderEnvironment& environment, RateLimiter& repair_limiter, Callbacks callbacks,
+               TimePoint max_forced_claim_time)
     : context_{log,         self,           config,
                environment, repair_limiter, NodeSelector(self.node, std::move(placement))},
       environment_(environment),
-      callbacks_(std::move(callbacks)) {
+      callbacks_(std::move(callbacks)),
+      max_forced_claim_time_(max_forced_claim_time) {
   environment_.load_head(log, [this](Result<VersionedHead> head) {
     head.ok() ? claim_epoch(std::move(*head)) : stop_leading(head.error());
   });
@@ -244,11 +246,15 @@ void Leader::claim_epoch(VersionedHead head) {
   }
   context_.record_step("loaded");
   const Epoch epoch = head.head.epoch + 1;
+  if (environment_.get_time() > max_forced_claim_time_) {
+    head.head.forced_takeover_deadline = 0;
+  }
   takeover_ = std::make_unique<Takeover>(
       context_, head.head, epoch, [this](const Result<RecoveredTail>& tail) {
-        const bool awaits_lost_copies = takeover_->awaits_lost_copies();
+        awaits_lost_copies_ = takeover_->awaits_lost_copies();
         takeover_.reset();
-        tail.ok() ? start_writing(*tail) : record_failed_takeover(tail.error(), awaits_lost_copies);
+        tail.ok() ? start_writing(*tail)
+                  : record_failed_takeover(tail.error(), awaits_lost_copies_);
       });
   chain_ = std::make_unique<SegmentChain>(
       context_, std::move(head),

@@ -33,14 +33,19 @@ class Leader {
     std::function<void(const Error&)> on_stopped;
   };
 
+  // A claim after `max_forced_claim_time` discards a request for a forced takeover.
   Leader(LogId log, Member self, const LogConfig& config, PlacementPtr placement,
-         LeaderEnvironment& environment, RateLimiter& repair_limiter, Callbacks callbacks);
+         LeaderEnvironment& environment, RateLimiter& repair_limiter, Callbacks callbacks,
+         TimePoint max_forced_claim_time = TimePoint::max());
   // Fails the pending confirm_leadership calls.
   ~Leader();
 
   void set_placement(PlacementPtr placement);
 
   [[nodiscard]] bool is_ready() const { return probe_ != nullptr && !is_stopped_; }
+
+  // Whether the takeover of this Leader has failed for lack of copies.
+  [[nodiscard]] bool awaits_lost_copies() const { return awaits_lost_copies_; }
 
   // The members of the open segments if the takeover has failed for lack of copies, else empty.
   [[nodiscard]] std::vector<NodeId> get_awaited_nodes() const;
@@ -85,6 +90,7 @@ class Leader {
   LeaderContext context_;
   ScopedEnvironment environment_;
   Callbacks callbacks_;
+  TimePoint max_forced_claim_time_;
   std::unique_ptr<SegmentChain> chain_;
   std::unique_ptr<Takeover> takeover_;
   std::unique_ptr<Replicator> replicator_;
@@ -95,6 +101,7 @@ class Leader {
   TimePoint next_commit_end_time_;
   TimePoint next_probe_time_;
   bool is_stopped_ = false;
+  bool awaits_lost_copies_ = false;
 };
 
 }  // namespace trafmat

@@ -11,6 +11,8 @@ namespace trafmat {
 
 namespace {
 
+// From a failed takeover to the last claim that a request can force.
+constexpr Duration kForcedClaimTimeout = std::chrono::seconds(20);
 // Lets a replaced leader see the new placement before it could claim the log again.
 constexpr Duration kMinRestartDelay = std::chrono::milliseconds(200);
 constexpr Duration kMaxRestartDelay = std::chrono::seconds(2);
@@ -125,6 +127,9 @@ void LeaderHost::start_leader(LogId log) {
   AssignedLog& state = entry->second;
   const auto restart_leader = [this, log, &state](const Error& reason) {
     const std::vector<NodeId> awaited_nodes = state.leader->get_awaited_nodes();
+    if (state.leader->awaits_lost_copies()) {
+      max_forced_claim_times_[log] = Clock::now() + kForcedClaimTimeout;
+    }
     stop_leader(log, state, reason);
     state.restart_delay = std::clamp(2 * state.restart_delay, kMinRestartDelay, kMaxRestartDelay);
     environment_.schedule_callback(
@@ -137,12 +142,13 @@ void LeaderHost::start_leader(LogId log) {
       .on_change = [&state] { state.writer->refresh_state(); },
       .on_stopped = restart_leader};
   state.start_time = Clock::now();
-  state.leader = std::make_unique<Leader>(log, self_, config_, placement_, environment_,
-                                          repair_limiter_, std::move(callbacks));
+  state.leader =
+      std::make_unique<Leader>(log, self_, config_, placement_, environment_, repair_limiter_,
+                               std::move(callbacks), max_forced_claim_times_[log]);
 }
 
-// The handover follows the restart delay and precedes the next claim, which clears a request for a
-// forced takeover. The receiver therefore finds that request in the log's head.
+// The handover precedes the next claim, so that no takeover is forced on a node that reaches fewer
+// copies. `trafmat recover` repeats its request if the receiver's takeover fails too.
 void LeaderHost::retry_takeover(LogId log, std::vector<NodeId> awaited_nodes) {
   if (awaited_nodes.empty() || find_writer(log)) {
     return start_leader(log);

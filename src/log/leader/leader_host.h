@@ -79,6 +79,9 @@ class LeaderHost {
   std::vector<LogService::CommitListener> commit_listeners_;
   LeaderExtensionFactory extension_factory_;
   std::map<LogId, AssignedLog> logs_;
+  // A request for a forced takeover can outlast the outage for which it was made. So it applies
+  // only shortly after a takeover by this process has failed for lack of copies.
+  std::map<LogId, TimePoint> max_forced_claim_times_;
 
   mutable std::mutex writers_mutex_;
   std::map<LogId, std::shared_ptr<LogWriter>> writers_;

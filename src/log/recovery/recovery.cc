@@ -484,8 +484,7 @@ Task<Result<bool>> force_takeover(EtcdClient& etcd, LogId log, Duration idle_tim
                            "log {} has not resumed within {} s; see `trafmat status`",
                            format_log_id(log), to_seconds(kForcedTakeoverTimeout));
     }
-    // Only a new failure shows a running leader, which consumes the request even if this process
-    // is killed.
+    // A leader accepts the request only shortly after its own failure.
     if (head.awaits_lost_copies && !is_requested && current.revision != first_revision) {
       TRAFMAT_CO_ASSIGN(const bool is_set,
                         co_await set_forced_deadline(etcd, log, current, kNoDeadline));

@@ -14,6 +14,7 @@
 #include <boost/json.hpp>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "cluster/etcd/cluster_record.h"
@@ -34,7 +35,7 @@ using Path = std::filesystem::path;
 constexpr std::string_view kStateHeader = "format_version=1";
 // What a waiting member without data sends to each connection to its peer port.
 constexpr std::string_view kWaitingMessage = "trafmat etcd is waiting\n";
-// What one with data sends, followed by the id of each started member in its data and a newline.
+// What one with data sends, followed by the id of each member in its data and a newline.
 constexpr std::string_view kStoredMembersMessage = "trafmat etcd has the members\n";
 constexpr std::size_t kMaxMessageBytes = 4096;
 constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
@@ -252,13 +253,14 @@ std::uint64_t compute_etcd_id(const void* bytes, std::size_t size) {
 }
 
 // Returns whether `peer` has the cluster id, or a member id, that etcd derives from the configured
-// URLs and token. After a move, only the ids of the other members are equal.
-bool has_configured_token(const EtcdStartup& startup, const RunningPeer& peer) {
+// URLs and `token`. After a move, only the ids of the other members are equal.
+bool has_cluster_token(const EtcdStartup& startup, const RunningPeer& peer,
+                       const std::string& token) {
   std::vector<std::string> urls = startup.other_peer_urls;
   urls.push_back(startup.peer_url);
   std::vector<std::uint64_t> ids;
   for (const std::string& url : urls) {
-    const std::string text = url + startup.cluster_token;
+    const std::string text = url + token;
     ids.push_back(compute_etcd_id(text.data(), text.size()));
     if (peer.list.find_by_id(ids.back()) != nullptr) {
       return true;
@@ -280,10 +282,45 @@ Error make_bootstrapped_error(const EtcdStartup& startup, const std::string& url
                     startup.data_directory.string(), url);
 }
 
+// Returns the peer that sent `message`, with only the ids of its members, if it has data.
+std::optional<RunningPeer> parse_stored_members_message(std::string_view message) {
+  if (!message.starts_with(kStoredMembersMessage)) {
+    return std::nullopt;
+  }
+  message.remove_prefix(kStoredMembersMessage.size());
+  RunningPeer peer;
+  const std::vector<std::string> ids =
+      absl::StrSplit(std::string(message), '\n', absl::SkipEmpty());
+  for (const std::string& id : ids) {
+    peer.list.members.push_back({.id = std::strtoull(id.c_str(), nullptr, 16)});
+  }
+  return peer;
+}
+
+// Fails unless the configured token is newer than that of `peer`, which has data. A host without
+// `used_tokens` may have been reinstalled with an outdated etcd.env.
+Status check_peer_predates_rebuild(const EtcdStartup& startup,
+                                   const std::vector<std::string>& used_tokens,
+                                   const std::string& url, const RunningPeer& peer) {
+  const bool has_changed_token = std::ranges::any_of(
+      used_tokens, [&](const std::string& token) { return token != startup.cluster_token; });
+  if (startup.cluster_token != kDefaultEtcdClusterToken &&
+      !has_cluster_token(startup, peer, startup.cluster_token) &&
+      (has_changed_token || has_cluster_token(startup, peer, kDefaultEtcdClusterToken))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "ETCD_DATA_DIR={} is empty, but the member at {} has data of an etcd that has already been "
+      "bootstrapped; follow \"Replace an etcd member\" in the runbook or, to rebuild etcd, stop "
+      "that member and set the same new ETCD_INITIAL_CLUSTER_TOKEN in each member's etcd.env",
+      startup.data_directory.string(), url);
+}
+
 // etcd bootstraps a member if no peer answers. So this waits for peers that are either waiting too,
-// or running without knowing this member as started. A peer with another token belongs to an
-// earlier etcd, unless such peers leave no majority.
-Status wait_for_majority(const EtcdStartup& startup) {
+// or running without knowing this member as started. It ignores the peers of an earlier etcd,
+// unless they leave no majority.
+Status wait_for_majority(const EtcdStartup& startup, const std::vector<std::string>& used_tokens) {
   const std::size_t required_count = get_required_peer_count(startup);
   spdlog::info("this member has no data; waiting for {} of the members at {}", required_count,
                fmt::join(startup.other_peer_urls, ", "));
@@ -293,12 +330,14 @@ Status wait_for_majority(const EtcdStartup& startup) {
     for (const auto& [url, message] : responses.messages) {
       if (message == kWaitingMessage) {
         ready_urls.insert(url);
+      } else if (const auto peer = parse_stored_members_message(message)) {
+        TRAFMAT_TRY(check_peer_predates_rebuild(startup, used_tokens, url, *peer));
       }
     }
     std::size_t candidate_count = startup.other_peer_urls.size();
     for (const auto& [url, peer] : responses.running_peers) {
       const EtcdMemberEntry* member = peer.list.find_by_url(startup.peer_url);
-      const bool has_same_token = has_configured_token(startup, peer);
+      const bool has_same_token = has_cluster_token(startup, peer, startup.cluster_token);
       candidate_count -= has_same_token ? 0 : 1;
       if (member != nullptr && member->has_started &&
           (has_same_token || candidate_count < required_count)) {
@@ -306,7 +345,10 @@ Status wait_for_majority(const EtcdStartup& startup) {
       }
       if (has_same_token) {
         ready_urls.insert(url);
-      } else if (reported_urls.insert(url).second) {
+        continue;
+      }
+      TRAFMAT_TRY(check_peer_predates_rebuild(startup, used_tokens, url, peer));
+      if (reported_urls.insert(url).second) {
         spdlog::warn(
             "ignoring {}, whose etcd was not created with ETCD_INITIAL_CLUSTER_TOKEN={}; to join "
             "that etcd, follow \"Replace an etcd member\" in the runbook",
@@ -374,22 +416,20 @@ Result<std::string> prepare_join(const EtcdStartup& startup) {
 
 // A member that was added after a backup has no data in it, so a restore can leave it unchanged.
 // The restored members would vote for its longer log, although they do not know its id. So it waits
-// for a running peer that knows it, or else for a majority of waiting ones.
+// for a running peer that knows it, or else for a majority of waiting ones. A peer need not know it
+// as started, because it may need this member's vote to commit that entry.
 Status wait_for_confirmation(const EtcdStartup& startup) {
   TRAFMAT_ASSIGN(const AddedMember self, read_added_member(get_added_member_file(startup)));
   // After a crash during its first start, the database may not have this member yet.
   const Result<EtcdMemberList> stored = read_stored_members(startup.data_directory);
-  const EtcdMemberEntry* stored_self = stored ? stored->find_by_id(self.id) : nullptr;
-  const bool has_started = stored_self != nullptr && stored_self->has_started;
   std::vector<std::string> urls = startup.other_peer_urls;
   std::string own_message(kStoredMembersMessage);
   std::size_t required_count = get_required_peer_count(startup);
-  if (has_started) {
+  if (stored && stored->find_by_id(self.id) != nullptr) {
     required_count = stored->members.size() / 2;
     for (const EtcdMemberEntry& member : stored->members) {
-      if (member.has_started) {
-        own_message += fmt::format("{:x}\n", member.id);
-      } else if (stored->members.size() == 2) {
+      own_message += fmt::format("{:x}\n", member.id);
+      if (member.id != self.id && !member.has_started && stored->members.size() == 2) {
         required_count = 0;  // That member can only join through this one.
       }
       if (member.id != self.id && std::ranges::count(urls, member.peer_url) == 0) {
@@ -402,8 +442,7 @@ Status wait_for_confirmation(const EtcdStartup& startup) {
   std::set<std::string> reported_urls;
   const auto is_confirmed = [&](const PeerResponses& responses) {
     if (std::ranges::any_of(responses.running_peers, [&](const auto& entry) {
-          const EtcdMemberEntry* member = entry.second.list.find_by_id(self.id);
-          return member != nullptr && (member->has_started || !has_started);
+          return entry.second.list.find_by_id(self.id) != nullptr;
         })) {
       return true;
     }
@@ -508,7 +547,7 @@ Result<std::string> prepare_etcd_start(const EtcdStartup& startup) {
         startup.data_directory.string(), std::filesystem::absolute(startup.state_file).string(),
         startup.cluster_token);
   } else {
-    TRAFMAT_TRY(wait_for_majority(startup));
+    TRAFMAT_TRY(wait_for_majority(startup, state.cluster_tokens));
     std::error_code ignored;
     std::filesystem::remove(get_added_member_file(startup), ignored);  // Of a failed join.
   }

@@ -10,6 +10,9 @@
 // The checks that precede each start of an etcd member (docs/replication.md, "Starting etcd").
 namespace trafmat {
 
+// etcd's default. `trafmat init` sets no token, so every other token belongs to a rebuild.
+inline constexpr const char* kDefaultEtcdClusterToken = "etcd-cluster";
+
 struct EtcdStartup {
   std::filesystem::path data_directory;
   std::filesystem::path state_file;  // Outside data_directory, so that it outlasts the data.
