@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -432,6 +433,11 @@ def test_loss_of_two_hosts_with_their_members_leads_to_a_rebuild(cluster):
     cluster.check_feed(FIRST_COUNT)
 
 
+def is_port_open(port):
+    with socket.socket() as connection:
+        return connection.connect_ex(("127.0.0.1", port)) == 0
+
+
 def reinstall_members(cluster, members, token):
     """Leaves `members` without data and without a record of their earlier starts."""
     cluster.erase_data(*members)
@@ -453,7 +459,8 @@ def test_reinstalled_members_create_no_second_etcd(
         terminate_members(site, [2])
     site.stop_processes(*MEMBERS[:2])
     if is_peer_waiting:
-        start_member_without_quorum(site, 2)
+        site.start_processes("etcd-2")
+        wait_until(lambda: is_port_open(PEER_PORT))
     reinstall_members(site, MEMBERS[:2], token)
 
     site.start_processes("etcd-1")

@@ -164,10 +164,12 @@ Task<Result<RunningPeer>> fetch_members(std::string url, TlsContext tls) {
   co_return peer;
 }
 
-// Returns what each of `urls` sends to a new connection within kProbeInterval. A connection alone
-// proves nothing, because the kernel also completes it for a paused etcd.
-Result<std::map<std::string, std::string>> receive_messages(const std::vector<std::string>& urls,
-                                                            asio::io_context& context) {
+// Returns what each of `urls` sends to a new connection until `is_finished` holds after a
+// kProbeInterval. A connection alone proves nothing: the kernel also completes it for a paused
+// etcd.
+Result<std::map<std::string, std::string>> receive_messages(
+    const std::vector<std::string>& urls, asio::io_context& context,
+    const std::function<bool()>& is_finished) {
   struct Probe {
     tcp::socket socket;
     std::string message;
@@ -185,7 +187,9 @@ Result<std::map<std::string, std::string>> receive_messages(const std::vector<st
                            [probe](const boost::system::error_code&, std::size_t) {});
         });
   }
-  context.run_for(kProbeInterval);
+  do {
+    context.run_for(kProbeInterval);
+  } while (!is_finished());
   std::map<std::string, std::string> messages;
   for (const auto& [url, probe] : probes) {
     probe->socket.close();
@@ -204,12 +208,12 @@ Result<PeerResponses> query_peers(const EtcdStartup& startup, const std::vector<
   for (const std::string& url : urls) {
     requests.emplace(url, start_task(runtime.get_next_executor(), fetch_members(url, tls)));
   }
+  const auto is_finished = [&] {
+    return std::ranges::all_of(requests, [](const auto& entry) { return entry.second.is_ready(); });
+  };
   PeerResponses responses;
-  TRAFMAT_ASSIGN(responses.messages, receive_messages(urls, context));
+  TRAFMAT_ASSIGN(responses.messages, receive_messages(urls, context, is_finished));
   for (const auto& [url, request] : requests) {
-    while (!request.is_ready()) {
-      context.run_for(kProbeInterval);
-    }
     if (const Result<RunningPeer>& peer = request.get_value()) {
       responses.running_peers.emplace(url, *peer);
     }
