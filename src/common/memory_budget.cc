@@ -40,6 +40,7 @@ bool MemoryBudget::is_critical() const {
 }
 
 void MemoryBudget::add_reclaimer(Reclaimer reclaimer) {
+  const std::lock_guard lock(reclaimers_mutex_);
   reclaimers_.push_back(std::move(reclaimer));
 }
 
@@ -144,11 +145,17 @@ MemoryReservation MemoryBudget::force_reserve(std::size_t byte_count) {
 }
 
 void MemoryBudget::reclaim_excess(std::size_t requested_bytes) {
-  for (const Reclaimer& reclaimer : reclaimers_) {
+  for (std::size_t index = 0;; ++index) {
     const std::size_t required_bytes = get_used_bytes() + requested_bytes;
     if (required_bytes <= limit_bytes_) {
       return;
     }
+    std::unique_lock lock(reclaimers_mutex_);
+    if (index == reclaimers_.size()) {
+      return;
+    }
+    const Reclaimer reclaimer = reclaimers_[index];
+    lock.unlock();
     reclaimer(required_bytes - limit_bytes_);
   }
 }

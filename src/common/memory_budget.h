@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -60,7 +61,7 @@ class MemoryBudget {
   void set_critical_bytes(std::size_t byte_count) { critical_bytes_ = byte_count; }
   [[nodiscard]] bool is_critical() const;
 
-  // Reclaimers are asked in registration order. Register them before any concurrent use.
+  // Reclaimers are asked in registration order. Another thread can call `reclaimer` at once.
   void add_reclaimer(Reclaimer reclaimer);
 
   // Returns nullopt if `byte_count` does not fit after one round of reclaiming.
@@ -106,6 +107,7 @@ class MemoryBudget {
   // excess_job_bytes_ accesses these two.
   std::size_t base_bytes_ = 0;
   TimePoint base_expiry_time_;
+  std::mutex reclaimers_mutex_;
   std::vector<Reclaimer> reclaimers_;
   Notifier released_;
   Notifier job_released_;

@@ -159,6 +159,15 @@ TEST_F(ConcurrencyTest, StopDestroysCoroutinesSuspendedAcrossLoops) {
   EXPECT_EQ(context_.memory.get_used_bytes(), 0U);
 }
 
+TEST(MemoryReclaimerTest, CanBeAddedDuringAReservation) {
+  MemoryBudget budget(100);
+  int call_count = 0;
+  budget.add_reclaimer(
+      [&](std::size_t) { budget.add_reclaimer([&call_count](std::size_t) { ++call_count; }); });
+  const MemoryReservation reservation = budget.force_reserve(101);
+  EXPECT_EQ(call_count, 1);
+}
+
 TEST_F(ConcurrencyTest, ReservationReclaimsCacheAndRefusesBeyondLimit) {
   MemoryReservation cache = context_.memory.force_reserve(800);
   context_.memory.add_reclaimer([&](std::size_t byte_count) {
