@@ -19,6 +19,7 @@ constexpr RecordPattern kPattern{.valid_count = 5, .payload_bytes = 16};
 // Completes operations only when the test says so.
 class ManualDisk : public ReplicaDisk {
  public:
+  [[nodiscard]] bool is_full() const override { return !has_space; }
   void create_segment(SegmentId, SegmentHeader /*header*/, Callback done) override {
     pending.push_back(done);
   }
@@ -44,6 +45,7 @@ class ManualDisk : public ReplicaDisk {
 
   std::deque<Callback> pending;
   std::vector<std::size_t> append_sizes;
+  bool has_space = true;
 };
 
 using PendingResponse = std::shared_ptr<std::optional<Result<ReplicaResponse>>>;
@@ -193,6 +195,19 @@ TEST_F(ReplicaTest, ReplacementCannotShortenCopyThatLaterRequestMayCount) {
   const auto fence = execute_request({.operation = kFenceOpen, .newest_segment = kSegment});
   ASSERT_OK(fence);
   EXPECT_EQ(fence->copies.at(0).last_record, replacement.records.back().metadata);
+}
+
+TEST_F(ReplicaTest, ReplacementReachesAFullDiskSoThatItsFileIsDiscarded) {
+  ReplicaRequest replacement = make_append(0, 1, kReplace);
+  replacement.sequences = {kPattern.get_sequence(0), kPattern.get_sequence(2)};
+  ASSERT_OK(execute_request(replacement));
+
+  disk_.has_space = false;
+  replacement.records = kPattern.make_records(1, 2);
+  const PendingResponse response = start_request(replacement);
+  EXPECT_EQ(disk_.pending.size(), 1u);
+  disk_.complete_all(Error{ErrorCode::kDiskFull});
+  EXPECT_FALSE(response->value().ok());
 }
 
 TEST_F(ReplicaTest, DelayedCreationCannotReplaceRemovedCopy) {

@@ -43,10 +43,12 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
     operations_.push_back(request.operation);
     if (request.operation == ReplicaOperation::kFence) {
       response.copies = fenced_copies_;
+      response.space = fenced_space_;
     } else if (request.operation == ReplicaOperation::kCreate) {
       rolling_logs_.insert(request.segment.log);
     } else if (request.operation == ReplicaOperation::kRead) {
       response.records = {record_};
+      read_nodes_.insert(node);
     } else if (!request.records.empty()) {
       response.durable_end = request.records.back().metadata.sequences.end;
     }
@@ -87,6 +89,8 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   Duration transfer_time_ = 1ms;
   std::map<NodeId, TimePoint> idle_times_;
   std::vector<CopyState> fenced_copies_;
+  DiskSpace fenced_space_;
+  std::set<NodeId> read_nodes_;
   std::vector<ReplicaOperation> operations_;
   std::set<LogId> rolling_logs_;
   std::set<LogId> updated_logs_;
@@ -184,6 +188,36 @@ TEST_F(SegmentWriterTest, CorruptCopyIsReplacedWithoutARemoval) {
     simulator_.run_for(1s);
     EXPECT_EQ(operations_, (std::vector{kFence, kRead, kRead, kReplace}));
   }
+}
+
+TEST_F(SegmentWriterTest, CorruptCopyIsRemovedOnlyWithoutSpaceAndAfterReadingCompleteCopies) {
+  using enum ReplicaOperation;
+  record_.payload = SharedBytes::from_string(std::string(1000, 'x'));
+  StoredSegment segment{.id = {0, 1, 0}, .nodes = {0, 1, 2}};
+  segment.extent.add_record(record_);
+  fenced_copies_ = {{.id = segment.id, .extent = segment.extent, .is_corrupt = true}};
+  LeaderContext& context = start_writer(3, 3).context;
+  const auto run_transfer = [&](std::uint64_t free_bytes, std::vector<NodeId> complete_nodes) {
+    operations_.clear();
+    read_nodes_.clear();
+    fenced_space_.free_bytes = free_bytes;
+    const SegmentTransfer transfer(
+        context, segment, 0, TransferUrgency::kBackground, [](const Status&) {},
+        std::move(complete_nodes));
+    simulator_.run_for(1s);
+    return operations_;
+  };
+  const std::vector removal{kFence, kRead, kRemove, kRead, kRestore};
+  const std::vector replacement{kFence, kRead, kRead, kReplace};
+
+  for (const NodeId node : {1, 2}) {
+    EXPECT_EQ(run_transfer(500, {node}), removal);
+    EXPECT_EQ(read_nodes_, std::set{node});
+  }
+  EXPECT_EQ(run_transfer(0, {1, 2}), removal);
+  EXPECT_EQ(run_transfer(0, {1}), replacement);
+  EXPECT_EQ(run_transfer(500, {}), replacement);
+  EXPECT_EQ(run_transfer(5000, {1, 2}), replacement);
 }
 
 }  // namespace

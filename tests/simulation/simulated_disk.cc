@@ -65,8 +65,9 @@ void SimulatedDisk::create_segment(SegmentId id, SegmentHeader header, Callback 
 void SimulatedDisk::append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                                    Callback done) {
   if (is_full() && !use_reserve) {
-    return schedule_completion(
-        [this, done] { complete_write(done, Error{ErrorCode::kDiskFull, "disk full"}); });
+    return schedule_completion([this, done] {
+      complete_write(done, Error{ErrorCode::kDiskFull, "disk full"});
+    });
   }
   SimulatedFile& file = files_.at(id);
   simulator_.check_condition(!file.is_closed && !file.is_damaged, "append to a read-only file");
@@ -99,7 +100,13 @@ void SimulatedDisk::append_records(SegmentId id, std::vector<LogRecord> records,
 
 void SimulatedDisk::replace_segment(SegmentId id, OffsetRange sequences,
                                     std::vector<LogRecord> records, bool closes_file,
-                                    bool /*use_reserve*/, Callback done) {
+                                    bool use_reserve, Callback done) {
+  if (is_full() && !use_reserve) {
+    replacements_.erase(id);
+    return schedule_completion([this, done] {
+      complete_write(done, Error{ErrorCode::kDiskFull, "disk full"});
+    });
+  }
   std::vector<LogRecord>& written = replacements_[id];
   if (records.front().metadata.sequences.begin == sequences.begin) {
     written.clear();

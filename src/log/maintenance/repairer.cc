@@ -189,7 +189,8 @@ void Repairer::start_transfer(const StoredSegment& segment, NodeId target) {
         context_.close_copy(member.node, id, current->extent.sequences);
         auditor_.set_copy_complete(id, member, true);
         record_copies(id, member);
-      });
+      },
+      auditor_.find_copies(segment, CopyHealth::kComplete));
 }
 
 void Repairer::record_copies(SegmentId id, std::optional<Member> added) {

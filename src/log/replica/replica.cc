@@ -200,8 +200,9 @@ Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
   if (failure_) {
     return *failure_;
   }
+  // A full disk refuses kReplace itself, because it must also discard the unfinished file.
   const bool adds_copy = request.operation == ReplicaOperation::kCreate ||
-                         request.operation == ReplicaOperation::kRestore || is_replacement;
+                         request.operation == ReplicaOperation::kRestore;
   if (adds_copy && !may_use_reserve(request) && disk_.is_full()) {
     return Error{ErrorCode::kDiskFull, "the disk is full"};
   }

@@ -21,18 +21,21 @@ std::size_t get_chunk_bytes(const LogConfig& config, TransferUrgency urgency) {
 }  // namespace
 
 SegmentTransfer::SegmentTransfer(LeaderContext& context, StoredSegment segment, NodeId target,
-                                 TransferUrgency urgency, StatusCallback done)
+                                 TransferUrgency urgency, StatusCallback done,
+                                 std::vector<NodeId> complete_nodes)
     : context_(context),
       environment_(context.environment),
       segment_(std::move(segment)),
       target_{.node = target},
       urgency_(urgency),
       done_(std::move(done)),
+      complete_nodes_(std::move(complete_nodes)),
       next_sequence_(segment_.extent.sequences.begin),
       // Only the end of a closed segment is final.
       may_read_target_(urgency == TransferUrgency::kBackground &&
                        contains_node(segment_.nodes, target)) {
   std::erase(segment_.nodes, target);
+  std::erase(complete_nodes_, target);
   sort_by_proximity(segment_.nodes, context.self.node, context.get_placement());
   call_target({.operation = ReplicaOperation::kFence},
               [this](const ReplicaResponse& response) { inspect_copy(response); });
@@ -47,9 +50,23 @@ void SegmentTransfer::inspect_copy(const ReplicaResponse& response) {
     is_replacing_ = is_verifying_sources_;
     if (!is_replacing_) {
       next_sequence_ = std::max(next_sequence_, copy.extent.sequences.end);
+    } else if (should_remove_copy(response.space)) {
+      is_replacing_ = false;
+      may_read_target_ = false;
+      std::erase_if(segment_.nodes,
+                    [this](NodeId node) { return !contains_node(complete_nodes_, node); });
     }
   }
   continue_transfer();
+}
+
+bool SegmentTransfer::should_remove_copy(const DiskSpace& space) const {
+  // The factor covers the file's overhead and concurrent appends. The publisher uses the reserve.
+  const bool has_space =
+      space.free_bytes / 2 >= segment_.extent.byte_count || segment_.id.log == kPublisherLog;
+  // A full disk may also refuse the new copy, which must not leave the segment with a single one.
+  const std::size_t min_complete_count = space.free_bytes == 0 ? 2 : 1;
+  return !has_space && complete_nodes_.size() >= min_complete_count;
 }
 
 void SegmentTransfer::continue_transfer() {
@@ -61,7 +78,11 @@ void SegmentTransfer::continue_transfer() {
   }
   is_verifying_sources_ = false;
   next_sequence_ = segment_.extent.sequences.begin;
-  read_records(0);
+  if (is_replacing_) {
+    return read_records(0);
+  }
+  call_target({.operation = ReplicaOperation::kRemove},
+              [this](const ReplicaResponse&) { continue_transfer(); });
 }
 
 void SegmentTransfer::read_records(std::size_t attempt_count, bool has_timeout) {

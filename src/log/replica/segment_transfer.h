@@ -14,14 +14,16 @@ enum class TransferUrgency : std::uint8_t {
 };
 
 // Makes one node's copy of a segment complete and durable, reading the missing records from the
-// other nodes of `segment`. A corrupt copy is replaced atomically, and never deleted first: the
-// sources may fail or be removed meanwhile. If only it has some record, a background transfer also
-// reads from it.
+// other nodes of `segment`. A corrupt copy is replaced atomically, because the sources may fail or
+// be removed meanwhile. If only it has some record, a background transfer also reads from it.
 class SegmentTransfer {
  public:
   // `done` gets kCorrupt if some record is readable on no source. It may destroy this object.
+  // `complete_nodes` have complete copies that the chain lists. If `target` has no space for a
+  // second file, its corrupt copy is deleted once every record has been read intact from them.
   SegmentTransfer(LeaderContext& context, StoredSegment segment, NodeId target,
-                  TransferUrgency urgency, StatusCallback done);
+                  TransferUrgency urgency, StatusCallback done,
+                  std::vector<NodeId> complete_nodes = {});
 
   // The process whose copy was inspected.
   [[nodiscard]] Member get_target() const { return target_; }
@@ -29,6 +31,7 @@ class SegmentTransfer {
 
  private:
   void inspect_copy(const ReplicaResponse& response);
+  [[nodiscard]] bool should_remove_copy(const DiskSpace& space) const;
   void continue_transfer();
   void read_records(std::size_t attempt_count, bool has_timeout = false);
   void write_records(std::vector<LogRecord> records);
@@ -41,6 +44,7 @@ class SegmentTransfer {
   Member target_;
   TransferUrgency urgency_;
   StatusCallback done_;
+  std::vector<NodeId> complete_nodes_;
   std::uint64_t next_sequence_;
   std::uint64_t transferred_bytes_ = 0;
   int timeout_round_count_ = 0;        // Rounds of reads in which no source answered in time.
