@@ -372,9 +372,13 @@ Task<Status> GroupQueue::compare_recovered_captures(const wire::OpenSessionRespo
     if (is_marker) {
       // A copy that lacks a spooled group is incomplete.
       const QueuedGroup* previous = key > 0 ? groups_.at(key - 1).get() : nullptr;
-      const bool has_copy = is_file || std::ranges::count(session.ended_captures(), capture) != 0;
-      group.is_in_copy = has_copy && (previous == nullptr || previous->is_in_copy ||
-                                      previous->descriptor.run() != group.descriptor.run() ||
+      const bool follows_group =
+          previous != nullptr && previous->descriptor.run() == group.descriptor.run();
+      // A refused copy has a cursor too. A complete one reports its end, if the feed has the pipe.
+      const bool has_copy =
+          std::ranges::count(session.ended_captures(), capture) != 0 ||
+          (is_file && follows_group && !committed.has_run(group.descriptor.run()));
+      group.is_in_copy = has_copy && (!follows_group || previous->is_in_copy ||
                                       committed.covers_group(previous->descriptor));
       group.is_retained = !has_copy && capture == config.resumed_capture;
       continue;
@@ -828,7 +832,8 @@ Task<> GroupQueue::maintain_run_marker() {
     }));
   }
   // After a failure the marker stays, because the rest of the stream is not read.
-  if ((co_await state_->wait_until(is_durable)).ok()) {
+  if ((co_await state_->wait_until(is_durable)).ok() &&
+      !state_->access_fields([](const Fields& fields) { return fields.retains_run_marker; })) {
     if (spool_) {
       static_cast<void>(co_await resources_.spool_thread.run(
           Priority::kIngest, [this] { return spool_->remove_run_marker(); }));

@@ -41,6 +41,7 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   source_.reset();
   update_input_statistics();
   capture_alias_ = 0;
+  is_capture_marked_ = false;
   const FeedWriterConfig spool_config = config;
   TRAFMAT_TRY(input_.is_live() ? start_live_input(std::move(config), token)
                                : start_resumable_input(std::move(config), token));
@@ -51,10 +52,16 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   update_input_statistics();
   // A complete copy of a crashed collector's pipe shows that nothing of that is missing.
   const bool is_complete = read_status && !stop_ && capture_alias_ != 0;
+  const bool is_stream_copy = capture_alias_ != 0 && resumer_->has_earlier_stream();
+  if (!is_complete && (input_.kind == InputKind::kFile || (is_stream_copy && !read_status))) {
+    writer_->retain_run_marker();
+  }
   if (const FeedWriterStatus status = writer_->get_status();
-      is_complete && resumer_->has_resumed_own_input() &&
-      (status.unended_capture == capture_alias_ || resumer_->has_resumed_stream()) &&
-      status.acknowledged_header_count + status.buffered_header_count == 0) {
+      is_complete && is_stream_copy && !is_capture_marked_ && resumer_->has_resumed_own_input() &&
+      // A file is flushed first, so that its frames are not those of a running capture.
+      (input_.kind == InputKind::kFile
+           ? runtime_.run_blocking(writer_->flush()).ok()
+           : status.acknowledged_header_count + status.buffered_header_count == 0)) {
     writer_->mark_running_capture(capture_alias_);
   }
   if (Status status = runtime_.run_blocking(writer_->flush()); !status) {
@@ -192,8 +199,12 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
       TRAFMAT_TRY(start_spool_writer(config, token, capture_alias_));
     }
     TRAFMAT_TRY(open_writer(std::move(config), token));
-    if (running_capture != 0) {
-      writer_->mark_running_capture(running_capture);
+    // The copy of a crashed collector's pipe keeps its marker until the copy is complete.
+    is_capture_marked_ =
+        running_capture != 0 ||
+        (capture_alias_ != 0 && writer_->get_status().unended_capture == capture_alias_);
+    if (is_capture_marked_) {
+      writer_->mark_running_capture(capture_alias_);
     }
   }
   resumer_->start_resuming(writer_->get_status(), replays_ || !has_aliases_);

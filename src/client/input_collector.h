@@ -95,6 +95,7 @@ class InputCollector {
   bool has_aliases_ = false;             // Whether the session records the input's position.
   CaptureTime max_first_timestamp_ = 0;  // Of the earlier inputs.
   std::uint64_t capture_alias_ = 0;      // Identifies input_ as a running capture.
+  bool is_capture_marked_ = false;       // Whether a resumed input began with a run marker.
   TimePoint statistics_time_;
 
   mutable std::mutex mutex_;  // Guards the remaining members, but only assignments of writer_.

@@ -37,6 +37,12 @@ constexpr CaptureTime kVersion2PauseRatio = 32;
 constexpr CaptureTime kMaxBurstDuration = kMicrosecondsPerSecond / 10;
 // Limits the size of a cursor.
 constexpr std::size_t kMaxDecodingStepCount = 64;
+// The samples of a pipe that are expected to fit in the buffer of its StreamRewinder.
+constexpr std::uint64_t kMaxRewoundSampleCount = std::uint64_t{1} << 15;
+
+bool is_stream_position(const InputPosition& end) {
+  return end.version == InputPosition::kVersion && end.origin.inode_id == 0;
+}
 
 CaptureTime estimate_max_pause(const InputPosition& end) {
   const CaptureTime duration = end.profile->get_max_time() - end.profile->get_min_time();
@@ -242,6 +248,7 @@ void InputResumer::start_resuming(const FeedWriterStatus& session, bool replays)
   for (EarlierInput& earlier : earlier_inputs_) {
     if (earlier.end.profile) {
       start_times_.emplace(earlier.end.profile->first_timestamp, &earlier);
+      earlier.has_same_start = earlier.end.profile->first_timestamp == first_timestamp_;
       earlier.has_other_decoding = !earlier.end.decoding_steps.empty() &&
                                    earlier.end.decoding_steps != input_.options.list_steps();
     }
@@ -253,6 +260,14 @@ bool InputResumer::has_earlier_sample_read(const FeedWriterStatus& session) cons
   return position &&
          SampleResumer(parse_cursor_key(session.cursor_key), session.input_cursors, *position)
                  .get_max_record_count() != 0;
+}
+
+bool InputResumer::has_earlier_stream() const {
+  return std::ranges::any_of(earlier_inputs_, [&](const EarlierInput& earlier) {
+    return is_stream_position(earlier.end) &&
+           (&earlier.end == own_end_ || earlier.has_same_start ||
+            (sample_resumer_ && sample_resumer_->is_earlier_read(earlier.end)));
+  });
 }
 
 void InputResumer::start_buffering(const FeedWriterStatus& session) {
@@ -274,13 +289,14 @@ Result<std::span<const PacketHeader>> InputResumer::read_headers() {
     TRAFMAT_TRY(adopt_earlier_decoding());
   }
   if (std::exchange(rereads_start_, false)) {
-    if (input_.rewinder) {
-      input_.rewinder->rewind_stream();
-    }
-    rewind_source();
+    TRAFMAT_TRY(select_exporter_state());
+    TRAFMAT_TRY(rewind_source());
   }
   if (sample_resumer_ && !sample_position_) {
     TRAFMAT_TRY(skip_committed_records(*sample_resumer_));
+  }
+  if (input_.rewinder) {
+    input_.rewinder->stop_buffering();
   }
   const BatchView rest = output_.take_prefix(UINT64_MAX);
   cursor_->advance_past(rest.headers, rest.timestamps);
@@ -692,12 +708,17 @@ Result<bool> InputResumer::skip_committed_packets() {
 
 Status InputResumer::skip_committed_records(SampleResumer& samples) {
   std::vector<SampleResumePoint> points = samples.make_resume_points();
-  if (points.empty() || input_.kind != InputKind::kFile || !input_.options.sample_history) {
+  if (points.empty() || !can_rewind_source() || !input_.options.sample_history) {
+    return {};
+  }
+  // After a mismatch, a long pipe could not be read again to compare its headers.
+  const bool is_stream = input_.kind == InputKind::kStream;
+  if (is_stream && (defers_cursors_ || !samples.has_final_resume_point())) {
     return {};
   }
   const std::uint64_t max_record_count = points.back().record_count;
   const auto seek_to_match = [&]() -> Result<bool> {
-    rewind_source();
+    TRAFMAT_TRY(rewind_source());
     TRAFMAT_TRY(fetch_batch());
     while (!pending_.front().headers.empty() &&
            pending_.front().sample_position->record_count < max_record_count) {
@@ -718,15 +739,14 @@ Status InputResumer::skip_committed_records(SampleResumer& samples) {
   input_.options.sample_history->set_resume_points(std::move(points));
   const Result<bool> is_matched = seek_to_match();
   input_.options.sample_history->set_resume_points({});
-  if (stop_) {
+  if (stop_ && !(is_stream && is_matched.ok() && *is_matched)) {
     return make_error(ErrorCode::kUnavailable, "interrupted while checking the committed headers");
   }
   if (!is_matched.ok()) {
     return is_matched.error();
   }
   if (!*is_matched) {
-    rewind_source();
-    return {};
+    return rewind_source();
   }
   for (EarlierInput& earlier : earlier_inputs_) {
     if (samples.is_earlier_read(earlier.end)) {
@@ -741,14 +761,71 @@ Status InputResumer::skip_committed_records(SampleResumer& samples) {
 }
 
 bool InputResumer::needs_stored_templates() const {
-  return lacks_sample_index(input_) &&
-         (input_.rewinder ? input_.rewinder->can_rewind() : input_.kind == InputKind::kFile);
+  return lacks_sample_index(input_) && can_rewind_source();
 }
 
-void InputResumer::rewind_source() {
+Status InputResumer::select_exporter_state() {
+  if (pending_.front().headers.empty() || sample_resumer_->get_max_record_count() != 0) {
+    return {};
+  }
+  const CaptureTime first_time = pending_.front().sample_position->first_time;
+  const std::uint32_t first_digest = compute_header_digest(key_, pending_.front().headers.front());
+  const auto pipe = std::ranges::find_if(earlier_inputs_, [&](const EarlierInput& earlier) {
+    return earlier.has_same_start && is_stream_position(earlier.end) &&
+           earlier.end.sample_cursor.empty() &&
+           earlier.end.get_first_header_digest() == first_digest;
+  });
+  if (pipe == earlier_inputs_.end()) {
+    return {};
+  }
+  bool is_contained = false;
+  if (input_.is_regular_file() || pipe->end.header_count <= kMaxRewoundSampleCount) {
+    TRAFMAT_ASSIGN(is_contained, contains_headers(pipe->end));
+  }
+  if (!is_contained) {
+    input_.options.sample_history->ignore_stored_state(first_time);
+  }
+  return {};
+}
+
+Result<bool> InputResumer::contains_headers(const InputPosition& end) {
+  TRAFMAT_TRY(rewind_source());
+  InputCursor cursor(key_);
+  while (cursor.get_header_count() < end.header_count) {
+    pending_.clear();
+    TRAFMAT_TRY(fetch_batch());
+    BatchView& batch = pending_.front();
+    if (batch.headers.empty()) {
+      return false;
+    }
+    while (cursor.get_header_count() == 0 && !batch.headers.empty() &&
+           batch.timestamps.front() != end.profile->first_timestamp) {
+      batch.take_prefix(1);
+    }
+    cursor.advance_past(batch.take_prefix(end.header_count - cursor.get_header_count()).headers,
+                        {});
+  }
+  return cursor.compute_position().has_same_headers(end);
+}
+
+bool InputResumer::can_rewind_source() const {
+  return input_.rewinder ? input_.rewinder->can_rewind() : input_.kind == InputKind::kFile;
+}
+
+Status InputResumer::rewind_source() {
+  if (!can_rewind_source()) {
+    return make_error(ErrorCode::kConflict,
+                      "{} begins like a capture that the feed has, and is too long to be read "
+                      "again for another comparison; save it to a file",
+                      input_.get_display_name());
+  }
   pending_.clear();
   source_.reset();
   cursor_.emplace(key_);
+  if (input_.rewinder) {
+    input_.rewinder->rewind_stream();
+  }
+  return {};
 }
 
 Result<bool> InputResumer::check_unmatched_input() {
@@ -875,7 +952,7 @@ Result<InputMatcher::Outcome> InputResumer::run_matcher(InputMatcher matcher) {
 
 Result<InputPosition> InputResumer::read_position(DecodeOptions options,
                                                   std::uint64_t header_count) {
-  rewind_source();  // The sources of a followed file share its offset.
+  TRAFMAT_TRY(rewind_source());  // The sources of a followed file share its offset.
   Input input = input_;
   input.options = std::move(options);
   input.may_grow = nullptr;
@@ -1013,7 +1090,7 @@ Status InputResumer::seek_to(std::uint64_t header_count) {
                         "be read again; save it to a file, or {}",
                         input_.get_display_name(), max_held_header_count_, kReplayAdvice);
     }
-    rewind_source();
+    TRAFMAT_TRY(rewind_source());
   }
   while (pending_.empty() || cursor_->get_header_count() < header_count) {
     if (pending_.empty()) {

@@ -62,11 +62,8 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] std::uint64_t get_resumed_count() const { return resumed_count_; }
   // Whether the input began with all packets of an earlier one.
   [[nodiscard]] bool has_resumed_own_input() const { return own_end_ != nullptr; }
-  // Whether that one was a pipe.
-  [[nodiscard]] bool has_resumed_stream() const {
-    return own_end_ != nullptr && own_end_->version == InputPosition::kVersion &&
-           own_end_->origin.inode_id == 0;
-  }
+  // Whether it begins like an earlier pipe.
+  [[nodiscard]] bool has_earlier_stream() const;
   // Returns the loss that the feed has from the end of this capture of samples, but that was left
   // open this time. The next capture reports it, so pass it to that one's add_stated_loss().
   [[nodiscard]] PacketLoss get_open_loss() const { return open_loss_; }
@@ -91,6 +88,7 @@ class InputResumer final : public HeaderSource {
     std::uint64_t min_start = 0;    // It does not begin before this header.
     bool has_first_header = false;  // Whether the header at min_start is its first one.
     bool is_matched = false;
+    bool has_same_start = false;      // Whether it has the first timestamp of set_aliases().
     bool has_other_decoding = false;  // So only its timestamps can be compared.
   };
 
@@ -129,13 +127,19 @@ class InputResumer final : public HeaderSource {
   // Skips the next packets that the feed has, and returns whether there were any.
   Result<bool> skip_committed_packets();
   // The samples of a capture depend on the templates, rates and ports that earlier captures showed,
-  // so a file of samples resumes by its records. Call it before the first header.
+  // so a capture of samples resumes by its records. Call it before the first header.
   Status skip_committed_records(SampleResumer& samples);
   // Returns whether the first read lacked the exporters' state that the feed has, and can be
   // repeated.
   [[nodiscard]] bool needs_stored_templates() const;
-  // Makes the next fetch_batch() begin at the start of the file.
-  void rewind_source();
+  // Ignores the stored state if this is a copy of a pipe that began without a session, and that
+  // state changes the samples that the feed has from it. Call it before the second read.
+  Status select_exporter_state();
+  // Reads the input again, and returns whether it has the headers of `end` consecutively.
+  Result<bool> contains_headers(const InputPosition& end);
+  [[nodiscard]] bool can_rewind_source() const;
+  // Makes the next fetch_batch() begin at the start. Fails unless can_rewind_source().
+  Status rewind_source();
   Result<InputMatcher> make_matcher();
   Result<InputMatcher::Outcome> run_matcher(InputMatcher matcher);
   // Reads the file again with `options`, after rewind_source(). Returns the position after up to

@@ -45,6 +45,10 @@ class SampleResumer {
   // Confirming one updates get_match(), so this object must outlive them.
   [[nodiscard]] std::vector<SampleResumePoint> make_resume_points();
   [[nodiscard]] const std::optional<Match>& get_match() const { return match_; }
+  // Returns whether the longest earlier read has a resume point that can be confirmed.
+  [[nodiscard]] bool has_final_resume_point() const {
+    return !earlier_reads_.empty() && earlier_reads_.rbegin()->second.records.digest != 0;
+  }
   // Of those reads that had a header, or 0.
   [[nodiscard]] std::uint64_t get_max_record_count() const { return max_record_count_; }
 

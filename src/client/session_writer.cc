@@ -432,6 +432,9 @@ class WriterHandle final : public SessionWriter {
       fields.running_capture = alias;
     });
   }
+  void retain_run_marker() override {
+    state_->update_fields([](Fields& fields) { fields.retains_run_marker = true; });
+  }
   void set_input_capture(std::uint64_t alias) override {
     state_->update_fields([&](Fields& fields) { fields.input_capture = alias; });
   }

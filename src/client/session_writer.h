@@ -50,6 +50,8 @@ class SessionWriter : public FeedWriter {
   // flush() has made everything durable, an unknown loss is stated. `alias` identifies the
   // capture for a writer that resumes it.
   virtual void mark_running_capture(std::uint64_t alias) = 0;
+  // Makes flush() leave that capture marked as running.
+  virtual void retain_run_marker() = 0;
 
   // Provides FeedWriterConfig::input_capture if that is unset.
   virtual void set_input_capture(std::uint64_t alias) = 0;

@@ -176,3 +176,64 @@ def test_samples_that_were_piped_during_an_outage_are_no_loss(
 
     check_counts(
         cluster, directory, [*IPFIX_OPTIONS, "--spool-dir", tmp_path / "spool"], captures[3], 80)
+
+
+@pytest.mark.parametrize("mode", ["pipe", "redirection"])
+@pytest.mark.parametrize("end", [70, 90])
+def test_pipe_that_lacked_the_stored_template_resumes(cluster, directory, mode, end):  # noqa: F811
+    path = directory / "1.pcap"
+    path.write_bytes(make_ipfix_capture(range(30, 70)))
+    collect_stream(cluster, path, mode, *IPFIX_OPTIONS)
+    (directory / "0.pcap").write_bytes(make_ipfix_capture(range(30)))
+    run_collect(cluster, *IPFIX_OPTIONS, directory / "0.pcap")
+
+    for copy_end in (end, 100):
+        path.write_bytes(make_ipfix_capture(range(30, copy_end)))
+        collect_stream(cluster, path, mode, *IPFIX_OPTIONS)
+
+    assert wait_for_counts(cluster, 90) == [90, 10, 0]
+
+
+def wait_for_counts(cluster, valid_count):  # noqa: F811
+    status = wait_until(lambda: get_feed_status(cluster, valid_count))
+    return [status[name] for name in ("valid_packets", "lost_packets", "unknown_losses")]
+
+
+@pytest.mark.parametrize("is_piped", [False, True])
+@pytest.mark.parametrize("template_offset, lost_count", [(0, 0), (5, 25)])
+def test_copy_of_a_pipe_that_crashed_during_an_outage_resumes(
+        cluster, directory, tmp_path, is_piped, template_offset, lost_count):  # noqa: F811
+    """Exporter 2 repeats its template `template_offset` messages after exporter 1."""
+    first_index = (int(time.time()) + 3600 - 1_700_000_000) * 1000
+
+    def make_record(sequence, sender):
+        has_template = sequence in (0, 20 + (sender - 1) * template_offset)
+        return make_udp_record(first_index + 2 * sequence + sender, make_ipfix_message(
+            sequence, TEMPLATE_SET * has_template + make_ipfix_sample(sequence, sender), sequence),
+            sender)
+
+    def write_capture(begin, end):
+        path = directory / f"{begin}-{end}.pcap"
+        path.write_bytes(FILE_HEADER + b"".join(
+            make_record(sequence, sender) for sequence in range(begin, end) for sender in (1, 2)))
+        return path
+
+    spool_directory = tmp_path / "spool"
+    options = [*IPFIX_OPTIONS, "--spool-dir", spool_directory]
+    run_collect(cluster, *options, write_capture(0, 10))
+    cluster.kill_node(0)
+    with open_collector(cluster, *options, "-", first_message=b"retrying") as collector:
+        write_input(collector, write_capture(10, 30).read_bytes())
+        wait_until(lambda: list(spool_directory.glob("*.group")))
+    cluster.restart_node(0)
+
+    for end in (50, 60):
+        if is_piped:
+            collect_stream(cluster, write_capture(10, end), "pipe", *options)
+        else:
+            run_collect(cluster, *options, write_capture(10, end))
+    run_collect(cluster, *options, write_capture(60, 70))
+
+    counts = wait_for_counts(cluster, 140 - lost_count)
+    assert counts[:2] == [140 - lost_count, lost_count]
+    assert is_piped or counts[2] == 0

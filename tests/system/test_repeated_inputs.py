@@ -9,7 +9,7 @@ import time
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import BINARY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
-from system.test_rotated_files import FILE_HEADER, make_capture, make_record
+from system.test_rotated_files import FILE_HEADER, get_feed_status, make_capture, make_record
 
 FIRST_RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.1.0"
 needs_first_release = pytest.mark.skipif(
@@ -325,6 +325,52 @@ def test_saved_copy_without_the_spool_directory_is_no_loss(
     status = wait_for_seen_packets(cluster, 110 + loss_count)
     assert [status[name] for name in ("valid_packets", "lost_packets", "unknown_losses")] == [
         110, 0, loss_count]
+
+
+@pytest.mark.parametrize("shares_spool", [False, True])
+@pytest.mark.parametrize("is_completed", [False, True])
+def test_crash_is_a_loss_until_a_failed_copy_is_completed(
+        start_cluster, tmp_path, shares_spool, is_completed):
+    cluster = start_cluster(node_count=1)
+    options, records = ["--spool-dir", tmp_path / "spool"], make_recent_records(200)
+    kill_spooling_collector(cluster, tmp_path / "spool", records[:100])
+    path = tmp_path / "saved.pcap"
+    path.write_bytes(FILE_HEADER + b"".join(records[:150]) + b"\xff" * 100)
+    assert run_collect(cluster, *options * shares_spool, path, check=False).returncode == 1
+    if is_completed:
+        collect_file(cluster, path, FILE_HEADER + b"".join(records))
+
+    (tmp_path / "later.hdr").write_bytes(make_hdr_records(1, 11))  # Follows any loss.
+    run_collect(cluster, *options, tmp_path / "later.hdr")
+
+    status = wait_until(lambda: get_feed_status(cluster, 210 if is_completed else 160))
+    assert status["unknown_losses"] == (0 if is_completed else 1)
+
+
+@pytest.mark.parametrize("is_piped", [False, True])
+@pytest.mark.parametrize("copy_count, is_completed", [(50, False), (150, False), (150, True)])
+def test_crash_without_a_spool_is_a_loss_until_a_failed_copy_is_completed(
+        start_cluster, tmp_path, is_piped, copy_count, is_completed):
+    cluster = start_cluster(node_count=1)
+    path, records = tmp_path / "saved.pcap", make_recent_records(200)
+    with open_collector(cluster, "-") as collector:
+        write_input(collector, FILE_HEADER + b"".join(records[:100]))
+        wait_for_seen_packets(cluster, 100)
+    content = FILE_HEADER + b"".join(records[:copy_count]) + b"\xff" * 100 * (copy_count > 100)
+    if is_piped:
+        with open_collector(cluster, "-") as collector:
+            collector.communicate(content, timeout=TIMEOUT_SECONDS)
+        assert collector.returncode == 1
+    else:
+        assert collect_file(cluster, path, content, check=False).returncode == 1
+    if is_completed:
+        collect_file(cluster, path, FILE_HEADER + b"".join(records))
+
+    collect_file(cluster, tmp_path / "later.hdr", make_hdr_records(1, 11))  # Follows any loss.
+
+    valid_count = 10 + (200 if is_completed else max(copy_count, 100))
+    status = wait_until(lambda: get_feed_status(cluster, valid_count))
+    assert status["unknown_losses"] == (0 if is_completed else 1)
 
 
 def test_saved_copy_is_no_loss_after_another_pipe(start_cluster, tmp_path):

@@ -162,7 +162,8 @@ class SampleCaptureSource final : public BatchSource {
     if (history_ && capture_key_.empty()) {
       capture_key_ = SampleHistory::get_capture_key(packets_.front());
       state_ = history_->begin_capture(packets_.front(), std::move(state_));
-      state_.decoder->set_index(history_->get_index(), packets_.front().timestamp);
+      const CaptureTime first_time = packets_.front().timestamp;
+      state_.decoder->set_index(history_->get_decoder_index(first_time), first_time);
       state_.initial_batch.loss += batch_.loss;
       batch_ = std::exchange(state_.initial_batch, {});
       position_.inherited_loss = state_.decoder->compute_backlog().compute_final_loss();

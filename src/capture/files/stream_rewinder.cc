@@ -37,12 +37,13 @@ std::unique_ptr<ByteSource> StreamRewinder::make_source(std::unique_ptr<ByteSour
 }
 
 void StreamRewinder::rewind_stream() {
-  TRAFMAT_CHECK(std::exchange(can_rewind_, false));
+  TRAFMAT_CHECK(can_rewind_);
+  buffer_offset_ = 0;
   TRAFMAT_CHECK(file_offset_ < 0 || lseek(STDIN_FILENO, file_offset_, SEEK_SET) == file_offset_);
 }
 
 Result<std::size_t> StreamRewinder::read_bytes(std::span<std::uint8_t> output) {
-  if (!can_rewind_ && buffer_offset_ < buffer_.size()) {
+  if (buffer_offset_ < buffer_.size()) {
     const std::size_t count =
         buffer_.copy(reinterpret_cast<char*>(output.data()), output.size(), buffer_offset_);
     buffer_offset_ += count;
@@ -56,6 +57,7 @@ Result<std::size_t> StreamRewinder::read_bytes(std::span<std::uint8_t> output) {
   can_rewind_ = can_rewind_ && buffer_.size() + count <= kMaxBufferBytes;
   if (can_rewind_) {
     buffer_ += as_string_view(output.first(count));
+    buffer_offset_ = buffer_.size();
   } else {
     std::string().swap(buffer_);
   }

@@ -9,7 +9,7 @@
 
 namespace trafmat {
 
-// Lets a stream be read once more from its start, by buffering what the first source reads.
+// Lets a stream be read again from its start, by buffering what its sources read.
 class StreamRewinder : public std::enable_shared_from_this<StreamRewinder> {
  public:
   // Standard input that is redirected from a file is repositioned instead.
@@ -19,10 +19,11 @@ class StreamRewinder : public std::enable_shared_from_this<StreamRewinder> {
   [[nodiscard]] bool needs_bytes() const { return bytes_ == nullptr; }
   [[nodiscard]] std::unique_ptr<ByteSource> make_source(std::unique_ptr<ByteSource> bytes);
 
-  // False after rewind_stream(), or once the first source has read more than the buffer holds.
+  // False after stop_buffering(), or once a source has read more than the buffer holds.
   [[nodiscard]] bool can_rewind() const { return can_rewind_; }
   // Makes the next source begin at the start. Requires can_rewind().
   void rewind_stream();
+  void stop_buffering() { can_rewind_ = false; }
 
  private:
   class Source;

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -66,6 +67,12 @@ class SampleHistory {
   // Applies to the captures that are opened from now on.
   void set_index(std::shared_ptr<const SampleIndex> index) { index_ = std::move(index); }
   [[nodiscard]] const std::shared_ptr<const SampleIndex>& get_index() const { return index_; }
+  // Makes the capture that begins at `first_time` be decoded without the index.
+  void ignore_stored_state(CaptureTime first_time) { stateless_time_ = first_time; }
+  // Returns the index for the decoder of the capture that begins at `first_time`, or null.
+  [[nodiscard]] std::shared_ptr<const SampleIndex> get_decoder_index(CaptureTime first_time) const {
+    return stateless_time_ == first_time ? nullptr : index_;
+  }
 
   // Returns whether an input in the index has continued `state` before `next_time`.
   [[nodiscard]] SampleIndex::Continuation find_continuation(const SampleCaptureState& state,
@@ -88,7 +95,8 @@ class SampleHistory {
   // Those captures are read again as a separate stream, which leaves final_state_ unchanged.
   std::unique_ptr<SampleHistory> reread_history_;
   std::vector<SampleResumePoint> resume_points_;
-  std::shared_ptr<const SampleIndex> index_;  // May be null.
+  std::shared_ptr<const SampleIndex> index_;   // May be null.
+  std::optional<CaptureTime> stateless_time_;  // Of ignore_stored_state().
   std::set<std::uint64_t> capture_digests_;
 };
 
