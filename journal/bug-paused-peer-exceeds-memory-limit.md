@@ -8,7 +8,7 @@ A new one, with three nodes of 192 MiB, eight scan feeds and queries for open wi
 | Up to 57 MiB of records, largely read by repairs and takeovers without a reservation | They and scrubs reserve memory first, and stay charged. Small nodes run fewer repairs. | `TransferMemoryTest.*` |
 | Frames that waited for credit, and decoded partial windows, about 30 MiB each | Each has three times its weight while the budget is exceeded | |
 | Up to 41 MiB of delivered layers | Smaller requests on small nodes. Deliveries wait close to the limit, and evaluations wait for spills. | |
-| Jobs that started after 2 s, or after a smaller job's timeout | They wait 5 s close to the limit, and a timeout admits only the same total use | `JobWaitsBeyondItsTimeoutAboveTheCriticalUse`, `TimeoutOfASmallerJobDoesNotSkipTheWaitOfALargerOne` |
+| Jobs that started after a smaller job's timeout | A timeout admits only the same total use. A longer wait was [undone](bug-large-batches-stall-small-node.md). | `TimeoutOfASmallerJobDoesNotSkipTheWaitOfALargerOne` |
 | The allocator's monitor lowered its charge by reservations that were not allocated yet | The charge falls slowly, and leaves at least 48 MiB free | `DecayingMaximumTest.*` |
 
 The script then peaked at 174 to 185 MiB. That build also tripled the weight of a rebuild's reads, which was withdrawn after one recovery took 41 instead of 21 s.

@@ -12,3 +12,5 @@
   One seal probe took 8.1 s, after `partition_halves`; every other promise held. The violation never repeated before the fixes either, so one run is weak evidence.
 - **Still open.** With the fixes for a [paused peer](bug-paused-peer-exceeds-memory-limit.md), a run on three heavily shared processors peaked at 218 MiB,
   but got no further than the 18th of 40 faults, a power loss of all nodes. `test_small_nodes_stay_within_their_memory_limit_under_faults` is therefore expected to fail at times.
+- **Recovery.** Another run, on six heavily shared processors, held `bounded_memory` through 29 faults and then violated `recovery`: its processors were
+  saturated, rebuilds took up to 584 s, and level 27 stayed unanswered. No fix was tried.

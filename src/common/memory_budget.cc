@@ -124,8 +124,7 @@ Task<MemoryReservation> MemoryBudget::reserve_for_job(std::size_t byte_count, Du
   std::size_t min_used_bytes = get_used_bytes();
   waiting_bytes_ = byte_count;
   while (min_used_bytes > max_used_bytes) {
-    const Duration wait_time = min_used_bytes > critical_bytes_ ? max_wait_time / 2 : timeout;
-    if (!can_wait() || (job_bytes_ == 0 && Clock::now() >= start_time + wait_time)) {
+    if (!can_wait() || (job_bytes_ == 0 && Clock::now() >= start_time + timeout)) {
       base_bytes_ = min_used_bytes;
       base_expiry_time_ = Clock::now() + max_wait_time;
       break;

@@ -57,7 +57,7 @@ class MemoryBudget {
   // While this is true, work that buffers data must lower its concurrency.
   [[nodiscard]] bool is_exceeded() const { return get_used_bytes() > limit_bytes_; }
 
-  // Sets the use above which the process is close to memory_limit. See reserve_for_job().
+  // Sets the use above which the process is close to memory_limit.
   void set_critical_bytes(std::size_t byte_count) { critical_bytes_ = byte_count; }
   [[nodiscard]] bool is_critical() const;
 
@@ -80,7 +80,6 @@ class MemoryBudget {
   // later work takes its memory, and waits until the budget is near its limit again. After
   // `timeout` it exceeds the limit, but only as the only large job. For the next `max_wait_time`,
   // jobs reach the same use without a wait, because they may be the work that frees the memory.
-  // Above the critical use, half of `max_wait_time` replaces `timeout`.
   // No job waits longer than `max_wait_time`, because another one may be blocked by a disk or a
   // peer. The caller bounds the number of its jobs.
   Task<MemoryReservation> reserve_for_job(std::size_t byte_count,

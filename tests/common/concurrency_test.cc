@@ -246,16 +246,11 @@ TEST_F(ConcurrencyTest, TimeoutOfASmallerJobDoesNotSkipTheWaitOfALargerOne) {
   EXPECT_TRUE(wait_until([&] { return job.is_ready(); }));
 }
 
-TEST_F(ConcurrencyTest, JobWaitsBeyondItsTimeoutAboveTheCriticalUse) {
+TEST_F(ConcurrencyTest, JobThatAloneExceedsTheCriticalUseStartsAtItsTimeout) {
   MemoryBudget& memory = context_.memory;
   memory.set_critical_bytes(1200);
-  MemoryReservation layers = memory.force_reserve(1000);
   const auto job =
-      start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(500, 0s, 1h));
-  ASSERT_TRUE(wait_until([&] { return job.is_ready() || memory.get_waiting_bytes() == 500; }));
-  std::this_thread::sleep_for(50ms);
-  EXPECT_FALSE(job.is_ready());
-  layers.shrink_to(700);
+      start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(1500, 0s, 1h));
   EXPECT_TRUE(wait_until([&] { return job.is_ready(); }));
 }
 

@@ -1,0 +1,44 @@
+"""Overloaded nodes that also serve analysts answer sealed windows late."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.processes import start_trafmat
+from known_issues.expected_failures import check_promise, expect_slow_failure
+from known_issues.test_time_limits import MAX_SEAL_SECONDS
+
+LEVEL = 22
+
+
+@expect_slow_failure("a late query pauses no feed while another query runs")
+def test_overloaded_nodes_answer_two_analysts_within_5_seconds(start_cluster, tmp_path):
+    processors = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(processors)})
+    try:
+        cluster = start_cluster("--set", "worker_threads=1", "--set", "memory_limit=512MiB",
+                                node_count=5, feed_count=4)
+    finally:
+        os.sched_setaffinity(0, processors)
+    deadline = time.monotonic() + 60
+
+    def measure_max_latency(top_count):
+        latencies = {}
+        while time.monotonic() < deadline:
+            feeds = cluster.api.get_status()["feeds"]
+            index = (min(feed.get("valid_packets", 0) for feed in feeds) >> LEVEL) - 1
+            start_time = time.monotonic()
+            if index >= 0 and index not in latencies:
+                cluster.api.query(level=LEVEL, index=index, top=top_count)
+                latencies[index] = time.monotonic() - start_time
+            time.sleep(0.3)
+        return max(latencies.values())
+
+    with start_trafmat("simulate", "--cluster", cluster.cluster_file, "--profile", "scan", "--rate",
+                       "40M", "--duration", "60s", log_path=tmp_path / "simulate.log") as sender:
+        try:
+            with ThreadPoolExecutor() as executor:
+                seconds = max(executor.map(measure_max_latency, [10, 200]))
+        finally:
+            sender.kill()
+    check_promise(seconds <= MAX_SEAL_SECONDS, f"an answer took {seconds:.1f} s")
