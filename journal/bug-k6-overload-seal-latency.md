@@ -11,3 +11,7 @@ Known from an earlier run; an independent tester (a model) wrote the script. Fiv
 - **Cost.** On saturated processors, analysts can take half of the seals' time instead of an eighth.
 
 A later run still took 6.8 s. With [backpressure from late evaluations](bug-k4-seal-latency-small-nodes.md#backpressure), two runs took 3.5 and 3.4 s, and ingest 11 and 13 s.
+
+**Still open.** At a load average near 40, the slowest windows of alternating runs took 9.5 and 23.8 s with that backpressure, and 15.5 and 6.4 s
+with its [narrower rule](bug-analysts-stop-ingest.md); 0.2.0 took 12.3 s in one run. With a second analyst, which disables that rule,
+`test_overloaded_nodes_answer_two_analysts_within_5_seconds` took 24.2 s.
