@@ -41,6 +41,9 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
                     ReplicaCallback done) override {
     ReplicaResponse response{.incarnation = 1};
     operations_.push_back(request.operation);
+    if (request.is_urgent) {
+      urgent_operations_.push_back(request.operation);
+    }
     if (request.operation == ReplicaOperation::kFence) {
       response.copies = fenced_copies_;
       response.space = fenced_space_;
@@ -92,6 +95,7 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   DiskSpace fenced_space_;
   std::set<NodeId> read_nodes_;
   std::vector<ReplicaOperation> operations_;
+  std::vector<ReplicaOperation> urgent_operations_;
   std::set<LogId> rolling_logs_;
   std::set<LogId> updated_logs_;
   std::deque<SegmentWriter> writers_;
@@ -218,6 +222,30 @@ TEST_F(SegmentWriterTest, CorruptCopyIsRemovedOnlyWithoutSpaceAndAfterReadingCom
   EXPECT_EQ(run_transfer(0, {1}), replacement);
   EXPECT_EQ(run_transfer(500, {}), replacement);
   EXPECT_EQ(run_transfer(5000, {1, 2}), replacement);
+}
+
+TEST_F(SegmentWriterTest, RemovedCopyMayUseTheReserveIfOnlyOneOtherIsComplete) {
+  record_.payload = SharedBytes::from_string(std::string(1000, 'x'));
+  StoredSegment segment{.id = {0, 1, 0}, .nodes = {0, 1, 2}};
+  segment.extent.add_record(record_);
+  fenced_copies_ = {{.id = segment.id, .extent = segment.extent, .is_corrupt = true}};
+  LeaderContext& context = start_writer(3, 3).context;
+  const auto list_urgent_operations = [&](std::uint64_t free_bytes,
+                                          std::vector<NodeId> complete_nodes) {
+    urgent_operations_.clear();
+    fenced_space_.free_bytes = free_bytes;
+    const SegmentTransfer transfer(
+        context, segment, 0, TransferUrgency::kBackground, [](const Status&) {},
+        std::move(complete_nodes));
+    simulator_.run_for(1s);
+    return urgent_operations_;
+  };
+
+  EXPECT_EQ(list_urgent_operations(500, {1}), std::vector{ReplicaOperation::kRestore});
+  EXPECT_TRUE(list_urgent_operations(500, {1, 2}).empty());
+  EXPECT_TRUE(list_urgent_operations(0, {1}).empty());
+  fenced_copies_.clear();
+  EXPECT_TRUE(list_urgent_operations(500, {1}).empty());
 }
 
 }  // namespace

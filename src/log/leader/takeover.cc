@@ -18,6 +18,7 @@ constexpr Duration kTransferHedgeDelay = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMaxHedgedBytes = std::uint64_t{8} << 20;
 
 constexpr std::size_t kMaxSurveyedNodes = 16;
+constexpr std::size_t kMaxReportedTransfers = 3;
 
 std::string describe_members(const OpenSegment& segment, const FenceResponses& responses) {
   std::string text;
@@ -245,6 +246,7 @@ void Takeover::adopt_segment(const OpenSegment& segment) {
 void Takeover::replicate_segment(std::size_t index) {
   environment_.cancel_callbacks();
   transfers_.clear();
+  transfer_errors_.clear();
   if (index == tail_.segments.size()) {
     context_.record_step("replicated");
     return finish_step({});
@@ -293,8 +295,8 @@ void Takeover::start_transfer(std::size_t index) {
   }
   if (targets.empty()) {
     return abandon_transfers(make_error(ErrorCode::kUnavailable,
-                                        "no node accepts a second copy of segment {}",
-                                        format_segment_id(segment.id)));
+                                        "no node accepts a second copy of segment {}{}",
+                                        format_segment_id(segment.id), transfer_errors_));
   }
   const NodeId target = targets.front();
   transfers_[target] = std::make_unique<SegmentTransfer>(
@@ -307,6 +309,8 @@ void Takeover::start_transfer(std::size_t index) {
           segment.nodes.insert(segment.nodes.begin(), target);
         } else if (status.error().code == ErrorCode::kCorrupt && !is_forced_) {
           return has_running_transfer() ? void() : abandon_transfers(status);
+        } else if (transfers_.size() <= kMaxReportedTransfers) {
+          transfer_errors_ += "; " + status.error().message;
         }
         start_transfer(index);
       });

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "log/leader/leader_context.h"
@@ -77,6 +78,7 @@ class Takeover {
   RecoveredTail tail_;
   // Of one segment, by target. Null once it has ended.
   std::map<NodeId, std::unique_ptr<SegmentTransfer>> transfers_;
+  std::string transfer_errors_;  // Of the first of `transfers_`, each preceded by "; ".
   std::unique_ptr<SegmentCreation> creation_;
   int running_step_count_ = 2;  // Replication of the tail, and creation of the next segment.
   Status status_;

@@ -81,6 +81,8 @@ void SegmentTransfer::continue_transfer() {
   if (is_replacing_) {
     return read_records(0);
   }
+  // Ingest may take the freed space, which must not leave the segment with a single copy.
+  may_use_reserve_ = complete_nodes_.size() == 1;
   call_target({.operation = ReplicaOperation::kRemove},
               [this](const ReplicaResponse&) { continue_transfer(); });
 }
@@ -142,7 +144,7 @@ void SegmentTransfer::write_records(std::vector<LogRecord> records) {
   transferred_bytes_ += extent.byte_count;
   call_target({.operation = is_replacing_ ? ReplicaOperation::kReplace : ReplicaOperation::kRestore,
                .records = std::move(records),
-               .is_urgent = urgency_ == TransferUrgency::kTakeover},
+               .is_urgent = urgency_ == TransferUrgency::kTakeover || may_use_reserve_},
               pace_transfer);
 }
 

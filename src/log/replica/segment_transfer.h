@@ -51,6 +51,7 @@ class SegmentTransfer {
   bool is_verifying_sources_ = false;  // A replacement starts only if every record is readable.
   bool may_read_target_;
   bool is_replacing_ = false;
+  bool may_use_reserve_ = false;  // To restore the copy that a background transfer deleted.
 };
 
 }  // namespace trafmat
