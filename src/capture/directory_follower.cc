@@ -36,6 +36,15 @@ bool is_idle(const FileStatus& status, std::chrono::seconds min_idle_time = kIdl
   return std::chrono::abs(age) >= min_idle_time;
 }
 
+// Whether `output` got the modification time of `input` in whole seconds, as bzip2 and lz4 copy it,
+// after the last change of `input`.
+bool has_truncated_modification_time(const FileStatus& output, const FileStatus& input) {
+  const std::chrono::nanoseconds input_time(input.modification_time);
+  const std::chrono::nanoseconds output_time(output.modification_time);
+  return output_time == std::chrono::floor<std::chrono::seconds>(input_time) &&
+         output.change_time >= input.change_time;
+}
+
 bool is_compressed(const std::string& path) { return find_compression_by_suffix(path) != nullptr; }
 
 // Releases `lock` briefly, so that the listing thread can run.
@@ -80,7 +89,8 @@ bool DirectoryFollower::File::may_exceed(const File& other) const {
     return gzip_content_size
                ? *gzip_content_size != static_cast<std::uint32_t>(other.status.size) &&
                      *gzip_content_size <= kMaxDeflateRatio * status.size
-               : status.modification_time > other.status.modification_time;
+               : status.modification_time > other.status.modification_time &&
+                     !has_truncated_modification_time(other.status, status);
   }
   if (other.has_compressed_content() && path != other.path) {
     return false;  // If `other` is incomplete, reading it fails.

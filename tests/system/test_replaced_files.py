@@ -1,5 +1,6 @@
 """Followed files that are uploaded, mirrored or overwritten under the same name."""
 
+import bz2
 import contextlib
 import gzip
 import json
@@ -236,6 +237,24 @@ def test_deleted_compressed_file_that_exceeds_its_original_is_a_loss(
             wait_for_listing(directory)
         copy.unlink()
         write_idle_file(directory / "1.pcap", make_capture(1))
+
+
+@pytest.mark.parametrize("is_decompressed", [False, True])
+def test_file_with_the_truncated_time_of_a_deleted_archive_replaces_it_only_if_written_later(
+        cluster, directory, is_decompressed):  # noqa: F811
+    """`bzip2 -d` gives its output the modification time of the archive in whole seconds."""
+    packet_count = 200 if is_decompressed else 150
+    files = [("1.pcap.bz2", bz2.compress(make_capture(1)), 1_500_000_000),
+             ("1.pcap", FILE_HEADER + make_records(100, packet_count), 1_000_000_000)]
+    write_idle_file(directory / "0.pcap", make_capture(0))
+    with follow_during_outage(cluster, directory, packet_count + 100, 0 if is_decompressed else 1):
+        for name, content, modification_time in files if is_decompressed else reversed(files):
+            (directory / ".partial").write_bytes(content)
+            os.utime(directory / ".partial", ns=(modification_time, modification_time))
+            (directory / ".partial").rename(directory / name)
+            wait_for_listing(directory)
+        (directory / "1.pcap.bz2").unlink()
+        write_idle_file(directory / "2.pcap", make_capture(2))
 
 
 def test_capture_that_gets_its_packets_and_is_removed_between_listings_is_a_loss(
