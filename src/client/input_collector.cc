@@ -53,7 +53,7 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   // A complete copy of a crashed collector's pipe shows that nothing of that is missing.
   const bool is_complete = read_status && !stop_ && capture_alias_ != 0;
   const bool is_stream_copy = capture_alias_ != 0 && resumer_->has_earlier_stream();
-  if (!is_complete && (input_.kind == InputKind::kFile || (is_stream_copy && !read_status))) {
+  if (!is_complete && (input_.kind == InputKind::kFile || is_stream_copy)) {
     writer_->retain_run_marker();
   }
   if (const FeedWriterStatus status = writer_->get_status();

@@ -373,6 +373,30 @@ def test_crash_without_a_spool_is_a_loss_until_a_failed_copy_is_completed(
     assert status["unknown_losses"] == (0 if is_completed else 1)
 
 
+@pytest.mark.parametrize("is_completed", [False, True])
+def test_crash_is_a_loss_until_an_interrupted_piped_copy_is_completed(
+        start_cluster, tmp_path, is_completed):
+    cluster = start_cluster(node_count=1)
+    records = make_recent_records(200)
+    with open_collector(cluster, "-") as collector:
+        write_input(collector, FILE_HEADER + b"".join(records[:100]))
+        wait_for_seen_packets(cluster, 100)
+    with open_collector(cluster, "-") as collector:
+        write_input(collector, FILE_HEADER + b"".join(records[:150]))
+        wait_for_seen_packets(cluster, 150)
+        collector.terminate()
+        collector.wait(TIMEOUT_SECONDS)
+    if is_completed:
+        collect_file(cluster, tmp_path / "saved.pcap", FILE_HEADER + b"".join(records))
+
+    collect_file(cluster, tmp_path / "later.hdr", make_hdr_records(1, 11))  # Follows any loss.
+
+    valid_count = 210 if is_completed else 160
+    status = wait_until(lambda: get_feed_status(cluster, valid_count))
+    assert status["valid_packets"] == valid_count
+    assert status["unknown_losses"] == (0 if is_completed else 1)
+
+
 def test_saved_copy_is_no_loss_after_another_pipe(start_cluster, tmp_path):
     cluster = start_cluster(node_count=1)
     records = make_recent_records(100)
