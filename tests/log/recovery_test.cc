@@ -305,6 +305,32 @@ TEST(RecoveryPlanTest, UnsavedFeedReturnsOnlyIfItWasAddedAfterTheLatestRecovery)
   EXPECT_EQ(plan.logs.at(2).head.last_closed_record.sequences.end, 9u);
 }
 
+TEST(RecoveryPlanTest, AddedFeedReplacesOnlySegmentsFromBeforeAnAcceptedLoss) {
+  const auto plan_from_disks = [](NodeId disk_count, const EtcdHistory& history) {
+    const SavedMembership saved{.cluster_id = 5,
+                                .nodes = {0, 1, 2},
+                                .history = history,
+                                .incarnation = 1,
+                                .feeds = {{.id = 0}}};
+    std::vector<DiskInventory> disks(disk_count, {0, {5, 6}, {make_copy(1, 0, {0, 9})}, {}, saved});
+    for (NodeId node = 0; node < disk_count; ++node) {
+      disks[node].node = node;
+    }
+    return plan_recovery(disks, {3, 1}).value();
+  };
+
+  const RecoveryPlan lossless = plan_from_disks(2, {});
+  EXPECT_THAT(lossless.risks, IsEmpty());
+  EXPECT_EQ(lossless.initial_head.newest_segment, SegmentId{});
+  EXPECT_EQ(plan_from_disks(3, lossless.history).initial_head.newest_segment, SegmentId{});
+
+  const RecoveryPlan lossy = plan_from_disks(1, {});
+  const SegmentId expected{.epoch = lossy.initial_head.epoch - 1};
+  EXPECT_EQ(lossy.risks.size(), 1u);
+  EXPECT_EQ(lossy.initial_head.newest_segment, expected);
+  EXPECT_EQ(plan_from_disks(3, lossy.history).initial_head.newest_segment, expected);
+}
+
 TEST(RecoveryPlanTest, RecoveredLogsReuseNoEpochOfAMissingDisk) {
   const RecoveryPlan plan = plan_recovery({{0, {5, 6}, {make_copy(4, 0, {0, 9})}}}, {3, 2}).value();
 

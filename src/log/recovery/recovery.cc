@@ -260,6 +260,18 @@ EtcdHistory restore_history(const Placement& placement,
   return history;
 }
 
+// Returns the added_feed_epoch of the previous recovery if it lacked several disks, which requires
+// --accept-data-loss, and otherwise 0.
+Epoch find_accepted_loss_epoch(const std::vector<DiskInventory>& inventories) {
+  Epoch epoch = 0;
+  for (const DiskInventory& inventory : inventories) {
+    if (inventory.membership && inventory.membership->history.missing_nodes.size() > 1) {
+      epoch = std::max(epoch, get_added_feed_epoch(inventory));
+    }
+  }
+  return epoch;
+}
+
 Error make_occupied_error() {
   return {ErrorCode::kConflict,
           "etcd already holds a cluster; recovery needs an etcd without data"};
@@ -382,6 +394,13 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   plan.initial_head.epoch = select_recovered_epoch(0, now);
   plan.initial_head.record_truncation();
   plan.history.added_feed_epoch = plan.initial_head.epoch;
+  // The first takeover of an added feed discards its segments from before an accepted loss. Any
+  // other segment with records still proves that its disk is ahead of etcd.
+  const Epoch loss_epoch =
+      missing.size() > 1 ? plan.initial_head.epoch : find_accepted_loss_epoch(inventories);
+  if (loss_epoch != 0) {
+    plan.initial_head.newest_segment.epoch = std::min(loss_epoch, plan.initial_head.epoch) - 1;
+  }
   for (const LogId log : list_logs(placement)) {
     LogHead& head = plan.logs[log].head;
     head.epoch = select_recovered_epoch(head.epoch, now);
