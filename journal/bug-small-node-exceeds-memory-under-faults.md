@@ -14,3 +14,6 @@
   but got no further than the 18th of 40 faults, a power loss of all nodes. `test_small_nodes_stay_within_their_memory_limit_under_faults` is therefore expected to fail at times.
 - **Recovery.** Another run, on six heavily shared processors, held `bounded_memory` through 29 faults and then violated `recovery`: its processors were
   saturated, rebuilds took up to 584 s, and level 27 stayed unanswered. No fix was tried.
+  The same run violated `recovery` after 24 faults without the [longer wait of jobs](bug-large-batches-stall-small-node.md), beside a test suite.
+  Before the fixes for a paused peer, it did so after 39 faults, and also violated `seal_latency` five times, with up to 34 s. The loads differed, so
+  it is not known whether those fixes slowed the rebuilds.

@@ -65,9 +65,8 @@ void SimulatedDisk::create_segment(SegmentId id, SegmentHeader header, Callback 
 void SimulatedDisk::append_records(SegmentId id, std::vector<LogRecord> records, bool use_reserve,
                                    Callback done) {
   if (is_full() && !use_reserve) {
-    return schedule_completion([this, done] {
-      complete_write(done, Error{ErrorCode::kDiskFull, "disk full"});
-    });
+    return schedule_completion(
+        [this, done] { complete_write(done, Error{ErrorCode::kDiskFull, "disk full"}); });
   }
   SimulatedFile& file = files_.at(id);
   simulator_.check_condition(!file.is_closed && !file.is_damaged, "append to a read-only file");
@@ -103,9 +102,8 @@ void SimulatedDisk::replace_segment(SegmentId id, OffsetRange sequences,
                                     bool use_reserve, Callback done) {
   if (is_full() && !use_reserve) {
     replacements_.erase(id);
-    return schedule_completion([this, done] {
-      complete_write(done, Error{ErrorCode::kDiskFull, "disk full"});
-    });
+    return schedule_completion(
+        [this, done] { complete_write(done, Error{ErrorCode::kDiskFull, "disk full"}); });
   }
   std::vector<LogRecord>& written = replacements_[id];
   if (records.front().metadata.sequences.begin == sequences.begin) {
