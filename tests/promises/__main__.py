@@ -109,11 +109,11 @@ def record_local_cluster(arguments):
     if arguments.random_faults is not None:
         rounds = draw_rounds(arguments.seed, arguments.random_faults, arguments.extended_faults)
     workload = create_workload(arguments, history)
-    with contextlib.suppress(RecoveryTimeout):
-        run_rounds(cluster, workload, rounds, arguments.seed)
-    cluster.kill_servers()
-    record_leaks(history, cluster.list_files(), workload.context.traffic, read_key(arguments))
-    history.close()
+    with contextlib.closing(workload):
+        with contextlib.suppress(RecoveryTimeout):
+            run_rounds(cluster, workload, rounds, arguments.seed)
+        cluster.kill_servers()
+        record_leaks(history, cluster.list_files(), workload.context.traffic, read_key(arguments))
 
 
 def record_existing_cluster(arguments):
@@ -121,7 +121,7 @@ def record_existing_cluster(arguments):
     workload = create_workload(arguments, history)
     faults_ended = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: faults_ended.set())
-    with contextlib.suppress(RecoveryTimeout):
+    with contextlib.closing(workload), contextlib.suppress(RecoveryTimeout):
         workload.start_clients()
         print(f"The clients are running. Inject faults for {arguments.duration} s.", flush=True)
         deadline = history.get_time() + arguments.duration
@@ -132,7 +132,6 @@ def record_existing_cluster(arguments):
         workload.probe_seal_latency(["external"])
         workload.stop_clients()
         workload.read_final_state()
-    history.close()
 
 
 def main():

@@ -75,12 +75,38 @@ class CollectorDriver:
         self.random = context.make_random(f"collector {feed}")
         # Holds "kill" or "duplicate". A task is done once a collector has succeeded after it.
         self.fault_requests = queue.Queue()
+        self.thread = None
+        self.process_lock = threading.Lock()
+        self.processes = []
+        self.is_aborted = False
+
+    def start_collectors(self) -> None:
+        self.thread = self.context.start_client(self.run_collectors)
+
+    def abort_collectors(self) -> None:
+        """Kills the collectors, and then waits until the thread has deleted their directories.
+
+        context.stopping must be set.
+        """
+        with self.process_lock:
+            self.is_aborted = True
+            for process in self.processes:
+                process.kill()
+                process.wait()
+        if self.thread:
+            self.thread.join()
 
     def start_process(self, source, offset, count, spool_directory=None, follows=False):
         """Only a collector that has the key uses spool_directory."""
         has_key = self.random.random() < 0.75
-        return CollectorProcess(
-            self.context, self.feed, source, offset, count, has_key, spool_directory, follows)
+        with self.process_lock:
+            if self.is_aborted:
+                raise RuntimeError(f"the collectors of feed={self.feed} were aborted")
+            collector = CollectorProcess(
+                self.context, self.feed, source, offset, count, has_key, spool_directory, follows)
+            self.processes = [process for process in self.processes if process.returncode is None]
+            self.processes.append(collector.process)
+        return collector
 
     def take_fault_request(self, timeout):
         with contextlib.suppress(queue.Empty):

@@ -57,7 +57,7 @@ class Workload:
             raise ValueError(f"the cluster must have {FEED_COUNT} feeds")
         start_client = self.context.start_client
         for collector in self.collectors:
-            start_client(collector.run_collectors)
+            collector.start_collectors()
         for sender in self.senders:
             start_client(sender.run_appends)
             start_client(sender.run_repeats)
@@ -173,6 +173,13 @@ class Workload:
         self.context.stopping.set()
         self.wait_until("the end of all clients", lambda: not any(
             thread.is_alive() for thread in self.context.threads))
+
+    def close(self) -> None:
+        """Closes the history, and kills the collectors that still spool after a timeout."""
+        self.history.close()
+        self.context.stopping.set()
+        for collector in self.collectors:
+            collector.abort_collectors()
 
     def read_feed(self, feed, valid_count):
         offset = 0
