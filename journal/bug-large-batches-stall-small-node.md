@@ -6,3 +6,5 @@
 - **Fix:** that wait is undone, together with its test. In one run each on one and three nodes, the slowest other batch then took 4.5 s.
 - **Test:** `ConcurrencyTest.JobThatAloneExceedsTheCriticalUseStartsAtItsTimeout`.
 - **Cost:** the memory peaks in that fix's journal were measured with the longer wait. One node took 24 large batches in 40 s, against 37 before that fix.
+- **Independent check (a model):** that test had a timeout of 0, so it could not notice a job that never waits above the critical use. It now requires the wait,
+  also beside other work, and `JobAboveTheCriticalUseWaitsUntilMemoryIsFreed` restores the rest of the removed test. Both fail without the wait, and the first with the longer one.

@@ -16,3 +16,6 @@ Without it, `test_peers_of_a_paused_node_stay_within_the_smallest_memory_limit` 
 **The bug is still open.** That peak was not profiled.
 
 **Cost.** On a node without free memory, repairs and rebuilds are slower, and each read of a takeover can wait 1 s. A node of 192 MiB has 10 MiB less for its work.
+
+**Independent check (a model).** Each test in the table fails with its fix undone. `TransferMemoryTest.RecordsAreChargedUntilTheyAreFreed` was added, because
+the others passed without that charge. `DecayingMaximumTest` covers the class, but not its use by the monitor.

@@ -8,3 +8,5 @@
   used another or the peer has the default. Otherwise it exits.
 - **Tests:** `test_reinstalled_members_create_no_second_etcd` and `test_member_of_the_first_etcd_does_not_block_a_rebuild_on_reinstalled_hosts`.
 - **Cost:** a second rebuild on reinstalled hosts needs the old members to be stopped, as the procedure says.
+- **Late answers:** a waiting peer had only 0.5 s to answer, and was then ignored. It now has 3 s, as a running one has.
+  `EtcdStartupTest.LateAnswerOfAWaitingMemberWithDataPreventsASecondCluster` fails without that.

@@ -12,3 +12,6 @@
 - **Tests:** `FullDiskTest.Takeover*`, `SegmentWriterTest.SegmentOfTwoMembersEndsEarlyIfAThirdNodeRefusesCopies`.
 - **Cost:** one roll per stall, one more round trip when space returns, and up to eight times as many segments while only two disks have space.
 - **Limit:** if a leader fails during ingest while all disks but two are full, its takeovers still copy about 32 MiB per log at most. The default reserve covers 30 logs.
+- **Independent check (a model):** `TakeoverCopiesNoPendingRecordToAFullDisk` fails without the roll or the send limit, and `TakeoverCopiesNoCommittedSegmentToAFullDisk`
+  without the rule for pairs. `PendingRecordsCommitOnceASecondDiskHasSpace` passes without the fix: it guards the send limit, and fails if a full disk gets no record.
+  The preference for a member had no test; `SegmentWriterTest.TakeoverPrefersASlowerMemberToANewCopy` fails without it.

@@ -6,3 +6,4 @@
 - **Fix:** creating a file clears the partial page.
 - **Test:** `SegmentStoreTest.InterruptedReplacementCanStartAgain`.
 - **Cost:** none.
+- **Independent check (a model):** the test fails without the fix.

@@ -7,3 +7,4 @@
   the log's end. Committing the records from the reserve was rejected: a few retirements could use it up.
 - **Test:** `FullDiskTest.RetirementClosesALogWhoseRecordsWaitForDiskSpace`.
 - **Cost:** the feed has no leader for about 0.2 s. Its unacknowledged batches are usually discarded, and then get 404.
+- **Independent check (a model):** the test fails without the fix.

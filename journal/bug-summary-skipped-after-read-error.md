@@ -8,3 +8,4 @@
   which gets the 500, or already keep their position.
 - **Test:** `WindowArchiverTest` and `QueryServiceTest.PeaksContinueFromAnIndexThatWasRestored`.
 - **Cost:** one evaluation per level every 5 s while a window is lost, and later summaries of that level are stored late. Peaks resume up to 30 s later after the loss of their index.
+- **Independent check (a model):** the test of the peaks fails if only the publisher's retry is undone.

@@ -249,8 +249,31 @@ TEST_F(ConcurrencyTest, TimeoutOfASmallerJobDoesNotSkipTheWaitOfALargerOne) {
 TEST_F(ConcurrencyTest, JobThatAloneExceedsTheCriticalUseStartsAtItsTimeout) {
   MemoryBudget& memory = context_.memory;
   memory.set_critical_bytes(1200);
+  // The second job exceeds the use that the first one's timeout has admitted.
+  for (const std::size_t layer_bytes : {0, 1000}) {
+    const MemoryReservation layers = memory.force_reserve(layer_bytes);
+    const TimePoint timeout_time = Clock::now() + 100ms;
+    const auto job =
+        start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(1500, 100ms, 1h));
+    ASSERT_TRUE(wait_until([&] { return job.is_ready(); }));
+    EXPECT_GE(Clock::now(), timeout_time);
+    EXPECT_EQ(std::exchange(job.get_value(), {}).size(), 1500U);
+  }
+}
+
+TEST_F(ConcurrencyTest, JobAboveTheCriticalUseWaitsUntilMemoryIsFreed) {
+  MemoryBudget& memory = context_.memory;
+  memory.set_critical_bytes(1020);
+  MemoryReservation layers = memory.force_reserve(1000);
   const auto job =
-      start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(1500, 0s, 1h));
+      start_task(context_.runtime.get_next_executor(), memory.reserve_for_job(500, 1h, 1h));
+  ASSERT_TRUE(wait_until([&] { return job.is_ready() || memory.get_waiting_bytes() == 500; }));
+  EXPECT_FALSE(memory.is_critical());  // The job has allocated nothing.
+
+  layers.shrink_to(521);  // Within the budget's tolerance, but above the critical use.
+  std::this_thread::sleep_for(100ms);
+  EXPECT_FALSE(job.is_ready());
+  layers.shrink_to(520);
   EXPECT_TRUE(wait_until([&] { return job.is_ready(); }));
 }
 

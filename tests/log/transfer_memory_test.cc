@@ -1,3 +1,5 @@
+#include "log/replica/transfer_memory.h"
+
 #include "log/log_fixture.h"
 
 namespace trafmat {
@@ -38,6 +40,24 @@ TEST_F(TransferMemoryTest, RepairWaitsForMemoryButFinishesWithoutIt) {
 
   EXPECT_TRUE(wait_until([&] { return memory.get_waiting_bytes() > 0; }));
   EXPECT_TRUE(wait_until([&] { return stores_all_records(follower, 42); }));
+}
+
+TEST_F(TransferMemoryTest, RecordsAreChargedUntilTheyAreFreed) {
+  start_cluster(1);
+  MemoryBudget memory(std::size_t{1} << 30);
+  const TransferMemory transfer_memory(memory, *cluster_->get_log_node(0).store);
+  const auto read_record = [](LogRecord record) -> Task<Result<ReplicaResponse>> {
+    co_return ReplicaResponse{.records = {std::move(record)}};
+  };
+  const LogRecord record{.payload = SharedBytes::from_string(std::string(1000, 'x'))};
+
+  Result<ReplicaResponse> response = cluster_->get_node(0).run_blocking(
+      transfer_memory.run_read({.query = {.max_bytes = 4096}}, read_record(record)));
+
+  ASSERT_OK(response);
+  EXPECT_EQ(memory.get_used_bytes(), 1000U);
+  response->records.clear();
+  EXPECT_EQ(memory.get_used_bytes(), 0U);
 }
 
 }  // namespace

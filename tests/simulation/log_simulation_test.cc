@@ -54,10 +54,11 @@ TEST(LogSimulationTest, InterruptedTransferDoesNotOutvoteACopyWithAReadError) {
 }
 
 TEST(LogSimulationTest, RepairFromAnUnlistedCopyKeepsEveryRecordOnTheListedOnes) {
-  for (const std::uint64_t seed : {1932, 7692, 16483}) {
+  for (const std::uint64_t seed : {1932, 2783, 5539, 6417, 7692, 16483}) {
     EXPECT_EQ(run_incident_simulation(seed, Incident::kDisjointCorruption).violation, "")
         << "seed=" << seed;
   }
+  EXPECT_EQ(run_incident_simulation(9985, Incident::kReadErrors).violation, "");
   EXPECT_EQ(run_incident_simulation(58453, Incident::kReadErrors).violation, "");
 }
 

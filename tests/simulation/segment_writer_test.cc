@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log/leader/segment_roller.h"
+#include "log/leader/takeover.h"
 #include "log/replica/segment_transfer.h"
 #include "simulation/simulator.h"
 
@@ -47,6 +48,9 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
     if (request.operation == ReplicaOperation::kFence) {
       response.copies = fenced_copies_;
       response.space = fenced_space_;
+      transfer_targets_.insert(node);
+    } else if (request.operation == ReplicaOperation::kFenceOpen) {
+      response.copies = fenced_copies_;
     } else if (request.operation == ReplicaOperation::kCreate) {
       rolling_logs_.insert(request.segment.log);
     } else if (request.operation == ReplicaOperation::kRead) {
@@ -94,6 +98,7 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   std::vector<CopyState> fenced_copies_;
   DiskSpace fenced_space_;
   std::set<NodeId> read_nodes_;
+  std::set<NodeId> transfer_targets_;
   std::vector<ReplicaOperation> operations_;
   std::vector<ReplicaOperation> urgent_operations_;
   std::set<LogId> rolling_logs_;
@@ -135,6 +140,27 @@ TEST_F(SegmentWriterTest, SegmentOfTwoMembersEndsEarlyIfAThirdNodeRefusesCopies)
   simulator_.run_for(1s);
   writer.roller.check_segments();
   EXPECT_EQ(rolling_logs_.size(), 1U);
+}
+
+TEST_F(SegmentWriterTest, TakeoverPrefersASlowerMemberToANewCopy) {
+  for (const NodeId member : {1, 2, 3}) {
+    LeaderContext& context = start_writer(4, 1).context;
+    const OpenSegment segment{{context.log, 1, 0}, {{0, 1}, {member, 1}}};
+    fenced_copies_ = {{.id = segment.id, .is_original = true}};
+    fenced_copies_.front().extent.add_record(record_);
+    fenced_copies_.front().last_record = record_.metadata;
+    idle_times_[member] = get_time() + 10ms;
+    transfer_targets_.clear();
+    bool is_recovered = false;
+    Takeover takeover(context, {.open_segments = {segment}}, 2,
+                      [&](const Result<RecoveredTail>& tail) { is_recovered = tail.ok(); });
+
+    takeover.fence_segments();
+    simulator_.run_for(1s);
+
+    EXPECT_TRUE(is_recovered);
+    EXPECT_EQ(transfer_targets_, std::set{member});
+  }
 }
 
 TEST_F(SegmentWriterTest, TakeoversQueueFewCreationsAndAllFinish) {
