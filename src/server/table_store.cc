@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "cluster/relay/relay_groups.h"
 #include "common/file.h"
 #include "common/future.h"
 #include "protocol/server.pb.h"
@@ -19,6 +20,10 @@ constexpr Duration kPollDuration = std::chrono::seconds(1);
 constexpr int kBroadcastsPerLease = 5;
 // Limits the polls of a large cluster to 40 per second.
 constexpr Duration kPollIntervalPerNode = std::chrono::milliseconds(25);
+// Without etcd, this many nodes of a cluster with relays ask all nodes to confirm the table. The
+// others ask only these delegates, until their confirmation is kMaxDelegatedAge broadcasts old.
+constexpr std::size_t kDelegateCount = 3;
+constexpr int kMaxDelegatedAge = 3;
 
 using AdoptMethod = RpcMethod<wire::AdoptTableRequest, wire::AdoptTableResponse>;
 using ReadMethod = RpcMethod<wire::ReadTableRequest, wire::ReadTableResponse>;
@@ -28,6 +33,13 @@ bool is_voter(const NodeInfo& node) { return node.is_up || !node.is_draining; }
 
 std::size_t count_voters(const Placement& placement) {
   return std::ranges::count_if(placement.nodes, is_voter);
+}
+
+std::vector<NodeId> get_delegates(const Placement& placement) {
+  std::vector<NodeId> nodes = placement.get_up_nodes();
+  std::ranges::reverse(nodes);  // The lowest ids lead the feeds.
+  nodes.resize(uses_relays(placement) ? std::min(nodes.size(), kDelegateCount) : 0);
+  return nodes;
 }
 
 }  // namespace
@@ -55,6 +67,9 @@ TableStore<Table>::TableStore(ServiceContext& context, ClusterView& cluster,
       ReadMethod{read_method_name_},
       [this](auto request) -> Task<RpcResult<wire::ReadTableResponse>> {
         wire::ReadTableResponse response;
+        const TimePoint confirmation_time = confirmation_time_.load();  // Before the table is read.
+        response.set_confirmation_age_ms(
+            std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - confirmation_time).count());
         if (const auto table = get_table();
             table->get_revision() > request.message.known_revision()) {
           response.set_table_json(table->serialize());
@@ -142,7 +157,8 @@ void TableStore<Table>::record_confirmation(TimePoint request_time) {
   confirmation_time_ = std::max(confirmation_time_.load(), request_time);
 }
 
-// A complete change is on a majority of the nodes, so any half includes one of them.
+// A complete change is on a majority of the nodes, so any half includes one of them. A peer's
+// own confirmation also holds for a node that has adopted its table.
 template <typename Table>
 Task<> TableStore<Table>::confirm_with_peers() {
   const TimePoint request_time = Clock::now();
@@ -152,22 +168,32 @@ Task<> TableStore<Table>::confirm_with_peers() {
   const auto missing_count = std::make_shared<std::ptrdiff_t>(
       static_cast<std::ptrdiff_t>(count_voters(*placement) + 1) / 2);
   const Executor executor = co_await asio::this_coro::executor;
+  const std::vector<NodeId> delegates = get_delegates(*placement);
+  const auto is_delegate = [&](NodeId node) { return std::ranges::count(delegates, node) > 0; };
+  const bool asks_all_nodes = delegates.empty() || is_delegate(cluster_.get_node_id()) ||
+                              !check_confirmation_age(kMaxDelegatedAge * get_broadcast_timeout());
   for (const NodeInfo& node : placement->nodes | std::views::filter(is_voter)) {
-    spawn_task(executor,
-               [this, node_id = node.id, request, request_time, missing_count]() -> Task<> {
-                 const auto response = co_await cluster_.call(
-                     node_id, ReadMethod{read_method_name_}, request,
-                     {.timeout = get_lease_duration() / 2, .allows_down_node = true});
-                 if (!response) {
-                   co_return;
-                 }
-                 if (Result<Table> table = Table::parse(response->message.table_json())) {
-                   adopt_if_newer(std::move(*table));
-                 }
-                 if (--*missing_count == 0) {
-                   record_confirmation(request_time);
-                 }
-               });
+    if (!asks_all_nodes && !is_delegate(node.id)) {
+      continue;
+    }
+    spawn_task(
+        executor, [this, node_id = node.id, request, request_time, missing_count]() -> Task<> {
+          const auto response = co_await cluster_.call(
+              node_id, ReadMethod{read_method_name_}, request,
+              {.timeout = get_lease_duration() / 2, .allows_down_node = true});
+          if (!response) {
+            co_return;
+          }
+          if (Result<Table> table = Table::parse(response->message.table_json())) {
+            adopt_if_newer(std::move(*table));
+          }
+          if (--*missing_count == 0) {
+            record_confirmation(request_time);
+          } else if (response->message.has_confirmation_age_ms()) {
+            record_confirmation(request_time -
+                                std::chrono::milliseconds(response->message.confirmation_age_ms()));
+          }
+        });
   }
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import socket
 import threading
@@ -45,22 +46,47 @@ def test_tables_stay_trusted_without_etcd_but_not_without_peers_too(site):  # no
     assert analyst.request("GET", "/v1/feeds").status == 200
 
 
+@contextlib.contextmanager
+def pause_other_processes(cluster, running_nodes):
+    children = Path(f"/proc/{cluster.supervisor.pid}/task").glob("*/children")
+    pids = {int(pid) for path in children for pid in path.read_text().split()}
+    pids -= {node["pid"] for node in running_nodes}
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_large_cluster_without_etcd_confirms_tables_without_calls_between_all_nodes(start_cluster):
+    node_count = 49
+    poll_seconds = 0.025 * node_count
+    cluster = start_cluster("--memory-limit", "192MiB", node_count=node_count)
+    operator = Api(cluster.api.addresses[20:21], cluster.read_token("operator"))
+
+    def count_reads():
+        metrics = operator.request("GET", "/metrics").body.decode()
+        pattern = r'^trafmat_rpc_requests_total{method="credentials.read"} (.*)'
+        return sum(map(float, re.findall(pattern, metrics, re.MULTILINE)))
+
+    start_time, initial_count = time.monotonic(), count_reads()
+    with pause_other_processes(cluster, cluster.nodes):
+        time.sleep(5 * (poll_seconds + 1) + 1)
+        assert operator.request("GET", "/v1/feeds").status == 200
+        read_count = count_reads() - initial_count
+        assert read_count < node_count / 2 * (time.monotonic() - start_time) / poll_seconds
+
+
 def test_cut_off_node_resolves_no_feed_name(start_cluster):
     cluster = start_cluster()
     api = Api(cluster.api.addresses[:1])
     assert api.request("PUT", "/v1/feeds/0/name?name=uplink").status == 200
-    children = Path(f"/proc/{cluster.supervisor.pid}/task").glob("*/children")
-    pids = {int(pid) for path in children for pid in path.read_text().split()}
-    pids.remove(cluster.nodes[0]["pid"])
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
+    with pause_other_processes(cluster, cluster.nodes[:1]):
         for name in ["unknown", "uplink"]:
             wait_until(lambda: "feed_names" in api.request_once(
                 "GET", f"/v1/query?level=16&feeds={name}").json["message"])
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
     assert api.request("GET", "/v1/windows?level=17&feeds=uplink").status == 200
 
 
