@@ -118,8 +118,8 @@ Result<const CompressionFormat*> detect_compression(InputBuffer& input, InputFor
 
 Status check_hdr_input(InputBuffer& input, bool has_compression_suffix) {
   TRAFMAT_TRY(input.read_at_least(sizeof(PacketHeader)));
-  if (has_foreign_signature(input.get_bytes())) {
-    TRAFMAT_TRY(input.read_at_least(kProbeBytes));
+  for (bool has_more = true; has_more && needs_longer_probe(input.get_bytes());) {
+    TRAFMAT_ASSIGN(has_more, input.read_more());
   }
   return check_hdr_prefix(input.get_bytes(), has_compression_suffix);
 }

@@ -68,6 +68,7 @@ Status InputSequence::collect_inputs(
   }
   if (follower_) {
     TRAFMAT_ASSIGN(FeedWriterConfig config, make_config({}));
+    config.defers_run_marker = true;
     TRAFMAT_TRY(collector.start_writer(std::move(config), token));
   }
   while (follower_) {

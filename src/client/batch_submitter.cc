@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "capture/status_counts.h"
+#include "client/input_cursor.h"
 
 namespace trafmat {
 namespace {
@@ -40,7 +41,7 @@ Status BatchSubmitter::add_read(std::span<const PacketHeader> headers,
   return status;
 }
 
-Status BatchSubmitter::finish_input(std::uint32_t min_sampling_rate) {
+Status BatchSubmitter::finish_input(std::uint32_t min_sampling_rate, bool is_file_end) {
   if (!resampler_.has_rate() && resampler_.get_statistics().loss.packet_count != 0) {
     TRAFMAT_TRY(
         choose_sampling_rate(std::span(&min_sampling_rate, min_sampling_rate != 0 ? 1 : 0)));
@@ -57,6 +58,10 @@ Status BatchSubmitter::finish_input(std::uint32_t min_sampling_rate) {
   }
   if (held_headers_.empty() && needs_record) {
     held_headers_.push_back(kLossMarker);
+  }
+  if (auto position = is_file_end ? InputPosition::parse_bytes(cursor_) : std::nullopt) {
+    position->is_file_end = true;
+    cursor_ = position->serialize();
   }
   return submit_held_batch();
 }

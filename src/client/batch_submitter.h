@@ -40,7 +40,8 @@ class BatchSubmitter {
   // Submits the held batch and the loss that follows it.
   // `min_sampling_rate` is the input's, or 0 if it has none. It sets the unit of a loss that
   // precedes all headers.
-  Status finish_input(std::uint32_t min_sampling_rate = 0);
+  // `is_file_end` sets InputPosition::is_file_end in the cursor of a held batch.
+  Status finish_input(std::uint32_t min_sampling_rate = 0, bool is_file_end = false);
 
   // Submits a loss that belongs to no input's headers, with `cursor` as its position.
   Status submit_loss(PacketLoss loss, std::string cursor);

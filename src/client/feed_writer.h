@@ -56,6 +56,9 @@ struct FeedWriterConfig {
   // Likewise, but for the spooled frames from the one in which the feed's copy ends, which stay in
   // the spool. If unset, such a frame waits for SessionWriter::set_input_capture().
   std::optional<std::uint64_t> input_capture = 0;
+  // Whether a run marker at the end of the spool waits for SessionWriter::set_input_capture(),
+  // whose argument then applies as resumed_capture. The frames before it do not wait.
+  bool defers_run_marker = false;
   Duration spool_delay = std::chrono::milliseconds(500);
   // A frame ends with the batch that reaches a multiple of 2^frame_level valid packets. Half that
   // number suffices after half of max_batch_delay, or a quarter if no frame is outstanding.

@@ -182,6 +182,7 @@ GroupQueue::GroupQueue(WriterResources resources, std::shared_ptr<WriterState> s
   for (Descriptor& descriptor : recovered) {
     const auto& aliases = descriptor.annotations().stream_input().aliases();
     recovered_stream_aliases_.insert(aliases.begin(), aliases.end());
+    recovered_stream_aliases_.insert(descriptor.annotations().running_capture());
     const auto group = std::make_shared<QueuedGroup>(
         QueuedGroup{.descriptor = std::move(descriptor), .is_spooled = true});
     groups_.emplace(groups_.size(), group);
@@ -305,11 +306,13 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   follows_live_input_ = session.follows_live_input();
   TRAFMAT_CO_TRY(co_await compare_recovered_captures(session));
   const FeedPosition origin = classify_recovered_groups(session);
+  const GroupPtr last_group = recovered_count_ > 0 ? groups_.at(recovered_count_ - 1) : nullptr;
+  const bool has_deferred_marker = last_group && last_group->is_deferred;
   state_->update_fields([&](Fields& fields) {
     fields.is_open = true;
     fields.feed = *feed_;
     fields.session = session.session();
-    fields.origin = origin;
+    fields.origin = has_deferred_marker ? std::nullopt : std::optional(origin);
     fields.first_sequence = session.next_sequence();
     fields.first_valid_offset = session.next_valid_offset();
     fields.input_cursors.assign(session.input_cursors().begin(), session.input_cursors().end());
@@ -323,7 +326,29 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
     fields.progress_time = Clock::now();
     fields.retry_cause.reset();
   });
+  if (has_deferred_marker) {
+    spawn_task(co_await asio::this_coro::executor, [self = shared_from_this(), last_group, origin] {
+      return self->resolve_deferred_marker(last_group, origin);
+    });
+  }
   co_return Status{};
+}
+
+Task<> GroupQueue::resolve_deferred_marker(GroupPtr marker, FeedPosition position) {
+  const Result<std::uint64_t> capture = co_await wait_for_input_capture(std::nullopt);
+  if (!capture) {
+    co_return;
+  }
+  marker->is_retained = *capture == marker->descriptor.annotations().running_capture();
+  if (!marker->is_retained) {
+    replace_with_loss_marker(*marker);
+    position = advance_position(position, marker->descriptor);
+  }
+  marker->is_deferred = false;
+  state_->update_fields([&](Fields& fields) {
+    fields.origin = position;
+    fields.progress_time = Clock::now();  // retry_timeout begins now.
+  });
 }
 
 void GroupQueue::retain_unverifiable_groups(const SpoolCursor& cursor,
@@ -374,13 +399,15 @@ Task<Status> GroupQueue::compare_recovered_captures(const wire::OpenSessionRespo
       const QueuedGroup* previous = key > 0 ? groups_.at(key - 1).get() : nullptr;
       const bool follows_group =
           previous != nullptr && previous->descriptor.run() == group.descriptor.run();
-      // A refused copy has a cursor too. A complete one reports its end, if the feed has the pipe.
+      // A refused copy has a cursor too. A complete one reports its end if the feed has the pipe,
+      // and otherwise has it in its cursor.
       const bool has_copy =
           std::ranges::count(session.ended_captures(), capture) != 0 ||
-          (is_file && follows_group && !committed.has_run(group.descriptor.run()));
+          (copy_end && copy_end->is_file_end && !committed.has_run(group.descriptor.run()));
       group.is_in_copy = has_copy && (!follows_group || previous->is_in_copy ||
                                       committed.covers_group(previous->descriptor));
       group.is_retained = !has_copy && capture == config.resumed_capture;
+      group.is_deferred = config.defers_run_marker && key + 1 == recovered_count_;
       continue;
     }
     if (!copy_end) {
@@ -398,7 +425,8 @@ Task<Status> GroupQueue::compare_recovered_captures(const wire::OpenSessionRespo
     if (!end.decoding_steps.empty() && copy_end->may_precede(end) &&
         copy_end->header_count + group.descriptor.header_count() > end.header_count) {
       // The input has the rest of its packets, which a later group's cursor would cover.
-      TRAFMAT_CO_ASSIGN(const std::uint64_t input_capture, co_await wait_for_input_capture());
+      TRAFMAT_CO_ASSIGN(const std::uint64_t input_capture,
+                        co_await wait_for_input_capture(config.input_capture));
       group.is_partly_in_copy = true;
       group.is_retained = capture == input_capture;
       state_->access_fields(
@@ -418,8 +446,8 @@ Task<Status> GroupQueue::compare_recovered_captures(const wire::OpenSessionRespo
   co_return Status{};
 }
 
-Task<Result<std::uint64_t>> GroupQueue::wait_for_input_capture() {
-  std::optional<std::uint64_t> capture = state_->get_config().input_capture;
+Task<Result<std::uint64_t>> GroupQueue::wait_for_input_capture(
+    std::optional<std::uint64_t> capture) {
   TRAFMAT_CO_TRY(co_await state_->wait_until([&] {
     if (!capture) {
       capture = state_->access_fields([](const Fields& fields) { return fields.input_capture; });
@@ -487,8 +515,12 @@ FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionRespon
       fields.unrecovered_header_count +=
           is_pending && !group.is_partly_in_copy ? stored_count - sent_count : 0;
     });
-    // Only a cursor of its own run can record that the loss was stated.
-    if (group.is_lost && (!has_same_run(key + 1) || groups_.at(key + 1)->is_retained)) {
+    // Only a cursor of its own run can record that the loss was stated, so a marker that carries
+    // the loss of its predecessor is not deferred.
+    group.is_deferred &= group.is_lost && !(key > 0 && groups_.at(key - 1)->is_lost);
+    if (group.is_deferred) {
+      group.is_lost = false;
+    } else if (group.is_lost && (!has_same_run(key + 1) || groups_.at(key + 1)->is_retained)) {
       replace_with_loss_marker(group);
       position = advance_position(position, descriptor);
     }
@@ -516,7 +548,8 @@ Task<Status> GroupQueue::start_groups() {
   const Executor executor = co_await asio::this_coro::executor;
   for (std::uint64_t key = 0, sent_count = 0;; ++key) {
     TRAFMAT_CO_TRY(co_await state_->wait_until([&] {
-      return groups_.contains(key) && in_flight_bytes_ < read_ahead_bytes_ &&
+      return groups_.contains(key) && !groups_.at(key)->is_deferred &&
+             in_flight_bytes_ < read_ahead_bytes_ &&
              sent_count < acknowledged_count_ + kMaxStartedGroupCount;
     }));
     const GroupPtr group = groups_.at(key);

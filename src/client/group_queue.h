@@ -39,6 +39,7 @@ struct QueuedGroup {
   bool is_retained = false;
   bool is_lost = false;
   bool follows_missing_group = false;
+  bool is_deferred = false;  // Of a run marker, until resolve_deferred_marker().
   // Whether the feed has all or some of its packets from a copy of its capture.
   bool is_in_copy = false;
   bool is_partly_in_copy = false;
@@ -97,8 +98,11 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   void retain_unverifiable_groups(const SpoolCursor& cursor, UnixMicros omitted_inputs_time);
   // Finds the recovered groups and run markers of the captures that the feed has from a copy.
   Task<Status> compare_recovered_captures(const wire::OpenSessionResponse& session);
-  // Returns FeedWriterConfig::input_capture, once it is known.
-  Task<Result<std::uint64_t>> wait_for_input_capture();
+  // Returns `capture` if it is set, or else the argument of SessionWriter::set_input_capture().
+  Task<Result<std::uint64_t>> wait_for_input_capture(std::optional<std::uint64_t> capture);
+  // Retains `marker` if the input is a copy of its capture, and otherwise makes it a loss. Then
+  // sets the writer's origin. `position` is that after the other recovered groups.
+  Task<> resolve_deferred_marker(GroupPtr marker, FeedPosition position);
   // Call it for this writer's first group. Fails if the feed has an input with the first packet
   // of its running capture.
   Task<Status> check_stream_is_new(const wire::GroupDescriptor& descriptor);

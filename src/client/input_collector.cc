@@ -51,7 +51,7 @@ Status InputCollector::collect_input(Input input, FeedWriterConfig config, const
   Status read_status = submit_remaining_headers();
   update_input_statistics();
   // A complete copy of a crashed collector's pipe shows that nothing of that is missing.
-  const bool is_complete = read_status && !stop_ && capture_alias_ != 0;
+  const bool is_complete = read_status && capture_alias_ != 0 && resumer_->has_read_all_packets();
   const bool is_stream_copy = capture_alias_ != 0 && resumer_->has_earlier_stream();
   if (!is_complete && (input_.kind == InputKind::kFile || is_stream_copy)) {
     writer_->retain_run_marker();
@@ -155,13 +155,14 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   if (is_stream) {
     FeedWriterConfig stream_config = config;
     stream_config.input_capture.reset();
+    stream_config.defers_run_marker = true;
     TRAFMAT_TRY(open_writer(std::move(stream_config), token));
   }
   Status alias_status = resumer_->set_aliases(config);
   capture_alias_ = alias_status && resumer_->get_first_timestamp() != 0
                        ? config.input_aliases.at(kCaptureAliasIndex)
                        : 0;
-  if (is_stream) {
+  if (writer_) {
     writer_->set_input_capture(capture_alias_);
   }
   TRAFMAT_TRY(std::move(alias_status));
@@ -290,7 +291,8 @@ Status InputCollector::submit_remaining_headers() {
       const std::uint32_t rate = samples ? samples->min_sampling_rate : 0;
       // An input without samples can close a gap of an earlier one.
       status = submitter.finish_input(
-          samples && rate == 0 ? writer_->get_status().earlier_sampling_rate : rate);
+          samples && rate == 0 ? writer_->get_status().earlier_sampling_rate : rate,
+          result.ok() && input_.kind == InputKind::kFile && resumer_->has_read_all_packets());
     }
     const std::lock_guard lock(mutex_);
     std::ranges::transform(initial_status_.status_counts, submitter.get_status_counts(),

@@ -12,11 +12,13 @@ namespace {
 // Version 1: the version byte, an 8-byte header count, a 16-byte digest and the prefix digests.
 // Version 2: the version byte, a 7-byte header count, an 8-byte digest, the first and the last
 // timestamp, the tail digests and the prefix digests.
-// Version 3: the version byte, the count and the digest of version 1, one byte that tells whether
-// there are timestamps, the fields of visit_version_3_fields(), the 1-byte number of decoding
+// Version 3: the version byte, the count and the digest of version 1, one byte of flags,
+// the fields of visit_version_3_fields(), the 1-byte number of decoding
 // steps, those steps, the 2-byte size of the sample cursor, its bytes, and the prefix digests.
 constexpr std::size_t kVersion2CountBytes = 7;
 constexpr std::size_t kVersion2DigestBytes = 8;
+constexpr std::uint8_t kTimestampsFlag = 1;
+constexpr std::uint8_t kFileEndFlag = 2;  // Only with kTimestampsFlag.
 constexpr std::size_t kPrefixDigestBytes = 4;
 constexpr std::uint64_t kPrefixRatio = 16;
 constexpr std::uint64_t kMaxPrefixCount = std::uint64_t{1} << 20;
@@ -111,11 +113,12 @@ std::optional<InputPosition> InputPosition::parse_bytes(std::string_view seriali
     const auto [begin, end] = std::minmax(profile.first_timestamp, profile.last_timestamp);
     profile.ranges.front() = {begin, end};
   } else if (position.version == kVersion) {
-    std::uint8_t has_timestamps = 0;
-    take_field(has_timestamps);
-    if (has_timestamps != 0) {
+    std::uint8_t flags = 0;
+    take_field(flags);
+    if ((flags & kTimestampsFlag) != 0) {
       position.profile.emplace();
     }
+    position.is_file_end = (flags & kFileEndFlag) != 0;
     visit_version_3_fields(position, take_field);
     std::uint8_t step_count = 0;
     take_field(step_count);
@@ -138,7 +141,8 @@ std::string InputPosition::serialize() const {
   append_field(header_count, serialized);
   serialized += digest;
   serialized.append(sizeof(AesKey) - digest.size(), 0);  // That of version 2 is shorter.
-  append_field(static_cast<std::uint8_t>(profile.has_value()), serialized);
+  const std::uint8_t end_flag = is_file_end ? kFileEndFlag : 0;
+  append_field(static_cast<std::uint8_t>(profile ? kTimestampsFlag | end_flag : 0), serialized);
   visit_version_3_fields(*this, [&](const auto& field) { append_field(field, serialized); });
   append_field(static_cast<std::uint8_t>(decoding_steps.size()), serialized);
   for (const DecodingStep& step : decoding_steps) {

@@ -97,6 +97,7 @@ struct InputPosition {
 
   // Since version 3.
   InputOrigin origin;
+  bool is_file_end = false;  // Whether a file with timestamps had no further packet to send.
   std::uint8_t distinct_tail_count = 0;  // The different ones among the last 32 headers.
   // The losses that the feed has from before the first header, and from after the position.
   PacketLoss leading_loss;

@@ -37,8 +37,6 @@ constexpr CaptureTime kVersion2PauseRatio = 32;
 constexpr CaptureTime kMaxBurstDuration = kMicrosecondsPerSecond / 10;
 // Limits the size of a cursor.
 constexpr std::size_t kMaxDecodingStepCount = 64;
-// The samples of a pipe that are expected to fit in the buffer of its StreamRewinder.
-constexpr std::uint64_t kMaxRewoundSampleCount = std::uint64_t{1} << 15;
 
 bool is_stream_position(const InputPosition& end) {
   return end.version == InputPosition::kVersion && end.origin.inode_id == 0;
@@ -262,6 +260,14 @@ bool InputResumer::has_earlier_sample_read(const FeedWriterStatus& session) cons
                  .get_max_record_count() != 0;
 }
 
+bool InputResumer::has_read_all_packets() const {
+  if (!stop_ || !source_) {
+    return !stop_;
+  }
+  const InputStatistics statistics = source_->get_statistics();
+  return statistics.progress == 1 && !statistics.is_compressed && !statistics.is_truncated;
+}
+
 bool InputResumer::has_earlier_stream() const {
   return std::ranges::any_of(earlier_inputs_, [&](const EarlierInput& earlier) {
     return is_stream_position(earlier.end) &&
@@ -382,6 +388,8 @@ std::string InputResumer::advance_cursor(std::size_t header_count) {
     }
   }
   position.origin = origin_;
+  // The last batch of a growing file is submitted before its end is known.
+  position.is_file_end = input_.may_grow && first_timestamp_ && is_at_file_end();
   if (input_.format == InputFormat::kPcap) {
     position.decoding_steps = input_.options.list_steps();
   }
@@ -717,18 +725,37 @@ Status InputResumer::skip_committed_records(SampleResumer& samples) {
     return {};
   }
   const std::uint64_t max_record_count = points.back().record_count;
+  // A converted copy has other records but the same headers. A pipe may be too long to be read
+  // again, so cursor_ stays at the end of those headers until the records are compared.
+  const InputPosition* longest_end = is_stream ? find_longest_earlier_read() : nullptr;
+  const std::uint64_t committed_count = longest_end != nullptr ? longest_end->header_count : 0;
+  const auto is_at_longest_end = [&] {
+    return longest_end != nullptr && cursor_->get_header_count() == committed_count &&
+           cursor_->compute_position().has_same_headers(*longest_end);
+  };
   const auto seek_to_match = [&]() -> Result<bool> {
     TRAFMAT_TRY(rewind_source());
     TRAFMAT_TRY(fetch_batch());
-    while (!pending_.front().headers.empty() &&
-           pending_.front().sample_position->record_count < max_record_count) {
-      TRAFMAT_TRY(seek_to(cursor_->get_header_count() + pending_.front().headers.size()));
+    std::uint64_t held_count = 0;  // Of the batches after the first pending one.
+    while (!pending_.back().headers.empty() &&
+           pending_.back().sample_position->record_count < max_record_count) {
+      if (!is_at_longest_end()) {
+        const std::uint64_t begin = cursor_->get_header_count();
+        const std::uint64_t end = begin + pending_.front().headers.size();
+        TRAFMAT_TRY(seek_to(begin < committed_count ? std::min(end, committed_count) : end));
+        continue;
+      }
+      if (held_count > max_held_header_count_) {
+        return false;
+      }
+      TRAFMAT_TRY(fetch_batch());
+      held_count += pending_.back().headers.size();
     }
     const std::optional<SampleResumer::Match> match = samples.get_match();
     // A longer capture that differs from this one may have its further samples.
-    if (!match ||
-        (match->record_count < samples.get_max_record_count() &&
-         match->header_count < cursor_->get_header_count() + pending_.front().headers.size())) {
+    if (!match || (match->record_count < samples.get_max_record_count() &&
+                   match->header_count < cursor_->get_header_count() +
+                                             pending_.front().headers.size() + held_count)) {
       return false;
     }
     TRAFMAT_TRY(seek_to(match->header_count));
@@ -746,18 +773,34 @@ Status InputResumer::skip_committed_records(SampleResumer& samples) {
     return is_matched.error();
   }
   if (!*is_matched) {
-    return rewind_source();
+    if (can_rewind_source() || !seek_to(committed_count) || !is_at_longest_end()) {
+      return rewind_source();
+    }
+    resumed_count_ += committed_count;
+    own_end_ = longest_end;
   }
   for (EarlierInput& earlier : earlier_inputs_) {
-    if (samples.is_earlier_read(earlier.end)) {
+    if (&earlier.end == own_end_ || samples.is_earlier_read(earlier.end)) {
       earlier.is_matched = true;
       earlier.min_start = UINT64_MAX;
       own_end_ = own_end_ != nullptr ? own_end_ : &earlier.end;
     }
   }
   leading_loss_ = own_end_ != nullptr ? own_end_->leading_loss : PacketLoss{};
-  trailing_loss_ = {};  // The source has discarded it.
+  // After a match of the records, the source has discarded it.
+  trailing_loss_ = !*is_matched && own_end_ != nullptr ? own_end_->trailing_loss : PacketLoss{};
   return {};
+}
+
+const InputPosition* InputResumer::find_longest_earlier_read() const {
+  const InputPosition* longest_end = nullptr;
+  for (const EarlierInput& earlier : earlier_inputs_) {
+    if ((earlier.has_same_start || sample_resumer_->is_earlier_read(earlier.end)) &&
+        (longest_end == nullptr || earlier.end.header_count > longest_end->header_count)) {
+      longest_end = &earlier.end;
+    }
+  }
+  return longest_end;
 }
 
 bool InputResumer::needs_stored_templates() const {
@@ -778,18 +821,26 @@ Status InputResumer::select_exporter_state() {
   if (pipe == earlier_inputs_.end()) {
     return {};
   }
-  bool is_contained = false;
-  if (input_.is_regular_file() || pipe->end.header_count <= kMaxRewoundSampleCount) {
-    TRAFMAT_ASSIGN(is_contained, contains_headers(pipe->end));
+  const auto rewind_with_limit = [&](bool has_read_limit) -> Status {
+    TRAFMAT_TRY(rewind_source());
+    if (input_.rewinder) {
+      input_.rewinder->set_read_limit(has_read_limit);
+    }
+    return {};
+  };
+  TRAFMAT_TRY(rewind_with_limit(true));
+  const Result<bool> is_contained = contains_headers(pipe->end);
+  TRAFMAT_TRY(rewind_with_limit(false));
+  if (!is_contained.ok() && is_contained.error().code != ErrorCode::kTooLarge) {
+    return is_contained.error();
   }
-  if (!is_contained) {
+  if (!is_contained.ok() || !*is_contained) {
     input_.options.sample_history->ignore_stored_state(first_time);
   }
   return {};
 }
 
 Result<bool> InputResumer::contains_headers(const InputPosition& end) {
-  TRAFMAT_TRY(rewind_source());
   InputCursor cursor(key_);
   while (cursor.get_header_count() < end.header_count) {
     pending_.clear();

@@ -62,6 +62,9 @@ class InputResumer final : public HeaderSource {
   [[nodiscard]] std::uint64_t get_resumed_count() const { return resumed_count_; }
   // Whether the input began with all packets of an earlier one.
   [[nodiscard]] bool has_resumed_own_input() const { return own_end_ != nullptr; }
+  // After a read without headers: whether that was the end of the input, and not only a stop. A
+  // followed file ends at its current size.
+  [[nodiscard]] bool has_read_all_packets() const;
   // Whether it begins like an earlier pipe.
   [[nodiscard]] bool has_earlier_stream() const;
   // Returns the loss that the feed has from the end of this capture of samples, but that was left
@@ -129,13 +132,16 @@ class InputResumer final : public HeaderSource {
   // The samples of a capture depend on the templates, rates and ports that earlier captures showed,
   // so a capture of samples resumes by its records. Call it before the first header.
   Status skip_committed_records(SampleResumer& samples);
+  // Returns the end of the input with this first record or timestamp and the most headers, or null.
+  [[nodiscard]] const InputPosition* find_longest_earlier_read() const;
   // Returns whether the first read lacked the exporters' state that the feed has, and can be
   // repeated.
   [[nodiscard]] bool needs_stored_templates() const;
   // Ignores the stored state if this is a copy of a pipe that began without a session, and that
-  // state changes the samples that the feed has from it. Call it before the second read.
+  // state changes the samples that the feed has from it or a pipe is too long to compare them. Call
+  // it before the second read.
   Status select_exporter_state();
-  // Reads the input again, and returns whether it has the headers of `end` consecutively.
+  // After rewind_source(), returns whether the input has the headers of `end` consecutively.
   Result<bool> contains_headers(const InputPosition& end);
   [[nodiscard]] bool can_rewind_source() const;
   // Makes the next fetch_batch() begin at the start. Fails unless can_rewind_source().

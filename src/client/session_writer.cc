@@ -449,14 +449,17 @@ class WriterHandle final : public SessionWriter {
   }
   Task<> spool_buffered_batches() override { return grouper_->spool_buffered_batches(); }
   Task<Status> flush() override {
-    state_->update_fields([](Fields& fields) { fields.is_input_ended = true; });
+    state_->update_fields([](Fields& fields) {
+      fields.is_input_ended = true;
+      fields.input_capture = fields.input_capture.value_or(0);
+    });
     TRAFMAT_CO_TRY(co_await wait_for_capacity(SIZE_MAX));
     // Even an empty input must not succeed on a feed that would refuse it.
     TRAFMAT_CO_TRY(co_await wait_for_session(TimePoint::max()));
     // The session may have added a group that states a loss.
     TRAFMAT_CO_TRY(co_await state_->wait_until([this] {
       return state_->access_fields([](const Fields& fields) {
-        return fields.buffered_header_count == 0 && !fields.has_run_marker;
+        return fields.origin && fields.buffered_header_count == 0 && !fields.has_run_marker;
       });
     }));
     co_return Status{};

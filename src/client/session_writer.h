@@ -53,7 +53,8 @@ class SessionWriter : public FeedWriter {
   // Makes flush() leave that capture marked as running.
   virtual void retain_run_marker() = 0;
 
-  // Provides FeedWriterConfig::input_capture if that is unset.
+  // Provides FeedWriterConfig::input_capture if that is unset. With defers_run_marker, call it
+  // before the first batch. flush() provides 0 if it was not called.
   virtual void set_input_capture(std::uint64_t alias) = 0;
 
   // Returns whether the spool or the feed has an input with `alias`. Returns false if the feed's

@@ -14,7 +14,8 @@ namespace trafmat {
 class WriterState {
  public:
   struct Fields : FeedWriterStatus {
-    // Of this writer's first header, after any recovered ones. Set when the session opens.
+    // Of this writer's first header, after any recovered ones. Set when the session is open and no
+    // run marker is deferred.
     std::optional<FeedPosition> origin;
     std::uint64_t unencoded_bytes = 0;  // A part of buffered_bytes.
     bool has_spool = false;

@@ -206,6 +206,21 @@ TEST(StreamSourceTest, HdrContentCheckIsIndependentOfTheReadSize) {
   }
 }
 
+TEST(StreamSourceTest, ArchiveWithShortReadsGivesNoHeaders) {
+  const std::string tar = std::string(9000, 0)
+                              .replace(0, 5, "a.hdr")
+                              .replace(100, 7, "0000644")
+                              .replace(257, 5, "ustar");
+  const std::string noise(9000, '\x17');
+  for (const std::string& archive : {tar, "PK\3\4" + noise, "7z\xBC\xAF" + noise}) {
+    for (const std::size_t read_size : {1, 13, 200}) {
+      const DecodedInput decoded = decode_input(archive, InputFormat::kHdr, read_size);
+      EXPECT_FALSE(decoded.status.ok());
+      EXPECT_EQ(decoded.headers.size(), 0U);
+    }
+  }
+}
+
 TEST(StreamSourceTest, TruncatedFileGivesCompletePackets) {
   const std::string packet = make_ipv4_frame(1, 2);
   const std::vector<std::pair<std::string, std::string>> formats = {

@@ -60,12 +60,33 @@ bool has_unsupported_signature(ByteSpan bytes) {
              [&](std::string_view signature) { return text.starts_with(signature); });
 }
 
+constexpr std::size_t kTarMagicOffset = 257;
+constexpr std::string_view kTarMagic = "ustar";
+
 // The first header of a tar archive has a magic, and an octal mode that gives an undefined status.
 bool is_tar_archive(ByteSpan bytes) {
-  constexpr std::size_t kMagicOffset = 257;
-  return bytes.size() > kMagicOffset &&
-         as_string_view(bytes).substr(kMagicOffset).starts_with("ustar") &&
+  return bytes.size() > kTarMagicOffset &&
+         as_string_view(bytes).substr(kTarMagicOffset).starts_with(kTarMagic) &&
          count_undefined_statuses(bytes) != 0;
+}
+
+// Returns whether `bytes` ends before the magic of a tar header, and is consistent with its first
+// fields: a name that is padded with zeros, and an octal mode.
+bool is_incomplete_tar_header(ByteSpan bytes) {
+  constexpr std::size_t kNameBytes = 100;
+  const std::string_view field = as_string_view(bytes).substr(0, kNameBytes);
+  const ByteSpan name = as_byte_span(field.substr(0, field.find('\0')));
+  // A third of all address pairs have no control character, so a name that short must be ASCII.
+  const std::uint8_t max_character = name.size() < sizeof(PacketHeader) ? '~' : UINT8_MAX;
+  return bytes.size() < kTarMagicOffset + kTarMagic.size() && !name.empty() &&
+         std::ranges::min(name) >= ' ' && std::ranges::max(name) <= max_character &&
+         field.find_first_not_of('\0', name.size()) == std::string_view::npos &&
+         (bytes.size() <= kNameBytes || bytes[kNameBytes] == '0' || bytes[kNameBytes] == ' ');
+}
+
+// Returns whether `bytes` begins like a capture or like compressed data.
+bool has_foreign_signature(ByteSpan bytes) {
+  return has_capture_signature(bytes) || find_compression_by_signature(bytes) != nullptr;
 }
 
 // Tells corrupt compressed data from a .hdr stream that begins with the signature. That of gzip is
@@ -100,8 +121,10 @@ bool is_complete_compressed_file(ByteSpan bytes, const CompressionFormat& format
 
 }  // namespace
 
-bool has_foreign_signature(ByteSpan bytes) {
-  return has_capture_signature(bytes) || find_compression_by_signature(bytes) != nullptr;
+bool needs_longer_probe(ByteSpan bytes) {
+  return bytes.size() < kProbeBytes &&
+         (has_foreign_signature(bytes) || has_unsupported_signature(bytes) ||
+          is_incomplete_tar_header(bytes));
 }
 
 bool is_compressed_content(ByteSpan bytes) {

@@ -52,6 +52,13 @@ Result<std::size_t> StreamRewinder::read_bytes(std::span<std::uint8_t> output) {
   if (is_at_end_) {
     return std::size_t{0};
   }
+  if (has_read_limit_) {
+    if (buffer_.size() == kMaxBufferBytes) {
+      return make_error(ErrorCode::kTooLarge, "the rewind buffer of {} bytes is full",
+                        kMaxBufferBytes);
+    }
+    output = output.first(std::min(output.size(), kMaxBufferBytes - buffer_.size()));
+  }
   TRAFMAT_ASSIGN(const std::size_t count, bytes_->read_bytes(output));
   is_at_end_ = count == 0;
   can_rewind_ = can_rewind_ && buffer_.size() + count <= kMaxBufferBytes;

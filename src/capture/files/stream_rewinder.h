@@ -24,6 +24,9 @@ class StreamRewinder : public std::enable_shared_from_this<StreamRewinder> {
   // Makes the next source begin at the start. Requires can_rewind().
   void rewind_stream();
   void stop_buffering() { can_rewind_ = false; }
+  // While this is set, a read beyond the buffer's capacity consumes nothing and fails with
+  // kTooLarge, so can_rewind() stays true.
+  void set_read_limit(bool has_read_limit) { has_read_limit_ = has_read_limit; }
 
  private:
   class Source;
@@ -35,6 +38,7 @@ class StreamRewinder : public std::enable_shared_from_this<StreamRewinder> {
   std::string buffer_;
   std::size_t buffer_offset_ = 0;
   bool can_rewind_ = true;
+  bool has_read_limit_ = false;
   bool is_at_end_ = false;
 };
 

@@ -8,8 +8,8 @@ import zipfile
 
 from harness.collection import open_collector, run_collect, write_input
 from harness.processes import TIMEOUT_SECONDS, wait_until
-from known_issues.expected_failures import check_promise, expect_failure
 from system.test_repeated_inputs import make_hdr_records
+from system.test_rotated_files import cluster  # noqa: F401
 from system.test_spool_recovery import HDR_PIPE
 
 
@@ -17,8 +17,7 @@ def is_pipe_empty(pipe):
     return fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)) == bytes(4)
 
 
-@expect_failure("a live stream cannot wait for the 4,096 bytes that the content check needs")
-def test_piped_archive_with_a_short_first_read_adds_no_packets(cluster):
+def test_piped_archive_with_a_short_first_read_adds_no_packets(cluster):  # noqa: F811
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w") as archive:
         archive.writestr(zipfile.ZipInfo("0.hdr"), make_hdr_records(0, 1000), zipfile.ZIP_DEFLATED)
@@ -31,4 +30,4 @@ def test_piped_archive_with_a_short_first_read_adds_no_packets(cluster):
     assert b"check the file name and --input-format" in message
 
     report = json.loads(run_collect(cluster, *HDR_PIPE, input="").stdout)
-    check_promise(report["next_sequence"] == 0, report)
+    assert report["next_sequence"] == 0, report
