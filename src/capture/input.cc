@@ -141,7 +141,8 @@ Result<std::unique_ptr<HeaderSource>> open_unnamed_source(const Input& input, co
   }
   if (input.kind == InputKind::kUdpSocket) {
     return open_udp_listener(input.name.substr(kUdpScheme.size()), input.senders,
-                             SampleDecoder::create(input.format, input.options), stop);
+                             SampleDecoder::create(input.format, input.options), stop,
+                             input.load_sample_index);
   }
   if (order == ChecksumOrder::kBeforeHeaders && input.is_regular_file()) {
     return open_verified_file(input, stop);

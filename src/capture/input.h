@@ -10,6 +10,7 @@
 #include "capture/files/file_status.h"
 #include "capture/files/stream_rewinder.h"
 #include "capture/ip_address.h"
+#include "capture/sampling/sample_position.h"
 #include "capture/stream_source.h"
 
 namespace trafmat {
@@ -81,6 +82,7 @@ struct Input {
   bool has_explicit_format = false;
   DecodeOptions options;
   std::vector<IpNetwork> senders;
+  SampleIndexLoader load_sample_index;  // See open_udp_listener().
   // If set, a regular file continues after its current end for as long as this returns true.
   std::function<bool()> may_grow;
   // If set, the file that had the name when it was listed.

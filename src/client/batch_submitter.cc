@@ -74,7 +74,7 @@ Status BatchSubmitter::submit_loss(PacketLoss loss, std::string cursor) {
 
 Status BatchSubmitter::choose_sampling_rate(std::span<const std::uint32_t> rates) {
   Result<bool> is_open = false;
-  if (!rates.empty()) {
+  if (!rates.empty() && options_.waits_for_session) {
     is_open = runtime_.run_blocking(writer_.wait_for_session(Clock::now() + kStallTimeout));
   }
   resampler_.choose_rate(rates, writer_.get_status().earlier_sampling_rate);

@@ -27,6 +27,8 @@ class BatchSubmitter {
     CursorFunction advance_cursor;  // Empty if the input cannot be resumed.
     // If it returns true at the end of the input, the cursor is recorded even without a header.
     std::function<bool()> is_cursor_outdated;
+    // Whether the first samples wait for the session, which has the sampling rate of the feed.
+    bool waits_for_session = true;
   };
 
   // The references must outlive this object.

@@ -75,7 +75,7 @@ struct FeedWriterConfig {
 };
 
 struct FeedWriterStatus {
-  bool is_open = false;  // Whether the session has opened, which sets the next ten fields.
+  bool is_open = false;  // Whether the session has opened, which sets the next eleven fields.
   FeedId feed = 0;
   wire::CollectorSession session;
   // Where the feed ended at that time.
@@ -91,6 +91,8 @@ struct FeedWriterStatus {
   std::string cursor_key;
   // Of the newest packets in the spool or else in the feed, before this writer's.
   std::uint32_t earlier_sampling_rate = 1;
+  bool follows_live_input =
+      false;  // Whether those are from a writer with FeedWriterConfig::is_live.
 
   std::uint64_t acknowledged_header_count = 0;
   std::uint64_t buffered_header_count = 0;  // Submitted or recovered, but not acknowledged.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <iterator>
+#include <ranges>
 #include <set>
 #include <string>
 #include <utility>
@@ -306,6 +307,7 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
   follows_live_input_ = session.follows_live_input();
   TRAFMAT_CO_TRY(co_await compare_recovered_captures(session));
   const FeedPosition origin = classify_recovered_groups(session);
+  const bool follows_live_input = record_spooled_inputs(session);
   const GroupPtr last_group = recovered_count_ > 0 ? groups_.at(recovered_count_ - 1) : nullptr;
   const bool has_deferred_marker = last_group && last_group->is_deferred;
   state_->update_fields([&](Fields& fields) {
@@ -319,6 +321,7 @@ Task<Status> GroupQueue::open_session(ChannelFactory create_channel) {
     fields.omitted_inputs_time = session.omitted_inputs_time();
     fields.expired_file_time = session.expired_file_time();
     fields.unended_capture = session.running_capture();
+    fields.follows_live_input = follows_live_input;
     fields.cursor_key = session.cursor_key();
     if (fields.recovered_header_count == 0) {
       fields.earlier_sampling_rate = std::max(session.sampling_rate(), 1u);
@@ -526,6 +529,25 @@ FeedPosition GroupQueue::classify_recovered_groups(const wire::OpenSessionRespon
     }
   }
   return position;
+}
+
+bool GroupQueue::record_spooled_inputs(const wire::OpenSessionResponse& session) {
+  bool follows_live_input = session.follows_live_input();
+  for (std::uint64_t key = 0; key < recovered_count_; ++key) {
+    if (const QueuedGroup& group = *groups_.at(key); !group.is_committed && !group.is_retained) {
+      const wire::FrameAnnotations& annotations = group.descriptor.annotations();
+      follows_live_input = annotations.is_live();
+      if (annotations.has_stream_input()) {
+        spooled_inputs_[group.descriptor.run()] = annotations.stream_input();
+      } else {
+        has_unidentified_frames_ |= group.descriptor.valid_count() != 0;
+      }
+    }
+  }
+  for (wire::InputProgress& input : spooled_inputs_ | std::views::values) {
+    resolve_deferred_cursor(resources_.key, session.cursor_key(), input);
+  }
+  return follows_live_input;
 }
 
 void GroupQueue::replace_with_loss_marker(QueuedGroup& group) const {
@@ -798,8 +820,19 @@ Task<bool> GroupQueue::has_stream_input(std::uint64_t alias) {
 Task<std::vector<std::string>> GroupQueue::fetch_input_cursors(std::uint64_t alias) {
   const FeedWriterStatus status =
       state_->access_fields([](const Fields& fields) -> FeedWriterStatus { return fields; });
-  if (!status.is_open || status.recovered_header_count != 0) {
-    co_return std::vector<std::string>();
+  std::vector<std::string> cursors;
+  if (!status.is_open || has_unidentified_frames_) {
+    co_return cursors;
+  }
+  for (const auto& [run, input] : std::views::reverse(spooled_inputs_)) {
+    if (std::ranges::count(input.aliases(), alias) == 0) {
+      continue;
+    }
+    const InputPosition end = InputPosition::parse_bytes(input.cursor()).value_or(InputPosition{});
+    if (!end.profile && end.sample_cursor.empty()) {
+      co_return std::vector<std::string>();  // It may have continued any of the older ones.
+    }
+    cursors.push_back(input.cursor());
   }
   const Executor executor = co_await asio::this_coro::executor;
   const auto lookup =
@@ -807,8 +840,11 @@ Task<std::vector<std::string>> GroupQueue::fetch_input_cursors(std::uint64_t ali
                                                  /*includes_replaced_inputs=*/true,
                                                  make_retry_predicate(kCursorLookupTimeout)));
   co_await lookup.wait_for(kCursorLookupTimeout);
-  co_return lookup.is_ready() && lookup.get_value().ok() ? *lookup.get_value()
-                                                         : std::vector<std::string>();
+  if (!lookup.is_ready() || !lookup.get_value().ok()) {
+    co_return std::vector<std::string>();
+  }
+  std::ranges::copy(*lookup.get_value(), std::back_inserter(cursors));
+  co_return cursors;
 }
 
 Task<Status> GroupQueue::check_stream_is_new(const Descriptor& descriptor) {

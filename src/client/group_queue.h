@@ -108,6 +108,9 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   Task<Status> check_stream_is_new(const wire::GroupDescriptor& descriptor);
   // Decides which recovered groups are sent, and returns the feed's position after those.
   FeedPosition classify_recovered_groups(const wire::OpenSessionResponse& session);
+  // Sets spooled_inputs_ after classify_recovered_groups(). Returns
+  // FeedWriterStatus::follows_live_input.
+  bool record_spooled_inputs(const wire::OpenSessionResponse& session);
   // Turns the lost `group` into one header that carries its loss.
   void replace_with_loss_marker(QueuedGroup& group) const;
   Task<Status> start_groups();
@@ -133,7 +136,10 @@ class GroupQueue : public std::enable_shared_from_this<GroupQueue> {
   std::map<std::uint64_t, GroupPtr> groups_;
   std::uint64_t recovered_count_ = 0;
   std::set<std::uint64_t> recovered_stream_aliases_;
-  bool is_stream_new_ = false;  // Whether check_stream_is_new() needs no lookup.
+  // By run: the resolved stream_input of its last recovered group that is sent.
+  std::map<std::uint64_t, wire::InputProgress> spooled_inputs_;
+  bool has_unidentified_frames_ = false;  // Whether such a group has packets but no stream_input.
+  bool is_stream_new_ = false;            // Whether check_stream_is_new() needs no lookup.
   std::uint64_t completed_key_end_ = 0;
   // Of the groups that are sent, which excludes skipped ones.
   std::uint64_t loaded_count_ = 0;

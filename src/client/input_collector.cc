@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <tuple>
 
 #include "client/batch_submitter.h"
 #include "client/deferred_cursor.h"
@@ -119,6 +120,9 @@ CollectionStatus InputCollector::get_status() const {
 
 // Opening a writer fences the feed's collector, so an unusable input must fail before that.
 Status InputCollector::start_live_input(FeedWriterConfig config, const Token& token) {
+  input_.load_sample_index = [this](const SamplePosition& position) {
+    return load_socket_index(position);
+  };
   TRAFMAT_ASSIGN(source_, input_.open_source(stop_, ChecksumOrder::kBeforeHeaders));
   TRAFMAT_TRY(open_writer(std::move(config), token));
   if (input_.kind == InputKind::kUdpSocket) {
@@ -127,7 +131,23 @@ Status InputCollector::start_live_input(FeedWriterConfig config, const Token& to
   return {};
 }
 
-void InputCollector::advance_socket_resumer() {
+std::shared_ptr<const SampleIndex> InputCollector::load_socket_index(
+    const SamplePosition& position) {
+  // The next submission returns a failure.
+  std::ignore =
+      runtime_.run_blocking(writer_->wait_for_session(Clock::now() + kStreamSessionTimeout));
+  const FeedWriterStatus session = writer_->get_status();
+  if (!session.is_open || replays_) {
+    return nullptr;
+  }
+  socket_resumer_ = std::make_unique<SampleResumer>(
+      parse_cursor_key(session.cursor_key),
+      runtime_.run_blocking(writer_->fetch_input_cursors(make_socket_aliases(input_).front())),
+      position);
+  return socket_resumer_->get_index();
+}
+
+PacketLoss InputCollector::advance_socket_resumer() {
   const std::shared_ptr<const SamplePosition> position = source_->get_sample_position();
   if (position && !socket_resumer_) {
     if (const FeedWriterStatus session = writer_->get_status(); !session.cursor_key.empty()) {
@@ -135,9 +155,12 @@ void InputCollector::advance_socket_resumer() {
                                                         std::vector<std::string>(), *position);
     }
   }
-  if (position && socket_resumer_) {
-    socket_resumer_->advance_to(*position);
-  }
+  // A capture of the missing samples can still be collected, and then states their exact losses. So
+  // the gap is one unknown loss, which the writer already adds between two live inputs.
+  const bool has_new_gap =
+      position && socket_resumer_ && !socket_resumer_->advance_to(*position).is_empty() &&
+      !std::exchange(is_socket_gap_stated_, true) && !writer_->get_status().follows_live_input;
+  return {.unknown_loss_count = has_new_gap ? 1U : 0U};
 }
 
 Status InputCollector::start_resumable_input(FeedWriterConfig config, const Token& token) {
@@ -266,13 +289,12 @@ Status InputCollector::submit_remaining_headers() {
     };
     options.is_cursor_outdated = [this] { return resumer_->is_cursor_outdated(); };
   } else if (input_.kind == InputKind::kUdpSocket) {
+    options.waits_for_session = false;  // load_socket_index() does.
     options.advance_cursor = [this](std::span<const PacketHeader>) {
-      advance_socket_resumer();
       return serialize_deferred_cursor(
           {.sample_cursor = socket_resumer_ ? socket_resumer_->serialize_cursor(false) : ""}, {});
     };
     options.is_cursor_outdated = [this] {
-      advance_socket_resumer();
       return socket_resumer_ && socket_resumer_->is_cursor_outdated();
     };
   }
@@ -285,7 +307,11 @@ Status InputCollector::submit_remaining_headers() {
     const auto headers = result.ok() ? *result : std::span<const PacketHeader>();
     const auto rates =
         headers.empty() ? std::span<const std::uint32_t>() : source_->get_sampling_rates();
-    Status status = submitter.add_read(headers, rates, source_->take_loss());
+    PacketLoss loss = source_->take_loss();
+    if (input_.kind == InputKind::kUdpSocket) {
+      loss += advance_socket_resumer();
+    }
+    Status status = submitter.add_read(headers, rates, loss);
     if (status && headers.empty()) {
       const std::optional<SampleStatistics> samples = source_->get_statistics().samples;
       const std::uint32_t rate = samples ? samples->min_sampling_rate : 0;

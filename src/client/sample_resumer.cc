@@ -46,9 +46,10 @@ std::string SampleResumer::Cursor::get_state(std::uint32_t id_digest) const {
 
 class SampleResumer::CursorIndex final : public SampleIndex {
  public:
-  // `serialized_cursors` is newest first.
-  CursorIndex(const AnonymizationKey& key, const std::vector<std::string>& serialized_cursors)
-      : key_(key) {
+  // `serialized_cursors` is newest first. `is_live` is set if a socket uses the index.
+  CursorIndex(const AnonymizationKey& key, const std::vector<std::string>& serialized_cursors,
+              bool is_live = false)
+      : key_(key), is_live_(is_live) {
     std::set<std::uint64_t> adopted_digests;
     for (const std::string& serialized : std::views::reverse(serialized_cursors)) {
       const std::optional<InputPosition> position = InputPosition::parse_bytes(serialized);
@@ -135,6 +136,10 @@ class SampleResumer::CursorIndex final : public SampleIndex {
     const std::uint32_t id_digest = compute_id_digest(switch_id);
     const Cursor* cursor = find_predecessor(
         first_time, [&](const Cursor& other) { return other.exporter_states.contains(id_digest); });
+    if (cursor != nullptr && (is_live_ || cursor->records.is_live != 0) &&
+        first_time > cursor->records.last_time + kMaxStateAge) {
+      return std::nullopt;
+    }
     return cursor != nullptr ? std::optional(cursor->get_state(id_digest)) : std::nullopt;
   }
 
@@ -230,7 +235,8 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> socket_ranges;
 
  private:
-  // After a longer gap, the missing messages may have changed the templates and rates.
+  // After a longer gap, the missing messages may have changed the templates and rates, and a switch
+  // may sample other ports.
   static constexpr CaptureTime kMaxStateAge = 900 * kMicrosecondsPerSecond;
 
   // Returns the latest input before `first_time` that satisfies `predicate`, or null.
@@ -294,6 +300,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
   }
 
   AnonymizationKey key_;
+  bool is_live_;
   mutable std::map<std::uint64_t, std::uint32_t> id_digests_;  // Results of compute_id_digest().
   std::map<std::uint32_t, std::uint32_t> relay_targets_;       // None exceeds its key.
   std::multimap<CaptureTime, CaptureTime> unsequenced_times_;  // The last and the first.
@@ -303,7 +310,7 @@ class SampleResumer::CursorIndex final : public SampleIndex {
 SampleResumer::SampleResumer(const AnonymizationKey& key, const std::vector<std::string>& cursors,
                              const SamplePosition& position, bool replays)
     : key_(key),
-      feed_index_(std::make_shared<CursorIndex>(key, cursors)),
+      feed_index_(std::make_shared<CursorIndex>(key, cursors, position.is_live)),
       index_(replays ? std::make_shared<CursorIndex>(key, std::vector<std::string>())
                      : feed_index_) {
   cursor_.records.first_digest = compute_digest(key_, position.first_hash);

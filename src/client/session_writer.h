@@ -61,8 +61,8 @@ class SessionWriter : public FeedWriter {
   // leader does not answer within 1 s.
   virtual Task<bool> has_stream_input(std::uint64_t alias) = 0;
 
-  // Returns the cursors of the feed's inputs with `alias`, newest first. Returns none if the
-  // session is not open, the spool has frames that follow them, or the leader does not answer
+  // Returns the cursors of the inputs with `alias` in the spool and the feed, newest first. Returns
+  // none if the session is not open, a spooled input has no position, or the leader does not answer
   // within 3 s.
   virtual Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) = 0;
 

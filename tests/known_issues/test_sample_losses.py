@@ -4,12 +4,10 @@ from harness.collection import run_collect
 from known_issues.expected_failures import check_promise, expect_failure
 from system.test_piped_samples import (
     IPFIX_OPTIONS, check_counts, collect_pipe_during_outage, make_running_captures)
-from system.test_sample_and_segment_counts import (
-    analyze_file, collect_from_socket, write_drop_counts)
+from system.test_sample_and_segment_counts import analyze_file, write_drop_counts
 from system.test_sample_command_boundaries import (
     collect_port_captures, collect_separately, interrupt_follower)
-from system.test_sample_exporter_state import (
-    collect_gap_of_first_sub_agent, write_loopback_capture)
+from system.test_sample_exporter_state import collect_gap_of_first_sub_agent
 from system.test_sample_rotations import make_sflow_datagrams, write_rotated_file
 from system.test_sampled_captures import read_counts
 
@@ -41,16 +39,6 @@ def test_gap_before_a_buffered_pipe_is_a_loss(cluster, directory):
 def test_gap_between_commands_is_a_loss_beyond_256_exporters(cluster, directory):
     counts = collect_gap_of_first_sub_agent(cluster, directory, 257)
 
-    check_promise(any(counts[2:]), counts)
-
-
-@expect_failure("a socket's collector reads no cursors")
-def test_gap_between_a_capture_and_a_socket_is_a_loss(cluster, directory):
-    run_collect(cluster, "--input-format=sflow",
-                write_loopback_capture(directory / "0.pcap", range(10), 0))
-    collect_from_socket(cluster, make_sflow_datagrams(range(20, 30)), 20)
-
-    counts = read_counts(cluster, 20)
     check_promise(any(counts[2:]), counts)
 
 

@@ -74,6 +74,8 @@ class SampleDecoder {
   [[nodiscard]] virtual std::map<std::uint64_t, std::string> serialize_exporters() const {
     return {};
   }
+  // Returns whether the samples so far needed those states. sFlow needs them for egress samples.
+  [[nodiscard]] virtual bool depends_on_exporter_states() const { return true; }
   // Makes each new exporter begin with its state in `index`, which may be null. `first_time` is
   // that of the current capture.
   void set_index(std::shared_ptr<const SampleIndex> index, CaptureTime first_time) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -56,7 +57,8 @@ struct SamplePosition {
   std::map<std::uint64_t, std::uint64_t> relay_ids;  // Of SampleDecoder::get_relay_ids().
   // The result of SampleDecoder::serialize_exporters().
   std::map<std::uint64_t, std::string> exporter_states;
-  bool is_live = false;  // Of a socket. It has only its times and the ranges of its exporters.
+  // Of a socket. It has no records, backlog or gaps, and newest_ranges has no data sources.
+  bool is_live = false;
 };
 
 // What a feed has of the inputs that earlier commands sent. An exporter is a SequenceRange::id.
@@ -96,6 +98,9 @@ class SampleIndex {
   [[nodiscard]] virtual std::optional<std::uint32_t> find_end_after_gap(
       std::uint64_t exporter, std::uint32_t sequence, CaptureTime first_time) const = 0;
 };
+
+// Returns the index for the socket that begins at the position, or null. It may block.
+using SampleIndexLoader = std::function<std::shared_ptr<const SampleIndex>(const SamplePosition&)>;
 
 // A position up to which an earlier read has delivered everything but `backlog`, if it had the same
 // records. The source then discards its own losses and backlog so far, and continues with that one.

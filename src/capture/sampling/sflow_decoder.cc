@@ -415,6 +415,8 @@ class SflowDecoder final : public SampleDecoder {
     return states;
   }
 
+  [[nodiscard]] bool depends_on_exporter_states() const override { return has_egress_samples_; }
+
   void reset_sequences() override {
     close_gaps(UINT64_MAX);
     exporters_ = {};
@@ -617,6 +619,7 @@ class SflowDecoder final : public SampleDecoder {
     if (sample.is_ingress() == sample.is_egress()) {
       return true;  // The sample does not show its direction.
     }
+    has_egress_samples_ |= sample.is_egress();
     bool is_repeated = false;
     if (exporter.switch_index) {
       IngressPorts& ports = switches_.get_states()[*exporter.switch_index].ports;
@@ -652,6 +655,7 @@ class SflowDecoder final : public SampleDecoder {
 
   bool decapsulates_;
   SflowDirection direction_;
+  bool has_egress_samples_ = false;
   // By agent address and sub-agent id. Includes the time before any restart.
   std::map<std::string, std::uint32_t, std::less<>> max_sequences_;
   ExporterTable<std::pair<std::string, IpAddress>, Exporter> exporters_;  // Also by sender.

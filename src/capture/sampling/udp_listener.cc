@@ -45,11 +45,13 @@ union SocketAddress {
 class UdpListener final : public BatchSource {
  public:
   UdpListener(FileDescriptor socket, std::vector<IpNetwork> senders,
-              std::unique_ptr<SampleDecoder> decoder, const StopFlag& stop)
+              std::unique_ptr<SampleDecoder> decoder, const StopFlag& stop,
+              SampleIndexLoader load_index)
       : socket_(std::move(socket)),
         senders_(std::move(senders)),
         decoder_(std::move(decoder)),
-        stop_(stop) {}
+        stop_(stop),
+        load_index_(std::move(load_index)) {}
 
   Result<std::span<const PacketHeader>> read_headers() override {
     batch_.clear_headers();
@@ -86,12 +88,20 @@ class UdpListener final : public BatchSource {
   }
 
  private:
+  // No other input repeats a socket, so its start time replaces the hash of its first record.
+  [[nodiscard]] SamplePosition make_initial_position() const {
+    return {.first_hash = first_time_, .first_time = first_time_, .is_live = true};
+  }
+
   void publish_position() {
-    batch_.sample_position = std::make_shared<SamplePosition>(
-        SamplePosition{.first_time = first_time_,
-                       .last_time = last_receive_time_,
-                       .newest_ranges = decoder_->get_sequence_ranges().get_newest_ranges(0),
-                       .is_live = true});
+    auto position = std::make_shared<SamplePosition>(make_initial_position());
+    position->last_time = last_receive_time_;
+    position->newest_ranges = decoder_->get_sequence_ranges().get_newest_ranges(0);
+    position->new_ranges = decoder_->get_sequence_ranges().take_new_ranges(is_at_end_);
+    if (decoder_->depends_on_exporter_states()) {
+      position->exporter_states = decoder_->serialize_exporters();
+    }
+    batch_.sample_position = std::move(position);
   }
 
   Status receive_datagrams(int max_count) {
@@ -112,6 +122,9 @@ class UdpListener final : public BatchSource {
       if (senders_.empty() || std::ranges::any_of(senders_, [&](const IpNetwork& network) {
             return network.contains_address(sender);
           })) {
+        if (const SampleIndexLoader load_index = std::exchange(load_index_, nullptr)) {
+          decoder_->set_index(load_index(make_initial_position()), first_time_);
+        }
         decoder_->decode_datagram({sender, source.get_port()},
                                   {datagram_.data(), static_cast<std::size_t>(size)}, batch_);
       } else {
@@ -175,6 +188,7 @@ class UdpListener final : public BatchSource {
   std::vector<IpNetwork> senders_;
   std::unique_ptr<SampleDecoder> decoder_;
   const StopFlag& stop_;
+  SampleIndexLoader load_index_;  // Null after the first datagram.
   bool is_at_end_ = false;
   bool is_drained_ = false;
   bool has_warned_ = false;
@@ -220,7 +234,8 @@ bool is_loopback(const IpAddress& address) {
 Result<std::unique_ptr<HeaderSource>> open_udp_listener(std::string_view address,
                                                         std::vector<IpNetwork> senders,
                                                         std::unique_ptr<SampleDecoder> decoder,
-                                                        const StopFlag& stop) {
+                                                        const StopFlag& stop,
+                                                        SampleIndexLoader load_index) {
   TRAFMAT_ASSIGN(const SocketAddress local, parse_listen_address(address));
   if (!is_loopback(local.get_ip_address()) && senders.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -236,7 +251,7 @@ Result<std::unique_ptr<HeaderSource>> open_udp_listener(std::string_view address
     return make_system_error(errno, "cannot listen");
   }
   return std::make_unique<UdpListener>(std::move(descriptor), std::move(senders),
-                                       std::move(decoder), stop);
+                                       std::move(decoder), stop, std::move(load_index));
 }
 
 }  // namespace trafmat
