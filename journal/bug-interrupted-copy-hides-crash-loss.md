@@ -1,4 +1,4 @@
-# An interrupted copy of a pipe removed the loss of its collector's crash (partly fixed)
+# An interrupted copy of a pipe removed the loss of its collector's crash
 
 - Found by: an independent tester (a model).
 - Symptom: A pipe's collector was killed, the collection of its saved copy got SIGTERM, and a new pipe followed. No
@@ -9,7 +9,8 @@
 - Fix of (a): Every incomplete copy keeps the marker.
 - Test: `test_crash_is_a_loss_until_an_interrupted_piped_copy_is_completed`
 - Cost: A piped copy that is stopped before the end of its input states a loss, even if it had no further packets.
-- Open: (b). Its collector cannot see the pipe, so it reports no end. Two fixes were considered, and neither was
-  implemented. Requiring a reported end makes every such complete copy a false loss. Reporting the end of every file
-  costs an etcd write each, and evicts the ends of pipes from the 1,024 stored ones.
-  Expected failure: `test_incomplete_copy_of_a_pipe_that_is_only_spooled_is_a_loss`.
+- Fix of (b): A file's last cursor has a flag if the file was read to its end, and only such a cursor removes the marker.
+- Tests of (b): `test_incomplete_copy_of_a_pipe_that_is_only_spooled_is_a_loss`, and for the false loss that the flag
+  also removes, `test_copy_of_a_pipe_without_a_spooled_frame_is_no_loss`. Both failed before.
+- Cost of (b): One unused bit of cursor version 3, which no release has written. A second collection that adds no
+  packet writes no cursor, so the loss stays unless it has the spool.

@@ -6,4 +6,4 @@
 - Fix: The cursor stores each switch's ports, and the next file restores them. A switch whose ports exceed the cursor gets no further exemption.
 - Test: `test_excess_of_both_sflow_directions_does_not_grow_with_each_command` failed before.
 - Cost: 4 to 10 bytes per port. The first file of a command is opened twice, as for IPFIX. Speed was not measured.
-- Open: Each log record repeats cursors, so they hold 2,560 bytes of ports. A socket, or a pipe during an outage, is decoded before the feed's cursors are known, and cannot be read again. `test_both_sflow_directions_count_once_beyond_the_stored_ports` is an expected failure.
+- Open: Each log record repeats cursors, so they hold 2,560 bytes of ports. A socket or a pipe that begins during an outage is decoded before the feed's cursors are known, and cannot be read again. `test_both_sflow_directions_count_once_beyond_the_stored_ports` is an expected failure.

@@ -7,4 +7,4 @@
 - **Tests:** `test_saved_copy_of_a_crashed_pipe_with_a_spool_counts_once`, `test_pipe_of_collected_packets_is_refused_after_an_outage`.
 - **Cost:** One call per buffered capture. A frame does not keep the order of its packets, so one in which the copy ends is an unknown loss.
 - **A copy without new packets** and without the spool left no record, so the marker was a false loss. Its collector now reports the capture's end, and the leader keeps the last such capture in its stored session, at the cost of one etcd write and two optional fields. Test: `test_saved_copy_without_the_spool_directory_is_no_loss`.
-- **Open:** `--follow` and a pipe deliver the spool before they see a copy, so the marker is a false loss: `test_followed_copy_of_a_spooled_pipe_is_no_loss`. Holding the marker back would hide a real loss for as long as no input arrives.
+- **`--follow` and a pipe** delivered the marker before they saw a copy. That has [its own fix](bug-piped-copy-with-spool-false-loss.md).

@@ -1,0 +1,14 @@
+# A restarted socket collector did not continue its exporters
+
+- Found by: an earlier run, as a known issue.
+- Symptom: After a restart, IPFIX records were lost until the next template, and sFlow traffic that is sampled in both
+  directions counted twice at first. A gap after a capture was not stated. A pipe behind spooled frames did the same.
+- Cause: A socket stored only sequence numbers, and read no cursors. Spooled frames outdated those of the feed.
+- Fix: A socket stores templates, rates and ports, and fetches the cursors before it decodes its first datagram. The
+  cursors of spooled frames precede those of the feed. A gap is one unknown loss, as between two sockets: a count would
+  be stated again by a capture of that period.
+- Tests: `tests/system/test_socket_restarts.py`. All but the two control cases failed before.
+- Cost: The socket is not read during one lookup of at most 3 s. Each log record has up to 2,560 more bytes for each
+  of the last 16 runs; an sFlow socket without egress samples adds none. A template or rate that changes during a stop
+  of under 15 minutes, without a restart of the exporter's sequence, applies only from its next announcement, as after
+  a lost datagram. Speed was not measured.
