@@ -11,3 +11,6 @@
   `LogSimulationTest.InterruptedTakeoversKeepTheCopiesWithReadErrors`, `ReplicaTest.ReplacementCannotShortenCopyThatLaterRequestMayCount`.
 - **Cost:** space for a second file of the segment during its repair. After an interrupted repair, that file stays until the next attempt, the segment's
   deletion or a restart.
+- **Independent check (a model):** the two unit tests and `SegmentStoreTest.OpenReplacementUsesTheReserveAndAcceptsAppends` fail with their parts of the fix undone.
+  The original seeds fail only if the later [fix for full disks](bug-restart-exhausts-disk-reserve.md), which changed their schedules, is undone too. The first simulation test
+  got four more seeds that fail without this fix alone. Half an hour of sweeps found none for the second, so only `CorruptCopyIsReplacedWithoutARemoval` guards takeovers.
