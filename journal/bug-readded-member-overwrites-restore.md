@@ -7,10 +7,7 @@
 - **Fix:** the added member checks. It records its id when it joins, and each later start waits until a running peer, or a majority of
   waiting ones, knows that id. Restored members refuse to start beside a later member that still runs, or if the backup lacks a
   majority, which could confirm itself. Members are now read from the database's buckets; a text search also found removed ones.
-- **Limits:** a member that joined without `trafmat etcd` does not wait. Nor does one whose process was paused or cut off during the
-  restore instead of being stopped, or one of the backup's own members whose host was not restored.
-  `tests/known_issues/test_etcd_recovery.py` shows each.
+- **Limits:** members that do not check needed [a further fix](bug-unrestored-member-overwrites-restore.md).
 - **Tests:** `test_member_that_was_added_after_a_backup_cannot_overwrite_the_restore`, `test_restore_is_refused_while_a_later_member_runs`
   and `test_two_removed_members_return_and_restart_without_the_third`.
-- **Cost:** an added or restored member starts 0.5 s later, or 3 s if a peer is silent. An added member forms no quorum with only peers
-  that have been down since before it joined. One more file in etcd's data directory.
+- **Cost:** an added or restored member starts 0.5 s later, or 3 s if a peer is silent. One more file in etcd's data directory.

@@ -504,3 +504,10 @@ def test_added_member_restarts_with_a_peer_that_missed_its_first_start(site):  #
     restart_added_member_with_outdated_peer(site, is_addition_stored=True)
 
     wait_until_writable(site)
+
+
+def test_added_member_restarts_with_a_peer_that_missed_its_addition(site):  # noqa: F811
+    restart_added_member_with_outdated_peer(site, is_addition_stored=False)
+
+    wait_until_writable(site)
+    assert "does not know this member" not in read_log(site, "etcd-2")
