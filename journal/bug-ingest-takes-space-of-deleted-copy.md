@@ -7,5 +7,7 @@
 - **Test:** `SegmentWriterTest.RemovedCopyMayUseTheReserveIfOnlyOneOtherIsComplete`.
 - **Cost:** the disk can use its reserve, or exceed its quota, by up to the size of the deleted copies. That can exhaust a reserve that is no larger than they are,
   and the publisher and takeovers need it. These writes use the replication connection, still at `repair_rate`.
-- **Open:** a later transfer does not know that an interrupted one deleted the copy, so it waits for space. Giving the reserve to every repair would exhaust it.
-  `test_interrupted_repair_restores_a_deleted_copy_on_a_full_disk` is expected to fail.
+- **Interruptions:** the new file's header has the optional field `restores_removed_copy`, so a later transfer continues in the reserve
+  (`test_interrupted_repair_restores_a_deleted_copy_on_a_full_disk`).
+- **Open:** nothing records the deletion until that file exists. Giving the reserve to every repair would exhaust it.
+  `test_repair_that_stops_before_its_first_write_continues_on_a_full_disk` is expected to fail.

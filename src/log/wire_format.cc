@@ -221,6 +221,7 @@ wire::log::SegmentHeader to_wire(const SegmentHeader& header) {
   message.set_commit_end(header.commit_end);
   message.set_is_only_copy(header.is_only_copy);
   message.set_restored_end(header.restored_end);
+  message.set_restores_removed_copy(header.restores_removed_copy);
   message.set_valid_floor(header.valid_floor);
   if (header.takeover_end) {
     *message.mutable_takeover_end() = to_wire(*header.takeover_end);
@@ -236,7 +237,8 @@ SegmentHeader from_wire(const wire::log::SegmentHeader& message) {
       message.commit_end(),
       message.is_only_copy(),
       message.valid_floor(),
-      message.restored_end()};
+      message.restored_end(),
+      message.restores_removed_copy()};
 }
 
 wire::log::CopyState to_wire(const CopyState& copy) {

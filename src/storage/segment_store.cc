@@ -40,14 +40,16 @@ Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
 }
 
 // Also deletes the files of unfinished replacements.
-Result<std::vector<SegmentId>> list_segment_files(const std::filesystem::path& directory) {
+Result<std::vector<SegmentId>> list_segment_files(const SegmentStoreConfig& config) {
+  const std::filesystem::path& directory = config.directory;
   std::vector<SegmentId> ids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
     if (const auto id = parse_segment_name(entry->path().filename().string())) {
       ids.push_back(*id);
-    } else if (entry->path().extension() == kReplacementExtension) {
+    } else if (entry->path().extension() == kReplacementExtension &&
+               !config.keeps_temporary_files) {
       ::unlink(entry->path().c_str());
     }
   }
@@ -162,7 +164,7 @@ class SegmentStore::State {
 
 Result<std::unique_ptr<SegmentStore>> SegmentStore::open(SegmentStoreConfig config) {
   TRAFMAT_ASSIGN(FileDescriptor lock, lock_directory(config.directory));
-  TRAFMAT_ASSIGN(const std::vector<SegmentId> ids, list_segment_files(config.directory));
+  TRAFMAT_ASSIGN(const std::vector<SegmentId> ids, list_segment_files(config));
   std::vector<Result<LoadedSegment>> loaded = load_segment_files(config.directory, ids);
   for (std::size_t index = 0; index < ids.size(); ++index) {
     const Status status =

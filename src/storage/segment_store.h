@@ -28,6 +28,9 @@ struct SegmentStoreConfig {
   std::uint64_t quota_bytes = UINT64_MAX;
   // How long the file of a removed segment is kept for a new segment to overwrite.
   Duration spare_lifetime = std::chrono::seconds(30);
+  // Leaves the spare files and unfinished replacements of an earlier process, for a mere
+  // inspection.
+  bool keeps_temporary_files = false;
   // The disk counts as stalled while one read or write has been running for this long.
   Duration stall_timeout = std::chrono::seconds(5);
   std::size_t write_thread_count = 10;  // The number of segments that can sync concurrently.

@@ -22,7 +22,8 @@ SpareFiles::SpareFiles(StoreDirectory& directory) : directory_(directory) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory.get_config().directory, error), end;
        entry != end; entry.increment(error)) {
-    if (entry->path().extension() == kSpareExtension) {
+    if (entry->path().extension() == kSpareExtension &&
+        !directory.get_config().keeps_temporary_files) {
       ::unlink(entry->path().c_str());
     }
   }
@@ -68,6 +69,13 @@ void SpareFiles::add_file(SpareFile file) {
     deletion_thread_ = std::jthread(std::bind_front(&SpareFiles::delete_expired_files, this));
   }
   file_added_.notify_one();
+}
+
+void SpareFiles::expire_files() {
+  const std::lock_guard lock(mutex_);
+  for (SpareFile& file : files_) {
+    file.expiry_time = TimePoint::min();
+  }
 }
 
 void SpareFiles::delete_expired_files(const std::stop_token& stop_token) {

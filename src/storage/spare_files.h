@@ -38,6 +38,8 @@ class SpareFiles {
   [[nodiscard]] std::optional<SpareFile> take_file(std::uint64_t expected_bytes);
   // Returns a file that take_file() provided and that is unchanged.
   void add_file(SpareFile file);
+  // Makes the background thread delete all current files.
+  void expire_files();
 
  private:
   void delete_expired_files(const std::stop_token& stop_token);

@@ -108,6 +108,10 @@ Status StoreDirectory::record_write_result(SegmentId id, const Status& status) {
   if (status) {
     return {};
   }
+  // A large write can fail before the store is nearly full.
+  if (status.error().code == ErrorCode::kDiskFull) {
+    spare_files_.expire_files();
+  }
   const std::string message = fmt::format("{}: {}", get_path(id).string(), status.error().message);
   if (const ErrorCode code = status.error().code; code == ErrorCode::kDiskFull ||
                                                   code == ErrorCode::kOverloaded ||

@@ -45,6 +45,12 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
     if (request.is_urgent) {
       urgent_operations_.push_back(request.operation);
     }
+    if (request.operation == ReplicaOperation::kReplace && replacement_error_) {
+      return schedule_callback(1ms, [done, error = *replacement_error_] { done(error); });
+    }
+    if (request.operation == ReplicaOperation::kRestore) {
+      restored_header_ = request.header;
+    }
     if (request.operation == ReplicaOperation::kFence) {
       response.copies = fenced_copies_;
       response.space = fenced_space_;
@@ -97,6 +103,8 @@ class SegmentWriterTest : public testing::Test, public LeaderEnvironment {
   std::map<NodeId, TimePoint> idle_times_;
   std::vector<CopyState> fenced_copies_;
   DiskSpace fenced_space_;
+  std::optional<Error> replacement_error_;
+  SegmentHeader restored_header_;
   std::set<NodeId> read_nodes_;
   std::set<NodeId> transfer_targets_;
   std::vector<ReplicaOperation> operations_;
@@ -272,6 +280,64 @@ TEST_F(SegmentWriterTest, RemovedCopyMayUseTheReserveIfOnlyOneOtherIsComplete) {
   EXPECT_TRUE(list_urgent_operations(0, {1}).empty());
   fenced_copies_.clear();
   EXPECT_TRUE(list_urgent_operations(500, {1}).empty());
+}
+
+class CorruptCopyTest : public SegmentWriterTest {
+ protected:
+  CorruptCopyTest() {
+    record_.payload = SharedBytes::from_string(std::string(1000, 'x'));
+    segment_.extent.add_record(record_);
+    fenced_copies_ = {{.id = segment_.id, .extent = segment_.extent, .is_corrupt = true}};
+    replacement_error_ = Error{ErrorCode::kDiskFull, "the disk is full"};
+  }
+
+  // Returns the operations of a transfer to node 0.
+  std::vector<ReplicaOperation> run_transfer(TransferUrgency urgency,
+                                             std::vector<NodeId> complete_nodes) {
+    operations_.clear();
+    urgent_operations_.clear();
+    const SegmentTransfer transfer(
+        context_, segment_, 0, urgency, [](const Status&) {}, std::move(complete_nodes));
+    simulator_.run_for(1s);
+    return operations_;
+  }
+
+  StoredSegment segment_{.id = {0, 1, 0}, .nodes = {0, 1, 2}};
+  LeaderContext& context_ = start_writer(3, 3).context;
+};
+
+TEST_F(CorruptCopyTest, TakeoverRemovesItOnlyIfTheSecondFileDoesNotFit) {
+  using enum ReplicaOperation;
+  const std::vector replacement{kFence, kRead, kRead, kReplace};
+  EXPECT_EQ(run_transfer(TransferUrgency::kTakeover, {}), replacement);
+  EXPECT_EQ(run_transfer(TransferUrgency::kTakeover, {1}),
+            (std::vector{kFence, kRead, kRead, kReplace, kRead, kRemove, kRead, kRestore}));
+
+  replacement_error_ = Error{ErrorCode::kTimeout, "no response"};
+  EXPECT_EQ(run_transfer(TransferUrgency::kTakeover, {1}), replacement);
+}
+
+TEST_F(CorruptCopyTest, RefusedReplacementIsRepeatedOnlyWithMoreSpace) {
+  using enum ReplicaOperation;
+  const std::vector replacement{kFence, kRead, kRead, kReplace};
+  EXPECT_EQ(run_transfer(TransferUrgency::kBackground, {}), replacement);
+  EXPECT_EQ(run_transfer(TransferUrgency::kBackground, {}), std::vector{kFence});
+  EXPECT_EQ(run_transfer(TransferUrgency::kBackground, {1}), std::vector{kFence});
+
+  fenced_space_.free_bytes = 500;
+  EXPECT_EQ(run_transfer(TransferUrgency::kBackground, {}), replacement);
+}
+
+TEST_F(CorruptCopyTest, InterruptedRestorationContinuesInTheReserve) {
+  fenced_space_.free_bytes = 500;
+  run_transfer(TransferUrgency::kBackground, {1});
+  fenced_copies_ = {{.id = segment_.id, .header = restored_header_}};
+  fenced_space_.free_bytes = 0;
+
+  run_transfer(TransferUrgency::kBackground, {1});
+  EXPECT_EQ(urgent_operations_, std::vector{ReplicaOperation::kRestore});
+  run_transfer(TransferUrgency::kBackground, {1, 2});
+  EXPECT_TRUE(urgent_operations_.empty());
 }
 
 }  // namespace

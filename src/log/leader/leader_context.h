@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -50,6 +51,8 @@ struct LeaderContext {
   NodeSelector selector;
   RequestStamp stamp;  // Its epoch is 0 until the takeover claims one.
   SpaceTracker space_tracker{config.segment_bytes};
+  // The copies whose second file did not fit, and their disks' free_bytes before that attempt.
+  std::map<std::pair<SegmentId, NodeId>, std::uint64_t> refused_replacements;
   TimePoint start_time = environment.get_time();
   std::string takeover_steps;  // When each step ended, in seconds after start_time.
 

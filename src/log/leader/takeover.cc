@@ -299,6 +299,12 @@ void Takeover::start_transfer(std::size_t index) {
                                         format_segment_id(segment.id), transfer_errors_));
   }
   const NodeId target = targets.front();
+  // Only a member's copy justifies deleting a corrupt one, because the next takeover fences no
+  // other node. A forced takeover continues without the second copy instead.
+  const std::vector<NodeId> members =
+      std::ranges::find(head_.open_segments, segment.id, &OpenSegment::id)->get_nodes();
+  std::erase_if(complete_nodes,
+                [&](NodeId node) { return is_forced_ || !contains_node(members, node); });
   transfers_[target] = std::make_unique<SegmentTransfer>(
       context_, segment, target, TransferUrgency::kTakeover,
       [this, index, target, &segment](const Status& status) {
@@ -313,7 +319,8 @@ void Takeover::start_transfer(std::size_t index) {
           transfer_errors_ += "; " + status.error().message;
         }
         start_transfer(index);
-      });
+      },
+      std::move(complete_nodes));
   // The member that lacks the tail is often the one whose disk is stalled.
   if (transfers_.size() == 1 && segment.extent.byte_count <= kMaxHedgedBytes) {
     environment_.schedule_callback(kTransferHedgeDelay, [this, index] { start_transfer(index); });

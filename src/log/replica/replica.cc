@@ -213,9 +213,10 @@ Result<Replica::Copy*> Replica::admit_write(const ReplicaRequest& request) {
       request.operation == ReplicaOperation::kMarkFloor) {
     Copy& copy = find_or_add_copy(request.segment);
     if (!copy.has_file && !copy.is_writing) {
-      const bool is_marker = request.operation == ReplicaOperation::kMarkFloor;
-      copy.state.header =
-          is_marker ? request.header : SegmentHeader{.restored_end = request.sequences.end};
+      copy.state.header = request.header;
+      if (request.operation == ReplicaOperation::kRestore) {
+        copy.state.header.restored_end = request.sequences.end;
+      }
     }
     copy.is_fenced = true;
     copy.stamp = std::max(copy.stamp, request.stamp);

@@ -70,6 +70,7 @@ struct SegmentHeader {
   std::uint64_t valid_floor = 0;
   // If kRestore created the file: the end of the sequence numbers that its transfer copies.
   std::uint64_t restored_end = 0;
+  bool restores_removed_copy = false;  // That transfer had deleted a corrupt copy to free space.
 };
 
 // The space of one node's segments.
@@ -95,7 +96,7 @@ struct ReplicaRequest {
   bool is_urgent = false;
   SegmentReadRequest query;    // kRead.
   std::size_t copy_limit = 0;  // kList.
-  SegmentHeader header;        // kCreate, kMarkFloor.
+  SegmentHeader header;        // kCreate, kMarkFloor. kRestore: restores_removed_copy.
   // kCreate: a node that is short of this much space refuses with kOverloaded.
   std::uint64_t min_free_bytes = 0;
 };

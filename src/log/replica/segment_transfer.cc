@@ -44,29 +44,54 @@ SegmentTransfer::SegmentTransfer(LeaderContext& context, StoredSegment segment, 
 void SegmentTransfer::inspect_copy(const ReplicaResponse& response) {
   target_.incarnation = response.incarnation;
   context_.space_tracker.record_space(target_.node, response.space);
+  initial_free_bytes_ = response.space.free_bytes;
   for (const CopyState& copy : response.copies) {
     is_verifying_sources_ =
         !copy.covers(segment_.extent.sequences.end) && (copy.is_corrupt || copy.is_closed);
     is_replacing_ = is_verifying_sources_;
     if (!is_replacing_) {
       next_sequence_ = std::max(next_sequence_, copy.extent.sequences.end);
-    } else if (should_remove_copy(response.space)) {
-      is_replacing_ = false;
-      may_read_target_ = false;
-      std::erase_if(segment_.nodes,
-                    [this](NodeId node) { return !contains_node(complete_nodes_, node); });
+      may_use_reserve_ = copy.header.restores_removed_copy && complete_nodes_.size() == 1;
+    } else if (should_remove_copy()) {
+      prepare_removal();
+    } else if (was_replacement_refused()) {
+      context_.exclude_node(target_.node);
+      return finish_transfer(make_error(ErrorCode::kUnavailable,
+                                        "node {} has no space for a second file of segment {}",
+                                        target_.node, format_segment_id(segment_.id)));
     }
   }
+  context_.refused_replacements.erase({segment_.id, target_.node});
   continue_transfer();
 }
 
-bool SegmentTransfer::should_remove_copy(const DiskSpace& space) const {
-  // The factor covers the file's overhead and concurrent appends. The publisher uses the reserve.
-  const bool has_space =
-      space.free_bytes / 2 >= segment_.extent.byte_count || segment_.id.log == kPublisherLog;
+// The factor covers the file's overhead and concurrent appends. Takeovers and the publisher use the
+// reserve, whose space is not reported.
+bool SegmentTransfer::lacks_replacement_space() const {
+  return initial_free_bytes_ / 2 < segment_.extent.byte_count &&
+         urgency_ == TransferUrgency::kBackground && segment_.id.log != kPublisherLog;
+}
+
+bool SegmentTransfer::should_remove_copy() const {
   // A full disk may also refuse the new copy, which must not leave the segment with a single one.
-  const std::size_t min_complete_count = space.free_bytes == 0 ? 2 : 1;
-  return !has_space && complete_nodes_.size() >= min_complete_count;
+  const std::size_t min_complete_count = initial_free_bytes_ == 0 ? 2 : 1;
+  return lacks_replacement_space() && complete_nodes_.size() >= min_complete_count;
+}
+
+// Another attempt would read the whole segment before the disk refuses it again.
+bool SegmentTransfer::was_replacement_refused() const {
+  const auto refusal = context_.refused_replacements.find({segment_.id, target_.node});
+  return lacks_replacement_space() && refusal != context_.refused_replacements.end() &&
+         initial_free_bytes_ <= std::min(refusal->second, segment_.extent.byte_count);
+}
+
+void SegmentTransfer::prepare_removal() {
+  is_replacing_ = false;
+  is_verifying_sources_ = true;
+  may_read_target_ = false;
+  next_sequence_ = segment_.extent.sequences.begin;
+  std::erase_if(segment_.nodes,
+                [this](NodeId node) { return !contains_node(complete_nodes_, node); });
 }
 
 void SegmentTransfer::continue_transfer() {
@@ -83,6 +108,7 @@ void SegmentTransfer::continue_transfer() {
   }
   // Ingest may take the freed space, which must not leave the segment with a single copy.
   may_use_reserve_ = complete_nodes_.size() == 1;
+  has_removed_copy_ = true;
   call_target({.operation = ReplicaOperation::kRemove},
               [this](const ReplicaResponse&) { continue_transfer(); });
 }
@@ -153,6 +179,7 @@ void SegmentTransfer::call_target(ReplicaRequest request,
   request.segment = segment_.id;
   request.incarnation = target_.incarnation;
   request.sequences = segment_.extent.sequences;
+  request.header.restores_removed_copy = has_removed_copy_;
   request.stamp = context_.issue_stamp();
   const Duration timeout =
       request.operation == ReplicaOperation::kFence ? kControlTimeout : kDiskTimeout;
@@ -161,6 +188,13 @@ void SegmentTransfer::call_target(ReplicaRequest request,
       [this, next_step = std::move(next_step)](const Result<ReplicaResponse>& response) {
         if (response.ok()) {
           return next_step(*response);
+        }
+        if (is_replacing_ && response.error().code == ErrorCode::kDiskFull) {
+          if (urgency_ == TransferUrgency::kTakeover && !complete_nodes_.empty()) {
+            prepare_removal();
+            return continue_transfer();
+          }
+          context_.refused_replacements[{segment_.id, target_.node}] = initial_free_bytes_;
         }
         context_.exclude_node(target_.node);
         finish_transfer(make_error(ErrorCode::kUnavailable, "cannot copy segment {} to node {}: {}",

@@ -20,7 +20,8 @@ class SegmentTransfer {
  public:
   // `done` gets kCorrupt if some record is readable on no source. It may destroy this object.
   // `complete_nodes` have complete copies that the chain lists. If `target` has no space for a
-  // second file, its corrupt copy is deleted once every record has been read intact from them.
+  // second file, its corrupt copy is deleted once every record has been read intact from them. A
+  // takeover does so only after the disk, including its reserve, has refused the second file.
   SegmentTransfer(LeaderContext& context, StoredSegment segment, NodeId target,
                   TransferUrgency urgency, StatusCallback done,
                   std::vector<NodeId> complete_nodes = {});
@@ -31,7 +32,10 @@ class SegmentTransfer {
 
  private:
   void inspect_copy(const ReplicaResponse& response);
-  [[nodiscard]] bool should_remove_copy(const DiskSpace& space) const;
+  [[nodiscard]] bool lacks_replacement_space() const;
+  [[nodiscard]] bool should_remove_copy() const;
+  [[nodiscard]] bool was_replacement_refused() const;
+  void prepare_removal();
   void continue_transfer();
   void read_records(std::size_t attempt_count, bool has_timeout = false);
   void write_records(std::vector<LogRecord> records);
@@ -47,10 +51,12 @@ class SegmentTransfer {
   std::vector<NodeId> complete_nodes_;
   std::uint64_t next_sequence_;
   std::uint64_t transferred_bytes_ = 0;
-  int timeout_round_count_ = 0;        // Rounds of reads in which no source answered in time.
-  bool is_verifying_sources_ = false;  // A replacement starts only if every record is readable.
+  std::uint64_t initial_free_bytes_ = 0;  // Of the target.
+  int timeout_round_count_ = 0;           // Rounds of reads in which no source answered in time.
+  bool is_verifying_sources_ = false;     // A replacement starts only if every record is readable.
   bool may_read_target_;
   bool is_replacing_ = false;
+  bool has_removed_copy_ = false;
   bool may_use_reserve_ = false;  // To restore the copy that a background transfer deleted.
 };
 
