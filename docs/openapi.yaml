@@ -916,6 +916,7 @@ components:
         queued_evaluations: {$ref: "#/components/schemas/Count"}
         certificate_remaining_seconds: {type: integer}
         audit_copies_pending: {type: boolean}
+        disk_repair_pending: {type: boolean}
         feed_lag_seconds: {type: object, additionalProperties: {type: number}}
     NodeStatus:
       type: object

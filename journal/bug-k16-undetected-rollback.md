@@ -21,5 +21,6 @@ ingest during any fault, or writing to etcd, which stops it without etcd.
 Both would violate other promises.
 
 The argument shows that some interval remains, not that it must be as long as it is. Its length follows from the limit of
-about 11 etcd writes per second, and a node that gets SIGTERM does not store its commit end first. If etcd is restored too,
+about 11 etcd writes per second, and a node that gets SIGTERM does not store its commit end first, which the expected failure also shows.
+Storing it was not tried: the nodes of a stopping cluster would exit at different times, and react to each other's loss. If etcd is restored too,
 every byte of the cluster equals an earlier state, from which a power loss must be recoverable.

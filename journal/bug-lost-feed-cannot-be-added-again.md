@@ -3,7 +3,6 @@
 - **Found by** an independent tester (a model).
 - **Symptom:** a node with the feed's segments rejoined after `recover --accept-data-loss`. `admin add-feed` then failed with "the disk is ahead of etcd", and queries of all feeds got 503.
 - **Cause:** the head of an added feed had no `newest_segment`, so the discarded segments counted as newer than etcd.
-- **Fix:** a recovery that lacks several disks sets it just below its own epoch. The next recovery keeps that bound, from the disks' saved history. Other recoveries set none, and later segments still stop a takeover.
-- **Open:** the saved history describes only the latest recovery, so the refusal returns after two further ones. Keeping the bound needs another field in `EtcdHistory`; setting it in every recovery could discard packets whose loss nobody accepted. This case has no test yet.
-- **Tests:** `RecoveryPlanTest.AddedFeedReplacesOnlySegmentsFromBeforeAnAcceptedLoss`.
-- **Cost:** one more empty segment for a feed that is added after such a recovery. No format changes.
+- **Fix:** a recovery that lacks several disks sets it just below its own epoch. Later recoveries keep that bound, from `accepted_loss_epoch` in the disks' saved history. Other recoveries set none, and later segments still stop a takeover.
+- **Tests:** `RecoveryPlanTest.AddedFeedReplacesOnlySegmentsFromBeforeAnAcceptedLoss`, `test_lost_feed_is_added_again_after_two_further_recoveries`.
+- **Cost:** one more empty segment for a feed that is added after such a recovery. One optional field in `EtcdHistory`.

@@ -121,6 +121,7 @@ Task<> MembershipRecorder::wait_for_repair() {
     is_repair_pending_ = !co_await check_repaired();
   }
   std::ignore = co_await save_membership();
+  is_repair_unrecorded_ = false;
 }
 
 Task<bool> MembershipRecorder::check_repaired() {

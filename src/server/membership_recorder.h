@@ -24,6 +24,9 @@ class MembershipRecorder {
   // Saves the current state unless it is saved already. Thread-safe.
   Task<Status> save_membership();
 
+  // Whether `trafmat recover` would count this disk as missing. Thread-safe.
+  [[nodiscard]] bool is_repair_unrecorded() const { return is_repair_unrecorded_; }
+
  private:
   Status write_if_changed();
   Task<> record_changes();
@@ -37,6 +40,7 @@ class MembershipRecorder {
   WorkerPool& disk_thread_;
   std::filesystem::path path_;
   std::atomic<bool> is_repair_pending_;
+  std::atomic<bool> is_repair_unrecorded_ = is_repair_pending_.load();
   // These three are confined to disk_thread_.
   bool was_member_;
   SavedMembership saved_;

@@ -284,7 +284,7 @@ class Node::Services {
     membership_.emplace(*cluster_, *logs_, *store_, metadata_disk_thread_,
                         directory_.get_membership_file(), saved_membership_);
     status_.emplace(StatusSources{context_, *cluster_, *store_, *part_store_, *logs_, *tiles_,
-                                  *queries_, *etcd_monitor_, *feed_names_, *audit_,
+                                  *queries_, *etcd_monitor_, *feed_names_, *audit_, *membership_,
                                   find_certificate_expiry(config_), config_.memory_limit_bytes});
   }
 

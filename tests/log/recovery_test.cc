@@ -328,7 +328,25 @@ TEST(RecoveryPlanTest, AddedFeedReplacesOnlySegmentsFromBeforeAnAcceptedLoss) {
   const SegmentId expected{.epoch = lossy.initial_head.epoch - 1};
   EXPECT_EQ(lossy.risks.size(), 1u);
   EXPECT_EQ(lossy.initial_head.newest_segment, expected);
-  EXPECT_EQ(plan_from_disks(3, lossy.history).initial_head.newest_segment, expected);
+  const RecoveryPlan next = plan_from_disks(3, decode_history(encode_history(lossy.history)));
+  EXPECT_EQ(next.initial_head.newest_segment, expected);
+  EXPECT_EQ(plan_from_disks(3, next.history).initial_head.newest_segment, expected);
+}
+
+TEST(RecoveryPlanTest, MissingDiskRestoresItsFeedOnlyUntilTheRecoveredClusterStoresARecord) {
+  SavedMembership saved{
+      .cluster_id = 5, .nodes = {0, 1, 2}, .incarnation = 1, .feeds = {{.id = 0}}};
+  DiskInventory present{0, {5, 6}, {make_copy(1, 0, {0, 9})}, {}, saved};
+  saved.feeds.push_back({.id = 1});
+  DiskInventory missing{2, {5, 6}, present.copies, {1}, saved};
+  missing.copies[0].id.log = 1;
+  const RecoveryPlan lossy = plan_recovery({present}, {3, 1}).value();
+  present.membership->history = lossy.history;
+
+  EXPECT_TRUE(plan_recovery({present, missing}, {3, 1}).value().logs.contains(1));
+
+  present.copies.push_back(make_copy(lossy.logs.at(0).head.epoch + 1, 0, {9, 12}));
+  EXPECT_FALSE(plan_recovery({present, missing}, {3, 1}).value().logs.contains(1));
 }
 
 TEST(RecoveryPlanTest, RecoveredLogsReuseNoEpochOfAMissingDisk) {

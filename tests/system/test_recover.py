@@ -322,3 +322,15 @@ def test_readiness_error_is_disk_full_while_a_batch_waits_for_space(cluster, tra
 def test_directory_without_a_cluster_is_refused_and_unchanged(tmp_path):
     assert "no cluster" in run_trafmat("recover", "--data-dir", tmp_path, check=False).stderr
     assert not any(tmp_path.iterdir())
+
+
+def test_dry_run_deletes_no_file(cluster):
+    cluster.stop()
+    directory = list_segments(cluster.nodes[0], FEED_LOG)[0].parent
+    for name in ["99999999.spare", "segment.replacement"]:
+        (directory / name).write_bytes(bytes(4096))
+    paths = set(cluster.directory.rglob("*"))
+
+    run_trafmat("recover", "--data-dir", cluster.directory, "--dry-run")
+
+    assert set(cluster.directory.rglob("*")) == paths

@@ -85,6 +85,7 @@ wire::EtcdHistory encode_history(const EtcdHistory& history) {
   message.set_revision(history.revision);
   message.mutable_missing_nodes()->Add(history.missing_nodes.begin(), history.missing_nodes.end());
   message.set_added_feed_epoch(history.added_feed_epoch);
+  message.set_accepted_loss_epoch(history.accepted_loss_epoch);
   return message;
 }
 
@@ -95,7 +96,8 @@ EtcdHistory decode_history(const wire::EtcdHistory& message) {
       .branch_count = message.branch_count(),
       .revision = message.revision(),
       .missing_nodes = {message.missing_nodes().begin(), message.missing_nodes().end()},
-      .added_feed_epoch = message.added_feed_epoch()};
+      .added_feed_epoch = message.added_feed_epoch(),
+      .accepted_loss_epoch = message.accepted_loss_epoch()};
   for (const wire::HistoryBranch& entry : message.branches()) {
     history.branches.push_back(
         {entry.id(), entry.has_begin_revision() ? entry.begin_revision() : message.revision()});

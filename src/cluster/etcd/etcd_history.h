@@ -34,6 +34,8 @@ struct EtcdHistory {
   std::vector<NodeId> missing_nodes;    // The latest recovery did not see their disks.
   // Feeds that were added since the latest recovery have no lower epoch. 0 without a recovery.
   std::uint64_t added_feed_epoch = 0;
+  // The added_feed_epoch of the latest recovery that lacked several disks, or 0.
+  std::uint64_t accepted_loss_epoch = 0;
 
   [[nodiscard]] const HistoryBranch* find_branch(std::uint64_t id) const;
 

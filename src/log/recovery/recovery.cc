@@ -159,47 +159,86 @@ void restore_nodes(Placement& placement, const std::vector<DiskInventory>& inven
   }
 }
 
+Epoch get_accepted_loss_epoch(const DiskInventory& inventory) {
+  return inventory.membership ? inventory.membership->history.accepted_loss_epoch : 0;
+}
+
+Epoch find_accepted_loss_epoch(const std::vector<DiskInventory>& inventories) {
+  return get_accepted_loss_epoch(
+      *std::ranges::max_element(inventories, {}, get_accepted_loss_epoch));
+}
+
+// Returns the epoch of the latest recovery that may have discarded feeds, or 0. Until the cluster
+// has stored a record after it, a recovery can still be repeated with more disks.
+Epoch find_feed_loss_epoch(const std::vector<DiskInventory>& inventories) {
+  const Epoch epoch = find_accepted_loss_epoch(inventories);
+  for (const DiskInventory& inventory : inventories) {
+    for (const CopyState& copy : inventory.copies) {
+      if (copy.id.epoch >= epoch && !copy.extent.empty()) {
+        return epoch;
+      }
+    }
+  }
+  return 0;
+}
+
+// Whether the node has not joined since the recovery of `loss_epoch`, so that the feeds that only
+// its disk has are those that the recovery discarded.
+bool predates_feed_loss(const DiskInventory& inventory, Epoch loss_epoch) {
+  return get_accepted_loss_epoch(inventory) < loss_epoch;
+}
+
+// Returns the lowest epoch of a segment in `inventory` that proves the addition of its feed.
+Epoch get_min_added_epoch(const DiskInventory& inventory, Epoch loss_epoch) {
+  if (predates_feed_loss(inventory, loss_epoch)) {
+    return loss_epoch;
+  }
+  return inventory.membership ? inventory.membership->history.added_feed_epoch : 0;
+}
+
 // Replaces the configured feeds by those that any disk has saved. Both addition and retirement are
 // permanent.
 void restore_saved_feeds(Placement& placement, const std::vector<DiskInventory>& inventories) {
   std::map<FeedId, FeedInfo> feeds;
+  std::set<FeedId> current_feeds;
   bool has_saved_feeds = false;
+  const Epoch loss_epoch = find_feed_loss_epoch(inventories);
   for (const DiskInventory& inventory : inventories) {
     if (inventory.membership && inventory.membership->incarnation != 0) {
       has_saved_feeds = true;
       for (const FeedInfo& feed : inventory.membership->feeds) {
+        if (!predates_feed_loss(inventory, loss_epoch)) {
+          current_feeds.insert(feed.id);
+        }
         feeds.try_emplace(feed.id, feed).first->second.is_retired |= feed.is_retired;
       }
     }
   }
   if (has_saved_feeds) {
     placement.feeds.clear();
-    for (const auto& [id, feed] : feeds) {
-      placement.feeds.push_back(feed);
+    for (const FeedId id : current_feeds) {
+      placement.feeds.push_back(feeds.at(id));
     }
   }
 }
 
-Epoch get_added_feed_epoch(const DiskInventory& inventory) {
-  return inventory.membership ? inventory.membership->history.added_feed_epoch : 0;
-}
-
-// Whether inventory.retired_feeds predates the recovered etcd that the node has joined.
-bool has_discarded_publisher_record(const DiskInventory& inventory) {
+// Whether inventory.retired_feeds predates a recovery.
+bool has_discarded_publisher_record(const DiskInventory& inventory, Epoch loss_epoch) {
   Epoch newest_epoch = 0;
   for (const CopyState& copy : inventory.copies) {
     if (copy.id.log == kPublisherLog && !copy.extent.empty()) {
       newest_epoch = std::max(newest_epoch, copy.id.epoch);
     }
   }
-  return newest_epoch < get_added_feed_epoch(inventory);
+  return newest_epoch < get_min_added_epoch(inventory, loss_epoch);
 }
 
 // Adds and retires feeds according to the segments, for disks whose saved list of feeds is missing
 // or outdated. A disk that missed a recovery also has segments of the feeds that it discarded.
 Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inventories) {
+  const Epoch loss_epoch = find_feed_loss_epoch(inventories);
   for (const DiskInventory& inventory : inventories) {
-    const Epoch min_epoch = get_added_feed_epoch(inventory);
+    const Epoch min_epoch = get_min_added_epoch(inventory, loss_epoch);
     for (const CopyState& copy : inventory.copies) {
       if (copy.id.log != kPublisherLog && placement.find_feed(copy.id.log) == nullptr &&
           copy.id.epoch >= min_epoch) {
@@ -210,7 +249,7 @@ Status restore_feeds(Placement& placement, const std::vector<DiskInventory>& inv
   for (const DiskInventory& inventory : inventories) {
     for (const FeedId feed : inventory.retired_feeds) {
       if (placement.find_feed(feed) == nullptr) {
-        if (has_discarded_publisher_record(inventory)) {
+        if (has_discarded_publisher_record(inventory, loss_epoch)) {
           continue;
         }
         TRAFMAT_TRY(apply_feed_addition(placement, feed));
@@ -260,18 +299,6 @@ EtcdHistory restore_history(const Placement& placement,
   return history;
 }
 
-// Returns the added_feed_epoch of the previous recovery if it lacked several disks, which requires
-// --accept-data-loss, and otherwise 0.
-Epoch find_accepted_loss_epoch(const std::vector<DiskInventory>& inventories) {
-  Epoch epoch = 0;
-  for (const DiskInventory& inventory : inventories) {
-    if (inventory.membership && inventory.membership->history.missing_nodes.size() > 1) {
-      epoch = std::max(epoch, get_added_feed_epoch(inventory));
-    }
-  }
-  return epoch;
-}
-
 Error make_occupied_error() {
   return {ErrorCode::kConflict,
           "etcd already holds a cluster; recovery needs an etcd without data"};
@@ -297,7 +324,8 @@ Result<DiskInventory> scan_disk(NodeId node, const std::filesystem::path& segmen
   }
   TRAFMAT_ASSIGN(const auto store,
                  SegmentStore::open({.directory = segment_directory,
-                                     .identity = {.key_fingerprint = key_fingerprint}}));
+                                     .identity = {.key_fingerprint = key_fingerprint},
+                                     .keeps_temporary_files = true}));
   return DiskInventory{node,
                        store->get_identity(),
                        list_stored_copies(*store),
@@ -396,8 +424,10 @@ Result<RecoveryPlan> plan_recovery(const std::vector<DiskInventory>& inventories
   plan.history.added_feed_epoch = plan.initial_head.epoch;
   // The first takeover of an added feed discards its segments from before an accepted loss. Any
   // other segment with records still proves that its disk is ahead of etcd.
-  const Epoch loss_epoch =
-      missing.size() > 1 ? plan.initial_head.epoch : find_accepted_loss_epoch(inventories);
+  // loss_epoch never decreases, even if the clock does, because it orders the disks' histories.
+  const Epoch loss_epoch = std::max(missing.size() > 1 ? plan.initial_head.epoch : 0,
+                                    find_accepted_loss_epoch(inventories));
+  plan.history.accepted_loss_epoch = loss_epoch;
   if (loss_epoch != 0) {
     plan.initial_head.newest_segment.epoch = std::min(loss_epoch, plan.initial_head.epoch) - 1;
   }

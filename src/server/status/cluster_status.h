@@ -14,6 +14,8 @@ namespace trafmat {
 using NodeReports = std::map<NodeId, boost::json::object>;
 // Identifies the process that sent a report. It is not part of the HTTP API.
 inline constexpr std::string_view kIncarnationField = "incarnation";
+// Present only until a replaced or old disk has recorded that its copies are repaired.
+inline constexpr std::string_view kRepairPendingField = "disk_repair_pending";
 
 // Returns null for an empty string.
 [[nodiscard]] boost::json::value convert_problem(const std::string& problem);

@@ -14,6 +14,7 @@
 #include "protocol/server.pb.h"
 #include "query/query_service.h"
 #include "server/feed_name_table.h"
+#include "server/membership_recorder.h"
 #include "server/status/cluster_status.h"
 #include "server/status/etcd_monitor.h"
 #include "server/status/status_warnings.h"
@@ -65,6 +66,9 @@ StatusService::StatusService(StatusSources sources) : sources_(sources) {
         json::object status = co_await get_node_status();
         status["audit_copies_pending"] =
             sources_.audit.has_unconfirmed_copies(request.message.audit_holders_hash());
+        if (sources_.membership.is_repair_unrecorded()) {
+          status[kRepairPendingField] = true;
+        }
         status[kIncarnationField] = sources_.cluster.get_incarnation();
         wire::NodeStatusResponse response;
         response.set_json(json::serialize(status));

@@ -17,6 +17,7 @@ class ClusterView;
 class EtcdMonitor;
 class FeedNameTable;
 class LogService;
+class MembershipRecorder;
 class PartStore;
 class QueryService;
 class SegmentStore;
@@ -35,6 +36,7 @@ struct StatusSources {
   EtcdMonitor& etcd;
   TableStore<FeedNameTable>& feed_names;
   AuditLog& audit;
+  const MembershipRecorder& membership;
   std::optional<UnixMicros> certificate_expiry;  // The earliest of those that this node loaded.
   std::uint64_t memory_limit_bytes = 0;
 };

@@ -1,11 +1,9 @@
-"""A feed that `recover --accept-data-loss` lost is added again while a disk has its segments."""
+"""A disk returns with the segments of a feed that `recover --accept-data-loss` has lost."""
 
 import shutil
-import time
 
 from harness.processes import run_trafmat, wait_until
 from harness.reference import make_headers
-from known_issues.expected_failures import check_promise, expect_slow_failure
 from system.test_forced_takeover import save_first_disk
 
 
@@ -20,7 +18,6 @@ def wait_until_healthy(cluster):
 
 
 def recover_from_all_disks(cluster):
-    time.sleep(10)  # Lets the nodes record that their disks are repaired.
     cluster.stop()
     rebuild_etcd(cluster)
     cluster.start()
@@ -50,7 +47,6 @@ def lose_feed(cluster, tmp_path):
     wait_until_healthy(cluster)
 
 
-@expect_slow_failure("the disks record an accepted loss only until the next recovery")
 def test_lost_feed_is_added_again_after_two_further_recoveries(start_cluster, tmp_path):
     cluster = start_cluster(feed_count=1)
     lose_feed(cluster, tmp_path)
@@ -65,14 +61,58 @@ def test_lost_feed_is_added_again_after_two_further_recoveries(start_cluster, tm
 
     wait_until(lambda: len(cluster.api.get_status()["feeds"]) == 2)
     status = wait_until(get_outcome)
-    check_promise(status["healthy"], status)
+    assert status["healthy"], status
 
 
-@expect_slow_failure("a node records the repair of its disk after the status has become healthy")
 def test_repaired_disks_count_as_soon_as_the_cluster_is_healthy(start_cluster, tmp_path):
     cluster = start_cluster(feed_count=1)
     lose_feed(cluster, tmp_path)
     cluster.stop()
 
     result = rebuild_etcd(cluster, check=False)
-    check_promise(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+def test_disk_that_never_rejoined_restores_no_lost_feed(start_cluster, tmp_path):
+    cluster = start_cluster(feed_count=1)
+    disks = [node["data_directory"] for node in cluster.nodes]
+
+    def recover_feed_count():
+        rebuild_etcd(cluster, "--accept-data-loss")
+        cluster.start()
+        wait_until(lambda: cluster.api.get_status()["healthy"])
+        feed_count = len(cluster.api.get_status()["feeds"])
+        cluster.stop()
+        return feed_count
+
+    save_first_disk(cluster, tmp_path / "old_disk")
+    cluster.start()
+    assert cluster.api.request("PUT", "/v1/feeds/1").status == 200
+    cluster.api.send_headers(1, make_headers(1, 1000))
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+    cluster.stop()
+    shutil.move(disks[2], tmp_path / "missing_disk")
+    for disk in disks[:2]:
+        shutil.rmtree(disk)
+    shutil.move(tmp_path / "old_disk", disks[0])
+    assert recover_feed_count() == 1
+    shutil.rmtree(disks[2])
+    shutil.move(tmp_path / "missing_disk", disks[2])
+
+    feed_count = recover_feed_count()
+
+    assert feed_count == 1, feed_count
+
+
+def test_replaced_disk_counts_as_soon_as_the_cluster_is_healthy(start_cluster):
+    cluster = start_cluster(feed_count=1)
+    cluster.api.send_headers(0, make_headers(0, 1000))
+    wait_until_healthy(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.nodes[2]["data_directory"])
+    cluster.start()
+    wait_until_healthy(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.nodes[1]["data_directory"])
+
+    rebuild_etcd(cluster)
