@@ -177,7 +177,10 @@ GroupQueue::GroupQueue(WriterResources resources, std::shared_ptr<WriterState> s
   if (!spool_) {
     return;
   }
-  state_->access_fields([](Fields& fields) { fields.has_spool = true; });
+  state_->access_fields([&](Fields& fields) {
+    fields.has_spool = true;
+    fields.earlier_sampling_rate = spool_->get_sampling_rate();
+  });
   std::vector<Descriptor> recovered = spool_->take_recovered_groups();
   recovered_count_ = recovered.size();
   for (Descriptor& descriptor : recovered) {
@@ -710,6 +713,7 @@ void GroupQueue::complete_groups(std::uint64_t key, FeedPosition end, std::size_
 
 // Spools in order, because a missing group counts as a loss after a restart.
 Task<Status> GroupQueue::spool_groups() {
+  std::uint32_t stored_rate = spool_->get_sampling_rate();
   for (std::uint64_t key = recovered_count_;; ++key) {
     TRAFMAT_CO_TRY(co_await state_->wait_until([&] {
       key = std::max(key, completed_key_end_);
@@ -717,6 +721,12 @@ Task<Status> GroupQueue::spool_groups() {
     }));
     const auto is_completed = [&] { return key < completed_key_end_; };
     TimePoint write_time = groups_.at(key)->close_time + state_->get_config().spool_delay;
+    if (const std::uint32_t rate = groups_.at(key)->descriptor.annotations().sampling_rate();
+        std::exchange(stored_rate, rate) != rate) {
+      // The writes of groups report an unwritable spool.
+      static_cast<void>(co_await resources_.spool_thread.run(
+          Priority::kIngest, [&] { return spool_->store_sampling_rate(rate); }));
+    }
     for (bool is_settled = false; !is_settled; write_time = Clock::now() + kSpoolRetryInterval) {
       // A retry after an error waits even if memory is short.
       const auto is_due = [&] {
@@ -800,10 +810,12 @@ Task<> GroupQueue::spool_remaining_groups() {
   }
 }
 
-Task<bool> GroupQueue::has_stream_input(std::uint64_t alias) {
-  if (recovered_stream_aliases_.contains(alias) ||
-      !state_->access_fields([](const Fields& fields) { return fields.is_open; })) {
-    co_return recovered_stream_aliases_.contains(alias);
+Task<std::optional<bool>> GroupQueue::has_stream_input(std::uint64_t alias) {
+  if (recovered_stream_aliases_.contains(alias)) {
+    co_return true;
+  }
+  if (!state_->access_fields([](const Fields& fields) { return fields.is_open; })) {
+    co_return std::nullopt;
   }
   const wire::CollectorSession session =
       state_->access_fields([](const Fields& fields) { return fields.session; });
@@ -814,7 +826,7 @@ Task<bool> GroupQueue::has_stream_input(std::uint64_t alias) {
   co_await lookup.wait_for(kStreamLookupTimeout);
   const bool is_answered = lookup.is_ready() && lookup.get_value().ok();
   is_stream_new_ = is_answered && !lookup.get_value()->has_value();
-  co_return is_answered && !is_stream_new_;
+  co_return is_answered ? std::optional(!is_stream_new_) : std::nullopt;
 }
 
 Task<std::vector<std::string>> GroupQueue::fetch_input_cursors(std::uint64_t alias) {

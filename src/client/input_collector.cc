@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <tuple>
 
 #include "client/batch_submitter.h"
@@ -136,24 +137,32 @@ std::shared_ptr<const SampleIndex> InputCollector::load_socket_index(
   // The next submission returns a failure.
   std::ignore =
       runtime_.run_blocking(writer_->wait_for_session(Clock::now() + kStreamSessionTimeout));
-  const FeedWriterStatus session = writer_->get_status();
-  if (!session.is_open || replays_) {
-    return nullptr;
+  start_socket_resumer(position);
+  return socket_resumer_ ? socket_resumer_->get_index() : nullptr;
+}
+
+void InputCollector::start_socket_resumer(const SamplePosition& position) {
+  if (const FeedWriterStatus session = writer_->get_status(); session.is_open) {
+    socket_resumer_ = std::make_unique<SampleResumer>(
+        parse_cursor_key(session.cursor_key),
+        runtime_.run_blocking(writer_->fetch_input_cursors(make_socket_aliases(input_).front())),
+        position, replays_);
   }
-  socket_resumer_ = std::make_unique<SampleResumer>(
-      parse_cursor_key(session.cursor_key),
-      runtime_.run_blocking(writer_->fetch_input_cursors(make_socket_aliases(input_).front())),
-      position);
-  return socket_resumer_->get_index();
 }
 
 PacketLoss InputCollector::advance_socket_resumer() {
-  const std::shared_ptr<const SamplePosition> position = source_->get_sample_position();
-  if (position && !socket_resumer_) {
-    if (const FeedWriterStatus session = writer_->get_status(); !session.cursor_key.empty()) {
-      socket_resumer_ = std::make_unique<SampleResumer>(parse_cursor_key(session.cursor_key),
-                                                        std::vector<std::string>(), *position);
+  std::shared_ptr<const SamplePosition> position = source_->get_sample_position();
+  if (position && !position->newest_ranges.empty() && !socket_resumer_) {
+    start_socket_resumer(*position);
+    if (!socket_resumer_) {
+      std::ranges::copy_if(position->new_ranges, std::back_inserter(unmeasured_ranges_),
+                           &SequenceRange::is_begin_final);
+      return {};
     }
+    auto merged_position = std::make_shared<SamplePosition>(*position);
+    std::ranges::copy(std::exchange(unmeasured_ranges_, {}),
+                      std::back_inserter(merged_position->new_ranges));
+    position = std::move(merged_position);
   }
   // A capture of the missing samples can still be collected, and then states their exact losses. So
   // the gap is one unknown loss, which the writer already adds between two live inputs.
@@ -195,9 +204,12 @@ Status InputCollector::start_resumable_input(FeedWriterConfig config, const Toke
   // A capture that the feed or the spool has begun is being repeated, so it can wait.
   const auto may_buffer = [&] {
     if (config.spool_directory.empty()) {
-      return !writer_->get_status().is_open;
+      // The cluster may have failed since the session opened.
+      return writer_->get_status().unended_capture != running_capture &&
+             !runtime_.run_blocking(writer_->has_stream_input(running_capture)).has_value();
     }
-    if (!replays_ && runtime_.run_blocking(writer_->has_stream_input(running_capture))) {
+    if (!replays_ &&
+        runtime_.run_blocking(writer_->has_stream_input(running_capture)).value_or(false)) {
       return false;
     }
     buffering_session = writer_->get_status();

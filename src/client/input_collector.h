@@ -75,8 +75,9 @@ class InputCollector {
   Status start_spool_writer(FeedWriterConfig config, const Token& token,
                             std::uint64_t input_capture);
   Status submit_remaining_headers();
-  // Sets socket_resumer_ from the feed's cursors. Returns null if the session does not open in
-  // time.
+  // Sets socket_resumer_ from the feed's cursors, if the session is open.
+  void start_socket_resumer(const SamplePosition& position);
+  // Waits for the session before that. Returns null if it does not open in time.
   std::shared_ptr<const SampleIndex> load_socket_index(const SamplePosition& position);
   // Moves socket_resumer_ to the last read, and returns the loss that precedes the socket. It stays
   // null until the session provides the cursor key.
@@ -95,6 +96,7 @@ class InputCollector {
   std::unique_ptr<HeaderSource> source_;
   InputResumer* resumer_ = nullptr;  // Equals source_, unless the input is live.
   std::unique_ptr<SampleResumer> socket_resumer_;
+  std::vector<SequenceRange> unmeasured_ranges_;  // The final new_ranges before socket_resumer_.
   bool is_socket_gap_stated_ = false;
   bool has_aliases_ = false;             // Whether the session records the input's position.
   CaptureTime max_first_timestamp_ = 0;  // Of the earlier inputs.

@@ -70,7 +70,7 @@ class BatchGrouper : public std::enable_shared_from_this<BatchGrouper> {
     stream_aliases_ = std::move(aliases);
   }
 
-  Task<bool> has_stream_input(std::uint64_t alias) {
+  Task<std::optional<bool>> has_stream_input(std::uint64_t alias) {
     return run_on(executor_, queue_->has_stream_input(alias));
   }
 
@@ -438,7 +438,7 @@ class WriterHandle final : public SessionWriter {
   void set_input_capture(std::uint64_t alias) override {
     state_->update_fields([&](Fields& fields) { fields.input_capture = alias; });
   }
-  Task<bool> has_stream_input(std::uint64_t alias) override {
+  Task<std::optional<bool>> has_stream_input(std::uint64_t alias) override {
     return grouper_->has_stream_input(alias);
   }
   Task<std::vector<std::string>> fetch_input_cursors(std::uint64_t alias) override {

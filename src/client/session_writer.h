@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "client/feed_writer.h"
@@ -57,9 +58,9 @@ class SessionWriter : public FeedWriter {
   // before the first batch. flush() provides 0 if it was not called.
   virtual void set_input_capture(std::uint64_t alias) = 0;
 
-  // Returns whether the spool or the feed has an input with `alias`. Returns false if the feed's
-  // leader does not answer within 1 s.
-  virtual Task<bool> has_stream_input(std::uint64_t alias) = 0;
+  // Returns whether the spool or the feed has an input with `alias`. Returns nullopt if the session
+  // is not open, or the feed's leader does not answer within 1 s.
+  virtual Task<std::optional<bool>> has_stream_input(std::uint64_t alias) = 0;
 
   // Returns the cursors of the inputs with `alias` in the spool and the feed, newest first. Returns
   // none if the session is not open, a spooled input has no position, or the leader does not answer

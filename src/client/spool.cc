@@ -175,6 +175,12 @@ Status Spool::begin_run() {
   return {};
 }
 
+Status Spool::store_sampling_rate(std::uint32_t sampling_rate) const {
+  wire::SpoolState state = state_;
+  state.set_sampling_rate(sampling_rate);
+  return write_file_atomically(directory_ / kStateFileName, state.SerializeAsString());
+}
+
 bool Spool::is_foreign(const wire::GroupDescriptor& descriptor, FeedId feed) const {
   return descriptor.form() != wire::GroupDescriptor::UNREADABLE &&
          (descriptor.key_fingerprint() != key_fingerprint_ ||

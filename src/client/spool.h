@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -33,6 +34,12 @@ class Spool {
   [[nodiscard]] std::uint64_t get_id() const { return state_.id(); }
   // Exceeds every earlier run's, and is at least 1.
   [[nodiscard]] std::uint64_t get_run() const { return state_.run_count(); }
+
+  // The last rate that an earlier run has stored, or 1.
+  [[nodiscard]] std::uint32_t get_sampling_rate() const {
+    return std::max(state_.sampling_rate(), 1U);
+  }
+  Status store_sampling_rate(std::uint32_t sampling_rate) const;
 
   // Returns the groups of earlier runs by run and index, once. A damaged file has the form
   // UNREADABLE.

@@ -1,13 +1,19 @@
 """Losses of sFlow and IPFIX that depend on exporter state which the feed does not store."""
 
+import time
+
 from harness.collection import run_collect
+from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure
+from system.test_directory_listings import make_udp_record
 from system.test_piped_samples import (
-    IPFIX_OPTIONS, check_counts, collect_pipe_during_outage, make_running_captures)
+    IPFIX_OPTIONS, TEMPLATE_SET, check_counts, collect_pipe_during_outage, make_ipfix_message,
+    make_ipfix_sample, make_running_captures)
+from system.test_rotated_files import FILE_HEADER
 from system.test_sample_and_segment_counts import analyze_file, write_drop_counts
 from system.test_sample_command_boundaries import (
     collect_port_captures, collect_separately, interrupt_follower)
-from system.test_sample_exporter_state import collect_gap_of_first_sub_agent
+from system.test_sample_exporter_state import collect_gap_of_first_sub_agent, write_loopback_capture
 from system.test_sample_rotations import make_sflow_datagrams, write_rotated_file
 from system.test_sampled_captures import read_counts
 
@@ -78,3 +84,44 @@ def test_gap_at_a_backward_clock_step_is_a_loss(cluster, directory):
 
     counts = read_counts(cluster, 20)
     check_promise(any(counts[2:]), counts)
+
+
+@expect_failure("only the first input of a command can be decoded without the earlier templates")
+def test_copy_of_a_buffered_pipe_is_accepted_as_a_second_input(cluster, directory, tmp_path):
+    first_index = (int(time.time()) + 3600 - 1_700_000_000) * 1000
+
+    def make_capture(sequences):
+        """Exporter 2 repeats its template 5 messages after exporter 1."""
+        return FILE_HEADER + b"".join(make_udp_record(
+            first_index + 2 * sequence + sender, make_ipfix_message(
+                sequence, TEMPLATE_SET * (sequence in (0, 15 + 5 * sender))
+                + make_ipfix_sample(sequence, sender), sequence), sender)
+            for sequence in sequences for sender in (1, 2))
+
+    options = [*IPFIX_OPTIONS, "--spool-dir", tmp_path / "spool"]
+    (directory / "0.pcap").write_bytes(make_capture(range(10)))
+    run_collect(cluster, *options, directory)
+    collect_pipe_during_outage(cluster, tmp_path / "spool", make_capture(range(10, 30)))
+    (directory / "1.pcap").write_bytes(make_capture(range(10, 50)))
+
+    result = run_collect(cluster, *options, directory, check=False)
+
+    check_promise(result.returncode == 0, result.stderr)
+
+
+@expect_failure("a socket without a session has no key for its sequence numbers")
+def test_socket_samples_that_were_only_spooled_are_no_loss(
+        cluster, directory, open_listener, tmp_path):
+    options = ["--input-format=sflow", "--spool-dir", tmp_path / "spool"]
+    run_collect(cluster, *options, write_loopback_capture(directory / "0.pcap", range(10), 0))
+    cluster.kill_node(0)
+    with open_listener(*options, first_message=b"retrying") as (_, send_datagrams):
+        send_datagrams(make_sflow_datagrams([10]))
+        wait_until(lambda: list((tmp_path / "spool").glob("*.group")))
+    cluster.restart_node(0)
+
+    run_collect(cluster, *options, write_loopback_capture(
+        directory / "1.pcap", range(11, 20), int(time.time()) + 1 - 1_700_000_000))
+
+    counts = read_counts(cluster, 20)
+    check_promise(not any(counts[2:]), counts)

@@ -3,10 +3,13 @@
 import contextlib
 import json
 import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets, write_input
 from harness.processes import TIMEOUT_SECONDS, wait_until
+from system.test_collector_faults import make_capture
 from system.test_piped_samples import (
     IPFIX_OPTIONS, TEMPLATE_SET, collect_spooled_pipe, make_ipfix_message, make_ipfix_sample,
     make_ipfix_set, make_running_captures, wait_for_counts)
@@ -129,3 +132,48 @@ def test_pipe_continues_the_templates_and_sequence_of_spooled_frames(
     collect_spooled_pipe(cluster, spool_directory, captures[2])
 
     assert wait_for_counts(cluster, 16) == [16, 3, 0]
+
+
+def test_gap_before_a_socket_that_began_during_an_outage_is_a_loss(
+        cluster, directory, open_listener, tmp_path):  # noqa: F811
+    run_collect(cluster, "--input-format=sflow",
+                write_loopback_capture(directory / "0.pcap", range(10), 0))
+    cluster.kill_node(0)
+    with open_listener("--spool-dir", tmp_path / "spool", first_message=b"retrying") as (_, send):
+        send(make_sflow_datagrams(range(20, 100)))
+        wait_until(lambda: list((tmp_path / "spool").glob("*.group")))
+        cluster.restart_node(0)
+        wait_for_counts(cluster, 90)
+        send(make_sflow_datagrams([100]))
+
+        assert wait_for_counts(cluster, 91) == [91, 0, 1]
+
+
+def test_socket_that_begins_during_an_outage_keeps_the_sampling_rate(
+        cluster, open_listener, tmp_path):  # noqa: F811
+    spool_directory = tmp_path / "spool"
+    options = ["--input-format=ipfix", "--spool-dir", spool_directory]
+    with open_listener(*options, "--ipfix-sampling-rate=10") as (collector, send):
+        send([make_ipfix_message(0, TEMPLATE_SET + make_ipfix_sample(0))])
+        wait_for_counts(cluster, 1)
+        collector.terminate()
+        assert collector.wait(TIMEOUT_SECONDS) == 0
+    cluster.kill_node(0)
+
+    with open_listener(
+            *options, "--ipfix-sampling-rate=100", first_message=b"retrying") as (_, send):
+        send([make_ipfix_message(1, TEMPLATE_SET + make_ipfix_sample(1))])
+        wait_until(lambda: list(spool_directory.glob("*.group")))
+        cluster.restart_node(0)
+
+        assert read_counts(cluster, 2)[:2] == [11, 10]
+
+
+def test_pipe_is_read_during_an_outage_that_precedes_its_first_packet(cluster):  # noqa: F811
+    content = make_capture(int(time.time()) + 3600, 100_000)
+    with ThreadPoolExecutor() as pool, open_collector(cluster, "-") as collector:
+        cluster.kill_node(0)
+        pool.submit(write_input, collector, content).result(TIMEOUT_SECONDS)
+        cluster.restart_node(0)
+
+        assert wait_for_counts(cluster, 100_000) == [100_000, 0, 0]
